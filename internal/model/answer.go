@@ -1,0 +1,61 @@
+package model
+
+// JobState is what the mesh can prove about a job ID.
+type JobState uint8
+
+// The values of JobState.
+const (
+	// StateUnavailable proves nothing: the job may or may not be saved.
+	StateUnavailable JobState = iota
+	StateNotFound
+	StateSaved
+	StateCommitted
+)
+
+// Cause is the reason for StateUnavailable.
+type Cause uint8
+
+// The values of Cause.
+const (
+	CauseNone         Cause = iota
+	CauseNotMember          // this device has not joined yet
+	CauseNoMajority         // no majority of the view answers
+	CauseShardBlocked       // the shard waits for Answer.AwaitedDevices
+	CauseTimeout            // the group did not answer in time
+	CauseOverloaded         // refused by admission control before any quorum traffic
+	CauseDiskFull           // refused because this device has no disk space
+)
+
+// Answer is the reply to a submission or a read.
+type Answer struct {
+	State JobState
+	// Spec is set for StateSaved and StateCommitted. If it differs from the
+	// submitted spec, the ID belongs to another job.
+	Spec           Spec
+	Receipt        *Receipt // set for StateSaved
+	Outcome        *Outcome // set for StateCommitted
+	Holders        []Peer   // for StateCommitted with a blob output: devices to fetch it from
+	Cause          Cause
+	AwaitedDevices []DeviceID
+}
+
+// Status is a device's health.
+type Status struct {
+	Device      DeviceID
+	Epoch       Epoch
+	MemberCount int
+	IsMember    bool
+	IsReady     bool // a member that is a voter in all its groups that are not blocked
+	HasMajority bool
+	IsLeader    bool // runs the heartbeat rounds and proposes views
+	HasFork     bool // a peer presented a different view for a known epoch
+	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
+	// them lack coverage, and BlockedShards of those cannot obtain it.
+	HeldShards     int
+	UnsyncedShards int
+	BlockedShards  []Shard
+	// AwaitedDevices must return to restore the majority or to unblock a shard.
+	AwaitedDevices []DeviceID
+	PendingRecords int // uncommitted records on this device
+	ActiveTasks    int // jobs that this device drives
+}

@@ -1,0 +1,76 @@
+// Package model defines the plain data types that all other packages share.
+// A value that has been passed to another package is immutable.
+package model
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+)
+
+// PublicKey is a device's X25519 public key.
+type PublicKey [32]byte
+
+// DeviceID identifies one data directory.
+type DeviceID [16]byte
+
+// DeriveDeviceID returns the ID of the data directory that holds key. A cloned
+// or damaged directory draws a new instance number, which makes it a new device
+// without an invite.
+func DeriveDeviceID(key PublicKey, instance uint64) DeviceID {
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(key[:], instance))
+	return DeviceID(digest[:16])
+}
+
+func (id DeviceID) String() string { return hex.EncodeToString(id[:]) }
+
+// Compare orders device IDs bytewise.
+func (id DeviceID) Compare(other DeviceID) int { return bytes.Compare(id[:], other[:]) }
+
+// Incarnation is a random nonzero number, drawn at every process start and
+// after every eviction.
+type Incarnation uint64
+
+// Epoch is the sequence number of a view. The first view has epoch 1.
+type Epoch uint64
+
+// Peer is one incarnation of a device, with what is needed to send to it.
+// A Peer with only Address set is a contact whose identity is not yet known.
+type Peer struct {
+	Device      DeviceID
+	Key         PublicKey
+	Incarnation Incarnation
+	Address     string // HOST:PORT
+}
+
+// IsSameProcess reports whether both peers are the same incarnation of the same device.
+func (p *Peer) IsSameProcess(other *Peer) bool {
+	return p.Device == other.Device && p.Incarnation == other.Incarnation
+}
+
+// Member is a peer's entry in a view.
+type Member struct {
+	Peer
+	Workers uint32 // jobs that the device runs at once
+	Speed   uint32 // sandbox speed score; higher is faster, 0 is unknown
+	// IsAbsent marks an unresponsive member that counts toward the view's size
+	// but belongs to no group. It bounds how far a view can shrink.
+	IsAbsent bool
+}
+
+// Policy is the admission policy, agreed as part of each view.
+type Policy struct {
+	// InviteGeneration is the oldest invite generation that still admits devices.
+	InviteGeneration uint32
+	// RetainedKeys, sorted, belong to the devices that were members when the
+	// invite was last replaced. Their older certificates stay valid.
+	RetainedKeys []PublicKey
+	// RevokedKeys, sorted, are refused permanently.
+	RevokedKeys []PublicKey
+	// AbandonedDevices, sorted, were given up by the severe recovery step.
+	AbandonedDevices []DeviceID
+	// TrustedBefore is set by recovery: for earlier epochs a restarted disk
+	// counts as current.
+	TrustedBefore Epoch
+}

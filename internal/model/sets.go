@@ -1,0 +1,77 @@
+package model
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// MaxGroupSize is the number of positions that a GroupMask holds.
+const MaxGroupSize = 15
+
+// GroupMask is a set of positions in a group.
+type GroupMask uint16
+
+// MakeFullMask returns the set of all positions below size.
+func MakeFullMask(size int) GroupMask { return 1<<size - 1 }
+
+// Contains reports whether position is in the set.
+func (m GroupMask) Contains(position int) bool { return m>>position&1 != 0 }
+
+// Count returns the number of positions in the set.
+func (m GroupMask) Count() int { return bits.OnesCount16(uint16(m)) }
+
+// Mark names the group members that may have missed a confirmed write to a shard.
+type Mark struct {
+	Shard     Shard
+	Positions GroupMask
+}
+
+// Marks is an immutable set of marks, sorted by shard with one entry per shard.
+type Marks []Mark
+
+// Get returns the marked positions of shard.
+func (m Marks) Get(shard Shard) GroupMask {
+	index, isFound := slices.BinarySearchFunc(m, shard, func(mark Mark, shard Shard) int { return cmp.Compare(mark.Shard, shard) })
+	if !isFound {
+		return 0
+	}
+	return m[index].Positions
+}
+
+// Subtract returns the marks of m that are not in other.
+func (m Marks) Subtract(other Marks) Marks {
+	var difference Marks
+	for _, mark := range m {
+		if mark.Positions &^= other.Get(mark.Shard); mark.Positions != 0 {
+			difference = append(difference, mark)
+		}
+	}
+	return difference
+}
+
+// Union returns the marks that are in m or in other.
+func (m Marks) Union(other Marks) Marks {
+	if len(m) == 0 {
+		return other
+	}
+	if slices.Equal(m, other) {
+		return m
+	}
+	if other = other.Subtract(m); len(other) == 0 {
+		return m
+	}
+	union := make(Marks, 0, len(m)+len(other))
+	for len(m) > 0 && len(other) > 0 {
+		switch {
+		case m[0].Shard < other[0].Shard:
+			union, m = append(union, m[0]), m[1:]
+		case m[0].Shard > other[0].Shard:
+			union, other = append(union, other[0]), other[1:]
+		default:
+			union = append(union, Mark{m[0].Shard, m[0].Positions | other[0].Positions})
+			m, other = m[1:], other[1:]
+		}
+	}
+	return append(append(union, m...), other...)
+}
