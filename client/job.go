@@ -1,0 +1,70 @@
+package client
+
+// State is the progress of a job.
+type State string
+
+// The values of State.
+const (
+	StateSaved     State = "saved"
+	StateCommitted State = "committed"
+)
+
+// Job is what the mesh has confirmed about a job ID.
+type Job struct {
+	ID    string `json:"id"`
+	State State  `json:"state"`
+	Spec  Spec   `json:"spec"`
+	// Receipt is set whenever a submission returns StateSaved.
+	Receipt *Receipt `json:"receipt,omitempty"`
+	// Outcome is set for StateCommitted.
+	Outcome *Outcome `json:"outcome,omitempty"`
+}
+
+// Spec identifies the program and input that a job ID is bound to.
+type Spec struct {
+	Program     string `json:"program"` // sha256:HEX
+	InputSHA256 string `json:"input_sha256"`
+	InputSize   int    `json:"input_size"`
+}
+
+// Receipt is the evidence that a job is saved: StoredBy is a majority of Group.
+type Receipt struct {
+	Epoch    uint64   `json:"epoch"`
+	Group    []string `json:"group"`
+	StoredBy []string `json:"stored_by"`
+}
+
+// Kind classifies an outcome.
+type Kind string
+
+// The values of Kind.
+const (
+	KindResult        Kind = "result" // any exit code, or a trap
+	KindLimitExceeded Kind = "limit_exceeded"
+)
+
+// MaxEmbeddedOutputSize is the largest output that [Outcome.Output] carries.
+const MaxEmbeddedOutputSize = 64 << 10
+
+// Outcome is a job's one committed outcome. Its JSON encoding is identical on
+// every read from every device, so its fields and their order never change.
+type Outcome struct {
+	Kind     Kind   `json:"kind"`
+	Limit    string `json:"limit,omitempty"` // "time", "memory" or "output"
+	ExitCode uint32 `json:"exit_code"`
+	// Output is nil above MaxEmbeddedOutputSize; see [Client.ReadOutput].
+	Output       []byte `json:"output,omitzero"`
+	OutputSize   int    `json:"output_size"`
+	OutputSHA256 string `json:"output_sha256"`
+	Stderr       string `json:"stderr"` // the last 4 KiB
+	Worker       string `json:"worker"`
+	ExecutionID  string `json:"execution_id"`
+	CPUMillis    uint32 `json:"cpu_ms"`
+}
+
+// Headers of GET /v1/jobs/{id}/output.
+const (
+	HeaderKind     = "Ceres-Kind"
+	HeaderExitCode = "Ceres-Exit-Code"
+	HeaderLimit    = "Ceres-Limit"
+)

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// Status is the health of one device.
+type Status struct {
+	DeviceID    string `json:"device_id"`
+	Epoch       uint64 `json:"epoch"`
+	MemberCount int    `json:"member_count"`
+	Ready       bool   `json:"ready"` // a member that has caught up
+	HasMajority bool   `json:"has_majority"`
+	// BlockedShards counts this device's shards that wait for AwaitedDevices.
+	BlockedShards int    `json:"blocked_shards"`
+	Executions    uint64 `json:"executions"` // sandbox runs started by this process
+
+	Member          bool     `json:"member"`
+	Leader          bool     `json:"leader"` // runs the heartbeat rounds of this epoch
+	HasFork         bool     `json:"has_fork"`
+	BlockedShardIDs []int    `json:"blocked_shard_ids"`
+	AwaitedDevices  []string `json:"awaited_devices"`
+	HeldShards      int      `json:"held_shards"`
+	UnsyncedShards  int      `json:"unsynced_shards"`
+	PendingRecords  int      `json:"pending_records"` // uncommitted records on this device
+	ActiveTasks     int      `json:"active_tasks"`    // jobs that this device drives
+	MeshAddress     string   `json:"mesh_address"`
+}
+
+// Peer is a member of the view.
+type Peer struct {
+	DeviceID string `json:"device_id"`
+	Address  string `json:"address"`
+	Workers  int    `json:"workers"`
+	Speed    int    `json:"speed"`  // sandbox speed score; 0 is unknown
+	Absent   bool   `json:"absent"` // unresponsive, but still counted in the view's size
+	Self     bool   `json:"self"`
+}
+
+// View is the agreed list of members, sorted by device ID. It is empty, with
+// epoch 0, until the device first reaches the mesh.
+type View struct {
+	Epoch     uint64 `json:"epoch"`
+	GroupSize int    `json:"group_size"`
+	Peers     []Peer `json:"peers"`
+}
+
+// DropFilter lists the mesh addresses to which a node sends nothing.
+type DropFilter struct {
+	Destinations []string `json:"destinations"` // IP:PORT
+}
+
+// GetStatus returns the health of the node's device.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return requestJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// GetView returns the latest view that the node has installed.
+func (c *Client) GetView(ctx context.Context) (*View, error) {
+	return requestJSON[View](ctx, c, http.MethodGet, "/v1/peers", nil)
+}
+
+// GetMetrics returns the node's metrics in the Prometheus text format.
+func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
+	_, metrics, err := c.sendRequest(ctx, http.MethodGet, "/metrics", nil)
+	return metrics, err
+}
+
+// SetDropFilter makes the node drop all mesh traffic to destinations (IP:PORT)
+// in place of the previous list. It is for fault tests: only a node started with
+// --emulate-link or --fault-injection accepts it.
+func (c *Client) SetDropFilter(ctx context.Context, destinations []string) error {
+	return putJSON(ctx, c, "/v1/faults/drop-filter", DropFilter{Destinations: destinations})
+}

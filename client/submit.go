@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// uploadTimeout bounds an upload that several submissions share.
+const uploadTimeout = 2 * time.Minute
+
+// Program names a WASI command module.
+type Program struct {
+	Digest string `json:"digest"` // sha256:HEX
+	// Module is optional. If it is set, a submission uploads it to a node that lacks it.
+	Module []byte `json:"-"`
+}
+
+// NewProgram returns the program for module, with automatic upload.
+func NewProgram(module []byte) Program {
+	return Program{Digest: model.MakeBlobRef(module).Digest.String(), Module: module}
+}
+
+// Submission is a request to run a job.
+type Submission struct {
+	ID      string // 1 to 256 bytes of UTF-8; see GenerateJobID
+	Program Program
+	Input   []byte
+	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
+	Wait time.Duration
+}
+
+// GenerateJobID returns a random job ID outside avoidedShards, which is usually
+// [Status.BlockedShardIDs]. If all shards are listed, none is avoided.
+func GenerateJobID(avoidedShards ...int) string {
+	for {
+		id := strings.ToLower(rand.Text())
+		if len(avoidedShards) >= model.ShardCount || !slices.Contains(avoidedShards, int(model.HashJobID(id).GetShard())) {
+			return id
+		}
+	}
+}
+
+// UploadProgram stores module on the node and returns its digest.
+func (c *Client) UploadProgram(ctx context.Context, module []byte) (string, error) {
+	program, err := requestJSON[Program](ctx, c, http.MethodPost, "/v1/programs", module)
+	if err != nil {
+		return "", err
+	}
+	return program.Digest, nil
+}
+
+// Submit returns the job once it is committed, or saved and submission.Wait has
+// elapsed. After an error that [IsRetryable], the job may or may not be saved.
+func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error) {
+	return putSubmission[Job](ctx, c, "/v1/jobs/", submission)
+}
+
+func putSubmission[T any](ctx context.Context, c *Client, collection string, submission Submission) (*T, error) {
+	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest)
+	if submission.Wait > 0 {
+		path += "&" + formatWait(submission.Wait)
+	}
+	value, err := requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
+	if submission.Program.Module == nil || !errors.Is(err, CodeProgramMissing) {
+		return value, err
+	}
+	if err := c.uploadShared(ctx, submission.Program); err != nil {
+		return nil, err
+	}
+	return requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
+}
+
+// uploadShared coalesces concurrent uploads of one program.
+func (c *Client) uploadShared(ctx context.Context, program Program) error {
+	upload := c.uploads.DoChan(program.Digest, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
+		defer cancel()
+		return c.UploadProgram(ctx, program.Module)
+	})
+	select {
+	case result := <-upload:
+		return result.Err
+	case <-ctx.Done():
+		return &ConnectionError{Err: ctx.Err()}
+	}
+}
+
+// escapeJobID also escapes dots, so that no intermediary resolves the IDs "." and "..".
+func escapeJobID(id string) string { return strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
+
+func formatWait(wait time.Duration) string { return "wait=" + url.QueryEscape(wait.String()) }
