@@ -1,0 +1,41 @@
+package node
+
+import "log/slog"
+
+// DefaultPort is the mesh port of a device whose Config.ListenAddress is empty.
+const DefaultPort = 7420
+
+// DefaultGroupSize is the group size that Init uses for the value 0.
+const DefaultGroupSize = 7
+
+// Config holds the settings of one device. Only DataDirectory is required.
+type Config struct {
+	DataDirectory string
+	// Invite is the text that Init returned. It is read on the first start only.
+	Invite string
+	// ListenAddress is HOST:PORT. An empty host means all interfaces, and port 0 any free port.
+	ListenAddress string
+	// AdvertiseAddress is the HOST:PORT that peers use. The default is the listen
+	// address, or the address of a network interface if that is a wildcard.
+	AdvertiseAddress string
+	// Peers are the HOST:PORT addresses of existing devices.
+	Peers []string
+	// DisableDiscovery turns multicast off.
+	DisableDiscovery bool
+	// Workers is the number of jobs that run at once. With 0 the device only stores and submits.
+	Workers int
+	// EmulateLink shapes outgoing mesh traffic, in the syntax of --emulate-link.
+	EmulateLink string
+	// IsMoved keeps the device ID although the data directory is on another
+	// machine or path than before. The original must never run again.
+	IsMoved bool
+	// DiskBudget bounds the bytes in the data directory; 0 means the whole disk.
+	DiskBudget int64
+	// CompileCacheDirectory holds compiled programs. Devices on one machine may
+	// share it. The default is a subdirectory of DataDirectory.
+	CompileCacheDirectory string
+	// CPUProfilePath, if set, receives a CPU profile from Start until Close.
+	CPUProfilePath string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+)
+
+// Errors of the package, for errors.Is.
+var (
+	ErrDamaged     = errors.New("store is damaged")
+	ErrLocked      = errors.New("directory is in use by another process")
+	ErrNewerFormat = errors.New("store was written by a newer version of Ceres")
+)
+
+// Failure is an error after which the store must be closed. It matches
+// ErrDamaged if the stored bytes are wrong or missing, and otherwise wraps the
+// error of the operating system.
+type Failure struct{ cause error }
+
+func (f *Failure) Error() string { return f.cause.Error() }
+func (f *Failure) Unwrap() error { return f.cause }
+
+// classifyFailure counts every error as damage unless a system call failed,
+// because pebble leaves many decoding errors without its corruption mark.
+func classifyFailure(err error) *Failure {
+	if failure, isFailure := errors.AsType[*Failure](err); isFailure {
+		return failure
+	}
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return &Failure{err}
+	case isSystemError && !errors.Is(err, fs.ErrNotExist):
+		return &Failure{fmt.Errorf("store I/O failed: %w", err)}
+	}
+	return &Failure{fmt.Errorf("%w: %w", ErrDamaged, err)}
+}
+
+func checkRead(err error) {
+	if err != nil {
+		panic(classifyFailure(err))
+	}
+}
+
+func convertPanic(value any) error {
+	if err, isError := value.(error); isError {
+		return err
+	}
+	return fmt.Errorf("%v", value)
+}
+
+// failureLatch keeps the first failure that any goroutine reports.
+type failureLatch struct {
+	first           atomic.Pointer[Failure]
+	isPebbleAborted atomic.Bool
+	notify          func(*Failure)
+}
+
+func (l *failureLatch) report(err error) *Failure {
+	if failure := classifyFailure(err); l.first.CompareAndSwap(nil, failure) && l.notify != nil {
+		go l.notify(failure) // The caller may hold pebble's mutexes, or the driver's.
+	}
+	return l.first.Load()
+}
+
+func (l *failureLatch) get() *Failure          { return l.first.Load() }
+func (l *failureLatch) markPebbleAborted()     { l.isPebbleAborted.Store(true) }
+func (l *failureLatch) hasAbortedPebble() bool { return l.isPebbleAborted.Load() }
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct {
+	logger  *slog.Logger
+	failure *failureLatch
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. On one of pebble's own goroutines the panic ends the process.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf(format, arguments...)
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			err = cause
+		}
+	}
+	l.failure.markPebbleAborted()
+	panic(l.failure.report(err))
+}

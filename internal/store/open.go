@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FormatVersion covers pebble's format and the encoding of all keys and values.
+// It is stored in the name of an empty file, where a flipped bit of file
+// content cannot turn it into a newer version.
+const FormatVersion = 1
+
+const formatFilePrefix = "FORMAT-"
+
+const (
+	memTableSize = 4 << 20 // reached by doubling from 256 KiB
+	// maxMemTables includes the mutable one. Writes stall while all others wait for a flush.
+	maxMemTables = 3
+	// cacheSize includes the memtables, which pebble charges to the block cache. It fills on demand.
+	cacheSize       = maxMemTables*memTableSize + 20<<20
+	bloomBitsPerKey = 10
+	maxOpenFiles    = 256
+	maxManifestSize = 4 << 20
+)
+
+// Options configures Open. The callbacks run on goroutines of the store.
+type Options struct {
+	// OnCommit announces the end of a commit that FinishStep started. The
+	// driver answers with FinishCommit, unless it has closed the store.
+	OnCommit func()
+	// OnFailure reports the first failure of a commit, flush or compaction.
+	OnFailure func(*Failure)
+	Logger    *slog.Logger
+	// FileSystem replaces the operating system's in tests.
+	FileSystem vfs.FS
+}
+
+// Open opens or creates the store in directory. With ErrDamaged and
+// ErrNewerFormat it leaves the store's data files as they were.
+func Open(directory string, options Options) (*Store, error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	// An explicit file system also turns off pebble's disk health tickers.
+	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
+	if err := options.FileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create store: %w", err)
+	}
+	lock, err := lockDirectory(options.FileSystem, directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		options: options, lock: lock,
+		pending: newWriteBuffer(), committing: newWriteBuffer(),
+		commitRequests: make(chan struct{}, 1), commitResults: make(chan error, 1),
+		failure: failureLatch{notify: options.OnFailure},
+	}
+	if err := s.openDatabase(directory); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
+	}
+	go s.runCommits()
+	return s, nil
+}
+
+func (s *Store) openDatabase(directory string) (err error) {
+	version, hasData, err := inspectDirectory(s.options.FileSystem, directory)
+	if err != nil {
+		return err
+	}
+	if version > FormatVersion {
+		return fmt.Errorf("%w: format version is %d; this program reads up to %d", ErrNewerFormat, version, FormatVersion)
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			err = convertPanic(value)
+		}
+		if err != nil {
+			err = classifyFailure(err)
+		}
+	}()
+	if version > 0 || hasData {
+		if s.commitCount, err = s.verifyDatabase(directory); err != nil {
+			return err
+		}
+	}
+	if s.db, err = pebble.Open(directory, s.makePebbleOptions(&s.failure)); err != nil || version > 0 {
+		return err
+	}
+	if err := writeFormatFile(s.options.FileSystem, directory); err != nil {
+		return errors.Join(err, s.db.Close())
+	}
+	return nil
+}
+
+// verifyDatabase opens the database read-only, because a writable open deletes
+// the tables that a damaged MANIFEST no longer lists.
+func (s *Store) verifyDatabase(directory string) (commitCount uint64, err error) {
+	options := s.makePebbleOptions(&failureLatch{})
+	options.ReadOnly = true
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return 0, err
+	}
+	commitCount, err = verifyHistory(db)
+	return commitCount, errors.Join(err, db.Close())
+}
+
+func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          unreservedFileSystem{s.options.FileSystem},
+		Lock:                        s.lock,
+		Logger:                      pebbleLogger{s.options.Logger, failure},
+		Merger:                      historyMerger,
+		FormatMajorVersion:          pebble.FormatTableFormatV6, // has checksummed footers and sync offsets in the log
+		CacheSize:                   cacheSize,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxMemTables,
+		MaxOpenFiles:                maxOpenFiles,
+		MaxManifestFileSize:         maxManifestSize,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { failure.report(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { failure.report(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // inherited by all levels
+	options.Experimental.FileCacheShards = 1                             // each shard has a goroutine
+	options.Experimental.ReadSamplingMultiplier = -1                     // reads never trigger compactions
+	// The default scheduler wakes every 100 ms to notice a raised concurrency
+	// limit. The limit is constant here, and a finished compaction starts the next.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	return options
+}
+
+// inspectDirectory returns the format version, which is 0 until creation has
+// finished, and whether the directory holds any table or log.
+func inspectDirectory(fileSystem vfs.FS, directory string) (version int, hasData bool, err error) {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if suffix, isFormatFile := strings.CutPrefix(name, formatFilePrefix); isFormatFile {
+			number, _ := strconv.Atoi(suffix)
+			version = max(version, number)
+		}
+		hasData = hasData || strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log")
+	}
+	return version, hasData, err
+}
+
+func writeFormatFile(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.Create(fileSystem.PathJoin(directory, formatFilePrefix+strconv.Itoa(FormatVersion)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	parent, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// unreservedFileSystem stops pebble from reserving 110% of memTableSize for
+// every log, which would cost an idle device several MiB of disk.
+type unreservedFileSystem struct{ vfs.FS }
+
+type unreservedFile struct{ vfs.File }
+
+func (f unreservedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return wrapFile(f.FS.Create(name, category))
+}
+
+func (f unreservedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
+}
+
+func wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return unreservedFile{file}, nil
+}
+
+func (unreservedFile) Preallocate(_, _ int64) error { return nil }

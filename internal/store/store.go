@@ -1,0 +1,148 @@
+// Package store implements machine.Storage on pebble.
+//
+// Writes collect in a memory buffer. At the end of a step that needs a sync, a
+// background goroutine commits the whole buffer as one synced batch, so the
+// caller never performs a write system call and every step is atomic.
+//
+// The methods of Store are not safe for concurrent use. A read that fails
+// panics with a *Failure, which unwinds the current step.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// DriverPrefix is the first byte of the keys that belong to the driver. Scan
+// skips them and all larger keys.
+const DriverPrefix = 0xfe
+
+// Store is an ordered key-value store with group commit.
+type Store struct {
+	options Options
+	db      *pebble.DB
+	lock    *Lock
+	// reader sees every completed commit. It is opened on demand and reused,
+	// because opening an iterator costs more than a lookup.
+	reader *pebble.Iterator
+
+	pending    *writeBuffer // receives writes
+	committing *writeBuffer // read-only while isCommitting, otherwise empty
+	// commitDeadline is when pending is committed without a Sync; 0 if it is empty.
+	commitDeadline time.Duration
+	isCommitting   bool
+	commitCount    uint64 // commits in the store's lifetime; see history.go
+	syncCount      uint64
+
+	commitRequests chan struct{}
+	commitResults  chan error
+	failure        failureLatch
+}
+
+// Get returns the value of key, or nil.
+func (s *Store) Get(key []byte) []byte {
+	if value, isFound := s.pending.values[string(key)]; isFound {
+		return value
+	}
+	if value, isFound := s.committing.values[string(key)]; isFound {
+		return value
+	}
+	if s.reader == nil {
+		// DB.Get ignores the bloom filters of the last level, which holds most keys.
+		s.reader = s.openIterator(&pebble.IterOptions{UseL6Filters: true})
+	}
+	if !s.reader.SeekPrefixGE(key) {
+		checkRead(s.reader.Error())
+		return nil
+	}
+	value, err := s.reader.ValueAndErr()
+	checkRead(err)
+	return bytes.Clone(value)
+}
+
+// Set stores a nonempty value.
+func (s *Store) Set(key, value []byte) { s.pending.put(key, bytes.Clone(value)) }
+
+// Delete removes key.
+func (s *Store) Delete(key []byte) { s.pending.put(key, nil) }
+
+// Scan calls visit for each key in [start, end) in ascending order until it returns false.
+func (s *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if limit := []byte{DriverPrefix}; bytes.Compare(end, limit) > 0 {
+		end = limit
+	}
+	if bytes.Compare(start, end) >= 0 {
+		return
+	}
+	iterator := s.openIterator(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	defer func() { _ = iterator.Close() }() // Close repeats the error that checkRead has seen.
+
+	buffered := bufferCursor{
+		newer: s.pending, newerKeys: s.pending.listKeys(start, end),
+		older: s.committing, olderKeys: s.committing.listKeys(start, end),
+	}
+	bufferedKey, bufferedValue, hasBuffered := buffered.next()
+	hasStored := iterator.First()
+	for {
+		if !hasStored {
+			checkRead(iterator.Error())
+		}
+		switch {
+		case hasBuffered && (!hasStored || bufferedKey <= string(iterator.Key())):
+			if bufferedValue != nil && !visit([]byte(bufferedKey), bufferedValue) {
+				return
+			}
+			if hasStored && bufferedKey == string(iterator.Key()) {
+				hasStored = iterator.Next()
+			}
+			bufferedKey, bufferedValue, hasBuffered = buffered.next()
+		case hasStored:
+			value, err := iterator.ValueAndErr()
+			checkRead(err)
+			if !visit(iterator.Key(), value) {
+				return
+			}
+			hasStored = iterator.Next()
+		default:
+			return
+		}
+	}
+}
+
+// GetSyncCount returns the number of synced commits since Open.
+func (s *Store) GetSyncCount() uint64 { return s.syncCount }
+
+// Close closes the store as a crash would: writes since the last commit are
+// lost unless Flush was called, and their Sync callbacks never run.
+func (s *Store) Close() error {
+	close(s.commitRequests)
+	if s.isCommitting {
+		<-s.commitResults // A failed commit has been reported through Options.OnFailure.
+		s.isCommitting = false
+	}
+	s.closeReader()
+	if s.failure.hasAbortedPebble() {
+		return nil // Pebble may hold its mutexes forever; only the end of the process releases it.
+	}
+	if err := errors.Join(s.db.Close(), s.lock.Close()); err != nil {
+		return fmt.Errorf("close store: %w", err)
+	}
+	return nil
+}
+
+func (s *Store) openIterator(options *pebble.IterOptions) *pebble.Iterator {
+	iterator, err := s.db.NewIter(options)
+	checkRead(err)
+	return iterator
+}
+
+func (s *Store) closeReader() {
+	if s.reader != nil {
+		_ = s.reader.Close() // Close repeats the error that checkRead has seen.
+		s.reader = nil
+	}
+}
