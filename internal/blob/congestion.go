@@ -1,0 +1,163 @@
+package blob
+
+import "time"
+
+// Windows count chunks.
+const (
+	initialWindow = 32
+	minWindow     = 4
+	maxWindow     = 1024
+)
+
+const (
+	// targetQueuedChunks is what all uploads of a device together keep in the
+	// bottleneck's queue: 8 ms at 20 Mbit/s.
+	targetQueuedChunks = 16
+	// A queueing delay below minQueueDelay is indistinguishable from noise, and
+	// lets the window grow quickly. Above maxQueueDelay it shrinks on any link.
+	minQueueDelay = 2 * time.Millisecond
+	maxQueueDelay = 25 * time.Millisecond
+	// Loss above maxLossPercent of lossSampleSize chunks is congestion at a buffer
+	// too shallow to show delay. Lower loss is taken to be radio noise.
+	maxLossPercent = 15
+	lossSampleSize = 64
+	lossReduction  = 0.7
+	// baseDelayLifetime bounds how long a route change is mistaken for a queue.
+	baseDelayLifetime = 10 * time.Second
+
+	initialRetransmitTimeout = 300 * time.Millisecond
+	// maxRoundTrip is the age beyond which an echoed timestamp is no sample.
+	maxRoundTrip = 30 * time.Second
+)
+
+// roundTripEstimator smooths round-trip samples as RFC 6298 does.
+type roundTripEstimator struct {
+	minimum, smoothed, variation time.Duration
+}
+
+func (r *roundTripEstimator) addSample(sample time.Duration) {
+	if r.smoothed == 0 {
+		*r = roundTripEstimator{minimum: sample, smoothed: sample, variation: sample / 2}
+		return
+	}
+	r.minimum = min(r.minimum, sample)
+	r.variation += ((r.smoothed - sample).Abs() - r.variation) / 4
+	r.smoothed += (sample - r.smoothed) / 8
+}
+
+// getReorderWindow returns by how much a later chunk may overtake one that is not lost.
+func (r *roundTripEstimator) getReorderWindow() time.Duration {
+	return max(r.smoothed/8+r.variation, time.Millisecond)
+}
+
+func (r *roundTripEstimator) getRetransmitTimeout() time.Duration {
+	if r.smoothed == 0 {
+		return initialRetransmitTimeout
+	}
+	return r.smoothed*3/2 + 4*r.variation + 2*maxAckDelay
+}
+
+// feedback is what one acknowledgement tells the sender.
+type feedback struct {
+	now        time.Duration
+	sentAt     time.Duration // of the latest acknowledged chunk
+	minDelay   timestamp     // the lowest one-way delay, plus the offset between the two clocks
+	ackedCount int
+	lostCount  int
+	flowCount  int // the number of uploads that this device is sending
+}
+
+// delayController sizes an upload's window so that a constant number of its
+// chunks wait at the bottleneck, as TCP Vegas and FAST do. It measures one-way
+// delay, because in a chain the acknowledgements queue behind forwarded chunks.
+// journal/bulk-congestion-control.md compares it with other controllers.
+type delayController struct {
+	window     float64
+	roundTrip  roundTripEstimator
+	queueDelay time.Duration // in the last round
+	// isWindowLimited is set by the sender when the window stops it. Otherwise
+	// the window has not been tested and does not grow.
+	isWindowLimited bool
+	hasLeftStartup  bool
+
+	baseDelay     minimumFilter
+	roundMinDelay minimumFilter
+	roundStart    time.Duration
+
+	ackedCount, lostCount int
+	recoveryStart         time.Duration
+}
+
+// minimumFilter tracks the lowest of a series of one-way delays.
+type minimumFilter struct {
+	value timestamp
+	isSet bool
+}
+
+func (f *minimumFilter) addSample(sample timestamp) {
+	if !f.isSet || sample.isBefore(f.value) {
+		*f = minimumFilter{value: sample, isSet: true}
+	}
+}
+
+func (c *delayController) getWindow() int { return int(c.window) }
+
+func (c *delayController) setWindow(window float64) {
+	c.window = min(max(window, minWindow), maxWindow)
+}
+
+// restart probes a path that has stopped delivering from the smallest window.
+func (c *delayController) restart() { c.window, c.hasLeftStartup = minWindow, false }
+
+// resetBaseDelay forgets the delay of the empty path. The caller drains the queue.
+func (c *delayController) resetBaseDelay() {
+	c.baseDelay, c.roundMinDelay = minimumFilter{}, minimumFilter{}
+}
+
+func (c *delayController) handleFeedback(f feedback) {
+	c.roundTrip.addSample(max(f.now-f.sentAt, time.Microsecond))
+	c.baseDelay.addSample(f.minDelay)
+	c.roundMinDelay.addSample(f.minDelay)
+	if c.isWindowLimited && !c.hasLeftStartup {
+		c.setWindow(c.window + float64(f.ackedCount))
+	}
+	c.countLoss(f)
+	if f.sentAt >= c.roundStart {
+		c.finishRound(f)
+	}
+}
+
+func (c *delayController) countLoss(f feedback) {
+	if f.sentAt < c.recoveryStart {
+		return // these chunks were sent with the window before the last reduction
+	}
+	c.ackedCount += f.ackedCount
+	c.lostCount += f.lostCount
+	total := c.ackedCount + c.lostCount
+	if total < lossSampleSize {
+		return
+	}
+	if c.lostCount*100 > total*maxLossPercent {
+		c.setWindow(c.window * lossReduction)
+		c.hasLeftStartup, c.recoveryStart = true, f.now
+	}
+	c.ackedCount, c.lostCount = 0, 0
+}
+
+// finishRound runs once per round trip. The lowest delay of the round excludes
+// jitter and bursts, and leaves the standing queue.
+func (c *delayController) finishRound(f feedback) {
+	c.queueDelay = time.Duration(c.roundMinDelay.value-c.baseDelay.value) * time.Microsecond
+	chunksPerSecond := c.window / (c.roundTrip.minimum + c.queueDelay).Seconds()
+	target := min(targetQueuedChunks/float64(f.flowCount), chunksPerSecond*maxQueueDelay.Seconds())
+	change := (target - chunksPerSecond*c.queueDelay.Seconds()) / 2
+	if c.queueDelay < minQueueDelay {
+		change = max(change, c.window/8)
+	} else if change < 0 {
+		c.hasLeftStartup = true
+	}
+	if change < 0 || c.isWindowLimited {
+		c.setWindow(c.window + change)
+	}
+	c.roundStart, c.roundMinDelay, c.isWindowLimited = f.now, minimumFilter{}, false
+}

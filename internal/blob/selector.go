@@ -1,0 +1,241 @@
+package blob
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// pollInterval is the period at which a download asks its source for a status.
+const pollInterval = 100 * time.Millisecond
+
+// The timeouts of a download count polls, so that a pause of this process expires none of them.
+const (
+	// probePolls without supply make a download ask all of its sources for a status.
+	probePolls = 2
+	// silencePolls is the wait for a source that is silent or has not started its own fetch.
+	silencePolls = 4
+	// searchPolls is the wait for a source that is itself looking for a source.
+	searchPolls = 15
+	// unavailablePolls without supply fail a fetch.
+	unavailablePolls = 30
+	// stalledPolls without a new chunk fail a fetch even if a source has the blob.
+	stalledPolls = 1200
+	// ratePolls is the period over which the receive rate is measured.
+	ratePolls = 5
+)
+
+const (
+	// maxSourceCount bounds the sources of one download.
+	maxSourceCount = 24
+	// minChunksPerPeriod is 4 Mbit/s. A slower download tries another source.
+	minChunksPerPeriod = int(4e6 / 8 * ratePolls * pollInterval / time.Second / chunkSize)
+	// trialPeriods is the number of slow periods before a trial, and the length of a trial.
+	trialPeriods = 2
+	// minTrialGain is the factor by which the new source must be faster to be kept.
+	minTrialGain = 2
+	// maxFailedTrials bounds the trials of one download that gain nothing.
+	maxFailedTrials = 2
+)
+
+type source struct {
+	peer       *model.Peer
+	status     status
+	validUntil int // the poll count at which status becomes stale
+	wasTried   bool
+}
+
+// sourceSelector chooses the one source that a download subscribes to. It takes
+// the first usable source in the caller's order, so that receivers form a chain,
+// and only the receiver directly behind a dead or slow device changes its source.
+type sourceSelector struct {
+	sources []*source
+	current *source
+
+	pollCount    int
+	selectedPoll int // when current was selected
+	suppliedPoll int // when current last had a path to a complete copy
+	chunkPoll    int // when the last new chunk arrived
+
+	periodChunkCount int
+	isSlow           bool // the last period was slow, and a trial may follow
+	slowPeriodCount  int
+	trial            *trial
+	failedTrialCount int
+}
+
+// trial records the source to return to if the current one is not faster.
+type trial struct {
+	previous           *source
+	previousChunkCount int
+	periodCount        int
+}
+
+// addSources appends the unknown peers. In a full list a new peer replaces one
+// that was asked for the blob without result.
+func (s *sourceSelector) addSources(peers []model.Peer) {
+	for i := range peers {
+		if s.findSource(peers[i].Device) != nil {
+			continue
+		}
+		if len(s.sources) == maxSourceCount {
+			index := slices.IndexFunc(s.sources, func(old *source) bool { return old != s.current && !s.isUsable(old) })
+			if index < 0 || s.pollCount-s.suppliedPoll < silencePolls {
+				return
+			}
+			s.sources = slices.Delete(s.sources, index, index+1)
+		}
+		s.sources = append(s.sources, &source{peer: &peers[i]})
+	}
+	if s.current == nil && len(s.sources) > 0 {
+		s.current = s.sources[0]
+	}
+}
+
+func (s *sourceSelector) findSource(device model.DeviceID) *source {
+	for _, candidate := range s.sources {
+		if candidate.peer.Device == device {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (s *sourceSelector) recordStatus(device model.DeviceID, message status) {
+	if sender := s.findSource(device); sender != nil {
+		sender.status, sender.validUntil = message, s.pollCount+silencePolls
+	}
+}
+
+// recordChunk notes a new chunk from the current source.
+func (s *sourceSelector) recordChunk() {
+	s.periodChunkCount++
+	s.chunkPoll, s.suppliedPoll = s.pollCount, s.pollCount
+	s.current.validUntil = s.pollCount + silencePolls
+	s.current.status.state = max(s.current.status.state, stateSupplied)
+}
+
+func (s *sourceSelector) getState(candidate *source) sourceState {
+	if s.pollCount >= candidate.validUntil {
+		return stateAbsent
+	}
+	return candidate.status.state
+}
+
+func (s *sourceSelector) isUsable(candidate *source) bool {
+	state := s.getState(candidate)
+	return state >= stateSupplied || state == stateSearching && s.pollCount-s.suppliedPoll < searchPolls
+}
+
+// advance runs once per poll and may change the current source.
+func (s *sourceSelector) advance(missingCount int) {
+	s.pollCount++
+	if s.getState(s.current) >= stateSupplied {
+		s.suppliedPoll = s.pollCount
+	}
+	age := s.pollCount - s.selectedPoll
+	if !s.isUsable(s.current) && age >= silencePolls {
+		if index := slices.IndexFunc(s.sources, s.isUsable); index >= 0 {
+			s.selectSource(s.sources[index])
+			return
+		}
+	}
+	if age%ratePolls == 0 {
+		s.finishPeriod(missingCount)
+	}
+}
+
+func (s *sourceSelector) selectSource(selected *source) {
+	s.current, s.selectedPoll = selected, s.pollCount
+	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
+}
+
+// selectNext moves on from a source that delivered corrupt data.
+func (s *sourceSelector) selectNext() {
+	s.selectSource(s.sources[(slices.Index(s.sources, s.current)+1)%len(s.sources)])
+}
+
+// finishPeriod starts and judges trials. A slow link slows every receiver behind
+// it, so a receiver waits while its source reports a trial of its own.
+func (s *sourceSelector) finishPeriod(missingCount int) {
+	chunkCount := s.periodChunkCount
+	s.periodChunkCount = 0
+	if s.trial != nil {
+		s.judgeTrial(chunkCount)
+		return
+	}
+	// A forwarder that has sent nothing yet is waiting, like this device, for the head of the chain.
+	isWaiting := missingCount == 0 && s.getState(s.current) != stateComplete
+	isNearlyDone := missingCount > 0 && missingCount < chunkCount*2*trialPeriods
+	s.isSlow = chunkCount < minChunksPerPeriod && !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials
+	if !s.isSlow || s.current.status.isRerouting {
+		s.slowPeriodCount = 0
+		return
+	}
+	if s.slowPeriodCount++; s.slowPeriodCount < trialPeriods {
+		return
+	}
+	index := slices.IndexFunc(s.sources, func(candidate *source) bool {
+		return candidate != s.current && !candidate.wasTried && s.getState(candidate) >= stateSupplied && candidate.status.uploadCount <= 1
+	})
+	if index < 0 {
+		s.slowPeriodCount, s.isSlow = 0, false
+		s.failedTrialCount++
+		return
+	}
+	previous := s.current
+	s.selectSource(s.sources[index])
+	previous.wasTried, s.current.wasTried = true, true
+	s.trial = &trial{previous: previous, previousChunkCount: chunkCount}
+}
+
+func (s *sourceSelector) judgeTrial(chunkCount int) {
+	if s.trial.periodCount++; s.trial.periodCount < trialPeriods {
+		return
+	}
+	if chunkCount <= minTrialGain*s.trial.previousChunkCount {
+		s.failedTrialCount++
+		s.selectSource(s.trial.previous)
+	}
+	s.trial, s.isSlow = nil, false
+}
+
+// needsAlternatives reports whether the other sources should be polled too.
+func (s *sourceSelector) needsAlternatives() bool {
+	isCurrentQuiet := s.current.validUntil-s.pollCount <= silencePolls-probePolls
+	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0
+}
+
+// checkAvailability returns an error if a fetch that began at firstPoll has timed out.
+func (s *sourceSelector) checkAvailability(firstPoll int) error {
+	if s.pollCount-max(s.suppliedPoll, firstPoll) >= unavailablePolls {
+		return fmt.Errorf("%w: none of %d sources had or was receiving it for %v", ErrUnavailable, len(s.sources), unavailablePolls*pollInterval)
+	}
+	if s.pollCount-max(s.chunkPoll, firstPoll) >= stalledPolls {
+		return fmt.Errorf("%w: no data from device %s for %v", ErrUnavailable, s.current.peer.Device, stalledPolls*pollInterval)
+	}
+	return nil
+}
+
+// describeUpstream fills in the status for requester. The path keeps receivers
+// from waiting for each other in a cycle.
+func (s *sourceSelector) describeUpstream(reply *status, requester model.DeviceID) {
+	upstreamState := s.getState(s.current)
+	reply.path = []uint32{abbreviateDevice(s.current.peer.Device)}
+	if upstreamState != stateAbsent {
+		reply.path = append(reply.path, s.current.status.path...)
+	}
+	reply.isRerouting = s.isSlow
+	switch {
+	case slices.Contains(reply.path, abbreviateDevice(requester)) || len(reply.path) > maxPathLength:
+		reply.state, reply.path = stateAbsent, nil
+	case upstreamState >= stateSupplied:
+		reply.state = stateSupplied
+	default:
+		reply.state = stateSearching
+	}
+}
+
+func abbreviateDevice(device model.DeviceID) uint32 { return byteOrder.Uint32(device[:]) }
