@@ -1,0 +1,84 @@
+// Package ledger lays out the protocol's durable state in the key-value store.
+//
+//	p KEY                 uncommitted record
+//	c SHARD SEQUENCE KEY  committed record
+//	i KEY                 sequence of a committed record
+//	b KEY                 blob output of a committed record
+//	s SHARD               summary of the committed records
+//	h SHARD               coverage
+//	v                     view checkpoint
+//	d EPOCH               decision that closed an epoch
+//	a                     vote on the next view
+//
+// Integers in keys are big-endian, so that keys sort by them.
+package ledger
+
+import (
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	prefixPending    = 'p'
+	prefixCommitted  = 'c'
+	prefixIndex      = 'i'
+	prefixBlob       = 'b'
+	prefixSummary    = 's'
+	prefixShardState = 'h'
+	prefixCheckpoint = 'v'
+	prefixDecision   = 'd'
+	prefixVote       = 'a'
+)
+
+// Ledger reads and writes typed values. It panics with machine.CorruptionError if one does not decode.
+type Ledger struct {
+	storage   machine.Storage
+	summaries map[model.Shard]*wire.ShardSummary
+	buffer    []byte
+}
+
+// New returns the ledger in storage.
+func New(storage machine.Storage) *Ledger {
+	return &Ledger{storage: storage, summaries: make(map[model.Shard]*wire.ShardSummary)}
+}
+
+func decodeValue[T any](format wire.Format[T], data []byte) *T {
+	value, err := format.Decode(data)
+	if err != nil {
+		panic(machine.CorruptionError{Cause: err})
+	}
+	return value
+}
+
+func getValue[T any](l *Ledger, format wire.Format[T], key []byte) *T {
+	data := l.storage.Get(key)
+	if data == nil {
+		return nil
+	}
+	return decodeValue(format, data)
+}
+
+func setValue[T any](l *Ledger, format wire.Format[T], key []byte, value *T) {
+	l.buffer = format.Append(l.buffer[:0], value)
+	l.storage.Set(key, l.buffer)
+}
+
+func scanPrefix[T any](l *Ledger, format wire.Format[T], prefix byte, visit func(key []byte, value *T)) {
+	l.storage.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, data []byte) bool {
+		visit(key[1:], decodeValue(format, data))
+		return true
+	})
+}
+
+// deleteRange deletes the keys in [start, end).
+func (l *Ledger) deleteRange(start, end []byte) {
+	var keys []string
+	l.storage.Scan(start, end, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	})
+	for _, key := range keys {
+		l.storage.Delete([]byte(key))
+	}
+}

@@ -1,0 +1,146 @@
+package machine
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// CorruptionError is the panic value for a stored value that does not decode.
+type CorruptionError struct{ Cause error }
+
+func (e CorruptionError) Error() string { return "stored data is corrupt: " + e.Cause.Error() }
+func (e CorruptionError) Unwrap() error { return e.Cause }
+
+// Env is what all state machines of one device share.
+type Env struct {
+	Host    Host
+	Storage Storage
+	Tuning  Tuning
+	Random  *rand.Rand
+	Logger  *slog.Logger
+
+	// Only package membership writes the following fields.
+	Self        *model.Member   // the current incarnation
+	View        *placement.View // nil before the first view
+	SelfIndex   int             // index of this device in View, whichever incarnation is listed, or -1
+	IsMember    bool            // View lists the current incarnation
+	IsSealed    bool            // this device has accepted a successor of View (V3)
+	MemberSince model.Epoch     // the first epoch in which this process was a member, or 0
+	QuorumUntil time.Duration   // until then a majority is assumed to be reachable
+
+	// RoundTrip estimates the round trip to an arbitrary member.
+	RoundTrip Estimator
+
+	timers     timerQueue
+	timerCount uint64
+	lastID     uint64
+	local      []wire.Envelope
+	// held has one list of outputs per unfinished Fence, oldest first.
+	held [][]func()
+}
+
+// Now returns the host's monotonic time.
+func (e *Env) Now() time.Duration { return e.Host.Now() }
+
+// HasMajority reports whether this device is a member that recently saw evidence of a quorum.
+func (e *Env) HasMajority() bool { return e.IsMember && e.Now() < e.QuorumUntil }
+
+// AllocateID returns increasing request IDs. They start at a random number, so
+// that a reply to an earlier process matches no request of this one.
+func (e *Env) AllocateID() uint64 {
+	if e.lastID == 0 {
+		e.lastID = e.Random.Uint64() >> 2
+	}
+	e.lastID++
+	return e.lastID
+}
+
+// DrawDuration returns a uniformly random duration in [0, limit].
+func (e *Env) DrawDuration(limit time.Duration) time.Duration {
+	return time.Duration(e.Random.Int64N(int64(limit) + 1))
+}
+
+// Fence holds all later output until the writes so far are durable. It is how
+// views, view votes and coverage are "on disk before they are used": the state
+// machines go on at once, but nobody can observe that before the sync.
+func (e *Env) Fence() {
+	e.held = append(e.held, nil)
+	e.Storage.Sync(func() {
+		outputs := e.held[0]
+		e.held = e.held[1:]
+		for _, output := range outputs {
+			output()
+		}
+	})
+}
+
+// Emit runs output, which makes state visible outside the state machines, once all fences have passed.
+func (e *Env) Emit(output func()) {
+	if last := len(e.held) - 1; last >= 0 {
+		e.held[last] = append(e.held[last], output)
+	} else {
+		output()
+	}
+}
+
+// Send transmits message, to this device too, once all fences have passed.
+func (e *Env) Send(to *model.Peer, message wire.Message) {
+	envelope := wire.Envelope{Message: message}
+	if e.View != nil {
+		envelope.Epoch, envelope.ViewHash = e.View.Epoch, e.View.GetShortHash()
+	}
+	if len(e.held) == 0 {
+		e.transmit(to, envelope)
+		return
+	}
+	// The host sends under the current incarnation, which must be the one that the message speaks for.
+	sender, heldEnvelope := e.Self, envelope
+	e.Emit(func() {
+		if e.Self.Incarnation == sender.Incarnation {
+			e.transmit(to, heldEnvelope)
+		}
+	})
+}
+
+func (e *Env) transmit(to *model.Peer, envelope wire.Envelope) {
+	if to.Device == e.Self.Device {
+		e.local = append(e.local, envelope)
+	} else {
+		e.Host.Send(to, envelope)
+	}
+}
+
+// SendToGroup sends message to the given positions of group.
+func (e *Env) SendToGroup(group *placement.Group, positions model.GroupMask, message wire.Message) {
+	for position, member := range group.Members {
+		if positions.Contains(position) {
+			e.Send(&member.Peer, message)
+		}
+	}
+}
+
+// RunPending delivers this device's messages to itself and fires the timers that
+// are due, until neither is left. It returns the next deadline.
+func (e *Env) RunPending(deliver func(from *model.Peer, envelope wire.Envelope)) (deadline time.Duration, hasDeadline bool) {
+	for {
+		for index := 0; index < len(e.local); index++ {
+			deliver(&e.Self.Peer, e.local[index])
+		}
+		clear(e.local)
+		e.local = e.local[:0]
+		if len(e.timers) == 0 {
+			return 0, false
+		}
+		timer := e.timers[0]
+		if timer.deadline > e.Now() {
+			return timer.deadline, true
+		}
+		timer.Stop()
+		timer.fire()
+	}
+}

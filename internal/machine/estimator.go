@@ -1,0 +1,47 @@
+package machine
+
+import "time"
+
+const (
+	initialTimeout = 200 * time.Millisecond
+	minTimeoutGap  = 10 * time.Millisecond
+	maxTimeout     = 2 * time.Second
+)
+
+// Estimator derives a retransmission timeout from the smoothed mean and deviation of response times.
+type Estimator struct {
+	mean, deviation, minimum time.Duration
+}
+
+// AddSample records one response time. An outlier at most doubles the timeout.
+func (e *Estimator) AddSample(sample time.Duration) {
+	sample = max(1, min(sample, 2*e.GetTimeout()))
+	if e.mean == 0 {
+		e.mean, e.deviation, e.minimum = sample, sample/4, sample
+		return
+	}
+	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8
+	e.mean += (sample - e.mean) / 8
+	e.minimum = min(e.minimum, sample)
+}
+
+// GetMean returns the smoothed response time, or 0 without samples.
+func (e *Estimator) GetMean() time.Duration { return e.mean }
+
+// GetMinimum returns the lowest response time seen, or 0 without samples.
+func (e *Estimator) GetMinimum() time.Duration { return e.minimum }
+
+// GetTimeout returns the time after which a request is probably lost.
+func (e *Estimator) GetTimeout() time.Duration {
+	if e.mean == 0 {
+		return initialTimeout
+	}
+	return min(maxTimeout, e.mean+max(4*e.deviation, e.mean/4, minTimeoutGap))
+}
+
+// GetBackoff returns the timeout for a request that has been retransmitted retryCount times.
+// The first retry keeps the timeout, because one loss says nothing about congestion.
+func (e *Estimator) GetBackoff(retryCount int) time.Duration {
+	timeout := e.GetTimeout()
+	return max(timeout, min(time.Second, timeout<<min(max(retryCount-1, 0), 7)))
+}

@@ -1,0 +1,66 @@
+// Package machine is the runtime of the protocol's deterministic state machines:
+// the interfaces through which they reach the world, their timers, and the gate
+// that holds their output until the disk has caught up.
+//
+// A driver (the real node or the simulator) calls the state machines from one
+// goroutine. One such call is a step. The driver runs every callback as a step
+// of its own, never from inside the Host method that registered it.
+package machine
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// Storage is an ordered key-value store. Reads see all earlier writes. A crash
+// loses a suffix of the steps since the last completed Sync, each step whole.
+// A driver that cannot read or write must stop the state machines before any
+// further output of the current step leaves the process.
+type Storage interface {
+	// Get returns the value of key, or nil. The caller does not modify it.
+	Get(key []byte) []byte
+	// Set stores a nonempty value. It copies both arguments.
+	Set(key, value []byte)
+	Delete(key []byte)
+	// Scan calls visit for each key in [start, end) in ascending order until it
+	// returns false. The arguments are valid only during the call, and visit
+	// does not write.
+	Scan(start, end []byte, visit func(key, value []byte) bool)
+	// Sync calls done once all earlier writes are durable. Callbacks run in the
+	// order of the Sync calls.
+	Sync(done func())
+}
+
+// Host provides everything but storage.
+type Host interface {
+	// Now returns the time on a monotonic clock with an arbitrary origin.
+	Now() time.Duration
+	// Send transmits envelope without any delivery guarantee, to the process that
+	// currently runs to.Device, even if that is a later incarnation. Both
+	// arguments are immutable. The destination is never this device.
+	Send(to *model.Peer, envelope wire.Envelope)
+
+	// HasBlob reports whether the blob is on the local disk, synced.
+	HasBlob(ref model.BlobRef) bool
+	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
+	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error))
+	// HasDiskSpace reports whether the device can store new jobs.
+	HasDiskSpace() bool
+
+	// Execute runs job, whose blobs are local, in the sandbox. The outcome has all
+	// fields set but Worker and Sequence, and a blob output is stored and synced.
+	// An error means that this device failed, not the job. At most
+	// Member.Workers executions are in progress.
+	Execute(job *model.Job, done func(*model.Outcome, error))
+
+	// OnViewInstalled announces each view, including the stored one at start.
+	OnViewInstalled(view *placement.View)
+	// OnIncarnationChanged announces the incarnation of all later messages.
+	OnIncarnationChanged(incarnation model.Incarnation)
+	// OnDeviceCloned reports that another live process uses this device ID. The
+	// driver restarts the state machines on the same storage as a new device.
+	OnDeviceCloned()
+}

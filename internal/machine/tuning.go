@@ -1,0 +1,77 @@
+package machine
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// Tuning holds the protocol's timings and sizes. None of them affects safety.
+type Tuning struct {
+	// ShardCount is below model.ShardCount only in tests, whose job IDs must then
+	// hash into the first ShardCount shards.
+	ShardCount int
+
+	// HeartbeatInterval is the length of one failure detection round.
+	HeartbeatInterval time.Duration
+	// EvictionTimeout is how long a member may miss rounds that reach a quorum.
+	EvictionTimeout time.Duration
+	// ViewInterval is the least time between two views. Each view change delays the jobs in flight.
+	ViewInterval time.Duration
+	// ViewHistoryLength is the number of decisions kept for lagging devices.
+	ViewHistoryLength int
+	// MaxFlatViewSize is the largest view in which rounds have no relays and each proposer runs its own.
+	MaxFlatViewSize int
+	// BarrierInterval is the least time between two shared barrier rounds.
+	// A write waits half of it on average, and each round costs two datagrams per polled member.
+	BarrierInterval time.Duration
+
+	// LeaseDuration is how long a voter refuses other proposers. The holder renews it at a third.
+	LeaseDuration time.Duration
+	// StragglerTimeouts is how many retransmission timeouts a write waits for the
+	// whole group before it marks the members that have not accepted.
+	StragglerTimeouts float64
+	// PromiseRetention is how long a promise without a record keeps its own table entry.
+	PromiseRetention time.Duration
+
+	// RequestTimeout is how long a client's request may take to prove anything.
+	RequestTimeout time.Duration
+	// SaveDelay is how long a job may run before its spec is written ahead of its outcome.
+	SaveDelay time.Duration
+
+	// RepairPageSize is the number of record bytes in one repair reply.
+	RepairPageSize int
+	// RepairKeyCount is the number of keys that one repair query lists.
+	RepairKeyCount int
+	// HandoverDelay is the time from leaving a group to asking whether the shard may be dropped.
+	HandoverDelay time.Duration
+	// MaxFormerShards is how many shards a device keeps after a handover, in case it re-enters their groups.
+	MaxFormerShards int
+
+	// The faster paths. Each is off until it has been measured against this baseline.
+	HasSingleBallot   bool
+	HasEarlyBarrier   bool
+	HasCarriedBarrier bool
+}
+
+// DefaultTuning returns the values that a node runs with.
+func DefaultTuning() Tuning {
+	return Tuning{
+		ShardCount:        model.ShardCount,
+		HeartbeatInterval: time.Second,
+		EvictionTimeout:   3 * time.Second,
+		ViewInterval:      time.Second,
+		ViewHistoryLength: 256,
+		MaxFlatViewSize:   16,
+		BarrierInterval:   50 * time.Millisecond,
+		LeaseDuration:     3 * time.Second,
+		StragglerTimeouts: 2.2,
+		PromiseRetention:  30 * time.Second,
+		RequestTimeout:    10 * time.Second,
+		SaveDelay:         50 * time.Millisecond,
+		RepairPageSize:    48 << 10,
+		RepairKeyCount:    1024,
+		HandoverDelay:     2 * time.Second,
+		MaxFormerShards:   64,
+	}
+}

@@ -1,0 +1,50 @@
+package model
+
+// ViewChange is the difference between two consecutive views, and the value
+// that the members of the earlier one agree on.
+type ViewChange struct {
+	Removed []DeviceID
+	// Admitted holds new members, and new entries for devices that are already listed.
+	Admitted []*Member
+	Policy   *Policy // nil if unchanged
+	// ResetsPeak makes the new view's size the peak that bounds later shrinking.
+	ResetsPeak bool
+}
+
+// Decision is a decided ViewChange with the closing marks of the epoch that it ends (V3).
+type Decision struct {
+	ParentHash uint64 // short hash of the view that the change applies to
+	Change     *ViewChange
+	Marks      Marks
+	MarksAll   bool // the quorum included restarted votes, so every member is marked (V5)
+}
+
+// Snapshot is a whole view, in the form that is stored and sent.
+type Snapshot struct {
+	Epoch     Epoch
+	Hash      Digest // chained over all changes since the first view
+	GroupSize uint8
+	PeakSize  uint32
+	Members   []*Member // sorted by Device
+	Policy    Policy
+	// Ancestry holds the short hashes of the first views, up to and including the
+	// first with two members. Only there can a restored disk fork the history.
+	Ancestry []uint64
+	// IntervalAges holds Epoch minus the start of each shard's interval. Missing entries are 0.
+	IntervalAges []uint64
+}
+
+// EpochRange is the half-open range [From, To).
+type EpochRange struct{ From, To Epoch }
+
+// PastInterval is the group that a shard had in some closed epochs (C5).
+type PastInterval struct {
+	EpochRange
+	Devices []DeviceID
+}
+
+// Position orders a shard's committed records by age.
+type Position struct {
+	Sequence uint64
+	Key      JobKey
+}

@@ -1,0 +1,61 @@
+// Package mutation lets test builds remove one safety rule at a time, to show
+// that the simulator notices. Without the build tag "mutation", IsRemoved is a
+// constant and the compiler deletes the alternative code.
+package mutation
+
+// Rule is a clause of the protocol.
+type Rule string
+
+func (r Rule) String() string { return string(r) }
+
+// Rules lists every rule that can be removed.
+var Rules []Rule
+
+func defineRule(name string) Rule {
+	Rules = append(Rules, Rule(name))
+	return Rule(name)
+}
+
+// The rules. Each name starts with its label in docs/protocol.md.
+var (
+	ViewVoteIsDurable      = defineRule("V1-vote-is-durable")
+	ViewKeepsAcceptedValue = defineRule("V1-keeps-accepted-value")
+	ViewNeedsMajority      = defineRule("V1-needs-majority")
+	SealStopsBarriers      = defineRule("V3-seal-stops-barriers")
+	RestartedSkipsBarrier  = defineRule("V4-restarted-skips-barrier")
+	RestartedNeedsExtra    = defineRule("V5-restarted-needs-extra-votes")
+	RestartedMarksAll      = defineRule("V5-restarted-marks-all")
+
+	OnlyVotersPromise      = defineRule("J1-only-voters-promise")
+	ContinuesFromHighest   = defineRule("J2-continues-from-highest")
+	AcceptChecksInterval   = defineRule("J3-accept-checks-interval")
+	AcceptChecksPromise    = defineRule("J3-accept-checks-promise")
+	AcceptKeepsHigher      = defineRule("J3-accept-keeps-higher-version")
+	AcceptWaitsForSync     = defineRule("J3-accept-waits-for-sync")
+	WriteNeedsMajority     = defineRule("J4-write-needs-majority")
+	WriteNeedsBarrier      = defineRule("J4-write-needs-barrier")
+	BarrierCarriesMarks    = defineRule("J4-barrier-carries-marks")
+	IntervalEndsBallot     = defineRule("J6-interval-ends-ballot")
+	ResultNeedsSameSpec    = defineRule("J6-result-needs-same-spec")
+	ReadNeedsBarrier       = defineRule("J7-read-needs-barrier")
+	ReadNeedsVoters        = defineRule("J7-read-needs-voters")
+	PendingNeedsSavedFlag  = defineRule("J7-pending-needs-saved-flag")
+	PendingNeedsNoDone     = defineRule("J7-pending-needs-no-done")
+	BarrierNeedsMajority   = defineRule("B1-barrier-needs-majority")
+	RoundStartsAfterAsking = defineRule("B2-round-starts-after-request")
+
+	CoverageNeedsNoMark    = defineRule("C1-coverage-needs-no-mark")
+	CoverageNeedsProcess   = defineRule("C1-coverage-needs-same-process")
+	CoverageIsReadFirst    = defineRule("C2-coverage-is-read-first")
+	TransferChecksSession  = defineRule("C2-transfer-checks-session")
+	MergeNeedsMajority     = defineRule("C3-merge-needs-majority")
+	MergeNeedsExtraSource  = defineRule("C3-restarted-needs-extra-source")
+	MergeSkipsDropped      = defineRule("C3-skips-dropped-copy")
+	MergeCountsOnlyMembers = defineRule("C3-counts-only-group-members")
+	DropNeedsAllVoters     = defineRule("C4-drop-needs-all-voters")
+
+	EarlyBarrierNeedsAll   = defineRule("F2-early-barrier-needs-all")
+	EarlyBarrierIsFresh    = defineRule("F2-early-barrier-is-fresh")
+	SkipBarrierNeedsUnseal = defineRule("F2-skip-needs-unsealed")
+	CarriedNeedsUnsealed   = defineRule("F3-carried-needs-unsealed")
+)

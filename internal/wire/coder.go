@@ -1,0 +1,160 @@
+// Package wire defines the protocol's messages and the binary encoding of
+// messages and stored values.
+//
+// Integers are unsigned varints, lists and strings carry a length, and optional
+// values a presence byte. Each type has one function that both encodes and
+// decodes it, so the two directions cannot disagree.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+var errTruncated = errors.New("unexpected end of data")
+
+// coder appends to data when it encodes and consumes data when it decodes. It
+// never writes through its arguments when it encodes, because they are shared.
+type coder struct {
+	data       []byte
+	isDecoding bool
+	err        error
+}
+
+func (c *coder) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+	c.data = nil
+}
+
+// require rejects decoded data that breaks an invariant of its type.
+func (c *coder) require(isValid bool, invariant string) {
+	if c.isDecoding && !isValid {
+		c.fail(errors.New("invalid value: expected " + invariant))
+	}
+}
+
+type unsigned interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64
+}
+
+func codeUint[T unsigned](c *coder, value *T) {
+	if !c.isDecoding {
+		c.data = binary.AppendUvarint(c.data, uint64(*value))
+		return
+	}
+	decoded, size := binary.Uvarint(c.data)
+	if size <= 0 {
+		c.fail(errTruncated)
+		return
+	}
+	c.data = c.data[size:]
+	*value = T(decoded)
+	c.require(uint64(*value) == decoded, "an integer within the range of its field")
+}
+
+func codeBool(c *coder, value *bool) {
+	var number uint8
+	if *value {
+		number = 1
+	}
+	codeUint(c, &number)
+	if c.isDecoding {
+		c.require(number <= 1, "a boolean")
+		*value = number == 1
+	}
+}
+
+// codeArray codes a byte array whose length both sides know.
+func codeArray(c *coder, array []byte) {
+	switch {
+	case !c.isDecoding:
+		c.data = append(c.data, array...)
+	case len(c.data) < len(array):
+		c.fail(errTruncated)
+	default:
+		c.data = c.data[copy(array, c.data):]
+	}
+}
+
+// codeLength bounds a decoded length by the remaining data, so that memory grows only with the input.
+func codeLength(c *coder, length int) int {
+	number := uint64(length)
+	codeUint(c, &number)
+	if c.isDecoding && number > uint64(len(c.data)) {
+		c.fail(errTruncated)
+		return 0
+	}
+	return int(number)
+}
+
+func codeBytes(c *coder, value *[]byte) {
+	if length := codeLength(c, len(*value)); c.isDecoding && length > 0 {
+		*value = make([]byte, length)
+	}
+	codeArray(c, *value)
+}
+
+func codeString(c *coder, value *string) {
+	length := codeLength(c, len(*value))
+	if c.isDecoding {
+		*value, c.data = string(c.data[:length]), c.data[length:]
+	} else {
+		c.data = append(c.data, *value...)
+	}
+}
+
+func codeList[S ~[]T, T any](c *coder, list *S, codeElement func(*coder, *T)) {
+	length := codeLength(c, len(*list))
+	if c.isDecoding && length > 0 {
+		*list = make(S, 0, min(length, 64))
+	}
+	for index := 0; index < length && c.err == nil; index++ {
+		if c.isDecoding {
+			*list = append(*list, *new(T))
+		}
+		codeElement(c, &(*list)[index])
+	}
+}
+
+// codeRequired codes the target of a pointer that is never nil.
+func codeRequired[T any](c *coder, pointer **T, codeValue func(*coder, *T)) {
+	if c.isDecoding {
+		*pointer = new(T)
+	}
+	codeValue(c, *pointer)
+}
+
+func codeOptional[T any](c *coder, pointer **T, codeValue func(*coder, *T)) {
+	isPresent := *pointer != nil
+	if codeBool(c, &isPresent); isPresent {
+		codeRequired(c, pointer, codeValue)
+	}
+}
+
+// Format is the encoding of one type.
+type Format[T any] struct {
+	name string
+	code func(*coder, *T)
+}
+
+// Append appends the encoding of value to buffer.
+func (f Format[T]) Append(buffer []byte, value *T) []byte {
+	c := coder{data: buffer}
+	f.code(&c, value)
+	return c.data
+}
+
+// Decode parses all of data. The result shares no memory with data.
+func (f Format[T]) Decode(data []byte) (*T, error) {
+	c := coder{data: data, isDecoding: true}
+	value := new(T)
+	f.code(&c, value)
+	c.require(len(c.data) == 0, "no trailing bytes")
+	if c.err != nil {
+		return nil, fmt.Errorf("decode %s of %d bytes: %w", f.name, len(data), c.err)
+	}
+	return value, nil
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"fmt"
+	"reflect"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// Version is the first byte of every envelope.
+const Version = 1
+
+// MaxEnvelopeSize bounds an encoded envelope.
+const MaxEnvelopeSize = 1 << 20
+
+// Message is a pointer to one of this package's message types. It is immutable once sent.
+type Message interface{ code(c *coder) }
+
+// Envelope is a message with the sender's installed view.
+type Envelope struct {
+	Epoch    model.Epoch // 0 if the sender has no view
+	ViewHash uint64
+	Message  Message
+}
+
+// messagePrototypes lists the message types. An index is a type's number on the
+// wire, so new types go at the end.
+var messagePrototypes = []Message{
+	&ViewHint{}, &ViewRequest{}, &ViewDecisions{}, &ViewSnapshot{}, &Join{},
+	&RoundRequest{}, &RoundReply{}, &BarrierRequest{}, &BarrierResult{},
+	&Prepare{}, &Promise{}, &Accept{}, &Accepted{}, &Refusal{}, &Release{}, &Confirm{}, &Committed{},
+	&ReadRequest{}, &ReadReply{},
+	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
+	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
+}
+
+var messageNumbers = func() map[reflect.Type]uint8 {
+	numbers := make(map[reflect.Type]uint8)
+	for number, prototype := range messagePrototypes {
+		numbers[reflect.TypeOf(prototype)] = uint8(number)
+	}
+	return numbers
+}()
+
+var envelopeFormat = Format[Envelope]{"envelope", func(c *coder, envelope *Envelope) {
+	version, number := uint8(Version), messageNumbers[reflect.TypeOf(envelope.Message)]
+	codeUint(c, &version)
+	codeUint(c, &number)
+	if version != Version || int(number) >= len(messagePrototypes) {
+		c.fail(fmt.Errorf("message type %d of wire version %d is unknown; this build has version %d", number, version, Version))
+		return
+	}
+	codeUint(c, &envelope.Epoch)
+	codeUint(c, &envelope.ViewHash)
+	if c.isDecoding {
+		envelope.Message, _ = reflect.New(reflect.TypeOf(messagePrototypes[number]).Elem()).Interface().(Message)
+	}
+	envelope.Message.code(c)
+}}
+
+// AppendEnvelope appends the encoding of envelope to buffer.
+func AppendEnvelope(buffer []byte, envelope Envelope) []byte {
+	return envelopeFormat.Append(buffer, &envelope)
+}
+
+// DecodeEnvelope parses data. The result shares no memory with data.
+func DecodeEnvelope(data []byte) (Envelope, error) {
+	envelope, err := envelopeFormat.Decode(data)
+	if err != nil {
+		return Envelope{}, err
+	}
+	return *envelope, nil
+}
+
+// IsBulk reports whether message should be sent below quorum traffic.
+func IsBulk(message Message) bool {
+	switch message.(type) {
+	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply:
+		return true
+	}
+	return false
+}

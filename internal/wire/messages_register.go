@@ -1,0 +1,155 @@
+package wire
+
+import "cepheid.example/ceres/internal/model"
+
+// Prepare asks for a promise and a lease (J1).
+type Prepare struct {
+	Key    model.JobKey
+	Ballot model.Ballot
+	// Predecessor is the ballot of a lease holder that handed the job to this proposer.
+	Predecessor model.Ballot
+	IsRenewal   bool // the proposer has its lease and needs no record
+}
+
+func (m *Prepare) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeBallot(c, &m.Ballot)
+	codeBallot(c, &m.Predecessor)
+	codeBool(c, &m.IsRenewal)
+}
+
+// Promise grants the Prepare whose ballot has this Round.
+type Promise struct {
+	Key          model.JobKey
+	Round        uint64
+	Record       *model.Record
+	NextSequence uint64
+}
+
+func (m *Promise) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.Round)
+	codeOptional(c, &m.Record, codeRecord)
+	codeUint(c, &m.NextSequence)
+}
+
+// Accept asks a group member to store a record (J3).
+type Accept struct{ Record *model.Record }
+
+func (m *Accept) code(c *coder) { codeRecordPointer(c, &m.Record) }
+
+// Accepted reports that the record with this Round and phase is on disk.
+type Accepted struct {
+	Key     model.JobKey
+	Round   uint64
+	IsDone  bool
+	IsVoter bool
+	// IsUnsealed means that the member accepted in the ballot's epoch, before sealing it.
+	IsUnsealed bool
+}
+
+func (m *Accepted) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.Round)
+	codeBool(c, &m.IsDone)
+	codeBool(c, &m.IsVoter)
+	codeBool(c, &m.IsUnsealed)
+}
+
+// RefusalReason says why a member did not grant a Prepare or an Accept.
+type RefusalReason uint8
+
+// The values of RefusalReason.
+const (
+	RefusedInterval   RefusalReason = iota // the ballot is outside the member's interval
+	RefusedSuperseded                      // a higher ballot is promised
+	RefusedLeased                          // another proposer holds the lease
+	RefusedNotVoter                        // the member has not caught up
+	RefusedNoSpace                         // the member's disk or job table is full
+	RefusedFetching                        // the member is still fetching the record's blobs
+)
+
+// Refusal answers the Prepare or Accept whose ballot has this Round.
+type Refusal struct {
+	Key            model.JobKey
+	Round          uint64
+	Reason         RefusalReason
+	PromisedRound  uint64
+	LeaseMillis    uint32           // for RefusedLeased: the remaining time
+	AwaitedDevices []model.DeviceID // for RefusedNotVoter, if the shard is blocked
+}
+
+func (m *Refusal) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.Round)
+	codeUint(c, &m.Reason)
+	codeUint(c, &m.PromisedRound)
+	codeUint(c, &m.LeaseMillis)
+	codeList(c, &m.AwaitedDevices, codeDevice)
+}
+
+// Release ends a lease early. The promise stays.
+type Release struct {
+	Key    model.JobKey
+	Ballot model.Ballot
+}
+
+func (m *Release) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeBallot(c, &m.Ballot)
+}
+
+// Confirm tells a member that a write of Ballot is confirmed (J5): the Saved
+// write if Receipt is set, and otherwise the Done write.
+type Confirm struct {
+	Key     model.JobKey
+	Ballot  model.Ballot
+	Receipt *model.Receipt
+}
+
+func (m *Confirm) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeBallot(c, &m.Ballot)
+	codeOptional(c, &m.Receipt, codeReceipt)
+}
+
+// Committed carries a committed record, which answers every request about its job.
+type Committed struct{ Record *model.Record }
+
+func (m *Committed) code(c *coder) {
+	codeRecordPointer(c, &m.Record)
+	c.require(m.Record.IsCommitted, "a committed record")
+}
+
+// ReadRequest asks a group member for the state of a job (J7). A member with an
+// uncommitted record also sends Committed when it learns of the commit.
+type ReadRequest struct {
+	Key model.JobKey
+	ID  uint64
+}
+
+func (m *ReadRequest) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.ID)
+}
+
+// ReadReply describes a member's uncommitted record, if any.
+type ReadReply struct {
+	Key            model.JobKey
+	ID             uint64
+	IsVoter        bool
+	Spec           *model.Spec // nil without a record
+	IsDone         bool
+	Receipt        *model.Receipt
+	AwaitedDevices []model.DeviceID
+}
+
+func (m *ReadReply) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.ID)
+	codeBool(c, &m.IsVoter)
+	codeOptional(c, &m.Spec, codeSpec)
+	codeBool(c, &m.IsDone)
+	codeOptional(c, &m.Receipt, codeReceipt)
+	codeList(c, &m.AwaitedDevices, codeDevice)
+}

@@ -1,0 +1,86 @@
+package wire
+
+import "cepheid.example/ceres/internal/model"
+
+// Load is a worker's capacity at the time of sending.
+type Load struct {
+	IsAccepting bool
+	WaitMillis  uint32 // expected time until a new job starts
+}
+
+func codeLoad(c *coder, load *Load) {
+	codeBool(c, &load.IsAccepting)
+	codeUint(c, &load.WaitMillis)
+}
+
+// Dispatch asks a worker to take a job's lease, run it and commit it.
+type Dispatch struct {
+	ID            uint64
+	Job           *model.Job
+	Predecessor   model.Ballot // the sender's lease, which it gives up
+	MaxWaitMillis uint32       // the worker declines if the job would wait longer
+}
+
+func (m *Dispatch) code(c *coder) {
+	codeUint(c, &m.ID)
+	codeRequired(c, &m.Job, codeJob)
+	codeBallot(c, &m.Predecessor)
+	codeUint(c, &m.MaxWaitMillis)
+}
+
+// DispatchPoll asks whether the worker still drives a dispatched job.
+type DispatchPoll struct {
+	Key model.JobKey
+	ID  uint64
+}
+
+func (m *DispatchPoll) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.ID)
+}
+
+// DispatchState is a worker's relation to a dispatched job.
+type DispatchState uint8
+
+// The values of DispatchState.
+const (
+	DispatchDeclined DispatchState = iota
+	DispatchRunning                // the worker drives the job for this dispatch
+	DispatchObserved               // the job was in progress before this dispatch
+)
+
+// DispatchStatus answers Dispatch and DispatchPoll, and announces that the job is saved.
+type DispatchStatus struct {
+	Key     model.JobKey
+	ID      uint64
+	State   DispatchState
+	Load    Load
+	Receipt *model.Receipt // of a write that began after the dispatch
+	Spec    model.Spec     // the spec that Receipt is for
+}
+
+func (m *DispatchStatus) code(c *coder) {
+	codeJobKey(c, &m.Key)
+	codeUint(c, &m.ID)
+	codeUint(c, &m.State)
+	codeLoad(c, &m.Load)
+	if codeOptional(c, &m.Receipt, codeReceipt); m.Receipt != nil {
+		codeSpec(c, &m.Spec)
+	}
+}
+
+// LoadQuery measures a worker's round trip and load.
+type LoadQuery struct{ SentAt uint64 }
+
+func (m *LoadQuery) code(c *coder) { codeUint(c, &m.SentAt) }
+
+// LoadReply answers a LoadQuery.
+type LoadReply struct {
+	SentAt uint64
+	Load   Load
+}
+
+func (m *LoadReply) code(c *coder) {
+	codeUint(c, &m.SentAt)
+	codeLoad(c, &m.Load)
+}

@@ -1,0 +1,156 @@
+package wire
+
+import "cepheid.example/ceres/internal/model"
+
+// ViewHint carries only its envelope, which tells a lagging receiver to fetch views.
+type ViewHint struct{}
+
+func (*ViewHint) code(*coder) {}
+
+// ViewRequest asks for the views after the envelope's epoch.
+type ViewRequest struct{}
+
+func (*ViewRequest) code(*coder) {}
+
+// ViewDecisions holds consecutive decisions; the first one closes epoch From.
+type ViewDecisions struct {
+	From      model.Epoch
+	Decisions []*model.Decision
+}
+
+func (m *ViewDecisions) code(c *coder) {
+	codeUint(c, &m.From)
+	codeList(c, &m.Decisions, func(c *coder, decision **model.Decision) { codeRequired(c, decision, codeDecision) })
+}
+
+// ViewSnapshot answers a ViewRequest that reaches back beyond the retained decisions.
+type ViewSnapshot struct{ Snapshot *model.Snapshot }
+
+func (m *ViewSnapshot) code(c *coder) { codeRequired(c, &m.Snapshot, codeSnapshot) }
+
+// Join asks for Member to be admitted. Its first receiver forwards it to the leader.
+type Join struct {
+	Member *model.Member
+	// Replaces is the incarnation that the view must list for this device, or 0
+	// for none. It keeps a delayed request from displacing a later process.
+	Replaces model.Incarnation
+}
+
+func (m *Join) code(c *coder) {
+	codeMemberPointer(c, &m.Member)
+	codeUint(c, &m.Replaces)
+}
+
+// CallKind is the purpose of a round.
+type CallKind uint8
+
+// The values of CallKind.
+const (
+	CallBarrier   CallKind = iota
+	CallHeartbeat          // a barrier round by the leader that tries to reach every member
+	CallPrepare            // phase 1 of a view change
+	CallAccept             // phase 2 of a view change
+)
+
+// Call is the request that a round delivers to every member.
+type Call struct {
+	Kind      CallKind
+	IsShared  bool // the origin serves other members' barrier requests
+	HasQuorum bool // the origin is a leader whose recent rounds reached a quorum
+	Marks     model.Marks
+	Ballot    model.Ballot
+	Change    *model.ViewChange // for CallAccept
+	// Decision leads to the envelope's epoch. The first rounds of an epoch carry it.
+	Decision *model.Decision
+}
+
+func codeCall(c *coder, call *Call) {
+	codeUint(c, &call.Kind)
+	codeBool(c, &call.IsShared)
+	codeBool(c, &call.HasQuorum)
+	codeMarks(c, &call.Marks)
+	codeBallot(c, &call.Ballot)
+	codeOptional(c, &call.Change, codeViewChange)
+	codeOptional(c, &call.Decision, codeDecision)
+	c.require(call.Kind <= CallAccept && (call.Kind == CallAccept) == (call.Change != nil), "a known call, with a change only to accept")
+}
+
+// RoundRequest delivers a call to one member, which relays it to the members of
+// its subtree in Forward.
+type RoundRequest struct {
+	ID           uint64
+	Origin       uint32 // member index plus 1, or 0 if the origin has left the view
+	Forward      uint64
+	RelayTimeout uint32 // milliseconds
+	Call         *Call
+}
+
+func (m *RoundRequest) code(c *coder) {
+	codeUint(c, &m.ID)
+	codeUint(c, &m.Origin)
+	codeUint(c, &m.Forward)
+	codeUint(c, &m.RelayTimeout)
+	codeRequired(c, &m.Call, codeCall)
+}
+
+// Votes holds sets of members of one subtree, one bit each.
+type Votes struct {
+	Present   uint64
+	Restarted uint64 // answered as a later incarnation than the view lists (V5)
+	Leaving   uint64
+	Confirmed uint64 // recorded the call's marks before sealing (B1)
+	Granted   uint64 // promised or accepted the call's ballot (V1)
+}
+
+// Findings is what the repliers to a round report beyond their votes.
+type Findings struct {
+	// NeedsViewChange is set by a member that holds marks or has sealed the epoch.
+	NeedsViewChange bool
+	Marks           model.Marks // for CallAccept (V3)
+	// Vote holds the highest promised ballot and, for CallPrepare, the highest accepted change.
+	Vote ViewVote
+}
+
+// RoundReply aggregates the replies from one subtree.
+type RoundReply struct {
+	ID       uint64
+	Subtree  uint32
+	Votes    Votes
+	Findings Findings
+}
+
+func (m *RoundReply) code(c *coder) {
+	codeUint(c, &m.ID)
+	codeUint(c, &m.Subtree)
+	codeUint(c, &m.Votes.Present)
+	codeUint(c, &m.Votes.Restarted)
+	codeUint(c, &m.Votes.Leaving)
+	codeUint(c, &m.Votes.Confirmed)
+	codeUint(c, &m.Votes.Granted)
+	codeBool(c, &m.Findings.NeedsViewChange)
+	codeMarks(c, &m.Findings.Marks)
+	codeViewVote(c, &m.Findings.Vote)
+}
+
+// BarrierRequest asks for a barrier. Marks covers all of the sender's unanswered
+// requests, so a result also answers every lower Sequence.
+type BarrierRequest struct {
+	Sequence uint64
+	Marks    model.Marks
+}
+
+func (m *BarrierRequest) code(c *coder) {
+	codeUint(c, &m.Sequence)
+	codeMarks(c, &m.Marks)
+}
+
+// BarrierResult reports that a round begun after request Sequence succeeded in Epoch.
+type BarrierResult struct {
+	Sequence uint64
+	Epoch    model.Epoch
+}
+
+func (m *BarrierResult) code(c *coder) {
+	codeUint(c, &m.Sequence)
+	codeUint(c, &m.Epoch)
+}

@@ -1,0 +1,60 @@
+package wire
+
+import "cepheid.example/ceres/internal/model"
+
+// The formats of stored values. They are part of the disk format: changing one,
+// or any function in values.go, needs a new disk format version and a migration.
+var (
+	RecordFormat       = Format[model.Record]{"record", codeRecord}
+	BlobRefFormat      = Format[model.BlobRef]{"blob reference", codeBlobRef}
+	SequenceFormat     = Format[uint64]{"sequence", codeUint[uint64]}
+	SnapshotFormat     = Format[model.Snapshot]{"view snapshot", codeSnapshot}
+	ViewChangeFormat   = Format[model.ViewChange]{"view change", codeViewChange}
+	DecisionFormat     = Format[model.Decision]{"view decision", codeDecision}
+	ViewVoteFormat     = Format[ViewVote]{"view vote", codeViewVote}
+	ShardStateFormat   = Format[ShardState]{"shard state", codeShardState}
+	ShardSummaryFormat = Format[ShardSummary]{"shard summary", codeShardSummary}
+)
+
+// ViewVote is a member's Paxos acceptor state for the successor of the installed view (V1).
+type ViewVote struct {
+	Promised model.Ballot
+	Accepted model.Ballot
+	Change   *model.ViewChange // the value of Accepted
+}
+
+func codeViewVote(c *coder, vote *ViewVote) {
+	codeBallot(c, &vote.Promised)
+	codeBallot(c, &vote.Accepted)
+	codeOptional(c, &vote.Change, codeViewChange)
+}
+
+// ShardState is what a device knows about the completeness of its copy of a shard.
+type ShardState struct {
+	Coverage model.EpochSet
+	// InSyncSince, if nonzero, extends Coverage by all epochs from this one up to
+	// the stored view's. It lets a view be installed without rewriting every shard (C1).
+	InSyncSince model.Epoch
+	// DroppedBefore is the first epoch after the last drop of this copy (C4).
+	DroppedBefore model.Epoch
+	// Gaps holds the known groups of epochs that are not covered (C5).
+	Gaps []model.PastInterval
+}
+
+func codeShardState(c *coder, state *ShardState) {
+	codeList(c, &state.Coverage, codeEpochRange)
+	codeUint(c, &state.InSyncSince)
+	codeUint(c, &state.DroppedBefore)
+	codeList(c, &state.Gaps, codePastInterval)
+}
+
+// ShardSummary describes all committed records of a shard.
+type ShardSummary struct {
+	NextSequence uint64       // above every Outcome.Sequence
+	Fingerprint  model.JobKey // XOR of all keys
+}
+
+func codeShardSummary(c *coder, summary *ShardSummary) {
+	codeUint(c, &summary.NextSequence)
+	codeJobKey(c, &summary.Fingerprint)
+}

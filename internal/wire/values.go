@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+func codeDevice(c *coder, device *model.DeviceID)  { codeArray(c, device[:]) }
+func codePublicKey(c *coder, key *model.PublicKey) { codeArray(c, key[:]) }
+func codeJobKey(c *coder, key *model.JobKey)       { codeArray(c, key[:]) }
+
+func codeShard(c *coder, shard *model.Shard) {
+	codeUint(c, shard)
+	c.require(*shard < model.ShardCount, "a shard below the shard count")
+}
+
+func codeBallot(c *coder, ballot *model.Ballot) {
+	if codeUint(c, &ballot.Epoch); ballot.Epoch != 0 {
+		codeUint(c, &ballot.Round)
+		codeDevice(c, &ballot.Device)
+		codeUint(c, &ballot.Incarnation)
+	}
+}
+
+func codeBlobRef(c *coder, ref *model.BlobRef) {
+	codeArray(c, ref.Digest[:])
+	codeUint(c, &ref.Size)
+	c.require(ref.Size <= max(model.MaxPayloadSize, model.MaxOutputSize), "a blob within the size limit")
+}
+
+func codeSpec(c *coder, spec *model.Spec) {
+	codeBlobRef(c, &spec.Program)
+	codeBlobRef(c, &spec.Input)
+}
+
+func codeJob(c *coder, job *model.Job) {
+	codeString(c, &job.ID)
+	c.require(model.ValidateJobID(job.ID) == nil, "a valid job ID")
+	codeSpec(c, &job.Spec)
+	codeBytes(c, &job.Input)
+}
+
+func codeOutcome(c *coder, outcome *model.Outcome) {
+	codeUint(c, &outcome.Limit)
+	c.require(outcome.Limit <= model.LimitOutput, "a known limit")
+	codeUint(c, &outcome.ExitCode)
+	codeBlobRef(c, &outcome.OutputRef)
+	codeBytes(c, &outcome.Output)
+	codeBytes(c, &outcome.Stderr)
+	codeUint(c, &outcome.CPUMillis)
+	codeDevice(c, &outcome.Worker)
+	codeArray(c, outcome.ExecutionID[:])
+	codeUint(c, &outcome.Sequence)
+}
+
+func codeReceipt(c *coder, receipt *model.Receipt) {
+	codeUint(c, &receipt.Epoch)
+	codeList(c, &receipt.Group, codeDevice)
+	codeUint(c, &receipt.StoredBy)
+}
+
+func codeRecord(c *coder, record *model.Record) {
+	codeJob(c, &record.Job)
+	codeBallot(c, &record.Ballot)
+	codeOptional(c, &record.Outcome, codeOutcome)
+	codeOptional(c, &record.Receipt, codeReceipt)
+	codeBool(c, &record.IsCommitted)
+	c.require(record.IsDone() || !record.IsCommitted, "an outcome in a committed record")
+}
+
+func codeRecordPointer(c *coder, record **model.Record) { codeRequired(c, record, codeRecord) }
+
+func codeMarks(c *coder, marks *model.Marks) {
+	nextShard := model.Shard(0)
+	codeList(c, marks, func(c *coder, mark *model.Mark) {
+		codeShard(c, &mark.Shard)
+		codeUint(c, &mark.Positions)
+		c.require(mark.Shard >= nextShard, "marks in shard order")
+		nextShard = mark.Shard + 1
+	})
+}
+
+func codeMember(c *coder, member *model.Member) {
+	codeDevice(c, &member.Device)
+	codePublicKey(c, &member.Key)
+	codeUint(c, &member.Incarnation)
+	codeString(c, &member.Address)
+	codeUint(c, &member.Workers)
+	codeUint(c, &member.Speed)
+	codeBool(c, &member.IsAbsent)
+}
+
+func codeMemberPointer(c *coder, member **model.Member) { codeRequired(c, member, codeMember) }
+
+func codePolicy(c *coder, policy *model.Policy) {
+	codeUint(c, &policy.InviteGeneration)
+	codeList(c, &policy.RetainedKeys, codePublicKey)
+	codeList(c, &policy.RevokedKeys, codePublicKey)
+	codeList(c, &policy.AbandonedDevices, codeDevice)
+	codeUint(c, &policy.TrustedBefore)
+}
+
+func codeViewChange(c *coder, change *model.ViewChange) {
+	codeList(c, &change.Removed, codeDevice)
+	codeList(c, &change.Admitted, codeMemberPointer)
+	codeOptional(c, &change.Policy, codePolicy)
+	codeBool(c, &change.ResetsPeak)
+}
+
+func codeDecision(c *coder, decision *model.Decision) {
+	codeUint(c, &decision.ParentHash)
+	codeRequired(c, &decision.Change, codeViewChange)
+	codeMarks(c, &decision.Marks)
+	codeBool(c, &decision.MarksAll)
+}
+
+func codeSnapshot(c *coder, snapshot *model.Snapshot) {
+	codeUint(c, &snapshot.Epoch)
+	codeArray(c, snapshot.Hash[:])
+	codeUint(c, &snapshot.GroupSize)
+	c.require(snapshot.GroupSize >= 1 && snapshot.GroupSize <= model.MaxGroupSize, "a supported group size")
+	codeUint(c, &snapshot.PeakSize)
+	codeList(c, &snapshot.Members, codeMemberPointer)
+	c.require(len(snapshot.Members) > 0 && slices.IsSortedFunc(snapshot.Members, func(left, right *model.Member) int {
+		return left.Device.Compare(right.Device)
+	}), "members in device order")
+	codePolicy(c, &snapshot.Policy)
+	codeList(c, &snapshot.Ancestry, codeUint)
+	codeList(c, &snapshot.IntervalAges, codeUint)
+}
+
+func codeEpochRange(c *coder, epochs *model.EpochRange) {
+	codeUint(c, &epochs.From)
+	codeUint(c, &epochs.To)
+}
+
+func codePastInterval(c *coder, interval *model.PastInterval) {
+	codeEpochRange(c, &interval.EpochRange)
+	codeList(c, &interval.Devices, codeDevice)
+}
+
+func codePosition(c *coder, position *model.Position) {
+	codeUint(c, &position.Sequence)
+	codeJobKey(c, &position.Key)
+}
