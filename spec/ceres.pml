@@ -1,0 +1,138 @@
+/*
+ * One job in one shard: the job register (J1-J4, J7), the barrier with seal and marks (B1, V3) and
+ * catch-up (C1-C3) across view changes, with faster paths 1 and 2. docs/protocol.md states the
+ * rules; README.md in this directory states the abstractions and the bounds.
+ *
+ * Each step is one device handling one request. Any enabled step may be taken next or never, which
+ * covers message delay, loss and reordering, partitions, pauses and crashes.
+ *
+ * Parameters:
+ *   VIEWS, EPOCHS  the sequence of views, each a bit set of devices 0-4, and its length (1 to 3)
+ *   WRITERS        number of ballots; each submits its own spec and computes its own outcome
+ *   READERS        number of reads
+ *   STEPWISE       seals, marks and the parts of a transfer are separate steps, not merged ones
+ *   DONE_ONLY      ballots write no Saved record
+ *   PROPERTIES     the properties that are asserted; all by default
+ *   WITHOUT_*      removes one rule; see check.sh
+ */
+
+#define ONE_OUTCOME    1 /* P2: all confirmed Done writes carry the same outcome. */
+#define ONE_SPEC       2 /* P3: all confirmed writes carry the same spec. */
+#define FRESH_READ     4 /* P1, P2: a read sees each phase that was confirmed before it started. */
+#define NO_STALE_GROUP 8 /* P4: a ballot started after its interval has ended confirms nothing. */
+#ifndef PROPERTIES
+#define PROPERTIES (ONE_OUTCOME | ONE_SPEC | FRESH_READ | NO_STALE_GROUP)
+#endif
+#define checkProperty(property, condition) assert(!((PROPERTIES) & property) || (condition))
+
+/* -DREACH=NAME asserts that the step labelled NAME is never taken, so Spin must find a trace to it. */
+#define FULL_BARRIER  1
+#define EARLY_BARRIER 2
+#define NO_BARRIER    3
+#define C2_COVERAGE   4
+#define C3_COVERAGE   5
+#ifndef REACH
+#define REACH 0
+#endif
+#define reachStep(name) assert(REACH != name)
+
+#define DEVICES    5
+#define GROUP_SIZE 3
+
+/* Sets of devices and of epochs are bit sets. */
+#define bitOf(index)            (1 << (index))
+#define contains(set, index)    (((set) >> (index)) & 1)
+#define countOf(set)            (contains(set, 0) + contains(set, 1) + contains(set, 2) + contains(set, 3) + contains(set, 4))
+#define isMajority(count, set)  (2 * (count) > countOf(set))
+#define epochsBefore(epoch)     (bitOf(epoch) - 1)
+
+/* Options of a selection or a loop: one for each device, or for each epoch. */
+#define forAnyDevice(step)            :: step(0) :: step(1) :: step(2) :: step(3) :: step(4)
+#define forAnyDeviceWith(step, value) :: step(0, value) :: step(1, value) :: step(2, value) :: step(3, value) :: step(4, value)
+#define forAnyEpoch(step)             :: step(0) :: step(1) :: step(2)
+#define forAnyEpochWith(step, value)  :: step(0, value) :: step(1, value) :: step(2, value)
+
+/* A record is stored as its version, ordered by (epoch, writer, phase); 0 means no record. */
+#define SAVED 0
+#define DONE  1
+#ifdef WITHOUT_BALLOT_EPOCH
+#define ballotOf(epoch, writer) ((writer) + 1)
+#else
+#define ballotOf(epoch, writer) ((epoch) * WRITERS + (writer) + 1)
+#endif
+#define versionOf(ballot, phase) (2 * (ballot) + (phase))
+#define writerOf(version)        (((version) / 2 - 1) % WRITERS)
+#define phaseOf(version)         ((version) % 2)
+#define maxOf(left, right)       ((left) > (right) -> (left) : (right))
+
+/* Constant after init. */
+byte view[EPOCHS] = { VIEWS };
+byte group[EPOCHS];
+byte intervalStart[EPOCHS];
+
+/* View agreement (V1) is a single decision, taken once a majority has sealed. */
+byte decidedEpoch;
+byte sealed[EPOCHS];       /* Devices that have sealed the epoch. */
+byte closingMarks[EPOCHS];
+
+typedef Device {
+	byte epoch;             /* Installed view. */
+	byte promise;
+	byte record;
+	byte coverage;          /* Set of closed epochs. */
+	byte marks;             /* Devices marked at this one in decidedEpoch. */
+	byte c3Sources[EPOCHS]  /* Devices merged from after they closed the epoch. */
+};
+Device device[DEVICES];
+
+/* The value of each writer's records. It is fixed when the lease is granted (J2). */
+byte specOf[WRITERS];
+byte outcomeOf[WRITERS];
+
+/* What clients have been told. Only the properties read these. */
+byte confirmedSpec;
+byte confirmedOutcome;
+
+/* Scratch variables that are dead at the end of each deterministic step. */
+hidden byte deviceIndex, epochIndex;
+
+#define isSameInterval(left, right) (intervalStart[left] == intervalStart[right])
+#define isInAnyGroup(d)     contains(group[0] | group[EPOCHS / 2] | group[EPOCHS - 1], d)
+#define isInInterval(d, e)  (contains(group[e], d) && device[d].epoch >= (e) && isSameInterval(device[d].epoch, e))
+#define uncoveredBy(d, end) (epochsBefore(end) & ~device[d].coverage)
+#define isVoter(d)          (uncoveredBy(d, intervalStart[device[d].epoch]) == 0)
+
+#include "views.pml"
+#include "register.pml"
+#include "catchup.pml"
+
+init {
+	byte count;
+	atomic {
+		/* The rendezvous rank of a device is its index. */
+		d_step {
+			for (epochIndex : 0 .. EPOCHS - 1) {
+				for (deviceIndex : 0 .. DEVICES - 1) {
+					if
+					:: countOf(group[epochIndex]) < GROUP_SIZE ->
+						group[epochIndex] = group[epochIndex] | (view[epochIndex] & bitOf(deviceIndex))
+					:: else
+					fi
+				}
+				intervalStart[epochIndex] = (epochIndex > 0 && group[epochIndex] == group[epochIndex - 1] ->
+					intervalStart[epochIndex - 1] : epochIndex)
+			}
+			skip
+		}
+		run changeViews();
+		run catchUp();
+		for (count : 1 .. WRITERS) {
+			run writeJob(count - 1)
+		}
+#if READERS > 0
+		for (count : 1 .. READERS) {
+			run readJob()
+		}
+#endif
+	}
+}
