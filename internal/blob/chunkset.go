@@ -36,3 +36,11 @@ func (s *chunkSet) findFirstNotIn(other *chunkSet) (index int, isFound bool) {
 	}
 	return 0, false
 }
+
+// countNotIn returns the number of indexes that are in s but not in other.
+func (s *chunkSet) countNotIn(other *chunkSet) (count int) {
+	for i, word := range s {
+		count += bits.OnesCount64(word &^ other[i])
+	}
+	return count
+}

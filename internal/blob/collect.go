@@ -53,7 +53,7 @@ func (s *Store) Collect(listReferenced func() map[model.Digest]struct{}, mode Co
 	if mode == CollectAll {
 		gracePeriod, cacheSize = min(gracePeriod, pressureGracePeriod), 0
 	}
-	cutoff := s.getTime().Add(-gracePeriod)
+	cutoff := time.Now().Add(-gracePeriod)
 	for _, digest := range s.listGarbage(listReferenced(), cacheSize) {
 		freedSize += s.deleteEntry(digest, func(current *entry) bool {
 			return current.lastUse.Before(cutoff) && s.pinCounts[digest] == 0
@@ -67,7 +67,7 @@ func (s *Store) Collect(listReferenced func() map[model.Digest]struct{}, mode Co
 func (s *Store) listGarbage(referenced map[model.Digest]struct{}, cacheSize int64) []model.Digest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.getTime()
+	now := time.Now()
 	var garbage, programs []model.Digest
 	for digest, e := range s.entries {
 		switch _, isReferenced := referenced[digest]; {

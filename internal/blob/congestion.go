@@ -13,15 +13,23 @@ const (
 	// targetQueuedChunks is what all uploads of a device together keep in the
 	// bottleneck's queue: 8 ms at 20 Mbit/s.
 	targetQueuedChunks = 16
-	// A queueing delay below minQueueDelay is indistinguishable from noise, and
-	// lets the window grow quickly. Above maxQueueDelay it shrinks on any link.
-	minQueueDelay = 2 * time.Millisecond
-	maxQueueDelay = 25 * time.Millisecond
+	// A queueing delay below minQueueDelay is indistinguishable from noise. After
+	// fastGrowthRounds such rounds the window grows by an eighth per round. Above
+	// maxQueueDelay it shrinks on any link.
+	fastGrowthRounds = 4
+	minQueueDelay    = 2 * time.Millisecond
+	maxQueueDelay    = 15 * time.Millisecond
 	// Loss above maxLossPercent of lossSampleSize chunks is congestion at a buffer
 	// too shallow to show delay. Lower loss is taken to be radio noise.
 	maxLossPercent = 15
 	lossSampleSize = 64
 	lossReduction  = 0.7
+	// Startup ends when startupDelayedChunks consecutive chunks have waited startupQueueDelay.
+	startupQueueDelay    = 12 * time.Millisecond
+	startupDelayedChunks = 16
+	// A window is paced over the round trip divided by the gain.
+	startupPacingGain = 2.0
+	pacingGain        = 1.25
 	// baseDelayLifetime bounds how long a route change is mistaken for a queue.
 	baseDelayLifetime = 10 * time.Second
 
@@ -77,12 +85,14 @@ type delayController struct {
 	queueDelay time.Duration // in the last round
 	// isWindowLimited is set by the sender when the window stops it. Otherwise
 	// the window has not been tested and does not grow.
-	isWindowLimited bool
-	hasLeftStartup  bool
+	isWindowLimited   bool
+	hasLeftStartup    bool
+	delayedChunkCount int // consecutive chunks above startupQueueDelay
 
-	baseDelay     minimumFilter
-	roundMinDelay minimumFilter
-	roundStart    time.Duration
+	baseDelay       minimumFilter
+	roundMinDelay   minimumFilter
+	roundStart      time.Duration
+	emptyRoundCount int // consecutive rounds below minQueueDelay
 
 	ackedCount, lostCount int
 	recoveryStart         time.Duration
@@ -107,7 +117,9 @@ func (c *delayController) setWindow(window float64) {
 }
 
 // restart probes a path that has stopped delivering from the smallest window.
-func (c *delayController) restart() { c.window, c.hasLeftStartup = minWindow, false }
+func (c *delayController) restart() {
+	c.window, c.hasLeftStartup, c.delayedChunkCount = minWindow, false, 0
+}
 
 // resetBaseDelay forgets the delay of the empty path. The caller drains the queue.
 func (c *delayController) resetBaseDelay() {
@@ -118,13 +130,42 @@ func (c *delayController) handleFeedback(f feedback) {
 	c.roundTrip.addSample(max(f.now-f.sentAt, time.Microsecond))
 	c.baseDelay.addSample(f.minDelay)
 	c.roundMinDelay.addSample(f.minDelay)
-	if c.isWindowLimited && !c.hasLeftStartup {
-		c.setWindow(c.window + float64(f.ackedCount))
+	if !c.hasLeftStartup {
+		c.advanceStartup(f)
 	}
 	c.countLoss(f)
 	if f.sentAt >= c.roundStart {
 		c.finishRound(f)
 	}
+}
+
+// advanceStartup doubles the window per round trip until consecutive
+// acknowledgements show a queue. Their chunks were sent with half of the present window.
+func (c *delayController) advanceStartup(f feedback) {
+	if c.getQueueDelay(f.minDelay) < startupQueueDelay {
+		c.delayedChunkCount = 0
+	} else if c.delayedChunkCount += f.ackedCount; c.delayedChunkCount >= startupDelayedChunks {
+		c.setWindow(c.window / 2)
+		c.hasLeftStartup, c.roundStart, c.roundMinDelay = true, f.now, minimumFilter{}
+		return
+	}
+	if c.isWindowLimited {
+		c.setWindow(c.window + float64(f.ackedCount))
+	}
+}
+
+func (c *delayController) getQueueDelay(delay timestamp) time.Duration {
+	return time.Duration(delay-c.baseDelay.value) * time.Microsecond
+}
+
+// getChunkInterval returns the pacing interval, or 0 before the first round trip.
+// Pacing keeps bursts from overflowing a shallow buffer or looking like a queue.
+func (c *delayController) getChunkInterval() time.Duration {
+	gain := pacingGain
+	if !c.hasLeftStartup {
+		gain = startupPacingGain
+	}
+	return time.Duration(float64(c.roundTrip.smoothed) / (c.window * gain))
 }
 
 func (c *delayController) countLoss(f feedback) {
@@ -147,14 +188,15 @@ func (c *delayController) countLoss(f feedback) {
 // finishRound runs once per round trip. The lowest delay of the round excludes
 // jitter and bursts, and leaves the standing queue.
 func (c *delayController) finishRound(f feedback) {
-	c.queueDelay = time.Duration(c.roundMinDelay.value-c.baseDelay.value) * time.Microsecond
+	c.queueDelay = c.getQueueDelay(c.roundMinDelay.value)
 	chunksPerSecond := c.window / (c.roundTrip.minimum + c.queueDelay).Seconds()
 	target := min(targetQueuedChunks/float64(f.flowCount), chunksPerSecond*maxQueueDelay.Seconds())
 	change := (target - chunksPerSecond*c.queueDelay.Seconds()) / 2
-	if c.queueDelay < minQueueDelay {
+	if c.emptyRoundCount++; c.queueDelay >= minQueueDelay {
+		c.emptyRoundCount = 0
+		c.hasLeftStartup = c.hasLeftStartup || change < 0
+	} else if c.emptyRoundCount >= fastGrowthRounds {
 		change = max(change, c.window/8)
-	} else if change < 0 {
-		c.hasLeftStartup = true
 	}
 	if change < 0 || c.isWindowLimited {
 		c.setWindow(c.window + change)

@@ -227,7 +227,7 @@ func (s *sourceSelector) describeUpstream(reply *status, requester model.DeviceI
 	if upstreamState != stateAbsent {
 		reply.path = append(reply.path, s.current.status.path...)
 	}
-	reply.isRerouting = s.isSlow
+	reply.isRerouting = s.isSlow && s.failedTrialCount == 0
 	switch {
 	case slices.Contains(reply.path, abbreviateDevice(requester)) || len(reply.path) > maxPathLength:
 		reply.state, reply.path = stateAbsent, nil

@@ -48,7 +48,6 @@ type Store struct {
 	blobDirectory      string
 	temporaryDirectory string
 	options            StoreOptions
-	getTime            func() time.Time
 
 	// renameMutex makes each change of a directory entry atomic with the change of
 	// its index entry. It precedes mutex, which is never held during a system call.
@@ -82,7 +81,6 @@ func OpenStore(directory string, options StoreOptions) (*Store, error) {
 		blobDirectory:      filepath.Join(directory, blobDirectoryName),
 		temporaryDirectory: filepath.Join(directory, temporaryDirectoryName),
 		options:            options,
-		getTime:            time.Now,
 		entries:            map[model.Digest]*entry{},
 		pinCounts:          map[model.Digest]int{},
 	}
@@ -116,7 +114,7 @@ func (s *Store) loadIndex() error {
 			return err
 		}
 		size := uint32(min(info.Size(), MaxSize))
-		s.setEntry(model.Digest(digest), &entry{size: size, isProgram: isProgram, lastUse: s.getTime()})
+		s.setEntry(model.Digest(digest), &entry{size: size, isProgram: isProgram, lastUse: time.Now()})
 	}
 	return nil
 }
@@ -147,7 +145,7 @@ func (s *Store) useEntry(digest model.Digest) (found *entry, isSynced bool) {
 	if found == nil {
 		return nil, false
 	}
-	found.lastUse = s.getTime()
+	found.lastUse = time.Now()
 	return found, found.isSynced
 }
 
@@ -265,7 +263,7 @@ func (s *Store) renameFile(path string, ref model.BlobRef, isProgram bool) (*ent
 	if isSynced {
 		return previous, os.Remove(path) // a concurrent call stored the same content
 	}
-	added := &entry{size: ref.Size, isProgram: isProgram, lastUse: s.getTime()}
+	added := &entry{size: ref.Size, isProgram: isProgram, lastUse: time.Now()}
 	if err := os.Rename(path, s.makePath(ref.Digest, added)); err != nil {
 		return nil, err
 	}

@@ -25,8 +25,13 @@ const (
 	uploadTimeout = 2 * time.Second
 	// maxDrainTime bounds the pause in which the bottleneck's queue empties.
 	maxDrainTime = 100 * time.Millisecond
+	// pacingQuantum is the sending time that one burst stands for. It bounds the timer wake-ups.
+	pacingQuantum = 2 * time.Millisecond
 	// acksPerWindow is how often per window the sender asks for an acknowledgement.
 	acksPerWindow = 8
+	// maxForwardingBacklog is the number of chunks by which a slow receiver may trail
+	// its source and still count as keeping up.
+	maxForwardingBacklog = 64
 	// maxBackoffExponent bounds the doubling of the retransmission timeout.
 	maxBackoffExponent = 3
 )
@@ -52,7 +57,8 @@ type upload struct {
 
 	controller         delayController
 	baseDelayExpiresAt time.Duration
-	pausedUntil        time.Duration
+	nextSendTime       time.Duration // set by pacing and by probeBaseDelay
+	isPaced            bool          // has chunks to send at nextSendTime
 	timerStart         time.Duration // of the retransmission timer
 	timeoutCount       int           // consecutive retransmission timeouts
 	chunksSinceAckNow  int
@@ -81,6 +87,10 @@ func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
 		reply.state = stateComplete
 	case d != nil && d.phase == phaseReceiving:
 		d.selector.describeUpstream(&reply, requester.Device)
+		// With a backlog, the requester is limited by its link from this device, whatever happens upstream.
+		if d.target != nil && d.target.stream.present.countNotIn(&message.received) > maxForwardingBacklog {
+			reply.isRerouting = false
+		}
 	}
 	return reply
 }
@@ -196,6 +206,7 @@ func (e *Exchange) serviceUploads() time.Duration {
 			u.handleTimeout(e.now)
 		}
 		var err error
+		u.isPaced = false
 		isSmall := getSizeClass(u.ref) == 0
 		switch {
 		case isSmall && smallCount < maxSendingSmall:
@@ -211,14 +222,13 @@ func (e *Exchange) serviceUploads() time.Duration {
 			i--
 			continue
 		}
-		isPaused := e.now < u.pausedUntil
-		if isPaused {
-			deadline = min(deadline, u.pausedUntil)
+		if u.isPaced {
+			deadline = min(deadline, u.nextSendTime)
 		}
 		deadline = min(deadline, u.expiresAt, u.getRetransmitDeadline())
 		isOpening := u.source != nil && u.source.stream == nil
 		switch {
-		case u.timeoutCount > 1 || len(u.inFlight) == 0 && !isOpening && !isPaused:
+		case u.timeoutCount > 1 || len(u.inFlight) == 0 && !isOpening && !u.isPaced:
 		case isSmall:
 			smallCount++
 			smallInFlight += len(u.inFlight)
@@ -245,17 +255,19 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 		if e.now >= u.baseDelayExpiresAt {
 			e.probeBaseDelay(u)
 		}
-		if len(u.inFlight) >= u.controller.getWindow() {
-			u.controller.isWindowLimited = true
-		}
 		room := min(min(limit, u.controller.getWindow())-len(u.inFlight), maxRunLength, countChunks(source.id.size)-first)
-		if room <= 0 || e.now < u.pausedUntil {
+		u.isPaced = room > 0 && e.now < u.nextSendTime
+		if u.isPaced || room <= 0 {
+			u.controller.isWindowLimited = u.controller.isWindowLimited || len(u.inFlight) >= u.controller.getWindow()/2
 			return nil
 		}
+		interval := u.controller.getChunkInterval()
+		room = min(room, 1+int(pacingQuantum/max(interval, 1)))
 		count := 1
 		for count < room && source.present.has(first+count) && !u.covered.has(first+count) {
 			count++
 		}
+		u.nextSendTime = max(u.nextSendTime, e.now-pacingQuantum) + time.Duration(count)*interval
 		if err := e.sendRun(u, source, first, count); err != nil {
 			return err
 		}
@@ -283,10 +295,10 @@ func (e *Exchange) probeBaseDelay(u *upload) {
 	}
 	for _, other := range e.uploadQueue {
 		if len(other.inFlight) > 0 && getSizeClass(other.ref) == 1 {
-			other.pausedUntil = e.now + drainTime + 2*minQueueDelay
+			other.nextSendTime = e.now + drainTime + 2*minQueueDelay
 		}
 	}
-	u.pausedUntil = e.now + drainTime + minQueueDelay
+	u.nextSendTime = e.now + drainTime + minQueueDelay
 }
 
 // sendRun sends count consecutive chunks, starting at index first.
