@@ -35,6 +35,7 @@ const (
 	CodeTimeout           Code = "timeout"            // 503
 	CodeDiskFull          Code = "disk_full"          // 503
 	CodeOutputUnavailable Code = "output_unavailable" // 503: committed, but no holder of the output answers
+	CodeOutboxFull        Code = "outbox_full"        // 503
 	CodeShuttingDown      Code = "shutting_down"      // 503
 )
 

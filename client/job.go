@@ -7,6 +7,9 @@ type State string
 const (
 	StateSaved     State = "saved"
 	StateCommitted State = "committed"
+	// StateQueued and StateRejected are states of an [OutboxEntry]. Neither is saved.
+	StateQueued   State = "queued"
+	StateRejected State = "rejected"
 )
 
 // Job is what the mesh has confirmed about a job ID.

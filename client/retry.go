@@ -24,7 +24,7 @@ func Retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 		if !IsRetryable(err) {
 			return value, err
 		}
-		if ctx.Err() != nil && previousErr != nil {
+		if previousErr != nil && ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 			return value, previousErr
 		}
 		previousErr = err

@@ -26,6 +26,36 @@ type Status struct {
 	PendingRecords  int      `json:"pending_records"` // uncommitted records on this device
 	ActiveTasks     int      `json:"active_tasks"`    // jobs that this device drives
 	MeshAddress     string   `json:"mesh_address"`
+	Workers         int      `json:"workers"`
+	RunningJobs     int      `json:"running_jobs"`
+	Paused          bool     `json:"paused"`
+	QueuedJobs      int      `json:"queued_jobs"` // in the outbox, not saved
+	FreeDiskBytes   int64    `json:"free_disk_bytes"`
+	UptimeSeconds   int64    `json:"uptime_s"`
+	// Problems lists root causes, the most severe first, without their consequences.
+	Problems []Problem `json:"problems"`
+}
+
+// Severity ranks a problem.
+type Severity string
+
+// The values of Severity.
+const (
+	SeverityError   Severity = "error" // some requests fail or never finish
+	SeverityWarning Severity = "warning"
+)
+
+// Problem is a diagnosed cause of ill health.
+type Problem struct {
+	Code     string   `json:"code"`
+	Severity Severity `json:"severity"`
+	Cause    string   `json:"cause"`
+	Remedy   string   `json:"remedy"`
+}
+
+// Execution is the setting that pauses job execution on a device.
+type Execution struct {
+	Paused bool `json:"paused"`
 }
 
 // Peer is a member of the view.
@@ -65,6 +95,12 @@ func (c *Client) GetView(ctx context.Context) (*View, error) {
 func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
 	_, metrics, err := c.sendRequest(ctx, http.MethodGet, "/metrics", nil)
 	return metrics, err
+}
+
+// SetPaused stops or resumes the start of jobs on the node's device, until the
+// node restarts. A paused device still stores and submits jobs.
+func (c *Client) SetPaused(ctx context.Context, isPaused bool) error {
+	return putJSON(ctx, c, "/v1/execution", Execution{Paused: isPaused})
 }
 
 // SetDropFilter makes the node drop all mesh traffic to destinations (IP:PORT)

@@ -28,6 +28,17 @@ func NewProgram(module []byte) Program {
 	return Program{Digest: model.MakeBlobRef(module).Digest.String(), Module: module}
 }
 
+// BuiltinProgram describes a program that is embedded in the node.
+type BuiltinProgram struct {
+	Name        string `json:"name"`
+	Description string `json:"description"`
+}
+
+// BuiltinProgramList is the body of GET /v1/programs.
+type BuiltinProgramList struct {
+	Builtin []BuiltinProgram `json:"builtin"`
+}
+
 // Submission is a request to run a job.
 type Submission struct {
 	ID      string // 1 to 256 bytes of UTF-8; see GenerateJobID
@@ -55,6 +66,11 @@ func (c *Client) UploadProgram(ctx context.Context, module []byte) (string, erro
 		return "", err
 	}
 	return program.Digest, nil
+}
+
+// InstallBuiltinProgram stores the node's built-in program name as if it had been uploaded.
+func (c *Client) InstallBuiltinProgram(ctx context.Context, name string) (*Program, error) {
+	return requestJSON[Program](ctx, c, http.MethodPost, "/v1/programs?builtin="+url.QueryEscape(name), nil)
 }
 
 // Submit returns the job once it is committed, or saved and submission.Wait has

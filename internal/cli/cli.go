@@ -7,34 +7,90 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
-	"io"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
 
+	"github.com/adrg/xdg"
 	"github.com/alecthomas/kong"
+	kongcompletion "github.com/jotaen/kong-completion"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/embedded"
+	"cepheid.example/ceres/internal/node"
 )
 
-// Console is the standard streams of a command.
-type Console struct {
-	Stdin  io.Reader
-	Stdout io.Writer
-	Stderr io.Writer
-}
-
-// PrintJSON writes value to stdout as one line.
-func (c *Console) PrintJSON(value any) error { return json.NewEncoder(c.Stdout).Encode(value) }
-
 type rootCommand struct {
-	Demo    demoCommand    `cmd:"" help:"Run the example jobs on a local mesh while killing nodes."`
-	Cluster clusterCommand `cmd:"" help:"Run a local mesh until interrupted."`
-	Bench   benchCommand   `cmd:"" help:"Load a mesh and check every answer."`
-	Chaos   chaosCommand   `cmd:"" help:"Inject faults into a local mesh under load and check the promises."`
+	Init initCommand `cmd:"" group:"Set up" help:"Create a mesh and print its invite."`
+	Node nodeCommand `cmd:"" group:"Set up" help:"Run this device."`
+	Web  webCommand  `cmd:"" group:"Set up" help:"Print a sign-in link and QR code for the node's web page."`
+
+	Run      runCommand      `cmd:"" group:"Jobs" help:"Submit a job, wait, and write its output to stdout."`
+	Submit   submitCommand   `cmd:"" group:"Jobs" help:"Submit one job per input, and return once they are saved."`
+	Get      getCommand      `cmd:"" group:"Jobs" help:"Write a job's committed output to stdout."`
+	Outbox   outboxCommand   `cmd:"" group:"Jobs" help:"List the jobs that are queued on this device and not saved."`
+	Check    checkCommand    `cmd:"" group:"Jobs" help:"Run a job locally, without a mesh, and show its use of each limit."`
+	Programs programsCommand `cmd:"" group:"Jobs" help:"List the built-in programs, or print one's sample input."`
+
+	Status statusCommand `cmd:"" group:"Operate" help:"Show this device's health."`
+	Peers  peersCommand  `cmd:"" group:"Operate" help:"List the members of the mesh."`
+	Doctor doctorCommand `cmd:"" group:"Operate" help:"Find the cause of a problem and suggest a remedy."`
+	Pause  pauseCommand  `cmd:"" group:"Operate" help:"Stop running jobs on this device, without leaving the mesh."`
+	Resume resumeCommand `cmd:"" group:"Operate" help:"Run jobs on this device again."`
+
+	Demo    demoCommand    `cmd:"" group:"Try and test" help:"Run the example jobs on a local mesh while killing nodes."`
+	Cluster clusterCommand `cmd:"" group:"Try and test" help:"Run a local mesh until interrupted."`
+	Bench   benchCommand   `cmd:"" group:"Try and test" help:"Load a mesh and check every answer."`
+	Chaos   chaosCommand   `cmd:"" group:"Try and test" help:"Inject faults into a local mesh under load and check the promises."`
+
+	Completion kongcompletion.Completion `cmd:"" help:"Set up tab completion for bash, zsh or fish."`
 }
 
-// Run executes a command line and returns the exit code.
+const description = `Ceres runs WebAssembly jobs on a peer-to-peer mesh, with one committed outcome per job ID.
+
+Start with "ceres demo".
+
+Exit codes: 0 success, 1 other failure, 2 usage error, 3 the job exited nonzero, 4 limit exceeded, 5 not found, 6 unavailable, 7 spec mismatch, 8 pending, 9 queued but not saved.`
+
+func newParser(ctx context.Context, console *Console) *kong.Kong {
+	return kong.Must(&rootCommand{},
+		kong.Name("ceres"),
+		kong.Description(description),
+		kong.Writers(console.Stdout, console.Stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(console),
+		kong.Vars{
+			"default_data_directory": filepath.Join(xdg.DataHome, "ceres"),
+			"default_api_address":    embedded.DefaultAPIAddress,
+			"default_port":           strconv.Itoa(node.DefaultPort),
+			"default_group_size":     strconv.Itoa(node.DefaultGroupSize),
+			"cpu_count":              strconv.Itoa(runtime.NumCPU()),
+		},
+	)
+}
+
+// Run executes a command line and returns the exit code. Help and completion exit the process.
 func Run(ctx context.Context, arguments []string, console *Console) int {
-	parser := kong.Must(&rootCommand{}, kong.BindTo(ctx, (*context.Context)(nil)), kong.Bind(console))
+	parser := newParser(ctx, console)
+	kongcompletion.Register(parser)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
 	command, err := parser.Parse(arguments)
-	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(command.Run())
-	return 0
+	if err != nil {
+		err = newUsageError("%v; see --help", err)
+	} else if err = command.Run(); err == nil {
+		return exitSuccess
+	}
+	console.printNotice("ceres: %s", escapeText(err.Error()))
+	if slices.Contains(arguments, "--json") && !console.hasPrintedJSON {
+		response := describeError(err)
+		_ = console.PrintJSON(client.ErrorResponse{Error: response, Job: response.Job}) // the exit code reports the failure anyway
+	}
+	if ctx.Err() != nil {
+		return exitInterrupted
+	}
+	return chooseExitCode(err)
 }

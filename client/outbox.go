@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// OutboxEntry is a job that only one device stores. It is not saved.
+type OutboxEntry struct {
+	ID string `json:"id"`
+	// State is StateQueued, or StateRejected if the job can never be saved.
+	State  State  `json:"state"`
+	Spec   Spec   `json:"spec"`
+	Reason string `json:"reason,omitempty"` // for StateRejected
+}
+
+// Outbox lists a device's outbox entries, sorted by ID.
+type Outbox struct {
+	Entries []OutboxEntry `json:"entries"`
+}
+
+// Enqueue writes the job to the node's disk. The node submits it as soon as the
+// mesh is available, also after a restart. It ignores submission.Wait.
+func (c *Client) Enqueue(ctx context.Context, submission Submission) (*OutboxEntry, error) {
+	return putSubmission[OutboxEntry](ctx, c, "/v1/outbox/", submission)
+}
+
+// GetOutbox returns the entries that the node has not been able to save.
+func (c *Client) GetOutbox(ctx context.Context) (*Outbox, error) {
+	return requestJSON[Outbox](ctx, c, http.MethodGet, "/v1/outbox", nil)
+}
+
+// RemoveOutboxEntry stops the node from submitting the job. An earlier attempt
+// may already have saved it.
+func (c *Client) RemoveOutboxEntry(ctx context.Context, id string) error {
+	_, _, err := c.sendRequest(ctx, http.MethodDelete, "/v1/outbox/"+escapeJobID(id), nil)
+	return err
+}

@@ -1,0 +1,19 @@
+// Command ceres runs a device of a Ceres compute mesh and submits jobs to it.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"cepheid.example/ceres/internal/cli"
+	"cepheid.example/ceres/internal/sandbox"
+)
+
+func main() {
+	sandbox.RunExecutorIfRequested()
+	ctx, stopCatchingSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stopCatchingSignals) // a second signal kills the process
+	os.Exit(cli.Run(ctx, os.Args[1:], &cli.Console{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
+}

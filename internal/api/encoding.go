@@ -1,0 +1,123 @@
+package api
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+)
+
+// maxJSONRequestSize holds a drop filter with 20,000 addresses.
+const maxJSONRequestSize = 1 << 20
+
+var jsonContentType = []string{"application/json"}
+
+// writeJSON fails only before it has written anything.
+func writeJSON[T any](writer http.ResponseWriter, statusCode int, value T) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	body = append(body, '\n')
+	header := writer.Header()
+	header["Content-Type"] = jsonContentType
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	writer.WriteHeader(statusCode)
+	writer.Write(body)
+	return nil
+}
+
+func decodeJSON[T any](request request) (T, error) {
+	var value T
+	decoder := json.NewDecoder(io.LimitReader(request.Body, maxJSONRequestSize))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&value); err != nil {
+		return value, newError(client.CodeInvalidRequest, "request body is not the expected JSON object of at most %d bytes: %v", maxJSONRequestSize, err)
+	}
+	return value, nil
+}
+
+// parseDuration returns fallback for a missing parameter.
+func parseDuration(query url.Values, name string, fallback time.Duration) (time.Duration, error) {
+	if !query.Has(name) {
+		return fallback, nil
+	}
+	duration, err := time.ParseDuration(query.Get(name))
+	if err != nil || duration < 0 {
+		return 0, newError(client.CodeInvalidRequest, "parameter %s is %q; expected a non-negative duration such as 30s", name, query.Get(name))
+	}
+	return duration, nil
+}
+
+func parseWait(query url.Values) (time.Duration, error) {
+	wait, err := parseDuration(query, "wait", 0)
+	return min(wait, maxWait), err
+}
+
+func parseProgramDigest(query url.Values) (model.Digest, error) {
+	text, hasPrefix := strings.CutPrefix(query.Get("program"), "sha256:")
+	var digest model.Digest
+	if hasPrefix && len(text) == hex.EncodedLen(len(digest)) {
+		if _, err := hex.Decode(digest[:], []byte(text)); err == nil {
+			return digest, nil
+		}
+	}
+	return digest, newError(client.CodeInvalidRequest, "parameter program is %q; expected sha256: and 64 hexadecimal digits, as POST /v1/programs returns", query.Get("program"))
+}
+
+// checkPayloadSize refuses an oversized body before any of it is read.
+func checkPayloadSize(size int64) error {
+	if size > model.MaxPayloadSize {
+		return newError(client.CodeTooLarge, "request body has %d bytes; program plus input is limited to %d", size, model.MaxPayloadSize)
+	}
+	return nil
+}
+
+func formatDeviceIDs(devices []model.DeviceID) []string {
+	ids := make([]string, len(devices))
+	for index, device := range devices {
+		ids[index] = device.String()
+	}
+	return ids
+}
+
+func convertSpec(spec model.Spec) client.Spec {
+	return client.Spec{Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:]), InputSize: int(spec.Input.Size)}
+}
+
+// convertOutcome returns the JSON form of outcome, which is a pure function of
+// it. output holds the output bytes if there are at most client.MaxEmbeddedOutputSize.
+func convertOutcome(outcome *model.Outcome, output []byte) *client.Outcome {
+	converted := &client.Outcome{
+		Kind:         classifyOutcome(outcome),
+		Limit:        outcome.Limit.String(),
+		ExitCode:     outcome.ExitCode,
+		OutputSize:   int(outcome.OutputRef.Size),
+		OutputSHA256: hex.EncodeToString(outcome.OutputRef.Digest[:]),
+		Stderr:       string(outcome.Stderr),
+		Worker:       outcome.Worker.String(),
+		ExecutionID:  hex.EncodeToString(outcome.ExecutionID[:]),
+		CPUMillis:    outcome.CPUMillis,
+	}
+	switch {
+	case outcome.OutputRef.Size == 0:
+		converted.Output = []byte{} // nil and empty must encode alike
+	case outcome.OutputRef.Size <= client.MaxEmbeddedOutputSize:
+		converted.Output = output
+	}
+	return converted
+}
+
+func classifyOutcome(outcome *model.Outcome) client.Kind {
+	if outcome.Limit != model.LimitNone {
+		return client.KindLimitExceeded
+	}
+	return client.KindResult
+}

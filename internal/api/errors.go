@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/outbox"
+)
+
+const (
+	retryAfterSeconds = "1"
+	// maxDiscardSize bounds the unread body that is consumed after an error response.
+	maxDiscardSize = 8 * model.MaxPayloadSize
+	// maxNamedDevices bounds the device IDs in a message; awaited_devices has them all.
+	maxNamedDevices = 7
+)
+
+var statusCodes = map[client.Code]int{
+	client.CodeInvalidRequest:    http.StatusBadRequest,
+	client.CodeInvalidProgram:    http.StatusBadRequest,
+	client.CodeUnauthorized:      http.StatusUnauthorized,
+	client.CodeForbidden:         http.StatusForbidden,
+	client.CodeNotFound:          http.StatusNotFound,
+	client.CodeUnknownPath:       http.StatusNotFound,
+	client.CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
+	client.CodeSpecMismatch:      http.StatusConflict,
+	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
+	client.CodeProgramMissing:    http.StatusUnprocessableEntity,
+	client.CodeOverloaded:        http.StatusTooManyRequests,
+	client.CodeInternal:          http.StatusInternalServerError,
+	client.CodeNotMember:         http.StatusServiceUnavailable,
+	client.CodeNoMajority:        http.StatusServiceUnavailable,
+	client.CodeShardBlocked:      http.StatusServiceUnavailable,
+	client.CodeTimeout:           http.StatusServiceUnavailable,
+	client.CodeDiskFull:          http.StatusServiceUnavailable,
+	client.CodeOutputUnavailable: http.StatusServiceUnavailable,
+	client.CodeOutboxFull:        http.StatusServiceUnavailable,
+	client.CodeShuttingDown:      http.StatusServiceUnavailable,
+}
+
+const (
+	remedyDiskFull    = "free disk space on this device, or submit through another"
+	remedyNoMajority  = "restore the network link or start the missing devices"
+	remedyBlockedJobs = "start or reconnect them; jobs in other shards are not affected"
+)
+
+// errorMappings translates the errors of the device and the outbox.
+var errorMappings = []struct {
+	err    error
+	code   client.Code
+	remedy string
+}{
+	{node.ErrInvalidJobID, client.CodeInvalidRequest, ""},
+	{node.ErrInvalidModule, client.CodeInvalidProgram, ""},
+	{node.ErrTooLarge, client.CodeTooLarge, ""},
+	{node.ErrUnknownProgram, client.CodeProgramMissing, "upload it with POST /v1/programs and repeat the request"},
+	{node.ErrDiskFull, client.CodeDiskFull, remedyDiskFull},
+	{syscall.ENOSPC, client.CodeDiskFull, remedyDiskFull},
+	{node.ErrOutputUnavailable, client.CodeOutputUnavailable, "the job is committed; retry when a device that stores its output is reachable"},
+	{node.ErrClosed, client.CodeShuttingDown, "retry with the same job ID on another node"},
+	{outbox.ErrFull, client.CodeOutboxFull, "it drains when the mesh is available"},
+	{outbox.ErrNotFound, client.CodeNotFound, ""},
+	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
+	{os.ErrDeadlineExceeded, client.CodeTimeout, "the request body did not arrive in time"},
+	{context.Canceled, client.CodeShuttingDown, "this node is stopping; retry with the same job ID on another node"},
+}
+
+func newError(code client.Code, format string, arguments ...any) *client.Error {
+	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func convertError(err error) *client.Error {
+	if response, isResponse := errors.AsType[*client.Error](err); isResponse {
+		return response
+	}
+	for _, mapping := range errorMappings {
+		if errors.Is(err, mapping.err) {
+			return &client.Error{Code: mapping.code, Message: strings.TrimSuffix(err.Error()+"; "+mapping.remedy, "; ")}
+		}
+	}
+	return &client.Error{Code: client.CodeInternal, Message: err.Error()}
+}
+
+// explainUnavailable returns the error for an answer that proves nothing about the job.
+func explainUnavailable(answer *model.Answer) *client.Error {
+	awaited := formatDeviceIDs(answer.AwaitedDevices)
+	var response *client.Error
+	switch answer.Cause {
+	case model.CauseOverloaded:
+		response = newError(client.CodeOverloaded, "this node is overloaded; wait for the Retry-After interval")
+	case model.CauseNotMember:
+		response = newError(client.CodeNotMember, "this device is not a member of the mesh yet; `ceres doctor` shows why")
+	case model.CauseNoMajority:
+		response = newError(client.CodeNoMajority, "this device cannot reach a majority of the mesh%s; %s", describeAwaitedDevices(awaited), remedyNoMajority)
+	case model.CauseShardBlocked:
+		response = newError(client.CodeShardBlocked, "the job's shard is blocked because the devices that hold its state are unreachable%s; %s", describeAwaitedDevices(awaited), remedyBlockedJobs)
+	case model.CauseDiskFull:
+		response = newError(client.CodeDiskFull, "%v; %s", node.ErrDiskFull, remedyDiskFull)
+	default:
+		response = newError(client.CodeTimeout, "the job's group did not answer in time%s", describeAwaitedDevices(awaited))
+	}
+	response.Message += ". The job's state is unknown, and retrying with the same ID is safe"
+	response.AwaitedDevices = awaited
+	return response
+}
+
+func describeAwaitedDevices(devices []string) string {
+	switch {
+	case len(devices) == 0:
+		return ""
+	case len(devices) > maxNamedDevices:
+		return fmt.Sprintf(" (waiting for devices %s and %d more)", strings.Join(devices[:maxNamedDevices], ", "), len(devices)-maxNamedDevices)
+	}
+	return " (waiting for devices " + strings.Join(devices, ", ") + ")"
+}
+
+func (s *Server) writeError(writer http.ResponseWriter, request request, err error) {
+	response := convertError(err)
+	statusCode := statusCodes[response.Code]
+	s.metrics.errors.WithLabelValues(string(response.Code)).Inc()
+	switch statusCode {
+	case http.StatusTooManyRequests:
+		writer.Header().Set("Retry-After", retryAfterSeconds)
+	case http.StatusInternalServerError:
+		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "error", err)
+	}
+	// Closing a socket with unread data resets it, and a client that is still
+	// sending would lose the response. So answer first, then consume the body.
+	controller := http.NewResponseController(writer)
+	shouldDiscard := request.ContentLength != 0 && request.credential.role != roleAnonymous && controller.EnableFullDuplex() == nil
+	if writeJSON(writer, statusCode, client.ErrorResponse{Error: response, Job: response.Job}) == nil && shouldDiscard && controller.Flush() == nil {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardSize)
+	}
+}

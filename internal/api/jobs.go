@@ -1,0 +1,163 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+)
+
+func (s *Server) putJob(writer http.ResponseWriter, request request) error {
+	start := time.Now()
+	job, err := s.submitJob(request)
+	end := time.Now()
+	if err != nil {
+		s.activity.recordRefusal(end)
+		return err
+	}
+	s.activity.recordSubmission(end, job.ID, job.State, end.Sub(start))
+	s.metrics.submissionSeconds[job.State].Observe(end.Sub(start).Seconds())
+	return writeJob(writer, job)
+}
+
+func (s *Server) submitJob(request request) (*client.Job, error) {
+	query := request.URL.Query()
+	program, err := parseProgramDigest(query)
+	if err != nil {
+		return nil, err
+	}
+	wait, err := parseWait(query)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPayloadSize(request.ContentLength); err != nil {
+		return nil, err
+	}
+	answer, spec, err := s.config.Device.Submit(request.Context(), node.Submission{
+		ID: request.jobID, Program: program, Input: request.Body, InputSize: request.ContentLength, Wait: wait,
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Without a receipt, a 202 would claim more than the node can show (P1).
+	if answer.State != model.StateCommitted && (answer.State != model.StateSaved || answer.Receipt == nil) {
+		return nil, explainUnavailable(&answer)
+	}
+	job, err := s.convertAnswer(request.Context(), request.jobID, &answer)
+	if err == nil && answer.Spec != spec {
+		return nil, newSpecMismatch(job, convertSpec(spec))
+	}
+	return job, err
+}
+
+func newSpecMismatch(existing *client.Job, submitted client.Spec) error {
+	difference := "input"
+	if existing.Spec.Program != submitted.Program {
+		difference = "program"
+	}
+	response := newError(client.CodeSpecMismatch, "job ID %q is already %s with a different %s, so this submission was not stored; submit a correction under a new ID", existing.ID, existing.State, difference)
+	response.Job = existing
+	return response
+}
+
+// readJob returns an answer that is saved or committed.
+func (s *Server) readJob(request request) (*model.Answer, error) {
+	wait, err := parseWait(request.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	answer, err := s.config.Device.Get(request.Context(), request.jobID, wait)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.State == model.StateNotFound:
+		return nil, newError(client.CodeNotFound, "job %q was never saved", request.jobID)
+	case answer.State == model.StateUnavailable:
+		return nil, explainUnavailable(&answer)
+	}
+	return &answer, nil
+}
+
+func (s *Server) getJob(writer http.ResponseWriter, request request) error {
+	answer, err := s.readJob(request)
+	if err != nil {
+		return err
+	}
+	return s.writeAnswer(writer, request, answer)
+}
+
+func (s *Server) writeAnswer(writer http.ResponseWriter, request request, answer *model.Answer) error {
+	job, err := s.convertAnswer(request.Context(), request.jobID, answer)
+	if err != nil {
+		return err
+	}
+	return writeJob(writer, job)
+}
+
+func writeJob(writer http.ResponseWriter, job *client.Job) error {
+	if job.State == client.StateCommitted {
+		return writeJSON(writer, http.StatusOK, job)
+	}
+	return writeJSON(writer, http.StatusAccepted, job)
+}
+
+func (s *Server) getOutput(writer http.ResponseWriter, request request) error {
+	answer, err := s.readJob(request)
+	if err != nil {
+		return err
+	}
+	if answer.State != model.StateCommitted {
+		return s.writeAnswer(writer, request, answer)
+	}
+	output, err := s.config.Device.OpenOutput(request.Context(), answer)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	outcome, header := answer.Outcome, writer.Header()
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Content-Length", strconv.Itoa(int(outcome.OutputRef.Size)))
+	header.Set(client.HeaderKind, string(classifyOutcome(outcome)))
+	header.Set(client.HeaderExitCode, strconv.FormatUint(uint64(outcome.ExitCode), 10))
+	if outcome.Limit != model.LimitNone {
+		header.Set(client.HeaderLimit, outcome.Limit.String())
+	}
+	if _, err := io.Copy(writer, output); err != nil {
+		// The status is already sent. Aborting keeps the client from accepting a prefix.
+		panic(http.ErrAbortHandler)
+	}
+	return nil
+}
+
+// convertAnswer returns the JSON form of a saved or committed answer. If it
+// cannot fetch an output that the outcome embeds it fails, because omitting the
+// output would make two reads differ (P2).
+func (s *Server) convertAnswer(ctx context.Context, id string, answer *model.Answer) (*client.Job, error) {
+	job := &client.Job{ID: id, State: client.StateSaved, Spec: convertSpec(answer.Spec)}
+	if answer.State != model.StateCommitted {
+		if receipt := answer.Receipt; receipt != nil {
+			job.Receipt = &client.Receipt{Epoch: uint64(receipt.Epoch), Group: formatDeviceIDs(receipt.Group), StoredBy: formatDeviceIDs(receipt.ListStoredBy())}
+		}
+		return job, nil
+	}
+	output := answer.Outcome.Output
+	if ref := answer.Outcome.OutputRef; !ref.IsInline() && ref.Size <= client.MaxEmbeddedOutputSize {
+		reader, err := s.config.Device.OpenOutput(ctx, answer)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		if output, err = io.ReadAll(reader); err != nil {
+			return nil, fmt.Errorf("%w: %w", node.ErrOutputUnavailable, err)
+		}
+	}
+	job.State, job.Outcome = client.StateCommitted, convertOutcome(answer.Outcome, output)
+	return job, nil
+}

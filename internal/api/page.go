@@ -1,0 +1,87 @@
+package api
+
+import (
+	"embed"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"rsc.io/qr"
+
+	"cepheid.example/ceres/client"
+)
+
+const (
+	defaultSignInLifetime = 12 * time.Hour
+	maxSignInLifetime     = 30 * 24 * time.Hour
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; " +
+		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+)
+
+//go:embed web openapi.yaml
+var assets embed.FS
+
+// pageAssets are static and hold no data, so they need no token: a browser
+// cannot send one before it has loaded the page.
+var pageAssets = map[string]handler{
+	"/":           serveAsset("web/index.html", "text/html; charset=utf-8"),
+	"/style.css":  serveAsset("web/style.css", "text/css; charset=utf-8"),
+	"/icon.svg":   serveAsset("web/icon.svg", "image/svg+xml"),
+	"/page.js":    serveAsset("web/page.js", "text/javascript; charset=utf-8"),
+	"/api.js":     serveAsset("web/api.js", "text/javascript; charset=utf-8"),
+	"/dom.js":     serveAsset("web/dom.js", "text/javascript; charset=utf-8"),
+	"/jobs.js":    serveAsset("web/jobs.js", "text/javascript; charset=utf-8"),
+	"/monitor.js": serveAsset("web/monitor.js", "text/javascript; charset=utf-8"),
+}
+
+func serveAsset(name, contentType string) handler {
+	return func(writer http.ResponseWriter, _ request) error {
+		content, err := assets.ReadFile(name)
+		if err != nil {
+			return err
+		}
+		header := writer.Header()
+		header.Set("Content-Type", contentType)
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-cache")
+		writer.Write(content)
+		return nil
+	}
+}
+
+func (s *Server) postSignIn(writer http.ResponseWriter, request request) error {
+	lifetime, err := parseDuration(request.URL.Query(), "lifetime", defaultSignInLifetime)
+	if err != nil {
+		return err
+	}
+	if lifetime < time.Second || lifetime > maxSignInLifetime {
+		return newError(client.CodeInvalidRequest, "parameter lifetime is %v; expected 1s to %v", lifetime, maxSignInLifetime)
+	}
+	expiresAt := time.Now().Add(lifetime).Truncate(time.Second)
+	if request.credential.role == roleGuest && request.credential.expiresAt.Before(expiresAt) {
+		expiresAt = request.credential.expiresAt // a guest can share its access, but not extend it
+	}
+	host := s.choosePageHost()
+	token := signGuestToken(s.token, expiresAt)
+	// A browser never sends the fragment, so the token stays out of request lines and referrers.
+	link := url.URL{Scheme: "http", Host: net.JoinHostPort(host, strconv.Itoa(s.address.Port)), Path: "/", Fragment: "token=" + token}
+	code, err := qr.Encode(link.String(), qr.M)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, client.SignIn{
+		URL: link.String(), Token: token, ExpiresAt: expiresAt.UTC(),
+		Loopback: host == "localhost" || net.ParseIP(host).IsLoopback(), QRCode: code.PNG(),
+	})
+}
+
+// choosePageHost returns the host at which a neighbouring device reaches this server.
+func (s *Server) choosePageHost() string {
+	if host, _, err := net.SplitHostPort(s.config.Device.GetStatus().Address); err == nil && s.address.IP.IsUnspecified() {
+		return host
+	}
+	return s.address.IP.String()
+}

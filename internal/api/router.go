@@ -1,0 +1,127 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+)
+
+// request is an authenticated request that matched a route.
+type request struct {
+	*http.Request
+	jobID      string // set if the path pattern has {id}
+	credential credential
+}
+
+// A handler either writes a response or returns an error.
+type handler func(writer http.ResponseWriter, request request) error
+
+type route struct {
+	role   role // the least that may call it
+	handle handler
+}
+
+func (s *Server) buildRoutes() map[string]map[string]route {
+	routes := map[string]map[string]route{
+		"/v1/programs":           {"GET": {roleGuest, listPrograms}, "POST": {roleGuest, s.postProgram}},
+		"/v1/jobs/{id}":          {"GET": {roleGuest, s.limitConcurrency(s.getJob)}, "PUT": {roleGuest, s.limitConcurrency(s.putJob)}},
+		"/v1/jobs/{id}/output":   {"GET": {roleGuest, s.limitConcurrency(s.getOutput)}},
+		"/v1/outbox":             {"GET": {roleGuest, s.getOutbox}},
+		"/v1/outbox/{id}":        {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
+		"/v1/status":             {"GET": {roleGuest, s.getStatus}},
+		"/v1/peers":              {"GET": {roleGuest, s.getPeers}},
+		"/v1/activity":           {"GET": {roleGuest, s.getActivity}},
+		"/v1/sign-ins":           {"POST": {roleGuest, s.postSignIn}},
+		"/v1/execution":          {"PUT": {roleOwner, s.putExecution}},
+		"/v1/faults/drop-filter": {"PUT": {roleOwner, s.putDropFilter}},
+		"/v1/openapi.yaml":       {"GET": {roleGuest, serveAsset("openapi.yaml", "application/yaml")}},
+		"/metrics":               {"GET": {roleGuest, s.getMetrics}},
+	}
+	for path, asset := range pageAssets {
+		routes[path] = map[string]route{"GET": {roleAnonymous, asset}}
+	}
+	return routes
+}
+
+// splitPath returns the route pattern of an escaped path and its escaped job ID.
+// It replaces http.ServeMux, which redirects the IDs "." and ".." and does not
+// match the ID "/".
+func splitPath(path string) (pattern, escapedID string) {
+	for _, collection := range [...]struct{ prefix, pattern string }{{"/v1/jobs/", "/v1/jobs/{id}"}, {"/v1/outbox/", "/v1/outbox/{id}"}} {
+		if rest, hasPrefix := strings.CutPrefix(path, collection.prefix); hasPrefix {
+			if index := strings.IndexByte(rest, '/'); index >= 0 {
+				return collection.pattern + rest[index:], rest[:index]
+			}
+			return collection.pattern, rest
+		}
+	}
+	return path, ""
+}
+
+// getEscapedPath returns the path as it was sent. URL.EscapedPath alone would
+// turn %2F into a slash in a path that also has an unescaped non-ASCII byte.
+func getEscapedPath(target *url.URL) string {
+	if target.RawPath != "" {
+		return target.RawPath
+	}
+	return target.EscapedPath()
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	request := request{Request: httpRequest, credential: s.authenticate(httpRequest)}
+	if err := s.dispatchRequest(writer, request); err != nil {
+		s.writeError(writer, request, err)
+	}
+}
+
+func (s *Server) dispatchRequest(writer http.ResponseWriter, request request) error {
+	pattern, escapedID := splitPath(getEscapedPath(request.URL))
+	methods := s.routes[pattern]
+	route, isFound := methods[cmp.Or(methodAliases[request.Method], request.Method)]
+	hasID := strings.Contains(pattern, "{id}")
+	switch {
+	case request.credential.role == roleAnonymous && (!isFound || route.role > roleAnonymous):
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		return newError(client.CodeUnauthorized, "missing, wrong or expired token; send \"Authorization: Bearer TOKEN\" with the content of the node's %s file", client.TokenFileName)
+	case methods == nil && hasID:
+		// Not 404, which a client would read as "this job was never saved".
+		return newError(client.CodeInvalidRequest, "path has an unescaped slash in the job ID; encode it as %%2F")
+	case methods == nil:
+		return newError(client.CodeUnknownPath, "no endpoint has the path %q; GET /v1/openapi.yaml lists them", request.URL.Path)
+	case !isFound:
+		allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+		writer.Header().Set("Allow", allowed)
+		return newError(client.CodeMethodNotAllowed, "%s accepts %s, not %s", pattern, allowed, request.Method)
+	case request.credential.role < route.role:
+		return newError(client.CodeForbidden, "%s %s needs the node's own token, not a guest token", request.Method, pattern)
+	}
+	if hasID {
+		var err error
+		if request.jobID, err = url.PathUnescape(escapedID); err == nil {
+			err = model.ValidateJobID(request.jobID)
+		}
+		if err != nil {
+			return newError(client.CodeInvalidRequest, "%v", err)
+		}
+	}
+	return route.handle(writer, request)
+}
+
+var methodAliases = map[string]string{http.MethodHead: http.MethodGet}
+
+func (s *Server) limitConcurrency(handle handler) handler {
+	return func(writer http.ResponseWriter, request request) error {
+		defer s.jobRequestCount.Add(-1)
+		if s.jobRequestCount.Add(1) > maxJobRequests {
+			writer.Header().Set("Connection", "close")
+			return newError(client.CodeOverloaded, "this node already has %d job requests in progress; retry with the same job ID, later or on another node", maxJobRequests)
+		}
+		return handle(writer, request)
+	}
+}

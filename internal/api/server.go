@@ -1,0 +1,145 @@
+// Package api serves a device's HTTP API, metrics and web page. The JSON types are
+// those of package client, and openapi.yaml describes them.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/outbox"
+)
+
+const (
+	// maxConnections bounds open connections; further ones wait in the listen backlog.
+	maxConnections = 10_000
+	// maxJobRequests bounds concurrent submissions and reads; further ones get 429.
+	maxJobRequests = 4096
+	maxHeaderSize  = 16 << 10
+	// maxWait caps the wait parameter.
+	maxWait = 5 * time.Minute
+
+	headerTimeout = 10 * time.Second
+	// transferTimeout lets 8 MiB cross a link of 0.4 Mbit/s.
+	transferTimeout = 3 * time.Minute
+	idleTimeout     = 90 * time.Second
+	shutdownTimeout = time.Second
+)
+
+// Device is the part of [node.Node] that the API uses.
+type Device interface {
+	outbox.Device
+	Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error)
+	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
+	GetView() node.View
+	SetAcceptingJobs(isAccepting bool)
+	SetDropFilter(filter node.DropFilter) error
+}
+
+// Config holds the settings of a server. All fields but the last are required.
+type Config struct {
+	// DataDirectory receives the token and address files. The caller holds its lock.
+	DataDirectory string
+	ListenAddress string
+	Device        Device
+	Outbox        *outbox.Outbox
+	Logger        *slog.Logger
+	// AllowFaultInjection enables PUT /v1/faults/drop-filter.
+	AllowFaultInjection bool
+}
+
+// Server is a running HTTP server.
+type Server struct {
+	config          Config
+	token           string
+	address         *net.TCPAddr
+	routes          map[string]map[string]route // by path pattern, then method
+	httpServer      *http.Server
+	cancelRequests  context.CancelFunc
+	metrics         *metrics
+	activity        *activityLog
+	jobRequestCount atomic.Int32
+	// outboxSlots bounds the inputs that outbox requests hold in memory.
+	outboxSlots chan struct{}
+}
+
+// Start writes the token file, listens, and writes the address file.
+func Start(config Config) (*Server, error) {
+	token, err := loadOrCreateToken(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("open the API address: %w", err)
+	}
+	s := &Server{
+		config: config, token: token, address: listener.Addr().(*net.TCPAddr),
+		activity: &activityLog{start: time.Now()}, outboxSlots: make(chan struct{}, maxOutboxRequests),
+	}
+	s.routes = s.buildRoutes()
+	s.metrics = newMetrics(s)
+	if err := atomicfile.Write(s.getAddressPath(), []byte(s.GetAddress())); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	baseContext, cancelRequests := context.WithCancel(context.Background())
+	s.cancelRequests = cancelRequests
+	s.httpServer = &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return baseContext },
+		Handler:           s,
+		MaxHeaderBytes:    maxHeaderSize,
+		ReadHeaderTimeout: headerTimeout,
+		// net/http clears this deadline at the end of the body, so it does not limit a wait.
+		ReadTimeout:  transferTimeout,
+		WriteTimeout: transferTimeout + maxWait + transferTimeout,
+		IdleTimeout:  idleTimeout,
+		ErrorLog:     slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := s.httpServer.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+			config.Logger.Error("HTTP server stopped", "error", err)
+		}
+	}()
+	return s, nil
+}
+
+// GetAddress returns the HOST:PORT at which a client on this device reaches the server.
+func (s *Server) GetAddress() string {
+	if s.address.IP.IsUnspecified() {
+		return fmt.Sprintf("127.0.0.1:%d", s.address.Port)
+	}
+	return s.address.String()
+}
+
+// GetToken returns the API token.
+func (s *Server) GetToken() string { return s.token }
+
+func (s *Server) getAddressPath() string {
+	return filepath.Join(s.config.DataDirectory, client.AddressFileName)
+}
+
+// Close removes the address file and stops the server. Waiting requests get 503.
+func (s *Server) Close() error {
+	err := os.Remove(s.getAddressPath())
+	s.cancelRequests()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(ctx) != nil {
+		err = errors.Join(err, s.httpServer.Close())
+	}
+	return err
+}

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"net/http"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+)
+
+func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
+	status := s.config.Device.GetStatus()
+	queuedCount, rejectedCount := s.config.Outbox.CountEntries()
+	blockedShards := make([]int, len(status.BlockedShards))
+	for index, shard := range status.BlockedShards {
+		blockedShards[index] = int(shard)
+	}
+	return writeJSON(writer, http.StatusOK, client.Status{
+		DeviceID:        status.Device.String(),
+		Epoch:           uint64(status.Epoch),
+		MemberCount:     status.MemberCount,
+		Ready:           status.IsReady,
+		HasMajority:     status.HasMajority,
+		BlockedShards:   len(blockedShards),
+		Executions:      status.Executions,
+		Member:          status.IsMember,
+		Leader:          status.IsLeader,
+		HasFork:         status.HasFork,
+		BlockedShardIDs: blockedShards,
+		AwaitedDevices:  formatDeviceIDs(status.AwaitedDevices),
+		HeldShards:      status.HeldShards,
+		UnsyncedShards:  status.UnsyncedShards,
+		PendingRecords:  status.PendingRecords,
+		ActiveTasks:     status.ActiveTasks,
+		MeshAddress:     status.Address,
+		Workers:         status.Workers,
+		RunningJobs:     status.RunningJobs,
+		Paused:          !status.IsAcceptingJobs,
+		QueuedJobs:      queuedCount,
+		FreeDiskBytes:   status.FreeDiskBytes,
+		UptimeSeconds:   int64(status.Uptime.Seconds()),
+		Problems:        diagnoseProblems(&status, s.config.Device.GetView(), queuedCount, rejectedCount),
+	})
+}
+
+func (s *Server) getPeers(writer http.ResponseWriter, _ request) error {
+	view, self := s.config.Device.GetView(), s.config.Device.GetStatus().Device
+	peers := make([]client.Peer, len(view.Members))
+	for index, member := range view.Members {
+		peers[index] = client.Peer{
+			DeviceID: member.Device.String(), Address: member.Address, Workers: int(member.Workers), Speed: int(member.Speed),
+			Absent: member.IsAbsent, Self: member.Device == self,
+		}
+	}
+	return writeJSON(writer, http.StatusOK, client.View{Epoch: uint64(view.Epoch), GroupSize: view.GroupSize, Peers: peers})
+}
+
+func (s *Server) putExecution(writer http.ResponseWriter, request request) error {
+	execution, err := decodeJSON[client.Execution](request)
+	if err != nil {
+		return err
+	}
+	s.config.Device.SetAcceptingJobs(!execution.Paused)
+	s.config.Logger.Info("job execution setting changed", "paused", execution.Paused)
+	return writeJSON(writer, http.StatusOK, execution)
+}
+
+func (s *Server) putDropFilter(writer http.ResponseWriter, request request) error {
+	if !s.config.AllowFaultInjection {
+		return newError(client.CodeForbidden, "fault injection needs a node started with --emulate-link or --fault-injection")
+	}
+	filter, err := decodeJSON[client.DropFilter](request)
+	if err != nil {
+		return err
+	}
+	if err := s.config.Device.SetDropFilter(node.DropFilter{Outgoing: filter.Destinations}); err != nil {
+		return newError(client.CodeInvalidRequest, "%v", err)
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}

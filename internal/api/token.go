@@ -1,0 +1,81 @@
+package api
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/atomicfile"
+)
+
+const (
+	minTokenLength   = 16
+	guestTokenPrefix = "g1."
+	guestMACSize     = 18
+)
+
+type role uint8
+
+const (
+	roleAnonymous role = iota
+	roleGuest
+	roleOwner
+)
+
+type credential struct {
+	role      role
+	expiresAt time.Time // for roleGuest
+}
+
+// loadOrCreateToken keeps the token across restarts. The file has no trailing
+// newline, so that a script can put its content into a header unchanged.
+func loadOrCreateToken(dataDirectory string) (string, error) {
+	path := filepath.Join(dataDirectory, client.TokenFileName)
+	token, err := client.ReadToken(dataDirectory)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		token = rand.Text()
+		return token, atomicfile.Write(path, []byte(token))
+	case err != nil:
+		return "", err
+	case len(token) < minTokenLength:
+		return "", fmt.Errorf("token in %s has %d characters; expected at least %d. Delete the file to generate a new token", path, len(token), minTokenLength)
+	}
+	return token, os.Chmod(path, 0o600)
+}
+
+// signGuestToken derives a guest token from the owner's, so the node stores
+// none, and replacing the token file revokes them all.
+func signGuestToken(ownerToken string, expiresAt time.Time) string {
+	claim := guestTokenPrefix + strconv.FormatInt(expiresAt.Unix(), 10) + "."
+	mac := hmac.New(sha256.New, []byte(ownerToken))
+	mac.Write([]byte(claim))
+	return claim + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:guestMACSize])
+}
+
+func (s *Server) authenticate(request *http.Request) credential {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return credential{}
+	}
+	if hmac.Equal([]byte(token), []byte(s.token)) {
+		return credential{role: roleOwner}
+	}
+	expiry, _, _ := strings.Cut(strings.TrimPrefix(token, guestTokenPrefix), ".")
+	unixSeconds, err := strconv.ParseInt(expiry, 10, 64)
+	expiresAt := time.Unix(unixSeconds, 0)
+	if err != nil || !time.Now().Before(expiresAt) || !hmac.Equal([]byte(token), []byte(signGuestToken(s.token, expiresAt))) {
+		return credential{}
+	}
+	return credential{role: roleGuest, expiresAt: expiresAt}
+}

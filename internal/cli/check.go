@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/sandbox"
+)
+
+type checkCommand struct {
+	programArgument
+	Input string `arg:"" optional:"" help:"The file that becomes the job's stdin; - is this command's stdin. The default is empty."`
+	jsonFlag
+}
+
+func (*checkCommand) Help() string {
+	return `The job runs in the same sandbox as on a mesh. Its output goes to stdout and the report to stderr. Slower devices need more CPU time, so leave a margin.
+
+Examples:
+
+	ceres check tally stock.csv
+	ceres check ./resize.wasm photo.jpg > small.jpg`
+}
+
+// limitUsage compares the use of a resource with its limit.
+type limitUsage struct {
+	Used  int64 `json:"used"`
+	Limit int64 `json:"limit"`
+}
+
+type checkReport struct {
+	Kind         client.Kind `json:"kind"`
+	Limit        string      `json:"limit,omitempty"`
+	ExitCode     uint32      `json:"exit_code"`
+	Output       []byte      `json:"output"`
+	Stderr       string      `json:"stderr"`
+	PayloadBytes limitUsage  `json:"payload_bytes"`
+	CPUMillis    limitUsage  `json:"cpu_ms"`
+	MemoryBytes  limitUsage  `json:"memory_bytes"`
+	OutputBytes  limitUsage  `json:"output_bytes"`
+}
+
+func (c *checkCommand) Run(ctx context.Context, console *Console) error {
+	program, err := c.loadProgram()
+	if err != nil {
+		return err
+	}
+	input, err := readInput(console, c.Input, program)
+	if err != nil {
+		return err
+	}
+	result, err := runLocally(ctx, program.Module, input)
+	if _, isInvalid := errors.AsType[*sandbox.InvalidModuleError](err); isInvalid {
+		return newUsageError("%s: %v", c.Program, err)
+	}
+	if err != nil {
+		return err
+	}
+	report := checkReport{
+		Kind: client.KindResult, Limit: result.Limit.String(), ExitCode: result.ExitCode,
+		Output: append([]byte{}, result.Output...), Stderr: string(result.Stderr),
+		PayloadBytes: limitUsage{int64(len(program.Module) + len(input)), model.MaxPayloadSize},
+		CPUMillis:    limitUsage{result.CPUTime.Milliseconds(), model.MaxCPUTime.Milliseconds()},
+		MemoryBytes:  limitUsage{int64(result.PeakMemory), model.MaxMemorySize},
+		OutputBytes:  limitUsage{int64(len(result.Output)), model.MaxOutputSize},
+	}
+	if result.Limit != model.LimitNone {
+		report.Kind = client.KindLimitExceeded
+	}
+	if c.JSON {
+		err = console.PrintJSON(report)
+	} else {
+		err = errors.Join(writeJobStreams(console, report.Output, report.Stderr), report.printUsage(console))
+	}
+	return errors.Join(err, checkOutcome(&client.Outcome{Kind: report.Kind, Limit: report.Limit, ExitCode: report.ExitCode}))
+}
+
+func (r *checkReport) printUsage(console *Console) error {
+	formatRow := func(name, unit string, usage limitUsage) []string {
+		if name == r.Limit {
+			return []string{name, "exceeded", fmt.Sprintf("of %d %s", usage.Limit, unit)}
+		}
+		return []string{name, fmt.Sprint(usage.Used), fmt.Sprintf("of %d %s", usage.Limit, unit), fmt.Sprintf("%.1f%%", 100*float64(usage.Used)/float64(usage.Limit))}
+	}
+	return (&Console{Stdout: console.Stderr}).printTable([][]string{
+		formatRow("program + input", "bytes", r.PayloadBytes),
+		formatRow("time", "ms of CPU", r.CPUMillis),
+		formatRow("memory", "bytes", r.MemoryBytes),
+		formatRow("output", "bytes", r.OutputBytes),
+	})
+}
+
+// runLocally runs module once in a private sandbox. The result's Output is set for any size.
+func runLocally(ctx context.Context, module, input []byte) (result sandbox.Result, err error) {
+	directory, err := os.MkdirTemp("", "ceres-check-")
+	if err != nil {
+		return result, err
+	}
+	defer os.RemoveAll(directory)
+	request := sandbox.Request{Program: model.MakeBlobRef(module), ProgramPath: filepath.Join(directory, "program.wasm"), Input: input}
+	if err := os.WriteFile(request.ProgramPath, module, 0o600); err != nil {
+		return result, err
+	}
+	pool, err := sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: filepath.Join(directory, "cache")})
+	if err != nil {
+		return result, err
+	}
+	defer pool.Close()
+	if err := pool.Prepare(ctx, request.Program, request.ProgramPath); err != nil {
+		return result, err
+	}
+	if result, err = pool.Run(ctx, request); err == nil && result.OutputPath != "" {
+		result.Output, err = os.ReadFile(result.OutputPath)
+	}
+	return result, err
+}

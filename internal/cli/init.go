@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"cepheid.example/ceres/embedded"
+	"cepheid.example/ceres/internal/model"
+)
+
+type initCommand struct {
+	dataDirectoryFlag
+	GroupSize int `env:"CERES_GROUP_SIZE" default:"${default_group_size}" help:"The number of devices that store each job. It cannot be changed later."`
+	jsonFlag
+}
+
+func (*initCommand) Help() string {
+	return `Run this on one device only: meshes that were created separately never merge. Every other device joins with the invite.
+
+Example:
+
+	(umask 077; ceres init > invite.txt)
+	ceres node`
+}
+
+func (c *initCommand) Validate() error {
+	if c.GroupSize < 1 || c.GroupSize > model.MaxGroupSize {
+		return fmt.Errorf("--group-size is %d; expected 1 to %d", c.GroupSize, model.MaxGroupSize)
+	}
+	return nil
+}
+
+func (c *initCommand) Run(_ context.Context, console *Console) error {
+	invite, err := embedded.CreateMesh(c.DataDirectory, c.GroupSize)
+	if errors.Is(err, embedded.ErrMeshExists) {
+		return newUsageError("%v; start it with `ceres node`, or choose another --data-dir", err)
+	}
+	if err != nil {
+		return err
+	}
+	console.printNotice("Created a new mesh in %s. Start this device with `ceres node`.\n"+
+		"The invite is a secret: other devices join with `ceres node --invite-file FILE`.\n"+
+		"Separate meshes never merge. To join an existing one, use its invite with an empty data directory.", escapeLine(c.DataDirectory))
+	if c.JSON {
+		return console.PrintJSON(map[string]string{"invite": invite})
+	}
+	_, err = fmt.Fprintln(console.Stdout, invite)
+	return err
+}

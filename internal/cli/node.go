@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"cepheid.example/ceres/embedded"
+)
+
+type nodeCommand struct {
+	dataDirectoryFlag
+	InviteFile      string     `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on a device's first start, and harmless later."`
+	Listen          string     `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
+	Advertise       string     `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
+	Peers           []string   `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
+	NoDiscovery     bool       `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
+	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the HTTP API and web page, as HOST:PORT. Port 0 is any free port."`
+	Workers         uint16     `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
+	DiskBudget      uint32     `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size of the data directory in MiB. The default is the whole disk."`
+	Moved           bool       `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
+	CompileCacheDir string     `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
+	LogLevel        slog.Level `env:"CERES_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	LogFormat       string     `env:"CERES_LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
+	EmulateLink     string     `env:"CERES_EMULATE_LINK" placeholder:"SPEC" help:"For tests: shape all outgoing mesh traffic, for example delay=25ms,jitter=5ms,loss=1%,rate=20mbit."`
+	FaultInjection  bool       `env:"CERES_FAULT_INJECTION" hidden:"" help:"For tests: serve the drop filter endpoint."`
+	CPUProfile      string     `env:"CERES_CPU_PROFILE" type:"path" hidden:"" help:"Write a CPU profile to this file."`
+}
+
+func (*nodeCommand) Help() string {
+	return `The node logs to stderr. SIGTERM or Ctrl-C leaves the mesh gracefully.
+
+Examples:
+
+	ceres node                                    # the device that ran init, or any restart
+	ceres node --invite-file invite.txt           # join on the same network
+	ceres node --invite-file invite.txt --peer 10.0.4.17:7420
+	ceres node --api :7421                        # let phones open the web page`
+}
+
+func (c *nodeCommand) Validate() error {
+	if _, _, err := net.SplitHostPort(c.API); err != nil {
+		return fmt.Errorf("--api is %q; expected HOST:PORT", c.API)
+	}
+	return nil
+}
+
+func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
+	logger := c.newLogger(console)
+	running, err := c.startNode(logger)
+	if err != nil {
+		return err
+	}
+	logger.Info("API listening", "url", running.GetClient().GetBaseURL(), "data_directory", c.DataDirectory)
+	select {
+	case <-running.Done():
+	case <-ctx.Done():
+		logger.Info("leaving the mesh")
+		if err := running.Leave(context.WithoutCancel(ctx)); err != nil {
+			logger.Warn("the mesh did not confirm the departure", "error", err)
+		}
+	}
+	return running.Close()
+}
+
+func (c *nodeCommand) newLogger(console *Console) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(console.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(console.Stderr, options))
+}
+
+func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
+	// An unreadable invite matters only if the device turns out to need one: a
+	// service keeps the flag after the operator has deleted the secret.
+	var invite []byte
+	var inviteErr error
+	if c.InviteFile != "" {
+		invite, inviteErr = os.ReadFile(c.InviteFile)
+	}
+	running, err := embedded.Start(embedded.Config{
+		DataDirectory:         c.DataDirectory,
+		Invite:                string(invite),
+		ListenAddress:         c.Listen,
+		AdvertiseAddress:      c.Advertise,
+		APIAddress:            c.API,
+		Peers:                 c.Peers,
+		DisableDiscovery:      c.NoDiscovery,
+		Workers:               int(c.Workers),
+		DiskBudget:            int64(c.DiskBudget) << 20,
+		IsMoved:               c.Moved,
+		CompileCacheDirectory: c.CompileCacheDir,
+		EmulateLink:           c.EmulateLink,
+		AllowFaultInjection:   c.FaultInjection || c.EmulateLink != "",
+		CPUProfilePath:        c.CPUProfile,
+		Logger:                logger,
+	})
+	switch {
+	case errors.Is(err, embedded.ErrInviteRequired) && inviteErr != nil:
+		return nil, newUsageError("%v: %v", err, inviteErr)
+	case errors.Is(err, embedded.ErrInviteRequired):
+		return nil, newUsageError("%v; pass a nonempty --invite-file, or create a mesh with `ceres init`", err)
+	case errors.Is(err, embedded.ErrInvalidConfig):
+		return nil, newUsageError("%v", err)
+	}
+	return running, err
+}

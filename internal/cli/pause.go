@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+
+	"cepheid.example/ceres/client"
+)
+
+type pauseCommand struct{ clientFlags }
+
+func (*pauseCommand) Help() string {
+	return `Running jobs finish, and other devices take the new ones. The device still stores and submits jobs. "ceres resume" or a restart ends the pause.`
+}
+
+func (c *pauseCommand) Run(ctx context.Context, console *Console) error {
+	return setPaused(ctx, console, &c.clientFlags, true)
+}
+
+type resumeCommand struct{ clientFlags }
+
+func (c *resumeCommand) Run(ctx context.Context, console *Console) error {
+	return setPaused(ctx, console, &c.clientFlags, false)
+}
+
+func setPaused(ctx context.Context, console *Console, flags *clientFlags, isPaused bool) error {
+	execution, err := callNode(ctx, flags, func(nodeClient *client.Client, ctx context.Context) (client.Execution, error) {
+		return client.Execution{Paused: isPaused}, nodeClient.SetPaused(ctx, isPaused)
+	})
+	switch {
+	case err != nil:
+		return err
+	case flags.JSON:
+		return console.PrintJSON(execution)
+	case isPaused:
+		console.printNotice("Paused: this device starts no jobs until `ceres resume`.")
+	default:
+		console.printNotice("Resumed: this device runs jobs.")
+	}
+	return nil
+}

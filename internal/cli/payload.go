@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/programs"
+)
+
+// stdinPath stands for standard input in place of a file name.
+const stdinPath = "-"
+
+type programArgument struct {
+	Program string `arg:"" help:"A WASI preview 1 module, or the name of a built-in program."`
+}
+
+// loadProgram prefers a file to the built-in program of the same name.
+func (a *programArgument) loadProgram() (client.Program, error) {
+	if info, err := os.Stat(a.Program); errors.Is(err, os.ErrNotExist) || (err == nil && info.IsDir()) {
+		module, err := programs.Load(a.Program)
+		if err != nil {
+			return client.Program{}, newUsageError("program %q is neither a file nor a built-in program; `ceres programs` lists those", a.Program)
+		}
+		return client.NewProgram(module), nil
+	}
+	module, err := readPayloadFile(a.Program, 0)
+	return client.NewProgram(module), err
+}
+
+// readInput returns the content of path, which may be stdinPath or empty.
+func readInput(console *Console, path string, program client.Program) ([]byte, error) {
+	switch path {
+	case "":
+		return nil, nil
+	case stdinPath:
+		return readPayload(console.Stdin, "standard input", len(program.Module))
+	}
+	return readPayloadFile(path, len(program.Module))
+}
+
+func readPayloadFile(path string, usedSize int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newUsageError("%v", err)
+	}
+	defer file.Close()
+	return readPayload(file, path, usedSize)
+}
+
+// readPayload reads at most what usedSize leaves of the payload limit.
+func readPayload(source io.Reader, name string, usedSize int) ([]byte, error) {
+	maxSize := model.MaxPayloadSize - usedSize
+	content, err := io.ReadAll(io.LimitReader(source, int64(maxSize)+1))
+	switch {
+	case err != nil:
+		return nil, newUsageError("%v", err)
+	case len(content) > maxSize:
+		return nil, newUsageError("%s exceeds %d bytes: program plus input is limited to 8 MiB", name, maxSize)
+	}
+	return content, nil
+}
+
+// jobID is a flag or argument value that is validated while parsing, so that an
+// empty --id is an error and not a request for a generated ID.
+type jobID string
+
+func (id *jobID) UnmarshalText(text []byte) error {
+	*id = jobID(text)
+	return model.ValidateJobID(string(text))
+}

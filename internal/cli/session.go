@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"cepheid.example/ceres/client"
+)
+
+const (
+	// meshRequestTimeout bounds one request, including an 8 MiB upload on a slow link.
+	meshRequestTimeout = 4 * time.Minute
+	// pollDuration is the wait parameter of each request for an outcome.
+	pollDuration = 10 * time.Second
+)
+
+// session is a connection to a node that has answered once.
+type session struct {
+	flags  *meshFlags
+	status *client.Status
+	client atomic.Pointer[client.Client]
+}
+
+// openSession fails at once if the node is down, so that only the mesh's faults are retried.
+func (f *meshFlags) openSession(ctx context.Context) (*session, error) {
+	s := &session{flags: f}
+	var err error
+	s.status, err = callNode(ctx, &f.clientFlags, func(nodeClient *client.Client, ctx context.Context) (*client.Status, error) {
+		s.client.Store(nodeClient)
+		return nodeClient.GetStatus(ctx)
+	})
+	return s, err
+}
+
+// callMesh repeats request while the mesh is unavailable, starting no attempt after timeout.
+func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (T, error)) (T, error) {
+	retryContext, cancelRetries := context.WithTimeout(ctx, timeout)
+	defer cancelRetries()
+	return client.Retry(retryContext, func() (T, error) {
+		ctx, cancel := context.WithTimeout(ctx, meshRequestTimeout)
+		defer cancel()
+		value, err := request(ctx, s.client.Load())
+		// A restarted node may listen on another port.
+		if _, isUnreachable := errors.AsType[*client.ConnectionError](err); isUnreachable {
+			if reopened, err := s.flags.openClient(); err == nil {
+				s.client.Swap(reopened).Close()
+			}
+		}
+		return value, err
+	})
+}
+
+// generateJobID returns a new ID and shows it, so that the user can retry under it.
+func (s *session) generateJobID(console *Console, inputPath string) string {
+	id := client.GenerateJobID(s.status.BlockedShardIDs...)
+	if inputPath == "" {
+		console.printNotice("job ID: %s", id)
+	} else {
+		console.printNotice("job ID: %s (%s)", id, escapeLine(inputPath))
+	}
+	return id
+}
+
+func (s *session) getJob(ctx context.Context, id string, wait time.Duration) (*client.Job, error) {
+	return callMesh(ctx, s, s.flags.Timeout+wait, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
+		return nodeClient.GetJob(ctx, id, wait)
+	})
+}
+
+func (s *session) submitJob(ctx context.Context, submission client.Submission, timeout time.Duration) (*client.Job, error) {
+	return callMesh(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
+		return nodeClient.Submit(ctx, submission)
+	})
+}
+
+// waitForOutcome polls a saved job for as long as the mesh confirms that it is pending.
+func (s *session) waitForOutcome(ctx context.Context, console *Console, job *client.Job) (*client.Job, error) {
+	for job.State != client.StateCommitted {
+		console.printNotice("job %q is saved; waiting for its outcome", job.ID)
+		var err error
+		if job, err = s.getJob(ctx, job.ID, pollDuration); err != nil {
+			return nil, err
+		}
+	}
+	return job, nil
+}

@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"cepheid.example/ceres/client"
+)
+
+type statusCommand struct{ clientFlags }
+
+func (*statusCommand) Help() string {
+	return `Exits 0 whenever the node answers. For an exit code that reflects health, use "ceres doctor".
+
+Example:
+
+	ceres status --json`
+}
+
+func (c *statusCommand) Run(ctx context.Context, console *Console) error {
+	status, err := callNode(ctx, &c.clientFlags, (*client.Client).GetStatus)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return console.PrintJSON(status)
+	}
+	err = console.printTable([][]string{
+		{"device", fmt.Sprintf("%s at %s, up %v", status.DeviceID, status.MeshAddress, time.Duration(status.UptimeSeconds)*time.Second)},
+		{"ready", formatBoolean(status.Ready)},
+		{"majority", formatBoolean(status.HasMajority)},
+		{"members", fmt.Sprintf("%d in epoch %d", status.MemberCount, status.Epoch)},
+		{"shards", fmt.Sprintf("%d held, %d copying, %d blocked", status.HeldShards, status.UnsyncedShards-status.BlockedShards, status.BlockedShards)},
+		{"workers", fmt.Sprintf("%d of %d busy, %d executions", status.RunningJobs, status.Workers, status.Executions)},
+		{"jobs", fmt.Sprintf("%d uncommitted on this device, %d in the outbox", status.PendingRecords, status.QueuedJobs)},
+		{"disk", fmt.Sprintf("%d MiB free", status.FreeDiskBytes>>20)},
+	})
+	printProblems(console, status.Problems)
+	return err
+}
+
+func printProblems(console *Console, problems []client.Problem) {
+	for _, problem := range problems {
+		fmt.Fprintf(console.Stdout, "\n%s: %s\n  remedy: %s\n", problem.Severity, escapeLine(problem.Cause), escapeLine(problem.Remedy))
+	}
+}
+
+func formatBoolean(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}

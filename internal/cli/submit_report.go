@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"cepheid.example/ceres/client"
+)
+
+// submitResult is a line of `ceres submit --json`.
+type submitResult struct {
+	ID   string `json:"id"`
+	File string `json:"file,omitempty"`
+	*client.Job
+	Error *client.Error `json:"error,omitempty"`
+}
+
+// submitReport prints one line per job, and a progress bar below them on a terminal.
+type submitReport struct {
+	console   *Console
+	isJSON    bool
+	itemCount int
+	progress  *mpb.Progress // nil without a bar
+	bar       *mpb.Bar
+	stdout    io.Writer
+
+	mutex         sync.Mutex
+	savedCount    int
+	queuedCount   int
+	mismatchCount int
+	mismatchErr   error // the first
+	otherErr      error // the first
+}
+
+func newSubmitReport(console *Console, itemCount int, isJSON bool) *submitReport {
+	report := &submitReport{console: console, isJSON: isJSON, itemCount: itemCount, stdout: console.Stdout}
+	if itemCount > 1 && !isJSON && isTerminal(console.Stderr) {
+		report.progress = mpb.New(mpb.WithOutput(console.Stderr))
+		report.bar = report.progress.AddBar(int64(itemCount),
+			mpb.PrependDecorators(decor.CountersNoUnit("%d/%d jobs")), mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO)))
+		if isTerminal(console.Stdout) {
+			report.stdout = report.progress
+		}
+	}
+	return report
+}
+
+func (r *submitReport) addResult(item batchItem, job *client.Job, err error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.bar != nil {
+		defer r.bar.Increment()
+	}
+	result := submitResult{ID: item.id, File: item.path, Job: job}
+	if err != nil {
+		result.Error = describeError(err)
+		result.Job = result.Error.Job
+	}
+	var description string
+	switch {
+	case err != nil && result.Error.Code == client.CodeSpecMismatch:
+		r.mismatchCount++
+		r.mismatchErr = cmp.Or(r.mismatchErr, err)
+		description = "mismatch: the ID belongs to a different program or input"
+	case err != nil:
+		r.otherErr = cmp.Or(r.otherErr, err)
+		description = "failed: " + escapeLine(err.Error())
+	case job.State == client.StateQueued:
+		r.queuedCount++
+		description = "queued, not saved"
+	case job.Receipt != nil:
+		r.savedCount++
+		description = fmt.Sprintf("%s in epoch %d by %d of %d devices: %s",
+			job.State, job.Receipt.Epoch, len(job.Receipt.StoredBy), len(job.Receipt.Group), strings.Join(abbreviateDeviceIDs(job.Receipt.StoredBy), " "))
+	default:
+		r.savedCount++
+		description = string(job.State)
+	}
+	if r.isJSON {
+		return r.console.PrintJSON(result)
+	}
+	_, err = fmt.Fprintf(r.stdout, "%s\t%s\n", escapeLine(item.id), description)
+	return err
+}
+
+// finishReport returns the error that sets the exit code. A mismatch ranks first,
+// because repeating the command cannot resolve it.
+func (r *submitReport) finishReport() error {
+	if r.progress != nil {
+		r.progress.Wait()
+	}
+	if r.itemCount > 1 {
+		r.console.printNotice("%d jobs: %d saved, %d queued, %d mismatched, %d failed",
+			r.itemCount, r.savedCount, r.queuedCount, r.mismatchCount, r.itemCount-r.savedCount-r.queuedCount-r.mismatchCount)
+	}
+	err := cmp.Or(r.mismatchErr, r.otherErr)
+	if err == nil && r.queuedCount > 0 {
+		return newExitError(exitQueued, "queued, not saved: the node submits its outbox when the mesh is available; `ceres outbox` lists what is left")
+	}
+	return err
+}
+
+// abbreviateDeviceIDs keeps 32 bits of each ID.
+func abbreviateDeviceIDs(ids []string) []string {
+	abbreviated := make([]string, len(ids))
+	for index, id := range ids {
+		abbreviated[index] = fmt.Sprintf("%.8s", id)
+	}
+	return abbreviated
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"rsc.io/qr"
+
+	"cepheid.example/ceres/client"
+)
+
+// qrQuietZone is the light border, in modules, that the QR standard requires.
+const qrQuietZone = 4
+
+type webCommand struct {
+	Lifetime time.Duration `default:"12h" help:"How long the link is valid."`
+	clientFlags
+}
+
+func (*webCommand) Help() string {
+	return `Whoever opens the link can submit and read jobs through this node until it expires. The page uses plain HTTP, so share it only on a network that you trust.
+
+Example, for a phone that has only a browser:
+
+	ceres node --api :7421 &
+	ceres web`
+}
+
+func (c *webCommand) Run(ctx context.Context, console *Console) error {
+	signIn, err := callNode(ctx, &c.clientFlags, func(nodeClient *client.Client, ctx context.Context) (*client.SignIn, error) {
+		return nodeClient.CreateSignIn(ctx, c.Lifetime)
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return console.PrintJSON(signIn)
+	case signIn.Loopback:
+		console.printNotice("This link works only on the node's own device. For phones, start the node with --api :7421.")
+	default:
+		code, err := qr.Encode(signIn.URL, qr.L)
+		if err != nil {
+			return err
+		}
+		console.printNotice("%sScan the code on the same network. It is valid for %v.", renderQRCode(code), c.Lifetime)
+	}
+	_, err = fmt.Fprintln(console.Stdout, escapeLine(signIn.URL))
+	return err
+}
+
+// renderQRCode draws two rows of modules per line, black on white in any terminal theme.
+func renderQRCode(code *qr.Code) string {
+	blocks := map[[2]bool]string{{false, false}: " ", {true, false}: "▀", {false, true}: "▄", {true, true}: "█"}
+	var text strings.Builder
+	for y := -qrQuietZone; y < code.Size+qrQuietZone; y += 2 {
+		text.WriteString("\x1b[30;107m")
+		for x := -qrQuietZone; x < code.Size+qrQuietZone; x++ {
+			text.WriteString(blocks[[2]bool{code.Black(x, y), code.Black(x, y+1)}])
+		}
+		text.WriteString("\x1b[0m\n")
+	}
+	return text.String()
+}

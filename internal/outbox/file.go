@@ -1,0 +1,76 @@
+package outbox
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// A job file is a one-line JSON header followed by the input. The file's name
+// verifies the ID, and the header's digests verify the input and the program file.
+const (
+	formatVersion = 1
+	maxHeaderSize = 4096
+	jobSuffix     = ".job"
+	programSuffix = ".wasm"
+)
+
+type header struct {
+	Version int
+	ID      string
+	Spec    model.Spec
+}
+
+func formatJobFileName(id string) string {
+	key := model.HashJobID(id)
+	return hex.EncodeToString(key[:]) + jobSuffix
+}
+
+func formatProgramFileName(program model.BlobRef) string {
+	return hex.EncodeToString(program.Digest[:]) + programSuffix
+}
+
+func encodeJobFile(id string, spec model.Spec, input []byte) ([]byte, error) {
+	line, err := json.Marshal(header{Version: formatVersion, ID: id, Spec: spec})
+	return append(append(line, '\n'), input...), err
+}
+
+func decodeHeader(fileName string, content io.Reader) (header, error) {
+	var decoded header
+	line, err := bufio.NewReaderSize(content, maxHeaderSize).ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &decoded)
+	}
+	switch {
+	case err != nil:
+		return header{}, fmt.Errorf("decode header: %w", err)
+	case decoded.Version != formatVersion:
+		return header{}, fmt.Errorf("format version is %d; expected %d", decoded.Version, formatVersion)
+	case formatJobFileName(decoded.ID) != fileName:
+		return header{}, errors.New("job ID does not match the file name")
+	}
+	return decoded, nil
+}
+
+// errCorrupt marks a file that no retry can repair.
+var errCorrupt = errors.New("outbox file is corrupt")
+
+// readBlob returns the last ref.Size bytes of path, if they match ref.
+func readBlob(path string, ref model.BlobRef) (*bytes.Reader, error) {
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	content = content[max(0, int64(len(content))-int64(ref.Size)):]
+	if err != nil || model.MakeBlobRef(content) != ref {
+		return nil, fmt.Errorf("%w: %s is missing or does not match %s", errCorrupt, path, ref.Digest)
+	}
+	return bytes.NewReader(content), nil
+}

@@ -1,0 +1,121 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+)
+
+// maxConcurrentSubmissions also bounds the memory of a flush, at 8 MiB each.
+const maxConcurrentSubmissions = 4
+
+// errMeshUnavailable ends a flush early: the remaining entries would fail too.
+var errMeshUnavailable = errors.New("mesh is unavailable")
+
+// Run submits queued entries until ctx ends. It sets no timer while none is queued.
+func (o *Outbox) Run(ctx context.Context) {
+	for {
+		if o.device.GetStatus().HasMajority {
+			o.flushEntries(ctx)
+		}
+		var retry <-chan time.Time
+		if queuedCount, _ := o.CountEntries(); queuedCount > 0 {
+			retry = time.After(o.retryInterval)
+		}
+		select {
+		case <-retry:
+		case <-o.added:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (o *Outbox) listQueuedEntries() []*Entry {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var queued []*Entry
+	for _, entry := range o.entries {
+		if entry.Rejection == "" {
+			queued = append(queued, entry)
+		}
+	}
+	return queued
+}
+
+func (o *Outbox) flushEntries(ctx context.Context) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSubmissions)
+	for _, entry := range o.listQueuedEntries() {
+		group.Go(func() error { return o.flushEntry(ctx, entry) })
+	}
+	if err := group.Wait(); err != nil {
+		o.logger.Debug("outbox flush interrupted", "error", err)
+	}
+}
+
+func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	answer, err := o.submitEntry(ctx, entry)
+	switch {
+	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrInvalidModule):
+		o.rejectEntry(entry, err.Error())
+	case err != nil:
+		return err
+	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
+		// A blocked or slow shard must not delay the entries of other shards.
+		if answer.Cause != model.CauseShardBlocked && answer.Cause != model.CauseTimeout {
+			return errMeshUnavailable
+		}
+	case answer.Spec != entry.Spec:
+		o.rejectEntry(entry, "the job ID is saved with another program or input")
+	default:
+		o.logger.Info("queued job saved", "job_id", entry.ID)
+		o.diskMutex.Lock()
+		defer o.diskMutex.Unlock()
+		// The entry may have been removed, and its ID queued again, during the submission.
+		if o.entries[entry.ID] == entry {
+			return o.deleteEntry(entry)
+		}
+	}
+	return nil
+}
+
+func (o *Outbox) submitEntry(ctx context.Context, entry *Entry) (model.Answer, error) {
+	answer, err := o.submitInput(ctx, entry)
+	if !errors.Is(err, node.ErrUnknownProgram) {
+		return answer, err
+	}
+	module, err := readBlob(filepath.Join(o.directory, formatProgramFileName(entry.Spec.Program)), entry.Spec.Program)
+	if err != nil {
+		return model.Answer{}, err
+	}
+	if _, err := o.device.PutProgram(ctx, module); err != nil {
+		return model.Answer{}, err
+	}
+	return o.submitInput(ctx, entry)
+}
+
+func (o *Outbox) submitInput(ctx context.Context, entry *Entry) (model.Answer, error) {
+	input, err := readBlob(filepath.Join(o.directory, entry.fileName), entry.Spec.Input)
+	if err != nil {
+		return model.Answer{}, err
+	}
+	answer, _, err := o.device.Submit(ctx, node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, Input: input, InputSize: input.Size()})
+	return answer, err
+}
+
+func (o *Outbox) rejectEntry(entry *Entry, reason string) {
+	o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", reason)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entry.Rejection = reason
+}

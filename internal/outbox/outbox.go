@@ -1,0 +1,268 @@
+// Package outbox keeps jobs on the local disk while the mesh is unavailable, and
+// submits them when it returns.
+//
+// An entry is deleted only after the mesh has confirmed its spec under its ID. A
+// crash between the two repeats the submission, which P3 makes harmless.
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+)
+
+// Bounds of the outbox. Add fails with ErrFull beyond them.
+const (
+	MaxEntryCount = 10_000
+	MaxSize       = 2 << 30 // bytes of inputs and distinct programs
+)
+
+// Errors of the package, for errors.Is.
+var (
+	ErrFull         = errors.New("outbox is full")
+	ErrSpecMismatch = errors.New("job ID is already queued with another program or input")
+	ErrNotFound     = errors.New("job ID is not in the outbox")
+)
+
+// Device is the part of [node.Node] that an outbox uses.
+type Device interface {
+	GetStatus() node.Status
+	OpenProgram(digest model.Digest) (io.ReadCloser, error)
+	PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error)
+	Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error)
+}
+
+// Entry is a job that is not known to be saved.
+type Entry struct {
+	ID   string
+	Spec model.Spec
+	// Rejection is the reason why the job can never be saved. A rejected entry
+	// stays until it is removed, so that its owner learns of it.
+	Rejection string
+	fileName  string
+}
+
+// Outbox is safe for concurrent use.
+type Outbox struct {
+	directory     string
+	device        Device
+	logger        *slog.Logger
+	retryInterval time.Duration
+	added         chan struct{}
+
+	// diskMutex serializes changes to the directory. It is taken before mutex.
+	diskMutex         sync.Mutex
+	programReferences map[model.BlobRef]int
+	size              int64
+
+	// mutex guards Entry.Rejection. Changing entries needs both mutexes, and reading it either.
+	mutex   sync.Mutex
+	entries map[string]*Entry
+}
+
+// Open loads the outbox in directory, which it creates if necessary.
+func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error) {
+	o := &Outbox{
+		directory: directory, device: device, logger: logger, retryInterval: time.Second,
+		added:             make(chan struct{}, 1),
+		programReferences: map[model.BlobRef]int{},
+		entries:           map[string]*Entry{},
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		switch filepath.Ext(file.Name()) {
+		case jobSuffix:
+			err = o.loadEntry(file.Name())
+		case atomicfile.TemporarySuffix:
+			err = os.Remove(filepath.Join(directory, file.Name()))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("load outbox: %w", err)
+		}
+	}
+	return o, nil
+}
+
+func (o *Outbox) loadEntry(fileName string) error {
+	file, err := os.Open(filepath.Join(o.directory, fileName))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoded, err := decodeHeader(fileName, file)
+	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, fileName: fileName}
+	if err != nil {
+		entry.ID, entry.Rejection = fileName, fmt.Sprintf("%v: %s: %v", errCorrupt, file.Name(), err)
+	}
+	o.insertEntry(entry)
+	return nil
+}
+
+func (o *Outbox) insertEntry(entry *Entry) {
+	// A valid file has replaced the corrupt one that was listed under this name.
+	if corrupt := o.entries[entry.fileName]; corrupt != nil && corrupt.fileName == entry.fileName {
+		o.forgetEntry(corrupt)
+	}
+	o.size += o.computeGrowth(entry.Spec)
+	o.programReferences[entry.Spec.Program]++
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.entries[entry.ID] = entry
+}
+
+func (o *Outbox) forgetEntry(entry *Entry) {
+	if o.programReferences[entry.Spec.Program]--; o.programReferences[entry.Spec.Program] == 0 {
+		delete(o.programReferences, entry.Spec.Program)
+	}
+	o.size -= o.computeGrowth(entry.Spec)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delete(o.entries, entry.ID)
+}
+
+// computeGrowth returns the bytes that one more entry with spec would occupy.
+func (o *Outbox) computeGrowth(spec model.Spec) int64 {
+	if o.programReferences[spec.Program] > 0 {
+		return int64(spec.Input.Size)
+	}
+	return int64(spec.Input.Size) + int64(spec.Program.Size)
+}
+
+// Add returns once the job is durable on this device. It is idempotent. With
+// ErrSpecMismatch it returns the entry that holds the ID.
+func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, error) {
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	module, err := o.readProgram(program)
+	if err != nil {
+		return Entry{}, err
+	}
+	if len(module)+len(input) > model.MaxPayloadSize {
+		return Entry{}, fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, len(module)+len(input), model.MaxPayloadSize)
+	}
+	spec := model.Spec{Program: model.BlobRef{Digest: program, Size: uint32(len(module))}, Input: model.MakeBlobRef(input)}
+	entry := &Entry{ID: id, Spec: spec, fileName: formatJobFileName(id)}
+	if existing := o.entries[id]; existing != nil {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if existing.Spec != spec {
+			return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
+		}
+		return *existing, nil
+	}
+	if len(o.entries) >= MaxEntryCount || o.size+o.computeGrowth(spec) > MaxSize {
+		return Entry{}, fmt.Errorf("%w: it holds %d of %d jobs and %d of %d bytes", ErrFull, len(o.entries), MaxEntryCount, o.size, int64(MaxSize))
+	}
+	if !o.device.GetStatus().HasDiskSpace {
+		return Entry{}, node.ErrDiskFull
+	}
+	if err := o.writeFiles(entry, module, input); err != nil {
+		return Entry{}, err
+	}
+	snapshot := *entry
+	o.insertEntry(entry)
+	select {
+	case o.added <- struct{}{}:
+	default:
+	}
+	return snapshot, nil
+}
+
+func (o *Outbox) readProgram(digest model.Digest) ([]byte, error) {
+	program, err := o.device.OpenProgram(digest)
+	if err != nil {
+		return nil, err
+	}
+	defer program.Close()
+	return io.ReadAll(program)
+}
+
+// writeFiles keeps a copy of the module, because the device deletes programs that no saved job uses.
+func (o *Outbox) writeFiles(entry *Entry, module, input []byte) error {
+	if o.programReferences[entry.Spec.Program] == 0 {
+		// The parent holds the name of the outbox directory itself.
+		if err := errors.Join(
+			atomicfile.SyncDirectory(filepath.Dir(o.directory)),
+			atomicfile.Write(filepath.Join(o.directory, formatProgramFileName(entry.Spec.Program)), module),
+		); err != nil {
+			return err
+		}
+	}
+	content, err := encodeJobFile(entry.ID, entry.Spec, input)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(o.directory, entry.fileName), content)
+}
+
+// List returns the entries, sorted by ID.
+func (o *Outbox) List() []Entry {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entries := make([]Entry, 0, len(o.entries))
+	for _, entry := range o.entries {
+		entries = append(entries, *entry)
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.ID, b.ID) })
+	return entries
+}
+
+// CountEntries returns the numbers of entries that wait for the mesh and that were rejected.
+func (o *Outbox) CountEntries() (queuedCount, rejectedCount int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, entry := range o.entries {
+		if entry.Rejection != "" {
+			rejectedCount++
+		}
+	}
+	return len(o.entries) - rejectedCount, rejectedCount
+}
+
+// Remove durably deletes an entry.
+func (o *Outbox) Remove(id string) error {
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	entry := o.entries[id]
+	if entry == nil {
+		return fmt.Errorf("%w: %q", ErrNotFound, id)
+	}
+	return o.deleteEntry(entry)
+}
+
+// deleteEntry needs diskMutex.
+func (o *Outbox) deleteEntry(entry *Entry) error {
+	if err := o.deleteFile(entry.fileName); err != nil {
+		return err
+	}
+	o.forgetEntry(entry)
+	if o.programReferences[entry.Spec.Program] > 0 {
+		return nil
+	}
+	return o.deleteFile(formatProgramFileName(entry.Spec.Program))
+}
+
+func (o *Outbox) deleteFile(name string) error {
+	if err := os.Remove(filepath.Join(o.directory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(o.directory)
+}
