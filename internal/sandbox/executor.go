@@ -1,0 +1,126 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// maxExecutorMemory caps an executor's private writable memory: the compiler,
+// machine code, tables, the guest's call stack and its linear memory.
+const maxExecutorMemory = 320 << 20
+
+// RunExecutorIfRequested serves a Pool and exits if this process was started as
+// an executor. Otherwise it returns at once.
+func RunExecutorIfRequested() {
+	version, isRequested := os.LookupEnv(executorVariable)
+	if !isRequested {
+		return
+	}
+	if err := serveRequests(version, os.Args[1:]); !errors.Is(err, io.EOF) {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// executor is the state of an executor process.
+type executor struct {
+	cache    diskCache
+	programs map[model.Digest]*loadedProgram
+	guest    *guest
+}
+
+func serveRequests(version string, arguments []string) error {
+	if version != protocolVersion || len(arguments) != 2 {
+		return fmt.Errorf("%s is %q, expected %q: the binary changed, so restart the node", executorVariable, version, protocolVersion)
+	}
+	cacheDirectory, outputPath := arguments[0], arguments[1]
+	signal.Ignore(os.Interrupt) // Ctrl-C reaches the whole process group; the parent decides
+	debug.SetMemoryLimit(maxExecutorMemory / 2)
+	if err := confineProcess(); err != nil {
+		return fmt.Errorf("limit the executor to %d bytes of memory: %w", maxExecutorMemory, err)
+	}
+	guest, err := newGuest(outputPath)
+	if err != nil {
+		return err
+	}
+	state := executor{diskCache{cacheDirectory}, map[model.Digest]*loadedProgram{}, guest}
+	stream := frameStream{reader: os.Stdin, writer: os.Stdout}
+	for {
+		request, err := stream.readRequest()
+		if err != nil {
+			return err
+		}
+		response, err := state.handleRequest(&request)
+		if err != nil {
+			response = encodeError(err)
+		}
+		if response.ProcessTime == 0 {
+			response.ProcessTime = readOwnCPUClock()
+		}
+		if err := stream.writeResponse(&response); err != nil {
+			return err
+		}
+		guest.reset() // after the response, where the job does not wait for it
+	}
+}
+
+func (e *executor) handleRequest(request *executorRequest) (response executorResponse, err error) {
+	digest := request.Program.Digest
+	switch request.Operation {
+	case operationCompile:
+		err = compileProgram(e.cache, request.Program, request.path)
+		e.cache.evictEntries(request.CacheCapacity, digest)
+	case operationLoad:
+		var program *loadedProgram
+		if program, err = loadProgram(e.cache, request.Program, request.path); err == nil {
+			e.programs[digest] = program
+			debug.FreeOSMemory()
+		}
+	case operationUnload:
+		err = e.programs[digest].close()
+		delete(e.programs, digest)
+	case operationRun:
+		return e.guest.run(e.programs[digest], request)
+	}
+	return response, err
+}
+
+// errorsByStatus lists the errors that keep their identity across the pipe.
+var errorsByStatus = map[status]error{
+	statusCacheMiss:      errCacheMiss,
+	statusCorruptProgram: ErrCorruptProgram,
+	statusCorruptInput:   ErrCorruptInput,
+}
+
+func encodeError(err error) (response executorResponse) {
+	response.Status, response.message = statusDeviceFailure, []byte(err.Error())
+	if invalid, ok := errors.AsType[*InvalidModuleError](err); ok {
+		response.Status, response.Limit, response.message = statusInvalidModule, invalid.Limit, []byte(invalid.Reason)
+	}
+	for status, sentinel := range errorsByStatus {
+		if errors.Is(err, sentinel) {
+			response.Status = status
+		}
+	}
+	return response
+}
+
+func decodeError(response *executorResponse) error {
+	switch response.Status {
+	case statusOK:
+		return nil
+	case statusInvalidModule:
+		return &InvalidModuleError{Reason: string(response.message), Limit: response.Limit}
+	case statusDeviceFailure:
+		return fmt.Errorf("executor failed: %s", response.message)
+	default:
+		return errorsByStatus[response.Status]
+	}
+}

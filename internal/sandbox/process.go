@@ -1,0 +1,218 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	// pollInterval is the longest time between two readings of a busy executor's CPU clock.
+	pollInterval = 250 * time.Millisecond
+	// cpuTimeMargin covers what an executor does between two guests: clearing
+	// memory, collecting garbage and verifying the next input.
+	cpuTimeMargin = 200 * time.Millisecond
+)
+
+var (
+	errCPUTimeExceeded = errors.New("executor exceeded its CPU time")
+	// errOutOfMemory and errRuntimeCrash are deaths that a module can cause.
+	errOutOfMemory  = errors.New("executor exceeded its memory")
+	errRuntimeCrash = errors.New("WebAssembly runtime crashed")
+	// errNotDelivered reports an executor that was dead before it got the request.
+	errNotDelivered = errors.New("executor exited before the request")
+)
+
+// budget limits one request.
+type budget struct {
+	cpuTime time.Duration
+	// stallTimeout is how long the executor's CPU clock may stand still.
+	stallTimeout time.Duration
+}
+
+// executorProcess is the parent's handle on an executor. One goroutine at a time
+// makes calls; the watchdog and kill run concurrently with it.
+type executorProcess struct {
+	command    *exec.Cmd
+	stream     frameStream
+	stderr     tailBuffer
+	outputPath string
+	watchdog   *time.Timer
+	// programs lists the loaded programs, least recently used first.
+	programs  []model.BlobRef
+	idleSince time.Time
+	hasExited bool
+
+	mutex      sync.Mutex
+	killReason error
+	isBusy     bool
+	budget     budget
+	startTime  time.Duration // the executor's CPU clock at its last response
+	polledTime time.Duration // its CPU clock at the last poll
+	// stalledTime sums the nominal delays of the polls that saw no progress. A
+	// freeze of the parent, however long, adds one delay.
+	stalledTime time.Duration
+	pollDelay   time.Duration
+}
+
+func startExecutor(cache diskCache, outputDirectory string, threadCount int) (*executorProcess, error) {
+	p := &executorProcess{outputPath: makeTemporaryPath(outputDirectory)}
+	var err error
+	if p.command, err = makeExecutorCommand(); err != nil {
+		return nil, fmt.Errorf("start executor: %w", err)
+	}
+	p.command.Args = []string{"ceres-executor", cache.directory, p.outputPath}
+	// The parent's environment can hold secrets, and is not passed on.
+	p.command.Env = []string{
+		executorVariable + "=" + protocolVersion,
+		"GOMAXPROCS=" + strconv.Itoa(threadCount),
+		"GOTRACEBACK=none",
+		"GODEBUG=asyncpreemptoff=1", // guest code cannot be preempted, so the signals are waste
+	}
+	p.command.Stderr = &p.stderr
+	var stdinErr, stdoutErr error
+	p.stream.writer, stdinErr = p.command.StdinPipe()
+	p.stream.reader, stdoutErr = p.command.StdoutPipe()
+	// Start closes the pipes if it fails.
+	p.command.Err = errors.Join(stdinErr, stdoutErr)
+	if err := p.command.Start(); err != nil {
+		return nil, fmt.Errorf("start executor: %w", err)
+	}
+	p.watchdog = time.AfterFunc(pollInterval, p.checkProgress)
+	return p, nil
+}
+
+func makeTemporaryPath(directory string) string {
+	return filepath.Join(directory, strings.Replace(temporaryPattern, "*", rand.Text(), 1))
+}
+
+// call sends request and waits for the response. If the executor dies or is
+// killed, call reaps it and returns the cause.
+func (p *executorProcess) call(ctx context.Context, request *executorRequest, limits budget) (executorResponse, error) {
+	stopWatchingContext := context.AfterFunc(ctx, func() { p.kill(context.Cause(ctx)) })
+	p.mutex.Lock()
+	p.isBusy, p.budget, p.polledTime, p.stalledTime = true, limits, p.startTime, 0
+	p.schedulePollLocked(pollInterval)
+	p.mutex.Unlock()
+
+	var response executorResponse
+	err := errNotDelivered
+	if p.stream.writeRequest(request) == nil {
+		response, err = p.stream.readResponse()
+	}
+	if !stopWatchingContext() {
+		p.kill(context.Cause(ctx)) // now, so that a late callback cannot hit the next job
+	}
+
+	p.mutex.Lock()
+	p.isBusy, p.startTime = false, response.ProcessTime
+	p.watchdog.Stop()
+	killReason := p.killReason
+	p.mutex.Unlock()
+	if err == nil && killReason == nil {
+		return response, decodeError(&response)
+	}
+	p.stop()
+	if killReason != nil {
+		return executorResponse{}, killReason
+	}
+	return executorResponse{}, p.explainExit(err)
+}
+
+func (p *executorProcess) schedulePollLocked(delay time.Duration) {
+	p.pollDelay = delay
+	p.watchdog.Reset(delay)
+}
+
+// checkProgress is the watchdog. It never consults wall time, so no freeze of
+// either process can look like a time limit.
+func (p *executorProcess) checkProgress() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isBusy {
+		return
+	}
+	cpuTime, err := readCPUClock(p.command.Process.Pid)
+	if err == nil && cpuTime > p.polledTime {
+		p.polledTime, p.stalledTime = cpuTime, 0
+	} else {
+		p.stalledTime += p.pollDelay
+	}
+	remainingTime := p.startTime + p.budget.cpuTime + cpuTimeMargin - p.polledTime
+	switch {
+	case remainingTime < 0:
+		p.killLocked(errCPUTimeExceeded)
+	case p.stalledTime >= p.budget.stallTimeout:
+		p.killLocked(fmt.Errorf("%w for %v", ErrStalled, p.budget.stallTimeout))
+	case exceedsMemoryCap(p.command.Process.Pid):
+		p.killLocked(errOutOfMemory)
+	default:
+		p.schedulePollLocked(min(pollInterval, remainingTime+10*time.Millisecond))
+	}
+}
+
+func (p *executorProcess) kill(reason error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.killLocked(reason)
+}
+
+func (p *executorProcess) killLocked(reason error) {
+	if p.killReason == nil {
+		p.killReason = reason
+	}
+	_ = p.command.Process.Kill() // fails only if it has exited
+}
+
+// stop kills and reaps the executor. It may be called again.
+func (p *executorProcess) stop() {
+	if p.hasExited {
+		return
+	}
+	p.hasExited = true
+	_ = p.command.Process.Kill()
+	_ = p.command.Wait() // explainExit reads the status
+	_ = os.Remove(p.outputPath)
+}
+
+// explainExit classifies a death by the Go runtime's fatal message. Anything that
+// it does not recognise, such as a signal from outside or a failure to create a
+// thread, is a failure of the device.
+func (p *executorProcess) explainExit(pipeErr error) error {
+	const exitCodeFatal = 2
+	message := bytes.TrimSpace(p.stderr.data)
+	containsAny := func(phrases ...string) bool {
+		for _, phrase := range phrases {
+			if bytes.Contains(message, []byte(phrase)) {
+				return p.command.ProcessState.ExitCode() == exitCodeFatal
+			}
+		}
+		return false
+	}
+	switch {
+	case errors.Is(pipeErr, errNotDelivered):
+		return fmt.Errorf("%w (%v): %.300s", pipeErr, p.command.ProcessState, message)
+	case containsAny("out of memory", "cannot allocate memory"):
+		return errOutOfMemory
+	case containsAny("panic: ", "stack overflow", "SIGSEGV", "fatal error: fault"):
+		return fmt.Errorf("%w: %.300s", errRuntimeCrash, message)
+	default:
+		return fmt.Errorf("executor exited (%v): %.300s", p.command.ProcessState, message)
+	}
+}
+
+// isCrash reports whether err is a death that the module may have caused.
+func isCrash(err error) bool {
+	return errors.Is(err, errOutOfMemory) || errors.Is(err, errRuntimeCrash)
+}

@@ -1,0 +1,114 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"github.com/tetratelabs/wazero"
+	"github.com/tetratelabs/wazero/experimental"
+	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+var errCacheMiss = errors.New("program is not in the compilation cache")
+
+// loadedProgram is machine code in an executor. It has its own runtime because
+// wazero binds a runtime to one cache directory.
+type loadedProgram struct {
+	cache   wazero.CompilationCache
+	runtime wazero.Runtime
+	module  wazero.CompiledModule
+}
+
+// compileProgram adds the program at path to cache.
+func compileProgram(cache diskCache, ref model.BlobRef, path string) error {
+	module, err := readModule(ref, path)
+	if err != nil {
+		return err
+	}
+	return cache.addEntry(ref.Digest, func(directory string) error {
+		program, err := openProgram(directory, module)
+		if err != nil {
+			return err
+		}
+		return errors.Join(program.checkSignatures(), program.close())
+	})
+}
+
+// loadProgram loads a program that compileProgram has accepted.
+func loadProgram(cache diskCache, ref model.BlobRef, path string) (*loadedProgram, error) {
+	if !cache.verifyEntry(ref.Digest) {
+		return nil, errCacheMiss
+	}
+	module, err := readModule(ref, path)
+	if err != nil {
+		return nil, err
+	}
+	program, err := openProgram(cache.getEntryPath(ref.Digest), module)
+	if err != nil {
+		// The module compiled before, so the entry changed after its verification.
+		cache.removeEntry(ref.Digest)
+		return nil, errCacheMiss
+	}
+	return program, nil
+}
+
+func readModule(ref model.BlobRef, path string) ([]byte, error) {
+	module, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if model.MakeBlobRef(module) != ref {
+		return nil, ErrCorruptProgram
+	}
+	return boundTables(module)
+}
+
+// openProgram reads the machine code of module from directory, or compiles it
+// and writes it there.
+func openProgram(directory string, module []byte) (*loadedProgram, error) {
+	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
+	cache, err := wazero.NewCompilationCacheWithDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	config := wazero.NewRuntimeConfig().WithCompilationCache(cache).WithDebugInfoEnabled(false)
+	program := &loadedProgram{cache: cache, runtime: wazero.NewRuntimeWithConfig(ctx, config)}
+	if _, err := wasi_snapshot_preview1.Instantiate(ctx, program.runtime); err != nil {
+		return nil, errors.Join(err, program.close())
+	}
+	if program.module, err = program.runtime.CompileModule(ctx, module); err != nil {
+		// wazero returns the errors of its cache files unwrapped.
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError {
+			err = &InvalidModuleError{Reason: fmt.Sprintf("%.1000s", err)}
+		}
+		return nil, errors.Join(err, program.close())
+	}
+	return program, nil
+}
+
+// checkSignatures finds the link errors that would fail every run.
+func (p *loadedProgram) checkSignatures() error {
+	if start := p.module.ExportedFunctions()["_start"]; len(start.ParamTypes()) > 0 {
+		return &InvalidModuleError{Reason: "its function _start takes parameters"}
+	}
+	available := p.runtime.Module(wasi_snapshot_preview1.ModuleName).ExportedFunctionDefinitions()
+	for _, imported := range p.module.ImportedFunctions() {
+		_, name, _ := imported.Import()
+		expected := available[name]
+		if expected == nil || !slices.Equal(imported.ParamTypes(), expected.ParamTypes()) || !slices.Equal(imported.ResultTypes(), expected.ResultTypes()) {
+			return &InvalidModuleError{Reason: fmt.Sprintf("WASI preview 1 has no function %.64q with the imported signature", name)}
+		}
+	}
+	return nil
+}
+
+func (p *loadedProgram) close() error {
+	return errors.Join(p.runtime.Close(context.Background()), p.cache.Close(context.Background()))
+}

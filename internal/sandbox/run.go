@@ -1,0 +1,166 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	// An executor keeps this many programs loaded, with this total module size.
+	maxLoadedPrograms    = 16
+	maxLoadedProgramSize = model.MaxPayloadSize
+	// maxCompileAttempts allows for an entry that is evicted before it is loaded.
+	maxCompileAttempts = 3
+)
+
+// Run executes request, waiting for a free worker and compiling the program if
+// needed. A program that cannot be compiled has a Result too, so a job that
+// fails on every device still reaches an outcome.
+func (p *Pool) Run(ctx context.Context, request Request) (Result, error) {
+	if p.config.Workers == 0 {
+		return Result{}, errors.New("sandbox pool has 0 workers")
+	}
+	if err := p.beginCall(); err != nil {
+		return Result{}, err
+	}
+	defer p.calls.Done()
+	result, err := p.runOnWorker(ctx, &request)
+	for attempt := 0; errors.Is(err, errCacheMiss) && attempt < maxCompileAttempts; attempt++ {
+		if err = p.Prepare(ctx, request.Program, request.ProgramPath); err == nil {
+			result, err = p.runOnWorker(ctx, &request)
+		}
+	}
+	if invalid, ok := errors.AsType[*InvalidModuleError](err); ok {
+		return makeFailedResult(invalid.Limit, ExitCodeInvalidModule, invalid.Error()), nil
+	}
+	return result, err
+}
+
+func (p *Pool) beginCall() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return ErrClosed
+	}
+	p.calls.Add(1)
+	return nil
+}
+
+// runOnWorker returns errCacheMiss if the program must be compiled first.
+func (p *Pool) runOnWorker(ctx context.Context, request *Request) (Result, error) {
+	select {
+	case p.workerSlots <- struct{}{}:
+		defer func() { <-p.workerSlots }()
+	case <-ctx.Done():
+		return Result{}, context.Cause(ctx)
+	}
+	result, err := p.runOnExecutor(ctx, p.takeIdleExecutor(request.Program), request)
+	if isCrash(err) || errors.Is(err, errNotDelivered) {
+		// Earlier jobs or a damaged process can be the cause. Only a crash that
+		// repeats in a new executor is attributed to the job.
+		result, err = p.runOnExecutor(ctx, nil, request)
+	}
+	switch {
+	case errors.Is(err, errOutOfMemory):
+		return makeFailedResult(model.LimitMemory, 0, fmt.Sprintf("the program's code and call stack need more than %d MiB", maxExecutorMemory>>20)), nil
+	case errors.Is(err, errRuntimeCrash):
+		return makeFailedResult(model.LimitNone, ExitCodeTrap, err.Error()), nil
+	}
+	return result, err
+}
+
+// runOnExecutor runs request on process, or on a new executor if that is nil, and releases it.
+func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, request *Request) (result Result, err error) {
+	if process == nil {
+		if !p.cache.hasEntry(request.Program.Digest) {
+			return Result{}, errCacheMiss
+		}
+		if process, err = p.startExecutor(1); err != nil {
+			return Result{}, err
+		}
+	}
+	defer p.releaseExecutor(process)
+	if err := p.loadProgram(ctx, process, request); err != nil {
+		return Result{}, err
+	}
+	call := executorRequest{requestHeader{Operation: operationRun, Program: request.Program, InputRef: request.InputRef}, request.InputPath, request.Input}
+	p.executionCount.Add(1)
+	response, err := process.call(ctx, &call, p.runBudget)
+	if errors.Is(err, errCPUTimeExceeded) {
+		response.GuestTime = p.runBudget.cpuTime + cpuTimeMargin
+	} else if err != nil {
+		_ = os.Remove(process.outputPath) // exists only after a large output
+		return Result{}, err
+	}
+	return p.makeResult(&response, process.outputPath)
+}
+
+// loadProgram makes the program of request the most recently used one of process.
+func (p *Pool) loadProgram(ctx context.Context, process *executorProcess, request *Request) error {
+	if index := slices.Index(process.programs, request.Program); index >= 0 {
+		process.programs = append(slices.Delete(process.programs, index, index+1), request.Program)
+		return nil
+	}
+	if !p.cache.hasEntry(request.Program.Digest) {
+		return errCacheMiss
+	}
+	limits := budget{p.compileBudget.cpuTime, p.runBudget.stallTimeout}
+	for !hasRoomFor(process.programs, request.Program) {
+		unload := executorRequest{requestHeader: requestHeader{Operation: operationUnload, Program: process.programs[0]}}
+		process.programs = slices.Delete(process.programs, 0, 1)
+		if _, err := process.call(ctx, &unload, limits); err != nil {
+			return err
+		}
+	}
+	load := executorRequest{requestHeader: requestHeader{Operation: operationLoad, Program: request.Program}, path: request.ProgramPath}
+	_, err := process.call(ctx, &load, limits)
+	if errors.Is(err, errCPUTimeExceeded) {
+		return &InvalidModuleError{fmt.Sprintf("loading it takes more than %v of CPU time", limits.cpuTime), model.LimitTime}
+	}
+	if err == nil {
+		process.programs = append(process.programs, request.Program)
+	}
+	return err
+}
+
+func hasRoomFor(loaded []model.BlobRef, program model.BlobRef) bool {
+	totalSize := program.Size
+	for _, other := range loaded {
+		totalSize += other.Size
+	}
+	return len(loaded) == 0 || len(loaded) < maxLoadedPrograms && totalSize <= maxLoadedProgramSize
+}
+
+// makeResult applies the time limit and takes over the executor's output file.
+func (p *Pool) makeResult(response *executorResponse, outputPath string) (Result, error) {
+	result := Result{Limit: response.Limit, Stderr: response.message, CPUTime: response.GuestTime, PeakMemory: response.PeakMemory}
+	if result.CPUTime > p.runBudget.cpuTime {
+		result.Limit = model.LimitTime
+	}
+	if result.Limit != model.LimitNone {
+		result.OutputRef = model.MakeBlobRef(nil)
+		_ = os.Remove(outputPath) // exists only after a large output
+		return result, nil
+	}
+	result.ExitCode, result.OutputRef, result.Output = response.ExitCode, response.OutputRef, response.output
+	if !result.OutputRef.IsInline() {
+		result.OutputPath = makeTemporaryPath(p.config.OutputDirectory)
+		if err := os.Rename(outputPath, result.OutputPath); err != nil {
+			return Result{}, err
+		}
+	}
+	return result, nil
+}
+
+func makeFailedResult(limit model.Limit, exitCode uint32, message string) Result {
+	result := Result{Limit: limit, OutputRef: model.MakeBlobRef(nil), Stderr: []byte(message + "\n")}
+	if limit == model.LimitNone {
+		result.ExitCode = exitCode
+	}
+	return result
+}

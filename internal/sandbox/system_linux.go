@@ -1,0 +1,65 @@
+package sandbox
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// makeExecutorCommand runs this very binary, even if an upgrade has replaced its file.
+func makeExecutorCommand() (*exec.Cmd, error) {
+	return &exec.Cmd{Path: "/proc/self/exe", SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
+}
+
+// confineProcess caps the calling executor's memory.
+func confineProcess() error {
+	// Both are advisory: the name in ps, and being the OOM killer's first choice.
+	_ = os.WriteFile("/proc/self/comm", []byte("ceres-executor"), 0)
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	if isRaceDetectorEnabled {
+		return nil // its shadow memory is far above the cap
+	}
+	// If the device cannot map this much, a later allocation failure would not
+	// prove that the job exceeded the cap.
+	probe, err := reserveMemory(maxExecutorMemory)
+	if err != nil {
+		return err
+	}
+	if err := unix.Munmap(probe); err != nil {
+		return err
+	}
+	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxExecutorMemory, Max: maxExecutorMemory})
+}
+
+// exceedsMemoryCap is false because the kernel enforces the cap.
+func exceedsMemoryCap(int) bool { return false }
+
+// readCPUClock returns the CPU time of all threads of process pid; 0 is the caller.
+func readCPUClock(pid int) (time.Duration, error) {
+	// The kernel's encoding of a process clock, as in clock_getcpuclockid(3).
+	const cpuClockSched = 2
+	var now unix.Timespec
+	err := unix.ClockGettime(^int32(pid)<<3|cpuClockSched, &now)
+	return time.Duration(now.Nano()), err
+}
+
+func readOwnCPUClock() time.Duration {
+	now, _ := readCPUClock(0) // cannot fail for the caller
+	return now
+}
+
+// reserveMemory returns zeroed memory outside the Go heap, so that it neither
+// delays garbage collection nor is resident before it is touched.
+func reserveMemory(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+}
+
+// discardMemory zeroes whole pages of reserved memory and returns them to the kernel.
+func discardMemory(pages []byte) {
+	if unix.Madvise(pages, unix.MADV_DONTNEED) != nil {
+		clear(pages)
+	}
+}

@@ -1,0 +1,61 @@
+//go:build !linux
+
+package sandbox
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/process"
+)
+
+const parentPollInterval = 2 * time.Second
+
+func makeExecutorCommand() (*exec.Cmd, error) {
+	path, err := os.Executable()
+	return &exec.Cmd{Path: path}, err
+}
+
+// confineProcess makes the calling executor exit after its parent, even while a
+// guest occupies a thread. The parent's watchdog enforces the memory cap.
+func confineProcess() error {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
+	parent := int32(os.Getppid())
+	go func() {
+		for range time.Tick(parentPollInterval) {
+			if exists, err := process.PidExists(parent); err == nil && !exists {
+				os.Exit(1)
+			}
+		}
+	}()
+	return nil
+}
+
+func exceedsMemoryCap(pid int) bool {
+	memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo()
+	return err == nil && memory.RSS > maxExecutorMemory && !isRaceDetectorEnabled
+}
+
+func readCPUClock(pid int) (time.Duration, error) {
+	times, err := (&process.Process{Pid: int32(pid)}).Times()
+	if err != nil {
+		return 0, err
+	}
+	return time.Duration((times.User + times.System) * float64(time.Second)), nil
+}
+
+func readOwnCPUClock() time.Duration {
+	now, err := readCPUClock(os.Getpid())
+	if err != nil {
+		// A wrong reading could become a false time limit.
+		os.Stderr.WriteString("read the executor's CPU clock: " + err.Error())
+		os.Exit(1)
+	}
+	return now
+}
+
+func reserveMemory(size int) ([]byte, error) { return make([]byte, size), nil }
+
+func discardMemory(pages []byte) { clear(pages) }
