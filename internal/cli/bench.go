@@ -3,10 +3,249 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"cepheid.example/ceres/internal/bench"
+	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/load"
 )
 
-type benchCommand struct{}
+const (
+	defaultBenchRate = 100
+	maxBenchRate     = 1_000_000
+	// siteLink has round trips of 5 ms inside a site and 80 ms between sites.
+	siteLink = "delay=2.5ms,remote-delay=40ms"
+	// driverGCPercent trades the driver's memory for CPU time that the mesh can use.
+	driverGCPercent = 400
+)
+
+// headlineFlag supplies the flags of the headline load that the command line omits.
+type headlineFlag bool
+
+func (headlineFlag) BeforeResolve(parser *kong.Context) error {
+	presets := map[string]any{
+		"nodes": "1000", "rate": "2000", "duration": "60s", "warmup": "10s", "input-size": "1KiB-16KiB",
+		"zipf": "0.5", "emulate-link": "field", "churn": fmt.Sprint(harness.FieldChurnRate),
+	}
+	parser.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		return presets[flag.Name], nil
+	}))
+	return nil
+}
+
+// benchStartTime is written as Unix seconds or in RFC 3339.
+type benchStartTime struct{ time time.Time }
+
+func (t *benchStartTime) UnmarshalText(text []byte) error {
+	if seconds, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		t.time = time.Unix(seconds, 0)
+		return nil
+	}
+	return t.time.UnmarshalText(text)
+}
+
+type benchCommand struct {
+	Headline headlineFlag `help:"The headline load: 1,000 nodes, field links, field churn, 2,000 jobs/s of 1 to 16 KiB for 60 s, Zipf 0.5. Other flags override it."`
+	JSON     bool         `name:"json" help:"Print one JSON object, with a per-second timeline."`
+
+	Rate           float64             `group:"Load" placeholder:"R" help:"Open loop: jobs per second, timed from their intended send time. Default: 100."`
+	Concurrency    int                 `group:"Load" placeholder:"C" help:"Closed loop: number of clients."`
+	Duration       time.Duration       `group:"Load" default:"10s" help:"Length of the measurement."`
+	Warmup         time.Duration       `group:"Load" default:"2s" help:"Load before the measurement, checked but left out of the figures."`
+	Timeout        time.Duration       `group:"Load" default:"10s" help:"Time after which a job counts as missed."`
+	InputSize      bench.SizeRange     `group:"Load" default:"1KiB" help:"Input size in bytes, KiB or MiB, or a uniform range such as 1KiB-16KiB."`
+	LargeShare     float64             `group:"Load" placeholder:"SHARE" help:"Share of jobs, 0 to 1, with an input of --large-size."`
+	LargeSize      bench.Size          `group:"Load" default:"7.9MiB" help:"Size of a large input."`
+	ComputeTime    bench.DurationRange `group:"Load" placeholder:"MIN-MAX" help:"Send jobs that compute for this long, log-uniformly, such as 50ms-4s."`
+	ComputeShare   float64             `group:"Load" default:"1" help:"Share of jobs that --compute-time applies to."`
+	Zipf           float64             `group:"Load" placeholder:"EXPONENT" help:"Skew of the submitters, from 0 (uniform) to below 1."`
+	Submitters     int                 `group:"Load" placeholder:"N" help:"Send first attempts through only N nodes. Default: all."`
+	RefusalRetries int                 `group:"Load" placeholder:"N" help:"Resubmit at once, up to N times, after a 429 or 503. The job is a miss all the same."`
+	Adversarial    bool                `group:"Load" help:"Add clients that race inputs under one ID or only read, and read every job back."`
+
+	Nodes int `group:"Local mesh" default:"5" help:"Number of node processes."`
+	Sites int `group:"Local mesh" placeholder:"N" help:"Spread the nodes over N sites, by default with round trips of 5 ms inside and 80 ms between them."`
+	localMeshFlags
+
+	Churn         float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
+	ChurnReturns  float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
+	Fault         bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause" help:"Kill or pause one node that receives no requests: ${enum}."`
+	FaultAt       time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
+	PauseDuration time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
+
+	EndpointsFile string         `group:"Other machines" placeholder:"FILE" help:"Load a running mesh instead. Each line of FILE has an API address and its token."`
+	ListenHost    string         `group:"Other machines" placeholder:"HOST" help:"Address on which the local nodes accept mesh traffic, instead of loopback."`
+	BasePort      int            `group:"Other machines" placeholder:"PORT" help:"Mesh port of the first local node. Each later one takes the next."`
+	InviteFile    string         `group:"Other machines" placeholder:"FILE" help:"Join the local nodes to the mesh of this invite."`
+	Peer          []string       `group:"Other machines" placeholder:"HOST:PORT" help:"A device of that mesh. Repeatable."`
+	StartAt       benchStartTime `group:"Other machines" placeholder:"TIME" help:"Begin the warm-up at this time, in Unix seconds or RFC 3339."`
+	Linger        time.Duration  `group:"Other machines" placeholder:"DURATION" help:"Keep the nodes up this long after the load, while other machines read back. Default: 30s with --invite-file."`
+	Record        string         `group:"Other machines" placeholder:"FILE" help:"Write the history and the samples to FILE, for --merge."`
+
+	benchMergeFlags
+}
+
+// defaultLinger covers the jobs still in flight and the read-back of every machine.
+const defaultLinger = 30 * time.Second
+
+type benchMergeFlags struct {
+	Merge            bool          `group:"Merging" help:"Run nothing: check the recordings together and print their combined figures."`
+	Recordings       []string      `arg:"" optional:"" name:"recording" help:"Files written by --record, for --merge."`
+	ClockUncertainty time.Duration `group:"Merging" default:"100ms" help:"Largest offset between the machines' clocks."`
+
+	Outage            []bench.DurationRange `group:"Merging" placeholder:"START-END" help:"A period without a majority, counted from the start time. Repeatable."`
+	Cut               bench.DurationRange   `group:"Merging" placeholder:"START-END" help:"A period in which the network was partitioned."`
+	MinorityRecording []string              `group:"Merging" placeholder:"FILE" help:"A recording whose nodes were all on the minority side of --cut. Repeatable."`
+	MinorityEndpoint  []int                 `group:"Merging" placeholder:"INDEX" help:"Endpoints on the minority side, counted from 0 in the --endpoints-file of every recording."`
+}
+
+func (c *benchCommand) Help() string {
+	return `Exits 1 if an answer is wrong, a promise is violated or a node crashes. Misses only count in the figures.
+
+Examples:
+  ceres bench --nodes 5 --concurrency 256 --duration 15s --input-size 1024
+  ceres bench --headline --data-dir /dev/shm --json
+  ceres bench --merge machine1.recording machine2.recording`
+}
+
+// Validate is called by kong.
+func (c *benchCommand) Validate() error {
+	isShare := func(value float64) bool { return value >= 0 && value <= 1 }
+	hasFault := c.Fault != bench.FaultNone
+	for _, rule := range []struct {
+		isSatisfied bool
+		message     string
+	}{
+		{c.Rate == 0 || c.Concurrency == 0, "--rate and --concurrency exclude each other"},
+		{c.Rate >= 0 && c.Rate <= maxBenchRate, fmt.Sprintf("--rate must be between 0 and %d", maxBenchRate)},
+		{c.Concurrency >= 0 && c.Concurrency <= load.MaxJobsInFlight, fmt.Sprintf("--concurrency must be between 0 and %d", load.MaxJobsInFlight)},
+		{c.Duration > 0 && c.Timeout > 0 && c.Warmup >= 0, "--duration and --timeout must be positive, and --warmup not negative"},
+		{c.Zipf >= 0 && c.Zipf < 1, "--zipf must be at least 0 and below 1"},
+		{isShare(c.LargeShare) && isShare(c.ComputeShare) && isShare(c.ChurnReturns), "--large-share, --compute-share and --churn-returns must be between 0 and 1"},
+		{c.Churn >= 0 && c.Churn <= 10, "--churn must be between 0 and 10"},
+		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && c.Sites == 0, "--churn, --fault and --sites need a local mesh, not --endpoints-file"},
+		{!hasFault || c.Nodes > 1 && c.Churn == 0 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, no --churn, and --fault-at below --duration"},
+		{(c.InviteFile == "") == (len(c.Peer) == 0), "--invite-file and --peer need each other"},
+		{c.Merge == (len(c.Recordings) > 0), "--merge and recording arguments need each other"},
+		{(c.Cut.Max > 0) == (len(c.MinorityRecording)+len(c.MinorityEndpoint) > 0), "--cut and a --minority flag need each other"},
+	} {
+		if !rule.isSatisfied {
+			return errors.New(rule.message)
+		}
+	}
+	return nil
+}
 
 func (c *benchCommand) Run(ctx context.Context, console *Console) error {
-	return errors.ErrUnsupported
+	debug.SetGCPercent(driverGCPercent)
+	report, err := c.produceReport(ctx, console)
+	switch {
+	case report == nil:
+	case c.JSON:
+		err = errors.Join(err, console.PrintJSON(report))
+	default:
+		fmt.Fprint(console.Stdout, report)
+	}
+	return err
+}
+
+func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*bench.Report, error) {
+	if c.Merge {
+		return c.mergeRecordings()
+	}
+	config := &bench.Config{
+		Cluster: c.buildClusterConfig(),
+		Churn:   harness.Churn{RatePerMinute: c.Churn, ReturnShare: c.ChurnReturns},
+		Fault:   c.Fault, FaultTime: c.FaultAt, PauseDuration: c.PauseDuration,
+		Load: c.buildLoadConfig(), Warmup: c.Warmup, Duration: c.Duration, ReadsAllBack: c.Adversarial,
+		StartTime: c.StartAt.time, Linger: c.Linger, RecordingPath: c.Record, Progress: console.Stderr,
+	}
+	if c.Linger == 0 && c.InviteFile != "" {
+		config.Linger = defaultLinger
+	}
+	if c.EndpointsFile != "" {
+		file, err := os.Open(c.EndpointsFile)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		if config.Endpoints, err = harness.ReadEndpoints(file); err != nil {
+			return nil, fmt.Errorf("%s: %w", c.EndpointsFile, err)
+		}
+	}
+	return bench.Run(ctx, config)
+}
+
+func (c *benchCommand) buildClusterConfig() harness.Config {
+	defaultLink := ""
+	if c.Sites > 1 {
+		defaultLink = siteLink
+	}
+	config := c.buildConfig(c.Nodes, defaultLink)
+	config.SiteCount, config.Host, config.BasePort, config.InviteFile, config.Peers = c.Sites, c.ListenHost, c.BasePort, c.InviteFile, c.Peer
+	return config
+}
+
+func (c *benchCommand) buildLoadConfig() load.Config {
+	config := load.Config{
+		Rate: c.Rate, Concurrency: c.Concurrency, ZipfExponent: c.Zipf, SubmitterCount: c.Submitters,
+		Timeout: c.Timeout, RefusalRetryCount: c.RefusalRetries,
+		Workload: load.Workload{
+			MinInputSize: int(c.InputSize.Min), MaxInputSize: int(c.InputSize.Max), LargeShare: c.LargeShare, LargeInputSize: int(c.LargeSize),
+			MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max,
+		},
+	}
+	if c.Rate == 0 && c.Concurrency == 0 {
+		config.Rate = defaultBenchRate
+	}
+	if c.ComputeTime.Max > 0 {
+		config.Workload.ComputeShare = c.ComputeShare
+	}
+	if c.Adversarial {
+		config.Mix = load.AdversarialMix
+	}
+	return config
+}
+
+func (f *benchMergeFlags) mergeRecordings() (*bench.Report, error) {
+	for _, path := range f.MinorityRecording {
+		if !slices.Contains(f.Recordings, path) {
+			return nil, fmt.Errorf("--minority-recording %s is not among the recordings", path)
+		}
+	}
+	var recordings []*bench.Recording
+	cut := history.Partition{Interval: history.Interval{Start: f.Cut.Min, End: f.Cut.Max}}
+	for recordingIndex, path := range f.Recordings {
+		recording, err := bench.ReadRecording(path)
+		if err != nil {
+			return nil, err
+		}
+		recordings = append(recordings, recording)
+		isMinority := slices.Contains(f.MinorityRecording, path)
+		for nodeIndex := range harness.MaxNodeCount {
+			if isMinority || slices.Contains(f.MinorityEndpoint, nodeIndex) {
+				cut.Minority = append(cut.Minority, bench.GetMergedNodeIndex(recordingIndex, nodeIndex))
+			}
+		}
+	}
+	merged, err := bench.MergeRecordings(recordings)
+	if err != nil {
+		return nil, err
+	}
+	if len(cut.Minority) > 0 {
+		merged.History.Merge(&history.History{Partitions: []history.Partition{cut}, HasFaults: true})
+	}
+	for _, outage := range f.Outage {
+		merged.History.Merge(&history.History{Outages: []history.Interval{{Start: outage.Min, End: outage.Max}}, HasFaults: true})
+	}
+	report := merged.BuildReport(f.ClockUncertainty)
+	return report, report.Verdict.GetError()
 }

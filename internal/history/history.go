@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"time"
 )
 
@@ -134,7 +133,7 @@ type History struct {
 
 // Merge adds the records of other, whose clock and node indexes must be those of h.
 func (h *History) Merge(other *History) {
-	h.Operations = slices.Concat(h.Operations, other.Operations)
+	h.Operations = append(h.Operations, other.Operations...)
 	h.Partitions = append(h.Partitions, other.Partitions...)
 	h.Outages = append(h.Outages, other.Outages...)
 	h.ExecutionCount += other.ExecutionCount

@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/load"
+)
+
+const mebibyte = 1 << 20
+
+// Second is one entry of the timeline. Latency covers the jobs sent in that second.
+type Second struct {
+	Index int `json:"second"`
+	load.Latency
+	OutcomeCount int `json:"outcomes"` // received in that second
+}
+
+// Report holds the figures of the measurement, without the warm-up. Its verdict and
+// ExecutionsPerJob cover the whole run.
+type Report struct {
+	NodeCount       int     `json:"nodes"`
+	DurationSeconds float64 `json:"duration_s"`
+	// JobsPerSecond counts the outcomes received during the measurement.
+	JobsPerSecond float64 `json:"jobs_per_s"`
+	load.Latency
+	RefusedCount   int `json:"refused"`
+	TimedOutCount  int `json:"timed_out"`
+	NotSentCount   int `json:"not_sent"`
+	ViolationCount int `json:"violations"`
+	KillCount      int `json:"churn_kills"`
+
+	ExecutionsPerJob        float64            `json:"executions_per_job"`
+	CPUMillisPerJob         float64            `json:"cpu_ms_per_job"` // nodes and executors
+	ExecutorCPUMillisPerJob float64            `json:"executor_cpu_ms_per_job"`
+	DriverCPUMillisPerJob   float64            `json:"driver_cpu_ms_per_job"`
+	DatagramsPerJob         float64            `json:"datagrams_per_job"`
+	CountersPerJob          map[string]float64 `json:"counters_per_job"`
+	MeanNodeRSSMiB          float64            `json:"mean_node_rss_mib"`
+	MaxNodeRSSMiB           float64            `json:"max_node_rss_mib"`
+	MeanExecutorRSSMiB      float64            `json:"mean_executor_rss_mib"` // per node
+	ReadySeconds            float64            `json:"all_ready_s"`
+	SameSiteShare           *float64           `json:"same_site_share,omitempty"`
+
+	Verdict  load.Verdict `json:"verdict"`
+	Timeline []Second     `json:"timeline"`
+}
+
+// BuildReport checks the recording and computes its figures. clockUncertainty is the
+// largest offset between the clocks of the machines that it was merged from.
+func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
+	judged := r.History
+	judged.HasFaults = judged.HasFaults || r.IsShare
+	start, end := r.Warmup, r.Warmup+r.Duration
+	samples := r.selectMeasuredSamples()
+	report := &Report{
+		NodeCount:       r.NodeCount,
+		DurationSeconds: r.Duration.Seconds(),
+		JobsPerSecond:   float64(r.Samples.CountOutcomes(start, end)) / r.Duration.Seconds(),
+		Latency:         samples.Summarize(r.Timeout),
+		KillCount:       r.KillCount,
+		ReadySeconds:    r.ReadyTime.Seconds(),
+		Verdict: load.Verdict{
+			History: history.Check(&judged, history.Options{MaxGroupSize: r.GroupSize, ClockUncertainty: clockUncertainty}),
+			Defects: r.Defects, ReadBack: r.ReadBack,
+		},
+	}
+	report.ViolationCount, report.ExecutionsPerJob = report.Verdict.CountViolations(), report.Verdict.History.ExecutionsPerJob
+	for _, sample := range samples {
+		switch sample.Result {
+		case load.ResultRefused, load.ResultCommittedAfterRefusal:
+			report.RefusedCount++
+		case load.ResultTimedOut:
+			report.TimedOutCount++
+		case load.ResultNotSent:
+			report.NotSentCount++
+		}
+	}
+	for index, second := range samples.SplitBySecond(start, end) {
+		report.Timeline = append(report.Timeline, Second{Index: index, Latency: second.Summarize(r.Timeout)})
+	}
+	for _, sample := range r.Samples {
+		if sample.HasOutcome() && sample.End >= start && sample.End < end {
+			report.Timeline[(sample.End-start)/time.Second].OutcomeCount++
+		}
+	}
+	r.addUsageFigures(report)
+	return report
+}
+
+// divide returns 0 for a denominator of 0, because JSON has no NaN.
+func divide(numerator float64, denominator int) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return numerator / float64(denominator)
+}
+
+func (r *Recording) addUsageFigures(report *Report) {
+	getMillisPerJob := func(total time.Duration) float64 { return divide(total.Seconds()*1000, r.UsageJobCount) }
+	report.CPUMillisPerJob = getMillisPerJob(r.Usage.NodeCPUTime + r.Usage.ExecutorCPUTime)
+	report.ExecutorCPUMillisPerJob = getMillisPerJob(r.Usage.ExecutorCPUTime)
+	report.DriverCPUMillisPerJob = getMillisPerJob(r.DriverCPUTime)
+	report.CountersPerJob = map[string]float64{}
+	for name, total := range r.Usage.Counters {
+		report.CountersPerJob[name] = divide(total, r.UsageJobCount)
+	}
+	report.DatagramsPerJob = report.CountersPerJob[harness.CounterDatagramsSent]
+	report.MeanNodeRSSMiB = divide(float64(r.Usage.NodeRSS)/mebibyte, r.Usage.ProcessCount)
+	report.MeanExecutorRSSMiB = divide(float64(r.Usage.ExecutorRSS)/mebibyte, r.Usage.ProcessCount)
+	report.MaxNodeRSSMiB = float64(r.Usage.MaxNodeRSS) / mebibyte
+	if r.SitedJobCount > 0 {
+		report.SameSiteShare = new(divide(float64(r.SameSiteJobCount), r.SitedJobCount))
+	}
+}
+
+func (r *Report) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d nodes, %g s: %.1f jobs/s\n", r.NodeCount, r.DurationSeconds, r.JobsPerSecond)
+	fmt.Fprintf(&text, "latency    p50 %.1f ms, p90 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (a miss counts as the timeout)\n",
+		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
+	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
+	fmt.Fprintf(&text, "per job    %.3f executions, %.1f datagrams\n", r.ExecutionsPerJob, r.DatagramsPerJob)
+	if r.MaxNodeRSSMiB > 0 {
+		fmt.Fprintf(&text, "CPU/job    %.2f ms in the mesh, %.2f ms of that in executors; %.2f ms in the driver\n",
+			r.CPUMillisPerJob, r.ExecutorCPUMillisPerJob, r.DriverCPUMillisPerJob)
+		fmt.Fprintf(&text, "RSS        node mean %.1f MiB, max %.1f MiB; executors %.1f MiB per node\n", r.MeanNodeRSSMiB, r.MaxNodeRSSMiB, r.MeanExecutorRSSMiB)
+	}
+	if r.ReadySeconds > 0 {
+		fmt.Fprintf(&text, "cluster    all ready after %.1f s; churn killed %d nodes\n", r.ReadySeconds, r.KillCount)
+	}
+	if r.SameSiteShare != nil {
+		fmt.Fprintf(&text, "sites      %.1f%% of jobs ran at the submitter's site\n", 100**r.SameSiteShare)
+	}
+	return text.String() + "\n" + r.Verdict.String()
+}

@@ -1,0 +1,133 @@
+package chaos
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/load"
+)
+
+const (
+	// stormAttemptTimeout is below the latency of a job on field links, so most attempts are repeated.
+	stormAttemptTimeout = 100 * time.Millisecond
+	stormJobTimeout     = 500 * time.Millisecond
+	stormRetryCount     = 3
+
+	overloadFactor = 5
+	// overloadJobTime keeps the capacity low enough for one driver to offer five times as much.
+	overloadJobTime    = 100 * time.Millisecond
+	overloadJobTimeout = 4 * time.Second
+	// clientsPerSlot keeps every worker slot busy while other jobs wait for round trips.
+	clientsPerSlot = 10
+
+	probeRate       = 20
+	recoveryWindow  = 10 * time.Second
+	viewPollPeriod  = 250 * time.Millisecond
+	maxDrainingTime = 2 * time.Minute
+)
+
+func runRetryStorm(ctx context.Context, r *run) error {
+	probes, err := r.startTraffic(ctx, probeRate, load.SmallJobs)
+	if err != nil {
+		return err
+	}
+	countEvictions := r.watchEvictions(ctx)
+
+	r.log("%g jobs/s from clients that time out after %v and retry at once", r.Rate, stormAttemptTimeout)
+	storm, err := r.measurePhase(ctx, load.Config{
+		Rate: r.Rate, Workload: load.SmallJobs, Timeout: stormJobTimeout, AttemptTimeout: stormAttemptTimeout, RefusalRetryCount: stormRetryCount,
+	})
+	if err != nil {
+		return err
+	}
+	r.report.addFigure("executions during the retry storm, per s", storm.executionRate)
+
+	slotCount := min(r.Cluster.NodeCount*r.cluster.GetWorkersPerNode(), runtime.GOMAXPROCS(0))
+	workload := load.MakeComputeWorkload(overloadJobTime)
+	r.log("measuring the capacity for jobs of %v", overloadJobTime)
+	peak, err := r.measurePhase(ctx, load.Config{Concurrency: clientsPerSlot * slotCount, Workload: workload, Timeout: clientTimeout})
+	if err != nil {
+		return err
+	}
+	capacity := max(peak.outcomeRate, 1)
+	r.log("offering %.0f jobs/s, %d times the capacity", overloadFactor*capacity, overloadFactor)
+	overload, err := r.measurePhase(ctx, load.Config{
+		Rate: overloadFactor * capacity, Workload: workload, Timeout: overloadJobTimeout, RefusalRetryCount: stormRetryCount,
+	})
+	if err != nil {
+		return err
+	}
+	drainEnd := r.now()
+	if err := harness.Sleep(ctx, recoveryWindow); err != nil {
+		return err
+	}
+	recoveryTime := probes.measureRecovery(drainEnd, r.now(), func(*load.Sample) bool { return true })
+
+	r.report.addFigure("peak capacity, jobs/s", capacity)
+	r.report.addFigureWithMinimum("executions under overload, % of those at the peak", 100*overload.executionRate/max(peak.executionRate, 1), "T7", 90)
+	r.report.addFigure("outcomes that reached their client within 4 s under overload, % of the peak", 100*overload.outcomeRate/capacity)
+	r.report.addFigureWithMaximum("healthy devices evicted", float64(countEvictions()), "T7", 0)
+	r.report.addFigure("time to drain the saved jobs, s", overload.drainTime.Seconds())
+	r.report.addFigureWithMaximum("time from then to normal latency, s", recoveryTime.Seconds(), "T7", 5)
+	return r.requireProgress(ctx)
+}
+
+type phaseResult struct {
+	outcomeRate, executionRate float64 // per second
+	drainTime                  time.Duration
+}
+
+// measurePhase runs a load for the scenario's duration, and waits until its saved jobs have committed.
+func (r *run) measurePhase(ctx context.Context, config load.Config) (phaseResult, error) {
+	initialExecutionCount, start := r.countExecutions(ctx), r.now()
+	running := r.driver.Start(ctx, config, start+r.Duration)
+	_ = harness.Sleep(ctx, r.Duration) // WaitForStatuses checks ctx.
+	executionCount, end := r.countExecutions(ctx)-initialExecutionCount, r.now()
+	result := phaseResult{
+		outcomeRate:   float64(running.Wait().CountOutcomes(start, start+r.Duration)) / r.Duration.Seconds(),
+		executionRate: float64(executionCount) / (end - start).Seconds(),
+	}
+	// The probe jobs keep a few records pending at all times.
+	err := r.cluster.WaitForStatuses(ctx, maxDrainingTime, func(_ *harness.Node, status *client.Status) bool { return status.PendingRecords <= probeRate })
+	result.drainTime = r.now() - end
+	return result, err
+}
+
+// watchEvictions polls the views. The returned function stops it, and returns the
+// number of devices that some view lacked.
+func (r *run) watchEvictions(ctx context.Context) (countEvictions func() int) {
+	ctx, cancel := context.WithCancel(ctx)
+	r.cleanups = append(r.cleanups, cancel)
+	nodes := r.cluster.ListRunningNodes()
+	result := make(chan int, 1)
+	go func() {
+		evicted := map[*harness.Node]bool{}
+		for harness.Sleep(ctx, viewPollPeriod) == nil {
+			endpoint := r.driver.PickEndpoint(nil)
+			if endpoint == nil {
+				continue
+			}
+			view, err := endpoint.Client.GetView(ctx)
+			if err != nil {
+				continue
+			}
+			isPresent := map[string]bool{}
+			for _, peer := range view.Peers {
+				isPresent[peer.DeviceID] = !peer.Absent
+			}
+			for _, node := range nodes {
+				if !isPresent[node.GetDeviceID()] {
+					evicted[node] = true
+				}
+			}
+		}
+		result <- len(evicted)
+	}()
+	return func() int {
+		cancel()
+		return <-result
+	}
+}

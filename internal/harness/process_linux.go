@@ -1,0 +1,101 @@
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// sharedLoopbackHost is empty because Linux routes all of 127.0.0.0/8 to loopback.
+const sharedLoopbackHost = ""
+
+// clockTick is the unit of the CPU times in /proc/PID/stat (USER_HZ is 100).
+const clockTick = 10 * time.Millisecond
+
+// makeProcessAttributes keeps the terminal's SIGINT from the node, and has the
+// kernel kill it when the spawning thread exits. Go ends a thread only with the
+// process, or with a goroutine that is locked to it, and the harness has none.
+func makeProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+func listChildIDs(processID int) []int {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
+	var childIDs []int
+	for _, path := range paths {
+		content, _ := os.ReadFile(path) // A thread that has exited has no children.
+		for field := range strings.FieldsSeq(string(content)) {
+			if childID, err := strconv.Atoi(field); err == nil {
+				childIDs = append(childIDs, childID)
+			}
+		}
+	}
+	return childIDs
+}
+
+// listChildren returns pidfd handles, which cannot signal a later process with the same ID.
+func listChildren(processID int) []*os.Process {
+	var children []*os.Process
+	for _, childID := range listChildIDs(processID) {
+		if child, err := os.FindProcess(childID); err == nil {
+			children = append(children, child)
+		}
+	}
+	return children
+}
+
+func setSuspended(processes []*os.Process, isSuspended bool) error {
+	signal := syscall.SIGCONT
+	if isSuspended {
+		signal = syscall.SIGSTOP
+	}
+	for _, process := range processes {
+		if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+			return err
+		}
+	}
+	return nil
+}
+
+func readStat(processID int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(processID)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+// readResources returns the CPU time and memory of a node process and its executors.
+func readResources(processID int) (Usage, error) {
+	stat, err := readStat(processID)
+	if err != nil {
+		return Usage{}, err
+	}
+	usage := Usage{
+		NodeCPUTime:     time.Duration(stat.UTime+stat.STime) * clockTick,
+		ExecutorCPUTime: time.Duration(stat.CUTime+stat.CSTime) * clockTick,
+		NodeRSS:         int64(stat.ResidentMemory()),
+		MaxNodeRSS:      int64(stat.ResidentMemory()),
+		ProcessCount:    1,
+	}
+	for _, childID := range listChildIDs(processID) {
+		if stat, err := readStat(childID); err == nil {
+			usage.ExecutorCPUTime += time.Duration(stat.UTime+stat.STime) * clockTick
+			usage.ExecutorRSS += int64(stat.ResidentMemory())
+		}
+	}
+	return usage, nil
+}
+
+// MeasureOwnCPUTime returns the CPU time of the calling process.
+func MeasureOwnCPUTime() time.Duration {
+	stat, _ := readStat(os.Getpid())
+	return time.Duration(stat.UTime+stat.STime) * clockTick
+}

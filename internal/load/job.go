@@ -1,0 +1,127 @@
+// Package load sends jobs to a mesh through its public client, and records every
+// request and answer for the history checker.
+package load
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/programs"
+)
+
+// maxSpinSpeedup bounds how much faster than nominal any machine runs the spin guest.
+const maxSpinSpeedup = 3
+
+// Job is a program and an input whose result is known in advance.
+type Job struct {
+	program        client.Program
+	input          []byte
+	spec           history.Fingerprint
+	expectedResult history.Fingerprint
+	minRunTime     time.Duration
+}
+
+// NewJob returns a job that must exit with code 0 and expectedOutput, which has at
+// most client.MaxEmbeddedOutputSize bytes.
+func NewJob(program client.Program, input, expectedOutput []byte) *Job {
+	return NewJobWithOutcome(program, input, &client.Outcome{Kind: client.KindResult, Output: expectedOutput})
+}
+
+// NewJobWithOutcome returns a job that must produce the kind, limit, exit code and output of expected.
+func NewJobWithOutcome(program client.Program, input []byte, expected *client.Outcome) *Job {
+	outcome := *expected
+	outcome.OutputSize, outcome.OutputSHA256 = len(outcome.Output), formatSHA256(outcome.Output)
+	return &Job{
+		program:        program,
+		input:          input,
+		spec:           fingerprintSpec(&client.Spec{Program: program.Digest, InputSHA256: formatSHA256(input), InputSize: len(input)}),
+		expectedResult: fingerprintOutcome(&outcome).Result,
+	}
+}
+
+func formatSHA256(data []byte) string {
+	digest := sha256.Sum256(data)
+	return hex.EncodeToString(digest[:])
+}
+
+func encodeNumber(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+func fingerprintSpec(spec *client.Spec) history.Fingerprint {
+	return history.MakeFingerprint([]byte(spec.Program), []byte(spec.InputSHA256), encodeNumber(uint64(spec.InputSize)))
+}
+
+func fingerprintOutcome(outcome *client.Outcome) history.Outcome {
+	result := history.MakeFingerprint([]byte(outcome.Kind), []byte(outcome.Limit), encodeNumber(uint64(outcome.ExitCode)),
+		outcome.Output, encodeNumber(uint64(outcome.OutputSize)), []byte(outcome.OutputSHA256))
+	whole := history.MakeFingerprint(result[:], []byte(outcome.Stderr), []byte(outcome.Worker), []byte(outcome.ExecutionID), encodeNumber(uint64(outcome.CPUMillis)))
+	return history.Outcome{Whole: whole, Result: result}
+}
+
+// Workload is a distribution of jobs.
+type Workload struct {
+	// MinInputSize and MaxInputSize bound the uniform size of a checksum job's random input.
+	MinInputSize, MaxInputSize int
+	// LargeShare of the jobs have an input of LargeInputSize bytes instead.
+	LargeShare     float64
+	LargeInputSize int
+	// ComputeShare of the jobs run the spin guest instead, for a time that is
+	// log-uniform between MinComputeTime and MaxComputeTime on a 3 GHz core.
+	ComputeShare                   float64
+	MinComputeTime, MaxComputeTime time.Duration
+}
+
+// SmallJobs is the workload of the headline load.
+var SmallJobs = Workload{MinInputSize: 1 << 10, MaxInputSize: 16 << 10}
+
+// MakeComputeWorkload returns the workload in which every job computes for computeTime.
+func MakeComputeWorkload(computeTime time.Duration) Workload {
+	return Workload{ComputeShare: 1, MinComputeTime: computeTime, MaxComputeTime: computeTime}
+}
+
+// Generator makes jobs with the built-in guests. It is safe for concurrent use.
+type Generator struct{ checksum, spin client.Program }
+
+// NewGenerator loads the guests.
+func NewGenerator() (*Generator, error) {
+	checksum, err := programs.Load("checksum")
+	if err != nil {
+		return nil, err
+	}
+	spin, err := programs.Load("spin")
+	if err != nil {
+		return nil, err
+	}
+	return &Generator{checksum: client.NewProgram(checksum), spin: client.NewProgram(spin)}, nil
+}
+
+// GenerateJob returns a job of workload with new data.
+func (g *Generator) GenerateJob(workload *Workload) *Job {
+	draw := rand.Float64()
+	if draw < workload.ComputeShare {
+		ratio := float64(workload.MaxComputeTime) / float64(workload.MinComputeTime)
+		return g.GenerateComputeJob(time.Duration(float64(workload.MinComputeTime) * math.Pow(ratio, rand.Float64())))
+	}
+	size := workload.MinInputSize + rand.IntN(workload.MaxInputSize-workload.MinInputSize+1)
+	if draw < workload.ComputeShare+workload.LargeShare {
+		size = workload.LargeInputSize
+	}
+	input := make([]byte, 0, size+8)
+	for len(input) < size {
+		input = binary.LittleEndian.AppendUint64(input, rand.Uint64())
+	}
+	return NewJob(g.checksum, input[:size], programs.ComputeChecksumOutput(input[:size]))
+}
+
+// GenerateComputeJob returns a job that computes for about computeTime.
+func (g *Generator) GenerateComputeJob(computeTime time.Duration) *Job {
+	iterationCount, seed := uint64(computeTime.Seconds()*1000*programs.SpinIterationsPerMillisecond), rand.Uint64()
+	job := NewJob(g.spin, programs.BuildSpinInput(iterationCount, seed), programs.ComputeSpinOutput(iterationCount, seed))
+	job.minRunTime = computeTime / maxSpinSpeedup
+	return job
+}

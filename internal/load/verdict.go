@@ -1,0 +1,48 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"cepheid.example/ceres/internal/history"
+)
+
+// Verdict joins all evidence on the correctness of a run.
+type Verdict struct {
+	History  *history.Report `json:"history"`
+	Defects  Defects         `json:"invalid_answers"`
+	ReadBack ReadBack        `json:"read_back"`
+}
+
+// CountViolations counts broken promises and invalid answers.
+func (v *Verdict) CountViolations() int { return v.History.CountViolations() + v.Defects.Count }
+
+// GetError returns nil if the run was correct, had saved jobs, and all of them could be read back.
+func (v *Verdict) GetError() error {
+	switch {
+	case v.CountViolations() > 0:
+		return fmt.Errorf("found %d violations", v.CountViolations())
+	case v.ReadBack.UnreadableCount > 0:
+		return fmt.Errorf("%d saved jobs could not be read back", v.ReadBack.UnreadableCount)
+	case v.History.CommittedJobCount == 0:
+		return errors.New("no job was committed")
+	}
+	return nil
+}
+
+func (v *Verdict) String() string {
+	var text strings.Builder
+	text.WriteString(v.History.String())
+	fmt.Fprintf(&text, "read back %d job IDs; %d saved jobs were unreadable\n", v.ReadBack.ReadCount, v.ReadBack.UnreadableCount)
+	if v.ReadBack.UnreadableCount > 0 {
+		fmt.Fprintf(&text, "    %q\n", v.ReadBack.UnreadableExample)
+	}
+	if v.Defects.Count > 0 {
+		fmt.Fprintf(&text, "%d answers broke the API's contract\n", v.Defects.Count)
+	}
+	for _, example := range v.Defects.Examples {
+		fmt.Fprintf(&text, "    %q\n", example)
+	}
+	return text.String()
+}
