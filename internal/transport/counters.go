@@ -1,0 +1,90 @@
+package transport
+
+import "sync/atomic"
+
+// Counters are totals since Listen. Byte counts are UDP payload bytes.
+type Counters struct {
+	DatagramsSent, BytesSent, DatagramsReceived, BytesReceived uint64
+	// Handshakes counts the valid proofs received.
+	Handshakes uint64
+	// FragmentsRetransmitted counts the fragments sent again on request.
+	FragmentsRetransmitted uint64
+	// FragmentsRecovered counts the fragments rebuilt from parity.
+	FragmentsRecovered uint64
+	// Sessions is the current number of peer processes for which state is kept.
+	Sessions int
+	// Drops maps each cause to its count of datagrams or messages. All causes are always present.
+	Drops map[string]uint64
+}
+
+type dropCause int
+
+const (
+	dropMalformed dropCause = iota
+	dropWireVersion
+	dropOtherMesh
+	dropUnknownSender
+	dropAuthentication
+	dropReplay
+	dropNotAdmitted
+	dropHandshakeRate
+	dropHandshakeFailed
+	dropNoHandler
+	dropTooLarge
+	dropReassemblyFull
+	dropReassemblyTimeout
+	dropQueueFull
+	dropFiltered
+	dropEmulatedLoss
+	dropSocketError
+	dropCauseCount
+)
+
+var dropCauseNames = [dropCauseCount]string{
+	dropMalformed:         "malformed",
+	dropWireVersion:       "wire_version",
+	dropOtherMesh:         "other_mesh",
+	dropUnknownSender:     "unknown_sender",
+	dropAuthentication:    "authentication",
+	dropReplay:            "replay",
+	dropNotAdmitted:       "not_admitted",
+	dropHandshakeRate:     "handshake_rate",
+	dropHandshakeFailed:   "handshake_failed",
+	dropNoHandler:         "no_handler",
+	dropTooLarge:          "too_large",
+	dropReassemblyFull:    "reassembly_full",
+	dropReassemblyTimeout: "reassembly_timeout",
+	dropQueueFull:         "queue_full",
+	dropFiltered:          "filtered",
+	dropEmulatedLoss:      "emulated_loss",
+	dropSocketError:       "socket_error",
+}
+
+type counters struct {
+	datagramsSent, bytesSent, datagramsReceived, bytesReceived atomic.Uint64
+	handshakes, fragmentsRetransmitted, fragmentsRecovered     atomic.Uint64
+	drops                                                      [dropCauseCount]atomic.Uint64
+}
+
+func (c *counters) countDrop(cause dropCause) { c.drops[cause].Add(1) }
+
+// GetCounters returns a snapshot of the counters.
+func (t *Transport) GetCounters() Counters {
+	drops := make(map[string]uint64, dropCauseCount)
+	for cause, name := range dropCauseNames {
+		drops[name] = t.counters.drops[cause].Load()
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return Counters{
+		DatagramsSent:          t.counters.datagramsSent.Load(),
+		BytesSent:              t.counters.bytesSent.Load(),
+		DatagramsReceived:      t.counters.datagramsReceived.Load(),
+		BytesReceived:          t.counters.bytesReceived.Load(),
+		Handshakes:             t.counters.handshakes.Load(),
+		FragmentsRetransmitted: t.counters.fragmentsRetransmitted.Load(),
+		FragmentsRecovered:     t.counters.fragmentsRecovered.Load(),
+		Sessions:               len(t.sessions),
+		Drops:                  drops,
+	}
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// class is a packet's priority. The two bulk classes share the lowest one.
+type class uint8
+
+const (
+	classControl class = iota
+	classControlFragment
+	classRepair
+	classBlob
+	classCount
+)
+
+var (
+	messageClasses  = [channelCount]class{Control: classControl, Repair: classRepair, Blob: classBlob}
+	fragmentClasses = [channelCount]class{Control: classControlFragment, Repair: classRepair, Blob: classBlob}
+)
+
+func (c class) isBulk() bool { return c >= classRepair }
+
+// packet is a pooled outgoing datagram.
+type packet struct {
+	next        *packet
+	destination netip.AddrPort
+	// backlog, if set, counts this packet until it has left the rate queue.
+	backlog *atomic.Int32
+	// The link emulator sends the packet no earlier than earliest, and about at due.
+	earliest, due time.Duration
+	class         class
+	size          int
+	data          [MaxDatagramSize]byte
+}
+
+var packetPool = sync.Pool{New: func() any { return new(packet) }}
+
+func newPacket(destination netip.AddrPort, class class, size int) *packet {
+	p := packetPool.Get().(*packet)
+	p.destination, p.class, p.size = destination, class, size
+	return p
+}
+
+func (p *packet) leaveBacklog() {
+	if p.backlog != nil {
+		p.backlog.Add(-1)
+		p.backlog = nil
+	}
+}
+
+func (p *packet) release() {
+	p.leaveBacklog()
+	packetPool.Put(p)
+}
+
+func (p *packet) canFitFrame(bodySize int) bool {
+	return p.size+frameHeaderSize+bodySize+tagSize <= MaxDatagramSize
+}
+
+// appendFrame adds a frame and returns its body for the caller to fill.
+func (p *packet) appendFrame(kind frameKind, channel Channel, bodySize int) []byte {
+	p.data[p.size] = byte(kind)<<4 | byte(channel)
+	binary.BigEndian.PutUint16(p.data[p.size+1:], uint16(bodySize))
+	p.size += frameHeaderSize + bodySize
+	return p.data[p.size-bodySize : p.size]
+}
+
+// packetList is an intrusive FIFO queue.
+type packetList struct {
+	head, tail *packet
+	length     int
+}
+
+func (l *packetList) push(p *packet) { l.pushAll(packetList{p, p, 1}) }
+
+func (l *packetList) pushAll(other packetList) {
+	if other.length == 0 {
+		return
+	}
+	if l.length == 0 {
+		l.head = other.head
+	} else {
+		l.tail.next = other.head
+	}
+	l.tail = other.tail
+	l.length += other.length
+}
+
+// pop returns nil if the list is empty.
+func (l *packetList) pop() *packet {
+	p := l.head
+	if p != nil {
+		l.head, p.next = p.next, nil
+		l.length--
+	}
+	return p
+}

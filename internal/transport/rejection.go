@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/identity"
+)
+
+// Reasons for a rejected handshake, in addition to the admission errors of package identity.
+var (
+	ErrOtherMesh       = errors.New("the peer belongs to another mesh")
+	ErrWireVersion     = errors.New("the peer uses another wire version")
+	ErrDuplicateDevice = errors.New("the peer has the same device ID, so one data directory is a copy of the other")
+)
+
+// rejectionReasons is indexed by wire code. Only append to it.
+var rejectionReasons = []error{
+	ErrWireVersion,
+	ErrOtherMesh,
+	ErrDuplicateDevice,
+	identity.ErrInvalidCertificate,
+	identity.ErrKeyRevoked,
+	identity.ErrDeviceAbandoned,
+	identity.ErrInviteReplaced,
+}
+
+type rejection struct {
+	source netip.AddrPort
+	reason error
+}
+
+// sendRejection echoes the challenge, so that only a host that saw the handshake can reject it.
+func (t *Transport) sendRejection(destination netip.AddrPort, answered challenge, reason error) {
+	if answered.isZero() {
+		return
+	}
+	p := newPacket(destination, classControl, rejectionSize)
+	p.data[0], p.data[1] = kindRejection, WireVersion
+	copy(p.data[prefixSize:], answered[:])
+	p.data[rejectionSize-1] = byte(slices.Index(rejectionReasons, reason))
+	t.sealed[classControl].push(p)
+}
+
+// handleRejection changes no state, because a rejection is not authenticated.
+func (t *Transport) handleRejection(d datagram, now time.Duration) {
+	if len(d.data) != rejectionSize || int(d.data[rejectionSize-1]) >= len(rejectionReasons) {
+		t.counters.countDrop(dropMalformed)
+		return
+	}
+	if answered := challenge(d.data[prefixSize:]); !t.isChallengeValid(&answered, now) {
+		t.counters.countDrop(dropAuthentication)
+	} else if t.onRejected != nil {
+		t.rejections = append(t.rejections, rejection{d.source, rejectionReasons[d.data[rejectionSize-1]]})
+	}
+}

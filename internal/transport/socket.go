@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+// socketBufferSize is requested for both directions. Linux caps it at net.core.rmem_max and wmem_max.
+const socketBufferSize = 4 << 20
+
+// socket is the UDP port. Each platform provides initialize, receiveUntilClosed and send.
+type socket struct {
+	connection *net.UDPConn
+	platformSocket
+}
+
+func openSocket(hostPort string) (*socket, error) {
+	address, err := net.ResolveUDPAddr("udp", hostPort)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := net.ListenUDP("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{connection: connection}
+	if err := errors.Join(connection.SetReadBuffer(socketBufferSize), connection.SetWriteBuffer(socketBufferSize), s.initialize()); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return s, nil
+}
+
+func (s *socket) getLocalAddress() netip.AddrPort {
+	return unmapAddress(s.connection.LocalAddr().(*net.UDPAddr).AddrPort())
+}

@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	batchSize = 32
+	// bulkTrafficClass is DSCP AF11. Linux maps it to the bulk band of a priority qdisc.
+	bulkTrafficClass = 0x28
+)
+
+// messageHeader is struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	size uint32
+}
+
+// messageBatch holds the arguments of recvmmsg or sendmmsg.
+type messageBatch struct {
+	headers   [batchSize]messageHeader
+	vectors   [batchSize]unix.Iovec
+	addresses [batchSize]unix.RawSockaddrInet6 // large enough for both families
+}
+
+func (b *messageBatch) initialize() {
+	for index := range b.headers {
+		header := &b.headers[index]
+		header.Name, header.Namelen = (*byte)(unsafe.Pointer(&b.addresses[index])), unix.SizeofSockaddrInet6
+		header.Iov, header.Iovlen = &b.vectors[index], 1
+	}
+}
+
+// call uses a raw system call, which is safe because the socket is nonblocking.
+// An ordinary one wakes the runtime's monitor thread (journal/transport-system-calls.md).
+func (b *messageBatch) call(trap, descriptor uintptr, count int) (int, syscall.Errno) {
+	for {
+		result, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
+		if errno == 0 {
+			return int(result), 0
+		}
+		if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+type platformSocket struct {
+	raw    syscall.RawConn
+	isIPv4 bool // otherwise AF_INET6, which also carries IPv4 if bound to the wildcard address
+	// Control messages that set bulkTrafficClass.
+	bulkIPv4, bulkIPv6 []byte
+
+	outgoing messageBatch
+	// sendBatch is allocated once. It reads and replaces sendCount, and sets sendErrno.
+	sendBatch func(descriptor uintptr)
+	sendCount int
+	sendErrno syscall.Errno
+}
+
+func (s *socket) initialize() (err error) {
+	s.isIPv4 = s.getLocalAddress().Addr().Is4()
+	s.bulkIPv4 = encodeControlMessage(unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
+	s.bulkIPv6 = encodeControlMessage(unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
+	s.outgoing.initialize()
+	s.sendBatch = func(descriptor uintptr) {
+		s.sendCount, s.sendErrno = s.outgoing.call(unix.SYS_SENDMMSG, descriptor, s.sendCount)
+	}
+	s.raw, err = s.connection.SyscallConn()
+	return err
+}
+
+func encodeControlMessage(level, kind int32, value uint32) []byte {
+	message := make([]byte, unix.CmsgSpace(4))
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&message[0]))
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(4))
+	binary.NativeEndian.PutUint32(message[unix.CmsgLen(0):], value)
+	return message
+}
+
+func (s *socket) receiveUntilClosed(handle func([]datagram)) {
+	var incoming messageBatch
+	var datagrams [batchSize]datagram
+	buffers := make([][MaxDatagramSize + 1]byte, batchSize) // the extra byte reveals an oversized datagram
+	incoming.initialize()
+	for index := range buffers {
+		incoming.vectors[index].Base = &buffers[index][0]
+		incoming.vectors[index].SetLen(len(buffers[index]))
+	}
+	// A short batch has drained the socket, and the poller records any later
+	// arrival, so returning false waits without a second call that yields EAGAIN.
+	receiveBatch := func(descriptor uintptr) bool {
+		count, errno := incoming.call(unix.SYS_RECVMMSG, descriptor, batchSize)
+		if errno != 0 {
+			return errno != unix.EAGAIN
+		}
+		for index := range count {
+			datagrams[index] = datagram{buffers[index][:incoming.headers[index].size], decodeAddress(&incoming.addresses[index])}
+		}
+		handle(datagrams[:count])
+		return count == batchSize
+	}
+	for s.raw.Read(receiveBatch) == nil { // Read fails only after Close
+	}
+}
+
+// send sends a prefix of packets and returns its length. An error concerns the next packet.
+func (s *socket) send(packets packetList) (int, error) {
+	s.sendCount = 0
+	for p := packets.head; p != nil && s.sendCount < batchSize; p = p.next {
+		index := s.sendCount
+		s.sendCount++
+		encodeAddress(&s.outgoing.addresses[index], p.destination, s.isIPv4)
+		s.outgoing.vectors[index].Base = &p.data[0]
+		s.outgoing.vectors[index].SetLen(p.size)
+		var control []byte
+		if p.class.isBulk() {
+			control = s.bulkIPv6
+			if p.destination.Addr().Is4() {
+				control = s.bulkIPv4
+			}
+		}
+		s.outgoing.headers[index].Control = unsafe.SliceData(control)
+		s.outgoing.headers[index].SetControllen(len(control))
+	}
+	if err := s.raw.Control(s.sendBatch); err != nil {
+		return 0, err
+	}
+	if s.sendErrno != 0 {
+		return 0, s.sendErrno
+	}
+	return s.sendCount, nil
+}
+
+func getPortBytes(raw *unix.RawSockaddrInet6) []byte { return (*[2]byte)(unsafe.Pointer(&raw.Port))[:] }
+
+func encodeAddress(raw *unix.RawSockaddrInet6, address netip.AddrPort, isIPv4Socket bool) {
+	if ip := address.Addr(); isIPv4Socket && ip.Is4() {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(raw)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
+	} else {
+		*raw = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: ip.As16(), Scope_id: findZoneIndex(ip.Zone())}
+	}
+	binary.BigEndian.PutUint16(getPortBytes(raw), address.Port())
+}
+
+func decodeAddress(raw *unix.RawSockaddrInet6) netip.AddrPort {
+	var ip netip.Addr
+	if raw.Family == unix.AF_INET {
+		ip = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(raw)).Addr)
+	} else if ip = netip.AddrFrom16(raw.Addr).Unmap(); raw.Scope_id != 0 {
+		ip = ip.WithZone(strconv.FormatUint(uint64(raw.Scope_id), 10))
+	}
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(getPortBytes(raw)))
+}
+
+// findZoneIndex returns the interface index of an IPv6 zone, or zero. A zone
+// has a name only until the peer answers, since source addresses carry the index.
+func findZoneIndex(zone string) uint32 {
+	if zone == "" {
+		return 0
+	}
+	if index, err := strconv.ParseUint(zone, 10, 32); err == nil {
+		return uint32(index)
+	}
+	if networkInterface, err := net.InterfaceByName(zone); err == nil {
+		return uint32(networkInterface.Index)
+	}
+	return 0
+}
