@@ -80,7 +80,6 @@ type feedback struct {
 // delay, because in a chain the acknowledgements queue behind forwarded chunks.
 // journal/bulk-congestion-control.md compares it with other controllers.
 type delayController struct {
-	variant    congestionVariant
 	window     float64
 	roundTrip  roundTripEstimator
 	queueDelay time.Duration // in the last round
@@ -129,13 +128,6 @@ func (c *delayController) resetBaseDelay() {
 
 func (c *delayController) handleFeedback(f feedback) {
 	c.roundTrip.addSample(max(f.now-f.sentAt, time.Microsecond))
-	if c.variant != nil {
-		c.variant.handleFeedback(c, f)
-		return
-	}
-	if experiment.usesRoundTripDelay {
-		f.minDelay = makeTimestamp(f.now - f.sentAt)
-	}
 	c.baseDelay.addSample(f.minDelay)
 	c.roundMinDelay.addSample(f.minDelay)
 	if !c.hasLeftStartup {
@@ -169,12 +161,6 @@ func (c *delayController) getQueueDelay(delay timestamp) time.Duration {
 // getChunkInterval returns the pacing interval, or 0 before the first round trip.
 // Pacing keeps bursts from overflowing a shallow buffer or looking like a queue.
 func (c *delayController) getChunkInterval() time.Duration {
-	if experiment.isUnpaced {
-		return 0
-	}
-	if rate, isRate := c.variant.(*rateVariant); isRate {
-		return rate.getChunkInterval()
-	}
 	gain := pacingGain
 	if !c.hasLeftStartup {
 		gain = startupPacingGain

@@ -54,12 +54,11 @@ type testDevice struct {
 	exchange  *Exchange
 
 	// network.mutex guards the remaining fields.
-	uplink        *bottleneck
-	downlink      *bottleneck // nil is unlimited
-	isDown        bool
-	modify        func(payload []byte) // applied to each sent datagram
-	sentBytes     int
-	receivedBytes int
+	uplink    *bottleneck
+	downlink  *bottleneck // nil is unlimited
+	isDown    bool
+	modify    func(payload []byte) // applied to each sent datagram
+	sentBytes int
 }
 
 // newTestNetwork returns deviceCount devices whose uplinks have profile.
@@ -107,7 +106,6 @@ func (d *testDevice) SendBlobDatagram(to *model.Peer, payload []byte) {
 	if !isDelivered || d.isDown || receiver.isDown {
 		return
 	}
-	receiver.receivedBytes += size
 	payload = slices.Clone(payload)
 	if d.modify != nil {
 		d.modify(payload)

@@ -107,7 +107,7 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		if len(e.uploadQueue) >= maxUploadCount || slices.Contains(e.canceledUploads, key) {
 			return
 		}
-		u = &upload{key: key, ref: message.ref, controller: delayController{window: initialWindow, variant: experiment.newVariant()}}
+		u = &upload{key: key, ref: message.ref, controller: delayController{window: initialWindow}}
 		e.uploads[key] = u
 		e.uploadQueue = append(e.uploadQueue, u)
 	}
@@ -211,7 +211,7 @@ func (e *Exchange) serviceUploads() time.Duration {
 		switch {
 		case isSmall && smallCount < maxSendingSmall:
 			err = e.sendChunks(u, maxSmallInFlight-smallInFlight)
-		case !isSmall && largeCount < max(maxSendingLarge, experiment.streamCount):
+		case !isSmall && largeCount < maxSendingLarge:
 			err = e.sendChunks(u, maxWindow)
 		}
 		if err != nil {
@@ -290,7 +290,7 @@ func (e *Exchange) probeBaseDelay(u *upload) {
 			drainTime = max(drainTime, min(other.controller.queueDelay, maxDrainTime))
 		}
 	}
-	if drainTime < minQueueDelay || experiment.skipsDrain {
+	if drainTime < minQueueDelay {
 		return
 	}
 	for _, other := range e.uploadQueue {
