@@ -48,18 +48,23 @@ func (s *Store) Pin(ref model.BlobRef) (unpin func()) {
 // Collect deletes blobs that are not in the result of listReferenced, and
 // returns their total size. It calls listReferenced once, without a lock. A blob
 // that is used after that call has begun survives, however stale the result is.
-func (s *Store) Collect(listReferenced func() map[model.Digest]struct{}, mode CollectMode) (freedSize int64) {
+// If listReferenced fails, Collect deletes nothing and returns that error.
+func (s *Store) Collect(listReferenced func() (map[model.Digest]struct{}, error), mode CollectMode) (freedSize int64, err error) {
 	gracePeriod, cacheSize := s.options.GracePeriod, s.options.ProgramCacheSize
 	if mode == CollectAll {
 		gracePeriod, cacheSize = min(gracePeriod, pressureGracePeriod), 0
 	}
 	cutoff := time.Now().Add(-gracePeriod)
-	for _, digest := range s.listGarbage(listReferenced(), cacheSize) {
+	referenced, err := listReferenced()
+	if err != nil {
+		return 0, err
+	}
+	for _, digest := range s.listGarbage(referenced, cacheSize) {
 		freedSize += s.deleteEntry(digest, func(current *entry) bool {
 			return current.lastUse.Before(cutoff) && s.pinCounts[digest] == 0
 		})
 	}
-	return freedSize
+	return freedSize, nil
 }
 
 // listGarbage returns the unreferenced blobs, except for the most recently used

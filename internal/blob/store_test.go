@@ -18,14 +18,21 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-func makeReferenceLister(refs ...model.BlobRef) func() map[model.Digest]struct{} {
-	return func() map[model.Digest]struct{} {
-		referenced := map[model.Digest]struct{}{}
-		for _, ref := range refs {
-			referenced[ref.Digest] = struct{}{}
-		}
-		return referenced
+func makeDigestSet(refs []model.BlobRef) map[model.Digest]struct{} {
+	digests := map[model.Digest]struct{}{}
+	for _, ref := range refs {
+		digests[ref.Digest] = struct{}{}
 	}
+	return digests
+}
+
+func collectGarbage(t *testing.T, store *Store, mode CollectMode, referenced ...model.BlobRef) int64 {
+	t.Helper()
+	freedSize, err := store.Collect(func() (map[model.Digest]struct{}, error) { return makeDigestSet(referenced), nil }, mode)
+	if err != nil {
+		t.Error(err)
+	}
+	return freedSize
 }
 
 // requireContents compares the index, the total size and the directory with
@@ -42,7 +49,7 @@ func requireContents(t *testing.T, store *Store, expected ...model.BlobRef) {
 	for digest := range store.entries {
 		indexed[digest] = struct{}{}
 	}
-	if !maps.Equal(indexed, makeReferenceLister(expected...)()) || len(files) != len(expected) || store.GetTotalSize() != expectedSize {
+	if !maps.Equal(indexed, makeDigestSet(expected)) || len(files) != len(expected) || store.GetTotalSize() != expectedSize {
 		t.Fatalf("store has %v in %d files and %d bytes; expected %v", indexed, len(files), store.GetTotalSize(), expected)
 	}
 	requireNoTemporaryFiles(t, store)
@@ -163,35 +170,40 @@ func TestCollect(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		store.Has(programs[0])
-		store.Collect(makeReferenceLister(), CollectExpired)
+		collectGarbage(t, store, CollectExpired)
 		requireContents(t, store, append(programs, referenced, pinned, garbage)...)
 
 		time.Sleep(time.Hour)
-		if freedSize := store.Collect(makeReferenceLister(referenced), CollectExpired); freedSize != 10001 {
+		if freedSize := collectGarbage(t, store, CollectExpired, referenced); freedSize != 10001 {
 			t.Errorf("freedSize = %d; expected 10001", freedSize)
 		}
 		requireContents(t, store, referenced, pinned, programs[0], programs[2])
 
 		// The end of a reference or a pin starts a grace period.
 		unpin()
-		store.Collect(makeReferenceLister(), CollectAll)
+		collectGarbage(t, store, CollectAll)
 		requireContents(t, store, referenced, pinned)
 		time.Sleep(pressureGracePeriod + 1)
-		store.Collect(makeReferenceLister(referenced), CollectAll)
+		collectGarbage(t, store, CollectAll, referenced)
 		requireContents(t, store, referenced)
 	})
 }
 
-func TestCollectKeepsBlobThatIsReferencedAfterListing(t *testing.T) {
+func TestCollectKeepsBlobsWhenListingFailsOrIsStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openTestStore(t, t.TempDir())
 		ref := putBytes(t, store, []byte{1})
 		time.Sleep(time.Hour)
-		store.Collect(func() map[model.Digest]struct{} {
+		_, err := store.Collect(func() (map[model.Digest]struct{}, error) { return nil, io.EOF }, CollectAll)
+		requireErrorIs(t, err, io.EOF)
+		requireContents(t, store, ref)
+
+		_, err = store.Collect(func() (map[model.Digest]struct{}, error) {
 			store.Has(ref)
 			time.Sleep(time.Hour)
-			return nil
+			return makeDigestSet(nil), nil
 		}, CollectAll)
+		requireNoError(t, err)
 		requireContents(t, store, ref)
 	})
 }
@@ -207,13 +219,13 @@ func TestPinnedBlobSurvivesConcurrentPutAndCollect(t *testing.T) {
 			for range 50 {
 				unpin := store.Pin(ref)
 				_, putErr := store.Put(bytes.NewReader(data), MaxSize)
-				store.Collect(makeReferenceLister(), CollectAll)
+				collectGarbage(t, store, CollectAll)
 				_, openErr := store.GetPath(ref)
 				if err := errors.Join(putErr, openErr); err != nil || !store.Has(ref) {
 					t.Errorf("error = %v, Has = %v for a pinned blob", err, store.Has(ref))
 				}
 				unpin()
-				store.Collect(makeReferenceLister(), CollectAll)
+				collectGarbage(t, store, CollectAll)
 			}
 		})
 	}
