@@ -87,15 +87,15 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 	defer func() { <-p.compilerSlots }()
 	p.compilationCount.Add(1)
 	err := p.runCompiler(program, path, min(runtime.GOMAXPROCS(0), maxCompilerThreads))
-	if isCrash(err) {
-		// Each thread needs its own memory. The verdict must not depend on the core count.
+	if isCrash(err) || errors.Is(err, errExited) {
+		// Each thread needs its own stack and heap. The verdict must not depend on the core count.
 		err = p.runCompiler(program, path, 1)
 	}
 	switch {
 	case errors.Is(err, errCPUTimeExceeded):
 		return &InvalidModuleError{fmt.Sprintf("compiling it takes more than %v of CPU time", p.compileBudget.cpuTime), model.LimitTime}
 	case errors.Is(err, errOutOfMemory):
-		return &InvalidModuleError{fmt.Sprintf("compiling it takes more than %d MiB of memory", maxExecutorMemory>>20), model.LimitMemory}
+		return &InvalidModuleError{fmt.Sprintf("compiling it takes more than %d MiB of memory", p.executorConfig.memoryCap>>20), model.LimitMemory}
 	case errors.Is(err, errRuntimeCrash):
 		return &InvalidModuleError{Reason: err.Error()}
 	}

@@ -7,13 +7,14 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strconv"
 
 	"cepheid.example/ceres/internal/model"
 )
 
-// maxExecutorMemory caps an executor's private writable memory: the compiler,
-// machine code, tables, the guest's call stack and its linear memory.
-const maxExecutorMemory = 320 << 20
+// maxExecutorMemory caps what an executor allocates besides linear memory: the
+// compiler's data, machine code, tables and the guest's call stack.
+const maxExecutorMemory = 256 << 20
 
 // RunExecutorIfRequested serves a Pool and exits if this process was started as
 // an executor. Otherwise it returns at once.
@@ -37,18 +38,22 @@ type executor struct {
 }
 
 func serveRequests(version string, arguments []string) error {
-	if version != protocolVersion || len(arguments) != 2 {
+	if version != protocolVersion || len(arguments) != 3 {
 		return fmt.Errorf("%s is %q, expected %q: the binary changed, so restart the node", executorVariable, version, protocolVersion)
 	}
 	cacheDirectory, outputPath := arguments[0], arguments[1]
-	signal.Ignore(os.Interrupt) // Ctrl-C reaches the whole process group; the parent decides
-	debug.SetMemoryLimit(maxExecutorMemory / 2)
-	if err := confineProcess(); err != nil {
-		return fmt.Errorf("limit the executor to %d bytes of memory: %w", maxExecutorMemory, err)
+	memoryCap, err := strconv.Atoi(arguments[2])
+	if err != nil {
+		return err
 	}
+	signal.Ignore(os.Interrupt) // Ctrl-C reaches the whole process group; the parent decides
+	debug.SetMemoryLimit(int64(memoryCap / 2))
 	guest, err := newGuest(outputPath)
 	if err != nil {
 		return err
+	}
+	if err := confineProcess(memoryCap); err != nil {
+		return fmt.Errorf("limit the executor to %d bytes of memory: %w", memoryCap, err)
 	}
 	state := executor{diskCache{cacheDirectory}, map[model.Digest]*loadedProgram{}, guest}
 	stream := frameStream{reader: os.Stdin, writer: os.Stdout}

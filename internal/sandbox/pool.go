@@ -53,17 +53,18 @@ type Stats struct {
 // Pool runs programs in executor processes, which it starts on demand. Its
 // methods are safe for concurrent use.
 type Pool struct {
-	config        Config
-	cache         diskCache
-	runBudget     budget
-	compileBudget budget
-	workerSlots   chan struct{}
-	compilerSlots chan struct{}
-	ctx           context.Context // ends, with mutex held, when the pool closes
-	cancel        context.CancelCauseFunc
-	calls         sync.WaitGroup
+	config         Config
+	cache          diskCache
+	executorConfig executorConfig
+	runBudget      budget
+	compileBudget  budget
+	workerSlots    chan struct{}
+	compilerSlots  chan struct{}
+	ctx            context.Context // ends, with mutex held, when the pool closes
+	cancel         context.CancelCauseFunc
+	calls          sync.WaitGroup
 
-	executionCount, compilationCount, executorStartCount atomic.Uint64
+	compilationCount, executorStartCount atomic.Uint64
 
 	mutex         sync.Mutex
 	executors     map[*executorProcess]struct{}
@@ -91,15 +92,16 @@ func NewPool(config Config) (*Pool, error) {
 	}
 	removeAbandonedFiles(config.OutputDirectory)
 	p := &Pool{
-		config:        config,
-		cache:         cache,
-		runBudget:     budget{model.MaxCPUTime, stallTimeout},
-		compileBudget: budget{maxCompileTime, compileStallTimeout},
-		workerSlots:   make(chan struct{}, config.Workers),
-		compilerSlots: make(chan struct{}, maxRunningCompilations),
-		executors:     map[*executorProcess]struct{}{},
-		compilations:  map[model.BlobRef]*compilation{},
-		rejections:    map[model.BlobRef]*InvalidModuleError{},
+		config:         config,
+		cache:          cache,
+		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory},
+		runBudget:      budget{model.MaxCPUTime, stallTimeout},
+		compileBudget:  budget{maxCompileTime, compileStallTimeout},
+		workerSlots:    make(chan struct{}, config.Workers),
+		compilerSlots:  make(chan struct{}, maxRunningCompilations),
+		executors:      map[*executorProcess]struct{}{},
+		compilations:   map[model.BlobRef]*compilation{},
+		rejections:     map[model.BlobRef]*InvalidModuleError{},
 	}
 	if isRaceDetectorEnabled {
 		p.compileBudget.cpuTime *= 10
@@ -110,7 +112,7 @@ func NewPool(config Config) (*Pool, error) {
 
 // GetStats returns the counters of the pool.
 func (p *Pool) GetStats() Stats {
-	return Stats{p.executionCount.Load(), p.compilationCount.Load(), p.executorStartCount.Load()}
+	return Stats{p.executorConfig.executionCount.Load(), p.compilationCount.Load(), p.executorStartCount.Load()}
 }
 
 // Close kills all executors and waits for them. Calls in progress fail with ErrClosed.
@@ -133,7 +135,7 @@ func (p *Pool) startExecutor(threadCount int) (*executorProcess, error) {
 	if p.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	process, err := startExecutor(p.cache, p.config.OutputDirectory, threadCount)
+	process, err := startExecutor(&p.executorConfig, threadCount)
 	if err != nil {
 		return nil, err
 	}

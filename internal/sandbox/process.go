@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cepheid.example/ceres/internal/model"
@@ -30,6 +31,8 @@ var (
 	// errOutOfMemory and errRuntimeCrash are deaths that a module can cause.
 	errOutOfMemory  = errors.New("executor exceeded its memory")
 	errRuntimeCrash = errors.New("WebAssembly runtime crashed")
+	// errExited reports any other death during a request.
+	errExited = errors.New("executor exited")
 	// errNotDelivered reports an executor that was dead before it got the request.
 	errNotDelivered = errors.New("executor exited before the request")
 )
@@ -46,7 +49,8 @@ type budget struct {
 type executorProcess struct {
 	command    *exec.Cmd
 	stream     frameStream
-	stderr     tailBuffer
+	stderr     headBuffer
+	config     *executorConfig
 	outputPath string
 	watchdog   *time.Timer
 	// programs lists the loaded programs, least recently used first.
@@ -66,18 +70,26 @@ type executorProcess struct {
 	pollDelay   time.Duration
 }
 
-func startExecutor(cache diskCache, outputDirectory string, threadCount int) (*executorProcess, error) {
-	p := &executorProcess{outputPath: makeTemporaryPath(outputDirectory)}
+// executorConfig is shared by the executors of a pool.
+type executorConfig struct {
+	cacheDirectory  string
+	outputDirectory string
+	memoryCap       int
+	// executionCount counts the run requests that were delivered.
+	executionCount atomic.Uint64
+}
+
+func startExecutor(config *executorConfig, threadCount int) (*executorProcess, error) {
+	p := &executorProcess{config: config, outputPath: makeTemporaryPath(config.outputDirectory)}
 	var err error
 	if p.command, err = makeExecutorCommand(); err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
-	p.command.Args = []string{"ceres-executor", cache.directory, p.outputPath}
+	p.command.Args = []string{"ceres-executor", config.cacheDirectory, p.outputPath, strconv.Itoa(config.memoryCap)}
 	// The parent's environment can hold secrets, and is not passed on.
 	p.command.Env = []string{
 		executorVariable + "=" + protocolVersion,
 		"GOMAXPROCS=" + strconv.Itoa(threadCount),
-		"GOTRACEBACK=none",
 		"GODEBUG=asyncpreemptoff=1", // guest code cannot be preempted, so the signals are waste
 	}
 	p.command.Stderr = &p.stderr
@@ -86,7 +98,7 @@ func startExecutor(cache diskCache, outputDirectory string, threadCount int) (*e
 	p.stream.reader, stdoutErr = p.command.StdoutPipe()
 	// Start closes the pipes if it fails.
 	p.command.Err = errors.Join(stdinErr, stdoutErr)
-	if err := p.command.Start(); err != nil {
+	if err := startProcess(p.command, threadCount); err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	p.watchdog = time.AfterFunc(pollInterval, p.checkProgress)
@@ -109,6 +121,9 @@ func (p *executorProcess) call(ctx context.Context, request *executorRequest, li
 	var response executorResponse
 	err := errNotDelivered
 	if p.stream.writeRequest(request) == nil {
+		if request.Operation == operationRun {
+			p.config.executionCount.Add(1)
+		}
 		response, err = p.stream.readResponse()
 	}
 	if !stopWatchingContext() {
@@ -155,7 +170,7 @@ func (p *executorProcess) checkProgress() {
 		p.killLocked(errCPUTimeExceeded)
 	case p.stalledTime >= p.budget.stallTimeout:
 		p.killLocked(fmt.Errorf("%w for %v", ErrStalled, p.budget.stallTimeout))
-	case exceedsMemoryCap(p.command.Process.Pid):
+	case exceedsMemoryCap(p.command.Process.Pid, p.config.memoryCap):
 		p.killLocked(errOutOfMemory)
 	default:
 		p.schedulePollLocked(min(pollInterval, remainingTime+10*time.Millisecond))
@@ -202,14 +217,28 @@ func (p *executorProcess) explainExit(pipeErr error) error {
 	}
 	switch {
 	case errors.Is(pipeErr, errNotDelivered):
-		return fmt.Errorf("%w (%v): %.300s", pipeErr, p.command.ProcessState, message)
-	case containsAny("out of memory", "cannot allocate memory"):
+		return fmt.Errorf("%w (%v): %s", pipeErr, p.command.ProcessState, message)
+	case containsAny("out of memory", "cannot allocate memory", "sigcode=1 addr=0x0\n"):
+		// The garbage collector uses some of its own allocations unchecked, and
+		// then faults at address 0. Guest code is bounds-checked and cannot.
 		return errOutOfMemory
 	case containsAny("panic: ", "stack overflow", "SIGSEGV", "fatal error: fault"):
-		return fmt.Errorf("%w: %.300s", errRuntimeCrash, message)
+		return fmt.Errorf("%w: %s", errRuntimeCrash, message)
 	default:
-		return fmt.Errorf("executor exited (%v): %.300s", p.command.ProcessState, message)
+		return fmt.Errorf("%w (%v): %s", errExited, p.command.ProcessState, message)
 	}
+}
+
+// headBuffer keeps the start of an executor's stderr. The Go runtime prints the
+// cause of a fatal error before the stack traces.
+type headBuffer struct {
+	data []byte
+}
+
+func (b *headBuffer) Write(data []byte) (int, error) {
+	const capacity = 300
+	b.data = append(b.data, data[:min(len(data), capacity-len(b.data))]...)
+	return len(data), nil
 }
 
 // isCrash reports whether err is a death that the module may have caused.

@@ -67,7 +67,7 @@ func (p *Pool) runOnWorker(ctx context.Context, request *Request) (Result, error
 	}
 	switch {
 	case errors.Is(err, errOutOfMemory):
-		return makeFailedResult(model.LimitMemory, 0, fmt.Sprintf("the program's code and call stack need more than %d MiB", maxExecutorMemory>>20)), nil
+		return makeFailedResult(model.LimitMemory, 0, fmt.Sprintf("the program's code and call stack need more than %d MiB", p.executorConfig.memoryCap>>20)), nil
 	case errors.Is(err, errRuntimeCrash):
 		return makeFailedResult(model.LimitNone, ExitCodeTrap, err.Error()), nil
 	}
@@ -89,7 +89,6 @@ func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, requ
 		return Result{}, err
 	}
 	call := executorRequest{requestHeader{Operation: operationRun, Program: request.Program, InputRef: request.InputRef}, request.InputPath, request.Input}
-	p.executionCount.Add(1)
 	response, err := process.call(ctx, &call, p.runBudget)
 	if errors.Is(err, errCPUTimeExceeded) {
 		response.GuestTime = p.runBudget.cpuTime + cpuTimeMargin

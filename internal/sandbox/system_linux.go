@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -14,8 +16,23 @@ func makeExecutorCommand() (*exec.Cmd, error) {
 	return &exec.Cmd{Path: "/proc/self/exe", SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
 }
 
-// confineProcess caps the calling executor's memory.
-func confineProcess() error {
+// startProcess starts an executor. A single-threaded one inherits a large timer
+// slack. It has no timer that matters, and the Go runtime's monitor thread
+// otherwise wakes every 20 µs around each job; see journal/sandbox-overhead.md.
+func startProcess(command *exec.Cmd, threadCount int) error {
+	const timerSlack = 20 * time.Millisecond
+	if threadCount == 1 {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil {
+			defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }() // 0 is the thread's default
+		}
+	}
+	return command.Start()
+}
+
+// confineProcess lets the calling executor map another memoryCap bytes.
+func confineProcess(memoryCap int) error {
 	// Both are advisory: the name in ps, and being the OOM killer's first choice.
 	_ = os.WriteFile("/proc/self/comm", []byte("ceres-executor"), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
@@ -24,18 +41,28 @@ func confineProcess() error {
 	}
 	// If the device cannot map this much, a later allocation failure would not
 	// prove that the job exceeded the cap.
-	probe, err := reserveMemory(maxExecutorMemory)
+	probe, err := reserveMemory(memoryCap)
 	if err != nil {
 		return err
 	}
 	if err := unix.Munmap(probe); err != nil {
 		return err
 	}
-	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxExecutorMemory, Max: maxExecutorMemory})
+	// The mappings at start-up depend on the binary, and are mostly untouched.
+	statm, err := os.ReadFile("/proc/self/statm")
+	if err != nil {
+		return err
+	}
+	var unused, dataPageCount uint64
+	if _, err := fmt.Sscan(string(statm), &unused, &unused, &unused, &unused, &unused, &dataPageCount); err != nil {
+		return fmt.Errorf("parse /proc/self/statm: %w", err)
+	}
+	limit := dataPageCount*uint64(os.Getpagesize()) + uint64(memoryCap)
+	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit})
 }
 
 // exceedsMemoryCap is false because the kernel enforces the cap.
-func exceedsMemoryCap(int) bool { return false }
+func exceedsMemoryCap(_, _ int) bool { return false }
 
 // readCPUClock returns the CPU time of all threads of process pid; 0 is the caller.
 func readCPUClock(pid int) (time.Duration, error) {

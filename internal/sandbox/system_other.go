@@ -18,9 +18,11 @@ func makeExecutorCommand() (*exec.Cmd, error) {
 	return &exec.Cmd{Path: path}, err
 }
 
+func startProcess(command *exec.Cmd, _ int) error { return command.Start() }
+
 // confineProcess makes the calling executor exit after its parent, even while a
 // guest occupies a thread. The parent's watchdog enforces the memory cap.
-func confineProcess() error {
+func confineProcess(int) error {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	parent := int32(os.Getppid())
 	go func() {
@@ -33,9 +35,9 @@ func confineProcess() error {
 	return nil
 }
 
-func exceedsMemoryCap(pid int) bool {
+func exceedsMemoryCap(pid, memoryCap int) bool {
 	memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo()
-	return err == nil && memory.RSS > maxExecutorMemory && !isRaceDetectorEnabled
+	return err == nil && memory.RSS > uint64(memoryCap) && !isRaceDetectorEnabled
 }
 
 func readCPUClock(pid int) (time.Duration, error) {
