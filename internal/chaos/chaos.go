@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"sync"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/history"
 	"cepheid.example/ceres/internal/load"
-	"cepheid.example/ceres/internal/node"
 )
 
 // MinNodeCount is the smallest mesh in which a scenario can lose two nodes and keep a majority.
@@ -91,26 +89,17 @@ func (r *run) execute(ctx context.Context, scenario *Scenario) error {
 		readBackTimeout = load.ReadBackTimeout
 	}
 	r.log("reading every job back")
-	verdict := &r.report.Verdict
-	verdict.ReadBack = r.driver.ReadBack(ctx, math.MaxInt, readBackTimeout)
-	verdict.Defects = r.driver.Recorder.GetDefects()
-	r.history.Operations = r.driver.Recorder.ListOperations()
-	r.history.ExecutionCount = r.countExecutions(ctx)
-	verdict.History = history.Check(&r.history, history.Options{MaxGroupSize: cmp.Or(r.Cluster.GroupSize, node.DefaultGroupSize)})
+	r.report.Verdict = r.driver.Judge(ctx, &r.history, r.cluster, readBackTimeout)
 	if err == nil {
 		err = r.cluster.GetCrashError()
 	}
-	return errors.Join(err, verdict.GetError())
+	return errors.Join(err, r.report.Verdict.GetError())
 }
 
 func (r *run) now() time.Duration { return r.driver.Recorder.Now() }
 
 func (r *run) log(format string, arguments ...any) {
 	fmt.Fprintf(r.Progress, "%7.1fs  %s\n", r.now().Seconds(), fmt.Sprintf(format, arguments...))
-}
-
-func (r *run) countExecutions(ctx context.Context) uint64 {
-	return uint64(r.cluster.MeasureUsage(ctx).Counters[harness.CounterExecutions])
 }
 
 // recordOutage records that the mesh had no stable majority from start until now.

@@ -82,10 +82,10 @@ type phaseResult struct {
 
 // measurePhase runs a load for the scenario's duration, and waits until its saved jobs have committed.
 func (r *run) measurePhase(ctx context.Context, config load.Config) (phaseResult, error) {
-	initialExecutionCount, start := r.countExecutions(ctx), r.now()
+	initialExecutionCount, start := r.cluster.CountExecutions(ctx), r.now()
 	running := r.driver.Start(ctx, config, start+r.Duration)
 	_ = harness.Sleep(ctx, r.Duration) // WaitForStatuses checks ctx.
-	executionCount, end := r.countExecutions(ctx)-initialExecutionCount, r.now()
+	executionCount, end := r.cluster.CountExecutions(ctx)-initialExecutionCount, r.now()
 	result := phaseResult{
 		outcomeRate:   float64(running.Wait().CountOutcomes(start, start+r.Duration)) / r.Duration.Seconds(),
 		executionRate: float64(executionCount) / (end - start).Seconds(),

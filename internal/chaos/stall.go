@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/history"
 	"cepheid.example/ceres/internal/load"
@@ -60,7 +59,7 @@ func (r *run) stallWorker(ctx context.Context, target harness.PauseTarget, pause
 		r.readJob(ctx, workerEndpoint, id, clientTimeout)
 		return nil
 	})
-	outcome, err := r.awaitOutcome(ctx, id, workerEndpoint)
+	outcome, err := r.driver.AwaitOutcome(ctx, id, workerEndpoint)
 	commitDelay := r.now() - pauseStart
 	if err := errors.Join(err, pause.Wait()); err != nil {
 		return err
@@ -101,20 +100,4 @@ func (r *run) submitAndFindWorker(ctx context.Context, id string, job *load.Job)
 		}
 	}
 	return nil, fmt.Errorf("no executor ran job %q within %v (finding it requires Linux)", id, clientTimeout)
-}
-
-// awaitOutcome reads the saved job id through nodes other than avoided until it is committed.
-func (r *run) awaitOutcome(ctx context.Context, id string, avoided *harness.Endpoint) (*client.Outcome, error) {
-	var reply load.Reply
-	for deadline := r.now() + load.ReadBackTimeout; r.now() < deadline; {
-		if endpoint := r.driver.PickEndpoint(avoided); endpoint != nil {
-			if reply = r.readJob(ctx, endpoint, id, clientTimeout); reply.Status == history.StatusCommitted {
-				return reply.Job.Outcome, nil
-			}
-		}
-		if err := harness.Sleep(ctx, workerPollInterval); err != nil {
-			return nil, err
-		}
-	}
-	return nil, fmt.Errorf("job %q is %v after %v; expected committed", id, &reply, load.ReadBackTimeout)
 }

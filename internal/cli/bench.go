@@ -147,14 +147,7 @@ func (c *benchCommand) Validate() error {
 func (c *benchCommand) Run(ctx context.Context, console *Console) error {
 	debug.SetGCPercent(driverGCPercent)
 	report, err := c.produceReport(ctx, console)
-	switch {
-	case report == nil:
-	case c.JSON:
-		err = errors.Join(err, console.PrintJSON(report))
-	default:
-		fmt.Fprint(console.Stdout, report)
-	}
-	return err
+	return errors.Join(err, printRunReport(console, report, c.JSON))
 }
 
 func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*bench.Report, error) {

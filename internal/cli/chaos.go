@@ -71,14 +71,8 @@ func (c *chaosCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", scenario.Name, err))
 		}
-		switch {
-		case ctx.Err() != nil:
-			return errors.Join(failures...)
-		case report == nil:
-		case c.JSON:
-			failures = append(failures, console.PrintJSON(report))
-		default:
-			fmt.Fprintln(console.Stdout, report)
+		if failures = append(failures, printRunReport(console, report, c.JSON)); ctx.Err() != nil {
+			break
 		}
 	}
 	return errors.Join(failures...)

@@ -3,10 +3,37 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"cepheid.example/ceres/internal/demo"
 )
 
-type demoCommand struct{}
+type demoCommand struct {
+	JSON bool `name:"json" help:"Print the summary as one JSON object, and the steps on stderr."`
+	localMeshFlags
+}
+
+func (c *demoCommand) Help() string {
+	return "The nodes listen on loopback only, and their data is deleted on exit. Exits 0 if every outcome was right."
+}
 
 func (c *demoCommand) Run(ctx context.Context, console *Console) error {
-	return errors.ErrUnsupported
+	progress := console.Stdout
+	if c.JSON {
+		progress = console.Stderr
+	}
+	report, err := demo.Run(ctx, c.buildConfig(demo.NodeCount, ""), progress)
+	return errors.Join(err, printRunReport(console, report, c.JSON))
+}
+
+// printRunReport prints report as JSON or text, unless it is nil.
+func printRunReport[T any](console *Console, report *T, isJSON bool) error {
+	switch {
+	case report == nil:
+		return nil
+	case isJSON:
+		return console.PrintJSON(report)
+	}
+	_, err := fmt.Fprint(console.Stdout, report)
+	return err
 }

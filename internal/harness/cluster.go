@@ -27,6 +27,8 @@ import (
 // maxParallelism bounds the nodes that are started, stopped or queried at once.
 const maxParallelism = 32
 
+const defaultGroupSize = 7
+
 // Config describes a cluster. Only NodeCount is required.
 type Config struct {
 	NodeCount int
@@ -36,7 +38,7 @@ type Config struct {
 	Executable string
 	// ParentDirectory receives the cluster's directory. The default is os.TempDir().
 	ParentDirectory string
-	// GroupSize is that of a new mesh; 0 means the product's default.
+	// GroupSize is that of a new mesh; 0 means 7.
 	GroupSize int
 	// Workers is each node's number of concurrent jobs; 0 means its share of the cores.
 	Workers int
@@ -127,10 +129,7 @@ func (c *Cluster) startInitialNodes(ctx context.Context) error {
 }
 
 func (c *Cluster) createMesh(ctx context.Context, founder *Node) error {
-	command := exec.CommandContext(ctx, c.config.Executable, "init", "--data-dir", founder.DataDirectory)
-	if c.config.GroupSize > 0 {
-		command.Args = append(command.Args, "--group-size", strconv.Itoa(c.config.GroupSize))
-	}
+	command := exec.CommandContext(ctx, c.config.Executable, "init", "--data-dir", founder.DataDirectory, "--group-size", strconv.Itoa(c.GetGroupSize()))
 	var stderr bytes.Buffer
 	command.Env, command.Stderr = c.buildEnvironment(), &stderr
 	invite, err := command.Output()
@@ -152,6 +151,9 @@ func (c *Cluster) getCoresPerNode() int {
 
 // GetWorkersPerNode returns the number of jobs that each node runs at once.
 func (c *Cluster) GetWorkersPerNode() int { return cmp.Or(c.config.Workers, c.getCoresPerNode()) }
+
+// GetGroupSize returns the group size of a mesh that the cluster created.
+func (c *Cluster) GetGroupSize() int { return cmp.Or(c.config.GroupSize, defaultGroupSize) }
 
 // GetInviteFile returns the path of the file that holds the mesh's invite.
 func (c *Cluster) GetInviteFile() string {

@@ -317,7 +317,7 @@ func (n *Node) Pause(ctx context.Context, target PauseTarget, duration time.Dura
 	if target&PauseExecutors != 0 {
 		targets = listChildren(process.command.Process.Pid)
 		for _, executor := range targets {
-			defer executor.Release()
+			defer func() { _ = executor.Release() }()
 		}
 	}
 	if target&PauseNode != 0 {

@@ -80,6 +80,11 @@ func (c *Cluster) MeasureUsage(ctx context.Context) *Usage {
 	return total
 }
 
+// CountExecutions returns the sandbox runs that all processes of the cluster have started.
+func (c *Cluster) CountExecutions(ctx context.Context) uint64 {
+	return uint64(c.MeasureUsage(ctx).Counters[CounterExecutions])
+}
+
 // MeasureUsage returns the summed counters of the endpoints that answer.
 func (s *EndpointSet) MeasureUsage(ctx context.Context) *Usage {
 	var mutex sync.Mutex

@@ -30,13 +30,7 @@ type Job struct {
 // NewJob returns a job that must exit with code 0 and expectedOutput, which has at
 // most client.MaxEmbeddedOutputSize bytes.
 func NewJob(program client.Program, input, expectedOutput []byte) *Job {
-	return NewJobWithOutcome(program, input, &client.Outcome{Kind: client.KindResult, Output: expectedOutput})
-}
-
-// NewJobWithOutcome returns a job that must produce the kind, limit, exit code and output of expected.
-func NewJobWithOutcome(program client.Program, input []byte, expected *client.Outcome) *Job {
-	outcome := *expected
-	outcome.OutputSize, outcome.OutputSHA256 = len(outcome.Output), formatSHA256(outcome.Output)
+	outcome := client.Outcome{Kind: client.KindResult, Output: expectedOutput, OutputSize: len(expectedOutput), OutputSHA256: formatSHA256(expectedOutput)}
 	return &Job{
 		program:        program,
 		input:          input,

@@ -2,11 +2,13 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/history"
 )
@@ -78,6 +80,25 @@ func (d *Driver) ReadBack(ctx context.Context, maxSampleSize int, timeout time.D
 	}
 	readers.Wait()
 	return result
+}
+
+// AwaitOutcome reads the saved job id, through nodes other than avoided, until it is committed.
+func (d *Driver) AwaitOutcome(ctx context.Context, id string, avoided *harness.Endpoint) (*client.Outcome, error) {
+	var reply Reply
+	for deadline := d.Recorder.Now() + ReadBackTimeout; d.Recorder.Now() < deadline; {
+		if endpoint := d.PickEndpoint(avoided); endpoint != nil {
+			attemptContext, cancel := context.WithTimeout(ctx, 2*readTimeout)
+			reply = d.Recorder.Read(attemptContext, endpoint, id, readTimeout)
+			cancel()
+		}
+		if reply.Status == history.StatusCommitted {
+			return reply.Job.Outcome, nil
+		}
+		if err := harness.Sleep(ctx, reconnectDelay); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("job %q is %v after %v; expected committed", id, &reply, ReadBackTimeout)
 }
 
 func (r *Reply) String() string {

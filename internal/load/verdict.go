@@ -1,10 +1,14 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 
+	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/history"
 )
 
@@ -13,6 +17,17 @@ type Verdict struct {
 	History  *history.Report `json:"history"`
 	Defects  Defects         `json:"invalid_answers"`
 	ReadBack ReadBack        `json:"read_back"`
+}
+
+// Judge reads every job back for at most readBackTimeout, completes record with the
+// driver's operations and the cluster's executions, and checks it.
+func (d *Driver) Judge(ctx context.Context, record *history.History, cluster *harness.Cluster, readBackTimeout time.Duration) Verdict {
+	readBack := d.ReadBack(ctx, math.MaxInt, readBackTimeout)
+	record.Operations, record.ExecutionCount = d.Recorder.ListOperations(), cluster.CountExecutions(ctx)
+	return Verdict{
+		History: history.Check(record, history.Options{MaxGroupSize: cluster.GetGroupSize()}),
+		Defects: d.Recorder.GetDefects(), ReadBack: readBack,
+	}
 }
 
 // CountViolations counts broken promises and invalid answers.
