@@ -8,9 +8,9 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
+
+	"cepheid.example/ceres/internal/atomicfile"
 )
 
 // Conventional names of the key files in a data directory.
@@ -80,29 +80,6 @@ func readKeyFile(path, kind string, bodySize int) ([]byte, error) {
 	return body, nil
 }
 
-// writeKeyFile replaces path so that a crash leaves the old or the new content.
 func writeKeyFile(path, kind string, body []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp") // mode 0600
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(encodeKeyFile(kind, body))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // Windows cannot flush a directory handle that os.Open returns
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.Write(path, encodeKeyFile(kind, body))
 }
