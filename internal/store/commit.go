@@ -41,7 +41,7 @@ func (s *Store) FinishStep(now time.Duration) (deadline time.Duration, hasDeadli
 }
 
 // FinishCommit runs the Sync callbacks of the commit that Options.OnCommit
-// announced. It panics with a *Failure if that commit failed.
+// announced. It panics with a *FatalError if that commit failed.
 func (s *Store) FinishCommit() {
 	callbacks, err := s.waitForCommit()
 	if err != nil {

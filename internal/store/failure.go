@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // Errors of the package, for errors.Is.
@@ -16,28 +18,34 @@ var (
 	ErrNewerFormat = errors.New("store was written by a newer version of Ceres")
 )
 
-// Failure is an error after which the store must be closed. It matches
+// FatalError is an error after which the store must be closed. It matches
 // ErrDamaged if the stored bytes are wrong or missing, and otherwise wraps the
 // error of the operating system.
-type Failure struct{ cause error }
+type FatalError struct{ cause error }
 
-func (f *Failure) Error() string { return f.cause.Error() }
-func (f *Failure) Unwrap() error { return f.cause }
+func (f *FatalError) Error() string { return f.cause.Error() }
+func (f *FatalError) Unwrap() error { return f.cause }
 
-// classifyFailure counts every error as damage unless a system call failed,
-// because pebble leaves many decoding errors without its corruption mark.
-func classifyFailure(err error) *Failure {
-	if failure, isFailure := errors.AsType[*Failure](err); isFailure {
+// classifyFailure recognizes damage by pebble's corruption mark or a missing file.
+func classifyFailure(err error) *FatalError {
+	switch failure, isClassified := errors.AsType[*FatalError](err); {
+	case isClassified:
 		return failure
-	}
-	_, isSystemError := errors.AsType[syscall.Errno](err)
-	switch {
 	case errors.Is(err, ErrDamaged):
-		return &Failure{err}
-	case isSystemError && !errors.Is(err, fs.ErrNotExist):
-		return &Failure{fmt.Errorf("store I/O failed: %w", err)}
+		return &FatalError{err}
+	case pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist):
+		return &FatalError{fmt.Errorf("%w: %w", ErrDamaged, err)}
 	}
-	return &Failure{fmt.Errorf("%w: %w", ErrDamaged, err)}
+	return &FatalError{fmt.Errorf("store failed: %w", err)}
+}
+
+// classifyOpenFailure counts every error as damage unless a system call failed,
+// because pebble reports an inconsistent manifest without its corruption mark.
+func classifyOpenFailure(err error) *FatalError {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError && !errors.Is(err, ErrDamaged) {
+		return &FatalError{fmt.Errorf("%w: %w", ErrDamaged, err)}
+	}
+	return classifyFailure(err)
 }
 
 func checkRead(err error) {
@@ -55,19 +63,19 @@ func convertPanic(value any) error {
 
 // failureLatch keeps the first failure that any goroutine reports.
 type failureLatch struct {
-	first           atomic.Pointer[Failure]
+	first           atomic.Pointer[FatalError]
 	isPebbleAborted atomic.Bool
-	notify          func(*Failure)
+	notify          func(*FatalError)
 }
 
-func (l *failureLatch) report(err error) *Failure {
+func (l *failureLatch) report(err error) *FatalError {
 	if failure := classifyFailure(err); l.first.CompareAndSwap(nil, failure) && l.notify != nil {
 		go l.notify(failure) // The caller may hold pebble's mutexes, or the driver's.
 	}
 	return l.first.Load()
 }
 
-func (l *failureLatch) get() *Failure          { return l.first.Load() }
+func (l *failureLatch) get() *FatalError       { return l.first.Load() }
 func (l *failureLatch) markPebbleAborted()     { l.isPebbleAborted.Store(true) }
 func (l *failureLatch) hasAbortedPebble() bool { return l.isPebbleAborted.Load() }
 

@@ -37,7 +37,7 @@ type Options struct {
 	// driver answers with FinishCommit, unless it has closed the store.
 	OnCommit func()
 	// OnFailure reports the first failure of a commit, flush or compaction.
-	OnFailure func(*Failure)
+	OnFailure func(*FatalError)
 	Logger    *slog.Logger
 	// FileSystem replaces the operating system's in tests.
 	FileSystem vfs.FS
@@ -82,7 +82,7 @@ func (s *Store) openDatabase(directory string) (err error) {
 			err = convertPanic(value)
 		}
 		if err != nil {
-			err = classifyFailure(err)
+			err = classifyOpenFailure(err)
 		}
 	}()
 	if version > 0 || hasData {
@@ -125,8 +125,8 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 		MaxOpenFiles:                maxOpenFiles,
 		MaxManifestFileSize:         maxManifestSize,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { failure.report(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { failure.report(info.Details) },
+			BackgroundError: func(err error) { _ = failure.report(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = failure.report(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // inherited by all levels

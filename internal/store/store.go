@@ -5,7 +5,7 @@
 // caller never performs a write system call and every step is atomic.
 //
 // The methods of Store are not safe for concurrent use. A read that fails
-// panics with a *Failure, which unwinds the current step.
+// panics with a *FatalError, which unwinds the current step.
 package store
 
 import (
@@ -120,10 +120,7 @@ func (s *Store) GetSyncCount() uint64 { return s.syncCount }
 // lost unless Flush was called, and their Sync callbacks never run.
 func (s *Store) Close() error {
 	close(s.commitRequests)
-	if s.isCommitting {
-		<-s.commitResults // A failed commit has been reported through Options.OnFailure.
-		s.isCommitting = false
-	}
+	_, _ = s.waitForCommit() // A failed commit has been reported through Options.OnFailure.
 	s.closeReader()
 	if s.failure.hasAbortedPebble() {
 		return nil // Pebble may hold its mutexes forever; only the end of the process releases it.

@@ -81,7 +81,7 @@ func (s *testStore) readAll() map[string]string {
 func catchFailure(function func()) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			failure, isFailure := value.(*Failure)
+			failure, isFailure := value.(*FatalError)
 			if !isFailure {
 				panic(value)
 			}
