@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/timer"
+)
 
 // clock is monotonic. Its origin lies an hour before its creation, so that a
 // zero timestamp is older than every timeout.
@@ -10,29 +14,23 @@ func newClock() clock { return clock{origin: time.Now().Add(-time.Hour)} }
 
 func (c clock) now() time.Duration { return time.Since(c.origin) }
 
-// deadlineTimer runs callback at the earliest deadline scheduled since the last
-// stop. The callback calls stop first. The owner's mutex guards it.
+// deadlineTimer expires at the earliest deadline scheduled since the last
+// expiration or stop. The owner's mutex guards it.
 type deadlineTimer struct {
-	callback func()
-	timer    *time.Timer
-	deadline time.Duration // zero while stopped
+	*timer.Timer
+	deadline time.Duration // the callback sets it to zero, which means stopped
 }
 
 func (d *deadlineTimer) schedule(now, deadline time.Duration) {
-	if d.deadline != 0 && d.deadline <= deadline {
-		return
-	}
-	d.deadline = deadline
-	if d.timer == nil {
-		d.timer = time.AfterFunc(deadline-now, d.callback)
-	} else {
-		d.timer.Reset(deadline - now)
+	if d.deadline == 0 || deadline < d.deadline {
+		d.deadline = deadline
+		d.Reset(deadline - now)
 	}
 }
 
 func (d *deadlineTimer) stop() {
 	if d.deadline != 0 {
 		d.deadline = 0
-		d.timer.Stop()
+		d.Stop()
 	}
 }

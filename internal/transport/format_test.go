@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"cepheid.example/ceres/internal/identity"
 )
 
@@ -12,6 +14,7 @@ func startOfflineEndpoint(t testing.TB) (e *endpoint, peer *endpoint) {
 	t.Helper()
 	e, peer = startMemberPair(t, "")
 	e.SetDropFilter(dropEverything)
+	e.handshakeLimiter.SetLimit(rate.Inf)
 	return e, peer
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+
+	"cepheid.example/ceres/internal/timer"
 )
 
 // link carries sealed packets through the drop filter and the emulator to the socket.
@@ -14,20 +16,19 @@ type link struct {
 	counters   *counters
 	shouldDrop atomic.Pointer[func(netip.AddrPort) bool]
 
-	mutex    sync.Mutex // guards the fields below and the socket's send buffers
-	isClosed bool
-	shaper   *shaper // nil without emulation
-	timer    deadlineTimer
+	mutex  sync.Mutex // guards the fields below and the socket's send buffers
+	shaper *shaper    // nil without emulation
+	timer  deadlineTimer
 }
 
-func newLink(profile LinkProfile, socket *socket, clock clock, counters *counters) *link {
-	l := &link{socket: socket, clock: clock, counters: counters}
+func newLink(profile LinkProfile, socket *socket, clock clock, counters *counters) (l *link, err error) {
+	l = &link{socket: socket, clock: clock, counters: counters}
 	if profile != (LinkProfile{}) {
 		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 		l.shaper = &shaper{profile: profile, random: random, counters: counters}
-		l.timer.callback = l.handleTimeout
+		l.timer.Timer, err = timer.New(l.handleTimeout)
 	}
-	return l
+	return l, err
 }
 
 func (l *link) transmit(packets packetList) {
@@ -62,20 +63,15 @@ func (l *link) filterPackets(packets packetList, shouldDrop func(netip.AddrPort)
 func (l *link) handleTimeout() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.timer.deadline = 0
 	l.writeDuePackets()
 }
 
 func (l *link) writeDuePackets() {
-	if l.isClosed {
-		return
-	}
 	now := l.clock.now()
 	packets, deadline := l.shaper.takeDuePackets(now)
-	if deadline != l.timer.deadline {
-		l.timer.stop()
-		if deadline != 0 {
-			l.timer.schedule(now, deadline)
-		}
+	if deadline != 0 {
+		l.timer.schedule(now, deadline)
 	}
 	l.writePackets(packets)
 }
@@ -98,9 +94,9 @@ func (l *link) writePackets(packets packetList) {
 	}
 }
 
-func (l *link) close() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.isClosed = true
-	l.timer.stop()
+func (l *link) close() error {
+	if l.shaper == nil {
+		return nil
+	}
+	return l.timer.Close()
 }

@@ -32,11 +32,10 @@ type packet struct {
 	destination netip.AddrPort
 	// backlog, if set, counts this packet until it has left the rate queue.
 	backlog *atomic.Int32
-	// The link emulator sends the packet no earlier than earliest, and about at due.
-	earliest, due time.Duration
-	class         class
-	size          int
-	data          [MaxDatagramSize]byte
+	due     time.Duration // when the link emulator sends it
+	class   class
+	size    int
+	data    [MaxDatagramSize]byte
 }
 
 var packetPool = sync.Pool{New: func() any { return new(packet) }}

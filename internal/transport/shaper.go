@@ -3,13 +3,14 @@ package transport
 import (
 	"container/heap"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 const (
 	maxRateQueueLength = 1024 // packets of each class
 	maxDelayedPackets  = 32768
-	// timerSlack is how much of its jitter a packet may give up to share an earlier wake-up.
+	// timerSlack is how late a packet may be in order to share a wake-up with others.
 	timerSlack = time.Millisecond
 
 	ipv4Overhead = 20 + 8
@@ -84,8 +85,7 @@ func (s *shaper) serializePacket(p *packet) {
 		s.counters.countDrop(dropQueueFull)
 		p.release()
 	default:
-		p.earliest = s.freeAt + path.Delay
-		p.due = p.earliest + time.Duration(s.random.Int64N(int64(path.Jitter)+1))
+		p.due = s.freeAt + path.Delay + time.Duration(s.random.Int64N(int64(path.Jitter)+1))
 		heap.Push(&s.delayed, p)
 	}
 }
@@ -93,17 +93,24 @@ func (s *shaper) serializePacket(p *packet) {
 // takeDuePackets returns the packets to send now, and the time of the next call, or zero if none is needed.
 func (s *shaper) takeDuePackets(now time.Duration) (packets packetList, deadline time.Duration) {
 	s.serveQueues(now)
-	for len(s.delayed) > 0 && s.delayed[0].earliest <= now && s.delayed[0].due <= now+timerSlack {
+	for len(s.delayed) > 0 && s.delayed[0].due <= now {
 		packets.push(heap.Pop(&s.delayed).(*packet))
 	}
-	if s.queuedCount > 0 {
-		deadline = s.freeAt + s.profile.Delay
-		if s.profile.Local.IsValid() {
-			deadline = min(deadline, s.freeAt+s.profile.Remote.Delay)
+	if len(s.delayed) > 0 {
+		deadline = s.delayed[0].due
+		// The second packet in order is a child of the heap's root.
+		if slices.ContainsFunc(s.delayed[1:min(3, len(s.delayed))], func(p *packet) bool { return p.due <= deadline+timerSlack }) {
+			deadline += timerSlack
 		}
 	}
-	if len(s.delayed) > 0 && (deadline == 0 || s.delayed[0].due < deadline) {
-		deadline = s.delayed[0].due
+	if s.queuedCount > 0 {
+		minDelay := s.profile.Delay
+		if s.profile.Local.IsValid() {
+			minDelay = min(minDelay, s.profile.Remote.Delay)
+		}
+		if queueDeadline := s.freeAt + minDelay + timerSlack; deadline == 0 || queueDeadline < deadline {
+			deadline = queueDeadline
+		}
 	}
 	return packets, deadline
 }

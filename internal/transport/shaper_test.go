@@ -53,7 +53,7 @@ type departure struct {
 
 const shaperStart = time.Hour
 
-// enqueuePackets adds packets of 1,250 bytes on the wire, which take 1 ms at 10 Mbit/s.
+// enqueuePackets adds packets of 1,250 bytes on the wire, which take 2 ms at 5 Mbit/s.
 func enqueuePackets(s *shaper, count int, class class, destination string, offset time.Duration) {
 	for range count {
 		s.enqueue(newPacket(netip.MustParseAddrPort(destination), class, 1250-ipv4Overhead), shaperStart+offset)
@@ -74,16 +74,16 @@ func drainShaper(s *shaper, offset time.Duration) (departures []departure, wakeU
 
 func TestShaperServesControlFirstAtTheRate(t *testing.T) {
 	const ms = time.Millisecond
-	s := newTestShaper(t, "delay=25ms,rate=10mbit")
+	s := newTestShaper(t, "delay=25ms,rate=5mbit")
 	enqueuePackets(s, 3, classBlob, "127.0.0.1:1", 0)
 	enqueuePackets(s, 2, classRepair, "127.0.0.1:1", 0)
-	enqueuePackets(s, 1, classControlFragment, "127.0.0.1:1", 1500*time.Microsecond)
-	enqueuePackets(s, 1, classControl, "127.0.0.1:1", 1500*time.Microsecond)
+	enqueuePackets(s, 1, classControlFragment, "127.0.0.1:1", 3*ms)
+	enqueuePackets(s, 1, classControl, "127.0.0.1:1", 3*ms)
 	expected := []departure{
-		{classBlob, 26 * ms}, {classRepair, 27 * ms}, {classControl, 28 * ms}, {classControlFragment, 29 * ms},
-		{classBlob, 30 * ms}, {classRepair, 31 * ms}, {classBlob, 32 * ms},
+		{classBlob, 27 * ms}, {classRepair, 29 * ms}, {classControl, 31 * ms}, {classControlFragment, 33 * ms},
+		{classBlob, 35 * ms}, {classRepair, 37 * ms}, {classBlob, 39 * ms},
 	}
-	if actual, _ := drainShaper(s, 1500*time.Microsecond); !slices.Equal(actual, expected) {
+	if actual, _ := drainShaper(s, 3*ms); !slices.Equal(actual, expected) {
 		t.Errorf("departures are %v, expected %v", actual, expected)
 	}
 }
@@ -96,7 +96,7 @@ func TestShaperLossAndJitter(t *testing.T) {
 		t.Errorf("%d of 10000 packets left, expected about 9000", count)
 	}
 	first, median, last := departures[0].at, departures[len(departures)/2].at, departures[len(departures)-1].at
-	if first < 25*time.Millisecond || last > 35*time.Millisecond || (median-30*time.Millisecond).Abs() > 2*timerSlack {
+	if first < 25*time.Millisecond || last > 35*time.Millisecond+timerSlack || (median-30*time.Millisecond).Abs() > 2*timerSlack {
 		t.Errorf("delays are %v, %v and %v, expected a uniform distribution from 25ms to 35ms", first, median, last)
 	}
 	if wakeUpCount > 11 {

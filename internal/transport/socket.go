@@ -25,7 +25,9 @@ func openSocket(hostPort string) (*socket, error) {
 		return nil, err
 	}
 	s := &socket{connection: connection}
-	if err := errors.Join(connection.SetReadBuffer(socketBufferSize), connection.SetWriteBuffer(socketBufferSize), s.initialize()); err != nil {
+	// Some systems refuse a size above their limit. The default size only loses more in a burst.
+	_, _ = connection.SetReadBuffer(socketBufferSize), connection.SetWriteBuffer(socketBufferSize)
+	if err := s.initialize(); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return s, nil

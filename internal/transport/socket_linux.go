@@ -28,6 +28,7 @@ type messageBatch struct {
 	headers   [batchSize]messageHeader
 	vectors   [batchSize]unix.Iovec
 	addresses [batchSize]unix.RawSockaddrInet6 // large enough for both families
+	wasFull   bool
 }
 
 func (b *messageBatch) initialize() {
@@ -38,11 +39,20 @@ func (b *messageBatch) initialize() {
 	}
 }
 
-// call uses a raw system call, which is safe because the socket is nonblocking.
-// An ordinary one wakes the runtime's monitor thread (journal/transport-system-calls.md).
+// call normally uses a raw system call, which is safe because the socket is
+// nonblocking. An ordinary one wakes the runtime's monitor thread and nearly
+// doubles the cost of sparse traffic (journal/transport-system-calls.md). After a
+// full batch that thread is needed, to preempt a goroutine that never blocks.
 func (b *messageBatch) call(trap, descriptor uintptr, count int) (int, syscall.Errno) {
 	for {
-		result, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
+		var result uintptr
+		var errno syscall.Errno
+		if b.wasFull {
+			result, _, errno = unix.Syscall6(trap, descriptor, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
+		} else {
+			result, _, errno = unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&b.headers)), uintptr(count), 0, 0, 0)
+		}
+		b.wasFull = result == batchSize
 		if errno == 0 {
 			return int(result), 0
 		}

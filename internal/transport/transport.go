@@ -14,6 +14,7 @@ import (
 
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/timer"
 )
 
 // Transport is one device's endpoint. It is safe for concurrent use.
@@ -80,8 +81,15 @@ func Listen(config Config) (*Transport, error) {
 		reassembly: reassemblyTable{messages: map[messageKey]*incomingMessage{}},
 	}
 	_, _ = rand.Read(t.challengeKey[:]) // documented never to return an error
-	t.timer.callback = t.runTimeouts
-	t.link = newLink(config.Link, socket, t.clock, &t.counters)
+	if t.timer.Timer, err = timer.New(t.runTimeouts); err == nil {
+		if t.link, err = newLink(config.Link, socket, t.clock, &t.counters); err != nil {
+			err = errors.Join(err, t.timer.Close())
+		}
+	}
+	if err != nil {
+		cancel()
+		return nil, fmt.Errorf("create a transport timer: %w", errors.Join(err, socket.connection.Close()))
+	}
 	t.resolver = newResolver(ctx, socket.getLocalAddress().Addr(), t.clock, t.resumeHandshakes)
 	t.receiver.Go(func() { socket.receiveUntilClosed(t.handleDatagrams) })
 	return t, nil
@@ -125,14 +133,12 @@ func (t *Transport) Close() error {
 	t.mutex.Lock()
 	wasClosed := t.isClosed
 	t.isClosed = true
-	t.timer.stop()
 	t.mutex.Unlock()
 	if wasClosed {
 		return nil
 	}
 	t.cancel()
-	t.link.close()
-	err := t.socket.connection.Close()
+	err := errors.Join(t.timer.Close(), t.link.close(), t.socket.connection.Close())
 	t.receiver.Wait()
 	return err
 }
@@ -144,7 +150,7 @@ func (t *Transport) runTimeouts() {
 	if t.isClosed {
 		return
 	}
-	t.timer.stop()
+	t.timer.deadline = 0
 	now := t.clock.now()
 	t.retryHandshakes(now)
 	t.requestMissingFragments(now)
