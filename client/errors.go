@@ -11,11 +11,15 @@ import (
 
 // Code is the machine-readable cause of an [Error]. A Code is itself an error,
 // so errors.Is(err, client.CodeNotFound) tests for one.
+//
+//nolint:errname // An enumeration first, like syscall.Errno.
 type Code string
 
 func (c Code) Error() string { return string(c) }
 
 // The values of Code, with their HTTP status.
+//
+//nolint:errname // See Code.
 const (
 	CodeInvalidRequest    Code = "invalid_request"    // 400
 	CodeInvalidProgram    Code = "invalid_program"    // 400

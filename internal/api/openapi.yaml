@@ -1,0 +1,471 @@
+openapi: 3.0.3
+info:
+  title: Ceres node API
+  version: "1"
+  description: >-
+    Every node serves this API. A job ID has at most one outcome, so any request
+    may be repeated, on any node. Durations use Go's syntax, such as 500ms or 30s.
+security:
+  - token: []
+
+paths:
+  /v1/programs:
+    get:
+      operationId: listPrograms
+      summary: List the built-in programs.
+      responses:
+        "200":
+          description: The programs that POST accepts by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BuiltinProgramList"}}}
+        "401": &error {$ref: "#/components/responses/Error"}
+    post:
+      operationId: uploadProgram
+      summary: Validate a WASI preview 1 command module and store it on this node.
+      parameters:
+        - {name: builtin, in: query, description: Store this built-in program and ignore the body., schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200":
+          description: Stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Program"}}}
+        "400": *error
+        "401": *error
+        "413": *error
+        "429": &overloaded {$ref: "#/components/responses/Overloaded"}
+        "503": &unavailable {$ref: "#/components/responses/Unavailable"}
+
+  /v1/jobs/{id}:
+    parameters:
+      - &id {$ref: "#/components/parameters/JobID"}
+      - &wait {$ref: "#/components/parameters/Wait"}
+    put:
+      operationId: submitJob
+      summary: Submit a job whose input is the body.
+      parameters:
+        - &program {$ref: "#/components/parameters/Program"}
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": &committed {$ref: "#/components/responses/Committed"}
+        "202":
+          description: Saved and not yet committed.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Job"
+                  - {type: object, required: [receipt]}
+        "400": *error
+        "401": *error
+        "409": &mismatch {$ref: "#/components/responses/SpecMismatch"}
+        "413": *error
+        "422": *error
+        "429": *overloaded
+        "503": *unavailable
+    get:
+      operationId: getJob
+      summary: Read a job. Status 404 proves that it was never saved.
+      responses:
+        "200": *committed
+        "202": &pending {$ref: "#/components/responses/Pending"}
+        "400": *error
+        "401": *error
+        "404": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/jobs/{id}/output:
+    parameters: [*id, *wait]
+    get:
+      operationId: getOutput
+      summary: Read a job's output.
+      responses:
+        "200":
+          description: The committed output, which is empty after an exceeded limit.
+          headers:
+            Ceres-Kind: {required: true, schema: {$ref: "#/components/schemas/Kind"}}
+            Ceres-Exit-Code: {required: true, schema: {type: integer}}
+            Ceres-Limit: {schema: {$ref: "#/components/schemas/Limit"}}
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "202": *pending
+        "400": *error
+        "401": *error
+        "404": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/outbox:
+    get:
+      operationId: getOutbox
+      summary: List the jobs that only this device stores.
+      responses:
+        "200":
+          description: The entries, sorted by ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outbox"}}}
+        "401": *error
+
+  /v1/outbox/{id}:
+    parameters: [*id]
+    put:
+      operationId: enqueueJob
+      summary: Write a job to this device's disk, to be submitted when the mesh is available.
+      parameters: [*program]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "201":
+          description: In the outbox. The job is not saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutboxEntry"}}}
+        "400": *error
+        "401": *error
+        "409": *mismatch
+        "413": *error
+        "422": *error
+        "503": *unavailable
+    delete:
+      operationId: removeOutboxEntry
+      summary: Remove an entry. An earlier attempt may already have saved the job.
+      responses:
+        "204": {description: Removed.}
+        "400": *error
+        "401": *error
+        "403": *error
+        "404": *error
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Read this device's health.
+      responses:
+        "200":
+          description: The status, with or without a majority.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "401": *error
+
+  /v1/peers:
+    get:
+      operationId: getView
+      summary: Read the latest view that this device has installed.
+      responses:
+        "200":
+          description: The members, sorted by device ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/View"}}}
+        "401": *error
+
+  /v1/activity:
+    get:
+      operationId: getActivity
+      summary: Read this node's last 50 submissions, and its throughput and latency over 120 s.
+      responses:
+        "200":
+          description: The activity since the node started.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        "401": *error
+
+  /v1/execution:
+    put:
+      operationId: setExecution
+      summary: Pause or resume job execution on this device, until the node restarts.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Execution"}}}
+      responses:
+        "200":
+          description: The new setting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Execution"}}}
+        "400": *error
+        "401": *error
+        "403": *error
+
+  /v1/sign-ins:
+    post:
+      operationId: createSignIn
+      summary: Create a guest token and a link to the web page.
+      parameters:
+        - {name: lifetime, in: query, description: "1s to 720h, and no longer than the caller's own guest token.", schema: {type: string, default: 12h}}
+      responses:
+        "200":
+          description: The link.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignIn"}}}
+        "400": *error
+        "401": *error
+
+  /v1/faults/drop-filter:
+    put:
+      operationId: setDropFilter
+      summary: For tests, replace the list of mesh addresses to which this node sends nothing.
+      description: Needs a node started with --emulate-link or --fault-injection.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DropFilter"}}}
+      responses:
+        "204": {description: Replaced.}
+        "400": *error
+        "401": *error
+        "403": *error
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getDescription
+      summary: Read this document.
+      responses:
+        "200": {description: The OpenAPI description., content: {application/yaml: {}}}
+        "401": *error
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics.
+      responses:
+        "200": {description: Prometheus text format., content: {text/plain: {}}}
+        "401": *error
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "The content of the node's api-token file, or a guest token."}
+
+  parameters:
+    JobID:
+      {name: id, in: path, required: true, description: "1 to 256 bytes of UTF-8, with / encoded as %2F.", schema: {type: string}}
+    Wait:
+      {name: wait, in: query, description: How long to wait for the commit. Values above 5m count as 5m., schema: {type: string, default: 0s}}
+    Program:
+      {name: program, in: query, required: true, schema: {$ref: "#/components/schemas/Digest"}}
+
+  requestBodies:
+    Bytes:
+      description: Program plus input is at most 8 MiB.
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+
+  responses:
+    Committed:
+      description: Committed.
+      content:
+        application/json:
+          schema:
+            allOf:
+              - $ref: "#/components/schemas/Job"
+              - {type: object, required: [outcome]}
+    Pending:
+      description: Saved and not yet committed. This is not a receipt.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Job"}}}
+    SpecMismatch:
+      description: The ID belongs to another program or input. The body shows that job.
+      content:
+        application/json:
+          schema:
+            allOf:
+              - $ref: "#/components/schemas/Job"
+              - $ref: "#/components/schemas/ErrorResponse"
+    Error:
+      description: The request was refused.
+      content: &errorContent {application/json: {schema: {$ref: "#/components/schemas/ErrorResponse"}}}
+    Overloaded:
+      description: Overloaded. The job is not known to be saved.
+      headers:
+        Retry-After: {required: true, description: Seconds., schema: {type: integer}}
+      content: *errorContent
+    Unavailable:
+      description: Unavailable. The job is not known to be saved.
+      content: *errorContent
+
+  schemas:
+    DeviceID: {type: string, pattern: "^[0-9a-f]{32}$"}
+    DeviceIDs: {type: array, items: {$ref: "#/components/schemas/DeviceID"}}
+    SHA256: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Digest: {type: string, pattern: "^sha256:[0-9a-f]{64}$"}
+    Kind: {type: string, enum: [result, limit_exceeded], description: "A result has any exit code, or is a trap."}
+    Limit: {type: string, enum: [time, memory, output]}
+    State: {type: string, enum: [saved, committed, queued, rejected], description: Only an outbox entry is queued or rejected.}
+
+    Program:
+      type: object
+      required: [digest]
+      properties:
+        digest: {$ref: "#/components/schemas/Digest"}
+    BuiltinProgramList:
+      type: object
+      required: [builtin]
+      properties:
+        builtin:
+          type: array
+          items:
+            type: object
+            required: [name, description]
+            properties:
+              name: {type: string}
+              description: {type: string}
+
+    Job:
+      type: object
+      required: [id, state, spec]
+      properties:
+        id: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        spec: {$ref: "#/components/schemas/Spec"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    Spec:
+      type: object
+      required: [program, input_sha256, input_size]
+      properties:
+        program: {$ref: "#/components/schemas/Digest"}
+        input_sha256: {$ref: "#/components/schemas/SHA256"}
+        input_size: {type: integer}
+    Receipt:
+      type: object
+      description: stored_by is a majority of group.
+      required: [epoch, group, stored_by]
+      properties:
+        epoch: {type: integer, format: int64}
+        group: {$ref: "#/components/schemas/DeviceIDs"}
+        stored_by: {$ref: "#/components/schemas/DeviceIDs"}
+    Outcome:
+      type: object
+      description: Identical on every read from every device.
+      required: [kind, exit_code, output_size, output_sha256, stderr, worker, execution_id, cpu_ms]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        limit: {$ref: "#/components/schemas/Limit"}
+        exit_code: {type: integer, format: int64}
+        output: {type: string, format: byte, description: Present up to 64 KiB.}
+        output_size: {type: integer}
+        output_sha256: {$ref: "#/components/schemas/SHA256"}
+        stderr: {type: string, description: "The last 4 KiB, with U+FFFD for invalid UTF-8."}
+        worker: {$ref: "#/components/schemas/DeviceID"}
+        execution_id: {type: string, description: Unique to each run of the sandbox.}
+        cpu_ms: {type: integer}
+
+    Outbox:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/OutboxEntry"}}
+    OutboxEntry:
+      type: object
+      required: [id, state, spec]
+      properties:
+        id: {type: string}
+        state: {$ref: "#/components/schemas/State"}
+        spec: {$ref: "#/components/schemas/Spec"}
+        reason: {type: string, description: Why the entry was rejected.}
+
+    Status:
+      type: object
+      required:
+        [device_id, epoch, member_count, ready, has_majority, blocked_shards, executions, member, leader, has_fork,
+         blocked_shard_ids, awaited_devices, held_shards, unsynced_shards, pending_records, active_tasks, mesh_address,
+         workers, running_jobs, paused, queued_jobs, free_disk_bytes, uptime_s, problems]
+      properties:
+        device_id: {$ref: "#/components/schemas/DeviceID"}
+        epoch: {type: integer, format: int64}
+        member_count: {type: integer}
+        ready: {type: boolean, description: A member that has caught up.}
+        has_majority: {type: boolean}
+        blocked_shards: {type: integer, description: The number of this device's shards that wait for awaited_devices.}
+        executions: {type: integer, format: int64, description: Sandbox runs started by this process.}
+        member: {type: boolean}
+        leader: {type: boolean, description: Runs the heartbeat rounds of this epoch.}
+        has_fork: {type: boolean, description: A peer presented a different view for a known epoch.}
+        blocked_shard_ids: {type: array, items: {type: integer}}
+        awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
+        held_shards: {type: integer}
+        unsynced_shards: {type: integer}
+        pending_records: {type: integer, description: Uncommitted records on this device.}
+        active_tasks: {type: integer, description: Jobs that this device drives.}
+        mesh_address: {type: string}
+        workers: {type: integer}
+        running_jobs: {type: integer}
+        paused: {type: boolean}
+        queued_jobs: {type: integer}
+        free_disk_bytes: {type: integer, format: int64}
+        uptime_s: {type: integer, format: int64}
+        problems:
+          type: array
+          description: Root causes, the most severe first.
+          items:
+            type: object
+            required: [code, severity, cause, remedy]
+            properties:
+              code: {type: string}
+              severity: {type: string, enum: [error, warning]}
+              cause: {type: string}
+              remedy: {type: string}
+    View:
+      type: object
+      required: [epoch, group_size, peers]
+      properties:
+        epoch: {type: integer, format: int64}
+        group_size: {type: integer}
+        peers:
+          type: array
+          items:
+            type: object
+            required: [device_id, address, workers, speed, absent, self]
+            properties:
+              device_id: {$ref: "#/components/schemas/DeviceID"}
+              address: {type: string}
+              workers: {type: integer}
+              speed: {type: integer, description: Sandbox speed score; 0 is unknown.}
+              absent: {type: boolean, description: "Unresponsive, but counted in the view's size."}
+              self: {type: boolean}
+    Activity:
+      type: object
+      required: [recent, seconds]
+      properties:
+        recent:
+          type: array
+          description: Newest first, each with the state in which it was answered.
+          items:
+            type: object
+            required: [id, state, age_s, latency_ms]
+            properties:
+              id: {type: string}
+              state: {$ref: "#/components/schemas/State"}
+              age_s: {type: integer}
+              latency_ms: {type: number}
+        seconds:
+          type: array
+          description: Oldest first. The percentiles are at most 19% too high.
+          items:
+            type: object
+            required: [accepted, refused, p50_ms, p99_ms]
+            properties:
+              accepted: {type: integer}
+              refused: {type: integer}
+              p50_ms: {type: number}
+              p99_ms: {type: number}
+    Execution:
+      type: object
+      required: [paused]
+      properties:
+        paused: {type: boolean}
+    SignIn:
+      type: object
+      required: [url, token, expires_at, loopback, qr_png]
+      properties:
+        url: {type: string}
+        token: {type: string}
+        expires_at: {type: string, format: date-time}
+        loopback: {type: boolean, description: Only the node's own device can open the URL.}
+        qr_png: {type: string, format: byte}
+    DropFilter:
+      type: object
+      required: [destinations]
+      properties:
+        destinations: {type: array, nullable: true, items: {type: string, description: "IP:PORT"}}
+
+    ErrorResponse:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum:
+                [invalid_request, invalid_program, unauthorized, forbidden, not_found, unknown_path, method_not_allowed,
+                 spec_mismatch, too_large, program_missing, overloaded, internal, not_member, no_majority, shard_blocked,
+                 timeout, disk_full, output_unavailable, outbox_full, shutting_down]
+            message: {type: string}
+            awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}

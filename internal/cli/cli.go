@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/adrg/xdg"
 	"github.com/alecthomas/kong"
@@ -73,15 +74,8 @@ func newParser(ctx context.Context, console *Console) *kong.Kong {
 
 // Run executes a command line and returns the exit code. Help and completion exit the process.
 func Run(ctx context.Context, arguments []string, console *Console) int {
-	parser := newParser(ctx, console)
-	kongcompletion.Register(parser)
-	if len(arguments) == 0 {
-		arguments = []string{"--help"}
-	}
-	command, err := parser.Parse(arguments)
-	if err != nil {
-		err = newUsageError("%v; see --help", err)
-	} else if err = command.Run(); err == nil {
+	err := executeArguments(ctx, arguments, console)
+	if err == nil {
 		return exitSuccess
 	}
 	console.printNotice("ceres: %s", escapeText(err.Error()))
@@ -93,4 +87,23 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		return exitInterrupted
 	}
 	return chooseExitCode(err)
+}
+
+func executeArguments(ctx context.Context, arguments []string, console *Console) error {
+	parser := newParser(ctx, console)
+	kongcompletion.Register(parser)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	for _, argument := range arguments {
+		// kong would replace the invalid bytes with U+FFFD, and so merge distinct job IDs.
+		if !utf8.ValidString(argument) {
+			return newUsageError("argument %q is not valid UTF-8", argument)
+		}
+	}
+	command, err := parser.Parse(arguments)
+	if err != nil {
+		return newUsageError("%v; see --help", err)
+	}
+	return command.Run()
 }

@@ -7,14 +7,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 
 	"cepheid.example/ceres/internal/model"
 )
 
-// A job file is a one-line JSON header followed by the input. The file's name
-// verifies the ID, and the header's digests verify the input and the program file.
+// A job file is one line, with a JSON header and its CRC-32, followed by the
+// input. The header's digests verify the input and the program file.
 const (
 	formatVersion = 1
 	maxHeaderSize = 4096
@@ -38,17 +39,24 @@ func formatProgramFileName(program model.BlobRef) string {
 }
 
 func encodeJobFile(id string, spec model.Spec, input []byte) ([]byte, error) {
-	line, err := json.Marshal(header{Version: formatVersion, ID: id, Spec: spec})
-	return append(append(line, '\n'), input...), err
+	encoded, err := json.Marshal(header{Version: formatVersion, ID: id, Spec: spec})
+	return append(formatHeaderLine(encoded), input...), err
+}
+
+func formatHeaderLine(encoded []byte) []byte {
+	return fmt.Appendf(nil, "%s\t%08x\n", encoded, crc32.ChecksumIEEE(encoded))
 }
 
 func decodeHeader(fileName string, content io.Reader) (header, error) {
 	var decoded header
 	line, err := bufio.NewReaderSize(content, maxHeaderSize).ReadSlice('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &decoded)
+	if err != nil {
+		return header{}, fmt.Errorf("read header: %w", err)
 	}
-	switch {
+	encoded, _, _ := bytes.Cut(line, []byte("\t"))
+	switch err := json.Unmarshal(encoded, &decoded); {
+	case !bytes.Equal(line, formatHeaderLine(encoded)):
+		return header{}, errors.New("header checksum mismatch")
 	case err != nil:
 		return header{}, fmt.Errorf("decode header: %w", err)
 	case decoded.Version != formatVersion:

@@ -1,0 +1,179 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/harness"
+)
+
+const (
+	// testTimeout bounds every command and wait. No test depends on finishing sooner.
+	testTimeout = 90 * time.Second
+	tallyInput  = "site,item,quantity\nCamp 7,Rice,60\nCamp 7,Rice,40\n"
+	tallyOutput = "site,item,quantity,unit\nCamp 7,Rice,100,\n"
+	// memoryLimitModule is a command whose _start grows its memory by 1,000 pages and then traps.
+	memoryLimitModule = "\x00asm\x01\x00\x00\x00" + "\x01\x04\x01\x60\x00\x00" + "\x03\x02\x01\x00" + "\x05\x03\x01\x00\x01" +
+		"\x07\x13\x02\x06_start\x00\x00\x06memory\x02\x00" + "\x0a\x0b\x01\x09\x00\x41\xe8\x07\x40\x00\x1a\x00\x0b"
+)
+
+var executable string
+
+func TestMain(m *testing.M) {
+	directory, err := os.MkdirTemp("", "ceres-test-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	executable = filepath.Join(directory, "ceres")
+	if output, err := exec.Command("go", "build", "-o", executable, ".").CombinedOutput(); err != nil {
+		log.Fatalf("go build: %v\n%s", err, output)
+	}
+	defer os.RemoveAll(directory)
+	m.Run()
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireContains(t *testing.T, text string, expectedParts ...string) {
+	t.Helper()
+	for _, part := range expectedParts {
+		if !strings.Contains(text, part) {
+			t.Fatalf("expected %q in:\n%s", part, text)
+		}
+	}
+}
+
+func requireEqual[T comparable](t *testing.T, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("got %#v; expected %#v", actual, expected)
+	}
+}
+
+func decodeJSON[T any](t *testing.T, text string) (value T) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(text), &value); err != nil {
+		t.Fatalf("%v in:\n%s", err, text)
+	}
+	return value
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+func writeFile(t *testing.T, directory, name, content string) string {
+	t.Helper()
+	path := filepath.Join(directory, name)
+	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// user runs commands against one data directory.
+type user struct {
+	t             *testing.T
+	dataDirectory string
+	stdin         string
+	environment   []string
+}
+
+func (u user) withStdin(stdin string) user {
+	u.stdin = stdin
+	return u
+}
+
+func (u user) newCommand(program string, arguments ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	u.t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, program, arguments...)
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "CERES_") })
+	command.Env = slices.Concat(inherited, []string{"CERES_DATA_DIR=" + u.dataDirectory, "CERES_NO_DISCOVERY=1", "CERES_LISTEN=127.0.0.1:0"}, u.environment)
+	return command
+}
+
+type result struct {
+	exitCode       int
+	stdout, stderr string
+}
+
+func (u user) runProgram(program string, arguments ...string) result {
+	u.t.Helper()
+	var stdout, stderr bytes.Buffer
+	command := u.newCommand(program, arguments...)
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(u.stdin), &stdout, &stderr
+	if err := command.Run(); command.ProcessState == nil {
+		u.t.Fatal(err)
+	}
+	return result{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}
+
+func (u user) runCeres(expectedExitCode int, arguments ...string) result {
+	u.t.Helper()
+	actual := u.runProgram(executable, arguments...)
+	if actual.exitCode != expectedExitCode {
+		u.t.Fatalf("ceres %.300q exited with %d; expected %d\nstdout: %.2000s\nstderr: %.2000s", arguments, actual.exitCode, expectedExitCode, actual.stdout, actual.stderr)
+	}
+	return actual
+}
+
+// startMesh returns a ready mesh and a user of each node.
+func startMesh(t *testing.T, config harness.Config) (*harness.Cluster, []user) {
+	t.Helper()
+	config.Executable = executable
+	cluster, err := harness.Start(t.Context(), config)
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		var failure error
+		if t.Failed() {
+			failure = errors.New("test failed")
+		}
+		requireNoError(t, cluster.Close(failure))
+	})
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	var users []user
+	for _, node := range cluster.ListNodes() {
+		users = append(users, user{t: t, dataDirectory: node.DataDirectory})
+	}
+	return cluster, users
+}
+
+// isolateNode cuts a node off from the rest, and waits until it has noticed.
+func isolateNode(t *testing.T, cluster *harness.Cluster, node *harness.Node) {
+	t.Helper()
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition([]*harness.Node{node}, harness.DropBothWays, 0)))
+	waitUntil(t, "the isolated node reports no majority", func() bool {
+		status, err := node.GetStatus(t.Context())
+		return err == nil && !status.HasMajority
+	})
+}
+
+func findProgram(t *testing.T, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		t.Skip(err)
+	}
+	return path
+}

@@ -1,0 +1,133 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/harness"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "a directory that receives screenshots of the web page")
+
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findProgram(t, "chromium")),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), 2*testTimeout)
+	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
+	ctx, _ = chromedp.NewContext(ctx)
+	t.Cleanup(func() {
+		if err := chromedp.Cancel(ctx); err != nil {
+			t.Errorf("close the browser: %v", err)
+		}
+		cancelAllocator()
+		cancelTimeout()
+	})
+	return browser{t, ctx}
+}
+
+func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
+}
+
+// waitForCondition polls from outside the page, so that it survives a reload.
+func (b browser) waitForCondition(expression string) {
+	b.t.Helper()
+	waitUntil(b.t, expression, func() bool {
+		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](expression))
+		return err == nil && isTrue
+	})
+}
+
+func (b browser) waitForText(selector, text string) {
+	b.t.Helper()
+	b.waitForCondition(fmt.Sprintf(`(element => element.checkVisibility() && element.textContent.includes(%q))(document.querySelector(%q))`, text, selector))
+}
+
+func (b browser) submitFile(id, content string) {
+	b.t.Helper()
+	b.runActions(
+		chromedp.SetUploadFiles("#input", []string{writeFile(b.t, b.t.TempDir(), "stock.csv", content)}),
+		chromedp.SetValue("#job-id", id),
+		chromedp.Click("#submit"),
+	)
+}
+
+// checkLayout requires that the page fits a phone and a laptop without horizontal scrolling.
+func (b browser) checkLayout(name string) {
+	b.t.Helper()
+	for _, width := range []int64{360, 1280} {
+		b.runActions(chromedp.EmulateViewport(width, 800))
+		b.waitForCondition(fmt.Sprintf("innerWidth === %d && document.documentElement.scrollWidth <= innerWidth", width))
+		if *screenshotDirectory != "" {
+			time.Sleep(2500 * time.Millisecond) // the next refresh redraws the plots
+			screenshot, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+			requireNoError(b.t, err)
+			requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", name, width)), screenshot, 0o600))
+		}
+	}
+}
+
+func TestWebPage(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	link := strings.TrimSpace(users[0].runCeres(0, "web").stdout)
+	origin, _, _ := strings.Cut(link, "#")
+
+	page.runActions(chromedp.Navigate(origin), chromedp.SendKeys("#token", "wrong\r"))
+	page.waitForText("#sign-in-error", "wrong or has expired")
+	page.checkLayout("sign-in")
+	page.runActions(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("void location.assign(%q)", link)))
+	page.waitForText("#health", "Healthy")
+	page.waitForCondition(`location.hash === "" && document.querySelector("#member-count").textContent === "3"`)
+
+	const markup = `<img id=injected src=x>`
+	longID := markup + "/" + strings.Repeat("x", 100)
+	page.submitFile(longID, tallyInput+markup+",Water,5\n")
+	page.waitForText("#result-output", "Camp 7,Rice,100")
+	page.waitForText("#result-output", markup)
+	page.waitForText("#recent", longID)
+	page.waitForCondition(`document.querySelector("#injected") === null && document.querySelector("#latency .series-1").getTotalLength() > 0`)
+	requireContains(t, users[1].runCeres(0, "get", longID).stdout, "Camp 7,Rice,100")
+	page.runActions(chromedp.Click("#members summary"), chromedp.Click("#share"))
+	page.waitForText("#member-list", users[2].getStatus().DeviceID[:8])
+	page.waitForText("#share-hint", "--api")
+	page.checkLayout("result")
+
+	page.submitFile(longID, tallyInput)
+	page.waitForText("#result-state", "different input")
+	users[1].withStdin("site,item,quantity\na,b,many\n").runCeres(3, "run", "tally", "-", "--id", "from another node")
+	page.runActions(chromedp.SendKeys("#lookup-id", "from another node\r"))
+	page.waitForText("#result-stderr", "many")
+
+	isolateNode(t, cluster, cluster.ListNodes()[0])
+	page.waitForText("#problems", "majority")
+	page.submitFile("cut off", tallyInput)
+	page.waitForText("#result-state", "not known to be saved")
+	page.runActions(chromedp.Click("#queue"))
+	page.waitForText("#result-state", "Queued, not saved")
+	page.checkLayout("cut-off")
+	requireEqual(t, decodeJSON[client.Outbox](t, users[0].runCeres(0, "outbox", "--json").stdout).Entries[0].ID, "cut off")
+
+	page.waitForCondition(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin + "/"))`)
+	cluster.ListNodes()[0].Kill()
+	page.waitForText("#problems", "does not answer")
+}

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"cepheid.example/ceres/client"
+)
+
+var loadDescription = sync.OnceValues(func() (*openapi3.T, error) { return openapi3.NewLoader().LoadFromFile("openapi.yaml") })
+
+// validateResponse checks the status, headers and body of a response to a described operation.
+func validateResponse(t testing.TB, pattern string, response *http.Response, content []byte) {
+	t.Helper()
+	description, err := loadDescription()
+	requireNoError(t, err)
+	path := description.Paths.Value(pattern)
+	if path == nil || path.GetOperation(response.Request.Method) == nil {
+		return
+	}
+	operation := path.GetOperation(response.Request.Method)
+	requireNoError(t, openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, Route: &routers.Route{Spec: description, PathItem: path, Operation: operation}},
+		Status:                 response.StatusCode,
+		Header:                 response.Header,
+		Body:                   io.NopCloser(bytes.NewReader(content)),
+		Options:                &openapi3filter.Options{IncludeResponseStatus: true},
+	}))
+	if media := operation.Responses.Status(response.StatusCode).Value.Content.Get("application/json"); media != nil {
+		var body any
+		requireNoError(t, json.Unmarshal(content, &body))
+		requireDescribedFields(t, media.Schema.Value, body)
+	}
+}
+
+// requireDescribedFields is additionalProperties: false, which the description
+// omits so that generated clients tolerate new fields.
+func requireDescribedFields(t testing.TB, schema *openapi3.Schema, value any) {
+	t.Helper()
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			requireDescribedFields(t, schema.Items.Value, item)
+		}
+	case map[string]any:
+		properties := openapi3.Schemas{}
+		maps.Copy(properties, schema.Properties)
+		for _, part := range schema.AllOf {
+			maps.Copy(properties, part.Value.Properties)
+		}
+		for name, field := range value {
+			if properties[name] == nil {
+				t.Fatalf("field %q is missing from openapi.yaml", name)
+			}
+			requireDescribedFields(t, properties[name].Value, field)
+		}
+	}
+}
+
+func TestDescriptionMatchesServer(t *testing.T) {
+	description, err := loadDescription()
+	requireNoError(t, err)
+	requireNoError(t, description.Validate(t.Context()))
+	f := newFixture(t, func(config *Config) { config.AllowFaultInjection = true })
+
+	var described, served, exercised []string
+	for pattern, path := range description.Paths.Map() {
+		for method := range path.Operations() {
+			described = append(described, method+" "+pattern)
+		}
+	}
+	for pattern, methods := range f.server.routes {
+		for method := range methods {
+			if pageAssets[pattern] == nil {
+				served = append(served, method+" "+pattern)
+			}
+		}
+	}
+	for _, step := range []struct {
+		method, target, body string
+		expectedStatus       int
+	}{
+		{"GET", "/v1/programs", "", 200},
+		{"POST", "/v1/programs?builtin=checksum", "", 200},
+		{"PUT", formatSubmitTarget("a") + "&wait=1s", "input", 200},
+		{"GET", "/v1/jobs/a", "", 200},
+		{"GET", "/v1/jobs/a/output", "", 200},
+		{"PUT", "/v1/outbox/b?program=" + testProgram.Digest, "input", 201},
+		{"GET", "/v1/outbox", "", 200},
+		{"GET", "/v1/status", "", 200},
+		{"DELETE", "/v1/outbox/b", "", 204},
+		{"GET", "/v1/peers", "", 200},
+		{"GET", "/v1/activity", "", 200},
+		{"PUT", "/v1/execution", `{"paused":true}`, 200},
+		{"POST", "/v1/sign-ins", "", 200},
+		{"PUT", "/v1/faults/drop-filter", `{"destinations":["127.0.0.2:7420"]}`, 204},
+		{"GET", "/v1/openapi.yaml", "", 200},
+		{"GET", "/metrics", "", 200},
+	} {
+		for _, token := range []string{"", "wrong", f.server.GetToken() + "x"} {
+			f.token = token
+			f.sendRequest(step.method, step.target, step.body, http.StatusUnauthorized)
+		}
+		f.token = f.server.GetToken()
+		f.sendRequest(step.method, step.target, step.body, step.expectedStatus)
+		path, _, _ := strings.Cut(step.target, "?")
+		pattern, _ := splitPath(path)
+		exercised = append(exercised, step.method+" "+pattern)
+	}
+	slices.Sort(described)
+	slices.Sort(served)
+	slices.Sort(exercised)
+	if !slices.Equal(described, served) || !slices.Equal(described, exercised) {
+		t.Errorf("operations differ:\ndescribed %q\nserved    %q\nexercised %q", described, served, exercised)
+	}
+
+	codes := description.Components.Schemas["ErrorResponse"].Value.Properties["error"].Value.Properties["code"].Value.Enum
+	if len(codes) != len(statusCodes) || slices.ContainsFunc(codes, func(code any) bool { return statusCodes[client.Code(code.(string))] == 0 }) {
+		t.Errorf("described error codes are %v; expected the keys of %v", codes, statusCodes)
+	}
+}

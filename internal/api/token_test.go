@@ -1,0 +1,93 @@
+package api
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+)
+
+func TestTokenFileIsPrivateAndSurvivesRestart(t *testing.T) {
+	first := newFixture(t)
+	directory := first.server.config.DataDirectory
+	path := filepath.Join(directory, client.TokenFileName)
+	requireMode := func() {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+			t.Fatalf("token file: %v, error %v; expected mode 0600", info, err)
+		}
+	}
+	requireMode()
+	requireNoError(t, first.server.Close())
+	if _, err := client.Open(directory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("Open after Close: %v; expected ErrNotExist", err)
+	}
+	requireNoError(t, os.Chmod(path, 0o644))
+	if second := newFixture(t, func(config *Config) { config.DataDirectory = directory }); second.token != first.token {
+		t.Error("the token changed across a restart")
+	}
+	requireMode()
+
+	requireNoError(t, os.WriteFile(path, nil, 0o600))
+	if _, err := loadOrCreateToken(directory); err == nil {
+		t.Error("an empty token file was accepted")
+	}
+}
+
+func TestGuestToken(t *testing.T) {
+	f := newFixture(t, func(config *Config) { config.AllowFaultInjection = true })
+	ownerToken := f.token
+	signIn, err := f.client.CreateSignIn(t.Context(), time.Hour)
+	requireNoError(t, err)
+	if expected := f.client.GetBaseURL() + "/#token=" + signIn.Token; signIn.URL != expected || !signIn.Loopback || strings.Contains(signIn.URL, ownerToken) {
+		t.Errorf("sign-in is %s, loopback %t; expected loopback URL %s without the owner's token", signIn.URL, signIn.Loopback, expected)
+	}
+
+	f.token = signIn.Token
+	f.sendRequest("PUT", formatSubmitTarget("a"), "", 202)
+	f.sendRequest("PUT", "/v1/execution", `{"paused":true}`, 403)
+	f.sendRequest("PUT", "/v1/faults/drop-filter", `{"destinations":[]}`, 403)
+	f.sendRequest("DELETE", "/v1/outbox/a", "", 403)
+	shared, err := client.New(f.server.GetAddress(), signIn.Token).CreateSignIn(t.Context(), 100*time.Hour)
+	if err != nil || !shared.ExpiresAt.Equal(signIn.ExpiresAt) {
+		t.Errorf("a guest's sign-in is %+v, error %v; expected the expiry %v", shared, err, signIn.ExpiresAt)
+	}
+
+	for _, token := range []string{
+		signGuestToken(ownerToken, time.Now().Add(-time.Second)),
+		signGuestToken("the token of another node", signIn.ExpiresAt),
+		strings.Replace(signIn.Token, guestTokenPrefix, guestTokenPrefix+"9", 1),
+	} {
+		f.token = token
+		f.sendRequest("GET", "/v1/status", "", 401)
+	}
+}
+
+func FuzzAuthenticate(f *testing.F) {
+	server := &Server{token: "SECRETSECRETSECRETSECRET27"}
+	for _, seed := range []string{"", "Bearer", "Bearer ", "Bearer g1.", "Bearer g1.99999999999.", "Basic " + server.token} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, authorization string) {
+		credential := server.authenticate(&http.Request{Header: http.Header{"Authorization": {authorization}}})
+		if credential.role != roleAnonymous && !strings.EqualFold(authorization, "Bearer "+server.token) {
+			t.Errorf("header %q has role %d", authorization, credential.role)
+		}
+	})
+}
+
+func TestSignInUsesMeshHostForWildcardListener(t *testing.T) {
+	device := &fakeDevice{status: node.Status{Address: "192.168.4.2:7420"}}
+	for listenIP, expectedHost := range map[string]string{"::": "192.168.4.2", "10.0.0.5": "10.0.0.5", "127.0.0.1": "127.0.0.1"} {
+		server := &Server{config: Config{Device: device}, address: &net.TCPAddr{IP: net.ParseIP(listenIP)}}
+		if host := server.choosePageHost(); host != expectedHost {
+			t.Errorf("listener on %s: page host is %s; expected %s", listenIP, host, expectedHost)
+		}
+	}
+}

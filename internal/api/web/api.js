@@ -1,0 +1,45 @@
+// The node's HTTP API. The types are a subset of /v1/openapi.yaml.
+
+/** @typedef {{kind: string, limit?: string, exit_code: number, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
+/** @typedef {{id: string, state: string, receipt?: {group: string[], stored_by: string[]}, outcome?: Outcome}} Job */
+
+const TOKEN_KEY = "ceres-token";
+
+export class ApiError extends Error {
+  /** @param {number} status 0 if no response arrived @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @returns {string} */
+export const getToken = () => localStorage.getItem(TOKEN_KEY) ?? "";
+
+/** Stores the token, or removes it if empty, and restarts the page without its fragment.
+ * @param {string} token @returns {void} */
+export function replaceToken(token) {
+  localStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
+  history.replaceState(null, "", "/");
+  location.reload();
+}
+
+/** @param {string} path @param {RequestInit} [options] @returns {Promise<Response>} */
+export async function sendRequest(path, options = {}) {
+  const headers = { Authorization: `Bearer ${getToken()}` };
+  const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(() => {
+    throw new ApiError(0, "the node does not answer");
+  });
+  if (!response.ok) throw new ApiError(response.status, (await response.json()).error.message);
+  return response;
+}
+
+/** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
+export const requestJson = async (path, options) => (await sendRequest(path, options)).json();
+
+/** @param {string} id @returns {string} */
+export function encodeJobId(id) {
+  // A browser resolves these two path segments even when they are percent-encoded.
+  if (id === "." || id === "..") throw new Error(`a browser cannot send the job ID "${id}"; use the ceres command`);
+  return encodeURIComponent(id);
+}

@@ -1,0 +1,120 @@
+// The health figures, plots, member list and recent jobs.
+import { requestJson } from "./api.js";
+import { createElement, getElement, showText } from "./dom.js";
+import { showJob } from "./jobs.js";
+
+/** @typedef {{severity: string, cause: string, remedy: string}} Problem */
+/** @typedef {{member_count: number, has_majority: boolean, blocked_shards: number, queued_jobs: number, problems: Problem[]}} Status */
+/** @typedef {{id: string, state: string, age_s: number, latency_ms: number}} RecentSubmission */
+/** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
+/** @typedef {{device_id: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
+
+const REQUEST_TIMEOUT_MS = 5000;
+const PLOT_MARGINS = { left: 44, top: 10, right: 4, bottom: 20 };
+
+/** @param {Problem[]} problems @returns {void} */
+export function showProblems(problems) {
+  const severity = problems[0]?.severity ?? "ok";
+  showText("health", { ok: "Healthy", warning: "Warning" }[severity] ?? "Problem", `badge ${severity}`);
+  getElement("problems").replaceChildren(...problems.map((problem) => {
+    const notice = createElement("p", "", `notice ${problem.severity}`);
+    notice.append(createElement("strong", problem.cause), `Remedy: ${problem.remedy}`);
+    return notice;
+  }));
+}
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text] @returns {SVGElement} */
+function createSvgElement(tag, attributes, text = "") {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.textContent = text;
+  return element;
+}
+
+/** Draws series of one value per second; null is a gap. @param {string} id @param {(number | null)[][]} series @returns {void} */
+function drawPlot(id, series) {
+  const plot = getElement(id);
+  const { left, top } = PLOT_MARGINS;
+  const right = plot.clientWidth - PLOT_MARGINS.right;
+  const bottom = plot.clientHeight - PLOT_MARGINS.bottom;
+  const peak = Math.max(2, ...series.flat().map(Number));
+  const magnitude = 10 ** Math.floor(Math.log10(peak));
+  const axisMaximum = Math.ceil(peak / magnitude / 2) * 2 * magnitude;
+  /** @param {number} value @returns {number} */
+  const computeY = (value) => bottom - (value / axisMaximum) * (bottom - top);
+
+  const grid = [0, axisMaximum / 2, axisMaximum].flatMap((value) => [
+    createSvgElement("line", { x1: left, x2: right, y1: computeY(value), y2: computeY(value) }),
+    createSvgElement("text", { x: left - 6, y: computeY(value) + 4, "text-anchor": "end" }, value.toLocaleString("en", { notation: "compact" })),
+  ]);
+  const lines = series.map((values, seriesIndex) => {
+    const commands = values.map((value, index) => {
+      if (value === null) return "";
+      const point = `${left + (index / (values.length - 1)) * (right - left)},${computeY(value)}`;
+      return (values[index - 1] ?? null) === null ? `M${point}h1` : `L${point}`; // h1 makes a single sample visible
+    });
+    return createSvgElement("path", { class: `series-${seriesIndex}`, d: commands.join("") });
+  });
+  plot.replaceChildren(
+    ...grid,
+    createSvgElement("text", { x: left, y: bottom + 16 }, `${series[0].length} s ago`),
+    createSvgElement("text", { x: right, y: bottom + 16, "text-anchor": "end" }, "now"),
+    ...lines.reverse(),
+  );
+}
+
+/** @param {number} seconds @returns {string} */
+function formatAge(seconds) {
+  if (seconds < 60) return `${seconds} s`;
+  return seconds < 3600 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+/** Reuses the rows of jobs that are still listed, so that they keep the focus.
+ * @param {RecentSubmission[]} submissions @returns {void} */
+function showRecent(submissions) {
+  const list = getElement("recent");
+  const latest = submissions.filter(({ id }, index) => submissions.findIndex((other) => other.id === id) === index);
+  if (latest.length !== list.children.length || latest.some(({ id }, index) => list.children[index].firstChild?.textContent !== id)) {
+    list.replaceChildren(...latest.map(({ id }) => {
+      const [row, button] = [createElement("li", ""), createElement("button", id)];
+      button.addEventListener("click", () => showJob(id));
+      row.append(button, createElement("small", ""));
+      return row;
+    }));
+  }
+  list.querySelectorAll("small").forEach((detail, index) => {
+    detail.textContent = `${latest[index].state} ${formatAge(latest[index].age_s)} ago`;
+  });
+  getElement("recent-empty").hidden = latest.length > 0;
+}
+
+let listedEpoch = -1;
+
+/** Downloads the view only while it is displayed and has changed. @param {number} epoch @param {AbortSignal} signal @returns {Promise<void>} */
+async function showMembers(epoch, signal) {
+  if (!getElement("members").hasAttribute("open") || epoch === listedEpoch) return;
+  /** @type {{epoch: number, peers: Peer[]}} */
+  const view = await requestJson("/v1/peers", { signal });
+  listedEpoch = view.epoch;
+  getElement("member-list").replaceChildren(...view.peers.map((peer) => {
+    const row = createElement("li", `${peer.device_id.slice(0, 8)}${peer.self ? " (this node)" : ""}`);
+    row.append(createElement("small", peer.absent ? "absent" : peer.address));
+    return row;
+  }));
+}
+
+/** @returns {Promise<void>} */
+export async function refreshMonitor() {
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  /** @type {[Status & {epoch: number}, Activity]} */
+  const [status, { recent, seconds }] = await Promise.all([requestJson("/v1/status", { signal }), requestJson("/v1/activity", { signal })]);
+  showProblems(status.problems);
+  showText("member-count", status.member_count.toLocaleString());
+  showText("majority", status.has_majority ? "Yes" : "No");
+  showText("blocked-shards", status.blocked_shards.toLocaleString());
+  showText("queued-jobs", status.queued_jobs.toLocaleString());
+  drawPlot("throughput", [seconds.map((sample) => sample.accepted), seconds.map((sample) => sample.refused || null)]);
+  drawPlot("latency", [seconds.map((sample) => sample.p50_ms || null), seconds.map((sample) => sample.p99_ms || null)]);
+  showRecent(recent);
+  await showMembers(status.epoch, signal);
+}
