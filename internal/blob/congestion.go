@@ -33,7 +33,7 @@ const (
 	// baseDelayLifetime bounds how long a route change is mistaken for a queue.
 	baseDelayLifetime = 10 * time.Second
 
-	initialRetransmitTimeout = 300 * time.Millisecond
+	initialRetransmitTimeout = 200 * time.Millisecond
 	// maxRoundTrip is the age beyond which an echoed timestamp is no sample.
 	maxRoundTrip = 30 * time.Second
 )

@@ -12,13 +12,13 @@ import (
 // minFileSize is the disk space that the program cache charges for a smaller file.
 const minFileSize = 4096
 
-// windowsDiskFull is ERROR_DISK_FULL.
-const windowsDiskFull = syscall.Errno(112)
+// errWindowsDiskFull is ERROR_DISK_FULL.
+const errWindowsDiskFull = syscall.Errno(112)
 
 // wrapDiskError prefixes err with operation, and adds ErrDiskFull if that is the cause.
 func wrapDiskError(operation string, err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
-		runtime.GOOS == "windows" && errors.Is(err, windowsDiskFull) {
+		runtime.GOOS == "windows" && errors.Is(err, errWindowsDiskFull) {
 		return fmt.Errorf("%s: %w: %w", operation, ErrDiskFull, err)
 	}
 	return fmt.Errorf("%s: %w", operation, err)

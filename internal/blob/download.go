@@ -181,7 +181,7 @@ func (e *Exchange) pollSources(d *download) {
 		return
 	case d.selector.current.peer != d.subscribedTo:
 		e.subscribe(d)
-	default:
+	case d.selector.shouldPollCurrent():
 		e.sendAck(d, flagPoll)
 	}
 	if d.selector.needsAlternatives() {

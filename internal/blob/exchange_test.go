@@ -3,6 +3,7 @@ package blob
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -382,6 +383,81 @@ func TestUploadAdaptsToLink(t *testing.T) {
 			requireAtMost(t, "duration", devices[1].waitForBlob(ref, devices[1].startFetch(ref, devices[0])), test.maxDuration)
 			requireAtMost(t, "median queue delay", getPercentile(stopSampling(), 50), 40*time.Millisecond)
 			requireAtMost(t, "copies sent", devices[0].countCopiesSent(ref), 1.4)
+		})
+	}
+}
+
+func TestSlowReceiversInUploadQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newTestNetwork(t, 4, fieldLink, 1)
+		origin, fast := devices[0], devices[1]
+		occupySlots := func(slow *testDevice, seed int) {
+			slow.configure(func() {
+				slow.downlink = &bottleneck{profile: linkProfile{bitsPerSecond: 2e6, maxQueueDelay: time.Second}}
+			})
+			for i := range maxSendingLarge {
+				slow.startFetch(origin.put(makeRandomBytes(3<<20, byte(seed+i))), origin)
+			}
+			time.Sleep(time.Second)
+		}
+		occupySlots(devices[2], 0)
+		ref := origin.put(makeRandomBytes(1<<20, 100))
+		requireAtMost(t, "duration beside one slow receiver", fast.waitForBlob(ref, fast.startFetch(ref, origin)), 2*time.Second)
+
+		occupySlots(devices[3], 50)
+		fast.configure(func() { fast.sentBytes = 0 })
+		ref = origin.put(makeRandomBytes(1<<20, 101))
+		pending := fast.startFetch(ref, origin)
+		time.Sleep(15 * time.Second)
+		requireNoTemporaryFiles(t, fast.store) // no chunk has arrived
+		requireAtMost(t, "polls sent in 15 s", fast.countCopiesSent(model.BlobRef{Size: requestHeaderSize + datagramOverhead}), 60)
+		devices[2].disconnect()
+		fast.waitForBlob(ref, pending)
+	})
+}
+
+// TestChainSurvivesRandomOutages cuts off receivers for random intervals. Every
+// other receiver must get the blob from one Fetch call, and these from a second.
+func TestChainSurvivesRandomOutages(t *testing.T) {
+	for seed := range uint64(20) {
+		runVirtual(t, fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+			profile := fieldLink.withRate(2e6 + random.Float64()*8e6)
+			profile.loss, profile.jitter = random.Float64()*0.08, drawDuration(30*time.Millisecond)
+			devices := newTestNetwork(t, 8, profile, seed)
+			ref := devices[0].put(makeRandomBytes(1+random.IntN(1<<20), 1))
+			results := startChain(devices, ref)
+			interrupted := map[int]<-chan fetchResult{}
+			for _, offset := range random.Perm(7)[:3] {
+				index, start := offset+1, drawDuration(time.Second)
+				device := devices[index]
+				time.AfterFunc(start, device.disconnect)
+				time.AfterFunc(start+1+drawDuration(5*time.Second), func() { device.configure(func() { device.isDown = false }) })
+				interrupted[index] = results[index]
+				delete(results, index)
+			}
+			waitForChain(t, devices, ref, results)
+			time.Sleep(6 * time.Second)
+			for _, pending := range interrupted {
+				<-pending
+			}
+			waitForChain(t, devices, ref, startChain(devices, ref))
+		})
+	}
+}
+
+func TestEarlierUploadKeepsItsShareOfBottleneck(t *testing.T) {
+	for name, secondSender := range map[string]int{"one sender": 0, "two senders": 1} {
+		runVirtual(t, name, func(t *testing.T) {
+			devices := newTestNetwork(t, 4, fieldLink, 1)
+			devices[1].uplink = devices[0].uplink
+			first, second := devices[0].put(makeRandomBytes(4<<20, 1)), devices[secondSender].put(makeRandomBytes(MaxSize, 2))
+			pending := devices[2].startFetch(first, devices[0])
+			time.Sleep(500 * time.Millisecond)
+			devices[3].startFetch(second, devices[secondSender])
+			// Alone it takes 2.1 s, with half of the link 3.7 s, and starved 5.8 s.
+			requireAtMost(t, "duration of the earlier upload", devices[2].waitForBlob(first, pending), 5*time.Second)
 		})
 	}
 }

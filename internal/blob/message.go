@@ -84,12 +84,20 @@ const (
 	stateComplete
 )
 
+// receiveRate says how a source's own download is going.
+type receiveRate uint8
+
+const (
+	rateSlow      receiveRate = iota // or not yet measured
+	rateRerouting                    // slow, and about to try another source
+	rateFast
+)
+
 // status answers a request that has flagPoll.
 type status struct {
 	id    transferID
 	state sourceState
-	// isRerouting means that the source is receiving slowly and is about to try another source.
-	isRerouting bool
+	rate  receiveRate
 	// uploadCount is the source's number of subscriptions, saturated at 255.
 	uploadCount uint8
 	// path identifies the source's source, that device's source, and so on.
@@ -143,10 +151,7 @@ func (r *request) appendTo(buffer []byte) []byte {
 }
 
 func (s *status) appendTo(buffer []byte) []byte {
-	buffer = append(appendHeader(buffer, kindStatus, s.id), byte(s.state), s.uploadCount, 0)
-	if s.isRerouting {
-		buffer[len(buffer)-1] = 1
-	}
+	buffer = append(appendHeader(buffer, kindStatus, s.id), byte(s.state), s.uploadCount, byte(s.rate))
 	for _, device := range s.path {
 		buffer = byteOrder.AppendUint32(buffer, device)
 	}
@@ -232,10 +237,10 @@ func decodeRequest(id transferID, data []byte) (message *request, isValid bool) 
 
 func decodeStatus(id transferID, data []byte) (message status, isValid bool) {
 	pathSize := len(data) - statusHeaderSize
-	if pathSize < 0 || pathSize%4 != 0 || pathSize/4 > maxPathLength || sourceState(data[5]) > stateComplete || data[7] > 1 {
+	if pathSize < 0 || pathSize%4 != 0 || pathSize/4 > maxPathLength || sourceState(data[5]) > stateComplete || receiveRate(data[7]) > rateFast {
 		return status{}, false
 	}
-	message = status{id: id, state: sourceState(data[5]), uploadCount: data[6], isRerouting: data[7] == 1}
+	message = status{id: id, state: sourceState(data[5]), uploadCount: data[6], rate: receiveRate(data[7])}
 	for offset := statusHeaderSize; offset < len(data); offset += 4 {
 		message.path = append(message.path, byteOrder.Uint32(data[offset:]))
 	}

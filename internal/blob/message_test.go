@@ -33,7 +33,7 @@ func listSampleMessages(ref model.BlobRef) []encodable {
 	return []encodable{
 		sparse,
 		dense,
-		&status{id: 2, state: stateSupplied, isRerouting: true, uploadCount: 7, path: slices.Repeat([]uint32{9}, maxPathLength)},
+		&status{id: 2, state: stateSupplied, rate: rateFast, uploadCount: 7, path: slices.Repeat([]uint32{9}, maxPathLength)},
 		&chunk{id: 3, shouldAckNow: true, stream: streamID{size: ref.Size}, sentAt: 8, index: 1, data: make([]byte, chunkSize)},
 		&chunk{id: 3, stream: streamID{size: 2, checksum: 4}, data: []byte{1, 2}},
 		cancel{id: 4},

@@ -23,6 +23,10 @@ const (
 	unavailablePolls = 30
 	// stalledPolls without a new chunk fail a fetch even if a source has the blob.
 	stalledPolls = 1200
+	// After backlogPolls in a source's upload queue, a download sends only every
+	// backlogStride-th poll, so that a long queue costs that source little bandwidth.
+	backlogPolls  = 10
+	backlogStride = 4
 	// ratePolls is the period over which the receive rate is measured.
 	ratePolls = 5
 )
@@ -34,7 +38,7 @@ const (
 	minChunksPerPeriod = int(4e6 / 8 * ratePolls * pollInterval / time.Second / chunkSize)
 	// trialPeriods is the number of slow periods before a trial, and the length of a trial.
 	trialPeriods = 2
-	// minTrialGain is the factor by which the new source must be faster to be kept.
+	// minTrialGain is the factor by which a new source that is also slow must be faster to be kept.
 	minTrialGain = 2
 	// maxFailedTrials bounds the trials of one download that gain nothing.
 	maxFailedTrials = 2
@@ -60,24 +64,30 @@ type sourceSelector struct {
 	chunkPoll    int // when the last new chunk arrived
 
 	periodChunkCount int
-	isSlow           bool // the last period was slow, and a trial may follow
+	rate             receiveRate // in the last period
 	slowPeriodCount  int
-	trial            *trial
-	failedTrialCount int
+	// bestSlowChunkCount is what a trial is compared with. The latest period would
+	// mislead: after another trial a receiver can be ahead of its source and get nothing.
+	bestSlowChunkCount int
+	trial              *trial
+	failedTrialCount   int
+	nextTrialPoll      int // backs off exponentially while no source is free
 }
 
 // trial records the source to return to if the current one is not faster.
 type trial struct {
-	previous           *source
-	previousChunkCount int
-	periodCount        int
+	previous    *source
+	periodCount int
 }
 
 // addSources appends the unknown peers. In a full list a new peer replaces one
 // that was asked for the blob without result.
 func (s *sourceSelector) addSources(peers []model.Peer) {
 	for i := range peers {
-		if s.findSource(peers[i].Device) != nil {
+		if known := s.findSource(peers[i].Device); known != nil {
+			if *known.peer != peers[i] && !s.isUsable(known) {
+				known.peer = &peers[i] // the device may have restarted at another address
+			}
 			continue
 		}
 		if len(s.sources) == maxSourceCount {
@@ -106,7 +116,19 @@ func (s *sourceSelector) findSource(device model.DeviceID) *source {
 func (s *sourceSelector) recordStatus(device model.DeviceID, message status) {
 	if sender := s.findSource(device); sender != nil {
 		sender.status, sender.validUntil = message, s.pollCount+silencePolls
+		if sender == s.current && s.isInBacklog() {
+			sender.validUntil = s.pollCount + silencePolls*backlogStride
+		}
 	}
+}
+
+func (s *sourceSelector) isInBacklog() bool {
+	return s.pollCount-max(s.chunkPoll, s.selectedPoll) >= backlogPolls && s.current.status.state >= stateSupplied
+}
+
+// shouldPollCurrent reports whether this poll goes to the current source.
+func (s *sourceSelector) shouldPollCurrent() bool {
+	return !s.isInBacklog() || s.pollCount%backlogStride == 0 || s.current.validUntil-s.pollCount <= silencePolls
 }
 
 // recordChunk notes a new chunk from the current source.
@@ -166,40 +188,50 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 		s.judgeTrial(chunkCount)
 		return
 	}
-	// A forwarder that has sent nothing yet is waiting, like this device, for the head of the chain.
-	isWaiting := missingCount == 0 && s.getState(s.current) != stateComplete
-	isNearlyDone := missingCount > 0 && missingCount < chunkCount*2*trialPeriods
-	s.isSlow = chunkCount < minChunksPerPeriod && !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials
-	if !s.isSlow || s.current.status.isRerouting {
+	s.rate = rateFast
+	if chunkCount < minChunksPerPeriod {
+		s.rate, s.bestSlowChunkCount = rateSlow, max(s.bestSlowChunkCount, chunkCount)
+		// A forwarder that has sent nothing yet is waiting, like this device, for the head of the chain.
+		isWaiting := missingCount == 0 && s.getState(s.current) != stateComplete
+		isNearlyDone := missingCount > 0 && missingCount < chunkCount*2*trialPeriods
+		if !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials && s.pollCount >= s.nextTrialPoll {
+			s.rate = rateRerouting
+		}
+	}
+	if s.rate != rateRerouting || s.current.status.rate == rateRerouting {
 		s.slowPeriodCount = 0
-		return
+	} else if s.slowPeriodCount++; s.slowPeriodCount >= trialPeriods {
+		s.startTrial()
 	}
-	if s.slowPeriodCount++; s.slowPeriodCount < trialPeriods {
-		return
-	}
+}
+
+// startTrial selects a source that could be faster: one that is complete or
+// receiving fast itself, and serves at most one other receiver.
+func (s *sourceSelector) startTrial() {
 	index := slices.IndexFunc(s.sources, func(candidate *source) bool {
-		return candidate != s.current && !candidate.wasTried && s.getState(candidate) >= stateSupplied && candidate.status.uploadCount <= 1
+		state := s.getState(candidate)
+		hasData := state == stateComplete || state == stateSupplied && candidate.status.rate == rateFast
+		return hasData && candidate != s.current && !candidate.wasTried && candidate.status.uploadCount <= 1
 	})
 	if index < 0 {
-		s.slowPeriodCount, s.isSlow = 0, false
-		s.failedTrialCount++
+		s.slowPeriodCount, s.rate, s.nextTrialPoll = 0, rateSlow, 2*s.pollCount
 		return
 	}
 	previous := s.current
 	s.selectSource(s.sources[index])
 	previous.wasTried, s.current.wasTried = true, true
-	s.trial = &trial{previous: previous, previousChunkCount: chunkCount}
+	s.trial = &trial{previous: previous}
 }
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
 	if s.trial.periodCount++; s.trial.periodCount < trialPeriods {
 		return
 	}
-	if chunkCount <= minTrialGain*s.trial.previousChunkCount {
+	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
 		s.failedTrialCount++
 		s.selectSource(s.trial.previous)
 	}
-	s.trial, s.isSlow = nil, false
+	s.trial, s.rate = nil, rateSlow
 }
 
 // needsAlternatives reports whether the other sources should be polled too.
@@ -227,7 +259,9 @@ func (s *sourceSelector) describeUpstream(reply *status, requester model.DeviceI
 	if upstreamState != stateAbsent {
 		reply.path = append(reply.path, s.current.status.path...)
 	}
-	reply.isRerouting = s.isSlow && s.failedTrialCount == 0
+	if s.rate != rateRerouting || s.failedTrialCount == 0 {
+		reply.rate = s.rate // successors wait for the first trial only
+	}
 	switch {
 	case slices.Contains(reply.path, abbreviateDevice(requester)) || len(reply.path) > maxPathLength:
 		reply.state, reply.path = stateAbsent, nil

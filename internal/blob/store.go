@@ -264,6 +264,9 @@ func (s *Store) renameFile(path string, ref model.BlobRef, isProgram bool) (*ent
 		return previous, os.Remove(path) // a concurrent call stored the same content
 	}
 	added := &entry{size: ref.Size, isProgram: isProgram, lastUse: time.Now()}
+	if previous != nil && previous.size == ref.Size {
+		added = previous // whichever concurrent call syncs first makes Has true for both
+	}
 	if err := os.Rename(path, s.makePath(ref.Digest, added)); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ const (
 	// maxSendingSmall those of small blobs. The others wait in order of arrival.
 	maxSendingLarge = 4
 	maxSendingSmall = 64
+	// maxSendingLargePerReceiver keeps one slow receiver from occupying every slot.
+	maxSendingLargePerReceiver = 2
 	// maxSmallInFlight bounds the chunks in flight of all small blobs, whose
 	// uploads end before their congestion control has converged.
 	maxSmallInFlight = 128
@@ -88,8 +90,8 @@ func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
 	case d != nil && d.phase == phaseReceiving:
 		d.selector.describeUpstream(&reply, requester.Device)
 		// With a backlog, the requester is limited by its link from this device, whatever happens upstream.
-		if d.target != nil && d.target.stream.present.countNotIn(&message.received) > maxForwardingBacklog {
-			reply.isRerouting = false
+		if reply.rate == rateRerouting && d.target != nil && d.target.stream.present.countNotIn(&message.received) > maxForwardingBacklog {
+			reply.rate = rateSlow
 		}
 	}
 	return reply
@@ -199,7 +201,8 @@ func (u *upload) handleTimeout(now time.Duration) {
 // own download does not, so two devices cannot deadlock on each other's slots.
 func (e *Exchange) serviceUploads() time.Duration {
 	deadline := noDeadline
-	var smallCount, smallInFlight, largeCount int
+	var smallCount, smallInFlight int
+	largeReceivers := make([]model.DeviceID, 0, maxSendingLarge)
 	for i := 0; i < len(e.uploadQueue); i++ {
 		u := e.uploadQueue[i]
 		if e.now >= u.getRetransmitDeadline() {
@@ -211,7 +214,7 @@ func (e *Exchange) serviceUploads() time.Duration {
 		switch {
 		case isSmall && smallCount < maxSendingSmall:
 			err = e.sendChunks(u, maxSmallInFlight-smallInFlight)
-		case !isSmall && largeCount < maxSendingLarge:
+		case !isSmall && hasLargeSlot(largeReceivers, u.key.device):
 			err = e.sendChunks(u, maxWindow)
 		}
 		if err != nil {
@@ -233,11 +236,22 @@ func (e *Exchange) serviceUploads() time.Duration {
 			smallCount++
 			smallInFlight += len(u.inFlight)
 		default:
-			largeCount++
+			largeReceivers = append(largeReceivers, u.key.device)
 		}
 	}
-	e.sendingCount = smallCount + largeCount
+	e.sendingCount = smallCount + len(largeReceivers)
 	return deadline
+}
+
+// hasLargeSlot reports whether receiver may get a slot, given the receivers of the occupied ones.
+func hasLargeSlot(occupants []model.DeviceID, receiver model.DeviceID) bool {
+	ownCount := 0
+	for _, occupant := range occupants {
+		if occupant == receiver {
+			ownCount++
+		}
+	}
+	return len(occupants) < maxSendingLarge && ownCount < maxSendingLargePerReceiver
 }
 
 // sendChunks sends until u has limit chunks or a full window in flight, or has
