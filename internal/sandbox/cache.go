@@ -18,7 +18,7 @@ import (
 
 const (
 	// cacheFormat is the subdirectory of this layout and instruction set.
-	cacheFormat      = "v1-" + runtime.GOARCH
+	cacheFormat      = "v2-" + runtime.GOARCH
 	checksumFileName = "checksum"
 	// minEntrySize is charged for a smaller entry, which bounds the entry count.
 	minEntrySize = 256 << 10

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
 
@@ -32,6 +31,7 @@ const (
 	sectionExport    = 7
 	sectionStart     = 8
 	sectionCode      = 10
+	sectionData      = 11
 	sectionDataCount = 12
 
 	kindFunction = 0
@@ -43,28 +43,20 @@ const (
 // time. It returns nil or an *InvalidModuleError. A module that passes can still
 // fail Pool.Prepare, which also checks types and instructions.
 func ValidateModule(module []byte) error {
-	_, err := scanModule(module)
+	_, _, err := scanModule(module)
 	return err
 }
 
-// moduleLayout is what boundTables needs to rewrite a module.
-type moduleLayout struct {
-	tableSectionStart, tableSectionEnd int
-	boundedTables                      []byte // replacement content of the table section
+// section is a standard section of a module.
+type section struct {
+	id      byte
+	content []byte
 }
 
-// boundTables validates module and returns an equivalent one in which no table
-// can exceed maxTableEntries. WebAssembly allows any table.grow to fail.
-func boundTables(module []byte) ([]byte, error) {
-	layout, err := scanModule(module)
-	if err != nil || layout.boundedTables == nil {
-		return module, err
-	}
-	sectionHeader := binary.AppendUvarint([]byte{sectionTable}, uint64(len(layout.boundedTables)))
-	return slices.Concat(module[:layout.tableSectionStart], sectionHeader, layout.boundedTables, module[layout.tableSectionEnd:]), nil
-}
-
-func scanModule(module []byte) (layout moduleLayout, err error) {
+// scanModule validates module and returns its standard sections, in which no
+// table can exceed maxTableEntries: WebAssembly allows any table.grow to fail.
+// It also returns the custom sections, encoded.
+func scanModule(module []byte) (sections []section, customSections []byte, err error) {
 	var failure *InvalidModuleError
 	reader := moduleReader{remaining: module, failure: &failure}
 	if len(module) > model.MaxPayloadSize {
@@ -79,8 +71,9 @@ func scanModule(module []byte) (layout moduleLayout, err error) {
 	for len(reader.remaining) > 0 && failure == nil {
 		start := len(module) - len(reader.remaining)
 		id := reader.readByte()
-		section := reader.readNested()
+		content := reader.readNested()
 		if id == sectionCustom {
+			customSections = append(customSections, module[start:len(module)-len(reader.remaining)]...)
 			continue
 		}
 		if id > sectionDataCount || isSeen[id] {
@@ -88,29 +81,30 @@ func scanModule(module []byte) (layout moduleLayout, err error) {
 			break
 		}
 		isSeen[id] = true
+		sections = append(sections, section{id, content.remaining})
 		switch id {
 		case sectionImport:
-			section.scanImports()
+			content.scanImports()
 		case sectionTable:
-			layout = moduleLayout{start, len(module) - len(reader.remaining), section.scanTables()}
+			sections[len(sections)-1].content = content.scanTables()
 		case sectionMemory:
-			section.scanMemories()
+			content.scanMemories()
 		case sectionExport:
-			hasEntryPoint = section.scanExports()
+			hasEntryPoint = content.scanExports()
 		case sectionCode:
-			section.scanFunctions()
+			content.scanFunctions()
 		case sectionStart, sectionDataCount:
 		default:
-			section.readCount()
+			content.readCount()
 		}
 	}
 	if !hasEntryPoint {
 		reader.fail("it exports no function _start; build it as a WASI command, not as a library")
 	}
 	if failure != nil {
-		return moduleLayout{}, failure
+		return nil, nil, failure
 	}
-	return layout, nil
+	return sections, customSections, nil
 }
 
 func (r *moduleReader) scanImports() {

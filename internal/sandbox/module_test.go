@@ -121,15 +121,15 @@ func FuzzValidateModule(f *testing.F) {
 		f.Add(test.module[:min(len(test.module), 200)])
 	}
 	f.Fuzz(func(t *testing.T, module []byte) {
-		bounded, err := boundTables(module)
+		rewritten, err := rewriteModule(module)
 		if err != nil {
 			if _, ok := errors.AsType[*InvalidModuleError](err); !ok {
 				t.Fatalf("error %v is not an InvalidModuleError", err)
 			}
 			return
 		}
-		if again, err := boundTables(bounded); err != nil || !bytes.Equal(again, bounded) {
-			t.Fatalf("bounding the tables is not idempotent: %x became %x, %v", bounded, again, err)
+		if again, err := rewriteModule(rewritten); err != nil || !bytes.Equal(again, rewritten) {
+			t.Fatalf("rewriting is not idempotent: %x became %x, %v", rewritten, again, err)
 		}
 	})
 }

@@ -67,7 +67,7 @@ func readModule(ref model.BlobRef, path string) ([]byte, error) {
 	if model.MakeBlobRef(module) != ref {
 		return nil, ErrCorruptProgram
 	}
-	return boundTables(module)
+	return rewriteModule(module)
 }
 
 // openProgram reads the machine code of module from directory, or compiles it
