@@ -25,6 +25,8 @@ type Tuning struct {
 	// BarrierInterval is the least time between two shared barrier rounds.
 	// A write waits half of it on average, and each round costs two datagrams per polled member.
 	BarrierInterval time.Duration
+	// BarrierPollShare is the share of subtrees that a barrier round asks first, plus two.
+	BarrierPollShare float64
 
 	// LeaseDuration is how long a voter refuses other proposers. The holder renews it at a third.
 	LeaseDuration time.Duration
@@ -64,6 +66,7 @@ func DefaultTuning() Tuning {
 		ViewHistoryLength: 256,
 		MaxFlatViewSize:   16,
 		BarrierInterval:   50 * time.Millisecond,
+		BarrierPollShare:  1,
 		LeaseDuration:     3 * time.Second,
 		StragglerTimeouts: 2.2,
 		PromiseRetention:  30 * time.Second,

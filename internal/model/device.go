@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 )
 
 // PublicKey is a device's X25519 public key.
@@ -73,4 +74,10 @@ type Policy struct {
 	// TrustedBefore is set by recovery: for earlier epochs a restarted disk
 	// counts as current.
 	TrustedBefore Epoch
+}
+
+// IsAbandoned reports whether the severe recovery step gave up device.
+func (p *Policy) IsAbandoned(device DeviceID) bool {
+	_, isFound := slices.BinarySearchFunc(p.AbandonedDevices, device, DeviceID.Compare)
+	return isFound
 }

@@ -18,6 +18,10 @@ func (b Ballot) Compare(other Ballot) int {
 	return cmp.Or(b.Device.Compare(other.Device), cmp.Compare(b.Incarnation, other.Incarnation))
 }
 
+// GetTag returns a short identifier by which replies name the ballot. A process
+// never reuses a round, and the incarnation separates the processes of a device.
+func (b Ballot) GetTag() uint64 { return uint64(b.Incarnation) + b.Round }
+
 // HasSameProposer reports whether one member issued both ballots.
 func (b Ballot) HasSameProposer(other Ballot) bool {
 	return b.Device == other.Device && b.Incarnation == other.Incarnation

@@ -75,3 +75,17 @@ func (m Marks) Union(other Marks) Marks {
 	}
 	return append(append(union, m...), other...)
 }
+
+// NormalizeMarks sorts marks in place and merges the entries of each shard.
+func NormalizeMarks(marks []Mark) Marks {
+	slices.SortFunc(marks, func(left, right Mark) int { return cmp.Compare(left.Shard, right.Shard) })
+	merged := marks[:0]
+	for _, mark := range marks {
+		if last := len(merged) - 1; last >= 0 && merged[last].Shard == mark.Shard {
+			merged[last].Positions |= mark.Positions
+		} else {
+			merged = append(merged, mark)
+		}
+	}
+	return merged
+}

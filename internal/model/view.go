@@ -1,5 +1,7 @@
 package model
 
+import "cmp"
+
 // ViewChange is the difference between two consecutive views, and the value
 // that the members of the earlier one agree on.
 type ViewChange struct {
@@ -47,4 +49,9 @@ type PastInterval struct {
 type Position struct {
 	Sequence uint64
 	Key      JobKey
+}
+
+// Compare orders positions by sequence and then by key.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Sequence, other.Sequence), p.Key.Compare(other.Key))
 }

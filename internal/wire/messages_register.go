@@ -18,17 +18,17 @@ func (m *Prepare) code(c *coder) {
 	codeBool(c, &m.IsRenewal)
 }
 
-// Promise grants the Prepare whose ballot has this Round.
+// Promise grants the Prepare whose ballot has this Tag.
 type Promise struct {
 	Key          model.JobKey
-	Round        uint64
+	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
 }
 
 func (m *Promise) code(c *coder) {
 	codeJobKey(c, &m.Key)
-	codeUint(c, &m.Round)
+	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
 }
@@ -38,10 +38,10 @@ type Accept struct{ Record *model.Record }
 
 func (m *Accept) code(c *coder) { codeRecordPointer(c, &m.Record) }
 
-// Accepted reports that the record with this Round and phase is on disk.
+// Accepted reports that the record with this ballot Tag and phase is on disk.
 type Accepted struct {
 	Key     model.JobKey
-	Round   uint64
+	Tag     uint64
 	IsDone  bool
 	IsVoter bool
 	// IsUnsealed means that the member accepted in the ballot's epoch, before sealing it.
@@ -50,7 +50,7 @@ type Accepted struct {
 
 func (m *Accepted) code(c *coder) {
 	codeJobKey(c, &m.Key)
-	codeUint(c, &m.Round)
+	codeUint(c, &m.Tag)
 	codeBool(c, &m.IsDone)
 	codeBool(c, &m.IsVoter)
 	codeBool(c, &m.IsUnsealed)
@@ -69,10 +69,10 @@ const (
 	RefusedFetching                        // the member is still fetching the record's blobs
 )
 
-// Refusal answers the Prepare or Accept whose ballot has this Round.
+// Refusal answers the Prepare or Accept whose ballot has this Tag.
 type Refusal struct {
 	Key            model.JobKey
-	Round          uint64
+	Tag            uint64
 	Reason         RefusalReason
 	PromisedRound  uint64
 	LeaseMillis    uint32           // for RefusedLeased: the remaining time
@@ -81,7 +81,7 @@ type Refusal struct {
 
 func (m *Refusal) code(c *coder) {
 	codeJobKey(c, &m.Key)
-	codeUint(c, &m.Round)
+	codeUint(c, &m.Tag)
 	codeUint(c, &m.Reason)
 	codeUint(c, &m.PromisedRound)
 	codeUint(c, &m.LeaseMillis)

@@ -1,0 +1,186 @@
+// Package barrier confirms that a majority of the whole view still stands behind
+// the current epoch, and records marks with that majority (B1, B2).
+//
+// A Client sends its device's requests to a Runner, which serves all waiting
+// requests with one round. Both sides are cumulative: a later request repeats the
+// marks of the unanswered ones, and a later round those of the unfinished ones,
+// so any success answers everything before it.
+package barrier
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// fallbackRunnerCount is the number of ranks that a client tries when its runner is silent.
+	fallbackRunnerCount = 8
+	// repeatDelay separates the two copies of a request or result, so that they travel in different datagrams.
+	repeatDelay = 3 * time.Millisecond
+	// minRepeatLatency is the round latency below which a timeout is cheaper than a second copy.
+	minRepeatLatency = 20 * time.Millisecond
+)
+
+// Ticket is one pending barrier request.
+type Ticket struct {
+	mark     model.Mark
+	done     func(model.Epoch)
+	sequence uint64 // of the first request that carried it; 0 until then
+	sentAt   time.Duration
+}
+
+// Cancel withdraws the request. The ticket may be nil or already answered.
+func (t *Ticket) Cancel() {
+	if t != nil {
+		t.done = nil
+	}
+}
+
+// Client obtains barriers for this device's writes and reads.
+type Client struct {
+	env  *machine.Env
+	tree *tree.Tree
+
+	tickets      []*Ticket // oldest first
+	lastSequence uint64
+	lastSentAt   time.Duration
+	timeoutCount int
+	latency      machine.Estimator
+
+	runner        *model.Member
+	runnerHeardAt time.Duration
+
+	sendTimer, retryTimer, repeatTimer machine.Timer
+}
+
+// NewClient returns a client with no pending request.
+func NewClient(env *machine.Env, rounds *tree.Tree) *Client { return &Client{env: env, tree: rounds} }
+
+// Request calls done with the epoch of a barrier that began after this call and recorded mark.
+// The caller must check that the epoch lies in the interval that mark refers to.
+func (c *Client) Request(mark model.Mark, done func(model.Epoch)) *Ticket {
+	ticket := &Ticket{mark: mark, done: done}
+	c.tickets = append(c.tickets, ticket)
+	delay := time.Duration(0)
+	if !c.tree.IsFlat() {
+		delay = max(0, c.lastSentAt+c.env.Tuning.BarrierInterval/4-c.env.Now())
+	}
+	if !c.sendTimer.IsRunning() {
+		c.env.StartTimer(&c.sendTimer, delay, func() { c.sendRequest() })
+	}
+	return ticket
+}
+
+// ObserveRound learns from a round which member serves barrier requests.
+func (c *Client) ObserveRound(origin *model.Member, call *wire.Call) {
+	if !call.IsShared {
+		return
+	}
+	now := c.env.Now()
+	if c.runner == nil || c.runner.Device != origin.Device {
+		isRunnerSilent := c.runner == nil || now-c.runnerHeardAt > 4*c.env.Tuning.BarrierInterval
+		if !call.HasQuorum && !isRunnerSilent {
+			return
+		}
+		c.runner = origin
+		if isRunnerSilent && len(c.tickets) > 0 {
+			c.sendRequest()
+		}
+	}
+	c.runnerHeardAt = now
+}
+
+// OnViewInstalled forgets a runner that has left the view.
+func (c *Client) OnViewInstalled() {
+	if c.runner != nil {
+		_, c.runner = c.env.View.FindMember(c.runner.Device)
+	}
+}
+
+func (c *Client) getRunner() *model.Peer {
+	switch {
+	case c.tree.IsFlat():
+		return &c.env.Self.Peer
+	case c.runner == nil:
+		return &c.env.View.GetMemberByRank(0).Peer
+	}
+	return &c.runner.Peer
+}
+
+// sendRequest sends one request for all tickets and returns it, or nil if there are none.
+func (c *Client) sendRequest() *wire.BarrierRequest {
+	c.sendTimer.Stop()
+	c.tickets = slices.DeleteFunc(c.tickets, func(ticket *Ticket) bool { return ticket.done == nil })
+	if len(c.tickets) == 0 {
+		c.retryTimer.Stop()
+		c.timeoutCount = 0
+		return nil
+	}
+	request := &wire.BarrierRequest{Sequence: c.env.AllocateID()}
+	c.lastSequence, c.lastSentAt = request.Sequence, c.env.Now()
+	var marks []model.Mark
+	for _, ticket := range c.tickets {
+		if ticket.sequence == 0 {
+			ticket.sequence, ticket.sentAt = request.Sequence, c.lastSentAt
+		}
+		if ticket.mark.Positions != 0 {
+			marks = append(marks, ticket.mark)
+		}
+	}
+	request.Marks = model.NormalizeMarks(marks)
+	runner := c.getRunner()
+	c.env.Send(runner, request)
+	if !c.tree.IsFlat() && c.latency.GetTimeout() >= 2*minRepeatLatency {
+		c.env.StartTimer(&c.repeatTimer, repeatDelay, func() { c.env.Send(runner, request) })
+	}
+	if !c.retryTimer.IsRunning() {
+		c.startRetryTimer()
+	}
+	return request
+}
+
+func (c *Client) startRetryTimer() {
+	c.env.StartTimer(&c.retryTimer, c.latency.GetBackoff(c.timeoutCount), c.handleTimeout)
+}
+
+func (c *Client) handleTimeout() {
+	c.timeoutCount++
+	request := c.sendRequest()
+	if request == nil || c.tree.IsFlat() || !c.env.HasMajority() {
+		return
+	}
+	if c.timeoutCount > 2 || c.env.Now()-c.runnerHeardAt > c.latency.GetTimeout()*2/3 {
+		c.env.Send(&c.env.View.GetMemberByRank((c.timeoutCount-1)%fallbackRunnerCount).Peer, request)
+	}
+}
+
+// HandleResult completes the tickets that the result answers.
+func (c *Client) HandleResult(result *wire.BarrierResult) {
+	count := 0
+	for count < len(c.tickets) && c.tickets[count].sequence != 0 && c.tickets[count].sequence <= result.Sequence {
+		count++
+	}
+	// A sequence outside this process's range answers an earlier process at the same address.
+	if count == 0 || result.Sequence > c.lastSequence {
+		return
+	}
+	answered := c.tickets[:count]
+	c.tickets, c.timeoutCount = slices.Clone(c.tickets[count:]), 0
+	if last := answered[count-1]; last.sequence == result.Sequence {
+		c.latency.AddSample(c.env.Now() - last.sentAt)
+	}
+	if c.retryTimer.Stop(); len(c.tickets) > 0 {
+		c.startRetryTimer()
+	}
+	for _, ticket := range answered {
+		if done := ticket.done; done != nil {
+			ticket.done = nil
+			done(result.Epoch)
+		}
+	}
+}

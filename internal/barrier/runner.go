@@ -1,0 +1,187 @@
+package barrier
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// maxActiveRounds bounds the pipeline. When it is full, a new round replaces the oldest after a timeout.
+	maxActiveRounds = 8
+	// maxWaitingRequests bounds the runner's queue. Clients retransmit what it drops.
+	maxWaitingRequests = 16384
+	// requestLifetime is how long the runner serves a request that is not retransmitted.
+	requestLifetime = 3 * time.Second
+)
+
+type request struct {
+	from       *model.Peer
+	message    *wire.BarrierRequest
+	number     uint64 // in order of arrival
+	receivedAt time.Duration
+}
+
+// Batch is the set of requests that one round serves.
+type Batch struct {
+	Marks      model.Marks // those that no earlier round of this epoch has confirmed
+	lastNumber uint64
+	round      *tree.Round
+}
+
+// Runner serves barrier requests with rounds.
+type Runner struct {
+	env  *machine.Env
+	tree *tree.Tree
+	// IsLeader makes the rounds count as the leader's heartbeats.
+	IsLeader bool
+	// IsPaused holds new rounds while this device closes the epoch.
+	IsPaused bool
+
+	requests       []request
+	lastSequences  map[model.DeviceID]uint64
+	lastNumber     uint64
+	batches        []*Batch // with a round in progress, oldest first
+	confirmedMarks model.Marks
+	lastStartedAt  time.Duration
+	repeats        []func()
+
+	startTimer, repeatTimer, expiryTimer machine.Timer
+}
+
+// NewRunner returns a runner with no request.
+func NewRunner(env *machine.Env, rounds *tree.Tree) *Runner {
+	return &Runner{env: env, tree: rounds, lastSequences: make(map[model.DeviceID]uint64)}
+}
+
+// HandleRequest queues a request for the next round.
+func (r *Runner) HandleRequest(from *model.Peer, message *wire.BarrierRequest) {
+	if r.lastSequences[from.Device] == message.Sequence || len(r.requests) == maxWaitingRequests {
+		return
+	}
+	r.lastNumber++
+	r.lastSequences[from.Device] = message.Sequence
+	r.requests = append(r.requests, request{from, message, r.lastNumber, r.env.Now()})
+	if mutation.IsRemoved(mutation.RoundStartsAfterAsking) && len(r.batches) > 0 {
+		r.batches[0].lastNumber = r.lastNumber
+	}
+	if !r.expiryTimer.IsRunning() {
+		r.env.StartTimer(&r.expiryTimer, requestLifetime, r.expireRequests)
+	}
+	r.ScheduleRound()
+}
+
+// OnViewInstalled restarts the unanswered requests in the new epoch. Their marks
+// keep their meaning, because a client ignores the result if its group has changed.
+func (r *Runner) OnViewInstalled() {
+	r.batches, r.confirmedMarks, r.lastStartedAt = nil, nil, 0
+	r.startTimer.Stop()
+	r.ScheduleRound()
+}
+
+// ScheduleRound starts a round as soon as the pacing allows, if a request needs one.
+func (r *Runner) ScheduleRound() {
+	if r.startTimer.IsRunning() || len(r.requests) == 0 {
+		return
+	}
+	interval := r.env.Tuning.BarrierInterval
+	if len(r.batches) == maxActiveRounds {
+		interval = r.tree.Latency.GetTimeout()
+	} else if r.tree.IsFlat() {
+		interval = r.tree.Latency.GetMean() / 4
+	}
+	r.env.StartTimer(&r.startTimer, max(0, r.lastStartedAt+interval-r.env.Now()), r.startRound)
+}
+
+// MakeBatch returns the batch of all waiting requests, for a round that starts now.
+func (r *Runner) MakeBatch() *Batch {
+	var marks []model.Mark
+	for _, waiting := range r.requests {
+		marks = append(marks, waiting.message.Marks...)
+	}
+	return &Batch{Marks: model.NormalizeMarks(marks).Subtract(r.confirmedMarks), lastNumber: r.lastNumber}
+}
+
+func (r *Runner) startRound() {
+	if r.IsPaused || len(r.requests) == 0 || len(r.batches) > 0 && r.batches[len(r.batches)-1].lastNumber == r.lastNumber {
+		return
+	}
+	if len(r.batches) == maxActiveRounds {
+		r.batches[0].round.Stop()
+		r.batches = r.batches[1:]
+	}
+	batch := r.MakeBatch()
+	r.batches, r.lastStartedAt = append(r.batches, batch), r.env.Now()
+	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.IsLeader, Marks: batch.Marks}
+	batch.round = r.tree.StartRound(call, func(round *tree.Round) { r.CheckBatch(batch, round) })
+}
+
+// CheckBatch answers the batch's requests if round, which carries the batch's marks, has succeeded (B1).
+func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
+	required := r.env.View.GetMajoritySize()
+	if mutation.IsRemoved(mutation.BarrierNeedsMajority) {
+		required = (required + 1) / 2
+	}
+	if round.Tally.Confirmed < required {
+		return
+	}
+	r.confirmedMarks = r.confirmedMarks.Union(batch.Marks)
+	for len(r.batches) > 0 && r.batches[0].lastNumber <= batch.lastNumber {
+		r.batches[0].round.Stop()
+		r.batches = r.batches[1:]
+	}
+	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency
+	answered := make(map[model.DeviceID]bool)
+	// Newest first, because a device's highest sequence answers its others.
+	for _, served := range slices.Backward(r.takeRequests(func(waiting request) bool { return waiting.number <= batch.lastNumber })) {
+		if answered[served.from.Device] {
+			continue
+		}
+		answered[served.from.Device] = true
+		result := &wire.BarrierResult{Sequence: served.message.Sequence, Epoch: r.env.View.Epoch}
+		r.env.Send(served.from, result)
+		if needsRepeat && served.from.Device != r.env.Self.Device {
+			r.repeats = append(r.repeats, func() { r.env.Send(served.from, result) })
+		}
+	}
+	if len(r.repeats) > 0 {
+		r.env.HastenTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
+	}
+}
+
+func (r *Runner) sendRepeats() {
+	for _, send := range r.repeats {
+		send()
+	}
+	r.repeats = nil
+}
+
+// takeRequests removes and returns the longest prefix of requests that match.
+func (r *Runner) takeRequests(matches func(request) bool) []request {
+	count := 0
+	for ; count < len(r.requests) && matches(r.requests[count]); count++ {
+		if taken := r.requests[count]; r.lastSequences[taken.from.Device] == taken.message.Sequence {
+			delete(r.lastSequences, taken.from.Device)
+		}
+	}
+	taken := r.requests[:count]
+	r.requests = r.requests[count:]
+	return taken
+}
+
+func (r *Runner) expireRequests() {
+	r.takeRequests(func(waiting request) bool { return r.env.Now()-waiting.receivedAt >= requestLifetime })
+	if len(r.requests) > 0 {
+		r.env.StartTimer(&r.expiryTimer, requestLifetime, r.expireRequests)
+		return
+	}
+	for _, batch := range r.batches {
+		batch.round.Stop()
+	}
+	r.batches = nil
+}

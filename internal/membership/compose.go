@@ -1,0 +1,121 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// minViewSize keeps a second member in the view, so that one rolled-back disk cannot decide alone (V2).
+	minViewSize = 2
+	// peakShrinkFactor bounds how far a view follows a fleet that is switched off:
+	// to a twentieth of its peak. Beyond that, removed members stay listed as absent.
+	peakShrinkFactor = 20
+	// maxPendingJoins bounds the leader's queue; joiners repeat their requests.
+	maxPendingJoins = 8192
+	// joinLifetimeHeartbeats is how long a request stays valid, so that a dead joiner is rarely admitted.
+	joinLifetimeHeartbeats = 2
+)
+
+type pendingJoin struct {
+	*wire.Join
+	firstAt, lastAt time.Duration
+}
+
+func (l *leader) addJoin(join *wire.Join) {
+	pending, isKnown := l.joins[join.Member.Device]
+	if !l.isJoinValid(join) || !isKnown && len(l.joins) == maxPendingJoins {
+		return
+	}
+	if !isKnown {
+		pending.firstAt = l.env.Now()
+	}
+	pending.Join, pending.lastAt = join, l.env.Now()
+	l.joins[join.Member.Device] = pending
+	l.hastenForJoins()
+}
+
+func (l *leader) isJoinValid(join *wire.Join) bool {
+	listedIncarnation := model.Incarnation(0)
+	if _, listed := l.env.View.FindMember(join.Member.Device); listed != nil {
+		listedIncarnation = listed.Incarnation
+	}
+	return listedIncarnation == join.Replaces && join.Member.Incarnation != listedIncarnation &&
+		!join.Member.IsAbsent && !isExcluded(&l.env.View.Policy, join.Member)
+}
+
+func (l *leader) discardStaleJoins() {
+	maps.DeleteFunc(l.joins, func(_ model.DeviceID, pending pendingJoin) bool {
+		return l.env.Now()-pending.lastAt > joinLifetimeHeartbeats*l.env.Tuning.HeartbeatInterval || !l.isJoinValid(pending.Join)
+	})
+}
+
+// composeChange returns the change that follows from the replies to round. It
+// removes no member that replied, unless that member asked to leave or is excluded (V2).
+func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
+	view := l.env.View
+	change := &model.ViewChange{}
+	policy := &view.Policy
+	if l.amendment != nil {
+		policy = l.amendment.makePolicy(view)
+		change.Policy, change.ResetsPeak = policy, len(l.amendment.Abandoned) > 0
+	}
+	// Large steps in either direction would outrun repair.
+	maxStep := max(3, len(view.Members)/4)
+	size, activeCount := len(view.Members), 0
+	l.discardStaleJoins()
+	for _, pending := range slices.SortedFunc(maps.Values(l.joins), func(left, right pendingJoin) int {
+		return cmp.Or(cmp.Compare(left.firstAt, right.firstAt), left.Member.Device.Compare(right.Member.Device))
+	}) {
+		isNew := pending.Replaces == 0
+		if isNew && size == len(view.Members)+maxStep || isExcluded(policy, pending.Member) {
+			continue
+		}
+		if isNew {
+			size++
+		}
+		change.Admitted = append(change.Admitted, pending.Member)
+		activeCount++
+	}
+
+	var departing []*model.Member
+	leaveCount := 0
+	for index, member := range view.Members {
+		votes := round.GetMemberVotes(index)
+		_, isRejoining := l.joins[member.Device]
+		switch {
+		case isExcluded(policy, member):
+			change.Removed = append(change.Removed, member.Device)
+			size--
+		case isRejoining:
+		case votes.Leaving != 0 && leaveCount < maxStep:
+			leaveCount++
+			departing = append(departing, member)
+		case votes.Present == 0 && l.silence[member.Device] >= l.env.Tuning.EvictionTimeout:
+			departing = append(departing, member)
+		case !member.IsAbsent:
+			activeCount++
+		}
+	}
+	minSize := max(minViewSize, view.PeakSize/peakShrinkFactor)
+	for _, member := range departing {
+		switch {
+		case activeCount < minViewSize && !member.IsAbsent:
+			activeCount++
+		case size > minSize:
+			change.Removed = append(change.Removed, member.Device)
+			size--
+		case !member.IsAbsent:
+			absent := *member
+			absent.IsAbsent = true
+			change.Admitted = append(change.Admitted, &absent)
+		}
+	}
+	return change
+}

@@ -1,0 +1,195 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// maxDeferredEnvelopes bounds the messages that wait for their view; senders retransmit the rest.
+	maxDeferredEnvelopes = 256
+	// maxDecisionsSize bounds the decisions in one reply, in bytes.
+	maxDecisionsSize = 32 << 10
+	// recentHashCount is the number of past views against which envelopes are checked for a fork.
+	recentHashCount = 64
+	// snapshotTimeout replaces the retransmission timeout for a reply that may be a whole view.
+	snapshotTimeout = time.Second
+	// hintDelay is how long after a view change a lagging sender is assumed to be about to catch up by itself.
+	hintDelay = 500 * time.Millisecond
+)
+
+type deferredEnvelope struct {
+	from     *model.Peer
+	envelope wire.Envelope
+}
+
+type viewHash struct {
+	epoch model.Epoch
+	hash  uint64
+}
+
+// history keeps this device's view up to date with its peers', and serves views to those that lag.
+type history struct {
+	*Membership
+	deferred     []deferredEnvelope
+	recentHashes [recentHashCount]viewHash
+	installedAt  time.Duration
+	hasFork      bool
+
+	source      *model.Peer // the latest peer that was seen ahead
+	sourceEpoch model.Epoch
+	fetchCount  int // unanswered requests
+	fetchTimer  machine.Timer
+}
+
+func (h *history) getEpoch() model.Epoch {
+	if h.env.View == nil {
+		return 0
+	}
+	return h.env.View.Epoch
+}
+
+func (h *history) rememberView() {
+	view := h.env.View
+	h.recentHashes[view.Epoch%recentHashCount], h.installedAt = viewHash{view.Epoch, view.GetShortHash()}, h.env.Now()
+}
+
+func (h *history) reportFork(epoch model.Epoch) {
+	if !h.hasFork {
+		h.env.Logger.Error("a peer has a different view history; its messages are refused", "epoch", epoch)
+	}
+	h.hasFork = true
+}
+
+func (h *history) isForked(envelope wire.Envelope) bool {
+	if envelope.Epoch == 0 || h.env.View == nil {
+		return false
+	}
+	if ancestry := h.env.View.Ancestry; envelope.Epoch <= model.Epoch(len(ancestry)) {
+		return ancestry[envelope.Epoch-1] != envelope.ViewHash
+	}
+	known := h.recentHashes[envelope.Epoch%recentHashCount]
+	return known.epoch == envelope.Epoch && known.hash != envelope.ViewHash
+}
+
+// handleEnvelope consumes the messages that transfer views and defers those
+// from a later epoch. It reports whether the message remains to be processed.
+func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool {
+	if h.isForked(envelope) {
+		h.reportFork(envelope.Epoch)
+		return false
+	}
+	epochBefore, isConsumed := h.getEpoch(), true
+	switch message := envelope.Message.(type) {
+	case *wire.ViewHint:
+		h.joiner.noteResponsive(from)
+	case *wire.ViewRequest:
+		h.serveViews(from, envelope.Epoch)
+	case *wire.ViewDecisions:
+		for index, decision := range message.Decisions {
+			if epochBefore != 0 && message.From+model.Epoch(index) == h.getEpoch() {
+				h.applyDecision(decision)
+			}
+		}
+	case *wire.ViewSnapshot:
+		h.handleSnapshot(message.Snapshot)
+	case *wire.RoundRequest:
+		if decision := message.Call.Decision; decision != nil && epochBefore != 0 && envelope.Epoch == epochBefore+1 {
+			h.applyDecision(decision)
+		}
+		isConsumed = false
+	default:
+		isConsumed = false
+	}
+	if h.getEpoch() != epochBefore {
+		h.fetchTimer.Stop()
+		h.fetchCount = 0
+		h.releaseDeferred()
+	}
+	if envelope.Epoch <= h.getEpoch() {
+		return !isConsumed && h.env.View != nil
+	}
+	if !isConsumed && len(h.deferred) < maxDeferredEnvelopes {
+		h.deferred = append(h.deferred, deferredEnvelope{from, envelope})
+	}
+	h.scheduleFetch(from, envelope.Epoch)
+	return false
+}
+
+func (h *history) handleSnapshot(snapshot *model.Snapshot) {
+	if view := h.env.View; view != nil {
+		if snapshot.Epoch <= view.Epoch {
+			return
+		}
+		length := min(len(view.Ancestry), len(snapshot.Ancestry))
+		if !slices.Equal(view.Ancestry[:length], snapshot.Ancestry[:length]) {
+			h.reportFork(view.Epoch)
+			return
+		}
+	}
+	h.applySnapshot(snapshot)
+}
+
+func (h *history) releaseDeferred() {
+	deferred := h.deferred
+	h.deferred = nil
+	for _, waiting := range deferred {
+		h.listener.HandleEnvelope(waiting.from, waiting.envelope)
+	}
+}
+
+func (h *history) scheduleFetch(source *model.Peer, epoch model.Epoch) {
+	h.source, h.sourceEpoch = source, epoch
+	if h.fetchTimer.IsRunning() {
+		return
+	}
+	delay := time.Duration(0)
+	if h.env.IsSealed && epoch == h.getEpoch()+1 {
+		// The decision is probably on its way down the tree.
+		delay = h.env.RoundTrip.GetMean() / 2
+	}
+	h.env.StartTimer(&h.fetchTimer, delay, h.fetchViews)
+}
+
+func (h *history) fetchViews() {
+	const maxFetchAttempts = 4
+	if h.sourceEpoch <= h.getEpoch() || h.fetchCount == maxFetchAttempts {
+		h.fetchCount, h.deferred = 0, nil
+		return
+	}
+	timeout := h.env.RoundTrip.GetBackoff(h.fetchCount)
+	if h.env.View == nil || h.sourceEpoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
+		timeout = max(timeout, snapshotTimeout)
+	}
+	h.fetchCount++
+	h.env.Send(h.source, &wire.ViewRequest{})
+	h.env.StartTimer(&h.fetchTimer, timeout, h.fetchViews)
+}
+
+func (h *history) serveViews(to *model.Peer, theirEpoch model.Epoch) {
+	if theirEpoch >= h.getEpoch() {
+		return
+	}
+	reply := &wire.ViewDecisions{From: theirEpoch}
+	var encoded []byte
+	for epoch := theirEpoch; epoch < h.getEpoch() && len(encoded) < maxDecisionsSize; epoch++ {
+		decision := h.ledger.GetDecision(epoch)
+		if decision == nil {
+			h.env.Send(to, &wire.ViewSnapshot{Snapshot: h.env.View.MakeSnapshot()})
+			return
+		}
+		reply.Decisions, encoded = append(reply.Decisions, decision), wire.DecisionFormat.Append(encoded, decision)
+	}
+	h.env.Send(to, reply)
+}
+
+// hintLaggard tells the sender of a round of a closed epoch to fetch views.
+func (h *history) hintLaggard(to *model.Peer) {
+	if h.env.Now()-h.installedAt >= hintDelay {
+		h.env.Send(to, &wire.ViewHint{})
+	}
+}

@@ -1,0 +1,148 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// maxContacts bounds the configured and discovered peers; the oldest discovered one is forgotten.
+	maxContacts = 64
+	// pollFanOut is the number of contacts, and of members, that one poll tries while none has answered.
+	pollFanOut = 3
+	// leaveTimeout is how long a leaving device waits for the view that removes it.
+	leaveTimeout = 3 * time.Second
+)
+
+// joiner gets this device into the view and out of it, and looks for newer
+// views whenever the leader is silent.
+type joiner struct {
+	*Membership
+	contacts   []model.Peer
+	responsive *model.Peer // answered the last poll
+	pollTimer  machine.Timer
+
+	isLeaving  bool
+	onLeft     func()
+	leaveTimer machine.Timer
+}
+
+// AddContact adds a peer through which to look for the mesh.
+func (m *Membership) AddContact(contact model.Peer) {
+	j := &m.joiner
+	if contact.Device == m.env.Self.Device || contact.Address == m.env.Self.Address {
+		return
+	}
+	j.contacts = slices.DeleteFunc(j.contacts, func(known model.Peer) bool { return known.Address == contact.Address })
+	if len(j.contacts) == maxContacts {
+		j.contacts = slices.Delete(j.contacts, maxContacts/2, maxContacts/2+1)
+	}
+	j.contacts = append(j.contacts, contact)
+}
+
+// Leave asks for this device to be removed from the view, and calls done when it is or cannot be.
+func (m *Membership) Leave(done func()) {
+	j := &m.joiner
+	j.isLeaving, j.onLeft = true, done
+	timeout := leaveTimeout
+	if !m.env.HasMajority() || len(m.env.View.Members) <= minViewSize {
+		timeout = 0
+	}
+	m.env.StartTimer(&j.leaveTimer, timeout, done)
+}
+
+func (j *joiner) noteResponsive(peer *model.Peer) { j.responsive = peer }
+
+func (j *joiner) schedulePoll(delay time.Duration) { j.env.StartTimer(&j.pollTimer, delay, j.poll) }
+
+// postponePoll is called on every sign that the installed view is current.
+func (j *joiner) postponePoll() {
+	if j.env.IsMember {
+		j.schedulePoll(j.env.Tuning.HeartbeatInterval * 3 / 2)
+	}
+}
+
+func (j *joiner) onViewInstalled(transition Transition) {
+	previousIncarnation := model.Incarnation(0)
+	if transition.Previous != nil {
+		if _, listed := transition.Previous.FindMember(j.env.Self.Device); listed != nil {
+			previousIncarnation = listed.Incarnation
+		}
+	}
+	switch {
+	case j.env.IsMember:
+		j.postponePoll()
+	case j.isLeaving:
+		if j.leaveTimer.IsRunning() {
+			// Stay briefly, in case this device decided the view and is the only one that knows it.
+			j.env.StartTimer(&j.leaveTimer, j.Tree.Latency.GetTimeout(), j.onLeft)
+		}
+	case transition.Decision == nil || previousIncarnation != j.getListedIncarnation():
+		j.schedulePoll(0)
+	}
+}
+
+func (j *joiner) getListedIncarnation() model.Incarnation {
+	if j.env.SelfIndex < 0 {
+		return 0
+	}
+	return j.env.View.Members[j.env.SelfIndex].Incarnation
+}
+
+func (j *joiner) poll() {
+	env := j.env
+	if j.isLeaving {
+		return
+	}
+	interval := env.Tuning.HeartbeatInterval
+	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
+	var message wire.Message = &wire.ViewRequest{}
+	if !env.IsMember {
+		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
+		if message = join; j.leader.isLeading {
+			j.leader.addJoin(join)
+		}
+	}
+	if j.responsive != nil {
+		env.Send(j.responsive, message)
+		j.responsive = nil
+		if leader := j.leader.knownLeader; leader != nil {
+			env.Send(&leader.Peer, message)
+		}
+		return
+	}
+	for _, index := range env.Random.Perm(len(j.contacts))[:min(pollFanOut, len(j.contacts))] {
+		contact := j.contacts[index]
+		env.Send(&contact, message)
+	}
+	if env.View != nil {
+		first := env.Random.IntN(len(env.View.Members))
+		for rank := range min(pollFanOut, len(env.View.Members)) {
+			if member := env.View.GetMemberByRank(first + rank); member.Device != env.Self.Device {
+				env.Send(&member.Peer, message)
+			}
+		}
+	}
+}
+
+// handleJoin passes a request to the leader. A joiner must have a view first, so
+// that it installs every view that lists it in order.
+func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wire.Join) {
+	isFromJoiner := from.IsSameProcess(&join.Member.Peer) && from.Key == join.Member.Key
+	if isFromJoiner {
+		j.env.Send(from, &wire.ViewHint{})
+	} else if _, forwarder := j.env.View.FindMember(from.Device); forwarder == nil {
+		return
+	}
+	switch {
+	case senderEpoch == 0 || j.env.View.Epoch-senderEpoch > model.Epoch(j.env.Tuning.ViewHistoryLength/2):
+	case j.leader.isLeading:
+		j.leader.addJoin(join)
+	case isFromJoiner && j.leader.knownLeader != nil:
+		j.env.Send(&j.leader.knownLeader.Peer, join)
+	}
+}

@@ -1,0 +1,249 @@
+package membership
+
+import (
+	"math/bits"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// quorumHeartbeats is how many heartbeat intervals evidence of a quorum stays valid; it outlasts a change of leader.
+	quorumHeartbeats = 6
+	// maxFailedHeartbeats is the number of rounds without a quorum after which a leader steps down.
+	maxFailedHeartbeats = 2
+	// founderSearchHeartbeats is how long a restarted lone founder looks for a newer view before it goes on alone.
+	founderSearchHeartbeats = 3
+)
+
+// leader is the role that runs heartbeat rounds and proposes views. It affects
+// only progress: any number of members may lead at once without harm to safety.
+//
+// A leader alternates between a heartbeat round and, if that round shows the
+// need, one view change. Every other member runs an election timer that the
+// leader's rounds reset.
+type leader struct {
+	*Membership
+	isLeading   bool
+	knownLeader *model.Member // another member whose rounds were seen last
+	// isBackingOff means that the election timer has the long delay that follows a failure to reach a quorum.
+	isBackingOff bool
+	timer        machine.Timer
+
+	round       *tree.Round
+	hasQuorum   bool
+	failedCount int
+	// silence holds, for each member that missed the latest round, how long it has
+	// missed rounds. Only rounds that reached a quorum count, so a leader that is
+	// paused, overloaded or cut off suspects nobody.
+	silence     map[model.DeviceID]time.Duration
+	unreachable []model.DeviceID // missed the last round that had no quorum
+	joins       map[model.DeviceID]pendingJoin
+	lastViewAt  time.Duration
+	proposal    *proposal
+	lastRound   uint64
+	amendment   *pendingAmendment
+}
+
+func (l *leader) noteQuorum() {
+	l.env.QuorumUntil = l.env.Now() + quorumHeartbeats*l.env.Tuning.HeartbeatInterval
+	l.unreachable = nil
+	l.joiner.postponePoll()
+}
+
+// startElectionTimer staggers members by the logarithm of their rank, so that a
+// leader is found quickly even if most ranks are dead.
+func (l *leader) startElectionTimer(base time.Duration) {
+	if l.env.SelfIndex < 0 {
+		l.timer.Stop()
+		return
+	}
+	step := l.env.Tuning.HeartbeatInterval * 3 / 10
+	rank := l.env.View.GetRank(l.env.SelfIndex)
+	l.isBackingOff = false
+	l.env.StartTimer(&l.timer, base+time.Duration(bits.Len(uint(rank)))*step+l.env.DrawDuration(step/2), l.startLeading)
+}
+
+func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.HeartbeatInterval * 7 / 4 }
+
+// backOff spreads the attempts of a side without a quorum to a few a second in all.
+func (l *leader) backOff() {
+	interval := l.env.Tuning.HeartbeatInterval
+	l.isBackingOff = true
+	l.env.StartTimer(&l.timer, interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members))/2), l.startLeading)
+}
+
+func (l *leader) observeRound(origin int, call *wire.Call) {
+	env := l.env
+	if origin == env.SelfIndex || call.Kind == wire.CallBarrier && !call.HasQuorum {
+		return
+	}
+	if call.HasQuorum {
+		l.noteQuorum()
+	}
+	if l.isLeading {
+		hasBetterRank := env.View.GetRank(origin) < env.View.GetRank(env.SelfIndex)
+		if l.amendment != nil || (call.HasQuorum == l.hasQuorum && !hasBetterRank) || (l.hasQuorum && !call.HasQuorum) {
+			return
+		}
+		l.stopLeading()
+	}
+	switch {
+	case call.HasQuorum:
+		l.knownLeader = env.View.Members[origin]
+		l.startElectionTimer(l.getLeaderTimeout())
+	case !l.isBackingOff:
+		// A candidate that can send but not receive must not silence the others for good.
+		l.backOff()
+	}
+}
+
+func (l *leader) onViewInstalled(transition Transition) {
+	env := l.env
+	l.proposal, l.round, l.lastRound, l.lastViewAt, l.Runner.IsPaused, l.unreachable = nil, nil, 0, env.Now(), false, nil
+	l.checkAmendment()
+	if transition.Decision != nil && env.IsMember {
+		l.noteQuorum()
+	}
+	hadLeader := l.knownLeader != nil
+	if hadLeader {
+		_, l.knownLeader = env.View.FindMember(l.knownLeader.Device)
+	}
+	switch {
+	case l.isLeading && env.SelfIndex >= 0:
+		env.StartTimer(&l.timer, 0, l.startHeartbeat)
+	case l.isLeading:
+		l.stopLeading()
+	case len(env.View.Members) == 1 && env.SelfIndex == 0:
+		delay := time.Duration(0)
+		if !env.IsMember && len(l.joiner.contacts) > 0 {
+			delay = founderSearchHeartbeats * env.Tuning.HeartbeatInterval
+		}
+		env.StartTimer(&l.timer, delay, l.startLeading)
+	case hadLeader && l.knownLeader == nil:
+		l.startElectionTimer(0)
+	default:
+		l.startElectionTimer(l.getLeaderTimeout())
+	}
+}
+
+func (l *leader) startLeading() {
+	l.isLeading, l.knownLeader, l.failedCount, l.isBackingOff, l.lastViewAt = true, nil, 0, false, l.env.Now()
+	l.silence, l.joins = make(map[model.DeviceID]time.Duration), make(map[model.DeviceID]pendingJoin)
+	if !l.env.IsMember {
+		l.joiner.schedulePoll(0)
+	}
+	l.startHeartbeat()
+}
+
+func (l *leader) stopLeading() {
+	l.endProposal()
+	l.timer.Stop()
+	l.isLeading, l.silence, l.joins = false, nil, nil
+	l.setQuorum(false)
+}
+
+func (l *leader) setQuorum(hasQuorum bool) { l.hasQuorum, l.Runner.IsLeader = hasQuorum, hasQuorum }
+
+func (l *leader) startRound(call wire.Call, onReply func(*tree.Round)) {
+	call.IsShared, call.HasQuorum = l.hasQuorum, l.hasQuorum
+	l.round.Stop()
+	l.round = l.Tree.StartRound(call, onReply)
+}
+
+func (l *leader) isPresentQuorum(round *tree.Round) bool {
+	return l.isQuorum(round.Tally.Present, round.Tally.PresentRestarted)
+}
+
+func (l *leader) startHeartbeat() {
+	l.endProposal()
+	l.env.StartTimer(&l.timer, l.env.Tuning.HeartbeatInterval, l.endHeartbeat)
+	l.startRound(wire.Call{Kind: wire.CallHeartbeat}, func(round *tree.Round) {
+		if !l.isPresentQuorum(round) {
+			return
+		}
+		l.noteQuorum()
+		if !l.hasQuorum {
+			// Start the next round at once, to tell the other members.
+			l.setQuorum(true)
+			l.env.StartTimer(&l.timer, 0, l.endHeartbeat)
+		}
+		l.hastenForJoins()
+	})
+}
+
+// hastenForJoins ends the heartbeat early while a small mesh is forming.
+func (l *leader) hastenForJoins() {
+	if len(l.joins) > 0 && l.proposal == nil && l.round != nil && l.isPresentQuorum(l.round) {
+		l.env.HastenTimer(&l.timer, max(l.getJoinDueAt()-l.env.Now(), l.round.StartedAt+l.getJoinInterval()-l.env.Now(), 0), l.endHeartbeat)
+	}
+}
+
+func (l *leader) getJoinInterval() time.Duration {
+	return l.env.Tuning.ViewInterval * time.Duration(min(len(l.env.View.Members)+2, 50)) / 50
+}
+
+func (l *leader) getJoinDueAt() time.Duration { return l.lastViewAt + l.getJoinInterval() }
+
+func (l *leader) endHeartbeat() {
+	round := l.round
+	if !l.isPresentQuorum(round) {
+		l.handleMissingQuorum(round)
+		return
+	}
+	l.failedCount = 0
+	l.recordSilence(round)
+	if l.isViewChangeDue(round) {
+		l.startProposal()
+	} else {
+		l.startHeartbeat()
+	}
+}
+
+func (l *leader) handleMissingQuorum(round *tree.Round) {
+	l.setQuorum(false)
+	clear(l.silence)
+	l.unreachable = nil
+	for index, member := range l.env.View.Members {
+		if round.GetMemberVotes(index).Present == 0 {
+			l.unreachable = append(l.unreachable, member.Device)
+		}
+	}
+	if l.failedCount++; l.failedCount < maxFailedHeartbeats || l.amendment != nil {
+		l.startHeartbeat()
+		return
+	}
+	l.stopLeading()
+	l.backOff()
+}
+
+// recordSilence charges the duration of a round that reached a quorum to the members that missed it.
+func (l *leader) recordSilence(round *tree.Round) {
+	duration := min(l.env.Now()-round.StartedAt, l.env.Tuning.HeartbeatInterval)
+	silence := make(map[model.DeviceID]time.Duration)
+	for index, member := range l.env.View.Members {
+		if round.GetMemberVotes(index).Present == 0 {
+			silence[member.Device] = l.silence[member.Device] + duration
+		}
+	}
+	l.silence = silence
+}
+
+func (l *leader) isViewChangeDue(round *tree.Round) bool {
+	now := l.env.Now()
+	l.discardStaleJoins()
+	if l.amendment != nil || len(l.joins) > 0 && now >= l.getJoinDueAt() {
+		return true
+	}
+	if now < l.lastViewAt+l.env.Tuning.ViewInterval {
+		return false
+	}
+	if round.Findings.NeedsViewChange {
+		return true
+	}
+	change := l.composeChange(round)
+	return len(change.Removed)+len(change.Admitted) > 0
+}

@@ -1,0 +1,198 @@
+// Package membership agrees on the sequence of views (V1 to V5), installs them,
+// and detects failed members.
+package membership
+
+import (
+	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// checkpointInterval is the number of epochs between two stored snapshots.
+const checkpointInterval = 64
+
+// Transition describes one installed view.
+type Transition struct {
+	Previous *placement.View // nil for the first view of this process
+	// Decision is nil if the view came from a snapshot or from the disk.
+	Decision  *model.Decision
+	WasMember bool // Previous listed this process
+}
+
+// Listener is the rest of the protocol, as membership sees it.
+type Listener interface {
+	// StoreTransition makes the writes that must reach the disk together with the view (C1).
+	StoreTransition(transition Transition)
+	// OnViewInstalled runs after StoreTransition. Its output waits for the disk.
+	OnViewInstalled(transition Transition)
+	// HandleEnvelope receives the envelopes that were deferred until their view arrived.
+	HandleEnvelope(from *model.Peer, envelope wire.Envelope)
+}
+
+// Membership is one device's state machine for views.
+type Membership struct {
+	env      *machine.Env
+	ledger   *ledger.Ledger
+	views    *placement.Cache
+	listener Listener
+
+	// Tree, Barrier and Runner are replaced by no later step.
+	Tree    *tree.Tree
+	Barrier *barrier.Client
+	Runner  *barrier.Runner
+
+	history history
+	voter   voter
+	joiner  joiner
+	leader  leader
+}
+
+// New returns a membership that does nothing until Start.
+func New(env *machine.Env, store *ledger.Ledger, views *placement.Cache, listener Listener) *Membership {
+	m := &Membership{env: env, ledger: store, views: views, listener: listener}
+	m.history.Membership, m.voter.Membership, m.joiner.Membership, m.leader.Membership = m, m, m, m
+	m.Tree = tree.New(env, m.respondToRound)
+	m.Barrier, m.Runner = barrier.NewClient(env, m.Tree), barrier.NewRunner(env, m.Tree)
+	env.SelfIndex = -1
+	return m
+}
+
+// Start loads the stored view and begins to join through contacts and the view's members.
+func (m *Membership) Start(contacts []model.Peer) {
+	for _, contact := range contacts {
+		m.AddContact(contact)
+	}
+	if checkpoint := m.ledger.GetCheckpoint(); checkpoint != nil {
+		view := m.views.BuildView(checkpoint, m.env.Tuning.ShardCount)
+		for decision := m.ledger.GetDecision(view.Epoch); decision != nil; decision = m.ledger.GetDecision(view.Epoch) {
+			view = m.views.ApplyChange(view, decision.Change)
+		}
+		m.installView(view, nil)
+		if vote := m.ledger.GetVote(); vote != nil && vote.Promised.Epoch == view.Epoch {
+			m.voter.vote, m.env.IsSealed = *vote, vote.Change != nil
+		}
+	}
+	m.joiner.schedulePoll(0)
+}
+
+// applyDecision installs the successor of the installed view.
+func (m *Membership) applyDecision(decision *model.Decision) {
+	current := m.env.View
+	if decision.ParentHash != current.GetShortHash() {
+		m.history.reportFork(current.Epoch)
+		return
+	}
+	next := m.views.ApplyChange(current, decision.Change)
+	m.ledger.PutDecision(current.Epoch, decision)
+	if next.Epoch%checkpointInterval == 0 {
+		m.ledger.PutCheckpoint(next.MakeSnapshot())
+		m.ledger.DeleteDecisionsBefore(next.Epoch - min(next.Epoch, model.Epoch(m.env.Tuning.ViewHistoryLength)))
+	}
+	if _, listed := next.FindMember(m.env.Self.Device); m.env.IsMember && listed != nil && listed.Incarnation != m.env.Self.Incarnation {
+		// A join must name the incarnation that it replaces, so its sender ran at the same time as this process.
+		defer m.env.Emit(m.env.Host.OnDeviceCloned)
+	}
+	m.installView(next, decision)
+}
+
+// applySnapshot jumps to a later view. This process has missed the epochs in
+// between, so it cannot go on as an incarnation that they may list.
+func (m *Membership) applySnapshot(snapshot *model.Snapshot) {
+	m.ledger.DeleteDecisionsBefore(snapshot.Epoch)
+	m.ledger.PutCheckpoint(snapshot)
+	if m.env.View != nil {
+		m.drawIncarnation()
+	}
+	m.installView(m.views.BuildView(snapshot, m.env.Tuning.ShardCount), nil)
+}
+
+func (m *Membership) drawIncarnation() {
+	self := *m.env.Self
+	self.Incarnation = model.Incarnation(m.env.Random.Uint64() | 1)
+	m.env.Self = &self
+	m.env.Host.OnIncarnationChanged(self.Incarnation)
+}
+
+func (m *Membership) installView(view *placement.View, decision *model.Decision) {
+	env := m.env
+	transition := Transition{Previous: env.View, Decision: decision, WasMember: env.IsMember}
+	index, listed := view.FindMember(env.Self.Device)
+	isListed := listed != nil && listed.Incarnation == env.Self.Incarnation
+	env.View, env.SelfIndex, env.IsMember, env.IsSealed = view, index, isListed && !listed.IsAbsent, false
+	if env.IsMember && env.MemberSince == 0 {
+		env.MemberSince = view.Epoch
+	}
+	if !env.IsMember && (isListed || transition.WasMember && decision != nil) {
+		m.drawIncarnation()
+	}
+	if env.IsMember != transition.WasMember {
+		env.Logger.Info("membership changed", "is_member", env.IsMember, "epoch", view.Epoch, "member_count", len(view.Members))
+	}
+	m.listener.StoreTransition(transition)
+	env.Fence()
+	env.Host.OnViewInstalled(view)
+
+	m.voter = voter{Membership: m}
+	m.history.rememberView()
+	m.Tree.OnViewInstalled(transition.Previous)
+	m.Barrier.OnViewInstalled()
+	m.leader.onViewInstalled(transition)
+	m.Runner.OnViewInstalled()
+	m.joiner.onViewInstalled(transition)
+	m.listener.OnViewInstalled(transition)
+}
+
+func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
+	if origin := int(request.Origin) - 1; origin >= 0 && origin < len(m.env.View.Members) {
+		m.Barrier.ObserveRound(m.env.View.Members[origin], request.Call)
+		m.leader.observeRound(origin, request.Call)
+	}
+	return m.voter.castVote(request, bit)
+}
+
+// HandleEnvelope processes membership's own messages. It reports whether the
+// message is for the other state machines and its view is installed.
+func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (isForListener bool) {
+	if !m.history.handleEnvelope(from, envelope) {
+		return false
+	}
+	isCurrent := envelope.Epoch == m.env.View.Epoch
+	switch message := envelope.Message.(type) {
+	case *wire.Join:
+		m.joiner.handleJoin(from, envelope.Epoch, message)
+	case *wire.RoundRequest:
+		if isCurrent {
+			m.Tree.HandleRequest(from, message)
+		} else {
+			m.history.hintLaggard(from)
+		}
+	case *wire.RoundReply:
+		if isCurrent {
+			m.Tree.HandleReply(from, message)
+		}
+	case *wire.BarrierRequest:
+		m.Runner.HandleRequest(from, message)
+	case *wire.BarrierResult:
+		m.Barrier.HandleResult(message)
+	default:
+		return true
+	}
+	return false
+}
+
+// FillStatus sets the fields of status that membership knows.
+func (m *Membership) FillStatus(status *model.Status) {
+	env := m.env
+	status.Device, status.IsMember, status.HasMajority = env.Self.Device, env.IsMember, env.HasMajority()
+	status.IsLeader, status.HasFork = m.Runner.IsLeader, m.history.hasFork
+	if env.View != nil {
+		status.Epoch, status.MemberCount = env.View.Epoch, len(env.View.Members)
+	}
+	if !status.HasMajority {
+		status.AwaitedDevices = append(status.AwaitedDevices, m.leader.unreachable...)
+	}
+}

@@ -1,0 +1,60 @@
+package membership
+
+import (
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// voter answers rounds for the installed view. It is reset with each view.
+type voter struct {
+	*Membership
+	vote wire.ViewVote
+	// marks is in memory only: a restarted device reports all members as marked (V5).
+	marks model.Marks
+	// sealingRound is the accept round whose marks were recorded just before sealing.
+	sealingRound uint64
+}
+
+func (v *voter) castVote(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
+	env, call := v.env, request.Call
+	votes := wire.Votes{Present: bit}
+	if !env.IsMember {
+		votes.Restarted = bit
+	}
+	if v.joiner.isLeaving {
+		votes.Leaving = bit
+	}
+	isOpen := !env.IsSealed || mutation.IsRemoved(mutation.SealStopsBarriers) ||
+		call.Kind == wire.CallAccept && mutation.IsRemoved(mutation.CarriedNeedsUnsealed)
+	if (env.IsMember || mutation.IsRemoved(mutation.RestartedSkipsBarrier)) && (isOpen || request.ID == v.sealingRound) {
+		v.marks, votes.Confirmed = v.marks.Union(call.Marks), bit
+	}
+	findings := wire.Findings{NeedsViewChange: env.IsSealed || len(v.marks) > 0}
+	if call.Kind != wire.CallPrepare && call.Kind != wire.CallAccept || call.Ballot.Epoch != env.View.Epoch {
+		return votes, findings
+	}
+	if call.Ballot.Compare(v.vote.Promised) < 0 {
+		findings.Vote.Promised = v.vote.Promised
+		return votes, findings
+	}
+	votes.Granted = bit
+	vote := v.vote
+	vote.Promised = call.Ballot
+	if call.Kind == wire.CallPrepare {
+		findings.Vote.Accepted, findings.Vote.Change = vote.Accepted, vote.Change
+	} else {
+		if !env.IsSealed {
+			env.IsSealed, v.sealingRound = true, request.ID
+		}
+		vote.Accepted, vote.Change, findings.Marks = call.Ballot, call.Change, v.marks
+	}
+	if vote.Promised != v.vote.Promised || vote.Accepted != v.vote.Accepted {
+		v.vote = vote
+		if !mutation.IsRemoved(mutation.ViewVoteIsDurable) {
+			v.ledger.PutVote(&vote)
+			env.Fence()
+		}
+	}
+	return votes, findings
+}

@@ -1,0 +1,186 @@
+package register
+
+import (
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// isInOwnInterval reports whether this process is in the shard's group and epoch lies in its current interval.
+// Later epochs never get here, because membership defers a message until its view is installed.
+func (r *Register) isInOwnInterval(shard model.Shard, epoch model.Epoch) bool {
+	group := r.env.View.GetGroup(shard)
+	return r.env.IsMember && epoch >= group.IntervalStart && epoch <= r.env.View.Epoch && group.FindDevice(r.env.Self.Device) >= 0
+}
+
+// replyIfCommitted answers any request about a job that is committed here.
+func (r *Register) replyIfCommitted(to *model.Peer, key model.JobKey) bool {
+	record := r.GetCommitted(key)
+	if record != nil {
+		r.env.Send(to, &wire.Committed{Record: record})
+	}
+	return record != nil
+}
+
+func (r *Register) refuse(to *model.Peer, key model.JobKey, ballot model.Ballot, refusal wire.Refusal) {
+	refusal.Key, refusal.Tag = key, ballot.GetTag()
+	r.env.Send(to, &refusal)
+}
+
+// obtainEntry returns the entry of an uncommitted job, or refuses the ballot and returns nil if the table is full.
+func (r *Register) obtainEntry(from *model.Peer, key model.JobKey, ballot model.Ballot) *entry {
+	if e := r.entries[key]; e != nil {
+		return e
+	}
+	if len(r.entries) >= maxEntries {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNoSpace})
+		return nil
+	}
+	e := r.addEntry(key)
+	r.scheduleLapse(e, 0)
+	return e
+}
+
+// handlePrepare implements J1.
+func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
+	key, ballot, shard := prepare.Key, prepare.Ballot, prepare.Key.GetShard()
+	r.lastRound = max(r.lastRound, ballot.Round)
+	if r.replyIfCommitted(from, key) {
+		return
+	}
+	if !r.isInOwnInterval(shard, ballot.Epoch) {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedInterval})
+		return
+	}
+	if !r.coverage.IsVoter(shard) && !mutation.IsRemoved(mutation.OnlyVotersPromise) {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNotVoter, AwaitedDevices: r.coverage.ListAwaitedDevices(shard)})
+		return
+	}
+	e := r.obtainEntry(from, key, ballot)
+	if e == nil {
+		return
+	}
+	remaining := e.leaseUntil - r.env.Now()
+	switch {
+	case remaining > 0 && !e.promised.HasSameProposer(ballot) && !e.promised.HasSameProposer(prepare.Predecessor):
+		e.addWaiter(from)
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedLeased, PromisedRound: e.promised.Round, LeaseMillis: uint32(remaining.Milliseconds())})
+	case ballot.Compare(e.promised) < 0:
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedSuperseded, PromisedRound: e.promised.Round})
+	default:
+		e.promised = ballot
+		r.extendLease(e, r.env.Tuning.LeaseDuration)
+		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard)}
+		if !prepare.IsRenewal {
+			promise.Record = e.record
+		}
+		r.env.Send(from, promise)
+	}
+}
+
+// handleAccept implements J3.
+func (r *Register) handleAccept(from *model.Peer, record *model.Record) {
+	key, ballot := model.HashJobID(record.ID), record.Ballot
+	if record.IsCommitted || r.replyIfCommitted(from, key) {
+		return
+	}
+	if !r.isInOwnInterval(key.GetShard(), ballot.Epoch) && !mutation.IsRemoved(mutation.AcceptChecksInterval) {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedInterval})
+		return
+	}
+	e := r.obtainEntry(from, key, ballot)
+	if e == nil {
+		return
+	}
+	if ballot.Compare(e.promised) < 0 && !mutation.IsRemoved(mutation.AcceptChecksPromise) {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedSuperseded, PromisedRound: e.promised.Round})
+		return
+	}
+	if e.record == nil && !r.env.Host.HasDiskSpace() {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNoSpace})
+		return
+	}
+	if record.Supersedes(e.record) || mutation.IsRemoved(mutation.AcceptKeepsHigher) {
+		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) > 0 {
+			r.fetchForAccept(from, e, record, missing)
+			return
+		}
+		r.storeRecord(e, record)
+	}
+	e.raisePromise(ballot)
+	if e.record.IsDone() {
+		// Only the confirmation is left, so another holder may finish it sooner.
+		r.extendLease(e, r.env.Tuning.LeaseDuration/2)
+	} else {
+		r.extendLease(e, r.env.Tuning.LeaseDuration)
+	}
+	reply := &wire.Accepted{
+		Key: key, Tag: ballot.GetTag(), IsDone: record.IsDone(), IsVoter: r.coverage.IsVoter(key.GetShard()),
+		IsUnsealed: !r.env.IsSealed && r.env.View.Epoch == ballot.Epoch,
+	}
+	if mutation.IsRemoved(mutation.AcceptWaitsForSync) {
+		r.env.Send(from, reply)
+		return
+	}
+	r.env.Storage.Sync(func() {
+		if !e.isDropped {
+			r.env.Send(from, reply)
+		}
+	})
+}
+
+// fetchForAccept obtains a record's blobs and then checks the Accept again, since the promise or the view may have changed.
+func (r *Register) fetchForAccept(from *model.Peer, e *entry, record *model.Record, missing []model.BlobRef) {
+	r.refuse(from, e.key, record.Ballot, wire.Refusal{Reason: wire.RefusedFetching})
+	if !record.Supersedes(e.fetching) {
+		return
+	}
+	e.fetching = record
+	r.env.Host.FetchBlobs(missing, r.ListSources(e.key, from), func(err error) {
+		if e.fetching == record {
+			e.fetching = nil
+		}
+		if err == nil {
+			r.handleAccept(from, record)
+		}
+	})
+}
+
+func (r *Register) handleRelease(release *wire.Release) {
+	if e := r.entries[release.Key]; e != nil && e.promised == release.Ballot {
+		e.leaseUntil = 0
+	}
+}
+
+// handleConfirm sets the saved or committed flag (J5).
+func (r *Register) handleConfirm(from *model.Peer, confirm *wire.Confirm) {
+	e := r.entries[confirm.Key]
+	if e == nil || e.record == nil || e.record.Ballot != confirm.Ballot {
+		return
+	}
+	flagged := *e.record
+	switch {
+	case confirm.Receipt != nil && flagged.Receipt == nil && !flagged.IsDone():
+		flagged.Receipt = confirm.Receipt
+		r.storeRecord(e, &flagged)
+	case confirm.Receipt == nil && flagged.IsDone():
+		flagged.Receipt, flagged.IsCommitted = nil, true
+		r.learnCommitted(confirm.Key, &flagged, from)
+	}
+}
+
+func (r *Register) handleReadRequest(from *model.Peer, senderEpoch model.Epoch, request *wire.ReadRequest) {
+	shard := request.Key.GetShard()
+	if r.replyIfCommitted(from, request.Key) {
+		return
+	}
+	reply := &wire.ReadReply{Key: request.Key, ID: request.ID}
+	if r.isInOwnInterval(shard, senderEpoch) {
+		reply.IsVoter, reply.AwaitedDevices = r.coverage.IsVoter(shard), r.coverage.ListAwaitedDevices(shard)
+	}
+	if e := r.entries[request.Key]; e != nil && e.record != nil {
+		e.addWaiter(from)
+		reply.Spec, reply.IsDone, reply.Receipt = &e.record.Spec, e.record.IsDone(), e.record.Receipt
+	}
+	r.env.Send(from, reply)
+}

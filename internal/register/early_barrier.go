@@ -1,0 +1,64 @@
+package register
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+)
+
+const (
+	// maxEarlyBarrierAge is how long before the last acceptance an early barrier may have succeeded.
+	// It keeps a job that was still running at a cut from committing on the minority side.
+	maxEarlyBarrierAge = 100 * time.Millisecond
+	// maxEarlyRequestAge bounds the same for a result that was delayed on its way here.
+	maxEarlyRequestAge = time.Second
+)
+
+// earlyBarrier is faster path 2. A write that the whole group accepted needs no
+// marks, so its barrier only has to show that this is the majority side, and can
+// run at the same time as the lease and accept rounds.
+type earlyBarrier struct {
+	ticket      *barrier.Ticket // nil unless pending
+	requestedAt time.Duration
+	succeededAt time.Duration
+	hasResult   bool
+}
+
+func (b *earlyBarrier) isPending() bool { return b.ticket != nil }
+
+func (b *earlyBarrier) isFreshAt(acceptedAt time.Duration) bool {
+	return b.hasResult && (acceptedAt-b.succeededAt <= maxEarlyBarrierAge && acceptedAt-b.requestedAt <= maxEarlyRequestAge ||
+		mutation.IsRemoved(mutation.EarlyBarrierIsFresh))
+}
+
+// isGroupViewMajority reports whether the group by itself is a majority of the installed view.
+func (p *Proposal) isGroupViewMajority() bool {
+	return p.ballot.Epoch == p.env.View.Epoch && len(p.group.Members) >= p.env.View.GetMajoritySize()
+}
+
+// requestEarlyBarrier requests one, unless a write that starts now would find one or need none.
+func (p *Proposal) requestEarlyBarrier() {
+	now := p.env.Now()
+	if !p.env.Tuning.HasEarlyBarrier || p.early.isPending() || p.isGroupViewMajority() || p.early.isFreshAt(now+p.env.RoundTrip.GetMean()) {
+		return
+	}
+	p.early = earlyBarrier{requestedAt: now}
+	p.early.ticket = p.register.barrier.Request(model.Mark{}, func(epoch model.Epoch) {
+		p.early.ticket, p.early.succeededAt, p.early.hasResult = nil, p.env.Now(), epoch >= p.group.IntervalStart
+		for _, w := range [...]*write{p.done, p.saved} {
+			if w != nil {
+				w.checkProgress()
+			}
+		}
+	})
+}
+
+func (w *write) isConfirmedByEarlyBarrier() bool { return w.early.isFreshAt(w.lastAcceptedAt) }
+
+// isConfirmedByViewMajority reports whether the acceptances are themselves a barrier: a majority
+// of the ballot's view gave them before sealing it. That is the usual case in a small mesh.
+func (w *write) isConfirmedByViewMajority() bool {
+	return w.env.Tuning.HasEarlyBarrier && w.isGroupViewMajority() && w.unsealed.Count() >= w.env.View.GetMajoritySize()
+}

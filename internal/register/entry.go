@@ -1,0 +1,204 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// maxEntries bounds the acceptor's table. When it is full, new jobs are refused.
+	maxEntries = 1 << 16
+	// maxWaiters bounds the devices that one member notifies of a commit; the others poll.
+	maxWaiters = 16
+	// recoveryStagger separates the holders of a record when its lease lapses. It exceeds a round trip,
+	// so that each holder sees its predecessor's Prepare.
+	recoveryStagger = 100 * time.Millisecond
+)
+
+// entry is the acceptor state of one uncommitted job.
+type entry struct {
+	key      model.JobKey
+	record   *model.Record
+	promised model.Ballot
+	// leaseUntil is the end of the lease of promised's proposer.
+	leaseUntil time.Duration
+	waiters    []*model.Peer
+	// fetching is the latest record whose blobs are being fetched.
+	fetching   *model.Record
+	lapseCount int
+	isDropped  bool
+	timer      machine.Timer
+}
+
+func (r *Register) addEntry(key model.JobKey) *entry {
+	e := &entry{key: key, promised: r.promiseFloors[key.GetShard()]}
+	r.entries[key] = e
+	return e
+}
+
+func (r *Register) removeEntry(e *entry) {
+	e.timer.Stop()
+	delete(r.entries, e.key)
+	if e.record != nil {
+		r.pendingCount--
+		r.ledger.DeletePending(e.key)
+	}
+}
+
+func (e *entry) addWaiter(peer *model.Peer) {
+	if len(e.waiters) < maxWaiters && !slices.ContainsFunc(e.waiters, peer.IsSameProcess) {
+		e.waiters = append(e.waiters, peer)
+	}
+}
+
+func (e *entry) raisePromise(ballot model.Ballot) {
+	if ballot.Compare(e.promised) > 0 {
+		e.promised = ballot
+	}
+}
+
+// storeRecord replaces the entry's uncommitted record and keeps a saved flag that still applies.
+func (r *Register) storeRecord(e *entry, record *model.Record) {
+	if e.record == nil {
+		r.pendingCount++
+	} else if record.Receipt == nil && e.record.Receipt != nil && e.record.Spec == record.Spec {
+		flagged := *record
+		flagged.Receipt = e.record.Receipt
+		record = &flagged
+	}
+	e.record = record
+	r.ledger.PutPending(e.key, record)
+}
+
+// extendLease restarts the lease, and with it the wait after which this holder drives the job itself.
+func (r *Register) extendLease(e *entry, duration time.Duration) {
+	e.leaseUntil, e.lapseCount = r.env.Now()+duration, 0
+	r.scheduleLapse(e, duration)
+}
+
+func (r *Register) scheduleLapse(e *entry, delay time.Duration) {
+	if e.record == nil {
+		delay = max(delay, r.env.Tuning.PromiseRetention)
+	} else {
+		rank := model.MaxGroupSize
+		if r.env.View != nil {
+			if position := r.env.View.GetGroup(e.key.GetShard()).FindDevice(r.env.Self.Device); position >= 0 {
+				rank = position
+			}
+		}
+		delay += time.Duration(rank)*recoveryStagger + r.env.DrawDuration(recoveryStagger/4)
+	}
+	r.env.StartTimer(&e.timer, delay, func() { r.handleLapse(e) })
+}
+
+func (r *Register) handleLapse(e *entry) {
+	if e.record == nil {
+		// A promise must outlive its lease (J1). Folding it into the shard's floor keeps it in constant space.
+		if shard := e.key.GetShard(); e.promised.Compare(r.promiseFloors[shard]) > 0 {
+			r.promiseFloors[shard] = e.promised
+		}
+		r.removeEntry(e)
+		return
+	}
+	e.lapseCount++
+	r.scheduleLapse(e, r.env.Tuning.LeaseDuration*time.Duration(min(e.lapseCount, 4))/2)
+	r.listener.OnLeaseLapsed(e.key, e.record)
+}
+
+// learnCommitted ends all work on a committed job, and stores its record if this device holds the job.
+func (r *Register) learnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
+	e := r.entries[key]
+	group := r.env.View.GetGroup(key.GetShard())
+	if e != nil && e.record != nil || group.FindDevice(r.env.Self.Device) >= 0 {
+		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) == 0 {
+			r.MergeRecord(key, record)
+			return
+		} else if r.env.Host.HasDiskSpace() {
+			r.env.Host.FetchBlobs(missing, r.ListSources(key, source), func(err error) {
+				if err == nil {
+					r.MergeRecord(key, record)
+				}
+			})
+		}
+	}
+	r.announceCommitted(key, record, source)
+}
+
+func (r *Register) announceCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
+	if p := r.proposals[key]; p != nil {
+		p.Stop()
+	}
+	r.reads[key].Cancel()
+	r.listener.OnCommitted(key, record, source)
+}
+
+// MergeRecord keeps record, whose blobs are local, if it supersedes this device's copy.
+func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
+	e := r.entries[key]
+	isKnownCommitted := e == nil && r.ledger.GetCommitted(key) != nil
+	switch {
+	case record.IsCommitted:
+		if e != nil {
+			r.removeEntry(e)
+			for _, waiter := range e.waiters {
+				r.env.Send(waiter, &wire.Committed{Record: record})
+			}
+		}
+		if !isKnownCommitted {
+			r.ledger.PutCommitted(key, record)
+		}
+		r.announceCommitted(key, record, nil)
+	case isKnownCommitted:
+	case e == nil || record.Supersedes(e.record):
+		if e == nil {
+			e = r.addEntry(key)
+		}
+		e.raisePromise(record.Ballot)
+		r.storeRecord(e, record)
+		// The proposer may be alive, but a copied record gives it no lease here.
+		r.scheduleLapse(e, r.env.Tuning.LeaseDuration)
+	}
+}
+
+// DropShard deletes all records of shard (C4).
+func (r *Register) DropShard(shard model.Shard) {
+	for _, key := range listMatchingKeys(r.entries, func(e *entry) bool { return e.key.GetShard() == shard }) {
+		r.entries[key].isDropped = true
+		r.removeEntry(r.entries[key])
+	}
+	delete(r.promiseFloors, shard)
+	r.ledger.DeleteCommitted(shard)
+}
+
+// ListMissingBlobs returns the refs that are not on this device.
+func (r *Register) ListMissingBlobs(refs []model.BlobRef) []model.BlobRef {
+	return slices.DeleteFunc(refs, r.env.Host.HasBlob)
+}
+
+// ListSources returns the peers to fetch a job's blobs from, given one that has them (or nil).
+// The members before this device in the group come first, nearest first: the group then forms a
+// chain, and the origin uploads the bytes once.
+func (r *Register) ListSources(key model.JobKey, origin *model.Peer) []model.Peer {
+	group := r.env.View.GetGroup(key.GetShard())
+	ownPosition := max(0, group.FindDevice(r.env.Self.Device))
+	var sources []model.Peer
+	addMember := func(member *model.Member) {
+		if member.Device != r.env.Self.Device && (origin == nil || member.Device != origin.Device) {
+			sources = append(sources, member.Peer)
+		}
+	}
+	for _, member := range slices.Backward(group.Members[:ownPosition]) {
+		addMember(member)
+	}
+	if origin != nil && origin.Device != r.env.Self.Device {
+		sources = append(sources, *origin)
+	}
+	for _, member := range group.Members[ownPosition:] {
+		addMember(member)
+	}
+	return sources
+}

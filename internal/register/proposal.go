@@ -1,0 +1,266 @@
+package register
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// Driver decides what a proposal writes.
+type Driver interface {
+	// OnLease is called each time a ballot gains the lease and the job has no outcome yet.
+	// By J2, job may have another spec than the submitted one.
+	OnLease(job *model.Job)
+	// OnSaved is called when a Saved write is confirmed.
+	OnSaved(spec model.Spec, receipt *model.Receipt)
+	// OnRefused is called after the proposal has stopped, because another proposer
+	// holds the lease or because the shard waits for the given devices.
+	OnRefused(retryAfter time.Duration, awaited []model.DeviceID)
+}
+
+// Proposal holds the lease on one job and writes its records, under as many
+// ballots as that takes. It ends when the job commits, or when it is stopped or refused.
+type Proposal struct {
+	register    *Register
+	env         *machine.Env
+	key         model.JobKey
+	submitted   *model.Job
+	predecessor model.Ballot
+	driver      Driver
+	timer       machine.Timer
+	attempt
+}
+
+// attempt is the state of one ballot.
+type attempt struct {
+	ballot model.Ballot
+	group  *placement.Group // nil while this device is not a member
+
+	preparedAt time.Duration // of the first Prepare, or of the latest renewal
+	retryCount int
+	responded  model.GroupMask
+	promised   model.GroupMask // since preparedAt
+	// refused holds the members that will not grant this ballot, and leased and blocked say why.
+	refused, leased, blocked model.GroupMask
+	leaseRemaining           time.Duration
+	highest                  *model.Record
+	nextSequence             uint64
+
+	job        *model.Job // the value by J2; nil until the lease is held
+	leaseUntil time.Duration
+	saved      *write
+	done       *write
+	early      earlyBarrier
+}
+
+// Propose starts to take the lease on job. There must be no other proposal for its key.
+// Predecessor, if nonzero, is the ballot of a lease holder that has handed the job over.
+func (r *Register) Propose(key model.JobKey, job *model.Job, predecessor model.Ballot, driver Driver) *Proposal {
+	p := &Proposal{register: r, env: r.env, key: key, submitted: job, predecessor: predecessor, driver: driver}
+	r.proposals[key] = p
+	p.Restart()
+	return p
+}
+
+func (p *Proposal) isOutdated() bool {
+	if p.group == nil {
+		return p.env.IsMember
+	}
+	isIntervalOver := p.env.View.GetGroup(p.key.GetShard()).IntervalStart != p.group.IntervalStart
+	return p.ballot.Incarnation != p.env.Self.Incarnation || isIntervalOver && !mutation.IsRemoved(mutation.IntervalEndsBallot)
+}
+
+func (p *Proposal) endAttempt() {
+	p.timer.Stop()
+	p.saved.stop()
+	p.done.stop()
+	p.early.ticket.Cancel()
+}
+
+// Restart begins a new ballot.
+func (p *Proposal) Restart() {
+	env := p.env
+	p.endAttempt()
+	if p.ballot.Epoch != 0 && p.ballot.Incarnation != env.Self.Incarnation {
+		p.predecessor = p.ballot
+	}
+	p.attempt = attempt{}
+	if !env.IsMember {
+		return
+	}
+	p.register.lastRound++
+	p.ballot = model.Ballot{Epoch: env.View.Epoch, Round: p.register.lastRound, Device: env.Self.Device, Incarnation: env.Self.Incarnation}
+	p.group, p.preparedAt = env.View.GetGroup(p.key.GetShard()), env.Now()
+	p.sendPrepare()
+	p.requestEarlyBarrier()
+}
+
+// Stop ends the proposal and returns its ballot. The lease lapses by itself, or passes to a successor that names the ballot.
+func (p *Proposal) Stop() model.Ballot {
+	p.endAttempt()
+	if p.register.proposals[p.key] == p {
+		delete(p.register.proposals, p.key)
+	}
+	return p.ballot
+}
+
+// Release ends the proposal and its lease.
+func (p *Proposal) Release() {
+	if p.Stop(); p.group != nil {
+		p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.refused, &wire.Release{Key: p.key, Ballot: p.ballot})
+	}
+}
+
+// HoldsLease reports whether a majority's leases are still running.
+func (p *Proposal) HoldsLease() bool { return p.job != nil && p.env.Now() < p.leaseUntil }
+
+// IsWritingOutcome reports whether the current ballot has a Done write.
+func (p *Proposal) IsWritingOutcome() bool { return p.done != nil }
+
+// Save writes Saved under the current ballot, if that holds the lease and has written nothing yet.
+func (p *Proposal) Save() {
+	if p.job != nil && p.saved == nil && p.done == nil {
+		p.saved = p.startWrite(&model.Record{Job: *p.job, Ballot: p.ballot})
+	}
+}
+
+// Commit writes Done under the current ballot, if that holds the lease. It
+// reports false if the outcome is for another spec than the job's (J6).
+func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome) bool {
+	if p.job == nil || p.done != nil {
+		return true
+	}
+	if spec != p.job.Spec && !mutation.IsRemoved(mutation.ResultNeedsSameSpec) {
+		return false
+	}
+	outcome.Sequence = p.nextSequence
+	p.writeDone(&outcome)
+	return true
+}
+
+func (p *Proposal) writeDone(outcome *model.Outcome) {
+	p.done = p.startWrite(&model.Record{Job: model.Job{ID: p.job.ID, Spec: p.job.Spec}, Ballot: p.ballot, Outcome: outcome})
+}
+
+func (p *Proposal) sendPrepare() {
+	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor}
+	p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.promised, prepare)
+	p.env.StartTimer(&p.timer, p.env.RoundTrip.GetBackoff(p.retryCount), p.handlePrepareTimeout)
+}
+
+func (p *Proposal) handlePrepareTimeout() {
+	if p.leased != 0 {
+		// Proposers have split the group, and a silent member keeps them all from a majority.
+		p.giveUp(p.env.DrawDuration(2*p.env.RoundTrip.GetTimeout()), nil)
+		return
+	}
+	p.retryCount++
+	p.sendPrepare()
+}
+
+func (p *Proposal) renewLease() {
+	p.preparedAt, p.promised = p.env.Now(), 0
+	p.env.SendToGroup(p.group, p.group.GetFullMask(), &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRenewal: true})
+	p.env.StartTimer(&p.timer, p.env.Tuning.LeaseDuration/3, p.renewLease)
+}
+
+func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
+	env := p.env
+	if p.promised.Contains(position) {
+		return
+	}
+	// A reply to a retransmission is a sample only if the majority needed it; otherwise losses would count as latency.
+	if (p.retryCount == 0 || p.job == nil) && p.group.Members[position].Device != env.Self.Device {
+		env.RoundTrip.AddSample(env.Now() - p.preparedAt)
+	}
+	p.promised |= 1 << position
+	p.refused &^= 1 << position
+	p.leased &^= 1 << position
+	if p.job == nil {
+		p.nextSequence = max(p.nextSequence, promise.NextSequence)
+		if promise.Record.Supersedes(p.highest) {
+			p.highest = promise.Record
+		}
+	}
+	if !p.group.IsMajority(p.promised) {
+		return
+	}
+	p.leaseUntil = p.preparedAt + env.Tuning.LeaseDuration
+	if p.job == nil {
+		p.chooseValue()
+	}
+}
+
+// chooseValue implements J2.
+func (p *Proposal) chooseValue() {
+	// Promises to a retransmission are younger than preparedAt, and a renewal follows soon.
+	p.leaseUntil = max(p.leaseUntil, p.env.Now()+p.env.Tuning.LeaseDuration/2)
+	p.env.StartTimer(&p.timer, p.env.Tuning.LeaseDuration/3, p.renewLease)
+	p.job = p.submitted
+	if p.highest != nil && !mutation.IsRemoved(mutation.ContinuesFromHighest) {
+		p.job = &p.highest.Job
+		if p.highest.IsDone() {
+			p.writeDone(p.highest.Outcome)
+			return
+		}
+	}
+	p.driver.OnLease(p.job)
+}
+
+func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
+	bit := model.GroupMask(1) << position
+	p.register.lastRound = max(p.register.lastRound, refusal.PromisedRound)
+	switch refusal.Reason {
+	case wire.RefusedNotVoter:
+		if len(refusal.AwaitedDevices) > 0 {
+			p.blocked |= bit
+		}
+		if p.job == nil && !p.group.IsMajority(p.group.GetFullMask()&^p.blocked) {
+			p.giveUp(p.env.Tuning.LeaseDuration, refusal.AwaitedDevices)
+		}
+		return
+	case wire.RefusedLeased:
+		p.leased |= bit
+		p.leaseRemaining = max(p.leaseRemaining, time.Duration(refusal.LeaseMillis)*time.Millisecond)
+		if !p.group.IsMajority(p.group.GetFullMask() &^ p.leased) {
+			p.giveUp(p.leaseRemaining+p.env.DrawDuration(p.env.RoundTrip.GetTimeout()), nil)
+		}
+		return
+	case wire.RefusedSuperseded:
+		p.refused |= bit
+		if p.job == nil || !p.group.IsMajority(p.group.GetFullMask()&^p.refused) {
+			p.Restart()
+			return
+		}
+	case wire.RefusedNoSpace:
+		p.register.suspects[p.group.Members[position].Device] = struct{}{}
+	case wire.RefusedInterval, wire.RefusedFetching:
+		// The envelope of the first brings the new view; the second only shows that the member is alive.
+		return
+	}
+	for _, w := range [...]*write{p.saved, p.done} {
+		if w != nil {
+			w.checkProgress()
+		}
+	}
+}
+
+func (p *Proposal) giveUp(retryAfter time.Duration, awaited []model.DeviceID) {
+	p.refused |= p.leased
+	p.Release()
+	p.driver.OnRefused(retryAfter, awaited)
+}
+
+func (p *Proposal) handleAccepted(position int, accepted *wire.Accepted) {
+	w := p.saved
+	if accepted.IsDone {
+		w = p.done
+	}
+	if w != nil {
+		w.addAcceptance(position, accepted)
+	}
+}

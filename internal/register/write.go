@@ -1,0 +1,184 @@
+package register
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// largeRecordSize is the payload size from which a record is fragmented, and timed apart from the small ones.
+const largeRecordSize = 1024
+
+// write is one Saved or Done record on its way to confirmation (J4).
+type write struct {
+	*Proposal
+	record *model.Record
+
+	accepted, voters, unsealed model.GroupMask
+	startedAt, lastAcceptedAt  time.Duration
+	sendCount                  int
+	isStragglerWaitOver        bool
+	isStopped                  bool
+	ticket                     *barrier.Ticket
+	retryTimer, stragglerTimer machine.Timer
+}
+
+func (p *Proposal) startWrite(record *model.Record) *write {
+	w := &write{Proposal: p, record: record, startedAt: p.env.Now()}
+	w.sendAccepts()
+	p.requestEarlyBarrier()
+	return w
+}
+
+func (w *write) stop() {
+	if w != nil {
+		w.isStopped = true
+		w.retryTimer.Stop()
+		w.stragglerTimer.Stop()
+		w.ticket.Cancel()
+	}
+}
+
+func (w *write) getLatency() *machine.Estimator {
+	size := len(w.record.Input)
+	if outcome := w.record.Outcome; outcome != nil {
+		size = len(outcome.Output) + len(outcome.Stderr)
+	}
+	if size >= largeRecordSize {
+		return &w.register.acceptLatencies[1]
+	}
+	return &w.register.acceptLatencies[0]
+}
+
+func (w *write) hasBlobPayload() bool {
+	if w.record.IsDone() {
+		return !w.record.Outcome.OutputRef.IsInline()
+	}
+	return !w.record.Spec.Input.IsInline()
+}
+
+func (w *write) sendAccepts() {
+	missing := w.group.GetFullMask() &^ w.accepted
+	if w.sendCount > 0 && !w.group.IsMajority(w.voters) {
+		// A member that accepted while it was catching up may be a voter by now.
+		missing = w.group.GetFullMask() &^ w.voters
+		if w.refused != 0 {
+			w.Restart()
+			return
+		}
+	}
+	w.env.SendToGroup(w.group, missing&^w.refused, &wire.Accept{Record: w.record})
+	w.env.StartTimer(&w.retryTimer, w.getLatency().GetBackoff(w.sendCount), func() {
+		w.sendAccepts()
+		w.checkProgress()
+	})
+	w.sendCount++
+}
+
+func (w *write) addAcceptance(position int, reply *wire.Accepted) {
+	bit, now := model.GroupMask(1)<<position, w.env.Now()
+	if w.accepted&bit == 0 {
+		w.lastAcceptedAt = now
+		isOwn := w.group.Members[position].Device == w.env.Self.Device
+		if !isOwn && !w.hasBlobPayload() && (w.sendCount == 1 || !w.group.IsMajority(w.accepted)) {
+			w.getLatency().AddSample(now - w.startedAt)
+		}
+	}
+	w.accepted |= bit
+	if reply.IsVoter {
+		w.voters |= bit
+	}
+	if reply.IsUnsealed || mutation.IsRemoved(mutation.SkipBarrierNeedsUnseal) {
+		w.unsealed |= bit
+	}
+	w.checkProgress()
+}
+
+func (w *write) checkProgress() {
+	hasMajority := w.group != nil && w.group.IsMajority(w.voters) || mutation.IsRemoved(mutation.WriteNeedsMajority) && w.voters != 0
+	if w.isStopped || !hasMajority {
+		return
+	}
+	missing := w.group.GetFullMask() &^ w.accepted
+	if missing == 0 {
+		w.retryTimer.Stop()
+	}
+	if missing == 0 || mutation.IsRemoved(mutation.EarlyBarrierNeedsAll) {
+		if w.isConfirmedByEarlyBarrier() || w.isConfirmedByViewMajority() {
+			w.confirm()
+			return
+		}
+		if w.early.isPending() {
+			return
+		}
+	}
+	if mutation.IsRemoved(mutation.WriteNeedsBarrier) {
+		w.confirm()
+		return
+	}
+	if w.ticket != nil || w.awaitsStragglers(missing) {
+		return
+	}
+	for position, member := range w.group.Members {
+		if (missing &^ w.refused).Contains(position) {
+			w.register.suspects[member.Device] = struct{}{}
+		}
+	}
+	if mutation.IsRemoved(mutation.BarrierCarriesMarks) {
+		missing = 0
+	}
+	w.ticket = w.register.barrier.Request(model.Mark{Shard: w.key.GetShard(), Positions: missing}, func(epoch model.Epoch) {
+		if epoch >= w.group.IntervalStart {
+			w.confirm()
+		} else {
+			w.Restart()
+		}
+	})
+}
+
+// awaitsStragglers reports whether a member that has not accepted is worth waiting for. Each mark
+// forces its member to catch up and leaves one fewer that can restore the shard alone.
+func (w *write) awaitsStragglers(missing model.GroupMask) bool {
+	awaited := missing &^ w.refused
+	if w.sendCount > 1 {
+		// A member that has ignored both the Prepare and the Accept is more likely dead than unlucky.
+		awaited &= w.responded
+	}
+	for position, member := range w.group.Members {
+		if _, isSuspected := w.register.suspects[member.Device]; isSuspected {
+			awaited &^= 1 << position
+		}
+	}
+	if awaited == 0 || w.isStragglerWaitOver {
+		return false
+	}
+	if !w.stragglerTimer.IsRunning() {
+		elapsed := w.env.Now() - w.startedAt
+		wait := time.Duration(w.env.Tuning.StragglerTimeouts*float64(w.getLatency().GetTimeout())) - elapsed
+		w.env.StartTimer(&w.stragglerTimer, max(wait, time.Duration(w.env.Tuning.StragglerTimeouts*float64(elapsed)/8)), func() {
+			w.isStragglerWaitOver = true
+			w.checkProgress()
+		})
+	}
+	return true
+}
+
+// confirm implements J5.
+func (w *write) confirm() {
+	w.stop()
+	if !w.record.IsDone() {
+		receipt := &model.Receipt{Epoch: w.ballot.Epoch, Group: w.group.ListDevices(), StoredBy: w.accepted}
+		w.env.SendToGroup(w.group, w.group.GetFullMask(), &wire.Confirm{Key: w.key, Ballot: w.ballot, Receipt: receipt})
+		w.driver.OnSaved(w.record.Spec, receipt)
+		return
+	}
+	committed := *w.record
+	committed.IsCommitted = true
+	w.env.SendToGroup(w.group, w.accepted, &wire.Confirm{Key: w.key, Ballot: w.ballot})
+	w.env.SendToGroup(w.group, w.group.GetFullMask()&^w.accepted, &wire.Committed{Record: &committed})
+	w.register.announceCommitted(w.key, &committed, nil)
+}

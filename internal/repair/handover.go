@@ -1,0 +1,128 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// diskCheckInterval is how often a device with kept former shards checks whether it needs their space.
+const diskCheckInterval = 30 * time.Second
+
+// handover offers a former shard to its group until all members are voters (C4).
+type handover struct {
+	approvals  model.GroupMask // in the current interval
+	dueAt      time.Duration
+	queryCount int
+	// isKept means that the group is complete, and the copy stays only in case this device re-enters it.
+	isKept bool
+}
+
+func (h *handover) restart(dueAt time.Duration) { *h = handover{dueAt: dueAt} }
+
+func (r *Repair) startHandover(s *shard) {
+	s.handover = &handover{dueAt: r.env.Now() + r.env.Tuning.HandoverDelay}
+	r.formerShards = append(r.formerShards, s)
+}
+
+// stopHandover leaves the shard in formerShards until the next scheduleHandovers.
+func (*Repair) stopHandover(s *shard) { s.handover = nil }
+
+func (r *Repair) scheduleHandovers() {
+	r.formerShards = slices.DeleteFunc(r.formerShards, func(s *shard) bool { return s.handover == nil })
+	if len(r.formerShards) == 0 || !r.env.IsMember {
+		r.handoverTimer.Stop()
+		return
+	}
+	delay := diskCheckInterval
+	for _, s := range r.formerShards {
+		if !s.handover.isKept {
+			delay = min(delay, max(0, s.handover.dueAt-r.env.Now()))
+		}
+	}
+	r.env.HastenTimer(&r.handoverTimer, delay, r.sendHandoverQueries)
+}
+
+func (r *Repair) sendHandoverQueries() {
+	now, tuning := r.env.Now(), &r.env.Tuning
+	needsSpace := !r.env.Host.HasDiskSpace()
+	queries := make(map[model.DeviceID]*wire.HandoverQuery)
+	var targets []*model.Member
+	for _, s := range r.formerShards {
+		h := s.handover
+		if h != nil && h.isKept && needsSpace {
+			h.restart(now)
+		}
+		// Shards that are nearly due go along, so that they share messages.
+		if h == nil || h.isKept || h.dueAt > now+tuning.HandoverDelay/4 {
+			continue
+		}
+		h.dueAt = now + tuning.HandoverDelay<<min(h.queryCount/2, 1)
+		h.queryCount++
+		for position, member := range r.env.View.GetGroup(s.id).Members {
+			if h.approvals.Contains(position) {
+				continue
+			}
+			if queries[member.Device] == nil {
+				queries[member.Device], targets = &wire.HandoverQuery{}, append(targets, member)
+			}
+			queries[member.Device].Shards = append(queries[member.Device].Shards, s.id)
+		}
+	}
+	for _, member := range targets {
+		r.env.Send(&member.Peer, queries[member.Device])
+	}
+	r.scheduleHandovers()
+}
+
+func (r *Repair) handleHandoverQuery(from *model.Peer, query *wire.HandoverQuery) {
+	reply := &wire.HandoverReply{}
+	for _, id := range query.Shards {
+		if int(id) >= len(r.shards) || r.shards[id] == nil {
+			continue
+		}
+		if r.IsVoter(id) || mutation.IsRemoved(mutation.DropNeedsAllVoters) {
+			reply.Shards = append(reply.Shards, id)
+		}
+		if s := r.shards[id]; s.catchUp != nil {
+			r.addOffer(s, from)
+		}
+	}
+	if len(reply.Shards) > 0 {
+		r.env.Send(from, reply)
+	}
+}
+
+func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, reply *wire.HandoverReply) {
+	keptCount := 0
+	for _, s := range r.formerShards {
+		if s.handover != nil && s.handover.isKept {
+			keptCount++
+		}
+	}
+	for _, id := range reply.Shards {
+		if int(id) >= len(r.shards) || r.shards[id] == nil || r.shards[id].handover == nil {
+			continue
+		}
+		s, group := r.shards[id], r.env.View.GetGroup(id)
+		position := group.FindProcess(from)
+		if position < 0 || senderEpoch < group.IntervalStart || s.handover.isKept {
+			continue
+		}
+		if s.handover.approvals |= 1 << position; s.handover.approvals != group.GetFullMask() || group.FindDevice(r.env.Self.Device) >= 0 {
+			continue
+		}
+		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && r.env.Host.HasDiskSpace() {
+			s.handover.isKept = true
+			keptCount++
+			continue
+		}
+		r.records.DropShard(id)
+		r.stopHandover(s)
+		s.state = wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}
+		r.storeShard(s)
+	}
+}

@@ -1,0 +1,132 @@
+// Package repair tracks for which epochs this device holds all confirmed writes
+// of each shard, copies shards until it may vote on them, and drops those that
+// it no longer holds (C1 to C5).
+package repair
+
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// Records is the register, as repair sees it.
+type Records interface {
+	// MergeRecord keeps the higher version. The record's blobs are local.
+	MergeRecord(key model.JobKey, record *model.Record)
+	ListMissingBlobs(refs []model.BlobRef) []model.BlobRef
+	DropShard(shard model.Shard)
+}
+
+// shard is this device's relation to one shard that it holds or has held.
+type shard struct {
+	id    model.Shard
+	state wire.ShardState
+	// catchUp is set while this process is in the group and lacks coverage.
+	catchUp *catchUp
+	// handover is set while this device holds a copy outside the group.
+	handover *handover
+}
+
+func (s *shard) isHeld() bool { return s.state.InSyncSince != 0 }
+
+// Repair is one device's state machine for coverage.
+type Repair struct {
+	env     *machine.Env
+	ledger  *ledger.Ledger
+	records Records
+
+	shards    []*shard // by ID; nil for a shard that this device never held
+	heldCount int
+
+	links          map[model.DeviceID]*link
+	waitingLinks   []*link // with queued transfers and no request in flight
+	activeRequests int
+	sendTimer      machine.Timer
+
+	formerShards  []*shard
+	handoverTimer machine.Timer
+}
+
+// New loads the stored coverage.
+func New(env *machine.Env, store *ledger.Ledger, records Records) *Repair {
+	r := &Repair{env: env, ledger: store, records: records, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link)}
+	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
+	return r
+}
+
+func (r *Repair) obtainShard(id model.Shard) *shard {
+	if r.shards[id] == nil {
+		r.shards[id] = &shard{id: id}
+	}
+	return r.shards[id]
+}
+
+func (r *Repair) storeShard(s *shard) { r.ledger.PutShardState(s.id, &s.state) }
+
+// GetCoverage returns the closed epochs for which this device holds every confirmed write of the shard.
+func (r *Repair) GetCoverage(id model.Shard) model.EpochSet {
+	s := r.shards[id]
+	switch {
+	case s == nil:
+		return nil
+	case !s.isHeld():
+		return s.state.Coverage
+	}
+	return s.state.Coverage.Add(model.EpochRange{From: s.state.InSyncSince, To: r.env.View.Epoch})
+}
+
+// IsVoter reports whether this process is in the shard's group and covers every epoch before its interval.
+func (r *Repair) IsVoter(id model.Shard) bool {
+	s := r.shards[id]
+	if s == nil || !s.isHeld() {
+		return false
+	}
+	return s.catchUp == nil || r.GetCoverage(id).GetPrefixEnd() >= r.env.View.GetGroup(id).IntervalStart
+}
+
+// ListAwaitedDevices returns the devices that a blocked shard waits for, or nil if it is not blocked.
+func (r *Repair) ListAwaitedDevices(id model.Shard) []model.DeviceID {
+	if s := r.shards[id]; s != nil && s.catchUp != nil && !r.IsVoter(id) {
+		return s.catchUp.awaited
+	}
+	return nil
+}
+
+// FillStatus sets the fields of status that repair knows.
+func (r *Repair) FillStatus(status *model.Status) {
+	status.HeldShards, status.IsReady = r.heldCount, r.env.IsMember
+	for _, s := range r.shards {
+		if s == nil || s.catchUp == nil {
+			continue
+		}
+		status.UnsyncedShards++
+		if awaited := r.ListAwaitedDevices(s.id); len(awaited) > 0 {
+			status.BlockedShards = append(status.BlockedShards, s.id)
+			status.AwaitedDevices = append(status.AwaitedDevices, awaited...)
+		} else if !r.IsVoter(s.id) {
+			status.IsReady = false
+		}
+	}
+	slices.SortFunc(status.AwaitedDevices, model.DeviceID.Compare)
+	status.AwaitedDevices = slices.Compact(status.AwaitedDevices)
+}
+
+// HandleMessage processes a message whose view is installed, and reports whether it belongs to repair.
+func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.SyncRequest:
+		r.serveRequest(from, message)
+	case *wire.SyncReply:
+		r.handleSyncReply(from, senderEpoch, message)
+	case *wire.HandoverQuery:
+		r.handleHandoverQuery(from, message)
+	case *wire.HandoverReply:
+		r.handleHandoverReply(from, senderEpoch, message)
+	default:
+		return false
+	}
+	return true
+}

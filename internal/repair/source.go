@@ -1,0 +1,80 @@
+package repair
+
+import (
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// pageOverhead is the estimated size of a page without records, and gapSize that of one past interval, in bytes.
+const (
+	pageOverhead = 24
+	gapSize      = 120
+)
+
+// serveRequest answers as many queries as fit in one reply, and always the first.
+func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
+	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince}
+	budget := r.env.Tuning.RepairPageSize
+	for index := 0; index < len(request.Queries) && budget > 0; index++ {
+		query := &request.Queries[index]
+		if int(query.Shard) >= len(r.shards) {
+			return
+		}
+		page := wire.ShardPage{Shard: query.Shard, Cursor: query.Cursor}
+		if s := r.shards[query.Shard]; s != nil {
+			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore, Gaps: s.state.Gaps}
+		}
+		r.fillPage(&page, query, &budget)
+		budget -= pageOverhead + gapSize*len(page.State.Gaps)
+		reply.Pages = append(reply.Pages, page)
+	}
+	r.env.Send(to, reply)
+}
+
+// fillPage adds records until the budget is spent, and advances the page's cursor.
+func (r *Repair) fillPage(page *wire.ShardPage, query *wire.ShardQuery, budget *int) {
+	cursor := &page.Cursor
+	addRecord := func(entry ledger.Entry) {
+		record := entry.DecodeRecord()
+		page.Records = append(page.Records, record)
+		*budget -= entry.GetSize()
+		if outcome := record.Outcome; outcome != nil && !outcome.OutputRef.IsInline() {
+			// The receiver fetches the blobs of a whole reply before it asks for more.
+			*budget -= int(outcome.OutputRef.Size) / 64
+		}
+	}
+	if !cursor.IsPastPending {
+		cursor.IsPastPending = true
+		r.ledger.ScanPending(page.Shard, cursor.NextPending, func(entry ledger.Entry) bool {
+			if *budget <= 0 {
+				cursor.IsPastPending, cursor.NextPending = false, entry.Position.Key
+				return false
+			}
+			addRecord(entry)
+			return true
+		})
+		if !cursor.IsPastPending {
+			return
+		}
+	}
+	if !cursor.IsPastPrefix && r.ledger.ComputePrefixFingerprint(page.Shard, cursor.NextCommitted) != query.PrefixFingerprint {
+		page.PrefixDiffers = true
+		return
+	}
+	cursor.IsPastPrefix, page.IsLast = true, true
+	known := make(map[model.JobKey]bool, len(query.KnownKeys))
+	for _, key := range query.KnownKeys {
+		known[key] = true
+	}
+	r.ledger.ScanCommitted(page.Shard, cursor.NextCommitted, func(entry ledger.Entry) bool {
+		if *budget <= 0 || query.KnownUntil != nil && entry.Position.Compare(*query.KnownUntil) >= 0 {
+			page.IsLast, cursor.NextCommitted = false, entry.Position
+			return false
+		}
+		if !known[entry.Position.Key] {
+			addRecord(entry)
+		}
+		return true
+	})
+}

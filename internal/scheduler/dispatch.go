@@ -1,0 +1,175 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// dispatchPollInterval is how often a device checks on the worker that it waits for.
+	dispatchPollInterval = 400 * time.Millisecond
+	// maxUnansweredSends is the number of silent retransmission timeouts after which the job goes to another worker.
+	maxUnansweredSends = 4
+	// dispatcherTimeout is how long after its last poll a dispatcher is assumed to wait.
+	dispatcherTimeout = 3 * time.Second
+	// maxDispatchers bounds the devices that one task notifies; the others learn of the commit by polling.
+	maxDispatchers = 16
+	// maxRemoteWait is the longest queue that a worker lets other devices' jobs join, so that no flood starves its own.
+	maxRemoteWait = 2 * time.Second
+)
+
+// dispatch is a job that this device has sent to a worker.
+type dispatch struct {
+	worker          *model.Member
+	message         *wire.Dispatch
+	sentAt          time.Duration
+	isAccepted      bool
+	unansweredCount int
+}
+
+// dispatcher is a device that has sent a job to this one.
+type dispatcher struct {
+	peer       *model.Peer
+	id         uint64
+	heardAt    time.Duration
+	isObserver bool
+	evidence   *model.Answer
+}
+
+func (t *task) dispatchTo(choice workerChoice) {
+	t.stopLocalWork()
+	t.workers.recordDispatch(choice.remote, t.job, t.executor.estimateRunTime(t.job))
+	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
+		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
+	}}
+	t.pollWorker()
+}
+
+func (t *task) pollWorker() {
+	d := t.remote
+	switch {
+	case d.isAccepted && !t.isAwaited():
+		t.end()
+		return
+	case d.unansweredCount == maxUnansweredSends:
+		t.workers.recordLoad(d.worker.Device, wire.Load{}, 0)
+		t.replaceWorker()
+		return
+	case d.isAccepted:
+		t.env.Send(&d.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: d.message.ID})
+	default:
+		t.env.Send(&d.worker.Peer, d.message)
+	}
+	t.env.StartTimer(&t.timer, t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
+	d.unansweredCount++
+}
+
+func (t *task) replaceWorker() {
+	t.excluded, t.remote = append(t.excluded, t.remote.worker.Device), nil
+	if t.isRecovery || t.isSaved || t.isAwaited() {
+		t.place()
+	} else {
+		t.end()
+	}
+}
+
+func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
+	d := t.remote
+	roundTrip := time.Duration(0)
+	if !d.isAccepted && d.unansweredCount == 1 {
+		roundTrip = t.env.Now() - d.sentAt
+		t.env.RoundTrip.AddSample(roundTrip)
+	}
+	t.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
+	if status.State == wire.DispatchDeclined {
+		t.replaceWorker()
+		return
+	}
+	d.isAccepted, d.unansweredCount = true, 0
+	t.env.StartTimer(&t.timer, dispatchPollInterval, t.pollWorker)
+	if status.Receipt != nil && !t.isSaved {
+		t.OnSaved(status.Spec, status.Receipt)
+	}
+	if status.State == wire.DispatchObserved {
+		t.observeOnly()
+	}
+}
+
+func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
+	key := model.HashJobID(message.Job.ID)
+	t := s.tasks[key]
+	switch {
+	case t != nil && t.remote != nil:
+		// Two devices that dispatch one job to each other must not wait for each other.
+	case t != nil:
+		if t.findDispatcher(message.ID) == nil && len(t.dispatchers) < maxDispatchers {
+			t.dispatchers = append(t.dispatchers, dispatcher{peer: from, id: message.ID, isObserver: true})
+		}
+		if t.proposal == nil && message.Predecessor.Epoch != 0 {
+			t.predecessor = message.Predecessor
+			t.propose()
+		}
+	case s.canAcceptDispatch(message) && s.register.GetCommitted(key) == nil:
+		t = s.addTask(key, message.Job)
+		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
+		t.propose()
+		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
+			t.fetchBlobs(missing)
+		}
+	}
+	s.answerDispatcher(from, key, message.ID)
+}
+
+func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
+	load := s.executor.getLoad()
+	return load.IsAccepting && load.WaitMillis <= message.MaxWaitMillis && len(s.tasks) < maxTasks
+}
+
+func (t *task) findDispatcher(id uint64) *dispatcher {
+	if t != nil && t.remote == nil {
+		if index := slices.IndexFunc(t.dispatchers, func(d dispatcher) bool { return d.id == id }); index >= 0 {
+			return &t.dispatchers[index]
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) answerDispatcher(to *model.Peer, key model.JobKey, id uint64) {
+	if d := s.tasks[key].findDispatcher(id); d != nil {
+		d.heardAt = s.env.Now()
+		s.tasks[key].sendStatus(d)
+	} else if record := s.register.GetCommitted(key); record != nil {
+		s.env.Send(to, &wire.Committed{Record: record})
+	} else {
+		s.env.Send(to, &wire.DispatchStatus{Key: key, ID: id, State: wire.DispatchDeclined, Load: s.executor.getLoad()})
+	}
+}
+
+func (t *task) sendStatus(d *dispatcher) {
+	status := &wire.DispatchStatus{Key: t.key, ID: d.id, State: wire.DispatchRunning, Load: t.executor.getLoad()}
+	if d.isObserver {
+		status.State = wire.DispatchObserved
+	}
+	if d.evidence != nil {
+		status.Receipt, status.Spec = d.evidence.Receipt, d.evidence.Spec
+	}
+	t.env.Send(d.peer, status)
+}
+
+// declineOrigin returns a job that this device cannot run after all. If its origin has
+// stopped waiting, or this device has clients of its own, the task looks for a worker itself.
+func (t *task) declineOrigin() {
+	origin := t.dispatchers[0]
+	if t.inquiries[t.key].hasSubmitter() || !t.isAwaited() {
+		t.observeOnly()
+		t.hasOrigin = false
+		t.findSlot(true)
+		return
+	}
+	t.proposal.Release()
+	t.end()
+	t.answerDispatcher(origin.peer, t.key, origin.id)
+}

@@ -1,0 +1,169 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// unknownRunTime is assumed for a program that this device has not run.
+	unknownRunTime = 20 * time.Millisecond
+	// runOverhead is the cost of a run beyond the guest's CPU time.
+	runOverhead = 200 * time.Microsecond
+	// maxKnownPrograms bounds the table of run times; it is cleared when full.
+	maxKnownPrograms = 1024
+)
+
+type slotState uint8
+
+const (
+	slotNone     slotState = iota
+	slotReserved           // counted in the backlog, but without a lease or blobs yet
+	slotQueued
+	slotRunning
+)
+
+// slot is a task's claim on this device's workers.
+type slot struct {
+	state        slotState
+	expectedTime time.Duration
+	// startsAt is the expected start while waiting, and the actual one while running.
+	startsAt time.Duration
+}
+
+// executor is the queue in front of this device's sandbox.
+type executor struct {
+	env      *machine.Env
+	isPaused bool
+	runTimes map[model.Digest]time.Duration
+
+	// queues holds this device's own jobs and those of others. They take turns.
+	queues    [2][]*task
+	nextQueue int
+	running   []*task // oldest first
+	slotCount int
+	backlog   time.Duration // expected time of all slots
+}
+
+func (e *executor) isAccepting() bool { return e.env.Self.Workers > 0 && !e.isPaused }
+
+func (e *executor) getLoad() wire.Load {
+	return wire.Load{
+		IsAccepting: e.isAccepting() && e.env.HasMajority() && e.env.Host.HasDiskSpace(),
+		WaitMillis:  uint32(e.estimateWait().Milliseconds()),
+	}
+}
+
+func (e *executor) estimateRunTime(job *model.Job) time.Duration {
+	if runTime, isKnown := e.runTimes[job.Spec.Program.Digest]; isKnown {
+		return runTime
+	}
+	return unknownRunTime
+}
+
+// getBusyTime returns for how long all workers have been occupied. A job that has run
+// for some time is assumed to need as much again, whatever its program usually takes.
+func (e *executor) getBusyTime() time.Duration {
+	if len(e.running) == 0 || len(e.running) < int(e.env.Self.Workers) {
+		return 0
+	}
+	return e.env.Now() - e.running[len(e.running)-1].slot.startsAt
+}
+
+// estimateWait returns the time until a new job would start.
+func (e *executor) estimateWait() time.Duration {
+	workers := int(e.env.Self.Workers)
+	if workers == 0 || e.slotCount < workers {
+		return 0
+	}
+	return max(e.backlog/time.Duration(workers), e.getBusyTime())
+}
+
+// estimateWaitOf returns the time until t would start, from its position if it has one.
+func (e *executor) estimateWaitOf(t *task) time.Duration {
+	if t.slot.state == slotNone {
+		return e.estimateWait()
+	}
+	return max(t.slot.startsAt-e.env.Now(), e.getBusyTime())
+}
+
+func (e *executor) reserve(t *task) {
+	if t.slot.state == slotNone && t.outcome == nil {
+		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
+		e.slotCount++
+		e.backlog += t.slot.expectedTime
+	}
+}
+
+// release gives up a slot that is not running. Its queue entry is skipped later.
+func (e *executor) release(t *task) {
+	if t.slot.state == slotReserved || t.slot.state == slotQueued {
+		e.freeSlot(t)
+	}
+}
+
+func (e *executor) freeSlot(t *task) {
+	e.slotCount--
+	e.backlog -= t.slot.expectedTime
+	t.slot = slot{}
+}
+
+func (e *executor) enqueue(t *task) {
+	if t.slot.state == slotReserved {
+		queue := 0
+		if t.hasOrigin {
+			queue = 1
+		}
+		t.slot.state, e.queues[queue] = slotQueued, append(e.queues[queue], t)
+		e.startRuns()
+	}
+}
+
+func (e *executor) startRuns() {
+	for len(e.running) < int(e.env.Self.Workers) && len(e.queues[0])+len(e.queues[1]) > 0 {
+		if e.nextQueue ^= 1; len(e.queues[e.nextQueue]) == 0 {
+			continue
+		}
+		queue := e.queues[e.nextQueue]
+		t := queue[0]
+		queue[0], e.queues[e.nextQueue] = nil, queue[1:]
+		switch {
+		case t.slot.state != slotQueued:
+		case t.proposal.IsWritingOutcome():
+			e.freeSlot(t)
+		case t.proposal.HoldsLease():
+			e.startRun(t)
+		default:
+			// A job runs only under a lease (J1). OnLease queues it again.
+			t.slot.state = slotReserved
+			t.proposal.Restart()
+		}
+	}
+}
+
+func (e *executor) startRun(t *task) {
+	job := t.job
+	t.slot.state, t.slot.startsAt, e.running = slotRunning, e.env.Now(), append(e.running, t)
+	e.env.Host.Execute(job, func(outcome *model.Outcome, err error) {
+		e.running = slices.DeleteFunc(e.running, func(other *task) bool { return other == t })
+		e.freeSlot(t)
+		if err == nil {
+			e.recordRunTime(job, time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
+		}
+		t.finishRun(job.Spec, outcome, err)
+		e.startRuns()
+	})
+}
+
+func (e *executor) recordRunTime(job *model.Job, runTime time.Duration) {
+	if previous, isKnown := e.runTimes[job.Spec.Program.Digest]; isKnown {
+		runTime = previous + (runTime-previous)/4
+	} else if len(e.runTimes) == maxKnownPrograms {
+		clear(e.runTimes)
+	}
+	e.runTimes[job.Spec.Program.Digest] = runTime
+}

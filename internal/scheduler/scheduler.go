@@ -1,0 +1,193 @@
+// Package scheduler takes clients' requests, admits jobs, chooses where they
+// run, and recovers those that nobody drives. It makes no safety decision: it
+// reports only what package register has proven.
+//
+// For each job ID a device has at most one inquiry, which holds the waiting
+// clients, and at most one task, which drives the job to its commit.
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/register"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// maxClients bounds the requests that wait on one device.
+	maxClients = 1 << 15
+	// maxTasks bounds the jobs that one device drives, and maxRecoveryTasks those of them that it took over.
+	maxTasks         = 8192
+	maxRecoveryTasks = 256
+	// minorityTimeout is how long a device without a majority looks for a committed record before it refuses.
+	minorityTimeout = 500 * time.Millisecond
+	// minUploadRate, in bytes a second, extends the request timeout for large payloads.
+	minUploadRate = 256 << 10
+)
+
+// Scheduler is one device's state machine for jobs.
+type Scheduler struct {
+	env      *machine.Env
+	register *register.Register
+
+	inquiries     map[model.JobKey]*inquiry
+	clientCount   int
+	tasks         map[model.JobKey]*task
+	recoveryCount int
+
+	executor  executor
+	workers   workerTable
+	admission admission
+}
+
+// New returns an idle scheduler.
+func New(env *machine.Env, jobs *register.Register) *Scheduler {
+	return &Scheduler{
+		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
+		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration)},
+		workers:   workerTable{env: env},
+		admission: admission{env: env, limit: initialAdmissionLimit},
+	}
+}
+
+// Submit calls done once: when the job is committed, when it is saved and wait has
+// passed, when its ID proves to belong to another spec, or when nothing can be proven.
+func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) {
+	key := model.HashJobID(job.ID)
+	c := &client{spec: &job.Spec, done: done}
+	if s.answerLocally(key, c) {
+		return
+	}
+	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.Program.Size+job.Spec.Input.Size)*time.Second/minUploadRate
+	switch {
+	case !s.env.HasMajority():
+		s.addClient(key, c, 0, minorityTimeout)
+	case s.tasks[key] != nil:
+		s.addClient(key, c, wait, timeout)
+	case !s.env.Host.HasDiskSpace():
+		s.refuseClient(c, model.CauseDiskFull)
+	case len(s.tasks) >= maxTasks || !s.admission.hasCapacity():
+		s.refuseClient(c, model.CauseOverloaded)
+	default:
+		choice := s.chooseWorker(job, nil)
+		if choice.wait > maxAdmittedWait {
+			s.refuseClient(c, model.CauseOverloaded)
+			return
+		}
+		c.isOwner = true
+		s.addClient(key, c, wait, timeout)
+		t := s.addTask(key, job)
+		t.owner, t.isAdmitted = c, true
+		s.admission.unsavedCount++
+		t.assign(choice)
+	}
+}
+
+// Read calls done once: when the job is committed or not found, when it is saved and wait has passed, or when nothing can be proven.
+func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer)) {
+	key, c := model.HashJobID(id), &client{done: done}
+	switch {
+	case s.answerLocally(key, c):
+	case s.env.HasMajority():
+		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
+	default:
+		s.addClient(key, c, 0, minorityTimeout)
+	}
+}
+
+// answerLocally answers a client for which no other device has to be asked, and reports whether it did.
+func (s *Scheduler) answerLocally(key model.JobKey, c *client) bool {
+	if s.env.View == nil {
+		s.refuseClient(c, model.CauseNotMember)
+	} else if record := s.register.GetCommitted(key); record != nil {
+		s.answerClient(c, s.makeCommittedAnswer(key, record, nil))
+	} else if s.clientCount >= maxClients {
+		s.refuseClient(c, model.CauseOverloaded)
+	} else {
+		return false
+	}
+	return true
+}
+
+func (s *Scheduler) answerClient(c *client, answer model.Answer) {
+	s.env.Emit(func() { c.done(answer) })
+}
+
+func (s *Scheduler) refuseClient(c *client, cause model.Cause) {
+	s.answerClient(c, model.Answer{Cause: cause})
+}
+
+func (s *Scheduler) makeCommittedAnswer(key model.JobKey, record *model.Record, source *model.Peer) model.Answer {
+	answer := model.Answer{State: model.StateCommitted, Spec: record.Spec, Outcome: record.Outcome}
+	if !record.Outcome.OutputRef.IsInline() {
+		answer.Holders = s.register.ListSources(key, source)
+	}
+	return answer
+}
+
+// OnCommitted ends the job's task and answers its clients.
+func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
+	if t := s.tasks[key]; t != nil {
+		for _, dispatcher := range t.dispatchers {
+			s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
+		}
+		t.end()
+	}
+	if q := s.inquiries[key]; q != nil {
+		q.answerAll(s.makeCommittedAnswer(key, record, source))
+	}
+}
+
+// OnLeaseLapsed takes over a job whose record this device holds.
+func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
+	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || !s.env.HasMajority() {
+		return
+	}
+	t := s.addTask(key, &record.Job)
+	t.isRecovery, t.isSaved = true, record.Receipt != nil
+	s.recoveryCount++
+	// Take the lease before choosing a worker: most often the job turns out to be committed.
+	t.propose()
+}
+
+// SetAcceptingJobs stops or resumes starting jobs on this device.
+func (s *Scheduler) SetAcceptingJobs(isAccepting bool) { s.executor.isPaused = !isAccepting }
+
+// GetTaskCount returns the number of jobs that this device drives.
+func (s *Scheduler) GetTaskCount() int { return len(s.tasks) }
+
+// VisitBlobs calls visit for every blob that a task needs.
+func (s *Scheduler) VisitBlobs(visit func(model.BlobRef)) {
+	for _, t := range s.tasks {
+		refs := t.job.ListBlobs()
+		if t.outcome != nil {
+			refs = append(refs, t.outcome.OutputRef)
+		}
+		for _, ref := range refs {
+			visit(ref)
+		}
+	}
+}
+
+// OnViewInstalled forgets the workers that have left.
+func (s *Scheduler) OnViewInstalled() { s.workers.onViewInstalled() }
+
+// HandleMessage processes a scheduler message whose view is installed.
+func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Dispatch:
+		s.handleDispatch(from, message)
+	case *wire.DispatchPoll:
+		s.answerDispatcher(from, message.Key, message.ID)
+	case *wire.DispatchStatus:
+		if t := s.tasks[message.Key]; t != nil && t.remote != nil && t.remote.message.ID == message.ID {
+			t.handleDispatchStatus(message)
+		}
+	case *wire.LoadQuery:
+		s.env.Send(from, &wire.LoadReply{SentAt: message.SentAt, Load: s.executor.getLoad()})
+	case *wire.LoadReply:
+		s.workers.recordLoad(from.Device, message.Load, s.env.Now()-time.Duration(message.SentAt))
+	}
+}

@@ -1,0 +1,292 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/register"
+)
+
+const (
+	// reviewInterval is how often a task that waits for a slot looks for a better worker.
+	reviewInterval = 250 * time.Millisecond
+	// abandonAfter is how long a task that nobody waits for goes on without a lease. If the job is saved, its holders take over.
+	abandonAfter = 10 * time.Second
+	// maxExclusions is the number of workers that may fail or decline a job before it stays on this device.
+	maxExclusions = 3
+)
+
+// task drives one job to its commit. At any time it has a proposal on this
+// device, or a dispatch to another, or waits for another proposer's lease to end.
+type task struct {
+	*Scheduler
+	key model.JobKey
+	job *model.Job // as submitted, until a lease shows that the ID has another spec
+
+	owner       *client      // the local client that started the task, or nil
+	dispatchers []dispatcher // the first is the origin if it started the task
+	hasOrigin   bool
+	isRecovery  bool
+	isAdmitted  bool // counted by admission control
+
+	proposal    *register.Proposal
+	predecessor model.Ballot
+	remote      *dispatch
+	excluded    []model.DeviceID
+
+	needsSave, isSaved bool
+	isFetching         bool
+	slot               slot
+	outcome            *model.Outcome // kept across ballots (J6)
+	outcomeSpec        model.Spec
+	leaseSeenAt        time.Duration
+	isEnded            bool
+	timer, saveTimer   machine.Timer
+}
+
+func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
+	t := &task{Scheduler: s, key: key, job: job, leaseSeenAt: s.env.Now()}
+	s.tasks[key] = t
+	return t
+}
+
+func (t *task) end() {
+	t.stopLocalWork()
+	t.timer.Stop()
+	t.leaveAdmission()
+	if t.isRecovery {
+		t.recoveryCount--
+	}
+	t.isEnded = true
+	delete(t.tasks, t.key)
+}
+
+// stopLocalWork gives up the proposal and the position in the queue. A run in progress goes on.
+func (t *task) stopLocalWork() {
+	if t.proposal != nil {
+		t.predecessor, t.proposal = t.proposal.Stop(), nil
+	}
+	t.saveTimer.Stop()
+	t.executor.release(t)
+}
+
+func (t *task) leaveAdmission() {
+	if t.isAdmitted {
+		t.isAdmitted = false
+		t.admission.finishJob()
+	}
+}
+
+// isAwaited reports whether a client on this or another device waits for the job.
+func (t *task) isAwaited() bool {
+	return t.inquiries[t.key].hasSubmitter() ||
+		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return t.env.Now()-d.heardAt < dispatcherTimeout })
+}
+
+// place chooses a worker again. A task that was dispatched to this device stays here.
+func (t *task) place() {
+	if t.hasOrigin || t.outcome != nil || t.slot.state == slotRunning {
+		t.propose()
+	} else {
+		t.assign(t.chooseWorker(t.job, t.excluded))
+	}
+}
+
+func (t *task) assign(choice workerChoice) {
+	if choice.remote != nil {
+		t.dispatchTo(choice)
+	} else {
+		t.propose()
+	}
+}
+
+func (t *task) canRunHere() bool {
+	return t.executor.isAccepting() && !slices.Contains(t.excluded, t.env.Self.Device)
+}
+
+func (t *task) propose() {
+	t.remote = nil
+	if t.canRunHere() && !t.isRecovery {
+		t.executor.reserve(t)
+	}
+	if t.proposal == nil {
+		t.proposal = t.register.Propose(t.key, t.job, t.predecessor, t)
+	}
+	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
+}
+
+// review runs periodically while the task has a proposal.
+func (t *task) review() {
+	now := t.env.Now()
+	if t.proposal.HoldsLease() {
+		t.leaseSeenAt = now
+	} else if now-t.leaseSeenAt > abandonAfter && !t.isAwaited() {
+		t.end()
+		return
+	}
+	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
+	if t.proposal.HoldsLease() && !t.proposal.IsWritingOutcome() && t.slot.state != slotRunning && (t.isSaved || t.isRecovery) {
+		t.excluded = nil
+		t.findSlot(true)
+	}
+}
+
+// OnLease implements register.Driver.
+func (t *task) OnLease(job *model.Job) {
+	t.leaseSeenAt = t.env.Now()
+	if job.Spec != t.job.Spec {
+		// The submitter may hear of the mismatch only once the other spec is confirmed.
+		t.needsSave = true
+	}
+	t.job = job
+	if t.outcome != nil && t.proposal.Commit(t.outcomeSpec, *t.outcome) {
+		return
+	}
+	t.outcome = nil
+	if !t.env.Tuning.HasSingleBallot && !t.isSaved {
+		t.save()
+		return
+	}
+	if t.needsSave {
+		t.save()
+	}
+	if t.slot.state != slotRunning {
+		t.findSlot(t.isRecovery)
+	}
+}
+
+func (t *task) save() {
+	t.needsSave = true
+	if !t.isSaved && t.proposal != nil {
+		t.proposal.Save()
+	}
+}
+
+// OnSaved implements register.Driver.
+func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
+	t.isSaved = true
+	t.leaveAdmission()
+	answer := model.Answer{State: model.StateSaved, Spec: spec, Receipt: receipt}
+	if t.owner != nil && t.owner.isOwner {
+		t.inquiries[t.key].addEvidence(t.owner, answer)
+	}
+	if t.hasOrigin {
+		t.dispatchers[0].evidence = &answer
+		t.sendStatus(&t.dispatchers[0])
+	}
+	if !t.env.Tuning.HasSingleBallot && t.proposal != nil {
+		t.proposal.Restart()
+	}
+}
+
+// OnRefused implements register.Driver.
+func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
+	t.stopLocalWork()
+	t.predecessor = model.Ballot{}
+	t.observeOnly()
+	if !t.isAwaited() {
+		t.end()
+		return
+	}
+	t.env.StartTimer(&t.timer, retryAfter, t.retry)
+}
+
+// observeOnly makes the task's clients read for themselves, since this task may never write Saved.
+func (t *task) observeOnly() {
+	t.leaveAdmission()
+	if t.owner != nil && t.owner.isOwner {
+		t.inquiries[t.key].demoteOwner(t.owner)
+	}
+	if t.hasOrigin && !t.dispatchers[0].isObserver {
+		t.dispatchers[0].isObserver = true
+		t.sendStatus(&t.dispatchers[0])
+	}
+}
+
+func (t *task) retry() {
+	if t.isAwaited() {
+		t.place()
+	} else {
+		t.end()
+	}
+}
+
+// findSlot queues the leased job here or, if mayMove, hands it to a better worker.
+func (t *task) findSlot(mayMove bool) {
+	if t.hasOrigin && !t.canRunHere() {
+		t.declineOrigin()
+		return
+	}
+	if mayMove && !t.hasOrigin {
+		if choice := t.chooseWorkerFor(t); choice.remote != nil {
+			t.dispatchTo(choice)
+			return
+		}
+	}
+	t.env.HastenTimer(&t.timer, reviewInterval, t.review)
+	if !t.canRunHere() {
+		t.executor.release(t)
+		t.save()
+		return
+	}
+	t.executor.reserve(t)
+	if t.executor.estimateWaitOf(t)+t.slot.expectedTime > t.env.Tuning.SaveDelay {
+		t.save()
+	} else if !t.needsSave && !t.saveTimer.IsRunning() {
+		t.env.StartTimer(&t.saveTimer, t.env.Tuning.SaveDelay, t.save)
+	}
+	if missing := t.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
+		t.fetchBlobs(missing)
+	} else {
+		t.executor.enqueue(t)
+	}
+}
+
+func (t *task) fetchBlobs(missing []model.BlobRef) {
+	if t.isFetching {
+		return
+	}
+	sources := t.register.ListSources(t.key, nil)
+	if t.hasOrigin {
+		sources = slices.Insert(sources, 0, *t.dispatchers[0].peer)
+	}
+	t.isFetching = true
+	t.env.Host.FetchBlobs(missing, sources, func(err error) {
+		t.isFetching = false
+		switch {
+		case t.proposal == nil || t.proposal.IsWritingOutcome():
+		case err != nil:
+			// The holders of an unconfirmed record may be gone; a new ballot will show that.
+			t.proposal.Release()
+			t.OnRefused(reviewInterval, nil)
+		case t.proposal.HoldsLease():
+			t.findSlot(false)
+		}
+	})
+}
+
+// finishRun receives the result of an execution of spec.
+func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
+	if t.isEnded {
+		return
+	}
+	if err != nil || outcome.Limit == model.LimitTime && t.workers.isSlow(t.env.Self) {
+		// The device failed, not the job.
+		t.env.Logger.Warn("execution did not finish; the job runs elsewhere", "job_id", t.job.ID, "error", err)
+		t.excluded = append(t.excluded, t.env.Self.Device)
+		if t.proposal != nil {
+			t.findSlot(true)
+		}
+		return
+	}
+	finished := *outcome
+	finished.Worker = t.env.Self.Device
+	t.outcome, t.outcomeSpec = &finished, spec
+	t.saveTimer.Stop()
+	if t.proposal != nil && !t.proposal.Commit(spec, finished) {
+		t.outcome = nil
+		t.findSlot(false)
+	}
+}

@@ -1,0 +1,176 @@
+package tree
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// maxDirectSends is the most members of one subtree that a retransmission reaches without a relay.
+const maxDirectSends = 2
+
+// Tally counts distinct members.
+type Tally struct {
+	Present          int
+	PresentRestarted int
+	Granted          int
+	GrantedRestarted int
+	Confirmed        int
+	Leaving          int
+}
+
+func (t *Tally) addVotes(votes wire.Votes, sign int) {
+	t.Present += sign * bits.OnesCount64(votes.Present)
+	t.PresentRestarted += sign * bits.OnesCount64(votes.Restarted)
+	t.Granted += sign * bits.OnesCount64(votes.Granted)
+	t.GrantedRestarted += sign * bits.OnesCount64(votes.Granted&votes.Restarted)
+	t.Confirmed += sign * bits.OnesCount64(votes.Confirmed)
+	t.Leaving += sign * bits.OnesCount64(votes.Leaving)
+}
+
+// Round is a call that this device originated. It retransmits to the members
+// that have not replied until it is stopped or the view changes.
+type Round struct {
+	Tally    Tally
+	Findings wire.Findings
+	// StartedAt is the time of the first transmission.
+	StartedAt time.Duration
+
+	tree        *Tree
+	request     wire.RoundRequest
+	votes       []wire.Votes // by subtree
+	triedRelays []uint64     // by subtree
+	attempt     int
+	timer       machine.Timer
+	onReply     func(*Round)
+}
+
+// StartRound sends call to the members and calls onReply after each reply.
+func (t *Tree) StartRound(call wire.Call, onReply func(*Round)) *Round {
+	env := t.env
+	if env.Now() <= t.decisionUntil {
+		call.Decision = t.decision
+	}
+	if t.heardAt == nil {
+		t.heardAt = make([]time.Duration, len(env.View.Members))
+	}
+	round := &Round{
+		tree: t, onReply: onReply, StartedAt: env.Now(),
+		votes: make([]wire.Votes, t.getSubtreeCount()), triedRelays: make([]uint64, t.getSubtreeCount()),
+		request: wire.RoundRequest{ID: env.AllocateID(), Origin: uint32(env.SelfIndex + 1), Call: &call},
+	}
+	t.rounds = append(t.rounds, round)
+	if env.SelfIndex >= 0 {
+		env.Send(&env.Self.Peer, &round.request)
+	}
+	round.transmit()
+	return round
+}
+
+// Stop ends the round. The round may be nil or already stopped.
+func (r *Round) Stop() {
+	if r != nil {
+		r.timer.Stop()
+		r.tree.rounds = slices.DeleteFunc(r.tree.rounds, func(other *Round) bool { return other == r })
+	}
+}
+
+// GetMemberVotes returns the votes of the member at index; each field is zero or nonzero.
+func (r *Round) GetMemberVotes(index int) wire.Votes {
+	subtree, bit := r.tree.locateMember(index)
+	votes := r.votes[subtree]
+	return wire.Votes{
+		Present: votes.Present & bit, Restarted: votes.Restarted & bit, Leaving: votes.Leaving & bit,
+		Confirmed: votes.Confirmed & bit, Granted: votes.Granted & bit,
+	}
+}
+
+func (r *Round) transmit() {
+	t := r.tree
+	subtreeCount := len(r.votes)
+	pollCount := subtreeCount
+	if r.attempt == 0 && r.request.Call.Kind == wire.CallBarrier {
+		// A barrier needs only a majority, and polling is its main cost.
+		pollCount = min(subtreeCount, int(math.Ceil(float64(subtreeCount)*t.env.Tuning.BarrierPollShare))+2)
+	}
+	first := t.env.Random.IntN(subtreeCount)
+	for offset := range pollCount {
+		r.transmitToSubtree((first + offset) % subtreeCount)
+	}
+	t.env.StartTimer(&r.timer, t.Latency.GetBackoff(r.attempt), r.transmit)
+	r.attempt++
+}
+
+func (r *Round) transmitToSubtree(subtree int) {
+	t := r.tree
+	others := t.getSubtreeMask(subtree)
+	if t.env.SelfIndex >= 0 {
+		if ownSubtree, bit := t.locateMember(t.env.SelfIndex); ownSubtree == subtree {
+			others &^= bit
+		}
+	}
+	present := r.votes[subtree].Present & others
+	missing := others &^ present
+	if missing == 0 {
+		return
+	}
+	// Every third attempt uses a relay even for few members, in case only the direct link is broken.
+	if (t.IsFlat() || bits.OnesCount64(missing) <= maxDirectSends) && (r.attempt%3 != 2 || present == 0) {
+		t.sendToMembers(subtree, missing, &r.request)
+		return
+	}
+	relayBit := r.chooseRelay(subtree, others, present)
+	request := r.request
+	request.Forward, request.RelayTimeout = missing&^relayBit, uint32(t.Latency.GetTimeout().Milliseconds()/2+1)
+	t.sendToMembers(subtree, relayBit, &request)
+}
+
+// chooseRelay returns a random untried candidate, preferring those known to be alive.
+func (r *Round) chooseRelay(subtree int, candidates, present uint64) uint64 {
+	t := r.tree
+	if candidates&^r.triedRelays[subtree] == 0 {
+		r.triedRelays[subtree] = 0
+	}
+	candidates &^= r.triedRelays[subtree]
+	var recent uint64
+	for offset, heardAt := range t.heardAt[subtree*t.subtreeSize:][:bits.Len64(candidates)] {
+		if t.isRecent(heardAt) {
+			recent |= 1 << offset
+		}
+	}
+	for _, preferred := range [...]uint64{present, recent} {
+		if candidates&preferred != 0 {
+			candidates &= preferred
+		}
+	}
+	for skipCount := t.env.Random.IntN(bits.OnesCount64(candidates)); skipCount > 0; skipCount-- {
+		candidates &= candidates - 1
+	}
+	relayBit := candidates & -candidates
+	r.triedRelays[subtree] |= relayBit
+	return relayBit
+}
+
+func (r *Round) addReply(from *model.Peer, reply *wire.RoundReply) {
+	t, subtree, now := r.tree, int(reply.Subtree), r.tree.env.Now()
+	// Replies after the majority would count lost messages as latency.
+	if from.Device != t.env.Self.Device && r.Tally.Present < t.env.View.GetMajoritySize() {
+		t.Latency.AddSample(now - r.StartedAt)
+	}
+	for mask := reply.Votes.Present; mask != 0; mask &= mask - 1 {
+		t.heardAt[subtree*t.subtreeSize+bits.TrailingZeros64(mask)] = now
+	}
+	r.Tally.addVotes(r.votes[subtree], -1)
+	mergeVotes(&r.votes[subtree], reply.Votes)
+	r.Tally.addVotes(r.votes[subtree], 1)
+	mergeFindings(&r.Findings, reply.Findings)
+	if r.Tally.Present == len(t.env.View.Members) {
+		r.timer.Stop()
+	}
+	r.onReply(r)
+}

@@ -1,0 +1,135 @@
+// Package tree runs rounds: one call delivered to every member of the view,
+// with the replies gathered as sets (B2). Barriers, heartbeats and both phases
+// of a view change are rounds.
+//
+// The view is cut into subtrees of about √N consecutive members. The origin sends
+// the call to one relay in each, and picks another when it has to retransmit, so
+// no member is a fixed point of failure. A subtree has at most 64 members, which
+// makes each set of replies one integer.
+package tree
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const maxSubtreeSize = 64
+
+// Responder returns this device's reply to a request, with its votes in the given bit.
+type Responder func(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings)
+
+// Tree is one device's part in all rounds of the installed view.
+type Tree struct {
+	env     *machine.Env
+	respond Responder
+	// Latency estimates the time from the start of a round to a subtree's reply.
+	Latency machine.Estimator
+
+	subtreeSize int
+	rounds      []*Round
+	relays      []*relay
+	// heardAt holds, by member index, the time of the last reply. It is nil until this device starts a round.
+	heardAt []time.Duration
+
+	decision      *model.Decision
+	decisionUntil time.Duration
+}
+
+// New returns a tree that answers calls with respond.
+func New(env *machine.Env, respond Responder) *Tree { return &Tree{env: env, respond: respond} }
+
+// OnViewInstalled ends all rounds of the previous view, which may be nil.
+func (t *Tree) OnViewInstalled(previous *placement.View) {
+	for _, round := range t.rounds {
+		round.timer.Stop()
+	}
+	for _, relay := range t.relays {
+		relay.timer.Stop()
+	}
+	t.rounds, t.relays, t.decision = nil, nil, nil
+	members := t.env.View.Members
+	t.subtreeSize = maxSubtreeSize
+	if !t.IsFlat() {
+		t.subtreeSize = min(maxSubtreeSize, int(math.Ceil(math.Sqrt(float64(len(members))))))
+	}
+	previousHeardAt := t.heardAt
+	t.heardAt = nil
+	if slices.ContainsFunc(previousHeardAt, t.isRecent) {
+		t.heardAt = make([]time.Duration, len(members))
+		for index, member := range members {
+			if previousIndex, _ := previous.FindMember(member.Device); previousIndex >= 0 {
+				t.heardAt[index] = previousHeardAt[previousIndex]
+			}
+		}
+	}
+}
+
+// Announce attaches the decision that led to the installed view to the rounds
+// that start before most members can have it.
+func (t *Tree) Announce(decision *model.Decision) {
+	t.decision, t.decisionUntil = decision, t.env.Now()+t.Latency.GetMean()/2
+}
+
+// IsFlat reports whether the view is small enough for rounds to skip the relays.
+func (t *Tree) IsFlat() bool { return len(t.env.View.Members) <= t.env.Tuning.MaxFlatViewSize }
+
+func (t *Tree) isRecent(heardAt time.Duration) bool {
+	return heardAt != 0 && t.env.Now()-heardAt < t.env.Tuning.HeartbeatInterval*3/2
+}
+
+func (t *Tree) getSubtreeCount() int {
+	return (len(t.env.View.Members) + t.subtreeSize - 1) / t.subtreeSize
+}
+
+func (t *Tree) getSubtreeMask(subtree int) uint64 {
+	size := min(t.subtreeSize, len(t.env.View.Members)-subtree*t.subtreeSize)
+	return math.MaxUint64 >> (64 - size)
+}
+
+func (t *Tree) locateMember(index int) (subtree int, bit uint64) {
+	return index / t.subtreeSize, 1 << (index % t.subtreeSize)
+}
+
+func (t *Tree) sendToMembers(subtree int, mask uint64, request *wire.RoundRequest) {
+	for ; mask != 0; mask &= mask - 1 {
+		t.env.Send(&t.env.View.Members[subtree*t.subtreeSize+bits.TrailingZeros64(mask)].Peer, request)
+	}
+}
+
+// HandleReply merges a reply of the installed view into its round or relay.
+func (t *Tree) HandleReply(from *model.Peer, reply *wire.RoundReply) {
+	if uint64(reply.Subtree) >= uint64(t.getSubtreeCount()) || reply.Votes.Present&^t.getSubtreeMask(int(reply.Subtree)) != 0 {
+		return
+	}
+	if index := slices.IndexFunc(t.rounds, func(round *Round) bool { return round.request.ID == reply.ID }); index >= 0 {
+		t.rounds[index].addReply(from, reply)
+	} else if relay := t.findRelay(reply.ID); relay != nil && relay.reply.Subtree == reply.Subtree {
+		relay.addReply(reply.Votes, reply.Findings)
+	}
+}
+
+func mergeVotes(into *wire.Votes, from wire.Votes) {
+	into.Present |= from.Present
+	into.Restarted |= from.Restarted
+	into.Leaving |= from.Leaving
+	into.Confirmed |= from.Confirmed
+	into.Granted |= from.Granted
+}
+
+func mergeFindings(into *wire.Findings, from wire.Findings) {
+	into.NeedsViewChange = into.NeedsViewChange || from.NeedsViewChange
+	into.Marks = into.Marks.Union(from.Marks)
+	if from.Vote.Promised.Compare(into.Vote.Promised) > 0 {
+		into.Vote.Promised = from.Vote.Promised
+	}
+	if from.Vote.Accepted.Compare(into.Vote.Accepted) > 0 {
+		into.Vote.Accepted, into.Vote.Change = from.Vote.Accepted, from.Vote.Change
+	}
+}
