@@ -1,12 +1,26 @@
 package node
 
-import "log/slog"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"cepheid.example/ceres/internal/transport"
+)
 
 // DefaultPort is the mesh port of a device whose Config.ListenAddress is empty.
 const DefaultPort = 7420
 
 // DefaultGroupSize is the group size that Init uses for the value 0.
 const DefaultGroupSize = 7
+
+// minDiskBudget leaves room for the store's logs and one job of the largest size.
+const minDiskBudget = 64 << 20
+
+const maxWorkers = 1024
 
 // Config holds the settings of one device. Only DataDirectory is required.
 type Config struct {
@@ -38,4 +52,28 @@ type Config struct {
 	CPUProfilePath string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+}
+
+// validate fills in the listen address, checks all fields and parses EmulateLink.
+func (c *Config) validate() (transport.LinkProfile, error) {
+	c.ListenAddress = cmp.Or(c.ListenAddress, ":"+strconv.Itoa(DefaultPort))
+	_, _, listenErr := net.SplitHostPort(c.ListenAddress)
+	link, linkErr := transport.ParseLinkProfile(c.EmulateLink)
+	problems := []error{listenErr, linkErr}
+	if c.AdvertiseAddress != "" {
+		problems = append(problems, validateAddress("advertised", c.AdvertiseAddress))
+	}
+	for _, peer := range c.Peers {
+		problems = append(problems, validateAddress("peer", peer))
+	}
+	if c.Workers < 0 || c.Workers > maxWorkers {
+		problems = append(problems, fmt.Errorf("worker count is %d; expected 0 to %d", c.Workers, maxWorkers))
+	}
+	if c.DiskBudget != 0 && c.DiskBudget < minDiskBudget {
+		problems = append(problems, fmt.Errorf("disk budget is %d bytes; expected at least %d", c.DiskBudget, minDiskBudget))
+	}
+	if err := errors.Join(problems...); err != nil {
+		return link, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	return link, nil
 }

@@ -11,7 +11,15 @@ var (
 	ErrDiskFull       = errors.New("not enough disk space")
 	// ErrOutputUnavailable means that no holder of a committed output answered.
 	ErrOutputUnavailable = errors.New("output is unavailable")
-	ErrClosed            = errors.New("device is stopped")
-	ErrMeshExists        = errors.New("data directory already belongs to a mesh")
-	ErrInviteRequired    = errors.New("the first start of a device needs an invite")
+	// ErrClosed means that the device has stopped, or is restarting as a new device.
+	ErrClosed = errors.New("device is stopped")
+
+	ErrInvalidConfig  = errors.New("invalid configuration")
+	ErrMeshExists     = errors.New("data directory already belongs to a mesh")
+	ErrInviteRequired = errors.New("the first start of a device needs an invite")
+	// ErrJoinRefused stops a device that has never joined and that every contact refuses.
+	ErrJoinRefused = errors.New("the mesh refused this device")
 )
+
+// errDeviceCloned restarts the device under a new ID.
+var errDeviceCloned = errors.New("another running process has this device ID")

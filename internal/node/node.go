@@ -3,110 +3,149 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"io"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"runtime/pprof"
+	"sync/atomic"
 	"time"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/transport"
 )
 
-// Node is a running device.
-type Node struct{}
+// maxRestartCount bounds how often one process becomes a new device, so that a
+// failing disk does not fill the view with short-lived members.
+const maxRestartCount = 4
 
-// Init creates a mesh whose first member is the device in dataDirectory, and returns the invite.
-func Init(dataDirectory string, groupSize int) (invite string, err error) { return "", ErrClosed }
+// Node is a running device. It outlives its driver, which it replaces when the
+// store turns out to be damaged or the device to be a clone.
+type Node struct {
+	config    Config
+	link      transport.LinkProfile
+	logger    *slog.Logger
+	directory *dataDirectory
+	peers     *peerFile
+	startTime time.Time
+	counters  counters
+	// programSlots has one entry for each module that PutProgram holds in memory.
+	programSlots chan struct{}
+	profile      *os.File
+
+	driver          atomic.Pointer[driver]
+	dropFilter      atomic.Pointer[map[netip.AddrPort]bool]
+	isRejectingJobs atomic.Bool
+
+	context context.Context
+	cancel  context.CancelCauseFunc
+	done    chan struct{}
+	err     error // set before done is closed
+}
 
 // Start opens the data directory and the mesh port, and returns while the device joins.
-func Start(config Config) (*Node, error) { return nil, ErrClosed }
-
-// PutProgram validates and stores a module.
-func (n *Node) PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error) {
-	return model.BlobRef{}, ErrClosed
+func Start(config Config) (*Node, error) {
+	link, err := config.validate()
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, link: link, logger: cmp.Or(config.Logger, slog.Default()), directory: directory,
+		startTime: time.Now(), programSlots: make(chan struct{}, maxProgramUploads), done: make(chan struct{}),
+	}
+	n.peers = loadPeerFile(directory, n.logger)
+	n.context, n.cancel = context.WithCancelCause(context.Background())
+	if err = n.startProfile(); err == nil {
+		if err = n.startDriver(false); errors.Is(err, store.ErrDamaged) {
+			err = n.replaceDamagedReplica(err)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.releaseResources())
+	}
+	go n.superviseDriver()
+	return n, nil
 }
 
-// Submission is the argument of Submit.
-type Submission struct {
-	ID        string
-	Program   model.Digest
-	Input     io.Reader
-	InputSize int64         // -1 if unknown
-	Wait      time.Duration // how long to wait for the outcome; 0 returns once saved
+// Leave asks the mesh to remove this device, and returns once it has or after
+// a few seconds. Call Close afterwards.
+func (n *Node) Leave(ctx context.Context) error {
+	d := n.driver.Load()
+	_, err := call(ctx, d, func(done func(struct{})) { d.core.Leave(func() { done(struct{}{}) }) })
+	return err
 }
-
-// Submit submits a job. If the answer is saved or committed with another spec
-// than the returned one, the ID belongs to another job.
-func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer, model.Spec, error) {
-	return model.Answer{}, model.Spec{}, ErrClosed
-}
-
-// Get reads a job, and waits up to wait for its outcome.
-func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error) {
-	return model.Answer{}, ErrClosed
-}
-
-// OpenOutput returns the verified output bytes of a committed answer.
-func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
-	return nil, ErrClosed
-}
-
-// Counters are totals since the start of the process.
-type Counters struct {
-	Submissions       uint64
-	Reads             uint64
-	Executions        uint64 // sandbox runs started
-	ExecutionFailures uint64 // runs in which the device failed, not the job
-	MessagesSent      uint64
-	MessagesReceived  uint64
-	MalformedMessages uint64
-	StoreSyncs        uint64
-	ViewsInstalled    uint64
-}
-
-// Status is the health of a device.
-type Status struct {
-	model.Status
-	Counters
-	Address         string // advertised HOST:PORT
-	Workers         int
-	RunningJobs     int
-	IsAcceptingJobs bool
-	HasDiskSpace    bool
-	FreeDiskBytes   int64
-	Uptime          time.Duration
-	// JoinError says why a device that is not a member has failed to join so far.
-	JoinError string
-}
-
-// GetStatus returns the device's health.
-func (n *Node) GetStatus() Status { return Status{} }
-
-// View is the installed membership view.
-type View struct {
-	Epoch     model.Epoch
-	GroupSize int
-	Members   []*model.Member // sorted by device ID; immutable
-}
-
-// GetView returns the installed view, whose epoch is 0 before the first one.
-func (n *Node) GetView() View { return View{} }
-
-// SetAcceptingJobs sets whether this device runs jobs.
-func (n *Node) SetAcceptingJobs(isAccepting bool) {}
-
-// DropFilter simulates a partition in tests. Its entries are HOST:PORT mesh addresses.
-type DropFilter struct {
-	Outgoing []string // nothing is sent to these
-	Incoming []string // nothing is received from these
-}
-
-// SetDropFilter replaces the filter. The zero value drops nothing.
-func (n *Node) SetDropFilter(filter DropFilter) error { return ErrClosed }
-
-// Leave asks the mesh to remove this device, and returns once it has or after a few seconds. Call Close afterwards.
-func (n *Node) Leave(ctx context.Context) error { return ErrClosed }
 
 // Done is closed when the device has stopped, after Close or a fatal error.
-func (n *Node) Done() <-chan struct{} { return nil }
+func (n *Node) Done() <-chan struct{} { return n.done }
 
 // Close stops the device. It returns the fatal error that stopped it earlier, if any.
-func (n *Node) Close() error { return nil }
+func (n *Node) Close() error {
+	n.cancel(ErrClosed)
+	<-n.done
+	return n.err
+}
+
+func (n *Node) superviseDriver() {
+	var err error
+	for restartCount := 0; err == nil; restartCount++ {
+		d := n.driver.Load()
+		<-d.context.Done()
+		cause := context.Cause(d.context)
+		err = d.close()
+		if errors.Is(cause, ErrClosed) {
+			break
+		}
+		switch canRestart := restartCount < maxRestartCount; {
+		case canRestart && errors.Is(cause, store.ErrDamaged):
+			err = n.replaceDamagedReplica(cause)
+		case canRestart && errors.Is(cause, errDeviceCloned) && err == nil:
+			n.logger.Warn("restarting as a new device", "cause", cause, "previous_device", d.device.ID)
+			err = n.startDriver(true)
+		default:
+			err = errors.Join(cause, err)
+		}
+	}
+	n.err = errors.Join(err, n.releaseResources())
+	close(n.done)
+}
+
+func (n *Node) replaceDamagedReplica(cause error) error {
+	path, err := n.directory.setReplicaAside()
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	n.logger.Error("the store is damaged; rejoining as a new device with an empty store", "cause", cause, "damaged_copy", path)
+	return n.startDriver(false)
+}
+
+func (n *Node) startProfile() error {
+	if n.config.CPUProfilePath == "" {
+		return nil
+	}
+	file, err := os.Create(n.config.CPUProfilePath)
+	if err != nil {
+		return fmt.Errorf("start CPU profile: %w", err)
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return errors.Join(fmt.Errorf("start CPU profile: %w", err), file.Close())
+	}
+	n.profile = file
+	return nil
+}
+
+func (n *Node) releaseResources() (err error) {
+	n.cancel(ErrClosed)
+	n.peers.writer.Wait()
+	if n.profile != nil {
+		pprof.StopCPUProfile()
+		err = n.profile.Close()
+	}
+	return errors.Join(err, n.directory.lock.Close())
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	// Garbage collection runs minCollectInterval after a blob was added. The
+	// interval then doubles, because references also end without new blobs: when a
+	// slow job commits, or a shard is dropped.
+	minCollectInterval = 20 * time.Second
+	maxCollectInterval = time.Hour
+	// pressureCollectInterval is the shortest interval under disk pressure.
+	pressureCollectInterval = 2 * time.Second
+)
+
+// signal is a channel that coalesces notifications.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// runCollector deletes unreferenced blobs. It has no timer while there are no blobs.
+func (d *driver) runCollector() {
+	interval := minCollectInterval
+	for {
+		var deadline <-chan time.Time
+		if d.blobs.GetTotalSize() > 0 {
+			deadline = time.After(interval)
+		}
+		blobAdded := d.blobAdded
+		if deadline != nil && interval == minCollectInterval {
+			blobAdded = nil // The earliest pass is scheduled already.
+		}
+		select {
+		case <-d.context.Done():
+			return
+		case <-blobAdded:
+			interval = minCollectInterval
+		case <-deadline:
+			d.collectBlobs(blob.CollectExpired)
+			interval = min(2*interval, maxCollectInterval)
+		case <-d.diskPressure:
+			d.collectBlobs(blob.CollectAll)
+			select {
+			case <-d.context.Done():
+			case <-time.After(pressureCollectInterval):
+			}
+		}
+	}
+}
+
+func (d *driver) collectBlobs(mode blob.CollectMode) {
+	// The only error is a stopped core, after which nothing is deleted.
+	freedSize, _ := d.blobs.Collect(func() (map[model.Digest]struct{}, error) {
+		return call(d.context, d, func(done func(map[model.Digest]struct{})) {
+			referenced := d.core.ListReferencedBlobs()
+			// The write that ended a reference must be durable before the blob is deleted.
+			d.storage.Sync(func() { done(referenced) })
+		})
+	}, mode)
+	if freedSize > 0 {
+		d.disk.expire()
+	}
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"cepheid.example/ceres/internal/blob"
+)
+
+const (
+	// The reserve is the space that new jobs leave to saved jobs, logs and
+	// compactions: maxDiskReserve, or a quarter of a smaller disk.
+	maxDiskReserve  = 256 << 20
+	maxDiskUsageAge = time.Second
+)
+
+// diskMonitor caches the space that is left above the reserve and below the budget.
+type diskMonitor struct {
+	directory  *dataDirectory
+	blobs      *blob.Store
+	budget     int64
+	onPressure func()
+
+	mutex      sync.Mutex
+	measuredAt time.Time
+	freeSize   int64 // negative once the reserve is in use
+	reserve    int64
+}
+
+// getFreeSize measures only when asked, so an idle device makes no system call.
+func (m *diskMonitor) getFreeSize() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refresh()
+	return m.freeSize
+}
+
+// claim accounts for size bytes that are about to be written, or fails with
+// ErrDiskFull. The blobs of jobs under way may use half of the reserve.
+func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refresh()
+	availableSize := m.freeSize
+	if canUseReserve {
+		availableSize += m.reserve / 2
+	}
+	if size > max(availableSize, 0) {
+		m.onPressure()
+		return fmt.Errorf("%w in %s: %d bytes are needed and %d are available", ErrDiskFull, m.directory.path, size, max(availableSize, 0))
+	}
+	m.freeSize -= size
+	return nil
+}
+
+// expire makes the next call measure again.
+func (m *diskMonitor) expire() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.measuredAt = time.Time{}
+}
+
+func (m *diskMonitor) refresh() {
+	if time.Since(m.measuredAt) < maxDiskUsageAge {
+		return
+	}
+	m.measuredAt, m.freeSize, m.reserve = time.Now(), math.MaxInt64-maxDiskReserve, maxDiskReserve
+	// A file system that reports no size is limited by the budget alone.
+	if usage, err := vfs.Default.GetDiskUsage(m.directory.path); err == nil && usage.TotalBytes > 0 {
+		m.reserve = int64(min(maxDiskReserve, usage.TotalBytes/4))
+		m.freeSize = int64(usage.AvailBytes) - m.reserve
+	}
+	if m.budget > 0 {
+		m.reserve = min(m.reserve, m.budget/4)
+		usedSize := m.blobs.GetTotalSize() + sumFileSizes(m.directory.getPath(storeName)) + sumFileSizes(m.directory.getPath(compiledName))
+		m.freeSize = min(m.freeSize, m.budget-m.reserve-usedSize)
+	}
+	if m.freeSize <= 0 {
+		m.onPressure()
+	}
+}
+
+func sumFileSizes(directory string) (totalSize int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() { // Files disappear during the walk.
+			if info, err := entry.Info(); err == nil {
+				totalSize += info.Size()
+			}
+		}
+		return nil
+	})
+	return totalSize
+}

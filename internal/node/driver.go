@@ -1,0 +1,247 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/core"
+	"cepheid.example/ceres/internal/discovery"
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/sandbox"
+	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/transport"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// compileCacheShare is the fraction of a disk budget that compiled programs may take, as a divisor.
+const compileCacheShare = 8
+
+// driver runs one core under one device ID.
+type driver struct {
+	node *Node
+	// context ends when the driver must stop; its cause says why.
+	context context.Context
+	cancel  context.CancelCauseFunc
+	// goroutines counts the collector and the executions.
+	goroutines sync.WaitGroup
+	// closers release the resources, last first.
+	closers []func() error
+
+	device    *identity.Device
+	address   string
+	transport *transport.Transport
+	blobs     *blob.Store
+	exchange  *blob.Exchange
+	sandbox   *sandbox.Pool
+	disk      *diskMonitor
+	join      joinMonitor
+	view      atomic.Pointer[placement.View]
+
+	programPaths programPathCache
+	runningCount atomic.Int64
+	blobAdded    signal
+	diskPressure signal
+
+	// receivedEvents belongs to the transport's receive goroutine.
+	receivedEvents []event
+
+	loop eventLoop
+	// The remaining fields belong to the batch that is running.
+	core    *core.Core
+	storage *store.Store
+	timer   *time.Timer
+	// timerDeadline is what timer is set to, or noDeadline.
+	timerDeadline time.Duration
+	// sendBuffer is the encoding of sentEnvelope, which usually goes to a whole group.
+	sendBuffer    []byte
+	sentEnvelope  wire.Envelope
+	needsFlush    bool
+	isStepAborted bool
+	// unsavedRecord is saved once a view lists the device; see loadDevice.
+	unsavedRecord       *deviceRecord
+	discovery           *discovery.Service // nil if off
+	nextDiscoveryUpdate time.Duration
+}
+
+// startDriver opens everything that a core needs and runs its first step.
+func (n *Node) startDriver(isCloned bool) (err error) {
+	d := &driver{node: n, blobAdded: newSignal(), diskPressure: newSignal(), timerDeadline: noDeadline}
+	d.context, d.cancel = context.WithCancelCause(n.context)
+	d.loop.runBatch = d.runBatch
+	defer func() {
+		if err != nil {
+			d.cancel(err)
+			err = errors.Join(err, d.close())
+		}
+	}()
+	defer recoverFailure(&err)
+
+	if err := d.openReplica(isCloned); err != nil {
+		return err
+	}
+	self := model.Member{
+		Peer:    model.Peer{Device: d.device.ID, Key: d.device.Key, Incarnation: identity.NewIncarnation()},
+		Workers: uint32(n.config.Workers),
+	}
+	if self.Speed, err = d.openSandbox(); err != nil {
+		return err
+	}
+	if err := d.openTransport(self.Incarnation); err != nil {
+		return err
+	}
+	self.Address = d.address
+	config := core.Config{
+		Self: self, Contacts: d.listContacts(), Tuning: machine.DefaultTuning(), Logger: n.logger,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	// Nothing else posts yet, so this step runs before post returns.
+	d.loop.post(func() {
+		var err error
+		if d.core, err = core.New(config, host{d}, d.storage); err != nil {
+			panic(startError{err})
+		}
+		d.core.SetAcceptingJobs(!n.isRejectingJobs.Load())
+	})
+	if d.context.Err() != nil && n.context.Err() == nil {
+		return context.Cause(d.context)
+	}
+	d.transport.SetHandler(transport.Control, d.handleMessages)
+	d.transport.SetHandler(transport.Repair, d.handleMessages)
+	d.goroutines.Go(d.runCollector)
+	d.startDiscovery()
+	n.driver.Store(d)
+	return nil
+}
+
+func (d *driver) openReplica(isCloned bool) (err error) {
+	n := d.node
+	finishCommit := func() { d.storage.FinishCommit() }
+	d.storage, err = n.directory.openStore(store.Options{
+		OnCommit:  func() { d.loop.post(finishCommit) },
+		OnFailure: func(failure *store.FatalError) { d.cancel(failure) },
+		Logger:    n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.closeStore)
+	loader := deviceLoader{directory: n.directory, storage: d.storage, config: &n.config, logger: n.logger}
+	if d.device, d.unsavedRecord, err = loader.loadDevice(isCloned); err != nil {
+		return err
+	}
+	d.join.hasJoined = hasJoined(n.directory, d.storage)
+	if d.blobs, err = blob.OpenStore(n.directory.getPath(blobsName), blob.StoreOptions{}); err != nil {
+		return err
+	}
+	d.disk = &diskMonitor{directory: n.directory, blobs: d.blobs, budget: n.config.DiskBudget, onPressure: d.diskPressure.notify}
+	return nil
+}
+
+// closeStore keeps the unsynced writes only if they end with a whole step.
+func (d *driver) closeStore() (err error) {
+	cause := context.Cause(d.context)
+	if !d.isStepAborted && (errors.Is(cause, ErrClosed) || errors.Is(cause, errDeviceCloned)) {
+		err = d.storage.Flush()
+	}
+	return errors.Join(err, d.storage.Close())
+}
+
+func (d *driver) openSandbox() (speed uint32, err error) {
+	config := &d.node.config
+	d.sandbox, err = sandbox.NewPool(sandbox.Config{
+		Workers:         config.Workers,
+		CacheDirectory:  cmp.Or(config.CompileCacheDirectory, d.node.directory.getPath(compiledName)),
+		OutputDirectory: d.blobs.GetTemporaryDirectory(),
+		MaxCacheSize:    config.DiskBudget / compileCacheShare,
+	})
+	if err != nil {
+		return 0, err
+	}
+	d.closers = append(d.closers, d.sandbox.Close)
+	if config.Workers > 0 {
+		if speed, err = d.sandbox.MeasureSpeed(d.context); err != nil {
+			d.node.logger.Warn("cannot measure the speed of the sandbox", "error", err)
+		}
+	}
+	return speed, nil
+}
+
+func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
+	n := d.node
+	listenAddress := n.config.ListenAddress
+	if previous := n.driver.Load(); previous != nil {
+		listenAddress = previous.transport.LocalAddress().String() // keeps a port that the system chose
+	}
+	d.transport, err = transport.Listen(transport.Config{
+		Device: d.device, Incarnation: incarnation, ListenAddress: listenAddress, Link: n.link, OnRejected: d.handleRejection,
+	})
+	if err != nil {
+		return err
+	}
+	d.applyDropFilter()
+	d.exchange = blob.NewTransportExchange(d.blobs, d.transport, blob.ExchangeOptions{Logger: n.logger})
+	d.closers = append(d.closers, d.transport.Close, func() error { d.exchange.Close(); return nil })
+	if d.address = n.config.AdvertiseAddress; d.address == "" {
+		d.address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
+	}
+	return nil
+}
+
+// listContacts returns the configured and the remembered peers, without this device.
+func (d *driver) listContacts() (contacts []model.Peer) {
+	for _, address := range slices.Concat(d.node.config.Peers, d.node.peers.listAddresses()) {
+		contact := model.Peer{Address: address}
+		if address != d.address && address != d.transport.LocalAddress().String() && !slices.Contains(contacts, contact) {
+			contacts = append(contacts, contact)
+		}
+	}
+	return contacts
+}
+
+// close releases everything, after d.context has ended.
+func (d *driver) close() (err error) {
+	d.loop.stop()
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	d.goroutines.Wait()
+	for _, closeResource := range slices.Backward(d.closers) {
+		err = errors.Join(err, closeResource())
+	}
+	return err
+}
+
+// startError is the panic value for an error of core.New.
+type startError struct{ error }
+
+// recoverFailure, when deferred, turns the panics that abort a step into *err.
+func recoverFailure(err *error) {
+	var cause error
+	switch value := recover().(type) {
+	case nil:
+		return
+	case *store.FatalError:
+		cause = value
+	case machine.CorruptionError:
+		cause = value
+	case startError:
+		cause = value.error
+	default:
+		panic(value)
+	}
+	if _, isCorruption := errors.AsType[machine.CorruptionError](cause); isCorruption {
+		cause = fmt.Errorf("%w: %w", store.ErrDamaged, cause)
+	}
+	*err = cause
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/transport"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// host implements machine.Host. Its methods run inside a step.
+type host struct{ *driver }
+
+func (h host) Now() time.Duration { return h.getTime() }
+
+func (h host) Send(to *model.Peer, envelope wire.Envelope) {
+	if envelope != h.sentEnvelope {
+		h.sendBuffer, h.sentEnvelope = wire.AppendEnvelope(h.sendBuffer[:0], envelope), envelope
+	}
+	channel := transport.Control
+	if wire.IsBulk(envelope.Message) {
+		channel = transport.Repair
+	}
+	h.transport.Send(to, channel, h.sendBuffer)
+	h.needsFlush = true
+	h.node.counters.messagesSent.Add(1)
+}
+
+func (h host) HasBlob(ref model.BlobRef) bool { return h.blobs.Has(ref) }
+
+func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+	h.fetchBlobs(refs, sources, func(err error) { h.loop.post(func() { done(err) }) })
+}
+
+func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
+
+func (h host) Execute(job *model.Job, done func(*model.Outcome, error)) {
+	h.goroutines.Go(func() {
+		outcome, err := h.executeJob(job)
+		h.loop.post(func() { done(outcome, err) })
+	})
+}
+
+func (h host) OnViewInstalled(view *placement.View) {
+	h.view.Store(view)
+	h.node.counters.viewsInstalled.Add(1)
+	h.transport.SetMembers(view.Epoch, view.Members, view.Policy)
+	h.node.peers.update(view.Members, h.device.ID)
+	if _, member := view.FindMember(h.device.ID); member != nil && h.unsavedRecord != nil {
+		h.unsavedRecord.save(h.storage)
+		h.unsavedRecord = nil
+		h.storage.Sync(func() {})
+	}
+}
+
+func (h host) OnIncarnationChanged(incarnation model.Incarnation) {
+	h.transport.SetIncarnation(incarnation)
+}
+
+func (h host) OnDeviceCloned() { h.cancel(errDeviceCloned) }
+
+// fetchBlobs calls done once, on another goroutine.
+func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+	var missingSize int64
+	for _, ref := range refs {
+		if _, isStored := d.blobs.Lookup(ref.Digest); !isStored {
+			missingSize += int64(ref.Size)
+		}
+	}
+	if err := d.disk.claim(missingSize, true); err != nil {
+		go done(err)
+		return
+	}
+	sources = slices.DeleteFunc(slices.Clone(sources), func(peer model.Peer) bool { return peer.Device == d.device.ID })
+	d.exchange.Fetch(refs, sources, func(err error) {
+		d.blobAdded.notify()
+		done(err)
+	})
+}

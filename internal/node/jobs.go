@@ -1,0 +1,157 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/model"
+)
+
+// Submission is the argument of Submit.
+type Submission struct {
+	ID        string
+	Program   model.Digest
+	Input     io.Reader
+	InputSize int64         // -1 if unknown
+	Wait      time.Duration // how long to wait for the outcome; 0 returns once saved
+}
+
+// Submit submits a job. If the answer is saved or committed with another spec
+// than the returned one, the ID belongs to another job.
+func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer, model.Spec, error) {
+	if err := model.ValidateJobID(submission.ID); err != nil {
+		return model.Answer{}, model.Spec{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
+	}
+	d := n.driver.Load()
+	program, err := d.findProgram(submission.Program)
+	if err != nil {
+		return model.Answer{}, model.Spec{}, err
+	}
+	defer d.blobs.Pin(program)()
+	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program}}
+	if err := d.readInput(job, submission.Input, submission.InputSize); err != nil {
+		return model.Answer{}, model.Spec{}, err
+	}
+	if !job.Spec.Input.IsInline() {
+		defer d.blobs.Pin(job.Spec.Input)()
+	}
+	n.counters.submissions.Add(1)
+	wait := submission.Wait
+	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) { d.core.Submit(job, wait, done) })
+	return answer, job.Spec, err
+}
+
+// Get reads a job, and waits up to wait for its outcome.
+func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error) {
+	if err := model.ValidateJobID(id); err != nil {
+		return model.Answer{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
+	}
+	n.counters.reads.Add(1)
+	d := n.driver.Load()
+	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) { d.core.Read(id, wait, done) })
+}
+
+// OpenOutput returns the verified output bytes of a committed answer.
+func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
+	if answer.Outcome == nil {
+		return nil, fmt.Errorf("%w: the job is not committed", ErrOutputUnavailable)
+	}
+	output := answer.Outcome.OutputRef
+	if output.IsInline() {
+		return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
+	}
+	d := n.driver.Load()
+	defer d.blobs.Pin(output)()
+	if file, err := d.blobs.Open(output); err == nil {
+		return file, nil
+	}
+	results := make(chan error, 1)
+	d.fetchBlobs([]model.BlobRef{output}, answer.Holders, func(err error) { results <- err })
+	fetchErr, err := waitForResult(ctx, d, results)
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(fetchErr, ErrDiskFull):
+		return nil, fetchErr
+	case fetchErr != nil:
+		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, fetchErr)
+	}
+	file, err := d.blobs.Open(output)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, err)
+	}
+	return file, nil
+}
+
+func (d *driver) requestAnswer(ctx context.Context, size int, start func(done func(model.Answer))) (model.Answer, error) {
+	answer, err := tryCall(ctx, d, size, start)
+	if errors.Is(err, errQueueFull) {
+		return model.Answer{Cause: model.CauseOverloaded}, nil
+	}
+	return answer, err
+}
+
+// readInput sets job.Spec.Input, and either sets job.Input or stores a blob.
+// declaredSize is negative if unknown.
+func (d *driver) readInput(job *model.Job, reader io.Reader, declaredSize int64) error {
+	maxSize := model.MaxPayloadSize - int64(job.Spec.Program.Size)
+	if declaredSize > maxSize {
+		return makeInputSizeError(job)
+	}
+	if reader == nil {
+		reader = bytes.NewReader(nil)
+	}
+	// One byte more than an inline input can have tells whether the input ends there.
+	prefixSize := int64(model.MaxInlineSize)
+	if declaredSize >= 0 {
+		prefixSize = min(prefixSize, declaredSize)
+	}
+	prefix, err := readPrefix(reader, prefixSize+1)
+	if err != nil {
+		return fmt.Errorf("read input: %w", err)
+	}
+	if len(prefix) <= model.MaxInlineSize {
+		job.Input, job.Spec.Input = prefix, model.MakeBlobRef(prefix)
+		if declaredSize < 0 {
+			job.Input = bytes.Clone(prefix) // releases the unused capacity
+		}
+	} else {
+		job.Spec.Input, err = d.storeBlob(io.MultiReader(bytes.NewReader(prefix), reader), max(declaredSize, prefixSize), maxSize)
+	}
+	switch size := int64(job.Spec.Input.Size); {
+	case size > maxSize || errors.Is(err, blob.ErrTooLarge):
+		return makeInputSizeError(job)
+	case err != nil:
+		return err
+	case declaredSize >= 0 && size != declaredSize:
+		return fmt.Errorf("read input: its size differs from the declared %d bytes", declaredSize)
+	}
+	return nil
+}
+
+// readPrefix reads up to size bytes. Unlike io.ReadFull it keeps the end of the
+// input apart from the io.ErrUnexpectedEOF of an interrupted upload.
+func readPrefix(reader io.Reader, size int64) ([]byte, error) {
+	prefix := make([]byte, 0, size)
+	for len(prefix) < cap(prefix) {
+		count, err := reader.Read(prefix[len(prefix):cap(prefix)])
+		prefix = prefix[:len(prefix)+count]
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return prefix, nil
+}
+
+func makeInputSizeError(job *model.Job) error {
+	programSize := job.Spec.Program.Size
+	return fmt.Errorf("%w: program plus input may have %d bytes, and the program has %d, so the input may have %d",
+		ErrTooLarge, model.MaxPayloadSize, programSize, model.MaxPayloadSize-programSize)
+}

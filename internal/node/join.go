@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"cepheid.example/ceres/internal/transport"
+)
+
+// refusalTimeout is how long a refused first start waits for another contact to answer.
+const refusalTimeout = 3 * time.Second
+
+// joinMonitor remembers why joining fails.
+type joinMonitor struct {
+	hasJoined bool // before this driver started; immutable
+
+	mutex   sync.Mutex
+	refusal error
+}
+
+// handleRejection records a refused handshake. The refusal is not
+// authenticated, so it stops only a device that no member has ever answered.
+func (d *driver) handleRejection(address netip.AddrPort, reason error) {
+	refusal := fmt.Errorf("%w at %s: %w", ErrJoinRefused, address, reason)
+	if errors.Is(reason, transport.ErrOtherMesh) {
+		refusal = fmt.Errorf("%w; check the invite and the peer address", refusal)
+	}
+	d.join.mutex.Lock()
+	isFirst := d.join.refusal == nil
+	d.join.refusal = refusal
+	d.join.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	d.node.logger.Warn("a peer refused this device", "address", address, "reason", reason)
+	if !d.join.hasJoined {
+		time.AfterFunc(refusalTimeout, func() {
+			if d.node.counters.messagesReceived.Load() == 0 {
+				d.cancel(refusal)
+			}
+		})
+	}
+}
+
+// explainJoinFailure returns the likely reason that the device is not a member, or "".
+func (d *driver) explainJoinFailure() string {
+	d.join.mutex.Lock()
+	refusal := d.join.refusal
+	d.join.mutex.Unlock()
+	if refusal != nil {
+		return refusal.Error()
+	}
+	view := d.view.Load()
+	if d.node.counters.messagesReceived.Load() > 0 || view != nil && d.unsavedRecord == nil {
+		return "" // The core's status names the awaited devices.
+	}
+	var reason string
+	switch contacts := d.listContacts(); {
+	case len(contacts) > 0:
+		addresses := make([]string, len(contacts))
+		for index, contact := range contacts {
+			addresses[index] = contact.Address
+		}
+		reason = "no reply from " + strings.Join(addresses, ", ")
+	case d.node.config.DisableDiscovery:
+		reason = "no peer is known and discovery is off; pass --peer"
+	default:
+		reason = "no peer was discovered on the local network; pass --peer"
+	}
+	if d.unsavedRecord != nil {
+		reason += "; the data directory comes from another machine or path, so pass --moved if the original will never run again"
+	}
+	return reason
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	maxRememberedPeers = 16
+	peersHeaderFormat  = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
+)
+
+func encodePeers(addresses []string) []byte {
+	body := strings.Join(addresses, "\n") + "\n"
+	return fmt.Appendf(nil, peersHeaderFormat+"\n%s", crc32.ChecksumIEEE([]byte(body)), body)
+}
+
+func decodePeers(content []byte) ([]string, error) {
+	header, body, _ := strings.Cut(string(content), "\n")
+	if expected := fmt.Sprintf(peersHeaderFormat, crc32.ChecksumIEEE([]byte(body))); header != expected {
+		return nil, fmt.Errorf("header is %.40q; expected %q", header, expected)
+	}
+	addresses := strings.Fields(body)
+	return addresses[:min(len(addresses), maxRememberedPeers)], nil
+}
+
+// peerFile keeps some members' addresses outside the store, so that a device
+// that loses its store still finds the mesh.
+type peerFile struct {
+	directory *dataDirectory
+	logger    *slog.Logger
+
+	mutex     sync.Mutex
+	addresses []string
+	isValid   bool // the file exists and decodes, or is being written
+	isDirty   bool
+	isWriting bool
+	writer    sync.WaitGroup
+}
+
+func loadPeerFile(directory *dataDirectory, logger *slog.Logger) *peerFile {
+	file := &peerFile{directory: directory, logger: logger}
+	content, err := os.ReadFile(directory.getPath(peersName))
+	if err == nil {
+		file.addresses, err = decodePeers(content)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("ignoring the remembered peers", "path", directory.getPath(peersName), "error", err)
+	}
+	file.isValid = err == nil
+	return file
+}
+
+func (f *peerFile) listAddresses() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.addresses
+}
+
+// update remembers the members that follow self in ID order. It rewrites the
+// file, in the background, only when more than a quarter of them are missing from it.
+func (f *peerFile) update(members []*model.Member, self model.DeviceID) {
+	selfIndex, _ := slices.BinarySearchFunc(members, self, func(member *model.Member, id model.DeviceID) int { return member.Device.Compare(id) })
+	var addresses []string
+	for offset := 0; offset < len(members) && len(addresses) < maxRememberedPeers; offset++ {
+		if member := members[(selfIndex+offset)%len(members)]; member.Device != self && member.Address != "" {
+			addresses = append(addresses, member.Address)
+		}
+	}
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	missingCount := 0
+	for _, address := range addresses {
+		if !slices.Contains(f.addresses, address) {
+			missingCount++
+		}
+	}
+	if f.isValid && missingCount <= len(addresses)/4 {
+		return
+	}
+	f.addresses, f.isValid, f.isDirty = addresses, true, true
+	if !f.isWriting {
+		f.isWriting = true
+		f.writer.Go(f.writeChanges)
+	}
+}
+
+func (f *peerFile) writeChanges() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for f.isDirty {
+		content := encodePeers(f.addresses)
+		f.isDirty = false
+		f.mutex.Unlock()
+		err := atomicfile.Write(f.directory.getPath(peersName), content)
+		f.mutex.Lock()
+		if f.isValid = err == nil; err != nil {
+			f.logger.Warn("cannot remember peers", "error", err)
+		}
+	}
+	f.isWriting = false
+}

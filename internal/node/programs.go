@@ -1,0 +1,111 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/sandbox"
+)
+
+// maxProgramUploads bounds the modules that are in memory for validation at once.
+const maxProgramUploads = 4
+
+// PutProgram validates, stores and compiles a module.
+func (n *Node) PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error) {
+	d := n.driver.Load()
+	program, err := d.storeProgram(ctx, module)
+	if err != nil {
+		return model.BlobRef{}, err
+	}
+	defer d.blobs.Pin(program)()
+	path, err := d.programPaths.getPath(d.blobs, program)
+	if err != nil {
+		return model.BlobRef{}, err
+	}
+	err = d.sandbox.Prepare(ctx, program, path)
+	switch invalid, isInvalid := errors.AsType[*sandbox.InvalidModuleError](err); {
+	case isInvalid:
+		return model.BlobRef{}, fmt.Errorf("%w: %s", ErrInvalidModule, invalid.Reason)
+	case ctx.Err() != nil:
+		return model.BlobRef{}, ctx.Err()
+	case err != nil:
+		// The failure is this device's, and other devices can still run the program.
+		n.logger.Warn("cannot compile a program", "program", program.Digest, "error", err)
+	}
+	return program, nil
+}
+
+// OpenProgram returns the verified bytes of a stored program.
+func (n *Node) OpenProgram(digest model.Digest) (io.ReadCloser, error) {
+	blobs := n.driver.Load().blobs
+	program, _ := blobs.Lookup(digest)
+	file, err := blobs.Open(program)
+	if err != nil {
+		return nil, convertProgramError(digest, err)
+	}
+	return file, nil
+}
+
+func (d *driver) storeProgram(ctx context.Context, reader io.Reader) (model.BlobRef, error) {
+	select {
+	case d.node.programSlots <- struct{}{}:
+		defer func() { <-d.node.programSlots }()
+	case <-ctx.Done():
+		return model.BlobRef{}, ctx.Err()
+	}
+	module, err := io.ReadAll(io.LimitReader(reader, model.MaxPayloadSize+1))
+	if err != nil {
+		return model.BlobRef{}, fmt.Errorf("read program: %w", err)
+	}
+	if len(module) > model.MaxPayloadSize {
+		return model.BlobRef{}, fmt.Errorf("%w: program has more than %d bytes", ErrTooLarge, model.MaxPayloadSize)
+	}
+	if invalid, isInvalid := errors.AsType[*sandbox.InvalidModuleError](sandbox.ValidateModule(module)); isInvalid {
+		return model.BlobRef{}, fmt.Errorf("%w: %s", ErrInvalidModule, invalid.Reason)
+	}
+	program := model.MakeBlobRef(module)
+	if _, err := d.blobs.GetPath(program); err == nil {
+		return program, nil
+	}
+	return d.storeBlob(bytes.NewReader(module), int64(len(module)), model.MaxPayloadSize)
+}
+
+// storeBlob stores a client's bytes, about expectedSize of them.
+func (d *driver) storeBlob(reader io.Reader, expectedSize, maxSize int64) (model.BlobRef, error) {
+	if d.context.Err() != nil {
+		return model.BlobRef{}, ErrClosed
+	}
+	if err := d.disk.claim(expectedSize, false); err != nil {
+		return model.BlobRef{}, err
+	}
+	ref, err := d.blobs.Put(reader, maxSize)
+	d.blobAdded.notify()
+	if errors.Is(err, blob.ErrDiskFull) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return ref, err
+}
+
+// findProgram returns the reference of a program that is on disk and intact.
+func (d *driver) findProgram(digest model.Digest) (model.BlobRef, error) {
+	program, _ := d.blobs.Lookup(digest)
+	if !d.blobs.Has(program) {
+		// A file of an earlier process counts only after it has been verified.
+		if _, err := d.blobs.GetPath(program); err != nil {
+			return model.BlobRef{}, convertProgramError(digest, err)
+		}
+	}
+	return program, nil
+}
+
+func convertProgramError(digest model.Digest, err error) error {
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorrupt) {
+		return fmt.Errorf("%w: %s", ErrUnknownProgram, digest)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// Counters are totals since the start of the process. Those of the transport
+// and the store restart with a new device ID.
+type Counters struct {
+	Submissions       uint64
+	Reads             uint64
+	Executions        uint64 // sandbox runs started
+	ExecutionFailures uint64 // runs in which the device failed, not the job
+	MessagesSent      uint64
+	MessagesReceived  uint64
+	MalformedMessages uint64
+	DroppedMessages   uint64 // refused by the full event queue
+	StoreSyncs        uint64
+	ViewsInstalled    uint64
+	DatagramsSent     uint64
+	DatagramsReceived uint64
+	BytesSent         uint64
+	BytesReceived     uint64
+	DatagramDrops     map[string]uint64 // by cause
+}
+
+type counters struct {
+	submissions, reads, executions, executionFailures                  atomic.Uint64
+	messagesSent, messagesReceived, malformedMessages, droppedMessages atomic.Uint64
+	viewsInstalled                                                     atomic.Uint64
+}
+
+// Status is the health of a device.
+type Status struct {
+	model.Status
+	Counters
+	Address         string // advertised HOST:PORT
+	Workers         int
+	RunningJobs     int
+	IsAcceptingJobs bool
+	HasDiskSpace    bool
+	FreeDiskBytes   int64 // available to new jobs
+	Uptime          time.Duration
+	// JoinError says why a device that is not a member has failed to join so far.
+	JoinError string
+}
+
+// GetStatus returns the device's health.
+func (n *Node) GetStatus() Status {
+	d := n.driver.Load()
+	status, err := call(context.Background(), d, func(done func(Status)) {
+		status := Status{Status: d.core.GetStatus(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		if !status.IsMember {
+			status.JoinError = d.explainJoinFailure()
+		}
+		done(status)
+	})
+	if err != nil {
+		status.Device, status.JoinError = d.device.ID, context.Cause(d.context).Error()
+	}
+	traffic, freeSize := d.transport.GetCounters(), d.disk.getFreeSize()
+	status.Counters = Counters{
+		Submissions:       n.counters.submissions.Load(),
+		Reads:             n.counters.reads.Load(),
+		Executions:        n.counters.executions.Load(),
+		ExecutionFailures: n.counters.executionFailures.Load(),
+		MessagesSent:      n.counters.messagesSent.Load(),
+		MessagesReceived:  n.counters.messagesReceived.Load(),
+		MalformedMessages: n.counters.malformedMessages.Load(),
+		DroppedMessages:   n.counters.droppedMessages.Load(),
+		StoreSyncs:        status.StoreSyncs,
+		ViewsInstalled:    n.counters.viewsInstalled.Load(),
+		DatagramsSent:     traffic.DatagramsSent,
+		DatagramsReceived: traffic.DatagramsReceived,
+		BytesSent:         traffic.BytesSent,
+		BytesReceived:     traffic.BytesReceived,
+		DatagramDrops:     traffic.Drops,
+	}
+	status.Address, status.Uptime = d.address, d.getTime()
+	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
+	status.HasDiskSpace, status.FreeDiskBytes = freeSize > 0, max(freeSize, 0)
+	return status
+}
+
+// View is the installed membership view.
+type View struct {
+	Epoch     model.Epoch
+	GroupSize int
+	Members   []*model.Member // sorted by device ID; immutable
+}
+
+// GetView returns the installed view, whose epoch is 0 before the first one.
+func (n *Node) GetView() View {
+	view := n.driver.Load().view.Load()
+	if view == nil {
+		return View{}
+	}
+	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members}
+}
+
+// SetAcceptingJobs sets whether this device runs jobs.
+func (n *Node) SetAcceptingJobs(isAccepting bool) {
+	n.isRejectingJobs.Store(!isAccepting)
+	d := n.driver.Load()
+	d.loop.post(func() { d.core.SetAcceptingJobs(!n.isRejectingJobs.Load()) })
+}
+
+// DropFilter simulates a partition in tests.
+type DropFilter struct {
+	Outgoing []string // IP:PORT mesh addresses to which nothing is sent
+}
+
+// SetDropFilter replaces the filter. The zero value drops nothing.
+func (n *Node) SetDropFilter(filter DropFilter) error {
+	destinations := make(map[netip.AddrPort]bool, len(filter.Outgoing))
+	for _, text := range filter.Outgoing {
+		destination, err := netip.ParseAddrPort(text)
+		if err != nil {
+			return fmt.Errorf("%w: destination is %q; expected IP:PORT", ErrInvalidConfig, text)
+		}
+		destinations[destination] = true
+	}
+	n.dropFilter.Store(&destinations)
+	n.driver.Load().applyDropFilter()
+	return nil
+}
+
+func (d *driver) applyDropFilter() {
+	if filter := &d.node.dropFilter; filter.Load() != nil {
+		d.transport.SetDropFilter(func(destination netip.AddrPort) bool { return (*filter.Load())[destination] })
+	}
+}

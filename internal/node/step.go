@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"cepheid.example/ceres/internal/transport"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const noDeadline = time.Duration(math.MaxInt64)
+
+// errQueueFull is the refusal of a request by the full event queue.
+var errQueueFull = errors.New("event queue is full")
+
+// runBatch runs one step per event, then commits, flushes and sets the timer once for all.
+func (d *driver) runBatch(events []event) (isHealthy bool) {
+	if d.context.Err() != nil {
+		return false
+	}
+	if err := d.runSteps(events); err != nil {
+		d.isStepAborted = true
+		d.cancel(err)
+		return false
+	}
+	if d.needsFlush {
+		d.needsFlush = false
+		d.transport.Flush()
+	}
+	return true
+}
+
+func (d *driver) runSteps(events []event) (err error) {
+	defer recoverFailure(&err)
+	for index := range events {
+		if next := &events[index]; next.run != nil {
+			next.run()
+		} else {
+			d.core.HandleEnvelope(next.from, next.envelope)
+		}
+	}
+	deadline := noDeadline
+	if coreDeadline, hasDeadline := d.core.FinishStep(); hasDeadline {
+		deadline = coreDeadline
+	}
+	now := d.getTime()
+	if storeDeadline, hasDeadline := d.storage.FinishStep(now); hasDeadline {
+		deadline = min(deadline, storeDeadline)
+	}
+	d.setTimer(deadline, now)
+	d.updateDiscovery(now)
+	return nil
+}
+
+func (d *driver) getTime() time.Duration { return time.Since(d.node.startTime) }
+
+// setTimer also postpones the timer: a reset costs far less than a needless wake-up.
+func (d *driver) setTimer(deadline, now time.Duration) {
+	if deadline == d.timerDeadline {
+		return
+	}
+	d.timerDeadline = deadline
+	if d.timer != nil {
+		d.timer.Reset(deadline - now)
+		return
+	}
+	markExpired := func() { d.timerDeadline = noDeadline }
+	d.timer = time.AfterFunc(deadline-now, func() { d.loop.post(markExpired) })
+}
+
+// handleMessages decodes on the receive goroutine, in parallel with a running batch.
+func (d *driver) handleMessages(messages []transport.Message) {
+	counters := &d.node.counters
+	events, size := d.receivedEvents[:0], 0
+	for _, message := range messages {
+		envelope, err := wire.DecodeEnvelope(message.Payload)
+		if err != nil {
+			counters.malformedMessages.Add(1)
+			continue
+		}
+		events = append(events, event{from: message.From, envelope: envelope})
+		size += len(message.Payload)
+	}
+	counters.messagesReceived.Add(uint64(len(events)))
+	if len(events) > 0 && !d.loop.tryPost(size, events...) {
+		counters.droppedMessages.Add(uint64(len(events)))
+	}
+	clear(events)
+	d.receivedEvents = events
+}
+
+// call runs start as a step, and waits until some step calls done, which must happen at most once.
+func call[Result any](ctx context.Context, d *driver, start func(done func(Result))) (Result, error) {
+	results := make(chan Result, 1)
+	d.loop.post(func() { start(func(result Result) { results <- result }) })
+	return waitForResult(ctx, d, results)
+}
+
+// tryCall is call for a client's request of size bytes, which a full queue refuses with errQueueFull.
+func tryCall[Result any](ctx context.Context, d *driver, size int, start func(done func(Result))) (result Result, err error) {
+	results := make(chan Result, 1)
+	if !d.loop.tryPost(size, event{run: func() { start(func(result Result) { results <- result }) }}) {
+		return result, errQueueFull
+	}
+	return waitForResult(ctx, d, results)
+}
+
+func waitForResult[Result any](ctx context.Context, d *driver, results <-chan Result) (result Result, err error) {
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	case <-d.context.Done():
+		return result, ErrClosed
+	}
+}
