@@ -1,0 +1,6 @@
+//go:build !mutation
+
+package main
+
+// mutationCommands is empty without the build tag "mutation".
+type mutationCommands struct{}

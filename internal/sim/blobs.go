@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// blobFetchTimeout is the time after which a fetch without a usable source fails.
+const blobFetchTimeout = 2 * time.Second
+
+var errBlobUnavailable = errors.New("no reachable source holds the blob")
+
+func (d *device) hasBlob(ref model.BlobRef) bool {
+	_, isPresent := d.blobs[ref.Digest]
+	return isPresent
+}
+
+func (p *process) HasBlob(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
+
+// storeBlob adds a blob and makes sure that a collection is scheduled.
+func (p *process) storeBlob(ref model.BlobRef) {
+	s := p.simulation
+	p.device.blobs[ref.Digest] = s.now
+	if s.blobGracePeriod > 0 && !p.isCollectorScheduled {
+		p.isCollectorScheduled = true
+		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
+	}
+}
+
+// collectBlobs deletes the blobs that the core has not referenced for the grace period.
+func (p *process) collectBlobs() {
+	s, blobs := p.simulation, p.device.blobs
+	referenced := p.core.ListReferencedBlobs()
+	for digest, lastUse := range blobs {
+		if _, isReferenced := referenced[digest]; isReferenced {
+			blobs[digest] = s.now
+		} else if s.now-lastUse >= s.blobGracePeriod && p.countUnsyncedSteps() == 0 {
+			delete(blobs, digest)
+		}
+	}
+	if p.isCollectorScheduled = len(blobs) > 0; p.isCollectorScheduled {
+		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
+	}
+}
+
+// FetchBlobs transfers one missing blob at a time. A transfer fails if its
+// source is gone, cut off or without the blob when it ends.
+func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+	s := p.simulation
+	missingIndex := slices.IndexFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
+	if missingIndex < 0 {
+		p.scheduleCallback(0, func() { done(nil) })
+		return
+	}
+	ref := refs[missingIndex]
+	source := p.findBlobSource(ref, sources)
+	if source == nil || !p.HasDiskSpace() {
+		p.scheduleCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
+			s.tracef("%s fails to fetch blob %x", p.device.name, ref.Digest[:4])
+			done(errBlobUnavailable)
+		})
+		return
+	}
+	s.statistics.BlobBytes += int64(ref.Size)
+	delay := s.reserveBulkTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
+	p.scheduleCallback(delay, func() {
+		if !p.canFetchFrom(source, ref) {
+			p.FetchBlobs(refs, sources, done)
+			return
+		}
+		s.tracef("%s fetches blob %x from %s", p.device.name, ref.Digest[:4], source.name)
+		p.storeBlob(ref)
+		if slices.ContainsFunc(refs, func(other model.BlobRef) bool { return !p.HasBlob(other) }) {
+			p.FetchBlobs(refs, sources, done)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *device {
+	for index := range sources {
+		if source := p.simulation.findDestination(&sources[index]); source != nil && p.canFetchFrom(source, ref) {
+			return source
+		}
+	}
+	return nil
+}
+
+func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
+	s, local := p.simulation, p.device.slot
+	return source.process != nil && !source.process.isPaused() && source.hasBlob(ref) &&
+		s.isConnected(source.slot, local) && s.isConnected(local, source.slot)
+}

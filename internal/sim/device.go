@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// slot is a position in the network. It outlives the devices that occupy it, so
+// a replacement inherits its predecessor's site and side of a partition.
+type slot struct {
+	index  int
+	site   int
+	device *device // nil while the slot is empty
+	// The link is busy until these times.
+	egressFreeTime, bulkFreeTime, ingressFreeTime time.Duration
+	// impairedUntil is the end of the latest fault that may justify an eviction.
+	impairedUntil time.Duration
+}
+
+// device is a data directory on a machine.
+type device struct {
+	name    string
+	id      model.DeviceID
+	key     model.PublicKey
+	slot    *slot
+	address string
+	image
+	backup  *image
+	process *process // nil while the device is off
+
+	stopTime        time.Duration
+	diskFullUntil   time.Duration
+	diskSlowUntil   time.Duration
+	isDestroyed     bool
+	hasAskedToLeave bool // has called Core.Leave
+}
+
+// image is the content of a data directory.
+type image struct {
+	disk *disk
+	// blobs holds the time of each blob's last use.
+	blobs map[model.Digest]time.Duration
+}
+
+func newImage() image { return image{newDisk(), map[model.Digest]time.Duration{}} }
+
+func (i image) clone() image { return image{i.disk.clone(), maps.Clone(i.blobs)} }
+
+func (s *simulation) addSlot() *slot {
+	added := &slot{index: len(s.slots), site: len(s.slots) % max(1, s.link.siteCount)}
+	s.slots = append(s.slots, added)
+	return added
+}
+
+// createDevice puts a device with a new identity into target and destroys the previous occupant.
+func (s *simulation) createDevice(target *slot, content image) *device {
+	if target.device != nil {
+		s.destroyDevice(target.device)
+	}
+	d := &device{name: fmt.Sprintf("d%d", len(s.devicesByID)), slot: target, image: content}
+	s.random.fillBytes(d.key[:])
+	d.id = model.DeriveDeviceID(d.key, 0)
+	s.devicesByID[d.id] = append(s.devicesByID[d.id], d)
+	target.device = d
+	s.assignAddress(d)
+	return d
+}
+
+// assignAddress gives d its slot's usual address, or an unused one if addresses are dynamic.
+func (s *simulation) assignAddress(d *device) {
+	delete(s.devicesByAddress, d.address)
+	port := 7400
+	if s.random.drawChance(s.addressChangeProbability) {
+		port += 1 + s.random.IntN(50000)
+	}
+	d.address = fmt.Sprintf("10.0.%d.%d:%d", d.slot.index>>8, d.slot.index&255, port)
+	s.devicesByAddress[d.address] = d
+}
+
+func (s *simulation) destroyDevice(d *device) {
+	s.crashDevice(d)
+	s.tracef("%s is destroyed", d.name)
+	delete(s.devicesByAddress, d.address)
+	d.isDestroyed, d.slot.device, d.image, d.backup = true, nil, image{}, nil
+}
+
+// startNewDevice starts a device with an empty disk in target.
+func (s *simulation) startNewDevice(target *slot) *device {
+	d := s.createDevice(target, newImage())
+	s.startDevice(d)
+	return d
+}
+
+func (s *simulation) restartDevice(d *device) {
+	s.crashDevice(d)
+	s.startDevice(d)
+}
+
+// backUpDevice saves the image that rollBackDevice restores. An image from a
+// one-member view is outside the fault assumptions, so none is taken then.
+func (s *simulation) backUpDevice(d *device) {
+	if d.process == nil {
+		return
+	}
+	if view := d.process.core.GetView(); view != nil && len(view.Members) > 1 {
+		s.tracef("%s is backed up in epoch %d", d.name, view.Epoch)
+		backup := d.clone()
+		d.backup = &backup
+	}
+}
+
+// rollBackDevice restarts d from its backup, which must exist.
+func (s *simulation) rollBackDevice(d *device) {
+	s.crashDevice(d)
+	s.tracef("%s is restored from its backup", d.name)
+	d.image = d.backup.clone()
+	s.startDevice(d)
+}
+
+// cloneDevice starts a copy of original's disk in a new slot. If isDetected, the
+// driver notices the other machine and starts the copy as a new device.
+// Otherwise two processes use one device ID until the protocol notices.
+func (s *simulation) cloneDevice(original *device, isDetected bool) {
+	if isDetected {
+		copied := s.createDevice(s.addSlot(), original.clone())
+		s.tracef("%s starts on a copy of the disk of %s", copied.name, original.name)
+		s.startDevice(copied)
+		return
+	}
+	copied := &device{name: original.name + "'", id: original.id, key: original.key, slot: s.addSlot(), image: original.clone()}
+	copied.slot.device = copied
+	s.devicesByID[copied.id] = append(s.devicesByID[copied.id], copied)
+	s.startDevice(copied)
+}
+
+// renewIdentity restarts the disk of d as a new device.
+func (s *simulation) renewIdentity(d *device) {
+	s.crashDevice(d)
+	renewed := s.createDevice(d.slot, d.image)
+	s.tracef("%s takes over the disk of %s", renewed.name, d.name)
+	s.startDevice(renewed)
+}
+
+// listDevices returns the devices that exist, in slot order.
+func (s *simulation) listDevices() []*device {
+	devices := make([]*device, 0, len(s.slots))
+	for _, occupied := range s.slots {
+		if occupied.device != nil {
+			devices = append(devices, occupied.device)
+		}
+	}
+	return devices
+}
+
+func (s *simulation) startStoppedDevices() {
+	for _, d := range s.listDevices() {
+		s.startDevice(d)
+	}
+}
+
+// findProcess returns the process that currently runs the incarnation peer, or nil.
+func (s *simulation) findProcess(peer *model.Peer) *process {
+	for _, d := range s.devicesByID[peer.Device] {
+		if d.process != nil && d.process.peer.Incarnation == peer.Incarnation {
+			return d.process
+		}
+	}
+	return nil
+}
+
+// drawProcess returns a random running process that satisfies isEligible, or nil.
+func (s *simulation) drawProcess(isEligible func(*process) bool) *process {
+	const randomProbeCount = 8
+	start := 0
+	for probe := range randomProbeCount + len(s.slots) {
+		index := (start + probe) % len(s.slots)
+		if probe < randomProbeCount {
+			index = s.random.IntN(len(s.slots))
+			start = index
+		}
+		if d := s.slots[index].device; d != nil && d.process != nil && isEligible(d.process) {
+			return d.process
+		}
+	}
+	return nil
+}
+
+func isAnyProcess(*process) bool { return true }

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// executorProfile describes the sandbox of every device.
+type executorProfile struct {
+	workerCount            int
+	minRunTime, maxRunTime time.Duration
+	longRunProbability     float64 // of a run of up to model.MaxCPUTime instead
+	failureProbability     float64
+	// blobOutputThreshold is the share of specs, out of 256, whose output is a blob.
+	blobOutputThreshold byte
+}
+
+var errExecutorFailed = errors.New("simulated executor failure")
+
+// computeResult returns the fields of an outcome that spec determines.
+func (s *simulation) computeResult(spec model.Spec) model.Outcome {
+	output := sha256.Sum256(slices.Concat(spec.Program.Digest[:], spec.Input.Digest[:]))
+	if output[0] < s.executor.blobOutputThreshold {
+		return model.Outcome{OutputRef: model.BlobRef{Digest: output, Size: 3 * model.MaxInlineSize}}
+	}
+	return model.Outcome{OutputRef: model.MakeBlobRef(output[:]), Output: output[:]}
+}
+
+func (p *process) Execute(job *model.Job, done func(*model.Outcome, error)) {
+	s := p.simulation
+	if p.executionCount++; p.executionCount > s.executor.workerCount {
+		s.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, s.executor.workerCount)
+	}
+	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
+	if isInputMissing || slices.ContainsFunc(job.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
+		s.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
+	}
+	s.history.ExecutionCount++
+	runTime := s.random.drawDuration(s.executor.minRunTime, s.executor.maxRunTime)
+	if s.random.drawChance(s.executor.longRunProbability) {
+		runTime = s.random.drawDuration(0, model.MaxCPUTime)
+	}
+	s.tracef("%s executes %s for %v", p.device.name, job.ID, runTime)
+	var finish func()
+	finish = func() {
+		if remaining := p.executorPausedUntil - s.now; remaining > 0 {
+			p.scheduleCallback(remaining, finish)
+			return
+		}
+		p.executionCount--
+		if s.random.drawChance(s.executor.failureProbability) {
+			s.tracef("%s fails to execute %s", p.device.name, job.ID)
+			done(nil, errExecutorFailed)
+			return
+		}
+		outcome := s.computeResult(job.Spec)
+		outcome.CPUMillis = uint32(runTime.Milliseconds())
+		s.random.fillBytes(outcome.ExecutionID[:])
+		if !outcome.OutputRef.IsInline() {
+			p.storeBlob(outcome.OutputRef)
+		}
+		done(&outcome, nil)
+	}
+	p.scheduleCallback(runTime, finish)
+	if s.onExecution != nil {
+		s.onExecution(p, job)
+	}
+}

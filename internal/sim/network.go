@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	datagramPayloadSize = 1171
+	// datagramOverhead is the transport's header and tag plus IPv4 and UDP headers.
+	datagramOverhead = 61 + 28
+	// maxLinkBacklog is the queueing delay at which a link drops a message.
+	maxLinkBacklog = time.Second
+	maxBulkBacklog = 10 * time.Second
+	// maxRetransmissionCount bounds the repair rounds of a fragmented message.
+	maxRetransmissionCount = 3
+)
+
+// linkProfile describes the network without faults.
+type linkProfile struct {
+	roundTripTime time.Duration // inside a site
+	jitter        time.Duration // a round trip takes up to this much longer
+	siteCount     int
+	// siteRoundTripTime replaces roundTripTime between sites.
+	siteRoundTripTime    time.Duration
+	lossProbability      float64 // per datagram
+	duplicateProbability float64
+	// A message takes up to longDelay more with longDelayProbability, so that later ones overtake it.
+	longDelayProbability float64
+	longDelay            time.Duration
+	bitsPerSecond        int64 // per device and direction; 0 is unlimited
+}
+
+var fieldLink = linkProfile{roundTripTime: 50 * time.Millisecond, jitter: 10 * time.Millisecond, lossProbability: 0.01, bitsPerSecond: 20e6}
+
+// slotSet holds a flag for each slot index. Slots past its end are not in the set.
+type slotSet []bool
+
+func (set slotSet) contains(member *slot) bool { return member.index < len(set) && set[member.index] }
+
+// slotFilter matches the slots of a set, or all others. Its zero value matches no slot.
+type slotFilter struct {
+	set        slotSet
+	isInverted bool
+}
+
+var allSlots = slotFilter{isInverted: true}
+
+func (f slotFilter) matches(candidate *slot) bool { return f.set.contains(candidate) != f.isInverted }
+
+func (f slotFilter) invert() slotFilter { return slotFilter{f.set, !f.isInverted} }
+
+func (s *simulation) selectSlots(isSelected func(*slot) bool) slotFilter {
+	set := make(slotSet, len(s.slots))
+	for index, candidate := range s.slots {
+		set[index] = isSelected(candidate)
+	}
+	return slotFilter{set: set}
+}
+
+// linkFault drops or delays the matching messages until endTime.
+type linkFault struct {
+	senders, receivers slotFilter
+	classes            messageClass
+	isDelay            bool // deliver after endTime instead of dropping
+	endTime            time.Duration
+}
+
+func (s *simulation) addLinkFault(fault *linkFault) {
+	s.tracef("link fault on %v from %s to %s for %v (delay: %t)", fault.classes, s.formatSlots(fault.senders), s.formatSlots(fault.receivers), fault.endTime-s.now, fault.isDelay)
+	for _, affected := range s.slots {
+		if fault.senders.matches(affected) || fault.receivers.matches(affected) {
+			s.markImpaired(affected, fault.endTime)
+		}
+	}
+	s.linkFaults = append(s.linkFaults, fault)
+	s.schedule(fault.endTime-s.now, func() { s.removeLinkFault(fault) })
+}
+
+func (s *simulation) removeLinkFault(fault *linkFault) {
+	s.linkFaults = slices.DeleteFunc(s.linkFaults, func(other *linkFault) bool { return other == fault })
+}
+
+// isConnected reports whether no fault withholds all messages from sender to receiver.
+func (s *simulation) isConnected(sender, receiver *slot) bool {
+	return s.findLinkFault(sender, receiver, classAll) == nil
+}
+
+func (s *simulation) findLinkFault(sender, receiver *slot, class messageClass) *linkFault {
+	var found *linkFault
+	for _, fault := range s.linkFaults {
+		isMatch := fault.classes&class == class && fault.senders.matches(sender) && fault.receivers.matches(receiver)
+		if isMatch && (found == nil || !fault.isDelay) {
+			found = fault
+		}
+	}
+	return found
+}
+
+// findDestination returns the device at the address of to, unless to names another device.
+func (s *simulation) findDestination(to *model.Peer) *device {
+	if d := s.devicesByAddress[to.Address]; d != nil && (d.id == to.Device || to.Device == model.DeviceID{}) {
+		return d
+	}
+	return nil
+}
+
+func (p *process) Send(to *model.Peer, envelope wire.Envelope) {
+	s := p.simulation
+	if to.Device == p.peer.Device {
+		s.fail("send-to-self", "%s sends %T to its own device ID", p.device.name, envelope.Message)
+	}
+	receiver, sender := s.findDestination(to), p.device.slot
+	class := s.observeMessage(p, receiver, envelope.Message)
+	size, datagramCount := 0, 1
+	if s.options.IsEncoding || s.link.bitsPerSecond > 0 {
+		envelope, size = s.encodeEnvelope(envelope)
+		datagramCount = (size + datagramPayloadSize - 1) / datagramPayloadSize
+		size += datagramCount * datagramOverhead
+	}
+	s.countMessage(reflect.TypeOf(envelope.Message), size)
+	departureTime, hasRoom := s.reserveEgress(sender, size, wire.IsBulk(envelope.Message))
+	if receiver == nil || receiver == p.device || !hasRoom {
+		s.traceLoss(p, to, envelope, "no receiver or full link")
+		return
+	}
+	if fault := s.findLinkFault(sender, receiver.slot, class); fault != nil {
+		if !fault.isDelay {
+			s.traceLoss(p, to, envelope, "link fault")
+			return
+		}
+		departureTime = max(departureTime, fault.endTime)
+	}
+	for hasCopy := true; hasCopy; hasCopy = s.random.drawChance(s.link.duplicateProbability) {
+		retransmissionCount, isDelivered := s.drawLoss(datagramCount)
+		if !isDelivered {
+			s.traceLoss(p, to, envelope, "random loss")
+			continue
+		}
+		// Each retransmission takes a gap timeout of about one round trip, and a round trip.
+		delay := s.drawDelay(sender, receiver.slot) * time.Duration(1+4*retransmissionCount)
+		if s.random.drawChance(s.link.longDelayProbability) {
+			delay += s.random.drawDuration(0, s.link.longDelay)
+		}
+		s.queue.push(departureTime+delay, event{kind: eventArrival, sender: p.peer, receiver: receiver, envelope: envelope, size: size})
+	}
+}
+
+// encodeEnvelope returns the encoded size of envelope and, with Options.IsEncoding, its decoded copy.
+func (s *simulation) encodeEnvelope(envelope wire.Envelope) (wire.Envelope, int) {
+	s.encodeBuffer = wire.AppendEnvelope(s.encodeBuffer[:0], envelope)
+	size := len(s.encodeBuffer)
+	if size > wire.MaxEnvelopeSize {
+		s.fail("oversized-message", "%T has %d bytes; expected at most %d", envelope.Message, size, wire.MaxEnvelopeSize)
+	}
+	if !s.options.IsEncoding {
+		return envelope, size
+	}
+	decoded, err := wire.DecodeEnvelope(s.encodeBuffer)
+	if err != nil {
+		s.fail("undecodable-message", "%T: %v", envelope.Message, err)
+		return envelope, size
+	}
+	return decoded, size
+}
+
+// drawLoss models selective retransmission: a receiver that has any fragment of a message asks for the rest.
+func (s *simulation) drawLoss(datagramCount int) (retransmissionCount int, isDelivered bool) {
+	for missingCount := datagramCount; retransmissionCount <= maxRetransmissionCount; retransmissionCount++ {
+		for range missingCount {
+			if !s.random.drawChance(s.link.lossProbability) {
+				missingCount--
+			}
+		}
+		if missingCount == 0 || missingCount == datagramCount {
+			return retransmissionCount, missingCount == 0
+		}
+	}
+	return retransmissionCount, false
+}
+
+// drawDelay returns a one-way propagation delay.
+func (s *simulation) drawDelay(sender, receiver *slot) time.Duration {
+	roundTripTime := s.link.roundTripTime
+	if sender.site != receiver.site {
+		roundTripTime = s.link.siteRoundTripTime
+	}
+	return s.random.drawDuration(roundTripTime, roundTripTime+s.link.jitter) / 2
+}
+
+func (s *simulation) getTransmissionTime(size int) time.Duration {
+	if s.link.bitsPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(int64(size) * 8 * int64(time.Second) / s.link.bitsPerSecond)
+}
+
+// reserveEgress queues size bytes and returns the time at which the last one leaves.
+func (s *simulation) reserveEgress(sender *slot, size int, isBulk bool) (departureTime time.Duration, hasRoom bool) {
+	switch {
+	case isBulk && sender.bulkFreeTime-s.now > maxBulkBacklog, sender.egressFreeTime-s.now > maxLinkBacklog:
+		return 0, false
+	case isBulk:
+		return s.reserveBulkTime(sender, size), true
+	}
+	sender.egressFreeTime = max(sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
+	return sender.egressFreeTime, true
+}
+
+// reserveBulkTime queues size bytes behind all other traffic, without delaying later quorum traffic.
+func (s *simulation) reserveBulkTime(sender *slot, size int) time.Duration {
+	sender.bulkFreeTime = max(sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
+	return sender.bulkFreeTime
+}
+
+// receiveMessage passes e through the receiver's link. The sender has paid for
+// its transmission time, so e waits only for the messages ahead of it.
+func (s *simulation) receiveMessage(e *event) {
+	link := e.receiver.slot
+	if e.kind == eventArrival && e.size > 0 && !wire.IsBulk(e.envelope.Message) {
+		readyTime := max(s.now, link.ingressFreeTime+s.getTransmissionTime(e.size))
+		if readyTime-s.now > maxLinkBacklog {
+			return
+		}
+		if link.ingressFreeTime = readyTime; readyTime > s.now {
+			e.kind = eventMessage
+			s.queue.push(readyTime, *e)
+			return
+		}
+	}
+	if e.kind = eventMessage; e.receiver.process != nil {
+		e.receiver.process.handleEvent(e)
+	}
+}
+
+func (s *simulation) deliverMessage(e *event) {
+	s.traceHash = mixHash(s.traceHash, uint64(e.sender.Incarnation)+uint64(e.envelope.Epoch)+uint64(e.size)<<32)
+	if s.options.Trace != nil {
+		s.tracef("%s <- %s e%d %s", e.receiver.name, s.getDeviceName(e.sender.Device), e.envelope.Epoch, s.formatValue(e.envelope.Message))
+	}
+	e.receiver.process.core.HandleEnvelope(e.sender, e.envelope)
+}

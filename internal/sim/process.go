@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"cepheid.example/ceres/internal/core"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// nominalClockRate is the clockRate of a clock without skew.
+	nominalClockRate = 1024
+	// maxBacklogMessages models the socket buffer of a paused process.
+	maxBacklogMessages = 256
+	contactCount       = 3
+	discoveryInterval  = 2 * time.Second
+)
+
+// process is one run of a device. It is the machine.Host and machine.Storage of its core.
+type process struct {
+	*disk
+	simulation *simulation
+	device     *device
+	core       *core.Core
+	peer       *model.Peer // the sender of its messages
+	isStopped  bool
+	firstEpoch model.Epoch // of the first view that lists this process, or 0
+
+	// Now is clockOffset plus the simulated time since clockStart, scaled by clockRate.
+	clockStart, clockOffset time.Duration
+	clockRate               int64
+	timerTime               time.Duration // of the earliest eventTimer in the queue
+
+	pausedUntil         time.Duration
+	backlog             []event
+	backlogMessageCount int
+
+	syncWaiters []func()
+	isSyncing   bool
+
+	executionCount       int
+	executorPausedUntil  time.Duration
+	isCollectorScheduled bool
+	requests             []*request // unanswered
+}
+
+// startDevice starts a process on d unless one is running.
+func (s *simulation) startDevice(d *device) {
+	if d.process != nil || d.isDestroyed {
+		return
+	}
+	s.assignAddress(d)
+	p := &process{
+		disk: d.disk, simulation: s, device: d, timerTime: never,
+		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
+		clockStart: s.now, clockOffset: s.random.drawDuration(0, time.Hour),
+		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
+	}
+	s.tracef("%s starts as incarnation %s at %s", d.name, formatIncarnation(p.peer.Incarnation), d.address)
+	config := core.Config{
+		Self:   model.Member{Peer: *p.peer, Workers: uint32(s.executor.workerCount), Speed: 100},
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
+		Views:  s.viewCache,
+		Tuning: s.tuning,
+		Logger: s.makeLogger(d),
+	}
+	if s.latestView == nil {
+		core.CreateMesh(p, config.Self, s.groupSize)
+		p.finishStep()
+		p.persistSteps(p.countUnsyncedSteps())
+	}
+	for range contactCount {
+		if contact := s.drawProcess(isJoined); contact != nil {
+			config.Contacts = append(config.Contacts, model.Peer{Address: contact.peer.Address})
+		}
+	}
+	d.process = p
+	var err error
+	if p.core, err = core.New(config, p, p); err != nil {
+		panic(err)
+	}
+	p.endStep()
+	p.scheduleCallback(s.random.drawDuration(discoveryInterval/2, discoveryInterval), p.discoverPeer)
+}
+
+func isJoined(p *process) bool { return p.core.GetView() != nil }
+
+// isMember reports whether the latest view lists this incarnation.
+func (p *process) isMember() bool {
+	return p.simulation.latestView.ListsProcess(p.peer)
+}
+
+// discoverPeer models multicast discovery. Without it, only a device that has
+// never joined learns of new contacts, as if its operator had supplied them.
+func (p *process) discoverPeer() {
+	s := p.simulation
+	if isJoined(p) && !s.hasDiscovery {
+		return
+	}
+	if !p.isMember() || !isJoined(p) {
+		isAudible := func(other *process) bool { return other != p && s.isConnected(other.device.slot, p.device.slot) }
+		if other := s.drawProcess(isAudible); other != nil {
+			p.core.AddContact(*other.peer)
+		}
+	}
+	p.scheduleCallback(s.random.drawDuration(discoveryInterval/2, 2*discoveryInterval), p.discoverPeer)
+}
+
+// crashDevice ends the process of d, if any, and loses a random suffix of its unsynced steps.
+func (s *simulation) crashDevice(d *device) {
+	p := d.process
+	if p == nil {
+		return
+	}
+	unsyncedCount := p.countUnsyncedSteps()
+	keptCount := drawChoice(s.random, 0, 0, unsyncedCount, s.random.IntN(unsyncedCount+1))
+	s.tracef("%s stops and keeps %d of %d unsynced steps", d.name, keptCount, unsyncedCount)
+	p.crash(keptCount)
+	d.process, d.stopTime = nil, s.now
+	s.abortRequests(p)
+	*p = process{device: d, peer: p.peer, isStopped: true}
+}
+
+// leaveMesh stops p gracefully.
+func (s *simulation) leaveMesh(p *process) {
+	p.scheduleCallback(0, func() {
+		s.tracef("%s asks to leave", p.device.name)
+		p.device.hasAskedToLeave = true
+		p.core.Leave(func() { p.scheduleExit(s.crashDevice) })
+	})
+}
+
+// scheduleExit calls exit after the current step, unless the process has stopped by then.
+func (p *process) scheduleExit(exit func(*device)) {
+	p.simulation.schedule(0, func() {
+		if !p.isStopped {
+			exit(p.device)
+		}
+	})
+}
+
+// pauseProcess withholds all events from p for duration. If isSuspended, its clock stops too.
+func (s *simulation) pauseProcess(p *process, duration time.Duration, isSuspended bool) {
+	if p.isPaused() {
+		return
+	}
+	s.tracef("%s pauses for %v (clock stopped: %t)", p.device.name, duration, isSuspended)
+	p.pausedUntil = s.now + duration
+	s.markImpaired(p.device.slot, p.pausedUntil)
+	pauseTime, clockAtPause := s.now, p.Now()
+	s.schedule(duration, func() {
+		if p.isStopped {
+			return
+		}
+		s.tracef("%s resumes after %v", p.device.name, s.now-pauseTime)
+		if isSuspended {
+			p.clockStart, p.clockOffset = s.now, clockAtPause
+		}
+		p.pausedUntil, p.timerTime = 0, s.now+s.random.drawDuration(0, time.Duration(len(p.backlog)))
+		s.queue.push(p.timerTime, event{kind: eventTimer, process: p})
+		for index, withheld := range p.backlog {
+			s.queue.push(s.now+time.Duration(index), withheld)
+		}
+		p.backlog, p.backlogMessageCount = nil, 0
+	})
+}
+
+func (p *process) isPaused() bool { return p.pausedUntil != 0 }
+
+func (p *process) scheduleCallback(delay time.Duration, callback func()) {
+	p.simulation.queue.push(p.simulation.now+delay, event{kind: eventCallback, process: p, action: callback})
+}
+
+// handleEvent runs e as one step, or withholds it during a pause.
+func (p *process) handleEvent(e *event) {
+	s := p.simulation
+	if p.isPaused() {
+		if e.kind == eventMessage {
+			p.backlogMessageCount++
+		}
+		if e.kind == eventCallback || e.kind == eventMessage && p.backlogMessageCount <= maxBacklogMessages {
+			p.backlog = append(p.backlog, *e)
+		}
+		return
+	}
+	switch e.kind {
+	case eventTimer:
+		if s.now != p.timerTime {
+			return
+		}
+		p.timerTime = never
+	case eventMessage:
+		s.deliverMessage(e)
+	default:
+		e.action()
+	}
+	p.endStep()
+}
+
+// endStep lets the core finish the step, then arms its timer and starts a sync that it asked for.
+func (p *process) endStep() {
+	s := p.simulation
+	if deadline, hasDeadline := p.core.FinishStep(); hasDeadline {
+		elapsed := (int64(deadline-p.clockOffset)*nominalClockRate + p.clockRate - 1) / p.clockRate
+		if at := max(p.clockStart+time.Duration(elapsed), s.now+time.Microsecond); at < p.timerTime {
+			p.timerTime = at
+			s.queue.push(at, event{kind: eventTimer, process: p})
+		}
+	}
+	p.finishStep()
+	if len(p.syncWaiters) > 0 && !p.isSyncing {
+		p.startSync()
+	}
+}
+
+// startSync begins one group commit for all current waiters.
+func (p *process) startSync() {
+	s := p.simulation
+	waiters, stepCount := p.syncWaiters, p.countUnsyncedSteps()
+	p.syncWaiters, p.isSyncing = nil, true
+	delay := s.random.drawDuration(s.syncTime/4, s.syncTime*7/4)
+	if remaining := p.device.diskSlowUntil - s.now; remaining > 0 {
+		delay += s.random.drawDuration(0, remaining)
+	}
+	p.scheduleCallback(delay, func() {
+		p.persistSteps(stepCount)
+		p.isSyncing = false
+		for _, done := range waiters {
+			done()
+		}
+	})
+}
+
+func (p *process) Sync(done func()) { p.syncWaiters = append(p.syncWaiters, done) }
+
+func (p *process) Now() time.Duration {
+	return p.clockOffset + time.Duration(int64(p.simulation.now-p.clockStart)*p.clockRate/nominalClockRate)
+}
+
+func (p *process) HasDiskSpace() bool { return p.simulation.now >= p.device.diskFullUntil }
+
+func (p *process) OnViewInstalled(view *placement.View) {
+	if p.firstEpoch == 0 && view.ListsProcess(p.peer) {
+		p.firstEpoch = view.Epoch
+	}
+	p.simulation.observeView(p, view)
+}
+
+func (p *process) OnIncarnationChanged(incarnation model.Incarnation) {
+	p.simulation.tracef("%s becomes incarnation %s", p.device.name, formatIncarnation(incarnation))
+	peer := *p.peer
+	peer.Incarnation = incarnation
+	p.peer = &peer
+}
+
+func (p *process) OnDeviceCloned() {
+	s := p.simulation
+	if len(s.devicesByID[p.device.id]) == 1 {
+		s.fail("false-clone", "%s reports a clone, but no other process ever had its device ID", p.device.name)
+	}
+	p.scheduleExit(s.renewIdentity)
+}

@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	// maxVerifiedJobs bounds the committed jobs that a verification reads again.
+	maxVerifiedJobs = 10_000
+	// maxProbeCount bounds the new jobs that a verification submits.
+	maxProbeCount        = 256
+	verificationInterval = time.Millisecond
+	verificationWait     = 2 * time.Second
+)
+
+// beginOutage suspends the deadline of P4 until endOutage.
+func (s *simulation) beginOutage() {
+	s.history.Outages, s.stableTime = append(s.history.Outages, history.Interval{Start: s.now, End: never - history.CommitTimeout}), never
+}
+
+func (s *simulation) endOutage() {
+	s.history.Outages[len(s.history.Outages)-1].End, s.stableTime = s.now, s.now
+}
+
+// hasCommittedCopy reports whether a reachable member of job's group holds its committed record.
+func (s *simulation) hasCommittedCopy(job *trackedJob) bool {
+	return slices.ContainsFunc(s.latestView.GetGroup(job.key.GetShard()).Members, func(member *model.Member) bool {
+		p := s.findReachableProcess(member.Device)
+		if p == nil {
+			return false
+		}
+		record := p.readRecord(job.key)
+		return record != nil && record.IsCommitted
+	})
+}
+
+// watchDeadline checks, without sending a request, that a job which is saved now commits in time (P4).
+func (s *simulation) watchDeadline(job *trackedJob) {
+	s.schedule(history.CommitTimeout, func() {
+		switch {
+		case job.isCommitted || s.hasCommittedCopy(job):
+		case s.now-s.stableTime < history.CommitTimeout || s.isMajorityLost() || s.isShardLost(job.key.GetShard()):
+			s.watchDeadline(job)
+		default:
+			s.fail("no-progress", "saved job %s of shard %d has not committed in %v", job.id, job.key.GetShard(), history.CommitTimeout)
+		}
+	})
+}
+
+// stopFaults makes the environment stable. It leaves stopped devices off.
+func (s *simulation) stopFaults() {
+	s.tracef("FAULTS STOP")
+	s.onSend, s.onExecution, s.hasFaultsStopped = nil, nil, true
+	s.healAllPartitions()
+	s.linkFaults = nil
+	s.link.lossProbability, s.link.longDelayProbability = min(s.link.lossProbability, fieldLink.lossProbability), 0
+	s.executor.failureProbability = 0
+	remaining := time.Duration(0)
+	for _, d := range s.listDevices() {
+		d.diskFullUntil, d.diskSlowUntil = 0, 0
+		if d.process != nil {
+			remaining = max(remaining, d.process.pausedUntil-s.now)
+		}
+	}
+	s.runFor(remaining)
+}
+
+// verifyProgress demands, from now on and among the reachable devices, that
+// every saved job commits within 60 s although nobody asks for it; and then that
+// reads resolve, new jobs commit, every device is ready and every committed job
+// is on its whole group. Only a lost majority or a lost shard excuses a stall.
+func (s *simulation) verifyProgress() {
+	s.tracef("VERIFYING PROGRESS")
+	var pending []*trackedJob
+	answeredCount, requestCount := 0, len(s.history.Operations)
+	s.runUntil(history.CommitTimeout, func() bool {
+		for answeredCount < requestCount && s.history.Operations[answeredCount].End != never {
+			answeredCount++
+		}
+		pending = slices.DeleteFunc(append(pending[:0], s.jobs...), func(job *trackedJob) bool {
+			return !job.isSaved || job.isCommitted || s.hasCommittedCopy(job)
+		})
+		return len(pending) == 0 && answeredCount == requestCount
+	})
+	if answeredCount < requestCount {
+		s.fail("no-progress", "%v has no answer after %v", &s.history.Operations[answeredCount], history.CommitTimeout)
+	}
+	s.statistics.StalledShardCount = 0
+	lostShards := map[model.Shard]bool{}
+	isExcused := func(shard model.Shard) bool {
+		if _, isKnown := lostShards[shard]; !isKnown {
+			lostShards[shard] = s.isShardLost(shard)
+		}
+		return lostShards[shard]
+	}
+	stall := findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
+	if stall == "" {
+		clear(lostShards)
+		stall = s.verifyService(isExcused)
+	}
+	if s.statistics.IsMajorityLost = stall != "" && s.isMajorityLost(); s.statistics.IsMajorityLost {
+		s.tracef("the reachable devices have no quorum: %s", stall)
+		return
+	}
+	if stall != "" {
+		s.fail("no-progress", "%s after %v without faults; the latest view is %d", stall, history.CommitTimeout, s.latestView.Epoch)
+	}
+	for _, isLost := range lostShards {
+		if isLost {
+			s.statistics.StalledShardCount++
+		}
+	}
+	s.runFor(0)
+}
+
+// findStalledJob describes the first of jobs whose shard is not excused, or returns "".
+func findStalledJob(jobs []*trackedJob, isExcused func(model.Shard) bool, format string) string {
+	for _, job := range jobs {
+		if shard := job.key.GetShard(); !isExcused(shard) {
+			return fmt.Sprintf(format, job.id, shard)
+		}
+	}
+	return ""
+}
+
+// verifyService runs the second half of verifyProgress and describes a stall, or returns "".
+func (s *simulation) verifyService(isExcused func(model.Shard) bool) string {
+	jobs := s.selectJobsToVerify()
+	readCount := len(jobs)
+	for range min(s.tuning.ShardCount, maxProbeCount) {
+		jobs = append(jobs, s.createJob())
+	}
+	endTime := s.now + time.Duration(len(jobs))*verificationInterval + history.CommitTimeout
+	isResolved := make(map[*trackedJob]bool, len(jobs))
+	for index, job := range jobs {
+		var payload *model.Job
+		if index >= readCount {
+			payload = s.createPayload(job, sharedProgram, 16)
+		}
+		s.schedule(time.Duration(index)*verificationInterval, func() { s.resolveJob(job, payload, endTime, func() { isResolved[job] = true }) })
+	}
+	unresolved, unreplicated := slices.Clone(jobs), slices.Clone(jobs)
+	noExcuse := func(model.Shard) bool { return false }
+	findStall := func(isExcused func(model.Shard) bool) string {
+		unresolved = slices.DeleteFunc(unresolved, func(job *trackedJob) bool { return isResolved[job] })
+		if stall := findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
+			return stall
+		}
+		if stall := s.findUnreadyDevice(isExcused); stall != "" {
+			return stall
+		}
+		unreplicated = slices.DeleteFunc(unreplicated, func(job *trackedJob) bool { return isResolved[job] && (!job.isCommitted || s.isReplicated(job)) })
+		return findStalledJob(unreplicated, isExcused, "committed job %s of shard %d is missing on a member of its group")
+	}
+	s.runUntil(endTime-s.now, func() bool { return findStall(noExcuse) == "" })
+	return findStall(isExcused)
+}
+
+// selectJobsToVerify returns all jobs that no client has seen committed, the oldest jobs and a random sample.
+func (s *simulation) selectJobsToVerify() []*trackedJob {
+	var jobs []*trackedJob
+	probability := maxVerifiedJobs / 2 / float64(max(1, len(s.jobs)))
+	for index, job := range s.jobs {
+		if job.isSaved && !job.isCommitted || index < maxVerifiedJobs/2 || s.random.drawChance(probability) {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
+}
+
+// resolveJob repeats a request through random reachable devices until the job is committed or not found.
+func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime time.Duration, done func()) {
+	retry := func() {
+		if s.now < endTime {
+			s.schedule(s.random.drawDuration(verificationWait/8, verificationWait/2), func() { s.resolveJob(job, payload, endTime, done) })
+		}
+	}
+	p := s.drawProcess(isReachable)
+	if p == nil {
+		retry()
+		return
+	}
+	s.sendRequest(p, job, payload, verificationWait, func(answer model.Answer) {
+		switch answer.State {
+		case model.StateCommitted:
+			if s.isOutputAvailable(p.device, answer) {
+				done()
+			} else {
+				retry()
+			}
+		case model.StateNotFound:
+			done()
+		default:
+			retry()
+		}
+	})
+}
+
+// isOutputAvailable reports whether reader can obtain the output of a committed answer.
+func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool {
+	ref := answer.Outcome.OutputRef
+	return ref.IsInline() || reader.hasBlob(ref) || reader.process != nil && reader.process.findBlobSource(ref, answer.Holders) != nil
+}
+
+// findUnreadyDevice describes a reachable device that is no member, or no voter in one of its groups, or returns "".
+func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
+	for _, p := range s.listReachableProcesses() {
+		if !p.isMember() || !isJoined(p) {
+			return p.device.name + " is not a member"
+		}
+	}
+	for index := range s.tuning.ShardCount {
+		shard := model.Shard(index)
+		for _, member := range s.latestView.GetGroup(shard).Members {
+			if p := s.findProcess(&member.Peer); isReachable(p) && !s.isVoter(p, shard) && !isExcused(shard) {
+				return fmt.Sprintf("%s is no voter in shard %d", p.device.name, shard)
+			}
+		}
+	}
+	return ""
+}
+
+func (s *simulation) isVoter(p *process, shard model.Shard) bool {
+	return p.core.GetCoverage(shard).GetPrefixEnd() >= s.latestView.GetGroup(shard).IntervalStart
+}
+
+// isReplicated reports whether every reachable member of job's group holds its outcome.
+func (s *simulation) isReplicated(job *trackedJob) bool {
+	for _, member := range s.latestView.GetGroup(job.key.GetShard()).Members {
+		if p := s.findProcess(&member.Peer); isReachable(p) {
+			if s.checkCoverage(p, job); !p.readRecord(job.key).IsDone() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// checkHistory judges what the clients sent and got back.
+func (s *simulation) checkHistory() *history.Report {
+	s.healAllPartitions()
+	for index := range s.history.Operations {
+		operation := &s.history.Operations[index]
+		operation.End = min(operation.End, s.now)
+	}
+	report := history.Check(&s.history, history.Options{MaxGroupSize: s.groupSize, AllowsBlockedJobs: s.statistics.StalledShardCount > 0})
+	for _, violation := range report.ListViolations() {
+		if violation.Rule != history.RuleNeverCommitted || !s.statistics.IsMajorityLost {
+			s.fail(string(violation.Rule), "job %s: %s", violation.JobID, violation.Message)
+		}
+	}
+	return report
+}

@@ -1,0 +1,226 @@
+// Package sim runs the production protocol core on simulated networks, disks,
+// clocks and executors, injects faults, and checks the promises.
+//
+// A run is a pure function of its Options: it uses one goroutine and one seeded
+// generator. A scenario is straight-line code that alternates between injecting
+// faults and advancing simulated time. docs/simulator.md describes the fault
+// model, the checks and the scenarios.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+)
+
+// maxEventsPerSlot bounds the events of one simulated second, per slot. A run
+// that exceeds it is in a livelock.
+const maxEventsPerSlot = 200_000
+
+// Options select a run. A zero field takes the scenario's default.
+type Options struct {
+	Scenario    string // a name from Scenarios; the default is "random"
+	Seed        uint64
+	DeviceCount int
+	GroupSize   int
+	Duration    time.Duration // of the load
+	JobRate     float64       // submissions per second
+	// TuningOverrides maps names of machine.Tuning fields to values.
+	TuningOverrides map[string]string
+	// IsEncoding passes every message through the wire codec instead of by pointer.
+	IsEncoding bool
+	// Trace receives one line for each event at or after TraceStart.
+	Trace      io.Writer
+	TraceStart time.Duration
+}
+
+// Failure is the first violation that a run found.
+type Failure struct {
+	Kind    string // a history.Rule, the name of a simulator invariant, or "panic"
+	Time    time.Duration
+	Message string
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("%s at %v: %s", f.Kind, f.Time, f.Message) }
+
+// IsSafetyViolation reports whether something wrong happened, as opposed to a stall or a panic.
+func (f *Failure) IsSafetyViolation() bool {
+	return !slices.Contains([]string{"panic", "livelock", "no-progress", "blocked-shard", string(history.RuleNeverCommitted), string(history.RuleLateCommit)}, f.Kind)
+}
+
+// Result describes a finished run.
+type Result struct {
+	Failure *Failure // nil if all checks passed
+	// TraceHash covers the time and kind of every event, and every answer.
+	TraceHash uint64
+	// History is nil if an invariant ended the run first.
+	History *history.Report
+	Statistics
+}
+
+type simulation struct {
+	options   Options
+	random    generator
+	queue     eventQueue
+	now       time.Duration
+	traceHash uint64
+	failure   *Failure
+	// The livelock check compares the event count with that at the start of each second.
+	secondStart           time.Duration
+	secondStartEventCount int64
+
+	// The environment, which a scenario sets before it starts the first device.
+	tuning                   machine.Tuning
+	groupSize                int
+	link                     linkProfile
+	executor                 executorProfile
+	syncTime                 time.Duration // mean
+	maxClockSkew             float64
+	blobGracePeriod          time.Duration // 0 disables collection
+	hasDiscovery             bool
+	addressChangeProbability float64 // at each process start
+
+	slots            []*slot
+	devicesByID      map[model.DeviceID][]*device // more than one after an undetected clone
+	devicesByAddress map[string]*device
+	linkFaults       []*linkFault
+	partitions       []*partition
+	encodeBuffer     []byte
+
+	viewCache   *placement.Cache
+	latestView  *placement.View
+	viewHashes  []model.Digest    // by epoch - 1
+	recentViews []*placement.View // up to latestView
+	// groupHistory holds the group of every interval of every shard, oldest first.
+	groupHistory [][]*placement.Group
+
+	jobs      []*trackedJob
+	jobsByKey map[model.JobKey]*trackedJob
+	history   history.History
+	// stableTime is the start of the period in which P4 applies, or never during an outage.
+	stableTime       time.Duration
+	hasFaultsStopped bool
+	statistics       Statistics
+	traffic          map[reflect.Type]*Traffic
+
+	// Optional hooks for faults that follow protocol events. They run inside a step.
+	onExecution func(worker *process, job *model.Job)
+	onSend      func(sentMessage)
+}
+
+// Run executes one simulation. An error means that options is invalid.
+func Run(options Options) (*Result, error) {
+	scenario, err := findScenario(options)
+	if err != nil {
+		return nil, err
+	}
+	return scenario.simulate(options), nil
+}
+
+func (scenario *Scenario) simulate(options Options) *Result {
+	s := &simulation{
+		options: scenario.applyDefaults(options), random: newGenerator(options.Seed), viewCache: placement.NewCache(),
+		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
+		jobsByKey: map[model.JobKey]*trackedJob{}, traffic: map[reflect.Type]*Traffic{},
+	}
+	s.useFieldEnvironment()
+	result := &Result{}
+	s.runGuarded(func() {
+		scenario.run(s)
+		result.History = s.checkHistory()
+	})
+	result.Failure, result.TraceHash, result.Statistics = s.failure, s.traceHash, s.finishStatistics()
+	return result
+}
+
+// runGuarded calls run and records a panic as a failure.
+func (s *simulation) runGuarded(run func()) {
+	defer func() {
+		if value := recover(); value != nil && value != any(s.failure) {
+			s.fail("panic", "%v\n%s", value, debug.Stack())
+		}
+	}()
+	run()
+}
+
+// fail records the first failure, which ends the run after the current event.
+func (s *simulation) fail(kind, format string, arguments ...any) {
+	if s.failure == nil {
+		s.failure = &Failure{Kind: kind, Time: s.now, Message: fmt.Sprintf(format, arguments...)}
+		s.tracef("FAILURE %v", s.failure)
+	}
+}
+
+func (s *simulation) schedule(delay time.Duration, action func()) {
+	s.queue.push(s.now+delay, event{kind: eventAction, action: action})
+}
+
+// scheduleRepeatedly calls action at the events of a Poisson process, for duration.
+func (s *simulation) scheduleRepeatedly(rate float64, duration time.Duration, action func()) {
+	endTime := s.now + duration
+	var scheduleNext, run func()
+	scheduleNext = func() {
+		if interval := s.random.drawInterval(rate); interval < endTime-s.now {
+			s.schedule(interval, run)
+		}
+	}
+	run = func() {
+		scheduleNext()
+		action()
+	}
+	if rate > 0 {
+		scheduleNext()
+	}
+}
+
+// runFor advances simulated time. After a failure it unwinds the scenario to runGuarded.
+func (s *simulation) runFor(duration time.Duration) {
+	endTime := s.now + duration
+	var e event
+	for s.failure == nil && s.queue.hasEventBy(endTime) {
+		s.now, e = s.queue.pop()
+		s.traceHash = mixHash(s.traceHash, uint64(s.now)<<3|uint64(e.kind))
+		if s.statistics.EventCount++; s.statistics.EventCount&0xffff == 0 {
+			s.checkLivelock()
+		}
+		switch {
+		case e.kind == eventAction:
+			e.action()
+		case e.receiver != nil:
+			s.receiveMessage(&e)
+		case !e.process.isStopped:
+			e.process.handleEvent(&e)
+		}
+	}
+	if s.failure != nil {
+		panic(s.failure)
+	}
+	s.now = endTime
+}
+
+func (s *simulation) checkLivelock() {
+	if s.now-s.secondStart > time.Second {
+		s.secondStart, s.secondStartEventCount = s.now, s.statistics.EventCount
+	} else if count := s.statistics.EventCount - s.secondStartEventCount; count > maxEventsPerSlot*int64(len(s.slots)) {
+		s.fail("livelock", "%d events in one simulated second", count)
+	}
+}
+
+// runUntil advances time until isSatisfied, and reports whether that happened within timeout.
+func (s *simulation) runUntil(timeout time.Duration, isSatisfied func() bool) bool {
+	const pollInterval = 250 * time.Millisecond
+	for deadline := s.now + timeout; !isSatisfied(); s.runFor(min(pollInterval, deadline-s.now)) {
+		if s.now >= deadline {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+)
+
+// The functions of this file decide whether destroyed or unreachable devices
+// make progress impossible. They restate V5, C2 and C3 from the simulator's own
+// knowledge of the devices, and never ask a core whether it is blocked.
+
+// findReachableProcess returns the reachable process of a device ID, or nil.
+func (s *simulation) findReachableProcess(id model.DeviceID) *process {
+	for _, d := range s.devicesByID[id] {
+		if isReachable(d.process) {
+			return d.process
+		}
+	}
+	return nil
+}
+
+func (s *simulation) listReachableProcesses() []*process {
+	var processes []*process
+	for _, d := range s.listDevices() {
+		if isReachable(d.process) {
+			processes = append(processes, d.process)
+		}
+	}
+	return processes
+}
+
+// getRestartedQuorumSize returns the votes that a view change needs if it counts restarted devices (V5).
+func getRestartedQuorumSize(view *placement.View) int {
+	return min(len(view.Members), view.GetMajoritySize()+max(1, len(view.Members)/20))
+}
+
+func (s *simulation) hasViewQuorum(view *placement.View) bool {
+	reachableCount, originalCount := 0, 0
+	for _, member := range view.Members {
+		if p := s.findReachableProcess(member.Device); p != nil {
+			reachableCount++
+			if p.peer.Incarnation == member.Incarnation {
+				originalCount++
+			}
+		}
+	}
+	return originalCount >= view.GetMajoritySize() || reachableCount >= getRestartedQuorumSize(view)
+}
+
+// isMajorityLost reports whether the reachable devices lack a quorum of the
+// newest view that they have installed, or of a later one that they must decide again.
+func (s *simulation) isMajorityLost() bool {
+	installedEpoch := model.Epoch(0)
+	for _, p := range s.listReachableProcesses() {
+		if isJoined(p) {
+			installedEpoch = max(installedEpoch, p.core.GetView().Epoch)
+		}
+	}
+	return installedEpoch == 0 || slices.ContainsFunc(s.recentViews, func(view *placement.View) bool {
+		return view.Epoch >= installedEpoch && !s.hasViewQuorum(view)
+	})
+}
+
+// isShardLost reports whether shard has a closed epoch that no reachable device
+// covers (C2), and of whose group too few copies are reachable (C3).
+func (s *simulation) isShardLost(shard model.Shard) bool {
+	var coverage model.EpochSet
+	for _, p := range s.listReachableProcesses() {
+		for _, covered := range p.core.GetCoverage(shard) {
+			coverage = coverage.Add(covered)
+		}
+	}
+	for _, missing := range coverage.FindMissing(model.EpochRange{From: 1, To: s.latestView.GetGroup(shard).IntervalStart}) {
+		for epoch := missing.From; epoch < missing.To; epoch++ {
+			if !s.canMergeMajority(shard, epoch) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// canMergeMajority reports whether C3 can be met for epoch. It is true whenever
+// the whole group is reachable, so that a dropped copy alone excuses nothing.
+func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool {
+	group, _ := s.findInterval(shard, epoch)
+	reachableCount, copyCount, originalCount := 0, 0, 0
+	for _, member := range group.Members {
+		p := s.findReachableProcess(member.Device)
+		if p == nil {
+			continue
+		}
+		if reachableCount++; p.readDropEpoch(shard) > epoch {
+			continue
+		}
+		if copyCount++; p.firstEpoch != 0 && p.firstEpoch <= epoch {
+			originalCount++
+		}
+	}
+	size := len(group.Members)
+	return reachableCount == size || originalCount > size/2 || copyCount >= min(size, size/2+2)
+}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/model"
+)
+
+// swarm is a run in which the seed picks everything. Most seeds disable most
+// kinds of fault, because a deep schedule needs a mesh that still makes progress.
+type swarm struct {
+	*simulation
+	// tick is the heartbeat interval, the unit of all fault timings.
+	tick           time.Duration
+	maxFaultLength time.Duration
+	maxSlotCount   int
+	faults         []func(*swarm)
+	triggers       []trigger
+	rolledBackID   model.DeviceID // zero until a device has run from an old disk
+}
+
+func runSwarm(s *simulation) {
+	w := &swarm{simulation: s}
+	deviceCount := w.drawEnvironment()
+	s.createMesh(deviceCount, drawChoice(s.random, 0, w.tick, 4*w.tick))
+	if s.random.drawChance(0.85) {
+		s.runUntil(20*w.tick, func() bool { return len(s.latestView.Members) == deviceCount })
+	}
+	duration := s.options.Duration
+	if duration == 0 {
+		duration = s.random.drawDuration(15*w.tick, 50*w.tick)
+	}
+	s.beginOutage()
+	w.startClients(duration)
+	w.startFaults(duration)
+	s.scheduleRepeatedly(2/w.tick.Seconds(), duration, func() { s.checkAllCoverage(s.jobs) })
+	s.runFor(duration)
+	s.stopFaults()
+	if s.random.drawChance(0.3) {
+		w.verifyWithoutMinority()
+	}
+	s.startStoppedDevices()
+	s.endOutage()
+	s.verifyProgress()
+	s.checkAllCoverage(s.jobs)
+	if s.statistics.IsMajorityLost {
+		s.history.Outages[len(s.history.Outages)-1].End = s.now
+	}
+}
+
+// verifyWithoutMinority demands progress while a minority of the latest view stays cut off or stopped.
+func (w *swarm) verifyWithoutMinority() {
+	s := w.simulation
+	budget := (len(s.latestView.Members) - 1) / 2
+	side := s.selectSlots(func(candidate *slot) bool {
+		if budget == 0 || candidate.device == nil || !s.random.drawChance(0.4) {
+			return false
+		}
+		budget--
+		return true
+	})
+	cut := s.startPartition(side, false, 10*history.CommitTimeout)
+	for _, d := range s.listDevices() {
+		if !side.matches(d.slot) {
+			s.startDevice(d)
+		}
+	}
+	s.verifyProgress()
+	s.healPartition(cut)
+}
+
+// drawEnvironment sets the tuning, network, disks and executors, and returns the number of devices.
+func (w *swarm) drawEnvironment() int {
+	s, random := w.simulation, w.random
+	s.groupSize = drawChoice(random, 3, 3, 3, 5, 5, 7)
+	deviceCount := drawChoice(random, 2+random.IntN(4), s.groupSize+random.IntN(4), s.groupSize+random.IntN(4), 2*s.groupSize+random.IntN(3), 5+random.IntN(21))
+	if s.options.DeviceCount != 0 {
+		deviceCount = s.options.DeviceCount
+	}
+	w.tick = drawChoice(random, 250*time.Millisecond, 500*time.Millisecond, time.Second)
+	w.maxFaultLength, w.maxSlotCount = w.tick*drawChoice[time.Duration](random, 2, 6, 6, 15), deviceCount+drawChoice(random, 2, 6, 12)
+	w.drawTuning()
+
+	roundTripTime := w.tick / drawChoice[time.Duration](random, 500, 50, 20)
+	s.link = linkProfile{
+		roundTripTime: roundTripTime, jitter: roundTripTime * drawChoice[time.Duration](random, 0, 1, 4, 8) / 4,
+		siteCount: drawChoice(random, 1, 1, 1, 3), siteRoundTripTime: w.tick / 12,
+		lossProbability:      drawChoice(random, 0, 0, 0.01, 0.03, 0.15),
+		duplicateProbability: drawChoice(random, 0, 0, 0.02, 0.2),
+		longDelayProbability: drawChoice(random, 0, 0, 0.01, 0.1), longDelay: w.tick * drawChoice[time.Duration](random, 1, 4, 12),
+		bitsPerSecond: drawChoice[int64](random, 0, 0, 0, 0, 0, 0, 20e6, 4e6),
+	}
+	s.options.IsEncoding = random.drawChance(0.1) || s.options.IsEncoding
+	s.executor = executorProfile{
+		workerCount: drawChoice(random, 1, 2, 4), maxRunTime: drawChoice(random, time.Millisecond, w.tick/10, w.tick),
+		longRunProbability: drawChoice(random, 0, 0, 0.1), failureProbability: drawChoice(random, 0, 0, 0.1),
+		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64),
+	}
+	if random.drawChance(0.1) {
+		s.executor.minRunTime, s.executor.maxRunTime, s.executor.longRunProbability = 1500*time.Millisecond, 2500*time.Millisecond, 0
+		s.executor.workerCount = 16
+	}
+	s.syncTime = w.tick / drawChoice[time.Duration](random, 2000, 100, 20, 8)
+	s.maxClockSkew = drawChoice(random, 0, 0.01, 0.2)
+	s.blobGracePeriod = drawChoice(random, 0, 2*time.Second, 30*time.Second)
+	s.hasDiscovery = random.drawChance(0.6)
+	if s.hasDiscovery {
+		s.addressChangeProbability = drawChoice(random, 0, 0, 0.3)
+	}
+	return deviceCount
+}
+
+func (w *swarm) drawTuning() {
+	tuning, random := &w.tuning, w.random
+	tuning.ShardCount = drawChoice(random, 1, 1, 2, 3, 8)
+	tuning.HeartbeatInterval = w.tick
+	tuning.EvictionTimeout = w.tick * drawChoice[time.Duration](random, 2, 3, 3, 6)
+	tuning.ViewInterval = w.tick / drawChoice[time.Duration](random, 1, 1, 4)
+	tuning.ViewHistoryLength = drawChoice(random, 2, 8, 256)
+	tuning.MaxFlatViewSize = drawChoice(random, 3, 6, 16)
+	tuning.BarrierInterval = w.tick / drawChoice[time.Duration](random, 100, 20, 5)
+	tuning.BarrierPollShare = drawChoice(random, 0.1, 0.6, 1)
+	tuning.LeaseDuration = w.tick * drawChoice[time.Duration](random, 1, 3, 3)
+	tuning.StragglerTimeouts = drawChoice(random, 0, 1, 2.2)
+	tuning.PromiseRetention = w.tick * drawChoice[time.Duration](random, 2, 30)
+	tuning.RequestTimeout = w.tick * drawChoice[time.Duration](random, 10, 20)
+	tuning.SaveDelay = drawChoice(random, 0, w.tick/20, w.tick)
+	tuning.RepairPageSize = drawChoice(random, 1, 512, 48<<10)
+	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)
+	tuning.HandoverDelay = w.tick * drawChoice[time.Duration](random, 1, 8) / 4
+	tuning.MaxFormerShards = drawChoice(random, 0, 0, 64)
+	tuning.HasSingleBallot, tuning.HasEarlyBarrier, tuning.HasCarriedBarrier = random.drawChance(0.6), random.drawChance(0.6), random.drawChance(0.6)
+}
+
+// startClients opens a new ID every few ticks. Several clients race different
+// inputs under it through random devices, members or not, and others read it.
+func (w *swarm) startClients(duration time.Duration) {
+	s, random := w.simulation, w.random
+	jobRate := drawChoice(random, 0.15, 0.4, 1) / w.tick.Seconds()
+	if s.options.JobRate != 0 {
+		jobRate = s.options.JobRate
+	}
+	maxRivalCount, readsPerJob := drawChoice(random, 1, 2, 4), drawChoice(random, 0.0, 2, 6)
+	raceLength := drawChoice(random, w.link.roundTripTime, w.tick, 8*w.tick)
+	blobProbability, retryProbability := drawChoice(random, 0, 0, 0.3), drawChoice(random, 0, 0.5, 0.8)
+	programs := []model.BlobRef{sharedProgram, {Digest: model.Digest{2}, Size: 4 << 10}}
+	s.scheduleRepeatedly(jobRate, duration, func() {
+		job := s.createJob()
+		for rank := range 1 + random.IntN(maxRivalCount) {
+			inputSize := drawChoice(random, 8, 8, 2000)
+			if random.drawChance(blobProbability) {
+				inputSize = 2 * model.MaxInlineSize
+			}
+			payload := s.createPayload(job, drawChoice(random, programs...), inputSize)
+			s.schedule(min(time.Duration(rank), 1)*random.drawDuration(0, raceLength), func() { w.sendRacingRequest(job, payload, retryProbability) })
+		}
+	})
+	s.scheduleRepeatedly(jobRate*readsPerJob, duration, func() {
+		if count := len(s.jobs); count > 0 {
+			w.sendRacingRequest(s.jobs[count-1-random.IntN(min(count, drawChoice(random, 1, 3, count)))], nil, retryProbability/2)
+		}
+	})
+}
+
+// sendRacingRequest sends one request, and with retryProbability follows it by a resubmission or a read.
+func (w *swarm) sendRacingRequest(job *trackedJob, payload *model.Job, retryProbability float64) {
+	p := w.drawProcess(isAnyProcess)
+	if p == nil || w.hasFaultsStopped {
+		return
+	}
+	w.sendRequest(p, job, payload, drawChoice(w.random, 0, 0, w.tick, 6*w.tick), func(model.Answer) {
+		if w.random.drawChance(retryProbability) {
+			w.schedule(w.random.drawDuration(0, drawChoice(w.random, 0, w.tick)), func() {
+				w.sendRacingRequest(job, drawChoice(w.random, payload, nil), retryProbability)
+			})
+		}
+	})
+}
