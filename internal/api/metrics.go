@@ -86,4 +86,8 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("bytes_received", "Mesh bytes received.", status.BytesReceived)
 	emitCounter("store_syncs", "Disk syncs of the record store.", status.StoreSyncs)
 	emitCounter("views_installed", "Views installed.", status.ViewsInstalled)
+	drops := prometheus.NewDesc("ceres_datagram_drops_total", "Mesh datagrams discarded, by cause.", []string{"cause"}, nil)
+	for cause, count := range status.DatagramDrops {
+		output <- prometheus.MustNewConstMetric(drops, prometheus.CounterValue, float64(count), cause)
+	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -31,14 +32,31 @@ func (a *programArgument) loadProgram() (client.Program, error) {
 }
 
 // readInput returns the content of path, which may be stdinPath or empty.
-func readInput(console *Console, path string, program client.Program) ([]byte, error) {
+func readInput(ctx context.Context, console *Console, path string, program client.Program) ([]byte, error) {
 	switch path {
 	case "":
 		return nil, nil
 	case stdinPath:
-		return readPayload(console.Stdin, "standard input", len(program.Module))
+		return readStdin(ctx, console, len(program.Module))
 	}
 	return readPayloadFile(path, len(program.Module))
+}
+
+// readStdin abandons the read, which a signal does not interrupt, when ctx ends.
+func readStdin(ctx context.Context, console *Console, usedSize int) ([]byte, error) {
+	var content []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		content, err = readPayload(console.Stdin, "standard input", usedSize)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return content, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func readPayloadFile(path string, usedSize int) ([]byte, error) {

@@ -27,7 +27,7 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	input, err := readInput(console, c.Input, program)
+	input, err := readInput(ctx, console, c.Input, program)
 	if err != nil {
 		return err
 	}

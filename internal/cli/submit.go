@@ -124,7 +124,7 @@ func (b *batch) submitItem(ctx context.Context, item batchItem) (*client.Job, er
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("not submitted: %w", context.Cause(ctx))
 	}
-	input, err := readInput(b.console, item.path, b.program)
+	input, err := readInput(ctx, b.console, item.path, b.program)
 	if err != nil {
 		return nil, err
 	}

@@ -88,17 +88,20 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 		return nil, err
 	}
 	for _, file := range files {
-		switch filepath.Ext(file.Name()) {
-		case jobSuffix:
-			err = o.loadEntry(file.Name())
-		case atomicfile.TemporarySuffix:
-			err = os.Remove(filepath.Join(directory, file.Name()))
+		if filepath.Ext(file.Name()) != jobSuffix {
+			continue
 		}
-		if err != nil {
+		if err := o.loadEntry(file.Name()); err != nil {
 			return nil, fmt.Errorf("load outbox: %w", err)
 		}
 	}
-	return o, nil
+	// A crash can leave a temporary file, or a program without its job file.
+	for _, file := range files {
+		if suffix := filepath.Ext(file.Name()); suffix == atomicfile.TemporarySuffix || (suffix == programSuffix && len(o.entries) == 0) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, file.Name())))
+		}
+	}
+	return o, err
 }
 
 func (o *Outbox) loadEntry(fileName string) error {
