@@ -83,8 +83,13 @@ func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done fu
 
 func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *device {
 	for index := range sources {
-		if source := p.simulation.findDestination(&sources[index]); source != nil && p.canFetchFrom(source, ref) {
-			return source
+		for _, peer := range [...]*model.Peer{&sources[index], p.learnedPeers[sources[index].Device]} {
+			if peer == nil {
+				continue
+			}
+			if source := p.simulation.findDestination(peer); source != nil && p.canFetchFrom(source, ref) {
+				return source
+			}
 		}
 	}
 	return nil

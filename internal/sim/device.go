@@ -74,7 +74,7 @@ func (s *simulation) assignAddress(d *device) {
 	delete(s.devicesByAddress, d.address)
 	port := 7400
 	if s.random.drawChance(s.addressChangeProbability) {
-		port += 1 + s.random.IntN(50000)
+		port, s.hasMovedDevice = port+1+s.random.IntN(50000), true
 	}
 	d.address = fmt.Sprintf("10.0.%d.%d:%d", d.slot.index>>8, d.slot.index&255, port)
 	s.devicesByAddress[d.address] = d
@@ -131,7 +131,7 @@ func (s *simulation) cloneDevice(original *device, isDetected bool) {
 		return
 	}
 	copied := &device{name: original.name + "'", id: original.id, key: original.key, slot: s.addSlot(), image: original.clone()}
-	copied.slot.device = copied
+	copied.slot.device, s.hasMovedDevice = copied, true
 	s.devicesByID[copied.id] = append(s.devicesByID[copied.id], copied)
 	s.startDevice(copied)
 }

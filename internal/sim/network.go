@@ -109,11 +109,29 @@ func (s *simulation) findDestination(to *model.Peer) *device {
 	return nil
 }
 
-func (p *process) Send(to *model.Peer, envelope wire.Envelope) {
-	s := p.simulation
-	if to.Device == p.peer.Device {
-		s.fail("send-to-self", "%s sends %T to its own device ID", p.device.name, envelope.Message)
+// learnAddress models the transport's sessions, which follow the source address of a device's newest process.
+func (p *process) learnAddress(peer *model.Peer) {
+	if p.simulation.hasMovedDevice {
+		if p.learnedPeers == nil {
+			p.learnedPeers = map[model.DeviceID]*model.Peer{}
+		}
+		p.learnedPeers[peer.Device] = peer
 	}
+}
+
+// Send transmits to the address of to and, if that differs, to the one from which its device was last heard.
+func (p *process) Send(to *model.Peer, envelope wire.Envelope) {
+	if to.Device == p.peer.Device {
+		p.simulation.fail("send-to-self", "%s sends %T to its own device ID", p.device.name, envelope.Message)
+	}
+	p.transmit(to, envelope)
+	if learned := p.learnedPeers[to.Device]; learned != nil && learned.Address != to.Address {
+		p.transmit(learned, envelope)
+	}
+}
+
+func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
+	s := p.simulation
 	receiver, sender := s.findDestination(to), p.device.slot
 	class := s.observeMessage(p, receiver, envelope.Message)
 	size, datagramCount := 0, 1
@@ -124,8 +142,12 @@ func (p *process) Send(to *model.Peer, envelope wire.Envelope) {
 	}
 	s.countMessage(reflect.TypeOf(envelope.Message), size)
 	departureTime, hasRoom := s.reserveEgress(sender, size, wire.IsBulk(envelope.Message))
-	if receiver == nil || receiver == p.device || !hasRoom {
-		s.traceLoss(p, to, envelope, "no receiver or full link")
+	if !hasRoom {
+		s.traceLoss(p, to, envelope, "full link")
+		return
+	}
+	if receiver == nil || receiver.id == p.device.id {
+		s.traceLoss(p, to, envelope, "wrong address")
 		return
 	}
 	if fault := s.findLinkFault(sender, receiver.slot, class); fault != nil {
@@ -242,5 +264,6 @@ func (s *simulation) deliverMessage(e *event) {
 	if s.options.Trace != nil {
 		s.tracef("%s <- %s e%d %s", e.receiver.name, s.getDeviceName(e.sender.Device), e.envelope.Epoch, s.formatValue(e.envelope.Message))
 	}
+	e.receiver.process.learnAddress(e.sender)
 	e.receiver.process.core.HandleEnvelope(e.sender, e.envelope)
 }

@@ -23,12 +23,13 @@ const (
 // process is one run of a device. It is the machine.Host and machine.Storage of its core.
 type process struct {
 	*disk
-	simulation *simulation
-	device     *device
-	core       *core.Core
-	peer       *model.Peer // the sender of its messages
-	isStopped  bool
-	firstEpoch model.Epoch // of the first view that lists this process, or 0
+	simulation   *simulation
+	device       *device
+	core         *core.Core
+	peer         *model.Peer // the sender of its messages
+	learnedPeers map[model.DeviceID]*model.Peer
+	isStopped    bool
+	firstEpoch   model.Epoch // of the first view that lists this process, or 0
 
 	// Now is clockOffset plus the simulated time since clockStart, scaled by clockRate.
 	clockStart, clockOffset time.Duration
@@ -101,7 +102,7 @@ func (p *process) discoverPeer() {
 	if isJoined(p) && !s.hasDiscovery {
 		return
 	}
-	if !p.isMember() || !isJoined(p) {
+	if !p.isMember() || !isJoined(p) || s.hasMovedDevice && !p.core.GetStatus().HasMajority {
 		isAudible := func(other *process) bool { return other != p && s.isConnected(other.device.slot, p.device.slot) }
 		if other := s.drawProcess(isAudible); other != nil {
 			p.core.AddContact(*other.peer)

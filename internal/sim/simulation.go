@@ -91,6 +91,7 @@ type simulation struct {
 	slots            []*slot
 	devicesByID      map[model.DeviceID][]*device // more than one after an undetected clone
 	devicesByAddress map[string]*device
+	hasMovedDevice   bool // some device ID has had two addresses
 	linkFaults       []*linkFault
 	partitions       []*partition
 	encodeBuffer     []byte
