@@ -20,6 +20,7 @@ import (
 	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/sandbox"
 	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/timer"
 	"cepheid.example/ceres/internal/transport"
 	"cepheid.example/ceres/internal/wire"
 )
@@ -60,7 +61,7 @@ type driver struct {
 	// The remaining fields belong to the batch that is running.
 	core    *core.Core
 	storage *store.Store
-	timer   *time.Timer
+	timer   *timer.Timer
 	// timerDeadline is what timer is set to, or noDeadline.
 	timerDeadline time.Duration
 	// sendBuffer is the encoding of sentEnvelope, which usually goes to a whole group.
@@ -100,12 +101,15 @@ func (n *Node) startDriver(isCloned bool) (err error) {
 	if err := d.openTransport(self.Incarnation); err != nil {
 		return err
 	}
+	if err := d.openTimer(); err != nil {
+		return err
+	}
 	self.Address = d.address
 	config := core.Config{
 		Self: self, Contacts: d.listContacts(), Tuning: machine.DefaultTuning(), Logger: n.logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
-	// Nothing else posts yet, so this step runs before post returns.
+	// Nothing else posts before the first step has ended, so it runs before post returns.
 	d.loop.post(func() {
 		var err error
 		if d.core, err = core.New(config, host{d}, d.storage); err != nil {
@@ -212,9 +216,6 @@ func (d *driver) listContacts() (contacts []model.Peer) {
 // close releases everything, after d.context has ended.
 func (d *driver) close() (err error) {
 	d.loop.stop()
-	if d.timer != nil {
-		d.timer.Stop()
-	}
 	d.goroutines.Wait()
 	for _, closeResource := range slices.Backward(d.closers) {
 		err = errors.Join(err, closeResource())

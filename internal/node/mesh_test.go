@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/sandbox"
@@ -23,7 +25,11 @@ var sharedCompileCache string
 
 func TestMain(m *testing.M) {
 	sandbox.RunExecutorIfRequested()
-	var err error
+	// The tests mostly wait for protocol timers, so many fit on few cores. The command line overrides this.
+	err := flag.Set("test.parallel", "16")
+	if err != nil {
+		panic(err)
+	}
 	if sharedCompileCache, err = os.MkdirTemp("", "ceres-compiled-"); err != nil {
 		panic(err)
 	}
@@ -284,4 +290,21 @@ func TestDropFilterIsolatesADevice(t *testing.T) {
 	mesh.nodes = all
 	mesh.waitUntilReady()
 	mesh.checkOutcomes(outcomes)
+}
+
+func TestRevokedDeviceIsRemoved(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 4)
+	revoked := mesh.nodes[3]
+	key := revoked.driver.Load().device.Key
+	requireNoError(t, mesh.nodes[1].Amend(t.Context(), membership.Amendment{Revoked: []model.PublicKey{key}}))
+	mesh.nodes = mesh.nodes[:3]
+	mesh.waitUntilReady()
+	if policy := mesh.nodes[0].GetView().Policy; !slices.Contains(policy.RevokedKeys, key) {
+		t.Errorf("policy is %+v; expected the revoked key", policy)
+	}
+	commitJobs(t, mesh.nodes[0], "job", 1)
+	if answer, err := revoked.Get(t.Context(), "job0", 0); err != nil || answer.State != model.StateUnavailable {
+		t.Errorf("the revoked device answered %+v, %v", answer, err)
+	}
 }

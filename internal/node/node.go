@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/store"
 	"cepheid.example/ceres/internal/transport"
 )
@@ -80,6 +81,14 @@ func (n *Node) Leave(ctx context.Context) error {
 	d := n.driver.Load()
 	_, err := call(ctx, d, func(done func(struct{})) { d.core.Leave(func() { done(struct{}{}) }) })
 	return err
+}
+
+// Amend changes the admission policy or recovers the mesh, and returns once a
+// view contains the change. The caller checks the operator's authority.
+func (n *Node) Amend(ctx context.Context, amendment membership.Amendment) error {
+	d := n.driver.Load()
+	amendErr, err := call(ctx, d, func(done func(error)) { d.core.Amend(amendment, done) })
+	return cmp.Or(err, amendErr)
 }
 
 // Done is closed when the device has stopped, after Close or a fatal error.

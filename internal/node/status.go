@@ -93,6 +93,7 @@ type View struct {
 	Epoch     model.Epoch
 	GroupSize int
 	Members   []*model.Member // sorted by device ID; immutable
+	Policy    model.Policy
 }
 
 // GetView returns the installed view, whose epoch is 0 before the first one.
@@ -101,7 +102,7 @@ func (n *Node) GetView() View {
 	if view == nil {
 		return View{}
 	}
-	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members}
+	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy}
 }
 
 // SetAcceptingJobs sets whether this device runs jobs.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"cepheid.example/ceres/internal/timer"
 	"cepheid.example/ceres/internal/transport"
 	"cepheid.example/ceres/internal/wire"
 )
@@ -56,18 +57,20 @@ func (d *driver) runSteps(events []event) (err error) {
 
 func (d *driver) getTime() time.Duration { return time.Since(d.node.startTime) }
 
+func (d *driver) openTimer() (err error) {
+	markExpired := func() { d.timerDeadline = noDeadline }
+	if d.timer, err = timer.New(func() { d.loop.post(markExpired) }); err == nil {
+		d.closers = append(d.closers, d.timer.Close)
+	}
+	return err
+}
+
 // setTimer also postpones the timer: a reset costs far less than a needless wake-up.
 func (d *driver) setTimer(deadline, now time.Duration) {
-	if deadline == d.timerDeadline {
-		return
-	}
-	d.timerDeadline = deadline
-	if d.timer != nil {
+	if deadline != d.timerDeadline {
+		d.timerDeadline = deadline
 		d.timer.Reset(deadline - now)
-		return
 	}
-	markExpired := func() { d.timerDeadline = noDeadline }
-	d.timer = time.AfterFunc(deadline-now, func() { d.loop.post(markExpired) })
 }
 
 // handleMessages decodes on the receive goroutine, in parallel with a running batch.
