@@ -33,6 +33,7 @@ func buildCeresArguments(benchmark benchmarkCase, dataDirectory string) []string
 	addFlag("nodes", nodeCount)
 	addFlag("input-size", inputSize)
 	addFlag("data-dir", dataDirectory)
+	addFlag("timeout", jobTimeout)
 	addFlag("warmup", benchmark.Warmup)
 	addFlag("duration", benchmark.Duration)
 	if benchmark.Rate > 0 {

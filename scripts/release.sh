@@ -27,7 +27,7 @@ print_third_party_licenses() {
 		go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/ceres | sort -u
 	} | while read -r module directory; do
 		printf '\n======== %s ========\n\n' "$module"
-		find "$directory/" -maxdepth 1 -type f -regextype egrep -iregex '.*/(licen[cs]e|copying|notice)[^/]*' -print0 |
+		find "$directory/" -maxdepth 1 -type f -regextype egrep -iregex '.*/((un)?licen[cs]e|copying|notice)[^/]*' -print0 |
 			sort -z | xargs -0 -r cat
 	done
 }
