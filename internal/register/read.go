@@ -90,7 +90,7 @@ func (d *Read) handleReply(from *model.Peer, reply *wire.ReadReply) {
 	}
 	switch {
 	case !d.group.IsMajority(d.group.GetFullMask() &^ d.blocked):
-		if !d.hasDone && (d.replied == d.group.GetFullMask() || d.retryCount > 0) && len(reply.AwaitedDevices) > 0 {
+		if (d.replied == d.group.GetFullMask() || d.retryCount > 0) && len(reply.AwaitedDevices) > 0 {
 			// Every member has had its chance to answer with a committed record.
 			d.finish(model.Answer{Cause: model.CauseShardBlocked, AwaitedDevices: reply.AwaitedDevices})
 		}
