@@ -107,21 +107,22 @@ func (j *joiner) poll() {
 			j.leader.addJoin(join)
 		}
 	}
+	fanOut := pollFanOut
 	if j.responsive != nil {
 		env.Send(j.responsive, message)
-		j.responsive = nil
+		// The responsive peer may itself be outside the mesh and poll only this device, so keep looking.
+		j.responsive, fanOut = nil, 1
 		if leader := j.leader.knownLeader; leader != nil {
 			env.Send(&leader.Peer, message)
 		}
-		return
 	}
-	for _, index := range env.Random.Perm(len(j.contacts))[:min(pollFanOut, len(j.contacts))] {
+	for _, index := range env.Random.Perm(len(j.contacts))[:min(fanOut, len(j.contacts))] {
 		contact := j.contacts[index]
 		env.Send(&contact, message)
 	}
 	if env.View != nil {
 		first := env.Random.IntN(len(env.View.Members))
-		for rank := range min(pollFanOut, len(env.View.Members)) {
+		for rank := range min(fanOut, len(env.View.Members)) {
 			if member := env.View.GetMemberByRank(first + rank); member.Device != env.Self.Device {
 				env.Send(&member.Peer, message)
 			}
