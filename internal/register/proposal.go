@@ -207,6 +207,8 @@ func (p *Proposal) chooseValue() {
 			p.writeDone(p.highest.Outcome)
 			return
 		}
+		// The driver switches to this job, so a later ballot that finds no record must not return to the first.
+		p.submitted = p.job
 	}
 	p.driver.OnLease(p.job)
 }
