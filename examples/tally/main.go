@@ -15,9 +15,9 @@ import (
 	"io"
 	"maps"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
-	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -36,6 +36,8 @@ type group struct {
 }
 
 func main() {
+	// Garbage may not double the heap, or the largest sheet comes near a job's memory limit.
+	debug.SetGCPercent(50)
 	if err := tallySupplies(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "tally:", err)
 		os.Exit(1)
@@ -73,23 +75,28 @@ func tallySupplies(input io.Reader, output io.Writer) error {
 
 func addToGroup(groups map[groupName]*group, name groupName, values quantities) error {
 	key := groupName{foldText(name.site), foldText(name.item), foldText(name.unit)}
-	if groups[key] == nil {
+	target := groups[key]
+	if target == nil {
 		if len(groups) == maxGroupCount {
 			return fmt.Errorf("more than %d combinations of site, item and unit; split the file", maxGroupCount)
 		}
 		// A cell is a substring of its row, which must not stay in memory.
-		groups[key.clone()] = &group{name: name.clone()}
+		target = &group{name: name.clone()}
+		groups[key.clone()] = target
 	}
-	return groups[key].totals.add(values)
+	return target.totals.add(values)
 }
 
 func (n groupName) clone() groupName {
 	return groupName{strings.Clone(n.site), strings.Clone(n.item), strings.Clone(n.unit)}
 }
 
-// foldText maps the spellings that differ in letter case or accent encoding to one.
+// foldText maps the spellings that differ in letter case, Unicode form or final punctuation to one.
 func foldText(text string) string {
-	return strings.Map(func(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }, norm.NFC.String(text))
+	if !isPlainText(text) {
+		text = strings.ToUpper(norm.NFKC.String(text))
+	}
+	return strings.ToLower(strings.TrimRight(text, ".:"))
 }
 
 func writeTotals(output io.Writer, groups map[groupName]*group, mark decimalMark) error {

@@ -55,7 +55,7 @@ func (p *quantityParser) parseQuantity(text string, rowNumber int) (quantities, 
 	var evidence *cellReference
 	switch {
 	case !isPointValid && !isCommaValid:
-		return quantities{}, fmt.Errorf("the quantity %q is not a number with at most %d digits before the decimal mark; units go in the column \"unit\"", text, integerDigits)
+		return quantities{}, fmt.Errorf("the quantity %q is not an exact number of at most %d digits; a unit goes in the column \"unit\"", text, integerDigits)
 	case !isPointValid:
 		evidence = &p.counterexamples[decimalPoint]
 	case !isCommaValid:
@@ -87,10 +87,38 @@ func (p *quantityParser) getDecimalMark() (decimalMark, error) {
 
 // parseDecimal parses a signed number and rounds it to fractionDigits places.
 func parseDecimal(text, mark, groupSeparator string) (value int64, isValid bool) {
+	if integer, fraction, _ := strings.Cut(text, mark); areDigits(integer) && areDigits(fraction) {
+		return parseDigits(integer, fraction) // the usual case, several times faster
+	}
 	text, sign := cutSign(text)
-	integer, fraction, _ := strings.Cut(text, mark)
+	mantissa, exponentText, hasExponent := strings.Cut(strings.ToUpper(text), "E")
+	integer, fraction, _ := strings.Cut(mantissa, mark)
+	if hasExponent {
+		// A spreadsheet shows 123456 as 1.23E+05, so all integer digits must be present.
+		exponent, err := strconv.Atoi(exponentText)
+		if err != nil || integer == "" || exponent > len(fraction) || exponent < -maxCellSize {
+			return 0, false
+		}
+		digits := strings.Repeat("0", max(0, -exponent)) + integer + fraction
+		pointIndex := len(integer) + max(0, exponent)
+		integer, fraction = digits[:pointIndex], digits[pointIndex:]
+	}
 	integer = removeGrouping(integer, groupSeparator)
-	if integer+fraction == "" || len(integer) > integerDigits || strings.Trim(integer+fraction, "0123456789") != "" {
+	value, isValid = parseDigits(integer, fraction)
+	return sign * value, isValid
+}
+
+func areDigits(text string) bool {
+	for index := range len(text) {
+		if text[index] < '0' || text[index] > '9' {
+			return false
+		}
+	}
+	return true
+}
+
+func parseDigits(integer, fraction string) (value int64, isValid bool) {
+	if len(integer)+len(fraction) == 0 || len(integer) > integerDigits || !areDigits(integer) || !areDigits(fraction) {
 		return 0, false
 	}
 	for _, digit := range integer {
@@ -104,11 +132,11 @@ func parseDecimal(text, mark, groupSeparator string) (value int64, isValid bool)
 	if len(fraction) > fractionDigits && fraction[fractionDigits] >= '5' {
 		value++
 	}
-	return sign * value, true
+	return value, true
 }
 
 func cutSign(text string) (magnitude string, sign int64) {
-	for _, minus := range [...]struct{ prefix, suffix string }{{"-", ""}, {"\u2212", ""}, {"(", ")"}} {
+	for _, minus := range [...]struct{ prefix, suffix string }{{"-", ""}, {"\u2212", ""}, {"", "-"}, {"(", ")"}} {
 		if strings.HasPrefix(text, minus.prefix) && strings.HasSuffix(text, minus.suffix) {
 			return text[len(minus.prefix) : len(text)-len(minus.suffix)], -1
 		}
@@ -119,6 +147,9 @@ func cutSign(text string) (magnitude string, sign int64) {
 // removeGrouping removes the separators of 1,234,567 or the Indian 12,34,567.
 // It returns any other text unchanged.
 func removeGrouping(integer, groupSeparator string) string {
+	if len(integer) < len("1,000") || !areDigits(integer[len(integer)-3:]) {
+		return integer
+	}
 	for _, separator := range [...]string{groupSeparator, " ", "'", "\u2019"} {
 		if !strings.Contains(integer, separator) {
 			continue

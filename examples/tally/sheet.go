@@ -130,7 +130,7 @@ func (s *sheet) readRow() (supplyRow, error) {
 		}
 		row := supplyRow{name: groupName{fields[columnSite], fields[columnItem], fields[columnUnit]}, quantity: fields[columnQuantity]}
 		row.number, _ = s.reader.FieldPos(0)
-		if areBlank(cells) || s.isRepeatedHeader(row) || isSummary(row.name) {
+		if areBlank(cells) || s.isRepeatedHeader(row) || isSummary(row.name, cells) {
 			continue
 		}
 		if err := s.checkRow(cells, fields); err != nil {
@@ -145,8 +145,12 @@ func (s *sheet) isRepeatedHeader(row supplyRow) bool {
 }
 
 // isSummary reports whether a row is the sheet's own total, which would count its rows twice.
-func isSummary(name groupName) bool {
-	return (name.site == "" || name.item == "") && slices.Contains(summaryLabels, strings.TrimSuffix(foldText(name.site+name.item), ":"))
+func isSummary(name groupName, cells []string) bool {
+	isLabel := func(cell string) bool { return slices.Contains(summaryLabels, foldText(cleanCell(cell))) }
+	if name.site == "" && name.item == "" {
+		return slices.ContainsFunc(cells, isLabel)
+	}
+	return (name.site == "" || name.item == "") && isLabel(name.site+name.item)
 }
 
 func (s *sheet) checkRow(cells []string, fields [columnCount]string) error {
@@ -182,9 +186,25 @@ func areBlank(cells []string) bool {
 
 // cleanCell trims a cell and replaces each run of whitespace or invisible characters with one space.
 func cleanCell(cell string) string {
+	if isPlainText(cell) {
+		return cell
+	}
 	return strings.Join(strings.FieldsFunc(cell, func(r rune) bool {
 		return unicode.IsSpace(r) || unicode.IsControl(r) || r == '\ufeff' || r == '\u200b'
 	}), " ")
+}
+
+// isPlainText reports whether text is printable ASCII words with one space between them.
+func isPlainText(text string) bool {
+	previous := byte(' ')
+	for index := range len(text) {
+		current := text[index]
+		if current < ' ' || current > '~' || current == ' ' && previous == ' ' {
+			return false
+		}
+		previous = current
+	}
+	return previous != ' ' || text == ""
 }
 
 // newlineReader turns CRLF and CR into LF; encoding/csv does not accept a lone CR.

@@ -30,6 +30,8 @@ type Program struct {
 func List() []Program {
 	return []Program{
 		{"tally", "Supply totals per site and item, from CSV", "sample.csv"},
+		{"route", "Shortest passable route on a GeoJSON road network", "sample.geojson"},
+		{"triage", "Heuristic water and blur scores and the position of a JPEG photo", "sample.jpg"},
 		{"checksum", "FNV-1a hash of the input, for load tests", "sample.txt"},
 		{"spin", "A chosen amount of computation, for load tests", "sample.txt"},
 	}

@@ -1,0 +1,93 @@
+// Package guesttest runs the embedded build of an example in the real sandbox.
+// A test that fails only here means that the build is stale: run
+// go generate ./internal/programs.
+package guesttest
+
+import (
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/sandbox"
+)
+
+var (
+	pool     *sandbox.Pool
+	template sandbox.Request
+)
+
+// RunTests is the body of TestMain for the built-in guest name.
+func RunTests(m *testing.M, name string) {
+	sandbox.RunExecutorIfRequested()
+	module, err := programs.Load(name)
+	exitOnError(err)
+	directory, err := os.MkdirTemp("", "guesttest")
+	exitOnError(err)
+	defer os.RemoveAll(directory)
+	template = sandbox.Request{Program: model.MakeBlobRef(module), ProgramPath: filepath.Join(directory, name+".wasm")}
+	exitOnError(os.WriteFile(template.ProgramPath, module, 0o600))
+	pool, err = sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: directory})
+	exitOnError(err)
+	defer pool.Close()
+	m.Run()
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// RunJob returns the result for input, with Output set whatever its size. It
+// fails the test if the job is too large to submit or exceeds a limit.
+func RunJob(tb testing.TB, input []byte) sandbox.Result {
+	tb.Helper()
+	if size := len(input) + int(template.Program.Size); size > model.MaxPayloadSize {
+		tb.Fatalf("program and input have %d bytes; the limit is %d", size, model.MaxPayloadSize)
+	}
+	request := template
+	request.Input = input
+	result, err := pool.Run(tb.Context(), request)
+	if err == nil && result.OutputPath != "" {
+		result.Output, err = os.ReadFile(result.OutputPath)
+	}
+	if err != nil || result.Limit != model.LimitNone {
+		tb.Fatalf("job has error %v, limit %q, stderr %.300q", err, result.Limit, result.Stderr)
+	}
+	if len(input) > 1<<20 {
+		tb.Logf("%d bytes of input: %v of CPU time, %d KiB of memory", len(input), result.CPUTime, result.PeakMemory>>10)
+	}
+	return result
+}
+
+// RequireOutput returns the output of a job that must succeed.
+func RequireOutput(tb testing.TB, input []byte) []byte {
+	tb.Helper()
+	result := RunJob(tb, input)
+	if result.ExitCode != 0 {
+		tb.Fatalf("input %.200q gave exit code %d: %.500s", input, result.ExitCode, result.Stderr)
+	}
+	return result.Output
+}
+
+// ExpectFailure checks that a job has no output, exitCode, and message in its stderr.
+func ExpectFailure(tb testing.TB, input []byte, exitCode uint32, message string) {
+	tb.Helper()
+	if result := RunJob(tb, input); result.ExitCode != exitCode || len(result.Output) > 0 || !strings.Contains(string(result.Stderr), message) {
+		tb.Errorf("input %.200q gave exit code %d, output %.200q, stderr %.300q; expected %d and %q", input, result.ExitCode, result.Output, result.Stderr, exitCode, message)
+	}
+}
+
+// LoadSample returns the embedded sample input of the built-in guest name.
+func LoadSample(tb testing.TB, name string) []byte {
+	tb.Helper()
+	sample, err := programs.LoadSample(name)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return sample
+}
