@@ -50,7 +50,7 @@ type Tuning struct {
 	// MaxFormerShards is how many shards a device keeps after a handover, in case it re-enters their groups.
 	MaxFormerShards int
 
-	// The faster paths. Each is off until it has been measured against this baseline.
+	// The faster paths.
 	HasSingleBallot   bool
 	HasEarlyBarrier   bool
 	HasCarriedBarrier bool
@@ -76,5 +76,8 @@ func DefaultTuning() Tuning {
 		RepairKeyCount:    1024,
 		HandoverDelay:     2 * time.Second,
 		MaxFormerShards:   64,
+		HasSingleBallot:   true,
+		HasEarlyBarrier:   true,
+		HasCarriedBarrier: true,
 	}
 }
