@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,7 +58,7 @@ type driver struct {
 	// receivedEvents belongs to the transport's receive goroutine.
 	receivedEvents []event
 
-	loop eventLoop
+	loop *eventLoop
 	// The remaining fields belong to the batch that is running.
 	core    *core.Core
 	storage *store.Store
@@ -79,7 +80,7 @@ type driver struct {
 func (n *Node) startDriver(isCloned bool) (err error) {
 	d := &driver{node: n, blobAdded: newSignal(), diskPressure: newSignal(), timerDeadline: noDeadline}
 	d.context, d.cancel = context.WithCancelCause(n.context)
-	d.loop.runBatch = d.runBatch
+	d.loop = startEventLoop(d.runBatch, runtime.GOMAXPROCS(0) > 1)
 	defer func() {
 		if err != nil {
 			d.cancel(err)
@@ -109,15 +110,15 @@ func (n *Node) startDriver(isCloned bool) (err error) {
 		Self: self, Contacts: d.listContacts(), Tuning: machine.DefaultTuning(), Logger: n.logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
-	// Nothing else posts before the first step has ended, so it runs before post returns.
-	d.loop.post(func() {
+	// Nothing else posts before the core exists.
+	if _, err := call(context.Background(), d, func(done func(struct{})) {
 		var err error
 		if d.core, err = core.New(config, host{d}, d.storage); err != nil {
 			panic(startError{err})
 		}
 		d.core.SetAcceptingJobs(!n.isRejectingJobs.Load())
-	})
-	if d.context.Err() != nil && n.context.Err() == nil {
+		done(struct{}{})
+	}); err != nil && n.context.Err() == nil {
 		return context.Cause(d.context)
 	}
 	d.transport.SetHandler(transport.Control, d.handleMessages)

@@ -24,22 +24,37 @@ type event struct {
 	envelope wire.Envelope
 }
 
-// eventLoop runs batches of events one at a time, without a goroutine of its
-// own. A goroutine that posts to an idle loop runs the batch itself, so a
-// lightly loaded device has no hand-off. Events that arrive meanwhile are left
-// to a new goroutine, so a busy device batches and no poster is held up.
-// journal/event-loop.md compares the alternatives.
+// eventLoop runs batches of events one at a time. A goroutine that posts to an
+// idle loop may run the batch itself, which saves the wake-up of another thread.
+// Events that arrive meanwhile are left to the loop's own goroutine, so a busy
+// device batches and no poster is held up. journal/event-loop.md has the figures.
 type eventLoop struct {
 	// runBatch returns false to stop the loop.
 	runBatch func(events []event) bool
+	// runsInline is false with a single thread, where a hand-off wakes nobody and makes batches larger.
+	runsInline bool
+	wakeups    signal
 
 	mutex      sync.Mutex
 	queue      []event
 	spareQueue []event
 	queuedSize int
-	isRunning  bool
+	isRunning  bool // some goroutine has the duty to run the queue
 	isStopped  bool
 	idleSignal chan struct{} // closed when a batch ends after stop
+}
+
+func startEventLoop(runBatch func(events []event) bool, runsInline bool) *eventLoop {
+	l := &eventLoop{runBatch: runBatch, runsInline: runsInline, wakeups: newSignal()}
+	go func() {
+		for range l.wakeups {
+			for hasMore := true; hasMore; {
+				l.mutex.Lock()
+				hasMore = l.runQueueAndUnlock()
+			}
+		}
+	}()
+	return l
 }
 
 // post queues a function regardless of the queue's bounds.
@@ -68,19 +83,22 @@ func (l *eventLoop) enqueueAndUnlock(events ...event) {
 	l.queue = append(l.queue, events...)
 	wasRunning := l.isRunning
 	l.isRunning = true
-	l.mutex.Unlock()
-	if !wasRunning && l.runQueue() {
-		go func() {
-			for hasMore := true; hasMore; {
-				hasMore = l.runQueue()
-			}
-		}()
+	if wasRunning || !l.runsInline {
+		l.mutex.Unlock()
+		if !wasRunning {
+			l.wakeups.notify()
+		}
+		return
+	}
+	// The mutex stays locked, so the poster runs its own events only. The store's
+	// commit goroutine relies on that: a later batch might wait for it.
+	if l.runQueueAndUnlock() {
+		l.wakeups.notify()
 	}
 }
 
-// runQueue runs the queued events. If more have arrived, the caller must call it again.
-func (l *eventLoop) runQueue() (hasMore bool) {
-	l.mutex.Lock()
+// runQueueAndUnlock runs the queued events. If more have arrived, the caller must have it called again.
+func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 	events, isHealthy := l.queue, !l.isStopped
 	l.queue, l.queuedSize = l.spareQueue, 0
 	l.mutex.Unlock()
@@ -110,4 +128,5 @@ func (l *eventLoop) stop() {
 	if wasRunning {
 		<-l.idleSignal
 	}
+	close(l.wakeups)
 }

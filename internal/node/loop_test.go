@@ -13,8 +13,12 @@ func runFunctions(events []event) bool {
 }
 
 func TestLoopRunsEveryEventOnceInOrder(t *testing.T) {
+	checkEventOrder(t, startEventLoop(runFunctions, true))
+	checkEventOrder(t, startEventLoop(runFunctions, false))
+}
+
+func checkEventOrder(t *testing.T, loop *eventLoop) {
 	const posterCount, eventCount = 8, 5000
-	loop := &eventLoop{runBatch: runFunctions}
 	var nextIndexes [posterCount]int // unsynchronized, for the race detector
 	var pending sync.WaitGroup
 	pending.Add(posterCount * eventCount)
@@ -41,7 +45,7 @@ func TestFullLoopRefusesRequestsButNotCompletions(t *testing.T) {
 		"count": {0, maxQueuedEvents},
 		"size":  {maxQueuedSize / 4, 4},
 	} {
-		loop := &eventLoop{runBatch: runFunctions}
+		loop := startEventLoop(runFunctions, true)
 		acceptedCount, completed := 0, make(chan struct{})
 		loop.post(func() {
 			for loop.tryPost(test.eventSize, event{run: func() {}}) {
@@ -50,6 +54,7 @@ func TestFullLoopRefusesRequestsButNotCompletions(t *testing.T) {
 			loop.post(func() { close(completed) })
 		})
 		<-completed
+		loop.stop()
 		if acceptedCount != test.expectedCount {
 			t.Errorf("%s: accepted %d events; expected %d", name, acceptedCount, test.expectedCount)
 		}
