@@ -30,6 +30,9 @@ const (
 	// A window is paced over the round trip divided by the gain.
 	startupPacingGain = 2.0
 	pacingGain        = 1.25
+	// After yieldRounds crowded rounds an upload yields, at most once per yieldInterval.
+	yieldRounds   = 2
+	yieldInterval = time.Second
 	// baseDelayLifetime bounds how long a route change is mistaken for a queue.
 	baseDelayLifetime = 10 * time.Second
 
@@ -89,10 +92,12 @@ type delayController struct {
 	hasLeftStartup    bool
 	delayedChunkCount int // consecutive chunks above startupQueueDelay
 
-	baseDelay       minimumFilter
-	roundMinDelay   minimumFilter
-	roundStart      time.Duration
-	emptyRoundCount int // consecutive rounds below minQueueDelay
+	baseDelay         minimumFilter
+	roundMinDelay     minimumFilter
+	roundStart        time.Duration
+	crowdedRoundCount int // consecutive rounds with clearly more than the target queued
+	nextYieldTime     time.Duration
+	emptyRoundCount   int // consecutive rounds below minQueueDelay
 
 	ackedCount, lostCount int
 	recoveryStart         time.Duration
@@ -198,8 +203,23 @@ func (c *delayController) finishRound(f feedback) {
 	} else if c.emptyRoundCount >= fastGrowthRounds {
 		change = max(change, c.window/8)
 	}
+	if c.crowdedRoundCount++; change > -target/8-1 {
+		c.crowdedRoundCount = 0
+	}
 	if change < 0 || c.isWindowLimited {
 		c.setWindow(c.window + change)
 	}
 	c.roundStart, c.roundMinDelay, c.isWindowLimited = f.now, minimumFilter{}, false
+}
+
+// takeYieldTime returns how long the upload should pause, usually 0. A queue
+// that stays above the target suggests that another device has started an upload
+// and takes this one's queue for part of the empty path. It would keep most of
+// the link. A pause of one round trip lets it measure the true base delay.
+func (c *delayController) takeYieldTime(now time.Duration) time.Duration {
+	if c.crowdedRoundCount < yieldRounds || now < c.nextYieldTime {
+		return 0
+	}
+	c.crowdedRoundCount, c.nextYieldTime = 0, now+yieldInterval
+	return min(c.roundTrip.minimum, maxDrainTime)
 }

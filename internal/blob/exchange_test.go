@@ -214,6 +214,7 @@ func TestFetchFailsInBoundedTime(t *testing.T) {
 				result := <-pending
 				requireErrorIs(t, result.err, ErrUnavailable)
 				requireAtMost(t, "duration", result.duration, 6*time.Second)
+				synctest.Wait() // the event loop deletes the stream after it reports the failure
 				requireNoTemporaryFiles(t, devices[i].store)
 			}
 		})

@@ -170,6 +170,9 @@ func (u *upload) processAck(message *request, now time.Duration, flowCount int) 
 	if hasSample {
 		u.timerStart, u.timeoutCount = now, 0
 		u.controller.handleFeedback(f)
+		if pause := u.controller.takeYieldTime(now); pause > 0 {
+			u.nextSendTime = now + pause
+		}
 	}
 }
 
