@@ -22,7 +22,7 @@ Slow links were harder, because a receiver cannot tell a slow link from a slow o
 | Rule for trying another source | Origin's upload (1.12 is one copy) |
 | --- | --- |
 | Any idle source that has data; keep it if twice as fast as the last 0.5 s (862c7f2) | Usually 1.21; 1.41 and 1.85 in 2 of 48 runs |
-| The same, compared with the best slow period | 1.23 in most runs, but 1.4 to 2.9 in four of ten |
+| The same, compared with the best slow period | 1.23 in most runs, but 1.4 to 2.9 in 80 of 320 |
 | Only sources that are complete or fast themselves (kept) | 1.33 to 1.35 in 200 runs |
 
 The second row was a wrong guess: the comparison was not the main fault. A trace showed trials among equally slow forwarders forming cycles, whose repair sent members to the origin for good.
