@@ -36,7 +36,7 @@ type RecentSubmission struct {
 // The percentiles cover the accepted ones, and are at most 19% too high.
 type ActivitySample struct {
 	Accepted  int     `json:"accepted"`
-	Refused   int     `json:"refused"`
+	Refused   int     `json:"refused"` // with status 429 or 503
 	P50Millis float64 `json:"p50_ms"`
 	P99Millis float64 `json:"p99_ms"`
 }

@@ -105,7 +105,7 @@ func TestWebPage(t *testing.T) {
 	page.waitForText("#result-output", "Camp 7,Rice,100")
 	page.waitForText("#result-output", markup)
 	page.waitForText("#recent", longID)
-	page.waitForCondition(`document.querySelector("#injected") === null && document.querySelector("#latency .series-1").getTotalLength() > 0`)
+	page.waitForCondition(`document.querySelector("#injected") === null && document.querySelector("#latency .series-1.dots").getTotalLength() > 0`)
 	requireContains(t, users[1].runCeres(0, "get", longID).stdout, "Camp 7,Rice,100")
 	page.runActions(chromedp.Click("#members summary"), chromedp.Click("#share"))
 	page.waitForText("#member-list", users[2].getStatus().DeviceID[:8])

@@ -47,7 +47,7 @@ func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejected
 // diagnoseMesh returns at most one problem, because each case below also causes
 // the symptoms of the later ones.
 func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
-	awaited := describeAwaitedDevices(formatDeviceIDs(status.AwaitedDevices))
+	awaited := describeAwaitedDevices(labelDevices(status.AwaitedDevices, view))
 	problem := client.Problem{Severity: client.SeverityError}
 	switch {
 	case status.HasFork:
@@ -82,4 +82,19 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 		return []client.Problem{}
 	}
 	return []client.Problem{problem}
+}
+
+// labelDevices names devices as a person can find them: by ID prefix and last address.
+func labelDevices(devices []model.DeviceID, view node.View) []string {
+	labels := make([]string, len(devices))
+	for index, device := range devices {
+		labels[index] = fmt.Sprintf("%.8s", device)
+		position, isMember := slices.BinarySearchFunc(view.Members, device, func(member *model.Member, device model.DeviceID) int {
+			return member.Device.Compare(device)
+		})
+		if isMember {
+			labels[index] += " at " + view.Members[position].Address
+		}
+	}
+	return labels
 }

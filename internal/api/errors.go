@@ -100,7 +100,7 @@ func explainUnavailable(answer *model.Answer) *client.Error {
 	case model.CauseNotMember:
 		response = newError(client.CodeNotMember, "this device is not a member of the mesh yet; `ceres doctor` shows why")
 	case model.CauseNoMajority:
-		response = newError(client.CodeNoMajority, "this device cannot reach a majority of the mesh%s; %s", describeAwaitedDevices(awaited), remedyNoMajority)
+		response = newError(client.CodeNoMajority, "this device cannot reach a majority of the mesh%s; %s, which `ceres status` names", describeAwaitedDevices(awaited), remedyNoMajority)
 	case model.CauseShardBlocked:
 		response = newError(client.CodeShardBlocked, "the job's shard is blocked because the devices that hold its state are unreachable%s; %s", describeAwaitedDevices(awaited), remedyBlockedJobs)
 	case model.CauseDiskFull:

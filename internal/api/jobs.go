@@ -18,7 +18,9 @@ func (s *Server) putJob(writer http.ResponseWriter, request request) error {
 	job, err := s.submitJob(request)
 	end := time.Now()
 	if err != nil {
-		s.activity.recordRefusal(end)
+		if statusCode := statusCodes[convertError(err).Code]; statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
+			s.activity.recordRefusal(end)
+		}
 		return err
 	}
 	s.activity.recordSubmission(end, job.ID, job.State, end.Sub(start))

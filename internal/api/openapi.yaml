@@ -430,7 +430,7 @@ components:
             required: [accepted, refused, p50_ms, p99_ms]
             properties:
               accepted: {type: integer}
-              refused: {type: integer}
+              refused: {type: integer, description: With status 429 or 503.}
               p50_ms: {type: number}
               p99_ms: {type: number}
     Execution:

@@ -12,7 +12,8 @@ import (
 )
 
 func TestDiagnosisNamesRootCausesOnly(t *testing.T) {
-	awaited := []model.DeviceID{{9}}
+	awaited := []model.DeviceID{{8}, {9}}
+	const awaitedLabels = "(waiting for devices 08000000, 09000000 at 10.0.0.9:7420)"
 	for _, test := range []struct {
 		change        func(*node.Status, *model.Member)
 		expectedCodes string
@@ -25,16 +26,16 @@ func TestDiagnosisNamesRootCausesOnly(t *testing.T) {
 		}, "not_member", "another mesh"},
 		{func(s *node.Status, _ *model.Member) {
 			s.IsMember, s.HasMajority, s.AwaitedDevices = false, false, awaited
-		}, "no_majority", awaited[0].String()},
+		}, "no_majority", awaitedLabels},
 		{func(s *node.Status, _ *model.Member) { s.HasMajority, s.BlockedShards = false, []model.Shard{1} }, "no_majority", "3 members"},
-		{func(s *node.Status, _ *model.Member) { s.BlockedShards, s.AwaitedDevices = []model.Shard{1}, awaited }, "shard_blocked", awaited[0].String()},
+		{func(s *node.Status, _ *model.Member) { s.BlockedShards, s.AwaitedDevices = []model.Shard{1}, awaited }, "shard_blocked", awaitedLabels},
 		{func(_ *node.Status, member *model.Member) { member.Workers = 0 }, "no_workers", "never run"},
 		{func(s *node.Status, _ *model.Member) { s.MemberCount = 2 }, "no_redundancy", "fewer than 3"},
 		{func(s *node.Status, _ *model.Member) {
 			s.IsReady, s.HasDiskSpace, s.IsAcceptingJobs = false, false, false
 		}, "disk_full catching_up paused", "MiB"},
 	} {
-		status, member := makeHealthyStatus(), &model.Member{Workers: 1}
+		status, member := makeHealthyStatus(), &model.Member{Peer: model.Peer{Device: awaited[1], Address: "10.0.0.9:7420"}, Workers: 1}
 		test.change(&status, member)
 		var codes, causes []string
 		for _, problem := range diagnoseProblems(&status, node.View{Members: []*model.Member{member}}, 0, 0) {

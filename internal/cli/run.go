@@ -53,5 +53,5 @@ func suggestRetry(err error, id string) error {
 	if !client.IsRetryable(err) {
 		return err
 	}
-	return fmt.Errorf("job %q is not known to be saved; repeat the command with that --id: %w", id, err)
+	return fmt.Errorf("%w\nJob %q is not known to be saved: repeat the command with that --id", err, id)
 }

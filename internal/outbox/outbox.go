@@ -154,14 +154,14 @@ func (o *Outbox) computeGrowth(spec model.Spec) int64 {
 func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, error) {
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
-	module, err := o.readProgram(program)
+	programRef, module, err := o.findProgram(program)
 	if err != nil {
 		return Entry{}, err
 	}
-	if len(module)+len(input) > model.MaxPayloadSize {
-		return Entry{}, fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, len(module)+len(input), model.MaxPayloadSize)
+	if size := int(programRef.Size) + len(input); size > model.MaxPayloadSize {
+		return Entry{}, fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, size, model.MaxPayloadSize)
 	}
-	spec := model.Spec{Program: model.BlobRef{Digest: program, Size: uint32(len(module))}, Input: model.MakeBlobRef(input)}
+	spec := model.Spec{Program: programRef, Input: model.MakeBlobRef(input)}
 	entry := &Entry{ID: id, Spec: spec, fileName: formatJobFileName(id)}
 	if existing := o.entries[id]; existing != nil {
 		o.mutex.Lock()
@@ -189,18 +189,25 @@ func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, erro
 	return snapshot, nil
 }
 
-func (o *Outbox) readProgram(digest model.Digest) ([]byte, error) {
-	program, err := o.device.OpenProgram(digest)
-	if err != nil {
-		return nil, err
+// findProgram also returns the module if the outbox has no copy of it yet.
+func (o *Outbox) findProgram(digest model.Digest) (model.BlobRef, []byte, error) {
+	for program := range o.programReferences {
+		if program.Digest == digest && program.Size > 0 { // a corrupt entry has the zero reference
+			return program, nil, nil
+		}
 	}
-	defer program.Close()
-	return io.ReadAll(program)
+	reader, err := o.device.OpenProgram(digest)
+	if err != nil {
+		return model.BlobRef{}, nil, err
+	}
+	defer reader.Close()
+	module, err := io.ReadAll(reader)
+	return model.BlobRef{Digest: digest, Size: uint32(len(module))}, module, err
 }
 
 // writeFiles keeps a copy of the module, because the device deletes programs that no saved job uses.
 func (o *Outbox) writeFiles(entry *Entry, module, input []byte) error {
-	if o.programReferences[entry.Spec.Program] == 0 {
+	if module != nil {
 		// The parent holds the name of the outbox directory itself.
 		if err := errors.Join(
 			atomicfile.SyncDirectory(filepath.Dir(o.directory)),

@@ -47,13 +47,16 @@ function drawPlot(id, series) {
     createSvgElement("line", { x1: left, x2: right, y1: computeY(value), y2: computeY(value) }),
     createSvgElement("text", { x: left - 6, y: computeY(value) + 4, "text-anchor": "end" }, value.toLocaleString("en", { notation: "compact" })),
   ]);
-  const lines = series.map((values, seriesIndex) => {
-    const commands = values.map((value, index) => {
-      if (value === null) return "";
+  const lines = series.flatMap((values, seriesIndex) => {
+    let [line, dots] = ["", ""];
+    values.forEach((value, index) => {
+      if (value === null) return;
       const point = `${left + (index / (values.length - 1)) * (right - left)},${computeY(value)}`;
-      return (values[index - 1] ?? null) === null ? `M${point}h1` : `L${point}`; // h1 makes a single sample visible
+      const [hasPrevious, hasNext] = [index - 1, index + 1].map((neighbour) => (values[neighbour] ?? null) !== null);
+      if (hasPrevious || hasNext) line += `${hasPrevious ? "L" : "M"}${point}`;
+      else dots += `M${point}h0.5`;
     });
-    return createSvgElement("path", { class: `series-${seriesIndex}`, d: commands.join("") });
+    return [createSvgElement("path", { class: `series-${seriesIndex}`, d: line }), createSvgElement("path", { class: `series-${seriesIndex} dots`, d: dots })];
   });
   plot.replaceChildren(
     ...grid,
