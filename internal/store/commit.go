@@ -28,7 +28,11 @@ func (s *Store) FinishStep(now time.Duration) (deadline time.Duration, hasDeadli
 	switch {
 	case s.isCommitting:
 		if s.pending.size > maxPendingSize {
-			s.commitResults <- <-s.commitResults // FinishCommit still needs the result.
+			if err := s.failure.waitForResult(s.commitResults); err != nil {
+				s.isCommitting = false
+				panic(err)
+			}
+			s.commitResults <- nil // FinishCommit still needs the result.
 		}
 		return 0, false
 	case len(s.pending.callbacks) > 0, s.pending.size > maxUnsyncedSize, s.pending.size > 0 && now >= s.commitDeadline:
@@ -58,9 +62,13 @@ func (s *Store) Flush() error {
 	if _, err := s.waitForCommit(); err != nil {
 		return err
 	}
+	if failure := s.failure.get(); failure != nil {
+		return failure
+	}
 	s.swapBuffers()
-	err := s.commitBuffer()
-	s.releaseBuffer()
+	s.isCommitting = true
+	go func() { s.commitResults <- s.commitBuffer() }()
+	_, err := s.waitForCommit()
 	return err
 }
 
@@ -83,7 +91,7 @@ func (s *Store) waitForCommit() (callbacks []func(), err error) {
 		return nil, nil
 	}
 	s.isCommitting = false
-	if err := <-s.commitResults; err != nil {
+	if err := s.failure.waitForResult(s.commitResults); err != nil {
 		return nil, err
 	}
 	callbacks = s.committing.callbacks
@@ -128,5 +136,6 @@ func (s *Store) commitBuffer() (err error) {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return s.failure.report(err)
 	}
-	return batch.Close()
+	_ = batch.Close() // only returns it to a pool
+	return nil
 }

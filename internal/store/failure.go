@@ -7,8 +7,14 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	backgroundRetryDelay = 50 * time.Millisecond
+	abortTimeout         = time.Second
 )
 
 // Errors of the package, for errors.Is.
@@ -66,13 +72,44 @@ type failureLatch struct {
 	first           atomic.Pointer[FatalError]
 	isPebbleAborted atomic.Bool
 	notify          func(*FatalError)
+	reported        chan struct{} // closed by the first report
+}
+
+func newFailureLatch(notify func(*FatalError)) *failureLatch {
+	return &failureLatch{notify: notify, reported: make(chan struct{})}
 }
 
 func (l *failureLatch) report(err error) *FatalError {
-	if failure := classifyFailure(err); l.first.CompareAndSwap(nil, failure) && l.notify != nil {
-		go l.notify(failure) // The caller may hold pebble's mutexes, or the driver's.
+	if failure := classifyFailure(err); l.first.CompareAndSwap(nil, failure) {
+		close(l.reported)
+		if l.notify != nil {
+			go l.notify(failure) // The caller may hold pebble's mutexes, or the driver's.
+		}
 	}
 	return l.first.Load()
+}
+
+// reportBackgroundError also slows pebble down, which retries a failed flush or compaction at once and forever.
+func (l *failureLatch) reportBackgroundError(err error) {
+	_ = l.report(err)
+	time.Sleep(backgroundRetryDelay)
+}
+
+// waitForResult waits for a call into pebble that runs on another goroutine. It
+// gives up soon after a failure, because the call may wait for a flush that cannot succeed.
+func (l *failureLatch) waitForResult(results <-chan error) error {
+	select {
+	case err := <-results:
+		return err
+	case <-l.reported:
+	}
+	select {
+	case err := <-results:
+		return err
+	case <-time.After(abortTimeout):
+		l.markPebbleAborted()
+		return l.get()
+	}
 }
 
 func (l *failureLatch) get() *FatalError       { return l.first.Load() }

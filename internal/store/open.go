@@ -60,10 +60,16 @@ func Open(directory string, options Options) (*Store, error) {
 		options: options, lock: lock,
 		pending: newWriteBuffer(), committing: newWriteBuffer(),
 		commitRequests: make(chan struct{}, 1), commitResults: make(chan error, 1),
-		failure: failureLatch{notify: options.OnFailure},
+		failure: newFailureLatch(options.OnFailure),
 	}
-	if err := s.openDatabase(directory); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
+	// Pebble flushes the replayed log before it returns, and on a full disk never does.
+	results := make(chan error, 1)
+	go func() { results <- s.openDatabase(directory) }()
+	if err := s.failure.waitForResult(results); err != nil {
+		if !s.failure.hasAbortedPebble() {
+			err = errors.Join(err, lock.Close())
+		}
+		return nil, fmt.Errorf("open %s: %w", directory, err)
 	}
 	go s.runCommits()
 	return s, nil
@@ -90,7 +96,7 @@ func (s *Store) openDatabase(directory string) (err error) {
 			return err
 		}
 	}
-	if s.db, err = pebble.Open(directory, s.makePebbleOptions(&s.failure)); err != nil || version > 0 {
+	if s.db, err = pebble.Open(directory, s.makePebbleOptions(s.failure)); err != nil || version > 0 {
 		return err
 	}
 	if err := writeFormatFile(s.options.FileSystem, directory); err != nil {
@@ -102,7 +108,7 @@ func (s *Store) openDatabase(directory string) (err error) {
 // verifyDatabase opens the database read-only, because a writable open deletes
 // the tables that a damaged MANIFEST no longer lists.
 func (s *Store) verifyDatabase(directory string) (commitCount uint64, err error) {
-	options := s.makePebbleOptions(&failureLatch{})
+	options := s.makePebbleOptions(newFailureLatch(nil))
 	options.ReadOnly = true
 	db, err := pebble.Open(directory, options)
 	if err != nil {
@@ -125,7 +131,7 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 		MaxOpenFiles:                maxOpenFiles,
 		MaxManifestFileSize:         maxManifestSize,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = failure.report(err) },
+			BackgroundError: failure.reportBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = failure.report(info.Details) },
 		},
 	}

@@ -40,7 +40,7 @@ type Store struct {
 
 	commitRequests chan struct{}
 	commitResults  chan error
-	failure        failureLatch
+	failure        *failureLatch
 }
 
 // Get returns the value of key, or nil.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -234,6 +235,40 @@ func TestFailedSyncRunsNoCallback(t *testing.T) {
 	isFailing.Store(false)
 	if err := s.Flush(); err == nil {
 		t.Error("Flush succeeded after a failed sync")
+	}
+}
+
+// failTableWrites is a full disk on which only the logs still have room.
+func failTableWrites(fileSystem vfs.FS) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func TestFailingFlushesEndCommitsAndOpenWithAnError(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openStore(t, failTableWrites(fileSystem), testDirectory)
+	syncedCount := 0
+	err := catchFailure(func() {
+		for ; syncedCount < 100; syncedCount++ {
+			s.Set([]byte{byte(syncedCount)}, make([]byte, 400<<10))
+			s.syncAndWait()
+		}
+	})
+	s.close(t)
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("failure is %v; expected ENOSPC", err)
+	}
+	if _, err := tryOpen(failTableWrites(fileSystem.CrashClone(vfs.CrashCloneCfg{})), testDirectory); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+		t.Errorf("Open on the full disk: %v; expected ENOSPC", err)
+	}
+	restarted := openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), testDirectory)
+	defer restarted.close(t)
+	if count := len(restarted.readAll()); count < syncedCount || syncedCount == 0 {
+		t.Errorf("%d of %d synced keys are left", count, syncedCount)
 	}
 }
 
