@@ -212,12 +212,18 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 			l.unreachable = append(l.unreachable, member.Device)
 		}
 	}
-	if l.failedCount++; l.failedCount < maxFailedHeartbeats || l.amendment != nil {
+	l.failedCount++
+	switch {
+	case l.failedCount < maxFailedHeartbeats:
+		// The round keeps its replies: with many dead members, finding a live relay in each subtree takes several attempts.
+		l.env.StartTimer(&l.timer, l.env.Tuning.HeartbeatInterval, l.endHeartbeat)
+	case l.amendment != nil:
+		l.failedCount = 0
 		l.startHeartbeat()
-		return
+	default:
+		l.stopLeading()
+		l.backOff()
 	}
-	l.stopLeading()
-	l.backOff()
 }
 
 // recordSilence charges the duration of a round that reached a quorum to the members that missed it.

@@ -67,18 +67,20 @@ func (t *Tree) findRelay(id uint64) *relay {
 	return nil
 }
 
+// isMostOf reports whether part has at least earlyReplyPercent of the members of whole.
+func isMostOf(part, whole uint64) bool {
+	return 100*bits.OnesCount64(part) >= earlyReplyPercent*bits.OnesCount64(whole)
+}
+
 func (r *relay) addReply(votes wire.Votes, findings wire.Findings) {
 	mergeVotes(&r.reply.Votes, votes)
 	mergeFindings(&r.reply.Findings, findings)
 	present := r.reply.Votes.Present
-	hasEnough := func(mask uint64) bool {
-		return 100*bits.OnesCount64(mask) >= earlyReplyPercent*bits.OnesCount64(r.expected)
-	}
 	switch {
-	case r.expected&^present == 0, hasEnough(present) && !r.needsEveryone:
+	case r.expected&^present == 0, isMostOf(present, r.expected) && !r.needsEveryone:
 		r.report()
 		r.stop()
-	case hasEnough(present) && !hasEnough(r.reported):
+	case isMostOf(present, r.expected) && !isMostOf(r.reported, r.expected):
 		r.report()
 	default:
 		r.tree.env.HastenTimer(&r.timer, r.timeout, r.report)

@@ -46,6 +46,7 @@ type Round struct {
 	votes       []wire.Votes // by subtree
 	triedRelays []uint64     // by subtree
 	attempt     int
+	hasSample   bool
 	timer       machine.Timer
 	onReply     func(*Round)
 }
@@ -156,10 +157,20 @@ func (r *Round) chooseRelay(subtree int, candidates, present uint64) uint64 {
 	return relayBit
 }
 
+// isLatencySample excludes the replies that waited for a retransmission or for a relay's timeout.
+// Both derive from the estimate, so with many dead members it would grow until no heartbeat finishes.
+func (r *Round) isLatencySample(reply *wire.RoundReply) bool {
+	t := r.tree
+	if r.attempt > 1 && r.hasSample || r.Tally.Present >= t.env.View.GetMajoritySize() {
+		return false
+	}
+	return t.IsFlat() || isMostOf(reply.Votes.Present|r.votes[reply.Subtree].Present, t.getSubtreeMask(int(reply.Subtree)))
+}
+
 func (r *Round) addReply(from *model.Peer, reply *wire.RoundReply) {
 	t, subtree, now := r.tree, int(reply.Subtree), r.tree.env.Now()
-	// Replies after the majority would count lost messages as latency.
-	if from.Device != t.env.Self.Device && r.Tally.Present < t.env.View.GetMajoritySize() {
+	if from.Device != t.env.Self.Device && r.isLatencySample(reply) {
+		r.hasSample = true
 		t.Latency.AddSample(now - r.StartedAt)
 	}
 	for mask := reply.Votes.Present; mask != 0; mask &= mask - 1 {
