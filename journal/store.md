@@ -60,3 +60,7 @@ The check runs on a read-only open, so that the forgotten tables are still there
 ## What stays undetected
 
 Pebble proves log damage by finding a later block that says the damaged offset had been synced. It looks only from the next 32 KiB block on, so damage in the last block of the newest log reads as a clean end (0 of 60 flips detected). The result is a prefix of the history, which is the old-disk case of the protocol.
+
+## A full disk hung the start
+
+A node restarted on a full tmpfs never came up and ignored SIGTERM. `pebble.Open` flushes the replayed log before it returns, and retries a failed flush at once and forever; a commit in a write stall waits for the same flush. Both calls now run on another goroutine, and the store gives up on them one second after pebble reports a background error.
