@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,9 @@ func TestCompileTimeCap(t *testing.T) {
 func TestCompileMemoryCap(t *testing.T) {
 	if isRaceDetectorEnabled {
 		t.Skip("executors have no memory cap under the race detector")
+	}
+	if runtime.GOARCH != "amd64" && runtime.GOARCH != "arm64" {
+		t.Skip("the module is not expensive for wazero's interpreter")
 	}
 	t.Parallel()
 	pool := newTestPool(t, Config{})

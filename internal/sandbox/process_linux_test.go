@@ -92,6 +92,21 @@ func TestOutOfMemoryInAUsedExecutorIsRetried(t *testing.T) {
 	}
 }
 
+func TestLoadingIntoAFullExecutorKeepsTheCacheEntry(t *testing.T) {
+	t.Parallel()
+	if isRaceDetectorEnabled {
+		t.Skip("the race detector's allocator fails with its own message")
+	}
+	pool := newTestPool(t, Config{})
+	// A deep recursion leaves enough free Go heap, so only mapping the machine code can fail.
+	runRequest(t, pool, makeBehaviorRequest(t, behaviorRecurse, 0))
+	requireNoError(t, unix.Prlimit(listExecutors(pool)[0].Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
+	requireChecksum(t, pool, loadModule(t, "checksum"))
+	if count := pool.GetStats().Compilations; count != 2 {
+		t.Errorf("%d compilations; expected one for each program", count)
+	}
+}
+
 func TestOutOfMemoryInANewExecutorIsAMemoryLimit(t *testing.T) {
 	t.Parallel()
 	if isRaceDetectorEnabled {

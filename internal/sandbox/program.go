@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/tetratelabs/wazero"
@@ -84,6 +85,9 @@ func openProgram(directory string, module []byte) (*loadedProgram, error) {
 		return nil, errors.Join(err, program.close())
 	}
 	if program.module, err = program.runtime.CompileModule(ctx, module); err != nil {
+		if strings.HasPrefix(err.Error(), "compilationcache:") && strings.HasSuffix(err.Error(), syscall.ENOMEM.Error()) {
+			panic(err) // the cached code does not fit: die as at any other allocation over the cap
+		}
 		// wazero returns the errors of its cache files unwrapped.
 		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError {
 			err = &InvalidModuleError{Reason: fmt.Sprintf("%.1000s", err)}

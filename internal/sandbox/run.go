@@ -25,6 +25,9 @@ func (p *Pool) Run(ctx context.Context, request Request) (Result, error) {
 	if p.config.Workers == 0 {
 		return Result{}, errors.New("sandbox pool has 0 workers")
 	}
+	if ctx.Err() != nil {
+		return Result{}, context.Cause(ctx)
+	}
 	if err := p.beginCall(); err != nil {
 		return Result{}, err
 	}
