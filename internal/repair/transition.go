@@ -66,11 +66,17 @@ func (r *Repair) closeEpoch(previous *placement.View, decision *model.Decision, 
 		if index, _ := previous.FindMember(self); index < 0 {
 			return
 		}
-		// An earlier process of this device was listed. Its copy remains a C3 source.
-		for _, s := range r.shards {
-			if s != nil && previous.GetGroup(s.id).FindDevice(self) >= 0 {
-				r.addPastInterval(s, previous)
-				r.storeShard(s)
+		// An earlier process of this device was listed. Its copy remains a C3 source, even an empty
+		// one: if the whole group stopped before it installed the view, nobody else records the group (C5).
+		for id := range model.Shard(len(r.shards)) {
+			if previous.GetGroup(id).FindDevice(self) < 0 {
+				continue
+			}
+			s := r.obtainShard(id)
+			r.addPastInterval(s, previous)
+			r.storeShard(s)
+			if s.handover == nil {
+				r.startHandover(s)
 			}
 		}
 		return
