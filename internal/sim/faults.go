@@ -135,7 +135,7 @@ func (w *swarm) crashBriefly(d *device) {
 }
 
 func (w *swarm) leaveBriefly(d *device) {
-	if d.process != nil {
+	if d.process != nil && !d.process.isLeaving {
 		w.leaveMesh(d.process)
 		w.scheduleFault(2*w.drawFaultLength(), func() { w.startDevice(d) })
 	}
@@ -204,7 +204,8 @@ func (w *swarm) rollBack(d *device) {
 
 func (w *swarm) cloneRandomDevice() {
 	d := w.drawDevice()
-	if len(w.slots) >= w.maxSlotCount || d.process == nil || !isJoined(d.process) || len(d.process.core.GetView().Members) == 1 {
+	// A copy must not carry records across a partition.
+	if len(w.slots) >= w.maxSlotCount || len(w.partitions) > 0 || d.process == nil || !isJoined(d.process) || len(d.process.core.GetView().Members) == 1 {
 		return
 	}
 	isDetected := !w.mayRollBack(d) || len(w.devicesByID[d.id]) > 1 || w.random.drawChance(0.5)

@@ -28,6 +28,7 @@ type process struct {
 	core         *core.Core
 	peer         *model.Peer // the sender of its messages
 	learnedPeers map[model.DeviceID]*model.Peer
+	isLeaving    bool
 	isStopped    bool
 	firstEpoch   model.Epoch // of the first view that lists this process, or 0
 
@@ -128,9 +129,9 @@ func (s *simulation) crashDevice(d *device) {
 
 // leaveMesh stops p gracefully.
 func (s *simulation) leaveMesh(p *process) {
+	p.isLeaving, p.device.hasAskedToLeave = true, true
 	p.scheduleCallback(0, func() {
 		s.tracef("%s asks to leave", p.device.name)
-		p.device.hasAskedToLeave = true
 		p.core.Leave(func() { p.scheduleExit(s.crashDevice) })
 	})
 }

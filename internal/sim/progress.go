@@ -16,6 +16,7 @@ const (
 	maxProbeCount        = 256
 	verificationInterval = time.Millisecond
 	verificationWait     = 2 * time.Second
+	minExcuseDelay       = 20 * time.Second
 )
 
 // beginOutage suspends the deadline of P4 until endOutage.
@@ -52,7 +53,7 @@ func (s *simulation) watchDeadline(job *trackedJob) {
 	})
 }
 
-// stopFaults makes the environment stable. It leaves stopped devices off.
+// stopFaults makes the environment stable, and lets pauses and leaves finish. Stopped devices stay off.
 func (s *simulation) stopFaults() {
 	s.tracef("FAULTS STOP")
 	s.onSend, s.onExecution, s.hasFaultsStopped = nil, nil, true
@@ -60,14 +61,13 @@ func (s *simulation) stopFaults() {
 	s.linkFaults = nil
 	s.link.lossProbability, s.link.longDelayProbability = min(s.link.lossProbability, fieldLink.lossProbability), 0
 	s.executor.failureProbability = 0
-	remaining := time.Duration(0)
 	for _, d := range s.listDevices() {
 		d.diskFullUntil, d.diskSlowUntil = 0, 0
-		if d.process != nil {
-			remaining = max(remaining, d.process.pausedUntil-s.now)
-		}
 	}
-	s.runFor(remaining)
+	isBusy := func(p *process) bool { return p.isPaused() || p.isLeaving }
+	if !s.runUntil(history.CommitTimeout, func() bool { return !slices.ContainsFunc(s.listReachableProcesses(), isBusy) }) {
+		s.fail("no-progress", "Core.Leave has not finished in %v", history.CommitTimeout)
+	}
 }
 
 // verifyProgress demands, from now on and among the reachable devices, that
@@ -78,6 +78,8 @@ func (s *simulation) verifyProgress() {
 	s.tracef("VERIFYING PROGRESS")
 	var pending []*trackedJob
 	answeredCount, requestCount := 0, len(s.history.Operations)
+	var stall string
+	isExcused := s.makeExcuseCache()
 	s.runUntil(history.CommitTimeout, func() bool {
 		for answeredCount < requestCount && s.history.Operations[answeredCount].End != never {
 			answeredCount++
@@ -85,23 +87,14 @@ func (s *simulation) verifyProgress() {
 		pending = slices.DeleteFunc(append(pending[:0], s.jobs...), func(job *trackedJob) bool {
 			return !job.isSaved || job.isCommitted || s.hasCommittedCopy(job)
 		})
-		return len(pending) == 0 && answeredCount == requestCount
+		stall = findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
+		return stall == "" && answeredCount == requestCount
 	})
 	if answeredCount < requestCount {
 		s.fail("no-progress", "%v has no answer after %v", &s.history.Operations[answeredCount], history.CommitTimeout)
 	}
-	s.statistics.StalledShardCount = 0
-	lostShards := map[model.Shard]bool{}
-	isExcused := func(shard model.Shard) bool {
-		if _, isKnown := lostShards[shard]; !isKnown {
-			lostShards[shard] = s.isShardLost(shard)
-		}
-		return lostShards[shard]
-	}
-	stall := findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
 	if stall == "" {
-		clear(lostShards)
-		stall = s.verifyService(isExcused)
+		stall = s.verifyService()
 	}
 	if s.statistics.IsMajorityLost = stall != "" && s.isMajorityLost(); s.statistics.IsMajorityLost {
 		s.tracef("the reachable devices have no quorum: %s", stall)
@@ -110,12 +103,28 @@ func (s *simulation) verifyProgress() {
 	if stall != "" {
 		s.fail("no-progress", "%s after %v without faults; the latest view is %d", stall, history.CommitTimeout, s.latestView.Epoch)
 	}
-	for _, isLost := range lostShards {
-		if isLost {
-			s.statistics.StalledShardCount++
-		}
-	}
 	s.runFor(0)
+}
+
+// makeExcuseCache returns isShardLost, memoized for each instant. It excuses nothing
+// for the first minExcuseDelay, so that a blocked shard has been reported as such.
+func (s *simulation) makeExcuseCache() func(model.Shard) bool {
+	startTime, cacheTime, isLost := s.now, never, map[model.Shard]bool{}
+	return func(shard model.Shard) bool {
+		if s.now-startTime < minExcuseDelay {
+			return false
+		}
+		if cacheTime != s.now {
+			cacheTime, s.statistics.StalledShardCount = s.now, 0
+			clear(isLost)
+		}
+		if _, isKnown := isLost[shard]; !isKnown {
+			if isLost[shard] = s.isShardLost(shard); isLost[shard] {
+				s.statistics.StalledShardCount++
+			}
+		}
+		return isLost[shard]
+	}
 }
 
 // findStalledJob describes the first of jobs whose shard is not excused, or returns "".
@@ -129,7 +138,8 @@ func findStalledJob(jobs []*trackedJob, isExcused func(model.Shard) bool, format
 }
 
 // verifyService runs the second half of verifyProgress and describes a stall, or returns "".
-func (s *simulation) verifyService(isExcused func(model.Shard) bool) string {
+func (s *simulation) verifyService() string {
+	s.statistics.StalledShardCount = 0
 	jobs := s.selectJobsToVerify()
 	readCount := len(jobs)
 	for range min(s.tuning.ShardCount, maxProbeCount) {
@@ -142,11 +152,11 @@ func (s *simulation) verifyService(isExcused func(model.Shard) bool) string {
 		if index >= readCount {
 			payload = s.createPayload(job, sharedProgram, 16)
 		}
-		s.schedule(time.Duration(index)*verificationInterval, func() { s.resolveJob(job, payload, endTime, func() { isResolved[job] = true }) })
+		s.schedule(time.Duration(index)*verificationInterval, func() { s.resolveJob(job, payload, &endTime, func() { isResolved[job] = true }) })
 	}
 	unresolved, unreplicated := slices.Clone(jobs), slices.Clone(jobs)
-	noExcuse := func(model.Shard) bool { return false }
-	findStall := func(isExcused func(model.Shard) bool) string {
+	isExcused := s.makeExcuseCache()
+	findStall := func() string {
 		unresolved = slices.DeleteFunc(unresolved, func(job *trackedJob) bool { return isResolved[job] })
 		if stall := findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
 			return stall
@@ -157,8 +167,9 @@ func (s *simulation) verifyService(isExcused func(model.Shard) bool) string {
 		unreplicated = slices.DeleteFunc(unreplicated, func(job *trackedJob) bool { return isResolved[job] && (!job.isCommitted || s.isReplicated(job)) })
 		return findStalledJob(unreplicated, isExcused, "committed job %s of shard %d is missing on a member of its group")
 	}
-	s.runUntil(endTime-s.now, func() bool { return findStall(noExcuse) == "" })
-	return findStall(isExcused)
+	s.runUntil(endTime-s.now, func() bool { return findStall() == "" })
+	endTime = s.now
+	return findStall()
 }
 
 // selectJobsToVerify returns all jobs that no client has seen committed, the oldest jobs and a random sample.
@@ -174,11 +185,12 @@ func (s *simulation) selectJobsToVerify() []*trackedJob {
 }
 
 // resolveJob repeats a request through random reachable devices until the job is committed or not found.
-func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime time.Duration, done func()) {
+func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime *time.Duration, done func()) {
+	if s.now >= *endTime {
+		return
+	}
 	retry := func() {
-		if s.now < endTime {
-			s.schedule(s.random.drawDuration(verificationWait/8, verificationWait/2), func() { s.resolveJob(job, payload, endTime, done) })
-		}
+		s.schedule(s.random.drawDuration(verificationWait/8, verificationWait/2), func() { s.resolveJob(job, payload, endTime, done) })
 	}
 	p := s.drawProcess(isReachable)
 	if p == nil {
