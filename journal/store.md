@@ -59,7 +59,9 @@ The check runs on a read-only open, so that the forgotten tables are still there
 
 ## What stays undetected
 
-Pebble proves log damage by finding a later block that says the damaged offset had been synced. It looks only from the next 32 KiB block on, so damage in the last block of the newest log reads as a clean end (0 of 60 flips detected). The result is a prefix of the history, which is the old-disk case of the protocol.
+Pebble proves log damage by finding a later block that says the damaged offset had been synced. It looks only from the next 32 KiB block on, so damage in the last block of the newest log reads as a clean end (0 of 60 flips detected). The result is a prefix of the history, which is the old-disk case of the protocol. The recorded offset leaves out blocks that were written whole (`flushLoop`), so large commits lengthen that tail.
+
+A test of damage earlier in the log failed at first: a new database creates its first log before it raises its format version, so that log has no sync offsets. The store now starts a second log right after creation.
 
 ## A full disk hung the start
 

@@ -58,6 +58,18 @@ func readFile(t *testing.T, fileSystem vfs.FS, path string) []byte {
 	return data
 }
 
+func writeFile(t *testing.T, fileSystem vfs.FS, path string, data []byte) {
+	t.Helper()
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // checkDamagedStore demands ErrDamaged, or the content after some commit.
 func checkDamagedStore(t *testing.T, fileSystem vfs.FS, states []map[string]string, label string) (isDetected bool) {
 	t.Helper()
@@ -91,13 +103,7 @@ func TestFlippedBitNeverServesWrongBytes(t *testing.T) {
 			damaged, offset := slices.Clone(data), random.IntN(len(data))
 			damaged[offset] ^= 1 << random.IntN(8)
 			fileSystem := original.CrashClone(vfs.CrashCloneCfg{})
-			file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if _, err = file.Write(damaged); errors.Join(err, file.Close()) != nil {
-				t.Fatalf("write %s: %v", path, err)
-			}
+			writeFile(t, fileSystem, path, damaged)
 			if checkDamagedStore(t, fileSystem, states, fmt.Sprintf("%s at offset %d", name, offset)) {
 				detectedCount++
 			}
@@ -119,5 +125,25 @@ func TestMissingFileNeverServesWrongBytes(t *testing.T) {
 		if !checkDamagedStore(t, fileSystem, states, "without "+name) && strings.HasSuffix(name, ".sst") {
 			t.Errorf("the loss of %s was not detected", name)
 		}
+	}
+}
+
+func TestDamageBeforeTheLastLogBlockIsDetected(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	s := openStore(t, fileSystem, testDirectory)
+	for index := range 100 {
+		s.Set([]byte{byte(index)}, make([]byte, 1000))
+		s.syncAndWait()
+	}
+	s.close(t)
+	for _, name := range listFiles(t, fileSystem) {
+		if path := testDirectory + "/" + name; strings.HasSuffix(name, ".log") {
+			data := readFile(t, fileSystem, path)
+			data[5000] ^= 1
+			writeFile(t, fileSystem, path, data)
+		}
+	}
+	if _, err := tryOpen(fileSystem, testDirectory); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Open: %v; expected ErrDamaged", err)
 	}
 }

@@ -99,7 +99,9 @@ func (s *Store) openDatabase(directory string) (err error) {
 	if s.db, err = pebble.Open(directory, s.makePebbleOptions(s.failure)); err != nil || version > 0 {
 		return err
 	}
-	if err := writeFormatFile(s.options.FileSystem, directory); err != nil {
+	// Pebble creates the first log before it raises its format version, so that
+	// log lacks the sync offsets that reveal damage. Flush starts another.
+	if err := errors.Join(s.db.Flush(), writeFormatFile(s.options.FileSystem, directory)); err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	return nil
