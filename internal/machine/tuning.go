@@ -49,11 +49,6 @@ type Tuning struct {
 	HandoverDelay time.Duration
 	// MaxFormerShards is how many shards a device keeps after a handover, in case it re-enters their groups.
 	MaxFormerShards int
-
-	// The faster paths.
-	HasSingleBallot   bool
-	HasEarlyBarrier   bool
-	HasCarriedBarrier bool
 }
 
 // DefaultTuning returns the values that a node runs with.
@@ -66,7 +61,7 @@ func DefaultTuning() Tuning {
 		ViewHistoryLength: 256,
 		MaxFlatViewSize:   16,
 		BarrierInterval:   50 * time.Millisecond,
-		BarrierPollShare:  1,
+		BarrierPollShare:  0.6,
 		LeaseDuration:     3 * time.Second,
 		StragglerTimeouts: 2.2,
 		PromiseRetention:  30 * time.Second,
@@ -76,8 +71,5 @@ func DefaultTuning() Tuning {
 		RepairKeyCount:    1024,
 		HandoverDelay:     2 * time.Second,
 		MaxFormerShards:   64,
-		HasSingleBallot:   true,
-		HasEarlyBarrier:   true,
-		HasCarriedBarrier: true,
 	}
 }

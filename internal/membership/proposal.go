@@ -102,13 +102,9 @@ func (l *leader) finishPhase(round *tree.Round, usesRestartedVotes bool) {
 	if p.change = round.Findings.Vote.Change; p.change == nil || mutation.IsRemoved(mutation.ViewKeepsAcceptedValue) {
 		p.change = l.composeChange(round)
 	}
-	call := wire.Call{Kind: wire.CallAccept, Ballot: p.ballot, Change: p.change}
-	if l.env.Tuning.HasCarriedBarrier {
-		p.batch = l.Runner.MakeBatch()
-		call.Marks = p.batch.Marks
-	}
-	l.Runner.IsPaused = true
-	l.startPhase(call)
+	// Faster path 3: members record the waiting requests' marks just before they seal, so the accept round is also their barrier.
+	p.batch, l.Runner.IsPaused = l.Runner.MakeBatch(), true
+	l.startPhase(wire.Call{Kind: wire.CallAccept, Ballot: p.ballot, Change: p.change, Marks: p.batch.Marks})
 }
 
 func (l *leader) decide(decision *model.Decision) {

@@ -41,7 +41,7 @@ func (p *Proposal) isGroupViewMajority() bool {
 // requestEarlyBarrier requests one, unless a write that starts now would find one or need none.
 func (p *Proposal) requestEarlyBarrier() {
 	now := p.env.Now()
-	if !p.env.Tuning.HasEarlyBarrier || p.early.isPending() || p.isGroupViewMajority() || p.early.isFreshAt(now+p.env.RoundTrip.GetMean()) {
+	if p.early.isPending() || p.isGroupViewMajority() || p.early.isFreshAt(now+p.env.RoundTrip.GetMean()) {
 		return
 	}
 	p.early = earlyBarrier{requestedAt: now}
@@ -60,5 +60,5 @@ func (w *write) isConfirmedByEarlyBarrier() bool { return w.early.isFreshAt(w.la
 // isConfirmedByViewMajority reports whether the acceptances are themselves a barrier: a majority
 // of the ballot's view gave them before sealing it. That is the usual case in a small mesh.
 func (w *write) isConfirmedByViewMajority() bool {
-	return w.env.Tuning.HasEarlyBarrier && w.isGroupViewMajority() && w.unsealed.Count() >= w.env.View.GetMajoritySize()
+	return w.isGroupViewMajority() && w.unsealed.Count() >= w.env.View.GetMajoritySize()
 }

@@ -145,10 +145,6 @@ func (t *task) OnLease(job *model.Job) {
 		return
 	}
 	t.outcome = nil
-	if !t.env.Tuning.HasSingleBallot && !t.isSaved {
-		t.save()
-		return
-	}
 	if t.needsSave {
 		t.save()
 	}
@@ -175,9 +171,6 @@ func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 	if t.hasOrigin {
 		t.dispatchers[0].evidence = &answer
 		t.sendStatus(&t.dispatchers[0])
-	}
-	if !t.env.Tuning.HasSingleBallot && t.proposal != nil {
-		t.proposal.Restart()
 	}
 }
 

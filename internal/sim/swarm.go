@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/history"
@@ -17,12 +18,22 @@ type swarm struct {
 	maxSlotCount   int
 	faults         []func(*swarm)
 	triggers       []trigger
-	rolledBackID   model.DeviceID // zero until a device has run from an old disk
+	// A script waits for one message at a time.
+	awaitedClasses   messageClass
+	onAwaitedMessage func(sentMessage)
+	rolledBackID     model.DeviceID // zero until a device has run from an old disk
 }
 
 func runSwarm(s *simulation) {
 	w := &swarm{simulation: s}
 	deviceCount := w.drawEnvironment()
+	var selected *script
+	if s.random.drawChance(0.3) {
+		selected = &scripts[s.random.IntN(len(scripts))]
+		deviceCount = selected.configure(w)
+	}
+	deviceCount = cmp.Or(s.options.DeviceCount, deviceCount)
+	w.maxSlotCount = deviceCount + drawChoice(s.random, 2, 6, 12)
 	s.createMesh(deviceCount, drawChoice(s.random, 0, w.tick, 4*w.tick))
 	if s.random.drawChance(0.85) {
 		s.runUntil(20*w.tick, func() bool { return len(s.latestView.Members) == deviceCount })
@@ -33,8 +44,17 @@ func runSwarm(s *simulation) {
 	}
 	s.beginOutage()
 	w.startClients(duration)
-	w.startFaults(duration)
-	s.scheduleRepeatedly(2/w.tick.Seconds(), duration, func() { s.checkAllCoverage(s.jobs) })
+	for _, d := range s.listDevices() {
+		s.backUpDevice(d)
+	}
+	s.onSend = w.handleSentMessage
+	if selected != nil {
+		s.schedule(s.random.drawDuration(0, duration/3), func() { selected.start(w) })
+	}
+	if selected == nil || s.random.drawChance(0.4) {
+		w.startFaults(duration)
+	}
+	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)
 	s.stopFaults()
 	if s.random.drawChance(0.3) {
@@ -43,7 +63,7 @@ func runSwarm(s *simulation) {
 	s.startStoppedDevices()
 	s.endOutage()
 	s.verifyProgress()
-	s.checkAllCoverage(s.jobs)
+	s.checkDisks()
 	if s.statistics.IsMajorityLost {
 		s.history.Outages[len(s.history.Outages)-1].End = s.now
 	}
@@ -75,11 +95,8 @@ func (w *swarm) drawEnvironment() int {
 	s, random := w.simulation, w.random
 	s.groupSize = drawChoice(random, 3, 3, 3, 5, 5, 7)
 	deviceCount := drawChoice(random, 2+random.IntN(4), s.groupSize+random.IntN(4), s.groupSize+random.IntN(4), 2*s.groupSize+random.IntN(3), 5+random.IntN(21))
-	if s.options.DeviceCount != 0 {
-		deviceCount = s.options.DeviceCount
-	}
 	w.tick = drawChoice(random, 250*time.Millisecond, 500*time.Millisecond, time.Second)
-	w.maxFaultLength, w.maxSlotCount = w.tick*drawChoice[time.Duration](random, 2, 6, 6, 15), deviceCount+drawChoice(random, 2, 6, 12)
+	w.maxFaultLength = w.tick * drawChoice[time.Duration](random, 2, 6, 6, 15)
 	w.drawTuning()
 
 	roundTripTime := w.tick / drawChoice[time.Duration](random, 500, 50, 20)
@@ -98,8 +115,7 @@ func (w *swarm) drawEnvironment() int {
 		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64),
 	}
 	if random.drawChance(0.1) {
-		s.executor.minRunTime, s.executor.maxRunTime, s.executor.longRunProbability = 1500*time.Millisecond, 2500*time.Millisecond, 0
-		s.executor.workerCount = 16
+		w.useLongRuns()
 	}
 	s.syncTime = w.tick / drawChoice[time.Duration](random, 2000, 100, 20, 8)
 	s.maxClockSkew = drawChoice(random, 0, 0.01, 0.2)
@@ -109,6 +125,11 @@ func (w *swarm) drawEnvironment() int {
 		s.addressChangeProbability = drawChoice(random, 0, 0, 0.3)
 	}
 	return deviceCount
+}
+
+// useLongRuns makes every run so long that the checker knows a job was still running at a cut.
+func (w *swarm) useLongRuns() {
+	w.executor = executorProfile{workerCount: 16, minRunTime: 2 * time.Second, maxRunTime: 3 * time.Second}
 }
 
 func (w *swarm) drawTuning() {
@@ -130,7 +151,6 @@ func (w *swarm) drawTuning() {
 	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)
 	tuning.HandoverDelay = w.tick * drawChoice[time.Duration](random, 1, 8) / 4
 	tuning.MaxFormerShards = drawChoice(random, 0, 0, 64)
-	tuning.HasSingleBallot, tuning.HasEarlyBarrier, tuning.HasCarriedBarrier = random.drawChance(0.6), random.drawChance(0.6), random.drawChance(0.6)
 }
 
 // startClients opens a new ID every few ticks. Several clients race different
