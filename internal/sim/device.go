@@ -83,6 +83,7 @@ func (s *simulation) assignAddress(d *device) {
 func (s *simulation) destroyDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is destroyed", d.name)
+	s.hasLostDisk = true
 	delete(s.devicesByAddress, d.address)
 	d.isDestroyed, d.slot.device, d.image, d.backup = true, nil, image{}, nil
 }
@@ -116,7 +117,7 @@ func (s *simulation) backUpDevice(d *device) {
 func (s *simulation) rollBackDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is restored from its backup", d.name)
-	d.image = d.backup.clone()
+	d.image, s.hasLostDisk = d.backup.clone(), true
 	s.startDevice(d)
 }
 

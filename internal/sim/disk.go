@@ -62,6 +62,9 @@ func (d *disk) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	}
 }
 
+// Sync makes a disk a machine.Storage for inspection. A core syncs through its process.
+func (*disk) Sync(func()) { panic("Sync called on a disk without a process") }
+
 // finishStep makes the writes since the last call one atomic unit.
 func (d *disk) finishStep() {
 	if len(d.undoLog) > d.countWrites(len(d.stepEnds)) {

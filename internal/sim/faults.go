@@ -50,9 +50,6 @@ func (w *swarm) startFaults(duration time.Duration) {
 		w.scheduleRepeatedly(drawChoice(random, 0.1, 0.3, 0.3, 1)/w.tick.Seconds(), duration, func() { drawChoice(random, w.faults...)(w) })
 	}
 	w.scheduleRepeatedly(0.3/w.tick.Seconds(), duration, func() { w.backUpDevice(w.drawDevice()) })
-	for _, d := range w.listDevices() {
-		w.backUpDevice(d)
-	}
 	// Without commit announcements, or with slow transfers, the rules that these usually mask must hold on their own.
 	for _, classes := range []messageClass{classConfirm, classAccept | classConfirm, classSyncReply, classViewTransfer} {
 		if random.drawChance(0.15) {
@@ -69,10 +66,14 @@ func (w *swarm) drawGroup() *placement.Group {
 	return w.latestView.GetGroup(model.Shard(w.random.IntN(w.tuning.ShardCount)))
 }
 
-// listGroupDevices returns the existing devices of group.
 func (s *simulation) listGroupDevices(group *placement.Group) []*device {
+	return s.listMemberDevices(group.Members)
+}
+
+// listMemberDevices returns the devices of members that still exist.
+func (s *simulation) listMemberDevices(members []*model.Member) []*device {
 	var devices []*device
-	for _, member := range group.Members {
+	for _, member := range members {
 		devices = append(devices, s.devicesByID[member.Device]...)
 	}
 	return slices.DeleteFunc(devices, func(d *device) bool { return d.isDestroyed })

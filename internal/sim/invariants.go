@@ -44,6 +44,9 @@ func (s *simulation) observeView(p *process, view *placement.View) {
 	for _, cut := range s.partitions {
 		s.countSides(cut, view)
 	}
+	if s.onSend != nil {
+		defer s.onSend(sentMessage{sender: p.device, receiver: p.device, class: classDecision})
+	}
 	if s.options.Trace != nil {
 		s.tracef("VIEW %d is %s", view.Epoch, s.formatValue(view.Members))
 		for _, shard := range view.ChangedShards[:min(len(view.ChangedShards), maxTracedElements)] {
@@ -183,7 +186,7 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 		if _, end := s.findInterval(shard, confirmed.ballot.Epoch); end == 0 || end > coveredEnd {
 			continue
 		}
-		record := p.readRecord(job.key)
+		record := p.device.readRecord(job.key)
 		if record == nil {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but lacks job %s: %s", p.device.name, shard, coveredEnd, job.id, s.formatWrite(confirmed))
 			return
@@ -198,11 +201,21 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 	}
 }
 
-// checkAllCoverage applies checkCoverage to every running device and every job of jobs.
-func (s *simulation) checkAllCoverage(jobs []*trackedJob) {
-	for _, d := range s.listDevices() {
-		for index := 0; d.process != nil && index < len(jobs); index++ {
-			s.checkCoverage(d.process, jobs[index])
+// checkDisks checks every running device's coverage of every job, and that no
+// confirmed job has vanished from all disks although none of them was lost.
+func (s *simulation) checkDisks() {
+	devices := s.listDevices()
+	for _, job := range s.jobs {
+		if !slices.ContainsFunc(job.writes, func(w write) bool { return w.isConfirmed }) {
+			continue
+		}
+		for _, d := range devices {
+			if d.process != nil {
+				s.checkCoverage(d.process, job)
+			}
+		}
+		if !s.hasLostDisk && !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) {
+			s.fail("lost-write", "no device holds job %s, which had a confirmed write", job.id)
 		}
 	}
 }

@@ -33,6 +33,7 @@ const (
 	classSyncReply
 	classHandover
 	classOther
+	classDecision // no message, but the first installation of a view
 	classEnd
 
 	classAll     = classEnd - 1
@@ -42,7 +43,7 @@ const (
 )
 
 var classNames = strings.Fields(`view-transfer join heartbeat view-prepare view-accept view-vote barrier-call barrier-reply
-	prepare promise accept-saved accept-done accepted confirm-saved confirm-done read read-reply sync-request sync-reply handover other`)
+	prepare promise accept-saved accept-done accepted confirm-saved confirm-done read read-reply sync-request sync-reply handover other decision`)
 
 func (c messageClass) String() string {
 	if c == classAll {

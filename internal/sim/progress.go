@@ -35,7 +35,7 @@ func (s *simulation) hasCommittedCopy(job *trackedJob) bool {
 		if p == nil {
 			return false
 		}
-		record := p.readRecord(job.key)
+		record := p.device.readRecord(job.key)
 		return record != nil && record.IsCommitted
 	})
 }
@@ -245,7 +245,7 @@ func (s *simulation) isVoter(p *process, shard model.Shard) bool {
 func (s *simulation) isReplicated(job *trackedJob) bool {
 	for _, member := range s.latestView.GetGroup(job.key.GetShard()).Members {
 		if p := s.findProcess(&member.Peer); isReachable(p) {
-			if s.checkCoverage(p, job); !p.readRecord(job.key).IsDone() {
+			if s.checkCoverage(p, job); !p.device.readRecord(job.key).IsDone() {
 				return false
 			}
 		}

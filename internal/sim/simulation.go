@@ -92,6 +92,7 @@ type simulation struct {
 	devicesByID      map[model.DeviceID][]*device // more than one after an undetected clone
 	devicesByAddress map[string]*device
 	hasMovedDevice   bool // some device ID has had two addresses
+	hasLostDisk      bool // some disk was destroyed or rolled back
 	linkFaults       []*linkFault
 	partitions       []*partition
 	encodeBuffer     []byte

@@ -92,7 +92,7 @@ func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool
 		if p == nil {
 			continue
 		}
-		if reachableCount++; p.readDropEpoch(shard) > epoch {
+		if reachableCount++; p.device.readDropEpoch(shard) > epoch {
 			continue
 		}
 		if copyCount++; p.firstEpoch != 0 && p.firstEpoch <= epoch {

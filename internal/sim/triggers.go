@@ -8,6 +8,7 @@ type trigger struct {
 	classes     messageClass
 	probability float64
 	reactions   []reaction
+	maxCooldown time.Duration
 	nextTime    time.Duration // keeps the trigger from firing in bursts
 }
 
@@ -19,7 +20,7 @@ var triggerClasses = []messageClass{
 	classPrepare, classPromise, classAccept, classAcceptDone, classAccepted, classAccepted,
 	classConfirm, classConfirm, classConfirm, classConfirmSaved, classConfirmDone, classRead, classReadReply,
 	classViewPrepare, classViewAccept, classViewAccept, classViewVote, classViewVote, classBarrierCall, classBarrierReply,
-	classSyncRequest, classSyncReply, classSyncReply, classHandover,
+	classSyncRequest, classSyncReply, classSyncReply, classHandover, classDecision, classDecision,
 }
 
 var reactions = []reaction{
@@ -64,24 +65,33 @@ var reactions = []reaction{
 
 func (w *swarm) startTriggers() {
 	for range drawChoice(w.random, 0, 1, 1, 2, 3) {
-		added := trigger{classes: drawChoice(w.random, triggerClasses...), probability: drawChoice(w.random, 0.05, 0.3, 1)}
+		added := trigger{
+			classes: drawChoice(w.random, triggerClasses...), probability: drawChoice(w.random, 0.05, 0.3, 1),
+			maxCooldown: w.tick * drawChoice[time.Duration](w.random, 4, 12, 24),
+		}
 		for range drawChoice(w.random, 1, 1, 2, 3) {
 			added.reactions = append(added.reactions, drawChoice(w.random, reactions...))
 		}
 		w.triggers = append(w.triggers, added)
 	}
-	cooldown := w.tick * drawChoice[time.Duration](w.random, 2, 6, 12)
-	w.onSend = func(cause sentMessage) {
-		if cause.receiver == nil || cause.class&classConfirm != 0 && !cause.isFirstConfirmation {
-			return
-		}
-		for index := range w.triggers {
-			if t := &w.triggers[index]; t.classes&cause.class != 0 && w.now >= t.nextTime && w.random.drawChance(t.probability) {
-				w.tracef("TRIGGER on %v from %s to %s", cause.class, cause.sender.name, cause.receiver.name)
-				t.nextTime = w.now + w.random.drawDuration(0, 2*cooldown)
-				for _, reaction := range t.reactions {
-					reaction(w, cause)
-				}
+}
+
+// handleSentMessage advances the script and fires the triggers.
+func (w *swarm) handleSentMessage(cause sentMessage) {
+	if cause.receiver == nil || cause.class&classConfirm != 0 && !cause.isFirstConfirmation {
+		return
+	}
+	if w.awaitedClasses&cause.class != 0 {
+		w.tracef("SCRIPT continues on %v from %s to %s", cause.class, cause.sender.name, cause.receiver.name)
+		w.awaitedClasses = 0
+		w.onAwaitedMessage(cause)
+	}
+	for index := range w.triggers {
+		if t := &w.triggers[index]; t.classes&cause.class != 0 && w.now >= t.nextTime && w.random.drawChance(t.probability) {
+			w.tracef("TRIGGER on %v from %s to %s", cause.class, cause.sender.name, cause.receiver.name)
+			t.nextTime = w.now + w.random.drawDuration(0, t.maxCooldown)
+			for _, reaction := range t.reactions {
+				reaction(w, cause)
 			}
 		}
 	}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// script is a sequence of faults, each after a protocol step, that independent
+// random choices produce too rarely. The seed still picks its devices, timings
+// and background faults, and it stays within the fault assumptions.
+type script struct {
+	// configure adjusts the environment and returns the number of devices.
+	configure func(w *swarm) int
+	start     func(w *swarm)
+}
+
+var scripts = []script{
+	{func(w *swarm) int { return w.groupSize + w.random.IntN(4) }, (*swarm).restartMarkHolders},
+	{func(w *swarm) int { w.groupSize = 3; return drawChoice(w.random, 3, 5, 5, 7) }, (*swarm).rollBackSealedVoter},
+	{configureSmallMajority, (*swarm).cutOffSealedGroup},
+	{configureLongRuns, (*swarm).cutOffRunningJob},
+	{configureEagerDrops, (*swarm).displaceGroup},
+	{configureEagerDrops, (*swarm).returnAfterDrop},
+	{configureSmallPages, (*swarm).rollBackTransferSource},
+}
+
+func configureSmallMajority(w *swarm) int {
+	w.tuning.ShardCount = 1
+	w.groupSize = drawChoice(w.random, 3, 5)
+	return w.groupSize + 1 + w.random.IntN(w.groupSize-1)
+}
+
+func configureLongRuns(w *swarm) int {
+	w.groupSize = 3
+	w.useLongRuns()
+	return 9 + w.random.IntN(4)
+}
+
+func configureEagerDrops(w *swarm) int {
+	w.tuning.MaxFormerShards, w.tuning.HandoverDelay, w.groupSize = 0, w.tick/4, 3
+	return 4 + w.random.IntN(3)
+}
+
+func configureSmallPages(w *swarm) int {
+	w.tuning.RepairPageSize = 1
+	return w.groupSize + w.random.IntN(3)
+}
+
+// awaitMessage calls then inside the step that sends the next message of classes, and replaces an earlier wait.
+func (w *swarm) awaitMessage(classes messageClass, then func(cause sentMessage)) {
+	w.awaitedClasses, w.onAwaitedMessage = classes, then
+}
+
+// submitNewJob sends a new job to d and waits long for its outcome.
+func (w *swarm) submitNewJob(d *device) {
+	w.scheduleFault(time.Microsecond, func() {
+		if d.process != nil {
+			job := w.createJob()
+			w.sendRequest(d.process, job, w.createPayload(job, sharedProgram, 8), 20*w.tick, func(model.Answer) {})
+		}
+	})
+}
+
+// listOtherMembers returns the devices of the group of cause's job, without the sender, in random order.
+func (w *swarm) listOtherMembers(cause sentMessage) []*device {
+	devices := w.listGroupDevices(w.latestView.GetGroup(cause.job.key.GetShard()))
+	shuffleSlice(w.random, devices)
+	return removeDevices(devices, cause.sender)
+}
+
+func removeDevices(devices []*device, removed ...*device) []*device {
+	return slices.DeleteFunc(devices, func(d *device) bool { return slices.Contains(removed, d) })
+}
+
+// missWrite cuts one group member off from a new job for duration, and calls then once the write is confirmed.
+func (w *swarm) missWrite(duration time.Duration, then func(absent *device, cut *partition)) {
+	w.submitNewJob(w.drawDevice())
+	w.awaitMessage(classPrepare, func(cause sentMessage) {
+		if members := w.listOtherMembers(cause); len(members) > 0 {
+			cut := w.startPartition(w.selectDevices(members[0]), false, duration)
+			w.awaitMessage(classConfirm, func(sentMessage) { then(members[0], cut) })
+		}
+	})
+}
+
+// restartMarkHolders restarts every device that knows of a mark, but not the marked one.
+func (w *swarm) restartMarkHolders() {
+	w.missWrite(6*w.tick, func(absent *device, cut *partition) {
+		w.react(func() {
+			w.restartTogether(removeDevices(w.listDevices(), absent))
+			w.healPartition(cut)
+		})
+	})
+}
+
+// rollBackSealedVoter decides a view with a bare majority, and then moves one of
+// its voters to the other side with a disk that has forgotten the vote.
+func (w *swarm) rollBackSealedVoter() {
+	w.startNewDevice(w.addSlot())
+	w.awaitMessage(classViewPrepare, func(cause sentMessage) {
+		// Group members come first, so that the minority can often accept writes.
+		devices := removeDevices(w.listGroupDevices(w.drawGroup()), cause.sender)
+		others := removeDevices(w.listMemberDevices(w.latestView.Members), append(devices, cause.sender)...)
+		shuffleSlice(w.random, others)
+		devices = append(devices, others...)
+		minoritySize := len(w.latestView.Members) - w.latestView.GetMajoritySize()
+		if len(devices) <= minoritySize {
+			return
+		}
+		voter, cut := devices[minoritySize], w.startPartition(w.selectDevices(devices[:minoritySize]...), false, 6*w.tick)
+		w.scheduleFault(0, func() { w.backUpDevice(voter) })
+		w.awaitMessage(classDecision, func(sentMessage) {
+			w.startPartition(w.selectDevices(devices[:minoritySize+1]...), false, w.random.drawDuration(4*w.tick, 12*w.tick))
+			w.healPartition(cut)
+			w.react(func() { w.rollBack(voter) })
+			w.submitNewJob(devices[0])
+		})
+	})
+}
+
+// cutOffSealedGroup isolates a group that was a majority of its view, at the moment when a larger view is decided.
+func (w *swarm) cutOffSealedGroup() {
+	members := w.listGroupDevices(w.drawGroup())
+	for range 3 {
+		w.startNewDevice(w.addSlot())
+	}
+	w.awaitMessage(classDecision, func(sentMessage) {
+		if len(members) > 0 {
+			w.startPartition(w.selectDevices(members...), false, 4*w.tick)
+			w.submitNewJob(members[0])
+		}
+	})
+}
+
+// cutOffRunningJob isolates a worker with its whole group until after the run.
+func (w *swarm) cutOffRunningJob() {
+	w.submitNewJob(w.drawDevice())
+	w.awaitMessage(classConfirmSaved, func(cause sentMessage) {
+		w.startPartition(w.selectDevices(append(w.listOtherMembers(cause), cause.sender)...), false, 2*w.executor.maxRunTime)
+	})
+}
+
+func (w *swarm) blockTransfers(senders slotFilter) {
+	w.addLinkFault(&linkFault{senders: senders, receivers: allSlots, classes: classSyncReply, endTime: w.now + 12*w.tick})
+}
+
+// displaceGroup lets new devices take over the groups while they cannot copy them.
+func (w *swarm) displaceGroup() {
+	w.blockTransfers(allSlots)
+	w.startJoinStorm(12, w.tick)
+}
+
+// returnAfterDrop brings back a member that missed a write, after another has
+// dropped the shard and while the current group serves no transfers.
+func (w *swarm) returnAfterDrop() {
+	w.missWrite(30*w.tick, func(_ *device, cut *partition) {
+		w.scheduleFault(w.tuning.EvictionTimeout+2*w.tick, func() {
+			w.startJoinStorm(1+w.random.IntN(3), 0)
+			w.awaitMessage(classHandover, func(sentMessage) {
+				w.scheduleFault(w.tick, func() {
+					w.blockTransfers(w.selectDevices(w.listGroupDevices(w.drawGroup())...))
+					w.healPartition(cut)
+				})
+			})
+		})
+	})
+}
+
+// rollBackTransferSource restores an old disk between two pages of a transfer.
+func (w *swarm) rollBackTransferSource() {
+	w.startJoinStorm(2, 0)
+	w.awaitMessage(classSyncReply, func(cause sentMessage) { w.scheduleFault(0, func() { w.rollBack(cause.sender) }) })
+}
