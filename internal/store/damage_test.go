@@ -136,13 +136,11 @@ func TestDamageBeforeTheLastLogBlockIsDetected(t *testing.T) {
 		s.syncAndWait()
 	}
 	s.close(t)
-	for _, name := range listFiles(t, fileSystem) {
-		if path := testDirectory + "/" + name; strings.HasSuffix(name, ".log") {
-			data := readFile(t, fileSystem, path)
-			data[5000] ^= 1
-			writeFile(t, fileSystem, path, data)
-		}
-	}
+	logs := slices.DeleteFunc(listFiles(t, fileSystem), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	newestLog := testDirectory + "/" + logs[len(logs)-1]
+	data := readFile(t, fileSystem, newestLog)
+	data[5000] ^= 1
+	writeFile(t, fileSystem, newestLog, data)
 	if _, err := tryOpen(fileSystem, testDirectory); !errors.Is(err, ErrDamaged) {
 		t.Errorf("Open: %v; expected ErrDamaged", err)
 	}
