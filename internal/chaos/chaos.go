@@ -62,6 +62,8 @@ func Run(ctx context.Context, scenario *Scenario, config Config) (*Report, error
 	}
 	if r.report.IsPassed = err == nil; err != nil {
 		r.report.Failure = err.Error()
+	}
+	if err != nil || config.Cluster.LogDirectory != "" {
 		recording := bench.Recording{History: r.history, Defects: r.report.Verdict.Defects, ReadBack: r.report.Verdict.ReadBack, Duration: r.now()}
 		err = errors.Join(err, recording.WriteFile(cluster.GetArtifactPath("recording")))
 	}

@@ -71,7 +71,17 @@ func (r *run) stallWorker(ctx context.Context, target harness.PauseTarget, pause
 		leaseDelay := commitDelay - time.Duration(outcome.CPUMillis)*time.Millisecond
 		r.report.addFigureWithMaximum(fmt.Sprintf("time from the pause of the %v to the commit, less the run time, s", target), leaseDelay.Seconds(), "T6", 4)
 	}
-	return nil
+	return waitUntilIdle(ctx, worker)
+}
+
+// waitUntilIdle waits for a superseded execution to end, because it would be mistaken for the next job's.
+func waitUntilIdle(ctx context.Context, worker *harness.Node) error {
+	for {
+		initialCPUTime := worker.MeasureExecutorCPUTime()
+		if err := harness.Sleep(ctx, 2*minWorkerCPUTime); err != nil || worker.MeasureExecutorCPUTime()-initialCPUTime < minWorkerCPUTime/4 {
+			return err
+		}
+	}
 }
 
 // submitAndFindWorker returns the node whose executor starts to consume CPU time.

@@ -20,10 +20,13 @@ const (
 	// Before the first fault, the load warms the mesh up and then measures its normal latency.
 	warmupTime   = 2 * time.Second
 	baselineTime = 3 * time.Second
-	// Latency is normal in a second whose p90 is within normalLatencyFactor of the
-	// baseline's p99, or below minNormalLatencyMillis.
-	normalLatencyFactor    = 1.5
-	minNormalLatencyMillis = 50
+	// A job is slow above normalLatencyFactor times the baseline's p99 and above
+	// minSlowLatency. A second is abnormal if more than maxSlowShare of its jobs are slow;
+	// minSlowJobCount keeps one long job from deciding that at a low rate.
+	normalLatencyFactor = 1.5
+	minSlowLatency      = 50 * time.Millisecond
+	maxSlowShare        = 0.1
+	minSlowJobCount     = 3
 )
 
 // mixedWorkload has small jobs, some with a blob input, and some that are still
@@ -62,10 +65,13 @@ func (r *run) startTraffic(ctx context.Context, rate float64, workload load.Work
 func (t *traffic) measureRecovery(start, end time.Duration, isSelected func(*load.Sample) bool) time.Duration {
 	samples := t.stop().Filter(func(sample *load.Sample) bool { return !sample.IsReadOnly })
 	baseline := samples.SelectStarted(t.baselineStart, t.baselineEnd).Summarize(clientTimeout)
-	threshold := max(normalLatencyFactor*baseline.P99Millis, minNormalLatencyMillis)
+	threshold := max(time.Duration(normalLatencyFactor*baseline.P99Millis*float64(time.Millisecond)), minSlowLatency)
 	var recoveryTime time.Duration
 	for index, second := range samples.Filter(isSelected).SplitBySecond(start, end) {
-		if second.Summarize(clientTimeout).P90Millis > threshold {
+		slowCount := len(second.Filter(func(sample *load.Sample) bool {
+			return sample.Result != load.ResultCommitted || sample.End-sample.Start > threshold
+		}))
+		if slowCount >= minSlowJobCount && float64(slowCount) > maxSlowShare*float64(len(second)) {
 			recoveryTime = time.Duration(index+1) * time.Second
 		}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	Executable string
 	// ParentDirectory receives the cluster's directory. The default is os.TempDir().
 	ParentDirectory string
+	// LogDirectory, if set, receives the nodes' logs and keeps them after a successful run too.
+	LogDirectory string
 	// GroupSize is that of a new mesh; 0 means 7.
 	GroupSize int
 	// Workers is each node's number of concurrent jobs; 0 means its share of the cores.
@@ -106,7 +108,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) startInitialNodes(ctx context.Context) error {
-	if err := os.Mkdir(c.getLogDirectory(), 0o700); err != nil {
+	if err := os.MkdirAll(c.getLogDirectory(), 0o700); err != nil {
 		return err
 	}
 	nodes, err := c.CreateNodes(cmp.Or(c.config.InitialNodeCount, c.config.NodeCount))
@@ -160,7 +162,9 @@ func (c *Cluster) GetInviteFile() string {
 	return cmp.Or(c.config.InviteFile, filepath.Join(c.directory, "invite"))
 }
 
-func (c *Cluster) getLogDirectory() string { return filepath.Join(c.directory, "logs") }
+func (c *Cluster) getLogDirectory() string {
+	return cmp.Or(c.config.LogDirectory, filepath.Join(c.directory, "logs"))
+}
 
 // GetEndpoints returns the live set of the nodes that are running and have been ready.
 func (c *Cluster) GetEndpoints() *EndpointSet { return &c.endpoints }

@@ -14,7 +14,7 @@ import (
 )
 
 // finalSampleTimeout bounds how long the last sample of a process delays its kill.
-const finalSampleTimeout = 250 * time.Millisecond
+const finalSampleTimeout = 2 * time.Second
 
 // Keys of Usage.Counters: the nodes' metric names without "ceres_" and "_total".
 const (

@@ -95,7 +95,8 @@ func (c *checker) checkExecutions(history *History) {
 		return
 	}
 	c.report.ExecutionsPerJob = float64(history.ExecutionCount) / float64(c.report.SavedJobCount)
-	if history.HasFaults || history.ExecutionCount == 0 {
+	// Fewer executions than commits means that the recorder could not count them all.
+	if history.HasFaults || history.ExecutionCount < uint64(c.report.CommittedJobCount) {
 		return
 	}
 	c.report.assert(P5, RuleTooManyExecutions, "", c.report.ExecutionsPerJob <= MaxExecutionsPerJob, func() string {
