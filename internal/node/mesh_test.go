@@ -296,11 +296,11 @@ func TestRevokedDeviceIsRemoved(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 4)
 	revoked := mesh.nodes[3]
-	key := revoked.driver.Load().device.Key
-	requireNoError(t, mesh.nodes[1].Amend(t.Context(), membership.Amendment{Revoked: []model.PublicKey{key}}))
+	device := revoked.GetStatus().Device
+	requireNoError(t, mesh.nodes[1].Amend(t.Context(), membership.Amendment{Revoked: []model.DeviceID{device}}))
 	mesh.nodes = mesh.nodes[:3]
 	mesh.waitUntilReady()
-	if policy := mesh.nodes[0].GetView().Policy; !slices.Contains(policy.RevokedKeys, key) {
+	if policy := mesh.nodes[0].GetView().Policy; !policy.IsRevoked(device) {
 		t.Errorf("policy is %+v; expected the revoked key", policy)
 	}
 	commitJobs(t, mesh.nodes[0], "job", 1)
