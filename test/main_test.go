@@ -1,0 +1,89 @@
+// Package test holds end-to-end tests of the ceres binary on loopback.
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"cepheid.example/ceres/internal/harness"
+)
+
+var executable string
+
+func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
+
+func buildAndRun(m *testing.M) int {
+	directory, err := os.MkdirTemp("", "ceres-test-")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer os.RemoveAll(directory)
+	executable = filepath.Join(directory, "ceres.exe") // Only Windows needs the suffix.
+	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/ceres").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
+		return 1
+	}
+	return m.Run()
+}
+
+func requireLinux(t *testing.T) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip("pauses and process accounting require Linux")
+	}
+}
+
+type commandResult struct {
+	stdout, stderr string
+	exitCode       int
+}
+
+func runCeres(t *testing.T, stdin string, arguments ...string) commandResult {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(t.Context(), executable, arguments...)
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewBufferString(stdin), &stdout, &stderr
+	if err := command.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
+		t.Errorf("ceres %q: %v", arguments, err)
+	}
+	return commandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}
+
+// decodeSuccess requires exit code 0, and decodes stdout as a T.
+func decodeSuccess[T any](t *testing.T, result commandResult) *T {
+	t.Helper()
+	value := new(T)
+	if err := json.Unmarshal([]byte(result.stdout), value); err != nil || result.exitCode != 0 {
+		t.Fatalf("exit code %d, JSON error %v\nstdout: %s\nstderr: %s", result.exitCode, err, result.stdout, result.stderr)
+	}
+	return value
+}
+
+func startCluster(t *testing.T, nodeCount int) *harness.Cluster {
+	t.Helper()
+	cluster, err := harness.Start(t.Context(), harness.Config{Executable: executable, NodeCount: nodeCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		var failure error
+		if t.Failed() {
+			failure = errors.New("the test failed")
+		}
+		if err := cluster.Close(failure); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := cluster.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}

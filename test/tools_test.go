@@ -1,0 +1,79 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/bench"
+	"cepheid.example/ceres/internal/chaos"
+	"cepheid.example/ceres/internal/demo"
+	"cepheid.example/ceres/internal/history"
+)
+
+func TestDemoChecksOutcomesAndCleansUp(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	report := decodeSuccess[demo.Report](t, runCeres(t, "", "demo", "--json", "--data-dir", directory))
+	for _, promise := range []history.Promise{history.P1, history.P2, history.P3, history.P4, history.Linearizability} {
+		if verdict := report.Verdict.History.Promises[promise].Verdict; verdict != history.VerdictHeld {
+			t.Errorf("%v is %s; expected held", promise, verdict)
+		}
+	}
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Errorf("the demo left %v behind; error %v", entries, err)
+	}
+}
+
+func TestBenchReportsItsFigures(t *testing.T) {
+	t.Parallel()
+	result := runCeres(t, "", "bench", "--nodes", "3", "--duration", "2s", "--warmup", "1s", "--input-size", "1024", "--rate", "50", "--json")
+	report := decodeSuccess[bench.Report](t, result)
+	if report.JobsPerSecond == 0 || report.P50Millis == 0 || report.DatagramsPerJob == 0 || len(report.Timeline) != 2 ||
+		report.Verdict.History.Promises[history.P5].Verdict != history.VerdictHeld || report.ExecutionsPerJob < 1 {
+		t.Errorf("unexpected report %s", result.stdout)
+	}
+}
+
+func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 1), t.TempDir()
+	startTime := strconv.FormatInt(time.Now().Add(10*time.Second).Unix(), 10)
+	paths := []string{filepath.Join(directory, "first"), filepath.Join(directory, "second")}
+	results := make([]commandResult, len(paths))
+	var processes sync.WaitGroup
+	for index, path := range paths {
+		processes.Go(func() {
+			results[index] = runCeres(t, "", "bench", "--nodes", "2", "--invite-file", cluster.GetInviteFile(), "--peer", cluster.ListNodes()[0].Address,
+				"--start-at", startTime, "--warmup", "0s", "--duration", "1s", "--rate", "30", "--linger", "5s", "--record", path, "--json")
+		})
+	}
+	processes.Wait()
+	expectedJobCount := decodeSuccess[bench.Report](t, results[0]).JobCount + decodeSuccess[bench.Report](t, results[1]).JobCount
+	merged := decodeSuccess[bench.Report](t, runCeres(t, "", "bench", "--merge", "--json", paths[0], paths[1]))
+	if merged.JobCount != expectedJobCount || merged.NodeCount != 4 {
+		t.Errorf("merged %d jobs on %d nodes; expected %d on 4", merged.JobCount, merged.NodeCount, expectedJobCount)
+	}
+	// The mesh was never cut, so the checker must object to a claim that it was.
+	if result := runCeres(t, "", "bench", "--merge", paths[0], paths[1], "--cut", "1ms-1h", "--minority-recording", paths[1]); result.exitCode != 1 {
+		t.Errorf("a false cut gave %+v; expected exit code 1", result)
+	}
+}
+
+func TestChaosScenariosPass(t *testing.T) {
+	t.Parallel()
+	requireLinux(t)
+	for scenario, duration := range map[string]string{"partition-70-30": "12s", "kill-all": "1s", "submitter-death": "1s"} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			result := runCeres(t, "", "chaos", scenario, "--nodes", "10", "--rate", "20", "--duration", duration, "--seed", "1", "--json")
+			report := decodeSuccess[chaos.Report](t, result).Verdict.History
+			if scenario == "partition-70-30" && report.MinorityOperationCount == 0 {
+				t.Errorf("the minority received no request: %s", result.stdout)
+			}
+		})
+	}
+}
