@@ -2,10 +2,12 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 )
@@ -50,6 +52,16 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	awaited := describeAwaitedDevices(labelDevices(status.AwaitedDevices, view))
 	problem := client.Problem{Severity: client.SeverityError}
 	switch {
+	case errors.Is(status.Exclusion, identity.ErrDeviceAbandoned):
+		// Reported even with a majority, because the abandoned devices may have formed one among themselves.
+		problem.Code, problem.Cause = "abandoned", status.Exclusion.Error()+", so the mesh went on without this device and does not see its jobs"
+		problem.Remedy = "export what it can still list with `ceres list --outputs --json`, stop it, and join it again with an empty data directory"
+	case errors.Is(status.Exclusion, identity.ErrKeyRevoked) && !status.HasMajority:
+		problem.Code, problem.Cause = "revoked", status.Exclusion.Error()
+		problem.Remedy = "join it again with an empty data directory and the current invite"
+	case status.Exclusion != nil && !status.HasMajority:
+		problem.Code, problem.Cause = "invite_replaced", status.Exclusion.Error()
+		problem.Remedy = "restart the node with --invite-file and the output of `ceres invite`; it keeps its data"
 	case status.HasFork:
 		problem.Code = "fork"
 		problem.Cause = "a peer has a different membership history for the same epoch, so the two refuse each other; a founder that was restored from an old backup causes this"
@@ -61,11 +73,11 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	case !status.IsMember || !status.HasMajority:
 		problem.Code = "no_majority"
 		problem.Cause = fmt.Sprintf("this device cannot reach a majority of the %d members, so it saves and commits nothing%s", status.MemberCount, awaited)
-		problem.Remedy = remedyNoMajority + "; until then, `ceres submit --queue` keeps jobs on this device"
+		problem.Remedy = remedyNoMajority + "; until then, `ceres submit --queue` keeps jobs on this device; if they will never return, see `ceres recover`"
 	case len(status.BlockedShards) > 0:
 		problem.Code = "shard_blocked"
 		problem.Cause = fmt.Sprintf("%d of %d shards are blocked because the devices that hold their state are unreachable%s", len(status.BlockedShards), model.ShardCount, awaited)
-		problem.Remedy = remedyBlockedJobs
+		problem.Remedy = remedyBlockedJobs + "; if they will never return, see `ceres recover`"
 	case !slices.ContainsFunc(view.Members, func(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent }):
 		problem.Code = "no_workers"
 		problem.Cause = "no member has a worker, so jobs are saved but never run"

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
@@ -67,6 +68,8 @@ var errorMappings = []struct {
 	{syscall.ENOSPC, client.CodeDiskFull, remedyDiskFull},
 	{node.ErrOutputUnavailable, client.CodeOutputUnavailable, "the job is committed; retry when a device that stores its output is reachable"},
 	{node.ErrClosed, client.CodeShuttingDown, "retry with the same job ID on another node"},
+	{membership.ErrAmendmentRefused, client.CodeInvalidRequest, ""},
+	{membership.ErrAmendmentTimeout, client.CodeTimeout, ""},
 	{outbox.ErrFull, client.CodeOutboxFull, "it drains when the mesh is available"},
 	{outbox.ErrNotFound, client.CodeNotFound, ""},
 	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
@@ -92,9 +95,15 @@ func convertError(err error) *client.Error {
 
 // explainUnavailable returns the error for an answer that proves nothing about the job.
 func explainUnavailable(answer *model.Answer) *client.Error {
-	awaited := formatDeviceIDs(answer.AwaitedDevices)
+	response := explainCause(answer.Cause, answer.AwaitedDevices)
+	response.Message += ". The job's state is unknown, and retrying with the same ID is safe"
+	return response
+}
+
+func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Error {
+	awaited := formatDeviceIDs(awaitedDevices)
 	var response *client.Error
-	switch answer.Cause {
+	switch cause {
 	case model.CauseOverloaded:
 		response = newError(client.CodeOverloaded, "this node is overloaded; wait for the Retry-After interval")
 	case model.CauseNotMember:
@@ -102,13 +111,12 @@ func explainUnavailable(answer *model.Answer) *client.Error {
 	case model.CauseNoMajority:
 		response = newError(client.CodeNoMajority, "this device cannot reach a majority of the mesh%s; %s, which `ceres status` names", describeAwaitedDevices(awaited), remedyNoMajority)
 	case model.CauseShardBlocked:
-		response = newError(client.CodeShardBlocked, "the job's shard is blocked because the devices that hold its state are unreachable%s; %s", describeAwaitedDevices(awaited), remedyBlockedJobs)
+		response = newError(client.CodeShardBlocked, "the shard is blocked because the devices that hold its state are unreachable%s; %s", describeAwaitedDevices(awaited), remedyBlockedJobs)
 	case model.CauseDiskFull:
 		response = newError(client.CodeDiskFull, "%v; %s", node.ErrDiskFull, remedyDiskFull)
 	default:
-		response = newError(client.CodeTimeout, "the job's group did not answer in time%s", describeAwaitedDevices(awaited))
+		response = newError(client.CodeTimeout, "the shard's group did not answer in time%s", describeAwaitedDevices(awaited))
 	}
-	response.Message += ". The job's state is unknown, and retrying with the same ID is safe"
 	response.AwaitedDevices = awaited
 	return response
 }

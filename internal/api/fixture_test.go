@@ -35,6 +35,7 @@ type fakeDevice struct {
 	outputs      map[model.BlobRef][]byte
 	forcedAnswer *model.Answer
 	dropFilter   node.DropFilter
+	operations   fakeOperations
 	// blockedReads, if set, receives a value from each Get, which then waits for its context.
 	blockedReads chan struct{}
 }

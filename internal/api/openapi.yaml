@@ -93,6 +93,93 @@ paths:
         "429": *overloaded
         "503": *unavailable
 
+  /v1/jobs/{id}/description:
+    parameters: [*id]
+    get:
+      operationId: describeJob
+      summary: Ask a job's group and lease holder what it waits for, and why it ran again.
+      responses:
+        "200":
+          description: The description, with or without a majority. Only its state is proven.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Description"}}}
+        "400": *error
+        "401": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/jobs:
+    get:
+      operationId: listJobs
+      summary: Read one page of the jobs of the whole mesh.
+      description: The pages hold every job that was saved before the first request exactly once, unsorted.
+      parameters:
+        - {name: prefix, in: query, description: Of the job IDs., schema: {type: string}}
+        - {name: cursor, in: query, description: "The previous page's next_cursor, from any node.", schema: {type: string}}
+        - {name: outputs, in: query, description: Include outputs of up to 32 KiB., schema: {type: boolean, default: false}}
+        - {name: partial, in: query, description: Report shards that cannot answer in failed_shards instead of status 503., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The page. It may be empty although more follow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobPage"}}}
+        "400": *error
+        "401": *error
+        "403": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/policy:
+    get:
+      operationId: getPolicy
+      summary: Read the admission policy in this device's view.
+      responses:
+        "200": &policy
+          description: The policy.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
+        "401": *error
+        "403": *error
+        "503": *unavailable
+
+  /v1/policy/commands:
+    post:
+      operationId: changePolicy
+      summary: Replace the invite or revoke devices, with the administrator's signature.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignedCommand"}}}
+      responses:
+        "200": *policy
+        "400": *error
+        "401": *error
+        "403": *error
+        "503": *unavailable
+
+  /v1/recovery:
+    get:
+      operationId: planRecovery
+      summary: Survey the members and all shards. It changes nothing.
+      responses:
+        "200":
+          description: What stops the mesh, as this device sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}
+        "401": *error
+        "403": *error
+        "429": *overloaded
+        "503": *unavailable
+    post:
+      operationId: recover
+      summary: Trust restarted disks, and abandon the named devices. It cannot be undone.
+      description: Refused if a named device answers, or if those that answer are no majority of the others.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {abandon: {$ref: "#/components/schemas/DeviceIDs"}}}}}
+      responses:
+        "200": *policy
+        "400": *error
+        "401": *error
+        "403": *error
+        "429": *overloaded
+        "503": *unavailable
+
   /v1/outbox:
     get:
       operationId: getOutbox
@@ -333,6 +420,127 @@ components:
         worker: {$ref: "#/components/schemas/DeviceID"}
         execution_id: {type: string, description: Unique to each run of the sandbox.}
         cpu_ms: {type: integer}
+
+    JobPage:
+      type: object
+      required: [jobs, failed_shards]
+      properties:
+        next_cursor: {type: string, description: Absent on the last page.}
+        jobs:
+          type: array
+          items:
+            type: object
+            required: [id, state, spec]
+            properties:
+              id: {type: string}
+              state: {$ref: "#/components/schemas/State"}
+              spec: {$ref: "#/components/schemas/Spec"}
+              result:
+                type: object
+                description: The summary of a committed job's outcome.
+                required: [kind, exit_code, output_size, output_sha256]
+                properties:
+                  kind: {$ref: "#/components/schemas/Kind"}
+                  limit: {$ref: "#/components/schemas/Limit"}
+                  exit_code: {type: integer, format: int64}
+                  output: {type: string, format: byte, description: "Present on request, up to 32 KiB."}
+                  output_size: {type: integer}
+                  output_sha256: {$ref: "#/components/schemas/SHA256"}
+        failed_shards:
+          type: array
+          items:
+            type: object
+            required: [shard, code, awaited_devices]
+            properties:
+              shard: {type: integer}
+              code: {type: string, description: An error code.}
+              awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
+    Description:
+      type: object
+      required: [id, state, waits_for, awaited_devices, shard, epoch, group_since_epoch, devices, takeovers]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [committed, saved, not_found, unknown]}
+        waits_for: {type: string, description: What must happen next; empty for committed and not_found.}
+        awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
+        worker: {$ref: "#/components/schemas/DeviceID"}
+        shard: {type: integer}
+        epoch: {type: integer, format: int64}
+        group_since_epoch: {type: integer, format: int64}
+        devices:
+          type: array
+          description: The group, then this device and the lease holder if they are outside it.
+          items:
+            type: object
+            required: [device_id, address, in_group, replied, voter, record, activity]
+            properties:
+              device_id: {$ref: "#/components/schemas/DeviceID"}
+              address: {type: string}
+              in_group: {type: boolean}
+              replied: {type: boolean}
+              voter: {type: boolean}
+              record: {type: string, enum: [none, accepted, saved, done, committed]}
+              activity: {type: string, enum: [none, waiting, dispatched, unplaced, fetching, queued, running, committing]}
+        lease:
+          type: object
+          required: [holder, epoch, round, granted_by, remaining_ms]
+          properties:
+            holder: {$ref: "#/components/schemas/DeviceID"}
+            epoch: {type: integer, format: int64}
+            round: {type: integer, format: int64}
+            granted_by: {type: integer}
+            remaining_ms: {type: integer}
+        takeovers:
+          type: array
+          description: The changes of lease holder that the group's running processes remember, oldest first.
+          items:
+            type: object
+            required: [from, to, lapsed, age_ms, seen_by]
+            properties:
+              from: {$ref: "#/components/schemas/DeviceID"}
+              to: {$ref: "#/components/schemas/DeviceID"}
+              lapsed: {type: boolean, description: "The holder stopped renewing; otherwise it handed the job over."}
+              age_ms: {type: integer, format: int64}
+              seen_by: {type: integer}
+
+    Policy:
+      type: object
+      required: [mesh_id, invite_generation, revoked_keys, abandoned_devices, challenge]
+      properties:
+        mesh_id: {type: string}
+        invite_generation: {type: integer}
+        revoked_keys: {type: array, items: {type: string, description: The last 16 digits of a device ID.}}
+        abandoned_devices: {$ref: "#/components/schemas/DeviceIDs"}
+        challenge: {type: string, description: Valid for one command to this node.}
+    SignedCommand:
+      type: object
+      required: [command, signature]
+      properties:
+        command:
+          type: string
+          format: byte
+          description: 'A JSON object with "challenge", and "invite_generation" (the current one plus 1) or "revoke" (device IDs).'
+        signature: {type: string, format: byte, description: 'Ed25519 by the administrator key, over "ceres command v1", a zero byte and command.'}
+    RecoveryPlan:
+      type: object
+      required: [step, epoch, member_count, answering_count, restarted_count, has_quorum, blocked_shards, catching_up_shards, missing_devices]
+      properties:
+        step: {type: string, enum: [none, mild, severe], description: The mildest step that may help.}
+        epoch: {type: integer, format: int64}
+        member_count: {type: integer}
+        answering_count: {type: integer}
+        restarted_count: {type: integer}
+        has_quorum: {type: boolean}
+        blocked_shards: {type: integer, description: Across the mesh; known only with a quorum.}
+        catching_up_shards: {type: integer}
+        missing_devices:
+          type: array
+          items:
+            type: object
+            required: [device_id]
+            properties:
+              device_id: {$ref: "#/components/schemas/DeviceID"}
+              address: {type: string}
 
     Outbox:
       type: object

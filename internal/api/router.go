@@ -29,19 +29,24 @@ type route struct {
 
 func (s *Server) buildRoutes() map[string]map[string]route {
 	routes := map[string]map[string]route{
-		"/v1/programs":           {"GET": {roleGuest, listPrograms}, "POST": {roleGuest, s.postProgram}},
-		"/v1/jobs/{id}":          {"GET": {roleGuest, s.limitConcurrency(s.getJob)}, "PUT": {roleGuest, s.limitConcurrency(s.putJob)}},
-		"/v1/jobs/{id}/output":   {"GET": {roleGuest, s.limitConcurrency(s.getOutput)}},
-		"/v1/outbox":             {"GET": {roleGuest, s.getOutbox}},
-		"/v1/outbox/{id}":        {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
-		"/v1/status":             {"GET": {roleGuest, s.getStatus}},
-		"/v1/peers":              {"GET": {roleGuest, s.getPeers}},
-		"/v1/activity":           {"GET": {roleGuest, s.getActivity}},
-		"/v1/sign-ins":           {"POST": {roleGuest, s.postSignIn}},
-		"/v1/execution":          {"PUT": {roleOwner, s.putExecution}},
-		"/v1/faults/drop-filter": {"PUT": {roleOwner, s.putDropFilter}},
-		"/v1/openapi.yaml":       {"GET": {roleGuest, serveAsset("openapi.yaml", "application/yaml")}},
-		"/metrics":               {"GET": {roleGuest, s.getMetrics}},
+		"/v1/programs":              {"GET": {roleGuest, listPrograms}, "POST": {roleGuest, s.postProgram}},
+		"/v1/jobs/{id}":             {"GET": {roleGuest, s.limitConcurrency(s.getJob)}, "PUT": {roleGuest, s.limitConcurrency(s.putJob)}},
+		"/v1/jobs/{id}/output":      {"GET": {roleGuest, s.limitConcurrency(s.getOutput)}},
+		"/v1/jobs/{id}/description": {"GET": {roleGuest, s.limitConcurrency(s.describeJob)}},
+		"/v1/jobs":                  {"GET": {roleOwner, s.limitConcurrency(s.listJobs)}},
+		"/v1/policy":                {"GET": {roleOwner, s.getPolicy}},
+		"/v1/policy/commands":       {"POST": {roleOwner, s.postPolicyCommand}},
+		"/v1/recovery":              {"GET": {roleOwner, s.limitConcurrency(s.getRecoveryPlan)}, "POST": {roleOwner, s.limitConcurrency(s.postRecovery)}},
+		"/v1/outbox":                {"GET": {roleGuest, s.getOutbox}},
+		"/v1/outbox/{id}":           {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
+		"/v1/status":                {"GET": {roleGuest, s.getStatus}},
+		"/v1/peers":                 {"GET": {roleGuest, s.getPeers}},
+		"/v1/activity":              {"GET": {roleGuest, s.getActivity}},
+		"/v1/sign-ins":              {"POST": {roleGuest, s.postSignIn}},
+		"/v1/execution":             {"PUT": {roleOwner, s.putExecution}},
+		"/v1/faults/drop-filter":    {"PUT": {roleOwner, s.putDropFilter}},
+		"/v1/openapi.yaml":          {"GET": {roleGuest, serveAsset("openapi.yaml", "application/yaml")}},
+		"/metrics":                  {"GET": {roleGuest, s.getMetrics}},
 	}
 	for path, asset := range pageAssets {
 		routes[path] = map[string]route{"GET": {roleAnonymous, asset}}

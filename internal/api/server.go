@@ -19,6 +19,8 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
@@ -46,6 +48,11 @@ type Device interface {
 	Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error)
 	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
 	GetView() node.View
+	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
+	Describe(ctx context.Context, id string) (model.JobDescription, error)
+	GetAuthority() identity.Authority
+	SurveyMembers(ctx context.Context) (membership.Survey, error)
+	Amend(ctx context.Context, amendment membership.Amendment) error
 	SetAcceptingJobs(isAccepting bool)
 	SetDropFilter(filter node.DropFilter) error
 }
@@ -73,6 +80,7 @@ type Server struct {
 	metrics         *metrics
 	activity        *activityLog
 	jobRequestCount atomic.Int32
+	challenge       commandChallenge
 	// outboxSlots bounds the inputs that outbox requests hold in memory.
 	outboxSlots chan struct{}
 }

@@ -30,15 +30,20 @@ type rootCommand struct {
 	Run      runCommand      `cmd:"" group:"Jobs" help:"Submit a job, wait, and write its output to stdout."`
 	Submit   submitCommand   `cmd:"" group:"Jobs" help:"Submit one job per input, and return once they are saved."`
 	Get      getCommand      `cmd:"" group:"Jobs" help:"Write a job's committed output to stdout."`
+	List     listCommand     `cmd:"" group:"Jobs" help:"List the jobs of the whole mesh, as text, JSON Lines or CSV."`
+	Describe describeCommand `cmd:"" group:"Jobs" help:"Show what a job waits for, who stores it, and why it ran again."`
 	Outbox   outboxCommand   `cmd:"" group:"Jobs" help:"List the jobs that are queued on this device and not saved."`
 	Check    checkCommand    `cmd:"" group:"Jobs" help:"Run a job locally, without a mesh, and show its use of each limit."`
 	Programs programsCommand `cmd:"" group:"Jobs" help:"List the built-in programs, or print one's sample input."`
 
-	Status statusCommand `cmd:"" group:"Operate" help:"Show this device's health."`
-	Peers  peersCommand  `cmd:"" group:"Operate" help:"List the members of the mesh."`
-	Doctor doctorCommand `cmd:"" group:"Operate" help:"Find the cause of a problem and suggest a remedy."`
-	Pause  pauseCommand  `cmd:"" group:"Operate" help:"Stop running jobs on this device, without leaving the mesh."`
-	Resume resumeCommand `cmd:"" group:"Operate" help:"Run jobs on this device again."`
+	Status  statusCommand  `cmd:"" group:"Operate" help:"Show this device's health."`
+	Peers   peersCommand   `cmd:"" group:"Operate" help:"List the members of the mesh."`
+	Doctor  doctorCommand  `cmd:"" group:"Operate" help:"Find the cause of a problem and suggest a remedy."`
+	Pause   pauseCommand   `cmd:"" group:"Operate" help:"Stop running jobs on this device, without leaving the mesh."`
+	Resume  resumeCommand  `cmd:"" group:"Operate" help:"Run jobs on this device again."`
+	Invite  inviteCommand  `cmd:"" group:"Operate" help:"Show or replace the invite. Needs the administrator key."`
+	Revoke  revokeCommand  `cmd:"" group:"Operate" help:"Shut a lost device out for good. Needs the administrator key."`
+	Recover recoverCommand `cmd:"" group:"Operate" help:"Go on without devices that will never return."`
 
 	Demo    demoCommand    `cmd:"" group:"Try and test" help:"Run the example jobs on a local mesh while killing nodes."`
 	Cluster clusterCommand `cmd:"" group:"Try and test" help:"Run a local mesh until interrupted."`

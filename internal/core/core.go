@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"cepheid.example/ceres/internal/describe"
 	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/listing"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
@@ -39,6 +41,8 @@ type Core struct {
 	register   *register.Register
 	repair     *repair.Repair
 	scheduler  *scheduler.Scheduler
+	listing    *listing.Listing
+	describer  *describe.Describer
 }
 
 // CreateMesh writes the first view of a new mesh. The caller syncs storage.
@@ -60,6 +64,8 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	c.register = register.New(env, c.ledger, c.membership.Barrier)
 	c.repair = repair.New(env, c.ledger, c.register)
 	c.scheduler = scheduler.New(env, c.register)
+	c.listing = listing.New(env, c.ledger, c.membership.Barrier, c.repair, c.scheduler)
+	c.describer = describe.New(env, c.makeJobReport)
 	c.membership.Start(config.Contacts)
 	c.register.Start(c.repair, c.scheduler)
 	return c, nil
@@ -75,13 +81,16 @@ func (l viewListener) StoreTransition(transition membership.Transition) {
 func (l viewListener) OnViewInstalled(membership.Transition) {
 	l.scheduler.OnViewInstalled()
 	l.register.OnViewInstalled()
+	l.listing.OnViewInstalled()
 }
 
 // HandleEnvelope processes a message from an authenticated peer. Both arguments are retained.
 func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 	if c.membership.HandleEnvelope(from, envelope) &&
 		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
-		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) {
+		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) &&
+		!c.listing.HandleMessage(from, envelope.Epoch, envelope.Message) &&
+		!c.describer.HandleMessage(from, envelope.Message) {
 		c.scheduler.HandleMessage(from, envelope.Message)
 	}
 }

@@ -59,7 +59,7 @@ func (a Authority) CheckAdmission(key model.PublicKey, instance uint64, certific
 	if err := a.VerifyCertificate(key, certificate); err != nil {
 		return err
 	}
-	if err := CheckExclusion(model.DeriveDeviceID(key, instance), key, policy); err != nil {
+	if err := CheckExclusion(model.DeriveDeviceID(key, instance), policy); err != nil {
 		return err
 	}
 	return CheckGeneration(key, certificate.Generation, policy)
@@ -74,12 +74,12 @@ func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certifica
 	return nil
 }
 
-// CheckExclusion returns an error if policy revokes key or abandons device.
-func CheckExclusion(device model.DeviceID, key model.PublicKey, policy *model.Policy) error {
-	if containsKey(policy.RevokedKeys, key) {
+// CheckExclusion returns an error if policy revokes or abandons device.
+func CheckExclusion(device model.DeviceID, policy *model.Policy) error {
+	if policy.IsRevoked(device) {
 		return ErrKeyRevoked
 	}
-	if _, isAbandoned := slices.BinarySearchFunc(policy.AbandonedDevices, device, model.DeviceID.Compare); isAbandoned {
+	if policy.IsAbandoned(device) {
 		return ErrDeviceAbandoned
 	}
 	return nil

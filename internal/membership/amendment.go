@@ -2,24 +2,33 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/tree"
 )
 
 // amendmentTimeout is how long this device tries to get an amendment decided.
 const amendmentTimeout = 20 * time.Second
 
+// Errors of Amend.
+var (
+	ErrAmendmentRefused = errors.New("the policy change is refused")
+	ErrAmendmentTimeout = errors.New("no quorum confirmed the policy change in time; it may still take effect")
+)
+
 // Amendment is an operator's change to the admission policy.
 type Amendment struct {
 	// InviteGeneration, if above the policy's, ends the older invites. Current members stay admitted.
 	InviteGeneration uint32
-	// Revoked keys are removed from the view and refused permanently.
-	Revoked []model.PublicKey
+	// Revoked devices, and all others with their keys, are removed from the view and refused permanently.
+	Revoked []model.DeviceID
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
 	TrustsRestarted bool
@@ -41,21 +50,20 @@ type pendingAmendment struct {
 // Amend makes this device propose views until one contains the amendment, and then calls done.
 func (m *Membership) Amend(amendment Amendment, done func(error)) {
 	l, self := &m.leader, m.env.Self
+	hasOwnKey := func(device model.DeviceID) bool { return device.GetKeyFingerprint() == self.Device.GetKeyFingerprint() }
 	switch {
 	case m.env.SelfIndex < 0:
-		done(errors.New("this device is not listed in its view; use a device that is"))
+		done(fmt.Errorf("%w: this device is not listed in its view; use a device that is", ErrAmendmentRefused))
 		return
 	case l.amendment != nil:
-		done(errors.New("another policy change is in progress on this device"))
+		done(fmt.Errorf("%w: another one is in progress on this device", ErrAmendmentRefused))
 		return
-	case slices.Contains(amendment.Revoked, self.Key) || slices.Contains(amendment.Abandoned, self.Device):
-		done(errors.New("a device cannot exclude itself; use another device"))
+	case slices.ContainsFunc(amendment.Revoked, hasOwnKey) || slices.Contains(amendment.Abandoned, self.Device):
+		done(fmt.Errorf("%w: a device cannot exclude itself or a copy of its data directory; use another device", ErrAmendmentRefused))
 		return
 	}
 	l.amendment = &pendingAmendment{Amendment: amendment, startEpoch: m.env.View.Epoch, done: done}
-	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() {
-		l.finishAmendment(errors.New("no quorum confirmed the policy change in time; it may still take effect"))
-	})
+	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
 	if l.isLeading {
 		l.startHeartbeat()
 	} else {
@@ -70,10 +78,12 @@ func (l *leader) finishAmendment(err error) {
 	l.env.Emit(func() { amendment.done(err) })
 }
 
-// checkAmendment completes the pending amendment if the installed view contains it.
-func (l *leader) checkAmendment() {
+// checkAmendment completes the pending amendment if the installed view contains it and works. A
+// recovery goes on through further views until a majority runs as the listed incarnations, because the
+// first may be decided before the restarted devices have asked to join, and would again have no quorum.
+func (l *leader) checkAmendment(heartbeat *tree.Round) {
 	a := l.amendment
-	if a == nil {
+	if a == nil || heartbeat.Tally.Present-heartbeat.Tally.PresentRestarted < l.env.View.GetMajoritySize() {
 		return
 	}
 	current, amended := &l.env.View.Policy, a.makePolicy(l.env.View)
@@ -94,8 +104,15 @@ func mergeSorted[T comparable](left, right []T, compare func(T, T) int) []T {
 // makePolicy returns the policy of view's successor.
 func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	policy := view.Policy
-	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, a.Revoked, compareKeys)
+	var revokedKeys []model.KeyFingerprint
+	for _, device := range a.Revoked {
+		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
+	}
+	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
 	policy.AbandonedDevices = mergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
+	if len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
+		policy.AbandonedBefore = view.Epoch + 1
+	}
 	if a.IsRecovery() {
 		policy.TrustedBefore = view.Epoch + 1
 	}
@@ -120,6 +137,13 @@ func (a *pendingAmendment) countAbandoned(view *placement.View) int {
 }
 
 func isExcluded(policy *model.Policy, member *model.Member) bool {
-	_, isRevoked := slices.BinarySearchFunc(policy.RevokedKeys, member.Key, compareKeys)
-	return isRevoked || policy.IsAbandoned(member.Device)
+	return policy.IsRevoked(member.Device) || policy.IsAbandoned(member.Device)
+}
+
+// isOtherBranch reports whether a severe recovery step separates view from the later snapshot: the
+// snapshot lacks a step that view contains, or has one that view, although late enough, does not.
+func isOtherBranch(view *placement.View, snapshot *model.Snapshot) bool {
+	ours, theirs := view.Policy.AbandonedBefore, snapshot.Policy.AbandonedBefore
+	return theirs != ours && theirs <= view.Epoch ||
+		slices.ContainsFunc(view.Policy.AbandonedDevices, func(device model.DeviceID) bool { return !snapshot.Policy.IsAbandoned(device) })
 }

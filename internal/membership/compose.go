@@ -44,10 +44,12 @@ func (l *leader) addJoin(join *wire.Join) {
 func (l *leader) isJoinValid(join *wire.Join) bool {
 	listedIncarnation := model.Incarnation(0)
 	if _, listed := l.env.View.FindMember(join.Member.Device); listed != nil {
+		if listed.IsSameProcess(&join.Member.Peer) {
+			return !listed.IsAbsent && listed.Address != join.Member.Address
+		}
 		listedIncarnation = listed.Incarnation
 	}
-	return listedIncarnation == join.Replaces && join.Member.Incarnation != listedIncarnation &&
-		!join.Member.IsAbsent && !isExcluded(&l.env.View.Policy, join.Member)
+	return listedIncarnation == join.Replaces && !join.Member.IsAbsent && !isExcluded(&l.env.View.Policy, join.Member)
 }
 
 func (l *leader) discardStaleJoins() {
@@ -74,7 +76,7 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 		return cmp.Or(cmp.Compare(left.firstAt, right.firstAt), left.Member.Device.Compare(right.Member.Device))
 	}) {
 		isNew := pending.Replaces == 0
-		if isNew && size == len(view.Members)+maxStep || isExcluded(policy, pending.Member) {
+		if isNew && (size == len(view.Members)+maxStep || policy.InviteGeneration != view.Policy.InviteGeneration) || isExcluded(policy, pending.Member) {
 			continue
 		}
 		if isNew {

@@ -126,7 +126,7 @@ func (h *history) handleSnapshot(snapshot *model.Snapshot) {
 			return
 		}
 		length := min(len(view.Ancestry), len(snapshot.Ancestry))
-		if !slices.Equal(view.Ancestry[:length], snapshot.Ancestry[:length]) {
+		if !slices.Equal(view.Ancestry[:length], snapshot.Ancestry[:length]) || isOtherBranch(view, snapshot) {
 			h.reportFork(view.Epoch)
 			return
 		}

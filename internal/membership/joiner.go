@@ -55,13 +55,24 @@ func (m *Membership) Leave(done func()) {
 	m.env.StartTimer(&j.leaveTimer, timeout, done)
 }
 
+// SetAddress changes this process's address. Its entry in the view follows, and no interval ends.
+func (m *Membership) SetAddress(address string) {
+	self := *m.env.Self
+	self.Address, m.env.Self = address, &self
+	m.joiner.schedulePoll(0)
+}
+
+func (j *joiner) isListedCorrectly() bool {
+	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address
+}
+
 func (j *joiner) noteResponsive(peer *model.Peer) { j.responsive = peer }
 
 func (j *joiner) schedulePoll(delay time.Duration) { j.env.StartTimer(&j.pollTimer, delay, j.poll) }
 
 // postponePoll is called on every sign that the installed view is current.
 func (j *joiner) postponePoll() {
-	if j.env.IsMember {
+	if j.isListedCorrectly() {
 		j.schedulePoll(j.env.Tuning.HeartbeatInterval * 3 / 2)
 	}
 }
@@ -101,7 +112,7 @@ func (j *joiner) poll() {
 	interval := env.Tuning.HeartbeatInterval
 	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
 	var message wire.Message = &wire.ViewRequest{}
-	if !env.IsMember {
+	if !j.isListedCorrectly() {
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
 		if message = join; j.leader.isLeading {
 			j.leader.addJoin(join)

@@ -104,7 +104,9 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 func (l *leader) onViewInstalled(transition Transition) {
 	env := l.env
 	l.proposal, l.round, l.lastRound, l.lastViewAt, l.Runner.IsPaused, l.unreachable = nil, nil, 0, env.Now(), false, nil
-	l.checkAmendment()
+	if transition.Previous != nil && transition.Previous.Policy.InviteGeneration != env.View.Policy.InviteGeneration {
+		clear(l.joins) // They may rest on the replaced invite. The other joiners repeat their requests.
+	}
 	if transition.Decision != nil && env.IsMember {
 		l.noteQuorum()
 	}
@@ -166,6 +168,7 @@ func (l *leader) startHeartbeat() {
 			return
 		}
 		l.noteQuorum()
+		l.checkAmendment(round)
 		if !l.hasQuorum {
 			// Start the next round at once, to tell the other members.
 			l.setQuorum(true)

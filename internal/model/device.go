@@ -21,7 +21,17 @@ type DeviceID [16]byte
 // without an invite.
 func DeriveDeviceID(key PublicKey, instance uint64) DeviceID {
 	digest := sha256.Sum256(binary.BigEndian.AppendUint64(key[:], instance))
-	return DeviceID(digest[:16])
+	fingerprint := sha256.Sum256(key[:])
+	return DeviceID(append(digest[:8], fingerprint[:8]...))
+}
+
+// KeyFingerprint is a hash of a device key. It is the second half of every device ID
+// with that key, so a key can be revoked long after its device has left the view.
+type KeyFingerprint uint64
+
+// GetKeyFingerprint returns the fingerprint of the device's key.
+func (id DeviceID) GetKeyFingerprint() KeyFingerprint {
+	return KeyFingerprint(binary.BigEndian.Uint64(id[8:]))
 }
 
 func (id DeviceID) String() string { return hex.EncodeToString(id[:]) }
@@ -68,12 +78,20 @@ type Policy struct {
 	// invite was last replaced. Their older certificates stay valid.
 	RetainedKeys []PublicKey
 	// RevokedKeys, sorted, are refused permanently.
-	RevokedKeys []PublicKey
+	RevokedKeys []KeyFingerprint
 	// AbandonedDevices, sorted, were given up by the severe recovery step.
 	AbandonedDevices []DeviceID
 	// TrustedBefore is set by recovery: for earlier epochs a restarted disk
 	// counts as current.
 	TrustedBefore Epoch
+	// AbandonedBefore is the first epoch after the latest severe recovery step, or 0.
+	AbandonedBefore Epoch
+}
+
+// IsRevoked reports whether the key of device is revoked.
+func (p *Policy) IsRevoked(device DeviceID) bool {
+	_, isFound := slices.BinarySearch(p.RevokedKeys, device.GetKeyFingerprint())
+	return isFound
 }
 
 // IsAbandoned reports whether the severe recovery step gave up device.

@@ -41,6 +41,8 @@ var (
 	ReadNeedsVoters        = defineRule("J7-read-needs-voters")
 	PendingNeedsSavedFlag  = defineRule("J7-pending-needs-saved-flag")
 	PendingNeedsNoDone     = defineRule("J7-pending-needs-no-done")
+	ListingNeedsBarrier    = defineRule("J7-listing-needs-barrier")
+	ListingResolvesRecords = defineRule("J7-listing-resolves-records")
 	BarrierNeedsMajority   = defineRule("B1-barrier-needs-majority")
 	RoundStartsAfterAsking = defineRule("B2-round-starts-after-request")
 

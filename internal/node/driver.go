@@ -41,7 +41,7 @@ type driver struct {
 	closers []func() error
 
 	device    *identity.Device
-	address   string
+	address   atomic.Pointer[string] // advertised
 	transport *transport.Transport
 	blobs     *blob.Store
 	exchange  *blob.Exchange
@@ -74,6 +74,7 @@ type driver struct {
 	unsavedRecord       *deviceRecord
 	discovery           *discovery.Service // nil if off
 	nextDiscoveryUpdate time.Duration
+	nextAddressCheck    time.Duration
 }
 
 // startDriver opens everything that a core needs and runs its first step.
@@ -105,7 +106,7 @@ func (n *Node) startDriver(isCloned bool) (err error) {
 	if err := d.openTimer(); err != nil {
 		return err
 	}
-	self.Address = d.address
+	self.Address = d.getAddress()
 	config := core.Config{
 		Self: self, Contacts: d.listContacts(), Tuning: machine.DefaultTuning(), Logger: n.logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -197,9 +198,11 @@ func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
 	d.applyDropFilter()
 	d.exchange = blob.NewTransportExchange(d.blobs, d.transport, blob.ExchangeOptions{Logger: n.logger})
 	d.closers = append(d.closers, d.transport.Close, func() error { d.exchange.Close(); return nil })
-	if d.address = n.config.AdvertiseAddress; d.address == "" {
-		d.address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
+	address := n.config.AdvertiseAddress
+	if address == "" {
+		address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
 	}
+	d.address.Store(&address)
 	return nil
 }
 
@@ -207,7 +210,7 @@ func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
 func (d *driver) listContacts() (contacts []model.Peer) {
 	for _, address := range slices.Concat(d.node.config.Peers, d.node.peers.listAddresses()) {
 		contact := model.Peer{Address: address}
-		if address != d.address && address != d.transport.LocalAddress().String() && !slices.Contains(contacts, contact) {
+		if address != d.getAddress() && address != d.transport.LocalAddress().String() && !slices.Contains(contacts, contact) {
 			contacts = append(contacts, contact)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/transport"
 )
 
@@ -20,6 +21,14 @@ type joinMonitor struct {
 
 	mutex   sync.Mutex
 	refusal error
+	// exclusion is the latest refusal that is due to the admission policy.
+	exclusion error
+}
+
+func (m *joinMonitor) getExclusion() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.exclusion
 }
 
 // handleRejection records a refused handshake. The refusal is not
@@ -32,6 +41,9 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	d.join.mutex.Lock()
 	isFirst := d.join.refusal == nil
 	d.join.refusal = refusal
+	if errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrDeviceAbandoned) || errors.Is(reason, identity.ErrInviteReplaced) {
+		isFirst, d.join.exclusion = d.join.exclusion == nil, refusal
+	}
 	d.join.mutex.Unlock()
 	if !isFirst {
 		return

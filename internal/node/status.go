@@ -49,6 +49,8 @@ type Status struct {
 	Uptime          time.Duration
 	// JoinError says why a device that is not a member has failed to join so far.
 	JoinError string
+	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
+	Exclusion error
 }
 
 // GetStatus returns the device's health.
@@ -82,7 +84,8 @@ func (n *Node) GetStatus() Status {
 		BytesReceived:     traffic.BytesReceived,
 		DatagramDrops:     traffic.Drops,
 	}
-	status.Address, status.Uptime = d.address, d.getTime()
+	status.Exclusion = d.join.getExclusion()
+	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
 	status.HasDiskSpace, status.FreeDiskBytes = freeSize > 0, max(freeSize, 0)
 	return status

@@ -52,6 +52,7 @@ func (d *driver) runSteps(events []event) (err error) {
 	}
 	d.setTimer(deadline, now)
 	d.updateDiscovery(now)
+	d.followAddressChange(now)
 	return nil
 }
 

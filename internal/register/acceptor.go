@@ -68,6 +68,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	case ballot.Compare(e.promised) < 0:
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedSuperseded, PromisedRound: e.promised.Round})
 	default:
+		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
 		r.extendLease(e, r.env.Tuning.LeaseDuration)
 		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard)}

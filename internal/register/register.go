@@ -49,6 +49,8 @@ type Register struct {
 	acceptLatencies [2]machine.Estimator
 	// suspects holds the members that missed a write and have not replied since.
 	suspects map[model.DeviceID]struct{}
+	// takeovers holds the latest changes of lease holder, oldest first.
+	takeovers []takeover
 }
 
 // New returns a register that does nothing until Start.

@@ -64,6 +64,16 @@ func (r *Repair) retryCatchUp(s *shard) {
 	}
 }
 
+// restartCatchUps follows a recovery. No shard gives up an epoch before its former holders have had time to offer it.
+func (r *Repair) restartCatchUps() {
+	for _, s := range r.shards {
+		if s != nil && s.catchUp != nil {
+			s.catchUp.startedAt, s.catchUp.awaited = r.env.Now(), nil
+			r.retryCatchUp(s)
+		}
+	}
+}
+
 func (r *Repair) stopCatchUp(s *shard) {
 	if s.catchUp != nil {
 		s.catchUp.timer.Stop()
@@ -105,7 +115,10 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	}
 	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
 		c.awaited = r.listUnmergedDevices(s)
-		r.abandonUnknownEpochs(s)
+		if r.abandonUnknownEpochs(s); len(r.findUncovered(s)) == 0 {
+			r.stopCatchUp(s)
+			return
+		}
 	}
 	delay := min(maxPassDelay, firstPassDelay<<min(c.passCount, 8))
 	c.tried, c.passCount = nil, c.passCount+1
@@ -187,8 +200,11 @@ func (r *Repair) applyMajorityRule(s *shard) {
 	for _, gap := range s.state.Gaps {
 		gap.To = min(gap.To, r.env.View.Epoch)
 		for _, epochs := range r.GetCoverage(s.id).FindMissing(gap.EpochRange) {
+			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, r.env.View.Policy.TrustedBefore)}
 			if r.hasMergedMajority(s, gap.Devices, epochs) {
 				covered = covered.Add(epochs)
+			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap.Devices, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
+				covered = covered.Add(trusted)
 			}
 		}
 	}
@@ -198,8 +214,7 @@ func (r *Repair) applyMajorityRule(s *shard) {
 }
 
 func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
-	policy := &r.env.View.Policy
-	isTrusted := epochs.To <= policy.TrustedBefore
+	isTrusted := epochs.To <= r.env.View.Policy.TrustedBefore
 	sourceCount, originalCount, isAnyMemberUnread := 0, 0, false
 	for _, device := range group {
 		source, isMerged := r.findSource(s, device, epochs)
@@ -210,8 +225,6 @@ func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs mode
 			if source.memberSince != 0 && source.memberSince <= epochs.From {
 				originalCount++
 			}
-		case isTrusted && policy.IsAbandoned(device):
-			sourceCount++
 		case member != nil && !member.IsAbsent && source.droppedBefore <= epochs.From:
 			isAnyMemberUnread = true
 		}
@@ -234,12 +247,22 @@ func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs mode
 	return sourceCount >= required && !isAnyMemberUnread
 }
 
+// hasMergedSurvivors is the severe recovery step: the group has abandoned members, and every other
+// member's copy is merged or dropped. So only the writes that no surviving device holds are given up.
+func (r *Repair) hasMergedSurvivors(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+	return slices.ContainsFunc(group, r.env.View.Policy.IsAbandoned) &&
+		!slices.ContainsFunc(group, func(device model.DeviceID) bool {
+			source, isMerged := r.findSource(s, device, epochs)
+			return !isMerged && source.droppedBefore <= epochs.From && !r.env.View.Policy.IsAbandoned(device)
+		})
+}
+
 // listUnmergedDevices returns the members of uncovered intervals whose copies are missing.
 func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 	var devices []model.DeviceID
 	for _, gap := range s.state.Gaps {
 		for _, device := range gap.Devices {
-			if _, isMerged := r.findSource(s, device, gap.EpochRange); !isMerged && !slices.Contains(devices, device) {
+			if _, isMerged := r.findSource(s, device, gap.EpochRange); !isMerged && !slices.Contains(devices, device) && !r.env.View.Policy.IsAbandoned(device) {
 				devices = append(devices, device)
 			}
 		}
@@ -248,20 +271,16 @@ func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 }
 
 // abandonUnknownEpochs completes the severe recovery step for epochs whose group no surviving device remembers.
-// It requires that the whole current group has been merged since the recovery.
+// It requires that all epochs with a known group are covered, and that the whole current group has been merged since the recovery.
 func (r *Repair) abandonUnknownEpochs(s *shard) {
 	policy := &r.env.View.Policy
-	if len(policy.AbandonedDevices) == 0 {
+	if policy.AbandonedBefore == 0 || len(s.state.Gaps) > 0 {
 		return
 	}
 	for _, member := range r.env.View.GetGroup(s.id).Members {
-		if source, _ := r.findSource(s, member.Device, model.EpochRange{}); source.epoch < policy.TrustedBefore {
+		if source, _ := r.findSource(s, member.Device, model.EpochRange{}); source.epoch < policy.AbandonedBefore {
 			return
 		}
 	}
-	var known model.EpochSet
-	for _, gap := range s.state.Gaps {
-		known = known.Add(gap.EpochRange)
-	}
-	r.addCoverage(s, known.FindMissing(model.EpochRange{From: 1, To: policy.TrustedBefore}))
+	r.addCoverage(s, model.EpochSet{{From: 1, To: policy.AbandonedBefore}})
 }

@@ -18,8 +18,12 @@ func (r *Repair) StoreTransition(previous *placement.View, decision *model.Decis
 	} else {
 		r.closeEpoch(previous, decision, wasMember)
 	}
-	if r.env.IsMember && !wasMember {
-		// This device may have been cut off for long, so offer every former shard again.
+	isRecovered := previous != nil && previous.Policy.TrustedBefore != view.Policy.TrustedBefore
+	if isRecovered {
+		r.restartCatchUps()
+	}
+	if r.env.IsMember && !wasMember || isRecovered {
+		// This device may have been cut off for long, or hold the last copy, so offer every former shard again.
 		for _, s := range r.formerShards {
 			if s.handover != nil {
 				s.handover.restart(r.env.Now())

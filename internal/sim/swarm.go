@@ -52,7 +52,8 @@ func runSwarm(s *simulation) {
 		s.schedule(s.random.drawDuration(0, duration/3), func() { selected.start(w) })
 	}
 	if selected == nil || s.random.drawChance(0.4) {
-		w.startFaults(duration)
+		w.startListings(duration)
+	w.startFaults(duration)
 	}
 	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)

@@ -151,7 +151,7 @@ func TestRejectionNamesCause(t *testing.T) {
 		{uncertified, model.Policy{}, identity.ErrInvalidCertificate},
 		{memberDevice, model.Policy{}, ErrDuplicateDevice},
 		{device, model.Policy{InviteGeneration: 2}, identity.ErrInviteReplaced},
-		{device.WithNewInstance(), model.Policy{RevokedKeys: []model.PublicKey{device.Key}}, identity.ErrKeyRevoked},
+		{device.WithNewInstance(), model.Policy{RevokedKeys: []model.KeyFingerprint{device.ID.GetKeyFingerprint()}}, identity.ErrKeyRevoked},
 		{device, model.Policy{AbandonedDevices: []model.DeviceID{device.ID}}, identity.ErrDeviceAbandoned},
 	} {
 		member, joiner := startEndpoint(t, memberDevice, "127.0.0.1:0", ""), startEndpoint(t, test.device, "127.0.0.1:0", "")
@@ -203,7 +203,7 @@ func TestRevocationCutsOffAtOnce(t *testing.T) {
 	a.sendText(b.peer, "before")
 	b.expectText(t, a, "before")
 	// The view still lists the revoked device.
-	b.SetMembers(2, listMembers(a, b), model.Policy{RevokedKeys: []model.PublicKey{a.peer.Key}})
+	b.SetMembers(2, listMembers(a, b), model.Policy{RevokedKeys: []model.KeyFingerprint{a.peer.Device.GetKeyFingerprint()}})
 	b.sendText(a.peer, "to the revoked device")
 	a.sendText(b.peer, "after")
 	a.expectRejection(t, identity.ErrKeyRevoked)

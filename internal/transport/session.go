@@ -153,7 +153,7 @@ func (t *Transport) addSession(s *session, now time.Duration) {
 func (t *Transport) openMemberSession(process processID, now time.Duration) *session {
 	member := t.view.findMember(process.device)
 	if member == nil || member.Incarnation != process.incarnation || member.Device == t.device.ID ||
-		identity.CheckExclusion(member.Device, member.Key, &t.view.policy) != nil {
+		identity.CheckExclusion(member.Device, &t.view.policy) != nil {
 		return nil
 	}
 	device := t.devices[member.Device]

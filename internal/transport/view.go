@@ -34,7 +34,7 @@ func (v *view) isMember(process processID) bool {
 // checkPolicy decides about a device whose key is already certified. The invite
 // generation does not apply to a device that the view lists.
 func (v *view) checkPolicy(device *remoteDevice) error {
-	if err := identity.CheckExclusion(device.id, device.key, &v.policy); err != nil || v.findMember(device.id) != nil {
+	if err := identity.CheckExclusion(device.id, &v.policy); err != nil || v.findMember(device.id) != nil {
 		return err
 	}
 	return identity.CheckGeneration(device.key, device.generation, &v.policy)

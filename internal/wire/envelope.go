@@ -32,6 +32,7 @@ var messagePrototypes = []Message{
 	&ReadRequest{}, &ReadReply{},
 	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
+	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {
@@ -75,7 +76,7 @@ func DecodeEnvelope(data []byte) (Envelope, error) {
 // IsBulk reports whether message should be sent below quorum traffic.
 func IsBulk(message Message) bool {
 	switch message.(type) {
-	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply:
+	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *ListRequest, *ListReply:
 		return true
 	}
 	return false

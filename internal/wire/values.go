@@ -96,9 +96,10 @@ func codeMemberPointer(c *coder, member **model.Member) { codeRequired(c, member
 func codePolicy(c *coder, policy *model.Policy) {
 	codeUint(c, &policy.InviteGeneration)
 	codeList(c, &policy.RetainedKeys, codePublicKey)
-	codeList(c, &policy.RevokedKeys, codePublicKey)
+	codeList(c, &policy.RevokedKeys, codeUint)
 	codeList(c, &policy.AbandonedDevices, codeDevice)
 	codeUint(c, &policy.TrustedBefore)
+	codeUint(c, &policy.AbandonedBefore)
 }
 
 func codeViewChange(c *coder, change *model.ViewChange) {

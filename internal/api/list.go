@@ -1,0 +1,90 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+)
+
+func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
+	// URL.Query would drop a malformed prefix, and so list every job.
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return newError(client.CodeInvalidRequest, "query is malformed: %v", err)
+	}
+	filter := model.ListFilter{Prefix: query.Get("prefix")}
+	if len(filter.Prefix) > model.MaxJobIDSize {
+		return newError(client.CodeInvalidRequest, "parameter prefix has %d bytes; a job ID has at most %d", len(filter.Prefix), model.MaxJobIDSize)
+	}
+	if filter.IncludesOutputs, err = parseBoolean(query, "outputs"); err != nil {
+		return err
+	}
+	allowsPartial, err := parseBoolean(query, "partial")
+	if err != nil {
+		return err
+	}
+	var from model.JobKey
+	if cursor := query.Get("cursor"); cursor != "" && !decodeHex(from[:], cursor) {
+		return newError(client.CodeInvalidRequest, "parameter cursor is %q; expected the next_cursor of the previous page", cursor)
+	}
+	page, err := s.config.Device.ListPage(request.Context(), filter, from)
+	switch {
+	case err != nil:
+		return err
+	case page.Cause != model.CauseNone:
+		response := explainCause(page.Cause, nil)
+		response.Message = "no shard can answer: " + response.Message
+		return response
+	case len(page.Failures) > 0 && !allowsPartial:
+		first := page.Failures[0]
+		response := explainCause(first.Cause, first.AwaitedDevices)
+		response.Message = strconv.Itoa(len(page.Failures)) + " shards cannot answer, and partial=true lists them with the jobs of the others. Shard " +
+			strconv.Itoa(int(first.Shard)) + ": " + response.Message
+		return response
+	}
+	return writeJSON(writer, http.StatusOK, convertPage(&page, filter.IncludesOutputs))
+}
+
+func parseBoolean(query url.Values, name string) (bool, error) {
+	value, err := strconv.ParseBool(query.Get(name))
+	if err != nil && query.Has(name) {
+		return false, newError(client.CodeInvalidRequest, "parameter %s is %q; expected true or false", name, query.Get(name))
+	}
+	return value, nil
+}
+
+// decodeHex fills destination, and reports whether text is the hexadecimal form of exactly that many bytes.
+func decodeHex(destination []byte, text string) bool {
+	decoded, err := hex.DecodeString(text)
+	return err == nil && len(decoded) == len(destination) && copy(destination, decoded) > 0
+}
+
+func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
+	converted := client.JobPage{Jobs: make([]client.ListedJob, len(page.Jobs)), FailedShards: make([]client.ShardFailure, len(page.Failures))}
+	if page.Next != (model.JobKey{}) {
+		converted.NextCursor = hex.EncodeToString(page.Next[:])
+	}
+	for index, job := range page.Jobs {
+		listed := client.ListedJob{ID: job.ID, State: client.StateSaved, Spec: convertSpec(job.Spec)}
+		if job.Outcome != nil {
+			outcome := convertOutcome(job.Outcome, job.Outcome.Output)
+			listed.State, listed.Result = client.StateCommitted, &client.ListedResult{
+				Kind: outcome.Kind, Limit: outcome.Limit, ExitCode: outcome.ExitCode, OutputSize: outcome.OutputSize, OutputSHA256: outcome.OutputSHA256,
+			}
+			if includesOutputs {
+				listed.Result.Output = outcome.Output
+			}
+		}
+		converted.Jobs[index] = listed
+	}
+	for index, failure := range page.Failures {
+		converted.FailedShards[index] = client.ShardFailure{
+			Shard: int(failure.Shard), Code: explainCause(failure.Cause, nil).Code, AwaitedDevices: formatDeviceIDs(failure.AwaitedDevices),
+		}
+	}
+	return converted
+}

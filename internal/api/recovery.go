@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/membership"
+	"cepheid.example/ceres/internal/model"
+)
+
+func (s *Server) surveyMembers(ctx context.Context) (survey membership.Survey, answering []*model.Member, err error) {
+	if survey, err = s.config.Device.SurveyMembers(ctx); err == nil && survey.Epoch == 0 {
+		err = explainCause(model.CauseNotMember, nil)
+	}
+	return survey, slices.Concat(survey.Running, survey.Restarted), err
+}
+
+func listsDevice(members []*model.Member, device model.DeviceID) bool {
+	return slices.ContainsFunc(members, func(member *model.Member) bool { return member.Device == device })
+}
+
+func (s *Server) getRecoveryPlan(writer http.ResponseWriter, request request) error {
+	survey, answering, err := s.surveyMembers(request.Context())
+	if err != nil {
+		return err
+	}
+	plan := client.RecoveryPlan{
+		Step: client.StepMild, Epoch: uint64(survey.Epoch), MemberCount: len(answering) + len(survey.Silent), AnsweringCount: len(answering),
+		RestartedCount: len(survey.Restarted), HasQuorum: survey.HasQuorum, MissingDevices: []client.MissingDevice{},
+	}
+	if survey.HasQuorum {
+		if err := s.addBlockedShards(request.Context(), &plan, answering); err != nil {
+			return err
+		}
+		if plan.BlockedShards == 0 {
+			plan.Step = client.StepNone
+		}
+		return writeJSON(writer, http.StatusOK, plan)
+	}
+	for _, member := range survey.Silent {
+		plan.MissingDevices = append(plan.MissingDevices, client.MissingDevice{DeviceID: member.Device.String(), Address: member.Address})
+	}
+	if 2*plan.AnsweringCount <= plan.MemberCount {
+		plan.Step = client.StepSevere
+	}
+	return writeJSON(writer, http.StatusOK, plan)
+}
+
+// addBlockedShards probes every shard, because a device's status covers only its own.
+func (s *Server) addBlockedShards(ctx context.Context, plan *client.RecoveryPlan, answering []*model.Member) error {
+	var awaited []model.DeviceID
+	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
+		page, err := s.config.Device.ListPage(ctx, model.ListFilter{IsProbe: true}, from)
+		if err != nil {
+			return err
+		}
+		if page.Cause != model.CauseNone {
+			return explainCause(page.Cause, nil)
+		}
+		for _, failure := range page.Failures {
+			if failure.Cause == model.CauseShardBlocked {
+				plan.BlockedShards++
+				awaited = append(awaited, failure.AwaitedDevices...)
+			} else {
+				plan.CatchingUpShards++
+			}
+		}
+		from = page.Next
+	}
+	slices.SortFunc(awaited, model.DeviceID.Compare)
+	for _, device := range slices.Compact(awaited) {
+		if !listsDevice(answering, device) {
+			plan.MissingDevices = append(plan.MissingDevices, client.MissingDevice{DeviceID: device.String()})
+		}
+	}
+	return nil
+}
+
+func (s *Server) postRecovery(writer http.ResponseWriter, request request) error {
+	recovery, err := decodeJSON[client.Recovery](request)
+	if err != nil {
+		return err
+	}
+	amendment := membership.Amendment{TrustsRestarted: true}
+	if amendment.Abandoned, err = parseDeviceIDs(recovery.Abandon); err != nil {
+		return err
+	}
+	survey, answering, err := s.surveyMembers(request.Context())
+	if err != nil {
+		return err
+	}
+	for _, device := range amendment.Abandoned {
+		if listsDevice(answering, device) {
+			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)
+		}
+	}
+	silent := slices.DeleteFunc(survey.Silent, func(member *model.Member) bool { return slices.Contains(amendment.Abandoned, member.Device) })
+	if len(answering) <= len(silent) {
+		return newError(client.CodeInvalidRequest, "%d members answer and %d that are not abandoned do not, which is no majority; start or abandon at least %d more. Nothing was changed",
+			len(answering), len(silent), len(silent)-len(answering)+1)
+	}
+	s.config.Logger.Warn("recovering the mesh", "epoch", survey.Epoch, "abandoned", recovery.Abandon)
+	if err := s.config.Device.Amend(request.Context(), amendment); err != nil {
+		return err
+	}
+	return s.getPolicy(writer, request)
+}

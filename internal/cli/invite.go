@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"rsc.io/qr"
+
+	"cepheid.example/ceres/client"
+)
+
+// administratorFlags are the flags of commands that need the administrator key.
+type administratorFlags struct {
+	AdminKey string `env:"CERES_ADMIN_KEY" type:"path" placeholder:"FILE" help:"The administrator key. The default is admin-key in the data directory."`
+	clientFlags
+}
+
+func (f *administratorFlags) openAdministration(ctx context.Context) (*session, *client.Administrator, error) {
+	administrator, err := client.LoadAdministrator(cmp.Or(f.AdminKey, filepath.Join(f.DataDirectory, client.AdministratorKeyFileName)))
+	if err != nil {
+		return nil, nil, newUsageError("this command needs the administrator key, which `ceres init` wrote; pass it with --admin-key: %v", err)
+	}
+	session, err := (&meshFlags{clientFlags: f.clientFlags}).openSession(ctx)
+	return session, administrator, err
+}
+
+type inviteCommand struct {
+	Replace bool `help:"End the current invite and print a new one. Members stay admitted; a device that is off now needs the new invite."`
+	QR      bool `name:"qr" help:"Draw the QR code even if stdout is not a terminal."`
+	administratorFlags
+}
+
+func (*inviteCommand) Help() string {
+	return `The invite goes to stdout and its QR code to stderr. The administrator key stays on this device.
+
+Examples:
+
+	ceres invite
+	(umask 077; ceres invite --replace --admin-key /media/usb/admin-key > invite.txt)`
+}
+
+func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
+	session, administrator, err := c.openAdministration(ctx)
+	if err != nil {
+		return err
+	}
+	// No retry: a replacement that timed out may have taken effect.
+	invite, err := callMesh(ctx, session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Invite, error) {
+		if c.Replace {
+			return nodeClient.ReplaceInvite(ctx, administrator)
+		}
+		return nodeClient.GetInvite(ctx, administrator)
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.Replace:
+		console.printNotice("Replaced: earlier invites admit no device. One that is not a member now needs this invite to return.")
+	case !session.status.HasMajority:
+		console.printNotice("This device has no majority, so it cannot tell whether the invite has been replaced.")
+	}
+	if c.JSON {
+		return console.PrintJSON(invite)
+	}
+	if c.QR || isTerminal(console.Stdout) {
+		code, err := qr.Encode(invite.Text, qr.L)
+		if err != nil {
+			return err
+		}
+		console.printNotice("%sInvite %d is a secret: whoever has it can join, and read every job.", renderQRCode(code), invite.Generation)
+	}
+	_, err = fmt.Fprintln(console.Stdout, invite.Text)
+	return err
+}

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cepheid.example/ceres/client"
+)
+
+// revisionSeparator joins the ID of a job and the number of its correction.
+const revisionSeparator = "/revision-"
+
+type listCommand struct {
+	Prefix  string `placeholder:"TEXT" help:"List only the jobs whose IDs start with this."`
+	Format  string `default:"text" enum:"text,jsonl,csv,merged-csv" help:"text, jsonl, csv, or merged-csv: the rows of all jobs' CSV outputs under one header."`
+	Outputs bool   `help:"Include each job's output in jsonl or csv."`
+	Latest  bool   `help:"Omit each job that a correction, named ID/revision-N, has replaced."`
+	meshFlags
+}
+
+func (*listCommand) Help() string {
+	return `Lists every job that was saved before the command started, exactly once and unsorted. If a shard cannot answer, the jobs of the others are still written, stderr says which and why, and the exit code is 6.
+
+Examples:
+
+	ceres list --prefix tally/day-3/
+	ceres list --format csv --outputs > jobs.csv
+	ceres list --prefix tally/day-3/ --latest --format merged-csv > day-3.csv`
+}
+
+func (c *listCommand) Validate() error {
+	if c.JSON && c.Format != "text" && c.Format != "jsonl" {
+		return fmt.Errorf("--json conflicts with --format %s", c.Format)
+	}
+	if c.Outputs && c.Format == "text" && !c.JSON {
+		return errors.New("--outputs needs --format jsonl or csv")
+	}
+	return nil
+}
+
+func (c *listCommand) Run(ctx context.Context, console *Console) error {
+	session, err := c.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		c.Format = "jsonl"
+	}
+	run := &listRun{session: session, failures: map[int]client.ShardFailure{}}
+	revisions := revisionTable{}
+	if c.Latest {
+		// A first pass, so that memory grows only with the number of corrections.
+		if err := run.visitJobs(ctx, client.ListOptions{Prefix: c.Prefix}, revisions.addJob); err != nil {
+			return err
+		}
+	}
+	output := bufio.NewWriter(console.Stdout)
+	writer := newJobWriter(c.Format, c.Outputs, output, console)
+	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || c.Format == "merged-csv"}, 0
+	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
+		if c.Latest && !revisions.isLatest(job.ID) {
+			return nil
+		}
+		jobCount++
+		if options.IncludesOutputs && job.Result != nil {
+			if err := run.loadOutput(ctx, job); err != nil {
+				return err
+			}
+		}
+		return writer.writeJob(job)
+	})
+	console.hasPrintedJSON = jobCount > 0
+	if err = errors.Join(err, output.Flush()); err != nil {
+		return fmt.Errorf("the listing is incomplete after %d jobs: %w", jobCount, err)
+	}
+	console.printNotice("%d jobs", jobCount)
+	return errors.Join(run.describeFailures(), writer.checkComplete())
+}
+
+// listRun collects the shards that failed in any pass of one command.
+type listRun struct {
+	*session
+	failures map[int]client.ShardFailure
+}
+
+func (r *listRun) visitJobs(ctx context.Context, options client.ListOptions, visit func(*client.ListedJob) error) error {
+	options.AllowsPartial = true
+	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
+		page, err := callMesh(ctx, r.session, r.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.JobPage, error) {
+			return nodeClient.GetJobPage(ctx, options, cursor)
+		})
+		if err != nil {
+			return err
+		}
+		for index := range page.Jobs {
+			if err := visit(&page.Jobs[index]); err != nil {
+				return err
+			}
+		}
+		for _, failure := range page.FailedShards {
+			r.failures[failure.Shard] = failure
+		}
+		cursor = page.NextCursor
+	}
+	return nil
+}
+
+// loadOutput verifies the job's output, and fetches one that is too large for a page.
+func (r *listRun) loadOutput(ctx context.Context, job *client.ListedJob) (err error) {
+	job.Result.Output, err = callMesh(ctx, r.session, r.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) ([]byte, error) {
+		return nodeClient.ReadListedOutput(ctx, job)
+	})
+	return err
+}
+
+// describeFailures returns an error that names every failed shard, grouped by cause, or nil.
+func (r *listRun) describeFailures() error {
+	if len(r.failures) == 0 {
+		return nil
+	}
+	shards, devices := map[client.Code][]string{}, map[client.Code][]string{}
+	for _, shard := range slices.Sorted(maps.Keys(r.failures)) {
+		failure := r.failures[shard]
+		shards[failure.Code] = append(shards[failure.Code], strconv.Itoa(shard))
+		devices[failure.Code] = append(devices[failure.Code], failure.AwaitedDevices...)
+	}
+	var message strings.Builder
+	for _, code := range slices.Sorted(maps.Keys(shards)) {
+		fmt.Fprintf(&message, "\n  %s: shards %s", code, strings.Join(shards[code], " "))
+		if awaited := slices.Compact(slices.Sorted(slices.Values(devices[code]))); len(awaited) > 0 {
+			fmt.Fprintf(&message, "\n    waiting for devices %s", strings.Join(awaited, " "))
+		}
+	}
+	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s\n"+
+		"Start or reconnect those devices and list again. If they will never return, see `ceres recover`.", len(r.failures), &message)
+}
+
+// revisionTable holds the highest revision of each ID that has a correction.
+type revisionTable map[string]uint64
+
+// splitRevision returns the original ID and the revision, which is 0 for an ID that is no correction.
+func splitRevision(id string) (original string, revision uint64) {
+	if index := strings.LastIndex(id, revisionSeparator); index >= 0 {
+		number := id[index+len(revisionSeparator):]
+		// Only the canonical form counts, so that no two IDs are the same revision.
+		if revision, err := strconv.ParseUint(number, 10, 64); err == nil && revision > 0 && strconv.FormatUint(revision, 10) == number {
+			return id[:index], revision
+		}
+	}
+	return id, 0
+}
+
+func (t revisionTable) addJob(job *client.ListedJob) error {
+	if original, revision := splitRevision(job.ID); revision > t[original] {
+		t[original] = revision
+	}
+	return nil
+}
+
+// isLatest also rejects a correction that arrived after the table was built, because its predecessor is listed.
+func (t revisionTable) isLatest(id string) bool {
+	original, revision := splitRevision(id)
+	return revision == t[original]
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/client"
+)
+
+const (
+	mildStepText = `The mild step counts the disks of restarted devices as current.
+It gives up nothing, unless one of them was restored from an older copy. Then jobs that were saved
+after that copy may be lost, and a job that runs again may get a second outcome.`
+	severeStepText = `The severe step abandons these %d devices for good:
+  %s
+Every job that a remaining device stores is kept. Jobs that only the abandoned devices store are lost:
+they read as not found, and submitting one again may give it a second outcome. It also counts the disks
+of restarted devices as current.
+If the devices are only cut off and still running, the mesh splits in two and never merges again.`
+	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
+	planAttemptTimeout = 15 * time.Second
+)
+
+type recoverCommand struct {
+	Abandon        []string `placeholder:"DEVICE" xor:"abandon" help:"The severe step: give up this missing device. Repeatable, or comma-separated."`
+	AbandonMissing bool     `xor:"abandon" help:"The severe step: give up every missing device."`
+	DryRun         bool     `help:"Only show the plan."`
+	Yes            bool     `help:"Do not ask."`
+	clientFlags
+}
+
+func (*recoverCommand) Help() string {
+	return `Use it only for devices that will never return: starting them again loses nothing. Run it on one device. It explains what it would give up and asks first. It exits 0 only if the whole mesh works afterwards.
+
+Examples:
+
+	ceres recover
+	ceres recover --abandon 0c41e7b2,9f03aa51`
+}
+
+func (c *recoverCommand) Run(ctx context.Context, console *Console) error {
+	session, err := (&meshFlags{clientFlags: c.clientFlags}).openSession(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := session.planRecovery(ctx, console)
+	if err != nil {
+		return err
+	}
+	if plan.Step != client.StepNone {
+		if plan, err = c.applyStep(ctx, console, session, plan); err != nil {
+			return err
+		}
+	}
+	if c.JSON {
+		if err := console.PrintJSON(plan); err != nil {
+			return err
+		}
+	}
+	switch {
+	case plan.Step != client.StepNone && c.DryRun:
+		return newExitError(exitUnavailable, "the mesh needs its missing devices or a recovery; nothing was changed")
+	case plan.Step != client.StepNone:
+		return newExitError(exitUnavailable, "the mesh still waits for devices; start them or, if they will never return, run `ceres recover --abandon-missing`")
+	case plan.CatchingUpShards > 0:
+		return newExitError(exitUnavailable, "%d shards are still being copied; run `ceres recover` again later", plan.CatchingUpShards)
+	}
+	console.printNotice("The mesh has a majority and every shard answers. Nothing more is needed.")
+	return nil
+}
+
+// applyStep applies the step that the flags select, if it can help, and returns the plan after it.
+func (c *recoverCommand) applyStep(ctx context.Context, console *Console, session *session, plan *client.RecoveryPlan) (*client.RecoveryPlan, error) {
+	abandoned, err := c.selectAbandoned(plan)
+	if err != nil {
+		return nil, err
+	}
+	word := "abandon"
+	switch {
+	case len(abandoned) > 0:
+		console.printNotice("\n"+severeStepText, len(abandoned), strings.Join(abandoned, "\n  "))
+	case plan.Step == client.StepSevere:
+		console.printNotice("\nThe members that answer are no majority, so the mild step cannot help.")
+		return plan, nil
+	default:
+		word = "recover"
+		console.printNotice("\n" + mildStepText)
+	}
+	if c.DryRun {
+		return plan, nil
+	}
+	if !c.Yes && !confirmWord(ctx, console, word) {
+		return nil, newExitError(exitFailure, "not confirmed; nothing was changed")
+	}
+	if _, err := callMesh(ctx, session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Policy, error) {
+		return nodeClient.Recover(ctx, client.Recovery{Abandon: abandoned})
+	}); err != nil {
+		return nil, err
+	}
+	console.printNotice("Applied. Checking every shard.")
+	return session.planRecovery(ctx, console)
+}
+
+func (c *recoverCommand) selectAbandoned(plan *client.RecoveryPlan) ([]string, error) {
+	var missing []string
+	for _, device := range plan.MissingDevices {
+		missing = append(missing, device.DeviceID)
+	}
+	if c.AbandonMissing {
+		return missing, nil
+	}
+	named, err := resolveDevices(c.Abandon, missing, "missing device")
+	for _, device := range named {
+		if !slices.Contains(missing, device) {
+			return nil, newUsageError("the mesh does not wait for device %q, so it is not abandoned; nothing was changed", device)
+		}
+	}
+	return named, err
+}
+
+// planRecovery returns the node's plan, and explains it on stderr.
+func (s *session) planRecovery(ctx context.Context, console *Console) (*client.RecoveryPlan, error) {
+	plan, err := callMesh(ctx, s, planAttemptTimeout, func(ctx context.Context, nodeClient *client.Client) (*client.RecoveryPlan, error) {
+		return nodeClient.PlanRecovery(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	quorum := "That is no quorum, so nothing is saved or committed."
+	if plan.HasQuorum {
+		quorum = fmt.Sprintf("Blocked shards: %d.", plan.BlockedShards)
+	}
+	console.printNotice("Epoch %d: %d of %d members answer, %d of them after a restart. %s", plan.Epoch, plan.AnsweringCount, plan.MemberCount, plan.RestartedCount, quorum)
+	for _, device := range plan.MissingDevices {
+		console.printNotice("  missing: %s", strings.TrimSpace(device.DeviceID+" "+escapeLine(device.Address)))
+	}
+	return plan, nil
+}
+
+// confirmWord reports whether the next line of stdin is word.
+func confirmWord(ctx context.Context, console *Console, word string) bool {
+	fmt.Fprintf(console.Stderr, "This cannot be undone. Type %q to go on: ", word)
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(console.Stdin).ReadString('\n') // An error leaves a line that does not match.
+		lines <- line
+	}()
+	select {
+	case line := <-lines:
+		return strings.TrimSpace(line) == word
+	case <-ctx.Done():
+		return false
+	}
+}

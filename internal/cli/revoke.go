@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"cepheid.example/ceres/client"
+)
+
+const (
+	deviceIDLength = 32
+	// minDevicePrefixLength is the length to which messages abbreviate a device ID.
+	minDevicePrefixLength = 8
+)
+
+type revokeCommand struct {
+	Devices []string `arg:"" name:"device" help:"A device ID. For a present member, its first 8 digits are enough."`
+	administratorFlags
+}
+
+func (*revokeCommand) Help() string {
+	return `The device's key is refused for good, and with it every copy of its data directory. Jobs go on meanwhile. If the device may hold the invite, also run "ceres invite --replace".
+
+Example:
+
+	ceres revoke 0c41e7b2 --admin-key /media/usb/admin-key`
+}
+
+func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
+	session, administrator, err := c.openAdministration(ctx)
+	if err != nil {
+		return err
+	}
+	view, err := callNode(ctx, &c.clientFlags, (*client.Client).GetView)
+	if err != nil {
+		return err
+	}
+	var members []string
+	for _, peer := range view.Peers {
+		members = append(members, peer.DeviceID)
+	}
+	devices, err := resolveDevices(c.Devices, members, "member")
+	if err != nil {
+		return err
+	}
+	policy, err := callMesh(ctx, session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Policy, error) {
+		return nodeClient.RevokeDevices(ctx, administrator, devices...)
+	})
+	if err != nil {
+		return err
+	}
+	for _, device := range devices {
+		if slices.Contains(members, device) {
+			console.printNotice("Revoked %s and removed it from the mesh.", device)
+		} else {
+			console.printNotice("Revoked %s. It is not a member now, so check the ID: a mistyped one revokes nothing.", device)
+		}
+	}
+	console.printNotice("Whoever has the invite can still join as a new device. `ceres invite --replace` ends that.")
+	if c.JSON {
+		return console.PrintJSON(policy)
+	}
+	return nil
+}
+
+// resolveDevices expands each abbreviated ID to the one candidate that it matches. A whole ID needs no candidate.
+func resolveDevices(names, candidates []string, candidateKind string) ([]string, error) {
+	devices := make([]string, len(names))
+	for index, name := range names {
+		name = strings.ToLower(name)
+		matches := slices.DeleteFunc(slices.Clone(candidates), func(candidate string) bool { return !strings.HasPrefix(candidate, name) })
+		switch {
+		case len(name) == deviceIDLength:
+			devices[index] = name
+		case len(name) < minDevicePrefixLength:
+			return nil, newUsageError("device %q has %d characters; expected at least %d digits of its ID", name, len(name), minDevicePrefixLength)
+		case len(matches) != 1:
+			return nil, newUsageError("device %q matches %d %ss; give all %d digits of its ID", name, len(matches), candidateKind, deviceIDLength)
+		default:
+			devices[index] = matches[0]
+		}
+	}
+	return devices, nil
+}

@@ -1,0 +1,63 @@
+package model
+
+// RecordStage is how far one device's record of a job has come.
+type RecordStage uint8
+
+// The values of RecordStage, in the order in which they decide a read (J7).
+const (
+	StageNone      RecordStage = iota
+	StageAccepted              // Saved without the saved flag
+	StageSaved                 // Saved with the saved flag
+	StageDone                  // Done without the committed flag
+	StageCommitted             // Done with the committed flag
+)
+
+// GetStage returns the stage of the record, which may be nil.
+func (r *Record) GetStage() RecordStage {
+	switch {
+	case r == nil:
+		return StageNone
+	case r.IsCommitted:
+		return StageCommitted
+	case r.IsDone():
+		return StageDone
+	case r.Receipt != nil:
+		return StageSaved
+	}
+	return StageAccepted
+}
+
+// ListFilter selects the content of a listing.
+type ListFilter struct {
+	Prefix          string // of the job IDs
+	IncludesOutputs bool   // the inline ones
+	// IsProbe lists no job, and only finds the shards that cannot answer.
+	IsProbe bool
+}
+
+// ListedJob is a job that is saved or, if Outcome is set, committed.
+type ListedJob struct {
+	ID      string
+	Spec    Spec
+	Outcome *Outcome // without Stderr, and with Output only if the filter includes outputs
+}
+
+// ShardFailure says why a shard's jobs are missing from a listing.
+type ShardFailure struct {
+	Shard          Shard
+	Cause          Cause
+	AwaitedDevices []DeviceID
+}
+
+// ListPage holds the jobs of one range of keys, in key order.
+type ListPage struct {
+	// Cause, if set, means that no shard could be asked. The other fields are then empty.
+	Cause    Cause
+	Jobs     []ListedJob
+	Failures []ShardFailure
+	// Next is the first key after the range, or zero on the last page.
+	Next JobKey
+}
+
+// GetFirstKey returns the lowest key of the shard.
+func (s Shard) GetFirstKey() JobKey { return JobKey{byte(s >> 4), byte(s << 4)} }

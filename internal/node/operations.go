@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/membership"
+	"cepheid.example/ceres/internal/model"
+)
+
+// listPageSize is the approximate size of one page of a listing, in bytes.
+const listPageSize = 2 << 20
+
+// ListPage returns the page of the mesh's jobs that starts at from.
+func (n *Node) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
+	d := n.driver.Load()
+	return call(ctx, d, func(done func(model.ListPage)) { d.core.ListPage(filter, from, listPageSize, done) })
+}
+
+// Describe returns what a job's group and lease holders know about it.
+func (n *Node) Describe(ctx context.Context, id string) (model.JobDescription, error) {
+	if err := model.ValidateJobID(id); err != nil {
+		return model.JobDescription{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
+	}
+	d := n.driver.Load()
+	return call(ctx, d, func(done func(model.JobDescription)) { d.core.Describe(id, done) })
+}
+
+// SurveyMembers finds the members of the installed view that answer this device.
+func (n *Node) SurveyMembers(ctx context.Context) (membership.Survey, error) {
+	d := n.driver.Load()
+	return call(ctx, d, d.core.SurveyMembers)
+}
+
+// GetAuthority returns the public key of the mesh's administrator.
+func (n *Node) GetAuthority() identity.Authority { return n.driver.Load().device.Authority }
