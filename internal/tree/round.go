@@ -103,7 +103,11 @@ func (r *Round) transmit() {
 	for offset := range pollCount {
 		r.transmitToSubtree((first + offset) % subtreeCount)
 	}
-	t.env.StartTimer(&r.timer, t.Latency.GetBackoff(r.attempt), r.transmit)
+	timeout := t.Latency.GetBackoff(r.attempt)
+	if r.request.Call.Kind != wire.CallBarrier {
+		timeout = min(timeout, t.getMaxTimeout())
+	}
+	t.env.StartTimer(&r.timer, timeout, r.transmit)
 	r.attempt++
 }
 
@@ -127,7 +131,7 @@ func (r *Round) transmitToSubtree(subtree int) {
 	}
 	relayBit := r.chooseRelay(subtree, others, present)
 	request := r.request
-	request.Forward, request.RelayTimeout = missing&^relayBit, uint32(t.Latency.GetTimeout().Milliseconds()/2+1)
+	request.Forward, request.RelayTimeout = missing&^relayBit, uint32(min(t.Latency.GetTimeout(), t.getMaxTimeout()).Milliseconds()/2+1)
 	t.sendToMembers(subtree, relayBit, &request)
 }
 

@@ -80,6 +80,9 @@ func (t *Tree) Announce(decision *model.Decision) {
 // IsFlat reports whether the view is small enough for rounds to skip the relays.
 func (t *Tree) IsFlat() bool { return len(t.env.View.Members) <= t.env.Tuning.MaxFlatViewSize }
 
+// getMaxTimeout leaves a heartbeat time for a second relay, however high an earlier period has left Latency.
+func (t *Tree) getMaxTimeout() time.Duration { return t.env.Tuning.HeartbeatInterval * 2 / 5 }
+
 func (t *Tree) isRecent(heardAt time.Duration) bool {
 	return heardAt != 0 && t.env.Now()-heardAt < t.env.Tuning.HeartbeatInterval*3/2
 }
