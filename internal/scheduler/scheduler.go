@@ -72,7 +72,8 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.refuseClient(c, model.CauseOverloaded)
 	default:
 		choice := s.chooseWorker(job, nil)
-		if choice.wait > maxAdmittedWait {
+		// A job that remote workers decline joins the local queue, so that queue must have room too.
+		if max(choice.wait, s.executor.estimateWait()) > maxAdmittedWait {
 			s.refuseClient(c, model.CauseOverloaded)
 			return
 		}
