@@ -51,12 +51,13 @@ type download struct {
 
 type waiter struct {
 	finish    func(error)
+	results   chan<- error // identifies the Fetch call
 	firstPoll int
 }
 
-func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, finish func(error)) {
+func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, added waiter) {
 	if e.store.Has(ref) {
-		finish(nil)
+		added.finish(nil)
 		return
 	}
 	d := e.downloads[ref]
@@ -67,7 +68,26 @@ func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, finish fun
 		e.queuedDownloads[class] = append(e.queuedDownloads[class], d)
 	}
 	d.selector.addSources(sources)
-	d.waiters = append(d.waiters, waiter{finish: finish, firstPoll: d.selector.pollCount})
+	added.firstPoll = d.selector.pollCount
+	d.waiters = append(d.waiters, added)
+}
+
+// removeWaiters cancels one Fetch call's part in the download of ref. The next poll ends a download without waiters.
+func (e *Exchange) removeWaiters(ref model.BlobRef, results chan<- error) {
+	d := e.downloads[ref]
+	if d == nil {
+		return
+	}
+	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
+		if w.results == results {
+			w.finish(ErrCanceled)
+		}
+		return w.results == results
+	})
+	if class := getSizeClass(ref); len(d.waiters) == 0 && d.phase == phaseQueued {
+		e.queuedDownloads[class] = slices.DeleteFunc(e.queuedDownloads[class], func(other *download) bool { return other == d })
+		e.finishDownload(d, ErrCanceled)
+	}
 }
 
 // serviceDownloads starts queued downloads, sends the polls and acknowledgements

@@ -17,6 +17,7 @@ import (
 var (
 	ErrUnavailable = errors.New("blob unavailable")
 	ErrOverloaded  = errors.New("too many pending blob fetches")
+	ErrCanceled    = errors.New("blob fetch was canceled")
 	ErrClosed      = errors.New("blob exchange is closed")
 )
 
@@ -156,7 +157,8 @@ func (e *Exchange) HandleDatagram(from *model.Peer, payload []byte) {
 // Fetch makes Store.Has true for all refs, or fails. It prefers earlier sources,
 // which may themselves still be fetching. It never blocks, retains sources, and
 // calls done exactly once, on another goroutine. The blobs are pinned until done returns.
-func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+// Calling cancel fails the fetch with ErrCanceled, and ends the transfers that no other fetch waits for.
+func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	results := make(chan error, len(refs))
 	unpins := make([]func(), len(refs))
 	for i, ref := range refs {
@@ -171,6 +173,13 @@ func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, done func(e
 		}
 		done(err)
 	}()
+	return func() {
+		e.postTask(func() {
+			for _, ref := range refs {
+				e.removeWaiters(ref, results)
+			}
+		})
+	}
 }
 
 func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, results chan<- error) {
@@ -190,7 +199,7 @@ func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, results ch
 		finish(ErrOverloaded)
 	case ref.Size > MaxSize:
 		finish(fmt.Errorf("%w: %d bytes, the limit is %d", ErrTooLarge, ref.Size, MaxSize))
-	case !e.postTask(func() { e.addWaiter(ref, sources, finish) }):
+	case !e.postTask(func() { e.addWaiter(ref, sources, waiter{finish: finish, results: results}) }):
 		finish(ErrClosed)
 	}
 }

@@ -46,7 +46,8 @@ type Host interface {
 	// HasBlob reports whether the blob is on the local disk, synced.
 	HasBlob(ref model.BlobRef) bool
 	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
-	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error))
+	// Calling cancel may make it fail early; done is called in any case.
+	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
 	// HasDiskSpace reports whether the device can store new jobs.
 	HasDiskSpace() bool
 

@@ -30,8 +30,8 @@ func (h host) Send(to *model.Peer, envelope wire.Envelope) {
 
 func (h host) HasBlob(ref model.BlobRef) bool { return h.blobs.Has(ref) }
 
-func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
-	h.fetchBlobs(refs, sources, func(err error) { h.loop.post(func() { done(err) }) })
+func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	return h.fetchBlobs(refs, sources, func(err error) { h.loop.post(func() { done(err) }) })
 }
 
 func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
@@ -62,7 +62,7 @@ func (h host) OnIncarnationChanged(incarnation model.Incarnation) {
 func (h host) OnDeviceCloned() { h.cancel(errDeviceCloned) }
 
 // fetchBlobs calls done once, on another goroutine.
-func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	var missingSize int64
 	for _, ref := range refs {
 		if _, isStored := d.blobs.Lookup(ref.Digest); !isStored {
@@ -71,10 +71,10 @@ func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done fun
 	}
 	if err := d.disk.claim(missingSize, true); err != nil {
 		go done(err)
-		return
+		return func() {}
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(peer model.Peer) bool { return peer.Device == d.device.ID })
-	d.exchange.Fetch(refs, sources, func(err error) {
+	return d.exchange.Fetch(refs, sources, func(err error) {
 		d.blobAdded.notify()
 		done(err)
 	})

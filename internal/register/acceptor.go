@@ -80,7 +80,8 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 }
 
 // handleAccept implements J3.
-func (r *Register) handleAccept(from *model.Peer, record *model.Record) {
+func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
+	record := accept.Record
 	key, ballot := model.HashJobID(record.ID), record.Ballot
 	if record.IsCommitted || r.replyIfCommitted(from, key) {
 		return
@@ -103,7 +104,7 @@ func (r *Register) handleAccept(from *model.Peer, record *model.Record) {
 	}
 	if record.Supersedes(e.record) || mutation.IsRemoved(mutation.AcceptKeepsHigher) {
 		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) > 0 {
-			r.fetchForAccept(from, e, record, missing)
+			r.fetchForAccept(from, e, accept, missing)
 			return
 		}
 		r.storeRecord(e, record)
@@ -131,20 +132,22 @@ func (r *Register) handleAccept(from *model.Peer, record *model.Record) {
 }
 
 // fetchForAccept obtains a record's blobs and then checks the Accept again, since the promise or the view may have changed.
-func (r *Register) fetchForAccept(from *model.Peer, e *entry, record *model.Record, missing []model.BlobRef) {
+func (r *Register) fetchForAccept(from *model.Peer, e *entry, accept *wire.Accept, missing []model.BlobRef) {
+	record := accept.Record
 	r.refuse(from, e.key, record.Ballot, wire.Refusal{Reason: wire.RefusedFetching})
 	if !record.Supersedes(e.fetching) {
 		return
 	}
 	e.fetching = record
-	r.env.Host.FetchBlobs(missing, r.ListSources(e.key, from), func(err error) {
+	cancel := r.env.Host.FetchBlobs(missing, r.listChainSources(e.key, from, accept.Uploaders), func(err error) {
 		if e.fetching == record {
 			e.fetching = nil
 		}
 		if err == nil {
-			r.handleAccept(from, record)
+			r.handleAccept(from, accept)
 		}
 	})
+	e.addFetch(cancel)
 }
 
 func (r *Register) handleRelease(release *wire.Release) {

@@ -14,6 +14,8 @@ const (
 	maxEntries = 1 << 16
 	// maxWaiters bounds the devices that one member notifies of a commit; the others poll.
 	maxWaiters = 16
+	// maxFetches bounds the Accepts of one job that wait for their blobs.
+	maxFetches = 4
 	// recoveryStagger separates the holders of a record when its lease lapses. It exceeds a round trip,
 	// so that each holder sees its predecessor's Prepare.
 	recoveryStagger = 100 * time.Millisecond
@@ -28,10 +30,11 @@ type entry struct {
 	leaseUntil time.Duration
 	waiters    []*model.Peer
 	// fetching is the latest record whose blobs are being fetched.
-	fetching   *model.Record
-	lapseCount int
-	isDropped  bool
-	timer      machine.Timer
+	fetching     *model.Record
+	fetchCancels []func()
+	lapseCount   int
+	isDropped    bool
+	timer        machine.Timer
 }
 
 func (r *Register) addEntry(key model.JobKey) *entry {
@@ -42,6 +45,7 @@ func (r *Register) addEntry(key model.JobKey) *entry {
 
 func (r *Register) removeEntry(e *entry) {
 	e.timer.Stop()
+	e.cancelFetches()
 	delete(r.entries, e.key)
 	if e.record != nil {
 		r.pendingCount--
@@ -53,6 +57,22 @@ func (e *entry) addWaiter(peer *model.Peer) {
 	if len(e.waiters) < maxWaiters && !slices.ContainsFunc(e.waiters, peer.IsSameProcess) {
 		e.waiters = append(e.waiters, peer)
 	}
+}
+
+// addFetch keeps the latest maxFetches fetches. Those of one blob share their transfer.
+func (e *entry) addFetch(cancel func()) {
+	if len(e.fetchCancels) == maxFetches {
+		e.fetchCancels[0]()
+		e.fetchCancels = e.fetchCancels[1:]
+	}
+	e.fetchCancels = append(e.fetchCancels, cancel)
+}
+
+func (e *entry) cancelFetches() {
+	for _, cancel := range e.fetchCancels {
+		cancel()
+	}
+	e.fetchCancels = nil
 }
 
 func (e *entry) raisePromise(ballot model.Ballot) {
@@ -69,6 +89,10 @@ func (r *Register) storeRecord(e *entry, record *model.Record) {
 		flagged := *record
 		flagged.Receipt = e.record.Receipt
 		record = &flagged
+	}
+	// An outcome makes the input unnecessary.
+	if record.IsDone() && !e.fetching.Supersedes(record) {
+		e.cancelFetches()
 	}
 	e.record = record
 	r.ledger.PutPending(e.key, record)
@@ -183,6 +207,11 @@ func (r *Register) ListMissingBlobs(refs []model.BlobRef) []model.BlobRef {
 // The members before this device in the group come first, nearest first: the group then forms a
 // chain, and the origin uploads the bytes once.
 func (r *Register) ListSources(key model.JobKey, origin *model.Peer) []model.Peer {
+	return r.listChainSources(key, origin, 0)
+}
+
+// listChainSources leaves the uploaders, whose uplinks are in use for the same blobs, out of the chain.
+func (r *Register) listChainSources(key model.JobKey, origin *model.Peer, uploaders model.GroupMask) []model.Peer {
 	group := r.env.View.GetGroup(key.GetShard())
 	ownPosition := max(0, group.FindDevice(r.env.Self.Device))
 	var sources []model.Peer
@@ -191,14 +220,18 @@ func (r *Register) ListSources(key model.JobKey, origin *model.Peer) []model.Pee
 			sources = append(sources, member.Peer)
 		}
 	}
-	for _, member := range slices.Backward(group.Members[:ownPosition]) {
-		addMember(member)
+	for position, member := range slices.Backward(group.Members[:ownPosition]) {
+		if !uploaders.Contains(position) {
+			addMember(member)
+		}
 	}
 	if origin != nil && origin.Device != r.env.Self.Device {
 		sources = append(sources, *origin)
 	}
-	for _, member := range group.Members[ownPosition:] {
-		addMember(member)
+	for position, member := range group.Members {
+		if position >= ownPosition || uploaders.Contains(position) {
+			addMember(member)
+		}
 	}
 	return sources
 }

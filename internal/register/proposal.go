@@ -31,6 +31,7 @@ type Proposal struct {
 	submitted   *model.Job
 	predecessor model.Ballot
 	driver      Driver
+	inputSource model.DeviceID
 	timer       machine.Timer
 	attempt
 }
@@ -114,6 +115,9 @@ func (p *Proposal) Release() {
 		p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.refused, &wire.Release{Key: p.key, Ballot: p.ballot})
 	}
 }
+
+// SetInputSource names the device that this one fetches the job's blobs from, so that no group member asks it for them too.
+func (p *Proposal) SetInputSource(device model.DeviceID) { p.inputSource = device }
 
 // HoldsLease reports whether a majority's leases are still running.
 func (p *Proposal) HoldsLease() bool { return p.job != nil && p.env.Now() < p.leaseUntil }

@@ -129,7 +129,7 @@ func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, mess
 	case *wire.Prepare:
 		r.handlePrepare(from, message)
 	case *wire.Accept:
-		r.handleAccept(from, message.Record)
+		r.handleAccept(from, message)
 	case *wire.Release:
 		r.handleRelease(message)
 	case *wire.Confirm:

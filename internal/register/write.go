@@ -71,7 +71,11 @@ func (w *write) sendAccepts() {
 			return
 		}
 	}
-	w.env.SendToGroup(w.group, missing&^w.refused, &wire.Accept{Record: w.record})
+	accept := &wire.Accept{Record: w.record}
+	if position := w.group.FindDevice(w.inputSource); position >= 0 && !w.record.IsDone() {
+		accept.Uploaders = 1 << position
+	}
+	w.env.SendToGroup(w.group, missing&^w.refused, accept)
 	w.env.StartTimer(&w.retryTimer, w.getLatency().GetBackoff(w.sendCount), func() {
 		w.sendAccepts()
 		w.checkProgress()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 type admission struct {
 	env          *machine.Env
 	unsavedCount int
+	unsavedSize  int64 // of their large inputs
 	limit        int
 	nextCutAt    time.Duration
 }
@@ -39,4 +41,15 @@ func (a *admission) finishJob() {
 		a.limit, a.nextCutAt = max(minAdmissionLimit, min(a.limit, a.unsavedCount)*3/4), now+roundTrip.GetMean()
 	}
 	a.unsavedCount--
+}
+
+// canSaveInTime reports whether a large input can be uploaded within maxUploadBacklog, or needs
+// no upload because its program is known to finish on this device before then.
+func (s *Scheduler) canSaveInTime(job *model.Job, choice workerChoice) bool {
+	size := int64(getUploadSize(job))
+	if size == 0 || s.admission.unsavedSize == 0 || s.uploads.estimateTime(s.admission.unsavedSize+size) <= maxUploadBacklog {
+		return true
+	}
+	_, isKnown := s.executor.runTimes[job.Spec.Program.Digest]
+	return isKnown && choice.remote == nil && s.executor.isAccepting()
 }

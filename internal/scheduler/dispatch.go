@@ -94,6 +94,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		t.OnSaved(status.Spec, status.Receipt)
 	}
 	if status.State == wire.DispatchObserved {
+		t.releaseUploads()
 		t.observeOnly()
 	}
 }
@@ -125,7 +126,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 	load := s.executor.getLoad()
-	return load.IsAccepting && load.WaitMillis <= message.MaxWaitMillis && len(s.tasks) < maxTasks
+	return load.IsAccepting && load.WaitMillis+uint32(s.estimateOutputWait(message.Job).Milliseconds()) <= message.MaxWaitMillis && len(s.tasks) < maxTasks
 }
 
 func (t *task) findDispatcher(id uint64) *dispatcher {

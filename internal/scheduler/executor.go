@@ -40,6 +40,8 @@ type executor struct {
 	env      *machine.Env
 	isPaused bool
 	runTimes map[model.Digest]time.Duration
+	// outputSizes holds the size of each known program's last output.
+	outputSizes map[model.Digest]uint32
 
 	// queues holds this device's own jobs and those of others. They take turns.
 	queues    [2][]*task
@@ -135,6 +137,9 @@ func (e *executor) startRuns() {
 		case t.slot.state != slotQueued:
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
+		case t.uploads.hasWaitingOutput() && t.estimateOutputWait(t.job) > 0:
+			// Another large output would only wait. The task's review queues it again, or moves it.
+			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
 			e.startRun(t)
 		default:
@@ -153,6 +158,7 @@ func (e *executor) startRun(t *task) {
 		e.freeSlot(t)
 		if err == nil {
 			e.recordRunTime(job, time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
+			e.outputSizes[job.Spec.Program.Digest] = outcome.OutputRef.Size
 		}
 		t.finishRun(job.Spec, outcome, err)
 		e.startRuns()
@@ -164,6 +170,7 @@ func (e *executor) recordRunTime(job *model.Job, runTime time.Duration) {
 		runTime = previous + (runTime-previous)/4
 	} else if len(e.runTimes) == maxKnownPrograms {
 		clear(e.runTimes)
+		clear(e.outputSizes)
 	}
 	e.runTimes[job.Spec.Program.Digest] = runTime
 }

@@ -40,15 +40,17 @@ type Scheduler struct {
 	executor  executor
 	workers   workerTable
 	admission admission
+	uploads   uploadQueue
 }
 
 // New returns an idle scheduler.
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	return &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
-		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration)},
+		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		workers:   workerTable{env: env},
 		admission: admission{env: env, limit: initialAdmissionLimit},
+		uploads:   uploadQueue{env: env, byteTime: byteTransferTime},
 	}
 }
 
@@ -77,11 +79,17 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 			s.refuseClient(c, model.CauseOverloaded)
 			return
 		}
+		if !s.canSaveInTime(job, choice) {
+			s.refuseClient(c, model.CauseOverloaded)
+			return
+		}
 		c.isOwner = true
 		s.addClient(key, c, wait, timeout)
 		t := s.addTask(key, job)
 		t.owner, t.isAdmitted = c, true
 		s.admission.unsavedCount++
+		t.admittedSize = getUploadSize(job)
+		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assign(choice)
 	}
 }
@@ -134,6 +142,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 		for _, dispatcher := range t.dispatchers {
 			s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
 		}
+		s.uploads.finish(&t.outputUpload)
 		t.end()
 	}
 	if q := s.inquiries[key]; q != nil {

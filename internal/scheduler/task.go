@@ -25,25 +25,28 @@ type task struct {
 	key model.JobKey
 	job *model.Job // as submitted, until a lease shows that the ID has another spec
 
-	owner       *client      // the local client that started the task, or nil
-	dispatchers []dispatcher // the first is the origin if it started the task
-	hasOrigin   bool
-	isRecovery  bool
-	isAdmitted  bool // counted by admission control
+	owner        *client      // the local client that started the task, or nil
+	dispatchers  []dispatcher // the first is the origin if it started the task
+	hasOrigin    bool
+	isRecovery   bool
+	isAdmitted   bool // counted by admission control
+	admittedSize uint32
 
 	proposal    *register.Proposal
 	predecessor model.Ballot
 	remote      *dispatch
 	excluded    []model.DeviceID
 
-	needsSave, isSaved bool
-	isFetching         bool
-	slot               slot
-	outcome            *model.Outcome // kept across ballots (J6)
-	outcomeSpec        model.Spec
-	leaseSeenAt        time.Duration
-	isEnded            bool
-	timer, saveTimer   machine.Timer
+	needsSave, isSaved        bool
+	isFetching                bool
+	cancelFetch               func()
+	inputUpload, outputUpload upload
+	slot                      slot
+	outcome                   *model.Outcome // kept across ballots (J6)
+	outcomeSpec               model.Spec
+	leaseSeenAt               time.Duration
+	isEnded                   bool
+	timer, saveTimer          machine.Timer
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
@@ -55,6 +58,10 @@ func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
 func (t *task) end() {
 	t.stopLocalWork()
 	t.timer.Stop()
+	t.releaseUploads()
+	if t.isFetching {
+		t.cancelFetch()
+	}
 	t.leaveAdmission()
 	if t.isRecovery {
 		t.recoveryCount--
@@ -75,6 +82,7 @@ func (t *task) stopLocalWork() {
 func (t *task) leaveAdmission() {
 	if t.isAdmitted {
 		t.isAdmitted = false
+		t.admission.unsavedSize -= int64(t.admittedSize)
 		t.admission.finishJob()
 	}
 }
@@ -95,10 +103,10 @@ func (t *task) place() {
 }
 
 func (t *task) assign(choice workerChoice) {
-	if choice.remote != nil {
-		t.dispatchTo(choice)
-	} else {
+	if choice.remote == nil {
 		t.propose()
+	} else if t.acquireInputUpload(t.retry) {
+		t.dispatchTo(choice)
 	}
 }
 
@@ -113,6 +121,9 @@ func (t *task) propose() {
 	}
 	if t.proposal == nil {
 		t.proposal = t.register.Propose(t.key, t.job, t.predecessor, t)
+		if t.hasOrigin {
+			t.proposal.SetInputSource(t.dispatchers[0].peer.Device)
+		}
 	}
 	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
 }
@@ -127,7 +138,7 @@ func (t *task) review() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
-	if t.proposal.HoldsLease() && !t.proposal.IsWritingOutcome() && t.slot.state != slotRunning && (t.isSaved || t.isRecovery) {
+	if t.proposal.HoldsLease() && !t.proposal.IsWritingOutcome() && t.outcome == nil && t.slot.state != slotRunning && (t.isSaved || t.isRecovery) {
 		t.excluded = nil
 		t.findSlot(true)
 	}
@@ -141,7 +152,7 @@ func (t *task) OnLease(job *model.Job) {
 		t.needsSave = true
 	}
 	t.job = job
-	if t.outcome != nil && t.proposal.Commit(t.outcomeSpec, *t.outcome) {
+	if t.outcome != nil && t.commitOutcome() {
 		return
 	}
 	t.outcome = nil
@@ -155,7 +166,7 @@ func (t *task) OnLease(job *model.Job) {
 
 func (t *task) save() {
 	t.needsSave = true
-	if !t.isSaved && t.proposal != nil {
+	if !t.isSaved && t.proposal != nil && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}
 }
@@ -163,6 +174,7 @@ func (t *task) save() {
 // OnSaved implements register.Driver.
 func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 	t.isSaved = true
+	t.uploads.finish(&t.inputUpload)
 	t.leaveAdmission()
 	answer := model.Answer{State: model.StateSaved, Spec: spec, Receipt: receipt}
 	if t.owner != nil && t.owner.isOwner {
@@ -177,6 +189,7 @@ func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 // OnRefused implements register.Driver.
 func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
 	t.stopLocalWork()
+	t.releaseUploads()
 	t.predecessor = model.Ballot{}
 	t.observeOnly()
 	if !t.isAwaited() {
@@ -225,11 +238,7 @@ func (t *task) findSlot(mayMove bool) {
 		return
 	}
 	t.executor.reserve(t)
-	if t.executor.estimateWaitOf(t)+t.slot.expectedTime > t.env.Tuning.SaveDelay {
-		t.save()
-	} else if !t.needsSave && !t.saveTimer.IsRunning() {
-		t.env.StartTimer(&t.saveTimer, t.env.Tuning.SaveDelay, t.save)
-	}
+	t.scheduleSave()
 	if missing := t.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
 		t.fetchBlobs(missing)
 	} else {
@@ -242,11 +251,15 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 		return
 	}
 	sources := t.register.ListSources(t.key, nil)
-	if t.hasOrigin {
+	switch {
+	case t.hasOrigin && t.predecessor.Epoch != 0 && getUploadSize(t.job) > 0:
+		// The origin held the lease, so it has saved the input, and the group spares its uplink.
+		sources = append(sources, *t.dispatchers[0].peer)
+	case t.hasOrigin:
 		sources = slices.Insert(sources, 0, *t.dispatchers[0].peer)
 	}
 	t.isFetching = true
-	t.env.Host.FetchBlobs(missing, sources, func(err error) {
+	t.cancelFetch = t.env.Host.FetchBlobs(missing, sources, func(err error) {
 		t.isFetching = false
 		switch {
 		case t.proposal == nil || t.proposal.IsWritingOutcome():
@@ -278,8 +291,5 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	finished.Worker = t.env.Self.Device
 	t.outcome, t.outcomeSpec = &finished, spec
 	t.saveTimer.Stop()
-	if t.proposal != nil && !t.proposal.Commit(spec, finished) {
-		t.outcome = nil
-		t.findSlot(false)
-	}
+	t.resumeCommit()
 }

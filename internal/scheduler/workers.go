@@ -189,14 +189,15 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID) 
 }
 
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID) workerChoice {
-	return s.compareWorkers(job, excluded, s.executor.estimateWait())
+	return s.compareWorkers(job, excluded, s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 
 func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
-	return s.compareWorkers(t.job, t.excluded, s.executor.estimateWaitOf(t))
+	return s.compareWorkers(t.job, t.excluded, s.executor.estimateWaitOf(t), 0)
 }
 
-func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, localWait time.Duration) workerChoice {
+func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, localWait, uploadWait time.Duration) workerChoice {
+	localWait += s.estimateOutputWait(job)
 	local := workerChoice{wait: localWait}
 	localCost := localWait
 	if !s.executor.isAccepting() || slices.Contains(excluded, s.env.Self.Device) {
@@ -209,7 +210,7 @@ func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, lo
 		return local
 	}
 	remote, remoteCost := s.workers.findBestRemote(job, excluded)
-	if remote == nil || localCost <= 2*remoteCost+minRemoteGain {
+	if remote == nil || localCost <= 2*remoteCost+uploadWait+minRemoteGain {
 		return local
 	}
 	return workerChoice{remote: remote, wait: remoteCost, maxWait: localCost / 2}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -46,9 +47,16 @@ func (p *process) collectBlobs() {
 	}
 }
 
-// FetchBlobs transfers one missing blob at a time. A transfer fails if its
+// FetchBlobs fails a canceled fetch when the blob in transit would have arrived.
+func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	isCanceled := false
+	p.transferBlobs(refs, sources, &isCanceled, done)
+	return func() { isCanceled = true }
+}
+
+// transferBlobs transfers one missing blob at a time. A transfer fails if its
 // source is gone, cut off or without the blob when it ends.
-func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) {
+func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCanceled *bool, done func(error)) {
 	s := p.simulation
 	missingIndex := slices.IndexFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
 	if missingIndex < 0 {
@@ -67,14 +75,18 @@ func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done fu
 	s.statistics.BlobBytes += int64(ref.Size)
 	delay := s.reserveBulkTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
 	p.scheduleCallback(delay, func() {
+		if *isCanceled {
+			done(context.Canceled)
+			return
+		}
 		if !p.canFetchFrom(source, ref) {
-			p.FetchBlobs(refs, sources, done)
+			p.transferBlobs(refs, sources, isCanceled, done)
 			return
 		}
 		s.tracef("%s fetches blob %x from %s", p.device.name, ref.Digest[:4], source.name)
 		p.storeBlob(ref)
 		if slices.ContainsFunc(refs, func(other model.BlobRef) bool { return !p.HasBlob(other) }) {
-			p.FetchBlobs(refs, sources, done)
+			p.transferBlobs(refs, sources, isCanceled, done)
 		} else {
 			done(nil)
 		}

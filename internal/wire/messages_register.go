@@ -34,9 +34,16 @@ func (m *Promise) code(c *coder) {
 }
 
 // Accept asks a group member to store a record (J3).
-type Accept struct{ Record *model.Record }
+type Accept struct {
+	Record *model.Record
+	// Uploaders are the members that are sending the record's blobs to the proposer.
+	Uploaders model.GroupMask
+}
 
-func (m *Accept) code(c *coder) { codeRecordPointer(c, &m.Record) }
+func (m *Accept) code(c *coder) {
+	codeRecordPointer(c, &m.Record)
+	codeUint(c, &m.Uploaders)
+}
 
 // Accepted reports that the record with this ballot Tag and phase is on disk.
 type Accepted struct {
