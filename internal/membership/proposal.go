@@ -80,7 +80,8 @@ func (l *leader) checkPhase(round *tree.Round) {
 		l.finishPhase(round, true)
 	case !p.graceTimer.IsRunning():
 		// A quorum with restarted votes marks everyone, so wait a little for one without.
-		l.env.StartTimer(&p.graceTimer, 2*l.Tree.Latency.GetTimeout(), func() {
+		// The members that have voted hear nothing meanwhile, and would elect another leader after a longer wait.
+		l.env.StartTimer(&p.graceTimer, min(2*l.Tree.Latency.GetTimeout(), l.env.Tuning.HeartbeatInterval/2), func() {
 			if l.proposal == p {
 				l.finishPhase(round, true)
 			}
