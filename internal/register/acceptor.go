@@ -64,7 +64,9 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	switch {
 	case remaining > 0 && !e.promised.HasSameProposer(ballot) && !e.promised.HasSameProposer(prepare.Predecessor):
 		e.addWaiter(from)
-		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedLeased, PromisedRound: e.promised.Round, LeaseMillis: uint32(remaining.Milliseconds())})
+		r.refuse(from, key, ballot, wire.Refusal{
+			Reason: wire.RefusedLeased, PromisedRound: e.promised.Round, HolderTag: e.promised.GetTag(), LeaseMillis: uint32(remaining.Milliseconds()),
+		})
 	case ballot.Compare(e.promised) < 0:
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedSuperseded, PromisedRound: e.promised.Round})
 	default:

@@ -48,8 +48,11 @@ type attempt struct {
 	// refused holds the members that will not grant this ballot, and leased and blocked say why.
 	refused, leased, blocked model.GroupMask
 	leaseRemaining           time.Duration
-	highest                  *model.Record
-	nextSequence             uint64
+	// holderTag is the ballot of the first lease reported, and hasSeveralHolders says that another was reported too.
+	holderTag         uint64
+	hasSeveralHolders bool
+	highest           *model.Record
+	nextSequence      uint64
 
 	job        *model.Job // the value by J2; nil until the lease is held
 	leaseUntil time.Duration
@@ -159,7 +162,7 @@ func (p *Proposal) sendPrepare() {
 func (p *Proposal) handlePrepareTimeout() {
 	if p.leased != 0 {
 		// Proposers have split the group, and a silent member keeps them all from a majority.
-		p.giveUp(p.env.DrawDuration(2*p.env.RoundTrip.GetTimeout()), nil)
+		p.giveUpSplitLease()
 		return
 	}
 	p.retryCount++
@@ -230,11 +233,7 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 		}
 		return
 	case wire.RefusedLeased:
-		p.leased |= bit
-		p.leaseRemaining = max(p.leaseRemaining, time.Duration(refusal.LeaseMillis)*time.Millisecond)
-		if !p.group.IsMajority(p.group.GetFullMask() &^ p.leased) {
-			p.giveUp(p.leaseRemaining+p.env.DrawDuration(p.env.RoundTrip.GetTimeout()), nil)
-		}
+		p.handleForeignLease(bit, refusal)
 		return
 	case wire.RefusedSuperseded:
 		p.refused |= bit
@@ -253,6 +252,28 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 			w.checkProgress()
 		}
 	}
+}
+
+// handleForeignLease gives up once a majority is out of reach. It waits for the lease
+// to end only if one holder has it: proposers that split the group all release their shares.
+func (p *Proposal) handleForeignLease(bit model.GroupMask, refusal *wire.Refusal) {
+	if p.leased == 0 {
+		p.holderTag, p.hasSeveralHolders = refusal.HolderTag, false
+	}
+	p.leased |= bit
+	p.hasSeveralHolders = p.hasSeveralHolders || refusal.HolderTag != p.holderTag
+	p.leaseRemaining = max(p.leaseRemaining, time.Duration(refusal.LeaseMillis)*time.Millisecond)
+	switch {
+	case p.group.IsMajority(p.group.GetFullMask() &^ p.leased):
+	case p.hasSeveralHolders || !p.group.IsMajority(p.leased):
+		p.giveUpSplitLease()
+	default:
+		p.giveUp(p.leaseRemaining+p.env.DrawDuration(p.env.RoundTrip.GetTimeout()), nil)
+	}
+}
+
+func (p *Proposal) giveUpSplitLease() {
+	p.giveUp(p.env.DrawDuration(3*p.env.RoundTrip.GetTimeout()), nil)
 }
 
 func (p *Proposal) giveUp(retryAfter time.Duration, awaited []model.DeviceID) {

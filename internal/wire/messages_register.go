@@ -82,6 +82,7 @@ type Refusal struct {
 	Tag            uint64
 	Reason         RefusalReason
 	PromisedRound  uint64
+	HolderTag      uint64           // for RefusedLeased: the tag of the holder's ballot
 	LeaseMillis    uint32           // for RefusedLeased: the remaining time
 	AwaitedDevices []model.DeviceID // for RefusedNotVoter, if the shard is blocked
 }
@@ -91,6 +92,7 @@ func (m *Refusal) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeUint(c, &m.Reason)
 	codeUint(c, &m.PromisedRound)
+	codeUint(c, &m.HolderTag)
 	codeUint(c, &m.LeaseMillis)
 	codeList(c, &m.AwaitedDevices, codeDevice)
 }
