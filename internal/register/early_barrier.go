@@ -41,7 +41,7 @@ func (p *Proposal) isGroupViewMajority() bool {
 // requestEarlyBarrier requests one, unless a write that starts now would find one or need none.
 func (p *Proposal) requestEarlyBarrier() {
 	now := p.env.Now()
-	if p.env.HasMajority() || p.early.isPending() || p.isGroupViewMajority() || p.early.isFreshAt(now+p.env.RoundTrip.GetMean()) {
+	if p.early.isPending() || p.isGroupViewMajority() || p.early.isFreshAt(now+p.env.RoundTrip.GetMean()) {
 		return
 	}
 	p.early = earlyBarrier{requestedAt: now}

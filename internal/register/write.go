@@ -112,7 +112,7 @@ func (w *write) checkProgress() {
 		w.retryTimer.Stop()
 	}
 	if missing == 0 || mutation.IsRemoved(mutation.EarlyBarrierNeedsAll) {
-		if w.env.HasMajority() || w.isConfirmedByEarlyBarrier() || w.isConfirmedByViewMajority() {
+		if w.isConfirmedByEarlyBarrier() || w.isConfirmedByViewMajority() {
 			w.confirm()
 			return
 		}
