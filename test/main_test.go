@@ -69,7 +69,13 @@ func decodeSuccess[T any](t *testing.T, result commandResult) *T {
 
 func startCluster(t *testing.T, nodeCount int) *harness.Cluster {
 	t.Helper()
-	cluster, err := harness.Start(t.Context(), harness.Config{Executable: executable, NodeCount: nodeCount})
+	return startConfiguredCluster(t, harness.Config{NodeCount: nodeCount})
+}
+
+func startConfiguredCluster(t *testing.T, config harness.Config) *harness.Cluster {
+	t.Helper()
+	config.Executable = executable
+	cluster, err := harness.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ type page struct {
 }
 
 func (p *page) start() {
-	p.links.byDevice = make(map[model.DeviceID]*link)
+	p.byDevice = make(map[model.DeviceID]*link)
 	p.noteProgress()
 	p.advance()
 }
