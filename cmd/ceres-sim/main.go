@@ -133,7 +133,7 @@ func (c *searchCommand) Run() error {
 		case result.Failure != nil:
 			failureCount++
 			failureCounts[result.Failure.Kind]++
-			summary, _, _ := strings.Cut(result.Failure.Error(), "\n")
+			summary, _, _ := strings.Cut(result.Failure.String(), "\n")
 			fmt.Printf("seed %d: %s\n    replay: %s\n", seed, summary, c.formatReplay(seed))
 		case result.IsMajorityLost:
 			lostMajorityCount++

@@ -40,7 +40,7 @@ func (c *mutateCommand) Run() error {
 	if len(c.Rules) == 0 {
 		c.Rules = mutation.Rules
 	}
-	missCount := 0
+	catchCount, missCount := 0, 0
 	for _, rule := range c.Rules {
 		if err := validateRule(rule); err != nil {
 			return err
@@ -49,14 +49,18 @@ func (c *mutateCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		if catch == nil {
+		switch reason, isRedundant := sim.RedundantRules[rule]; {
+		case catch != nil:
+			catchCount++
+			fmt.Printf("%-33s seed %-8d %s\n", rule, catch.Seed, catch.Failure.Kind)
+		case isRedundant:
+			fmt.Printf("%-33s not caught in %d seeds, as expected: %s\n", rule, c.Seeds, reason)
+		default:
 			missCount++
 			fmt.Printf("%-33s NOT CAUGHT in %d seeds\n", rule, c.Seeds)
-		} else {
-			fmt.Printf("%-33s seed %-8d %s\n", rule, catch.Seed, catch.Failure.Kind)
 		}
 	}
-	fmt.Printf("%d of %d rules caught; replay: %s --remove RULE\n", len(c.Rules)-missCount, len(c.Rules), strings.Replace(c.formatReplay(0), "--seed 0", "--seed SEED", 1))
+	fmt.Printf("%d of %d rules caught; replay: %s --remove RULE\n", catchCount, len(c.Rules), strings.Replace(c.formatReplay(0), "--seed 0", "--seed SEED", 1))
 	if missCount > 0 {
 		return errCheckFailed
 	}

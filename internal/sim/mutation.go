@@ -4,6 +4,11 @@ package sim
 
 import "cepheid.example/ceres/internal/mutation"
 
+// RedundantRules holds the rules whose removal no schedule can expose, each with the mechanism that masks it.
+var RedundantRules = map[mutation.Rule]string{
+	mutation.AcceptChecksInterval: "a reply carries the acceptor's epoch, so the proposer installs that view and abandons its ballot (J6) before it counts the reply",
+}
+
 // Catch is a seed that fails without a rule and passes with it.
 type Catch struct {
 	Seed    uint64

@@ -219,7 +219,8 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 	return ref.IsInline() || reader.hasBlob(ref) || reader.process != nil && reader.process.findBlobSource(ref, answer.Holders) != nil
 }
 
-// findUnreadyDevice describes a reachable device that is no member, or no voter in one of its groups, or returns "".
+// findUnreadyDevice describes a reachable device that is no member, or a group
+// member that is unreachable or no voter. It returns "" if there is none.
 func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
 	for _, p := range s.listReachableProcesses() {
 		if !p.isMember() || !isJoined(p) {
@@ -229,7 +230,11 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 	for index := range s.tuning.ShardCount {
 		shard := model.Shard(index)
 		for _, member := range s.latestView.GetGroup(shard).Members {
-			if p := s.findProcess(&member.Peer); isReachable(p) && !s.isVoter(p, shard) && !isExcused(shard) {
+			p := s.findProcess(&member.Peer)
+			if !isReachable(p) {
+				return fmt.Sprintf("unreachable %s is still in the group of shard %d", s.getDeviceName(member.Device), shard)
+			}
+			if !s.isVoter(p, shard) && !isExcused(shard) {
 				return fmt.Sprintf("%s is no voter in shard %d", p.device.name, shard)
 			}
 		}

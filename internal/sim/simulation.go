@@ -49,7 +49,7 @@ type Failure struct {
 	Message string
 }
 
-func (f *Failure) Error() string { return fmt.Sprintf("%s at %v: %s", f.Kind, f.Time, f.Message) }
+func (f *Failure) String() string { return fmt.Sprintf("%s at %v: %s", f.Kind, f.Time, f.Message) }
 
 // IsSafetyViolation reports whether something wrong happened, as opposed to a stall or a panic.
 func (f *Failure) IsSafetyViolation() bool {

@@ -53,7 +53,7 @@ func runSwarm(s *simulation) {
 	}
 	if selected == nil || s.random.drawChance(0.4) {
 		w.startListings(duration)
-	w.startFaults(duration)
+		w.startFaults(duration)
 	}
 	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)
