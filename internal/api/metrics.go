@@ -84,6 +84,8 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("datagrams_received", "Mesh datagrams received.", status.DatagramsReceived)
 	emitCounter("bytes_sent", "Mesh bytes sent.", status.BytesSent)
 	emitCounter("bytes_received", "Mesh bytes received.", status.BytesReceived)
+	emitCounter("repair_bytes_received", "Bytes of sync, handover and view snapshot messages received.", status.RepairBytesReceived)
+	emitCounter("repaired_bytes", "Bytes of the records that repair has added.", status.RepairedBytes)
 	emitCounter("store_syncs", "Disk syncs of the record store.", status.StoreSyncs)
 	emitCounter("views_installed", "Views installed.", status.ViewsInstalled)
 	drops := prometheus.NewDesc("ceres_datagram_drops_total", "Mesh datagrams discarded, by cause.", []string{"cause"}, nil)

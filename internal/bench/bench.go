@@ -32,6 +32,8 @@ const (
 	readBackSampleSize = 2000
 	// usageLeadTime puts the first usage sample inside the warm-up, where it disturbs no figure.
 	usageLeadTime = time.Second
+	// backlogInterval separates the samples of the backlog, which only long runs have.
+	backlogInterval = 2 * time.Minute
 )
 
 // Config describes a benchmark.
@@ -81,6 +83,9 @@ func Run(ctx context.Context, config *Config) (*Report, error) {
 	r.cluster, r.endpoints, r.recording.ReadyTime = cluster, cluster.GetEndpoints(), time.Since(launchTime)
 	fmt.Fprintf(config.Progress, "all ready after %.1f s\n", r.recording.ReadyTime.Seconds())
 	report, err := r.measure(ctx)
+	if err == nil {
+		err = cluster.VerifyHistory(ctx)
+	}
 	if err != nil && report != nil {
 		err = errors.Join(err, r.recording.WriteFile(cluster.GetArtifactPath("recording")))
 	}
@@ -181,6 +186,7 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 	endTime := config.Warmup + config.Duration
 	running := r.driver.Start(ctx, config.Load, endTime)
 	first := r.takeSnapshot(ctx, config.Warmup-usageLeadTime)
+	r.sampleBacklog(ctx, endTime)
 	last := r.takeSnapshot(ctx, endTime)
 	r.recording.Samples = running.Wait()
 	stopFaults()
@@ -223,6 +229,18 @@ func (r *runner) startFaults(ctx context.Context) *errgroup.Group {
 
 func (r *runner) sleepUntil(ctx context.Context, wakeTime time.Duration) error {
 	return harness.Sleep(ctx, wakeTime-r.driver.Recorder.Now())
+}
+
+// sampleBacklog records the uncommitted records of all local nodes until endTime.
+func (r *runner) sampleBacklog(ctx context.Context, endTime time.Duration) {
+	for next := r.config.Warmup + backlogInterval; r.cluster != nil && next < endTime && r.sleepUntil(ctx, next) == nil; next += backlogInterval {
+		recordCount := 0
+		for _, status := range harness.CollectStatuses(ctx, r.cluster.ListRunningNodes()) {
+			recordCount += status.PendingRecords
+		}
+		r.recording.Backlog = append(r.recording.Backlog, recordCount)
+		fmt.Fprintf(r.config.Progress, "after %v: %d uncommitted records\n", next-r.config.Warmup, recordCount)
+	}
 }
 
 type snapshot struct {

@@ -31,6 +31,19 @@ func (s *Size) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Share is a number from 0 to 1.
+type Share float64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Share) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseFloat(string(text), 64)
+	if isInRange := value >= 0 && value <= 1; err != nil || !isInRange {
+		return fmt.Errorf("share is %q; expected 0 to 1", text)
+	}
+	*s = Share(value)
+	return nil
+}
+
 // splitRange splits "MIN-MAX". A single value is both bounds.
 func splitRange(text []byte) (minText, maxText string) {
 	minText, maxText, isRange := strings.Cut(string(text), "-")

@@ -34,6 +34,8 @@ type Recording struct {
 
 	ReadyTime time.Duration
 	KillCount int
+	// Backlog holds the sum of the nodes' uncommitted records at every backlogInterval.
+	Backlog []int
 	// Usage and DriverCPUTime were consumed while UsageJobCount jobs completed.
 	Usage         harness.Usage
 	DriverCPUTime time.Duration

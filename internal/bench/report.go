@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -17,6 +18,24 @@ type Second struct {
 	Index int `json:"second"`
 	load.Latency
 	OutcomeCount int `json:"outcomes"` // received in that second
+}
+
+// PhotoReport holds the times of the photos until they were saved, and until their outcome.
+type PhotoReport struct {
+	Saved   load.Latency `json:"saved"`
+	Outcome load.Latency `json:"outcome"`
+}
+
+func buildPhotoReport(photos load.Samples, timeout time.Duration) *PhotoReport {
+	if len(photos) == 0 {
+		return nil
+	}
+	report := &PhotoReport{Outcome: photos.Summarize(timeout)}
+	for index := range photos {
+		photos[index].End = cmp.Or(photos[index].SavedAt, photos[index].End)
+	}
+	report.Saved = photos.Summarize(timeout)
+	return report
 }
 
 // Report holds the figures of the measurement, without the warm-up. Its verdict and
@@ -45,6 +64,11 @@ type Report struct {
 	ReadySeconds            float64            `json:"all_ready_s"`
 	SameSiteShare           *float64           `json:"same_site_share,omitempty"`
 
+	PeakNodeRSSMiB float64 `json:"peak_node_rss_mib"`
+	Backlog        []int   `json:"backlog,omitempty"`
+	// The other latencies and the counts of misses leave the photos out.
+	Photos *PhotoReport `json:"photos,omitempty"`
+
 	Verdict  load.Verdict `json:"verdict"`
 	Timeline []Second     `json:"timeline"`
 }
@@ -55,8 +79,11 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 	judged := r.History
 	judged.HasFaults = judged.HasFaults || r.IsShare
 	start, end := r.Warmup, r.Warmup+r.Duration
-	samples := r.selectMeasuredSamples()
+	photos := r.selectMeasuredSamples().Filter(func(sample *load.Sample) bool { return sample.IsPhoto })
+	samples := r.selectMeasuredSamples().Filter(func(sample *load.Sample) bool { return !sample.IsPhoto })
 	report := &Report{
+		Photos:          buildPhotoReport(photos, r.Timeout),
+		Backlog:         r.Backlog,
 		NodeCount:       r.NodeCount,
 		DurationSeconds: r.Duration.Seconds(),
 		JobsPerSecond:   float64(r.Samples.CountOutcomes(start, end)) / r.Duration.Seconds(),
@@ -111,6 +138,7 @@ func (r *Recording) addUsageFigures(report *Report) {
 	report.DatagramsPerJob = report.CountersPerJob[harness.CounterDatagramsSent]
 	report.MeanNodeRSSMiB = divide(float64(r.Usage.NodeRSS)/mebibyte, r.Usage.ProcessCount)
 	report.MeanExecutorRSSMiB = divide(float64(r.Usage.ExecutorRSS)/mebibyte, r.Usage.ProcessCount)
+	report.PeakNodeRSSMiB = float64(r.Usage.PeakNodeRSS) / mebibyte
 	report.MaxNodeRSSMiB = float64(r.Usage.MaxNodeRSS) / mebibyte
 	if r.SitedJobCount > 0 {
 		report.SameSiteShare = new(divide(float64(r.SameSiteJobCount), r.SitedJobCount))
@@ -123,11 +151,15 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "latency    p50 %.1f ms, p90 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (a miss counts as the timeout)\n",
 		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
 	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
-	fmt.Fprintf(&text, "per job    %.3f executions, %.1f datagrams\n", r.ExecutionsPerJob, r.DatagramsPerJob)
+	if photos := r.Photos; photos != nil {
+		fmt.Fprintf(&text, "photos     %d, %d missed; saved p50 %.0f ms, p99 %.0f ms, max %.0f ms; outcome p50 %.0f ms, p99 %.0f ms\n", photos.Outcome.JobCount, photos.Outcome.MissedCount,
+			photos.Saved.P50Millis, photos.Saved.P99Millis, photos.Saved.MaxMillis, photos.Outcome.P50Millis, photos.Outcome.P99Millis)
+	}
+	fmt.Fprintf(&text, "per job    %.3f executions, %.1f datagrams, %.1f KB sent\n", r.ExecutionsPerJob, r.DatagramsPerJob, r.CountersPerJob[harness.CounterBytesSent]/1000)
 	if r.MaxNodeRSSMiB > 0 {
 		fmt.Fprintf(&text, "CPU/job    %.2f ms in the mesh, %.2f ms of that in executors; %.2f ms in the driver\n",
 			r.CPUMillisPerJob, r.ExecutorCPUMillisPerJob, r.DriverCPUMillisPerJob)
-		fmt.Fprintf(&text, "RSS        node mean %.1f MiB, max %.1f MiB; executors %.1f MiB per node\n", r.MeanNodeRSSMiB, r.MaxNodeRSSMiB, r.MeanExecutorRSSMiB)
+		fmt.Fprintf(&text, "RSS        node mean %.1f MiB, max %.1f MiB, peak %.1f MiB; executors %.1f MiB per node\n", r.MeanNodeRSSMiB, r.MaxNodeRSSMiB, r.PeakNodeRSSMiB, r.MeanExecutorRSSMiB)
 	}
 	if r.ReadySeconds > 0 {
 		fmt.Fprintf(&text, "cluster    all ready after %.1f s; churn killed %d nodes\n", r.ReadySeconds, r.KillCount)

@@ -34,12 +34,14 @@ const (
 	wasmMagic              = "\x00asm"
 )
 
-// StoreOptions tunes garbage collection. A zero field selects its default.
+// StoreOptions configures a Store. A zero field selects its default.
 type StoreOptions struct {
 	// GracePeriod is how long an unreferenced blob outlives its last use. Default: 30 s.
 	GracePeriod time.Duration
 	// ProgramCacheSize bounds the total bytes of unreferenced programs. Default: 256 MiB.
 	ProgramCacheSize int64
+	// OnLoss is called, without a lock, after a blob has turned out to be corrupt or missing.
+	OnLoss func()
 }
 
 // Store is a directory of immutable files named by their SHA-256 digest.
@@ -297,7 +299,7 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 	path := s.makePath(ref.Digest, found)
 	file, err := os.Open(filepath.Clean(path))
 	if errors.Is(err, os.ErrNotExist) {
-		s.deleteEntry(ref.Digest, func(current *entry) bool { return current == found })
+		s.discardLostEntry(ref.Digest, found)
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, ref.Digest)
 	}
 	if err != nil {
@@ -307,7 +309,7 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 	switch {
 	case err != nil || actual.Digest != ref.Digest:
 		_ = file.Close()
-		s.deleteEntry(ref.Digest, func(current *entry) bool { return current == found })
+		s.discardLostEntry(ref.Digest, found)
 		return nil, errors.Join(fmt.Errorf("%w: deleted %s", ErrCorrupt, path), err)
 	case actual.Size != ref.Size:
 		err = fmt.Errorf("%w: %s has %d bytes, not %d", ErrNotFound, ref.Digest, actual.Size, ref.Size)
@@ -321,6 +323,13 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 		return nil, wrapDiskError("open blob", err)
 	}
 	return file, nil
+}
+
+func (s *Store) discardLostEntry(digest model.Digest, lost *entry) {
+	s.deleteEntry(digest, func(current *entry) bool { return current == lost })
+	if s.options.OnLoss != nil {
+		s.options.OnLoss()
+	}
 }
 
 // GetPath verifies the blob as Open does and returns its path.

@@ -25,6 +25,8 @@ type Config struct {
 	Cluster  harness.Config
 	Rate     float64
 	Duration time.Duration
+	// Photos are added to the background load.
+	Photos load.Photos
 	// Progress receives one line per event.
 	Progress io.Writer
 }
@@ -93,7 +95,7 @@ func (r *run) execute(ctx context.Context, scenario *Scenario) error {
 	r.log("reading every job back")
 	r.report.Verdict = r.driver.Judge(ctx, &r.history, r.cluster, readBackTimeout)
 	if err == nil {
-		err = r.cluster.GetCrashError()
+		err = errors.Join(r.cluster.VerifyHistory(ctx), r.cluster.GetCrashError())
 	}
 	return errors.Join(err, r.report.Verdict.GetError())
 }

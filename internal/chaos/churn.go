@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
 )
 
@@ -32,7 +31,7 @@ func (s churnScenario) execute(ctx context.Context, r *run) error {
 		survivors := slices.DeleteFunc(r.cluster.ListRunningNodes(), func(node *harness.Node) bool { return originals[node] != node.GetEndpoint() })
 		r.log("replacing the %d remaining original processes with new devices", len(survivors))
 		for batch := range slices.Chunk(survivors, max(int(retirementShare*float64(r.Cluster.NodeCount)), 1)) {
-			if err := r.waitUntilReplicated(ctx); err != nil {
+			if err := r.cluster.WaitUntilReplicated(ctx); err != nil {
 				return err
 			}
 			if err := r.replaceNodes(ctx, batch); err != nil {
@@ -41,14 +40,6 @@ func (s churnScenario) execute(ctx context.Context, r *run) error {
 		}
 		return nil
 	})
-}
-
-// waitUntilReplicated waits until the mesh is ready and every shard is on its whole group.
-func (r *run) waitUntilReplicated(ctx context.Context) error {
-	if err := r.cluster.WaitUntilReady(ctx); err != nil {
-		return err
-	}
-	return r.cluster.WaitForStatuses(ctx, harness.ReadyTimeout, func(_ *harness.Node, status *client.Status) bool { return status.UnsyncedShards == 0 })
 }
 
 // replaceNodes kills victims, erases their disks, and starts as many new devices.

@@ -63,7 +63,7 @@ func runSubmitterDeath(ctx context.Context, r *run) error {
 				return fmt.Errorf("job %q is pending although no node has a pending record", id)
 			}
 		}
-		return errors.Join(r.replaceNodes(ctx, []*harness.Node{submitter}), r.waitUntilReplicated(ctx))
+		return errors.Join(r.replaceNodes(ctx, []*harness.Node{submitter}), r.cluster.WaitUntilReplicated(ctx))
 	})
 	if err != nil {
 		return err

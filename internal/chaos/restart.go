@@ -75,7 +75,7 @@ func (r *run) injectDiskFault(ctx context.Context, fault diskFault) error {
 	if err := fault.restart(ctx, r, victims); err != nil {
 		return err
 	}
-	if err := r.waitUntilReplicated(ctx); err != nil {
+	if err := r.cluster.WaitUntilReplicated(ctx); err != nil {
 		return err
 	}
 	r.report.addFigure("time to ready with "+fault.name+", s", (r.now() - start).Seconds())

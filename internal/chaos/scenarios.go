@@ -74,6 +74,10 @@ func ListScenarios() []*Scenario {
 			DefaultRate: 100, DefaultDuration: 5 * time.Second, execute: runDiskFaults,
 		},
 		{
+			Name: "repair", Description: "Three nodes in turn are killed and return after D; then a new device joins.",
+			DefaultRate: 42, DefaultDuration: 30 * time.Second, execute: runRepair,
+		},
+		{
 			Name: "rolling-shutdown", Description: "All nodes stop one by one over D, and start in another order over D.",
 			DefaultRate: 50, DefaultDuration: 30 * time.Second, execute: runRollingShutdown,
 		},

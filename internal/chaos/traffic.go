@@ -39,7 +39,7 @@ var mixedWorkload = load.Workload{
 
 // traffic is the background load of a scenario.
 type traffic struct {
-	// stop ends the load and returns its samples. It may be called repeatedly.
+	// stop ends the load and returns its samples other than photos. It may be called repeatedly.
 	stop                       func() load.Samples
 	baselineStart, baselineEnd time.Duration
 }
@@ -55,8 +55,9 @@ func (r *run) startLoad(ctx context.Context, config load.Config) (stop func() lo
 func (r *run) startTraffic(ctx context.Context, rate float64, workload load.Workload) (*traffic, error) {
 	config := load.MakePersistentConfig(clientTimeout)
 	config.Rate, config.ZipfExponent, config.Workload, config.Mix, config.FollowsUp = rate, 0.5, workload, load.AdversarialMix, true
-	start := r.now()
-	t := &traffic{stop: r.startLoad(ctx, config), baselineStart: start + warmupTime, baselineEnd: start + warmupTime + baselineTime}
+	config.Workload.Photos = r.Photos
+	stop, start := r.startLoad(ctx, config), r.now()
+	t := &traffic{stop: func() load.Samples { return stop().Filter(func(sample *load.Sample) bool { return !sample.IsPhoto }) }, baselineStart: start + warmupTime, baselineEnd: start + warmupTime + baselineTime}
 	return t, harness.Sleep(ctx, warmupTime+baselineTime)
 }
 

@@ -90,7 +90,22 @@ type benchCommand struct {
 	Linger        time.Duration  `group:"Other machines" placeholder:"DURATION" help:"Keep the nodes up this long after the load, while other machines read back. Default: 30s with --invite-file."`
 	Record        string         `group:"Other machines" placeholder:"FILE" help:"Write the history and the samples to FILE, for --merge."`
 
+	photoFlags
 	benchMergeFlags
+}
+
+// photoFlags are shared by the commands that generate load.
+type photoFlags struct {
+	PhotoShare       bench.Share         `group:"Photos" placeholder:"SHARE" help:"Share of jobs, 0 to 1, that are photos. They are timed apart from the others, and get 30 s more."`
+	PhotoSize        bench.SizeRange     `group:"Photos" default:"1MiB-7.6MiB" help:"Size of a photo, or a uniform range."`
+	PhotoComputeTime bench.DurationRange `group:"Photos" placeholder:"MIN-MAX" help:"Run time of a photo job, log-uniformly. Default: that of hashing it."`
+}
+
+func (f *photoFlags) buildPhotos() load.Photos {
+	return load.Photos{
+		Share: float64(f.PhotoShare), MinSize: int(f.PhotoSize.Min), MaxSize: int(f.PhotoSize.Max),
+		MinComputeTime: f.PhotoComputeTime.Min, MaxComputeTime: f.PhotoComputeTime.Max,
+	}
 }
 
 // defaultLinger covers the jobs still in flight and the read-back of every machine.
@@ -193,7 +208,7 @@ func (c *benchCommand) buildLoadConfig() load.Config {
 		Timeout: c.Timeout, RefusalRetryCount: c.RefusalRetries,
 		Workload: load.Workload{
 			MinInputSize: int(c.InputSize.Min), MaxInputSize: int(c.InputSize.Max), LargeShare: c.LargeShare, LargeInputSize: int(c.LargeSize),
-			MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max,
+			Photos: c.buildPhotos(), MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max,
 		},
 	}
 	if c.Rate == 0 && c.Concurrency == 0 {

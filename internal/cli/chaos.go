@@ -19,6 +19,7 @@ type chaosCommand struct {
 	Duration  time.Duration `placeholder:"D" help:"Length of the scenario's main phase. Default: the scenario's."`
 	JSON      bool          `name:"json" help:"Print one JSON object per scenario."`
 	localMeshFlags
+	photoFlags
 }
 
 func (c *chaosCommand) Help() string {
@@ -66,7 +67,7 @@ func (c *chaosCommand) Run(ctx context.Context, console *Console) error {
 	}
 	var failures []error
 	for _, scenario := range scenarios {
-		config := chaos.Config{Cluster: c.buildConfig(c.Nodes, harness.FieldLink), Rate: c.Rate, Duration: c.Duration, Progress: console.Stderr}
+		config := chaos.Config{Cluster: c.buildConfig(c.Nodes, harness.FieldLink), Rate: c.Rate, Duration: c.Duration, Photos: c.buildPhotos(), Progress: console.Stderr}
 		report, err := chaos.Run(ctx, scenario, config)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", scenario.Name, err))

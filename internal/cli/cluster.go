@@ -18,14 +18,16 @@ const crashPollInterval = time.Second
 
 // localMeshFlags are shared by the commands that start node processes.
 type localMeshFlags struct {
-	DataDir     string   `group:"Local mesh" placeholder:"DIR" help:"Parent of the nodes' temporary data directories, such as /dev/shm. Default: the temporary directory."`
-	LogDir      string   `group:"Local mesh" placeholder:"DIR" help:"Keep the nodes' logs in DIR. By default they are kept only after a failure."`
-	GroupSize   int      `group:"Local mesh" placeholder:"N" help:"Devices that store each job. Default: 7."`
-	Workers     int      `group:"Local mesh" placeholder:"N" help:"Jobs that each node runs at once. Default: its share of the cores."`
-	EmulateLink string   `group:"Local mesh" placeholder:"SPEC" help:"Link of every node: 'field', 'none', or a value of 'ceres node --emulate-link'."`
-	NodeFlag    []string `group:"Local mesh" placeholder:"FLAG" sep:"none" help:"Extra argument of every node, as in --node-flag=--log-level=debug. Repeatable."`
-	NodeEnv     []string `group:"Local mesh" placeholder:"NAME=VALUE" sep:"none" help:"Extra environment variable of every node. Repeatable."`
-	Seed        uint64   `group:"Local mesh" placeholder:"N" help:"Seed that selects the victims of faults. Default: random."`
+	DataDir       string   `group:"Local mesh" placeholder:"DIR" help:"Parent of the nodes' temporary data directories, such as /dev/shm. Default: the temporary directory."`
+	LogDir        string   `group:"Local mesh" placeholder:"DIR" help:"Keep the nodes' logs in DIR. By default they are kept only after a failure."`
+	GroupSize     int      `group:"Local mesh" placeholder:"N" help:"Devices that store each job. Default: 7."`
+	Workers       int      `group:"Local mesh" placeholder:"N" help:"Jobs that each node runs at once. Default: its share of the cores."`
+	EmulateLink   string   `group:"Local mesh" placeholder:"SPEC" help:"Link of every node: 'field', 'none', or a value of 'ceres node --emulate-link'."`
+	NodeFlag      []string `group:"Local mesh" placeholder:"FLAG" sep:"none" help:"Extra argument of every node, as in --node-flag=--log-level=debug. Repeatable."`
+	NodeEnv       []string `group:"Local mesh" placeholder:"NAME=VALUE" sep:"none" help:"Extra environment variable of every node. Repeatable."`
+	History       int      `group:"Local mesh" placeholder:"N" help:"Start each node with about N committed outcomes of 300 bytes. A device's share of 14 days is 90000."`
+	HistoryShards int      `group:"Local mesh" placeholder:"N" help:"Put that history in only N shards, to get the shard size of a larger mesh."`
+	Seed          uint64   `group:"Local mesh" placeholder:"N" help:"Seed that selects the victims of faults. Default: random."`
 }
 
 // buildConfig uses defaultLink unless --emulate-link is given.
@@ -33,6 +35,7 @@ func (f *localMeshFlags) buildConfig(nodeCount int, defaultLink string) harness.
 	config := harness.Config{
 		NodeCount: nodeCount, ParentDirectory: f.DataDir, LogDirectory: f.LogDir, GroupSize: f.GroupSize, Workers: f.Workers,
 		Link: f.EmulateLink, NodeArguments: f.NodeFlag, NodeEnvironment: f.NodeEnv, Seed: f.Seed,
+		History: harness.History{OutcomesPerNode: f.History, ShardCount: f.HistoryShards},
 	}
 	switch f.EmulateLink {
 	case "":

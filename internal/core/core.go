@@ -138,6 +138,12 @@ func (c *Core) Amend(amendment membership.Amendment, done func(error)) {
 // SetAcceptingJobs stops or resumes running jobs. The device goes on storing and submitting them.
 func (c *Core) SetAcceptingJobs(isAccepting bool) { c.scheduler.SetAcceptingJobs(isAccepting) }
 
+// RestoreBlobs fetches the blobs that stored records need and this device has lost.
+func (c *Core) RestoreBlobs() { c.register.RestoreBlobs() }
+
+// ReleaseFormerShards starts to drop the shards that were kept after a handover, if Host.IsDiskLow.
+func (c *Core) ReleaseFormerShards() { c.repair.ReleaseFormerShards() }
+
 // ListReferencedBlobs returns the blobs that stored records and active tasks need.
 func (c *Core) ListReferencedBlobs() map[model.Digest]struct{} {
 	digests := make(map[model.Digest]struct{})

@@ -22,6 +22,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/internal/model"
 )
 
 // maxParallelism bounds the nodes that are started, stopped or queried at once.
@@ -58,6 +60,8 @@ type Config struct {
 	// NodeArguments and NodeEnvironment (NAME=VALUE) are added to those of each node.
 	NodeArguments   []string
 	NodeEnvironment []string
+	// History is written to the initial nodes' stores. Start then waits until they are ready.
+	History History
 	// Seed selects the victims of faults.
 	Seed uint64
 }
@@ -69,6 +73,8 @@ type Cluster struct {
 	addresses addressPlan
 	endpoints EndpointSet
 	watchers  sync.WaitGroup
+	// historyJobs holds the numbers of the preloaded jobs, by shard.
+	historyJobs [][]uint32
 
 	// topologyMutex is held exclusively while a partition changes, and shared while a
 	// process starts, so that every process gets the current drop filter.
@@ -86,6 +92,11 @@ type Cluster struct {
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if config.NodeCount < 1 || config.NodeCount > MaxNodeCount {
 		return nil, fmt.Errorf("node count is %d; expected 1 to %d", config.NodeCount, MaxNodeCount)
+	}
+	if history := config.History; history.OutcomesPerNode < 0 || history.ShardCount < 0 || history.ShardCount > model.ShardCount {
+		return nil, fmt.Errorf("history has %d outcomes per node in %d shards; expected at least 0, in at most %d", history.OutcomesPerNode, history.ShardCount, model.ShardCount)
+	} else if history.OutcomesPerNode > 0 && config.InviteFile != "" {
+		return nil, errors.New("history can be preloaded only into a new mesh")
 	}
 	addresses, err := makeAddressPlan(&config)
 	if err != nil {
@@ -127,7 +138,10 @@ func (c *Cluster) startInitialNodes(ctx context.Context) error {
 		}
 		nodes = nodes[1:]
 	}
-	return c.StartNodes(ctx, nodes)
+	if err := c.StartNodes(ctx, nodes); err != nil || c.config.History.OutcomesPerNode == 0 {
+		return err
+	}
+	return c.preloadHistory(ctx)
 }
 
 func (c *Cluster) createMesh(ctx context.Context, founder *Node) error {

@@ -85,6 +85,10 @@ func readResources(processID int) (Usage, error) {
 		MaxNodeRSS:      int64(stat.ResidentMemory()),
 		ProcessCount:    1,
 	}
+	if process, err := procfs.NewProc(processID); err == nil {
+		status, _ := process.NewStatus() // A process that has just exited has no peak.
+		usage.PeakNodeRSS = int64(status.VmHWM)
+	}
 	for _, childID := range listChildIDs(processID) {
 		if stat, err := readStat(childID); err == nil {
 			usage.ExecutorCPUTime += time.Duration(stat.UTime+stat.STime) * clockTick

@@ -32,12 +32,17 @@ func (n *Node) GetStatus(ctx context.Context) (*client.Status, error) {
 
 // WaitUntilReady waits until the node's process is ready. It fails if the process exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return n.WaitForStatus(ctx, func(*client.Status) bool { return true })
+}
+
+// WaitForStatus waits until the node's process is ready and condition holds. It fails if the process exits.
+func (n *Node) WaitForStatus(ctx context.Context, condition func(*client.Status) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, ReadyTimeout)
 	defer cancel()
 	isReady := false
 	err := pollUntil(ctx, func() bool {
 		status, err := n.GetStatus(ctx)
-		isReady = err == nil && status.Ready
+		isReady = err == nil && status.Ready && condition(status)
 		return isReady || !n.IsRunning()
 	})
 	if !isReady {
@@ -99,4 +104,12 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		return fmt.Errorf("wait for %d nodes to be ready: %w", runningCount, err)
 	}
 	return nil
+}
+
+// WaitUntilReplicated waits until the mesh is ready and every shard is on its whole group.
+func (c *Cluster) WaitUntilReplicated(ctx context.Context) error {
+	if err := c.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	return c.WaitForStatuses(ctx, ReadyTimeout, func(_ *Node, status *client.Status) bool { return status.UnsyncedShards == 0 })
 }

@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"strings"
 	"sync"
@@ -18,8 +19,11 @@ const finalSampleTimeout = 2 * time.Second
 
 // Keys of Usage.Counters: the nodes' metric names without "ceres_" and "_total".
 const (
-	CounterExecutions    = "executions"
-	CounterDatagramsSent = "datagrams_sent"
+	CounterExecutions          = "executions"
+	CounterDatagramsSent       = "datagrams_sent"
+	CounterBytesSent           = "bytes_sent"
+	CounterRepairBytesReceived = "repair_bytes_received"
+	CounterRepairedBytes       = "repaired_bytes"
 )
 
 // Usage is what a set of nodes has consumed.
@@ -31,9 +35,12 @@ type Usage struct {
 	// Present values, in bytes, of the ProcessCount running node processes.
 	NodeRSS, MaxNodeRSS, ExecutorRSS int64
 	ProcessCount                     int
+	// PeakNodeRSS is the most that any node process, exited ones included, has held.
+	PeakNodeRSS int64
 }
 
 func (u *Usage) addTotals(other *Usage) {
+	u.PeakNodeRSS = max(u.PeakNodeRSS, other.PeakNodeRSS)
 	u.NodeCPUTime += other.NodeCPUTime
 	u.ExecutorCPUTime += other.ExecutorCPUTime
 	if u.Counters == nil {
@@ -112,6 +119,15 @@ func (n *Node) MeasureExecutorCPUTime() time.Duration {
 	}
 	usage, _ := readResources(process.command.Process.Pid)
 	return usage.ExecutorCPUTime
+}
+
+// ReadCounters returns the counters of the node's process.
+func (n *Node) ReadCounters(ctx context.Context) (map[string]float64, error) {
+	endpoint := n.GetEndpoint()
+	if endpoint == nil {
+		return nil, fmt.Errorf("%v is not listening", n)
+	}
+	return endpoint.readCounters(ctx, requestTimeout)
 }
 
 func sampleNodes(ctx context.Context, nodes []*Node, timeout time.Duration) {

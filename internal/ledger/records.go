@@ -67,6 +67,11 @@ func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(En
 	})
 }
 
+// HasCommitted reports whether the ledger holds a committed record of key.
+func (l *Ledger) HasCommitted(key model.JobKey) bool {
+	return l.storage.Get(makeJobKey(prefixIndex, key)) != nil
+}
+
 // GetCommitted returns the committed record of key, or nil.
 func (l *Ledger) GetCommitted(key model.JobKey) *model.Record {
 	sequence := getValue(l, wire.SequenceFormat, makeJobKey(prefixIndex, key))
@@ -144,8 +149,8 @@ func (l *Ledger) DeleteCommitted(shard model.Shard) {
 }
 
 // VisitOutputBlobs calls visit for the blob output of every committed record.
-func (l *Ledger) VisitOutputBlobs(visit func(model.BlobRef)) {
-	scanPrefix(l, wire.BlobRefFormat, prefixBlob, func(_ []byte, ref *model.BlobRef) { visit(*ref) })
+func (l *Ledger) VisitOutputBlobs(visit func(model.JobKey, model.BlobRef)) {
+	scanPrefix(l, wire.BlobRefFormat, prefixBlob, func(key []byte, ref *model.BlobRef) { visit(model.JobKey(key), *ref) })
 }
 
 // PutShardState stores the coverage of shard.

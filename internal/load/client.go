@@ -17,6 +17,8 @@ const (
 	reconnectDelay = 50 * time.Millisecond
 	pollDelay      = 250 * time.Millisecond
 	followUpDelay  = time.Second
+	// photoTimeoutExtension is added to a photo's timeouts, for its upload.
+	photoTimeoutExtension = 30 * time.Second
 	// maxRaceStagger spreads racing requests over the phases of one commit.
 	maxRaceStagger = 150 * time.Millisecond
 )
@@ -43,6 +45,9 @@ type session struct {
 	deadline time.Duration
 	// isSaved and isCommitted record what any answer about the ID has shown.
 	isSaved, isCommitted atomic.Bool
+	// savedAt is the time of the first such answer, or 0.
+	savedAt atomic.Int64
+	isPhoto bool
 }
 
 func (l *Load) runJob(ctx context.Context, sendTime time.Duration) Result {
@@ -54,7 +59,7 @@ func (l *Load) runJob(ctx context.Context, sendTime time.Duration) Result {
 		endpoint := endpoints[drawZipfRank(len(endpoints), l.config.ZipfExponent)]
 		s := session{Load: l, id: l.driver.Recorder.GenerateJobID(), deadline: sendTime + l.config.Timeout}
 		sample = s.runClient(ctx, endpoint)
-		sample.Start, sample.Node = sendTime, endpoint.NodeIndex
+		sample.Start, sample.Node, sample.IsPhoto, sample.SavedAt = sendTime, endpoint.NodeIndex, s.isPhoto, time.Duration(s.savedAt.Load())
 		if l.config.FollowsUp {
 			s.followUp(ctx)
 		}
@@ -65,6 +70,9 @@ func (l *Load) runJob(ctx context.Context, sendTime time.Duration) Result {
 
 func (s *session) runClient(ctx context.Context, endpoint *harness.Endpoint) Sample {
 	mix, job := &s.config.Mix, s.generateJob()
+	if s.isPhoto = job.isPhoto; s.isPhoto {
+		s.deadline += photoTimeoutExtension
+	}
 	var rivals sync.WaitGroup
 	defer rivals.Wait()
 	startRival := func(action func(*harness.Endpoint)) {
@@ -100,7 +108,11 @@ func (s *session) generateJob() *Job { return s.driver.Generator.GenerateJob(&s.
 // sendRequest submits job, or reads if job is nil. A waiting request asks the node
 // to answer a little before the client would give up on it.
 func (s *session) sendRequest(ctx context.Context, endpoint *harness.Endpoint, job *Job, shouldWait bool) Reply {
-	timeout := min(s.config.AttemptTimeout, s.deadline-s.driver.Recorder.Now())
+	timeout := s.config.AttemptTimeout
+	if job != nil && job.isPhoto {
+		timeout, shouldWait = timeout+photoTimeoutExtension, false
+	}
+	timeout = min(timeout, s.deadline-s.driver.Recorder.Now())
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var wait time.Duration
@@ -113,7 +125,9 @@ func (s *session) sendRequest(ctx context.Context, endpoint *harness.Endpoint, j
 	} else {
 		reply = s.driver.Recorder.Submit(ctx, endpoint, s.id, job, wait)
 	}
-	s.isSaved.CompareAndSwap(false, reply.Status >= history.StatusSaved)
+	if reply.Status >= history.StatusSaved && !s.isSaved.Swap(true) {
+		s.savedAt.Store(int64(s.driver.Recorder.Now()))
+	}
 	s.isCommitted.CompareAndSwap(false, reply.Status == history.StatusCommitted)
 	return reply
 }
@@ -158,7 +172,7 @@ func (s *session) awaitCommit(ctx context.Context, endpoint *harness.Endpoint, j
 			return s.finishSample(ResultCommittedAfterRefusal, &reply)
 		case reply.Status == history.StatusCommitted:
 			return s.finishSample(ResultCommitted, &reply)
-		case reply.Status == history.StatusSaved && reply.IsMismatch:
+		case reply.Status == history.StatusSaved && (reply.IsMismatch || job != nil && job.isPhoto):
 			job = nil
 			continue
 		case reply.IsRefusal():

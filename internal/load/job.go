@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -25,6 +26,7 @@ type Job struct {
 	spec           history.Fingerprint
 	expectedResult history.Fingerprint
 	minRunTime     time.Duration
+	isPhoto        bool
 }
 
 // NewJob returns a job that must exit with code 0 and expectedOutput, which has at
@@ -64,9 +66,19 @@ type Workload struct {
 	// LargeShare of the jobs have an input of LargeInputSize bytes instead.
 	LargeShare     float64
 	LargeInputSize int
+	Photos         Photos
 	// ComputeShare of the jobs run the spin guest instead, for a time that is
 	// log-uniform between MinComputeTime and MaxComputeTime on a 3 GHz core.
 	ComputeShare                   float64
+	MinComputeTime, MaxComputeTime time.Duration
+}
+
+// Photos is the share of a workload with inputs of several megabytes. Their clients
+// ask to be answered once the job is saved, and then read until it is committed.
+type Photos struct {
+	Share            float64
+	MinSize, MaxSize int // uniform
+	// MinComputeTime and MaxComputeTime bound a log-uniform run time. Without them, the guest hashes the input.
 	MinComputeTime, MaxComputeTime time.Duration
 }
 
@@ -96,26 +108,59 @@ func NewGenerator() (*Generator, error) {
 
 // GenerateJob returns a job of workload with new data.
 func (g *Generator) GenerateJob(workload *Workload) *Job {
+	if rand.Float64() < workload.Photos.Share {
+		return g.generatePhotoJob(&workload.Photos)
+	}
 	draw := rand.Float64()
 	if draw < workload.ComputeShare {
-		ratio := float64(workload.MaxComputeTime) / float64(workload.MinComputeTime)
-		return g.GenerateComputeJob(time.Duration(float64(workload.MinComputeTime) * math.Pow(ratio, rand.Float64())))
+		return g.GenerateComputeJob(drawLogUniform(workload.MinComputeTime, workload.MaxComputeTime))
 	}
 	size := workload.MinInputSize + rand.IntN(workload.MaxInputSize-workload.MinInputSize+1)
 	if draw < workload.ComputeShare+workload.LargeShare {
 		size = workload.LargeInputSize
 	}
-	input := make([]byte, 0, size+8)
-	for len(input) < size {
-		input = binary.LittleEndian.AppendUint64(input, rand.Uint64())
+	return g.generateChecksumJob(size)
+}
+
+func drawLogUniform(minimum, maximum time.Duration) time.Duration {
+	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), rand.Float64()))
+}
+
+// padRandomly extends data with random bytes to at least size.
+func padRandomly(data []byte, size int) []byte {
+	size = max(size, len(data))
+	data = slices.Grow(data, size+8-len(data))
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, rand.Uint64())
 	}
-	return NewJob(g.checksum, input[:size], programs.ComputeChecksumOutput(input[:size]))
+	return data[:size]
+}
+
+func (g *Generator) generateChecksumJob(size int) *Job {
+	input := padRandomly(nil, size)
+	return NewJob(g.checksum, input, programs.ComputeChecksumOutput(input))
+}
+
+func (g *Generator) generatePhotoJob(photos *Photos) (job *Job) {
+	size := photos.MinSize + rand.IntN(photos.MaxSize-photos.MinSize+1)
+	if photos.MaxComputeTime == 0 {
+		job = g.generateChecksumJob(size)
+	} else {
+		job = g.generateSpinJob(drawLogUniform(photos.MinComputeTime, photos.MaxComputeTime), size)
+	}
+	job.isPhoto = true
+	return job
 }
 
 // GenerateComputeJob returns a job that computes for about computeTime.
 func (g *Generator) GenerateComputeJob(computeTime time.Duration) *Job {
+	return g.generateSpinJob(computeTime, 0)
+}
+
+// generateSpinJob pads the input to size; the guest ignores the padding.
+func (g *Generator) generateSpinJob(computeTime time.Duration, size int) *Job {
 	iterationCount, seed := uint64(computeTime.Seconds()*1000*programs.SpinIterationsPerMillisecond), rand.Uint64()
-	job := NewJob(g.spin, programs.BuildSpinInput(iterationCount, seed), programs.ComputeSpinOutput(iterationCount, seed))
+	job := NewJob(g.spin, padRandomly(programs.BuildSpinInput(iterationCount, seed), size), programs.ComputeSpinOutput(iterationCount, seed))
 	job.minRunTime = computeTime / maxSpinSpeedup
 	return job
 }

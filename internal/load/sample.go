@@ -28,6 +28,9 @@ type Sample struct {
 	Result     Result
 	// IsReadOnly is set if the client read the outcome through nodes other than Node.
 	IsReadOnly bool
+	IsPhoto    bool
+	// SavedAt is the time of the first answer that showed the job saved or committed, or 0.
+	SavedAt time.Duration
 }
 
 // HasOutcome reports whether the client received the committed outcome.

@@ -50,6 +50,8 @@ type Host interface {
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
 	// HasDiskSpace reports whether the device can store new jobs.
 	HasDiskSpace() bool
+	// IsDiskLow reports whether HasDiskSpace is false or about to be, so that optional data must go.
+	IsDiskLow() bool
 
 	// Execute runs job, whose blobs are local, in the sandbox. The outcome has all
 	// fields set but Worker and Sequence, and a blob output is stored and synced.

@@ -67,7 +67,7 @@ func DefaultTuning() Tuning {
 		PromiseRetention:  30 * time.Second,
 		RequestTimeout:    10 * time.Second,
 		SaveDelay:         50 * time.Millisecond,
-		RepairPageSize:    48 << 10,
+		RepairPageSize:    64 << 10,
 		RepairKeyCount:    1024,
 		HandoverDelay:     2 * time.Second,
 		MaxFormerShards:   64,

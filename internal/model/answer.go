@@ -56,6 +56,7 @@ type Status struct {
 	BlockedShards  []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.
 	AwaitedDevices []DeviceID
-	PendingRecords int // uncommitted records on this device
-	ActiveTasks    int // jobs that this device drives
+	RepairedBytes  uint64 // of the records that repair has added
+	PendingRecords int    // uncommitted records on this device
+	ActiveTasks    int    // jobs that this device drives
 }

@@ -29,12 +29,13 @@ func (s signal) notify() {
 	}
 }
 
-// runCollector deletes unreferenced blobs. It has no timer while there are no blobs.
+// runCollector deletes unreferenced blobs and restores lost ones. After its first
+// pass it has no timer while there are no blobs.
 func (d *driver) runCollector() {
 	interval := minCollectInterval
-	for {
+	for isFirstPass := true; ; isFirstPass = false {
 		var deadline <-chan time.Time
-		if d.blobs.GetTotalSize() > 0 {
+		if isFirstPass || d.blobs.GetTotalSize() > 0 {
 			deadline = time.After(interval)
 		}
 		blobAdded := d.blobAdded
@@ -48,9 +49,14 @@ func (d *driver) runCollector() {
 			interval = minCollectInterval
 		case <-deadline:
 			d.collectBlobs(blob.CollectExpired)
+			d.restoreBlobs()
 			interval = min(2*interval, maxCollectInterval)
 		case <-d.diskPressure:
+			d.loop.post(func() { d.core.ReleaseFormerShards() })
 			d.collectBlobs(blob.CollectAll)
+			if d.storage.ReclaimSpace(d.context) {
+				d.disk.expire()
+			}
 			select {
 			case <-d.context.Done():
 			case <-time.After(pressureCollectInterval):
@@ -71,4 +77,12 @@ func (d *driver) collectBlobs(mode blob.CollectMode) {
 	if freedSize > 0 {
 		d.disk.expire()
 	}
+}
+
+func (d *driver) restoreBlobs() {
+	d.loop.post(func() {
+		if d.core != nil { // The exchange serves peers before the core exists.
+			d.core.RestoreBlobs()
+		}
+	})
 }

@@ -22,6 +22,9 @@ const (
 	peersName     = "peers"
 )
 
+// StorePath is the path of the record store within a data directory.
+const StorePath = storeName
+
 // dataDirectory is a locked data directory.
 type dataDirectory struct {
 	path string // absolute, without symbolic links

@@ -41,6 +41,14 @@ func (m *diskMonitor) getFreeSize() int64 {
 	return m.freeSize
 }
 
+// isLow reports whether caches and former shards must go, which happens half a reserve before jobs are refused.
+func (m *diskMonitor) isLow() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refresh()
+	return m.freeSize <= m.reserve/2
+}
+
 // claim accounts for size bytes that are about to be written, or fails with
 // ErrDiskFull. The blobs of jobs under way may use half of the reserve.
 func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
@@ -81,7 +89,7 @@ func (m *diskMonitor) refresh() {
 		usedSize := m.blobs.GetTotalSize() + sumFileSizes(m.directory.getPath(storeName)) + sumFileSizes(m.directory.getPath(compiledName))
 		m.freeSize = min(m.freeSize, m.budget-m.reserve-usedSize)
 	}
-	if m.freeSize <= 0 {
+	if m.freeSize <= m.reserve/2 {
 		m.onPressure()
 	}
 }

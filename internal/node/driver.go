@@ -147,7 +147,7 @@ func (d *driver) openReplica(isCloned bool) (err error) {
 		return err
 	}
 	d.join.hasJoined = hasJoined(n.directory, d.storage)
-	if d.blobs, err = blob.OpenStore(n.directory.getPath(blobsName), blob.StoreOptions{}); err != nil {
+	if d.blobs, err = blob.OpenStore(n.directory.getPath(blobsName), blob.StoreOptions{OnLoss: d.restoreBlobs}); err != nil {
 		return err
 	}
 	d.disk = &diskMonitor{directory: n.directory, blobs: d.blobs, budget: n.config.DiskBudget, onPressure: d.diskPressure.notify}

@@ -36,6 +36,8 @@ func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(e
 
 func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
 
+func (h host) IsDiskLow() bool { return h.disk.isLow() }
+
 func (h host) Execute(job *model.Job, done func(*model.Outcome, error)) {
 	h.goroutines.Go(func() {
 		outcome, err := h.executeJob(job)

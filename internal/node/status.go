@@ -13,27 +13,28 @@ import (
 // Counters are totals since the start of the process. Those of the transport
 // and the store restart with a new device ID.
 type Counters struct {
-	Submissions       uint64
-	Reads             uint64
-	Executions        uint64 // sandbox runs started
-	ExecutionFailures uint64 // runs in which the device failed, not the job
-	MessagesSent      uint64
-	MessagesReceived  uint64
-	MalformedMessages uint64
-	DroppedMessages   uint64 // refused by the full event queue
-	StoreSyncs        uint64
-	ViewsInstalled    uint64
-	DatagramsSent     uint64
-	DatagramsReceived uint64
-	BytesSent         uint64
-	BytesReceived     uint64
-	DatagramDrops     map[string]uint64 // by cause
+	Submissions         uint64
+	Reads               uint64
+	Executions          uint64 // sandbox runs started
+	ExecutionFailures   uint64 // runs in which the device failed, not the job
+	MessagesSent        uint64
+	MessagesReceived    uint64
+	MalformedMessages   uint64
+	DroppedMessages     uint64 // refused by the full event queue
+	StoreSyncs          uint64
+	ViewsInstalled      uint64
+	DatagramsSent       uint64
+	DatagramsReceived   uint64
+	BytesSent           uint64
+	BytesReceived       uint64
+	RepairBytesReceived uint64            // of sync, handover and view snapshot messages
+	DatagramDrops       map[string]uint64 // by cause
 }
 
 type counters struct {
 	submissions, reads, executions, executionFailures                  atomic.Uint64
 	messagesSent, messagesReceived, malformedMessages, droppedMessages atomic.Uint64
-	viewsInstalled                                                     atomic.Uint64
+	viewsInstalled, repairBytesReceived                                atomic.Uint64
 }
 
 // Status is the health of a device.
@@ -68,21 +69,22 @@ func (n *Node) GetStatus() Status {
 	}
 	traffic, freeSize := d.transport.GetCounters(), d.disk.getFreeSize()
 	status.Counters = Counters{
-		Submissions:       n.counters.submissions.Load(),
-		Reads:             n.counters.reads.Load(),
-		Executions:        n.counters.executions.Load(),
-		ExecutionFailures: n.counters.executionFailures.Load(),
-		MessagesSent:      n.counters.messagesSent.Load(),
-		MessagesReceived:  n.counters.messagesReceived.Load(),
-		MalformedMessages: n.counters.malformedMessages.Load(),
-		DroppedMessages:   n.counters.droppedMessages.Load(),
-		StoreSyncs:        status.StoreSyncs,
-		ViewsInstalled:    n.counters.viewsInstalled.Load(),
-		DatagramsSent:     traffic.DatagramsSent,
-		DatagramsReceived: traffic.DatagramsReceived,
-		BytesSent:         traffic.BytesSent,
-		BytesReceived:     traffic.BytesReceived,
-		DatagramDrops:     traffic.Drops,
+		Submissions:         n.counters.submissions.Load(),
+		Reads:               n.counters.reads.Load(),
+		Executions:          n.counters.executions.Load(),
+		ExecutionFailures:   n.counters.executionFailures.Load(),
+		MessagesSent:        n.counters.messagesSent.Load(),
+		MessagesReceived:    n.counters.messagesReceived.Load(),
+		MalformedMessages:   n.counters.malformedMessages.Load(),
+		DroppedMessages:     n.counters.droppedMessages.Load(),
+		StoreSyncs:          status.StoreSyncs,
+		ViewsInstalled:      n.counters.viewsInstalled.Load(),
+		DatagramsSent:       traffic.DatagramsSent,
+		DatagramsReceived:   traffic.DatagramsReceived,
+		BytesSent:           traffic.BytesSent,
+		BytesReceived:       traffic.BytesReceived,
+		RepairBytesReceived: n.counters.repairBytesReceived.Load(),
+		DatagramDrops:       traffic.Drops,
 	}
 	status.Exclusion = d.join.getExclusion()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()

@@ -86,6 +86,9 @@ func (d *driver) handleMessages(messages []transport.Message) {
 		}
 		events = append(events, event{from: message.From, envelope: envelope})
 		size += len(message.Payload)
+		if wire.IsBulk(envelope.Message) {
+			counters.repairBytesReceived.Add(uint64(len(message.Payload)))
+		}
 	}
 	counters.messagesReceived.Add(uint64(len(events)))
 	if len(events) > 0 && !d.loop.tryPost(size, events...) {

@@ -160,10 +160,18 @@ func (r *Register) announceCommitted(key model.JobKey, record *model.Record, sou
 	r.listener.OnCommitted(key, record, source)
 }
 
+// NeedsRecord reports whether record supersedes this device's copy.
+func (r *Register) NeedsRecord(key model.JobKey, record *model.Record) bool {
+	if e := r.entries[key]; e != nil {
+		return record.Supersedes(e.record)
+	}
+	return !r.ledger.HasCommitted(key)
+}
+
 // MergeRecord keeps record, whose blobs are local, if it supersedes this device's copy.
 func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 	e := r.entries[key]
-	isKnownCommitted := e == nil && r.ledger.GetCommitted(key) != nil
+	isKnownCommitted := e == nil && r.ledger.HasCommitted(key)
 	switch {
 	case record.IsCommitted:
 		if e != nil {

@@ -41,6 +41,8 @@ type Register struct {
 	// promiseFloors holds, per shard, the highest promise of an entry that has expired.
 	promiseFloors map[model.Shard]model.Ballot
 
+	restorer restorer
+
 	proposals map[model.JobKey]*Proposal
 	reads     map[model.JobKey]*Read
 	// lastRound is a logical clock over all jobs, so a ballot is never reused and is usually high enough at the first attempt.
@@ -93,7 +95,7 @@ func (r *Register) VisitBlobs(visit func(model.BlobRef)) {
 			}
 		}
 	}
-	r.ledger.VisitOutputBlobs(visit)
+	r.ledger.VisitOutputBlobs(func(_ model.JobKey, ref model.BlobRef) { visit(ref) })
 }
 
 // listMatchingKeys returns the keys of the matching values in order, because map order would break determinism.

@@ -61,6 +61,8 @@ func (r *Repair) retryCatchUp(s *shard) {
 	c.tried, c.passCount = nil, 0
 	if c.transfer == nil {
 		r.env.StartTimer(&c.timer, 0, func() { r.advanceCatchUp(s) })
+	} else {
+		c.transfer.urgency = r.computeUrgency(s)
 	}
 }
 

@@ -46,9 +46,16 @@ func (r *Repair) scheduleHandovers() {
 	r.env.HastenTimer(&r.handoverTimer, delay, r.sendHandoverQueries)
 }
 
+// ReleaseFormerShards checks at once whether the kept shards must go.
+func (r *Repair) ReleaseFormerShards() {
+	if r.handoverTimer.IsRunning() {
+		r.env.HastenTimer(&r.handoverTimer, 0, r.sendHandoverQueries)
+	}
+}
+
 func (r *Repair) sendHandoverQueries() {
 	now, tuning := r.env.Now(), &r.env.Tuning
-	needsSpace := !r.env.Host.HasDiskSpace()
+	needsSpace := r.env.Host.IsDiskLow()
 	queries := make(map[model.DeviceID]*wire.HandoverQuery)
 	var targets []*model.Member
 	for _, s := range r.formerShards {
@@ -115,7 +122,7 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 		if s.handover.approvals |= 1 << position; s.handover.approvals != group.GetFullMask() || group.FindDevice(r.env.Self.Device) >= 0 {
 			continue
 		}
-		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && r.env.Host.HasDiskSpace() {
+		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && !r.env.Host.IsDiskLow() {
 			s.handover.isKept = true
 			keptCount++
 			continue

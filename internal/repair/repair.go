@@ -14,6 +14,8 @@ import (
 
 // Records is the register, as repair sees it.
 type Records interface {
+	// NeedsRecord reports whether record supersedes this device's copy.
+	NeedsRecord(key model.JobKey, record *model.Record) bool
 	// MergeRecord keeps the higher version. The record's blobs are local.
 	MergeRecord(key model.JobKey, record *model.Record)
 	ListMissingBlobs(refs []model.BlobRef) []model.BlobRef
@@ -41,10 +43,11 @@ type Repair struct {
 	shards    []*shard // by ID; nil for a shard that this device never held
 	heldCount int
 
-	links          map[model.DeviceID]*link
-	waitingLinks   []*link // with queued transfers and no request in flight
-	activeRequests int
-	sendTimer      machine.Timer
+	links         map[model.DeviceID]*link
+	waitingLinks  []*link // with queued transfers and no request in flight
+	windowUsage   int     // bytes of the pages that are requested or wait for blobs
+	repairedBytes uint64
+	sendTimer     machine.Timer
 
 	formerShards  []*shard
 	handoverTimer machine.Timer
@@ -97,7 +100,7 @@ func (r *Repair) ListAwaitedDevices(id model.Shard) []model.DeviceID {
 
 // FillStatus sets the fields of status that repair knows.
 func (r *Repair) FillStatus(status *model.Status) {
-	status.HeldShards, status.IsReady = r.heldCount, r.env.IsMember
+	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
 	for _, s := range r.shards {
 		if s == nil || s.catchUp == nil {
 			continue

@@ -15,7 +15,7 @@ const (
 // serveRequest answers as many queries as fit in one reply, and always the first.
 func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince}
-	budget := r.env.Tuning.RepairPageSize
+	budget := int(max(1, min(request.PageSize, uint32(r.env.Tuning.RepairPageSize))))
 	for index := 0; index < len(request.Queries) && budget > 0; index++ {
 		query := &request.Queries[index]
 		if int(query.Shard) >= len(r.shards) {

@@ -8,21 +8,27 @@ import (
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/wire"
 )
 
 const (
-	// maxActiveRequests, times the page size, bounds the repair bytes in flight to this device.
-	maxActiveRequests = 8
+	// windowPageCount full pages bound the repair bytes in flight to this device. On a field
+	// link two of them fill the path, and the third queues for 26 ms ahead of job traffic.
+	windowPageCount = 3
+	// minPageDivisor gives the page size until a source has shown that it has more to send,
+	// so that many sources with little to send can be asked at once.
+	minPageDivisor    = 16
+	minQueriesPerSend = 4
 	maxQueriesPerSend = 256
-	// pageAllowance is added to the retransmission timeout for the time that a full page takes on a slow link.
-	pageAllowance   = 300 * time.Millisecond
+	// The timeout of each attempt grows by replyAllowance, and by byteAllowance (2 Mbit/s) for the page.
+	replyAllowance  = 100 * time.Millisecond
+	byteAllowance   = 4 * time.Microsecond
 	maxSendAttempts = 3
 	// silentPeriod is how long a source that did not answer is skipped.
 	silentPeriod = 2 * time.Second
 	// firstLookback is how many sequences before its newest a receiver first assumes to be equal on both sides.
-	firstLookback = 8
+	firstLookback  = 8
+	lookbackFactor = 4
 )
 
 // transfer merges one shard from one source.
@@ -42,14 +48,22 @@ func (t *transfer) isCurrent() bool { return t.shard.catchUp != nil && t.shard.c
 
 // link batches all transfers from one source.
 type link struct {
-	peer        *model.Peer
-	queue       []*transfer
-	inFlight    []*transfer
-	request     *wire.SyncRequest // nil unless a reply is awaited
-	sendCount   int
-	isWaiting   bool
-	silentUntil time.Duration
-	timer       machine.Timer
+	peer          *model.Peer
+	queue         []*transfer
+	inFlight      []*transfer
+	request       *wire.SyncRequest // nil unless a reply is awaited
+	sendCount     int
+	pageSize      int
+	answeredCount int // pages in the last reply
+	windowUsage   int
+	isWaiting     bool
+	silentUntil   time.Duration
+	timer         machine.Timer
+}
+
+// getMaxQueryCount keeps a request from naming many more shards than its reply can answer.
+func (l *link) getMaxQueryCount() int {
+	return min(maxQueriesPerSend, max(minQueriesPerSend, 2*l.answeredCount))
 }
 
 func (r *Repair) isSilent(device model.DeviceID) bool {
@@ -57,23 +71,39 @@ func (r *Repair) isSilent(device model.DeviceID) bool {
 	return l != nil && r.env.Now() < l.silentUntil
 }
 
-func (r *Repair) startTransfer(s *shard, source *model.Peer) {
-	t := &transfer{shard: s, lookback: firstLookback}
+func (r *Repair) getMinPageSize() int { return max(1, r.env.Tuning.RepairPageSize/minPageDivisor) }
+
+// computeUrgency counts the members that have entered the shard's group since this device's latest gap.
+func (r *Repair) computeUrgency(s *shard) (urgency int) {
 	if gaps := s.state.Gaps; len(gaps) > 0 && !r.IsVoter(s.id) {
 		for _, member := range r.env.View.GetGroup(s.id).Members {
 			if !slices.Contains(gaps[len(gaps)-1].Devices, member.Device) {
-				t.urgency++
+				urgency++
 			}
 		}
 	}
+	return urgency
+}
+
+func (r *Repair) startTransfer(s *shard, source *model.Peer) {
+	t := &transfer{shard: s, lookback: firstLookback, urgency: r.computeUrgency(s)}
 	r.rewindTransfer(t)
 	s.catchUp.transfer = t
+	r.queueTransfer(t, source)
+}
+
+// queueTransfer puts a transfer that has begun first, so that shards finish one after another.
+func (r *Repair) queueTransfer(t *transfer, source *model.Peer) {
 	l := r.links[source.Device]
 	if l == nil {
-		l = &link{}
+		l = &link{pageSize: r.getMinPageSize(), answeredCount: maxQueriesPerSend / 8}
 		r.links[source.Device] = l
 	}
-	l.peer, l.queue = source, append(l.queue, t)
+	if l.peer = source; t.state == nil {
+		l.queue = append(l.queue, t)
+	} else {
+		l.queue = slices.Insert(l.queue, 0, t)
+	}
 	r.scheduleLink(l)
 }
 
@@ -92,6 +122,10 @@ func (r *Repair) scheduleLink(l *link) {
 	default:
 		r.env.StartTimer(&l.timer, max(0, l.silentUntil-r.env.Now()), func() { delete(r.links, l.peer.Device) })
 	}
+	r.scheduleSend()
+}
+
+func (r *Repair) scheduleSend() {
 	if len(r.waitingLinks) > 0 {
 		// The delay lets the transfers of one step share requests.
 		r.env.HastenTimer(&r.sendTimer, time.Millisecond, r.sendRequests)
@@ -101,18 +135,19 @@ func (r *Repair) scheduleLink(l *link) {
 func compareUrgency(left, right *transfer) int { return cmp.Compare(right.urgency, left.urgency) }
 
 func (r *Repair) sendRequests() {
-	if r.activeRequests == maxActiveRequests {
+	window := windowPageCount * r.env.Tuning.RepairPageSize
+	if r.windowUsage >= window {
 		return
 	}
 	for _, l := range r.waitingLinks {
 		slices.SortStableFunc(l.queue, compareUrgency)
 	}
 	slices.SortStableFunc(r.waitingLinks, func(left, right *link) int { return compareUrgency(left.queue[0], right.queue[0]) })
-	for len(r.waitingLinks) > 0 && r.activeRequests < maxActiveRequests {
+	for len(r.waitingLinks) > 0 && r.windowUsage+r.waitingLinks[0].pageSize <= window {
 		l := r.waitingLinks[0]
 		l.isWaiting, r.waitingLinks = false, r.waitingLinks[1:]
-		request, keyCount := &wire.SyncRequest{ID: r.env.AllocateID()}, 0
-		for len(l.queue) > 0 && len(request.Queries) < maxQueriesPerSend && keyCount < r.env.Tuning.RepairKeyCount {
+		request, keyCount := &wire.SyncRequest{ID: r.env.AllocateID(), PageSize: uint32(l.pageSize)}, 0
+		for len(l.queue) > 0 && len(request.Queries) < l.getMaxQueryCount() && keyCount < r.env.Tuning.RepairKeyCount {
 			t := l.queue[0]
 			if l.queue = l.queue[1:]; t.isCurrent() {
 				query := r.makeQuery(t)
@@ -123,8 +158,8 @@ func (r *Repair) sendRequests() {
 			r.scheduleLink(l)
 			continue
 		}
-		r.activeRequests++
-		l.request, l.sendCount = request, 0
+		r.windowUsage += l.pageSize
+		l.request, l.sendCount, l.windowUsage = request, 0, l.pageSize
 		r.transmitRequest(l)
 	}
 }
@@ -160,12 +195,19 @@ func (r *Repair) transmitRequest(l *link) {
 	}
 	r.env.Send(l.peer, l.request)
 	l.sendCount++
-	r.env.StartTimer(&l.timer, r.env.RoundTrip.GetTimeout()+pageAllowance*time.Duration(l.sendCount-1)+pageAllowance/3, func() { r.transmitRequest(l) })
+	allowance := replyAllowance + time.Duration(l.pageSize)*byteAllowance
+	r.env.StartTimer(&l.timer, r.env.RoundTrip.GetTimeout()+allowance*time.Duration(l.sendCount), func() { r.transmitRequest(l) })
+}
+
+// releaseWindow makes size bytes available to the waiting links.
+func (r *Repair) releaseWindow(size int) {
+	r.windowUsage -= size
+	r.scheduleSend()
 }
 
 func (r *Repair) finishRequest(l *link) {
-	r.activeRequests--
-	l.inFlight, l.request = nil, nil
+	r.releaseWindow(l.windowUsage)
+	l.inFlight, l.request, l.windowUsage = nil, nil, 0
 	r.scheduleLink(l)
 }
 
@@ -175,61 +217,19 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 		return
 	}
 	l.timer.Stop()
-	l.request = nil
-	var refs []model.BlobRef
-	for _, page := range reply.Pages {
-		for _, record := range page.Records {
-			refs = append(refs, record.ListBlobs()...)
+	transfers := l.inFlight
+	l.answeredCount = len(reply.Pages)
+	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)
+	isFull := len(reply.Pages) < len(transfers)
+	for index := range reply.Pages {
+		page := &reply.Pages[index]
+		isFull = isFull || !page.IsLast && !page.PrefixDiffers
+		if t := transfers[index]; t.isCurrent() {
+			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore}})
 		}
 	}
-	mergePages := func(error) {
-		transfers := l.inFlight
-		l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)
-		for index := range reply.Pages {
-			t, page := transfers[index], &reply.Pages[index]
-			if !t.isCurrent() {
-				continue
-			}
-			source := mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore}
-			if r.mergePage(t, page, source, from.Incarnation) {
-				l.queue = append(l.queue, t)
-			} else {
-				r.advanceCatchUp(t.shard)
-			}
-		}
-		r.finishRequest(l)
+	if l.pageSize = r.getMinPageSize(); isFull {
+		l.pageSize = r.env.Tuning.RepairPageSize
 	}
-	if missing := r.records.ListMissingBlobs(refs); len(missing) > 0 {
-		slices.SortFunc(missing, func(left, right model.BlobRef) int { return slices.Compare(left.Digest[:], right.Digest[:]) })
-		r.env.Host.FetchBlobs(slices.Compact(missing), []model.Peer{*from}, mergePages)
-	} else {
-		mergePages(nil)
-	}
-}
-
-// mergePage stores the page's records and reports whether the transfer goes on.
-func (r *Repair) mergePage(t *transfer, page *wire.ShardPage, source mergedSource, incarnation model.Incarnation) bool {
-	if t.state == nil || mutation.IsRemoved(mutation.CoverageIsReadFirst) {
-		t.state, t.source = &page.State, source
-		t.incarnation = cmp.Or(t.incarnation, incarnation)
-	}
-	isVoid := t.incarnation != incarnation || t.source.droppedBefore != source.droppedBefore
-	if page.Shard != t.shard.id || isVoid && !mutation.IsRemoved(mutation.TransferChecksSession) {
-		return false
-	}
-	for _, record := range page.Records {
-		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
-			return false
-		}
-		r.records.MergeRecord(model.HashJobID(record.ID), record)
-	}
-	t.cursor = page.Cursor
-	if page.PrefixDiffers {
-		t.lookback *= 4
-		r.rewindTransfer(t)
-	}
-	if page.IsLast {
-		r.completeTransfer(t.shard, t.source, t.state)
-	}
-	return !page.IsLast
+	r.finishRequest(l)
 }

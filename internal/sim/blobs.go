@@ -21,6 +21,8 @@ func (d *device) hasBlob(ref model.BlobRef) bool {
 
 func (p *process) HasBlob(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
 
+func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
+
 // storeBlob adds a blob and makes sure that a collection is scheduled.
 func (p *process) storeBlob(ref model.BlobRef) {
 	s := p.simulation

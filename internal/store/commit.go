@@ -127,6 +127,7 @@ func (s *Store) commitBuffer() (err error) {
 	for key, value := range s.committing.values {
 		if value == nil {
 			_ = batch.Delete([]byte(key), nil)
+			s.deletedCount.Add(1)
 		} else {
 			_ = batch.Set([]byte(key), value, nil)
 		}

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,6 +38,8 @@ type Store struct {
 	isCommitting   bool
 	commitCount    uint64 // commits in the store's lifetime; see history.go
 	syncCount      uint64
+	// deletedCount counts the keys deleted since the last ReclaimSpace.
+	deletedCount atomic.Int64
 
 	commitRequests chan struct{}
 	commitResults  chan error

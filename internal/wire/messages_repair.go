@@ -43,12 +43,15 @@ type ShardQuery struct {
 
 // SyncRequest asks one source about several shards.
 type SyncRequest struct {
-	ID      uint64
-	Queries []ShardQuery
+	ID uint64
+	// PageSize is about how many bytes of records the reply may hold.
+	PageSize uint32
+	Queries  []ShardQuery
 }
 
 func (m *SyncRequest) code(c *coder) {
 	codeUint(c, &m.ID)
+	codeUint(c, &m.PageSize)
 	codeList(c, &m.Queries, func(c *coder, query *ShardQuery) {
 		codeShard(c, &query.Shard)
 		codeCursor(c, &query.Cursor)

@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// fetchReviewInterval is how often a page that waits for blobs checks whether it still needs them.
+const fetchReviewInterval = 250 * time.Millisecond
+
+// receivedPage is a page with its origin.
+type receivedPage struct {
+	*wire.ShardPage
+	peer   *model.Peer
+	source mergedSource
+}
+
+// listMissingBlobs returns the blobs that this device lacks for the page's records that it needs.
+func (r *Repair) listMissingBlobs(page *wire.ShardPage) (missing []model.BlobRef) {
+	for _, record := range page.Records {
+		if refs := r.records.ListMissingBlobs(record.ListBlobs()); len(refs) > 0 && r.records.NeedsRecord(model.HashJobID(record.ID), record) {
+			missing = append(missing, refs...)
+		}
+	}
+	slices.SortFunc(missing, func(left, right model.BlobRef) int { return slices.Compare(left.Digest[:], right.Digest[:]) })
+	return slices.Compact(missing)
+}
+
+// receivePage merges page once its blobs are local. Meanwhile the other shards of its source go on.
+func (r *Repair) receivePage(t *transfer, page receivedPage) {
+	missing := r.listMissingBlobs(page.ShardPage)
+	if len(missing) == 0 {
+		r.finishPage(t, page)
+		return
+	}
+	sources := []model.Peer{*page.peer}
+	for _, member := range r.env.View.GetGroup(t.shard.id).Members {
+		if member.Device != r.env.Self.Device && member.Device != page.peer.Device {
+			sources = append(sources, member.Peer)
+		}
+	}
+	var timer machine.Timer
+	r.windowUsage += r.getMinPageSize()
+	cancel := r.env.Host.FetchBlobs(missing, sources, func(error) {
+		timer.Stop()
+		r.releaseWindow(r.getMinPageSize())
+		if t.isCurrent() {
+			r.finishPage(t, page)
+		}
+	})
+	// Most blobs are the inputs of running jobs, which a commit makes unnecessary.
+	var review func()
+	review = func() {
+		if t.isCurrent() && len(r.listMissingBlobs(page.ShardPage)) > 0 {
+			r.env.StartTimer(&timer, fetchReviewInterval, review)
+		} else {
+			cancel()
+		}
+	}
+	r.env.StartTimer(&timer, fetchReviewInterval, review)
+}
+
+func (r *Repair) finishPage(t *transfer, page receivedPage) {
+	if r.mergePage(t, page) {
+		r.queueTransfer(t, page.peer)
+	} else {
+		r.advanceCatchUp(t.shard)
+	}
+}
+
+// mergePage stores the page's records and reports whether the transfer goes on.
+func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
+	if t.state == nil || mutation.IsRemoved(mutation.CoverageIsReadFirst) {
+		t.state, t.source = &page.State, page.source
+		t.incarnation = cmp.Or(t.incarnation, page.peer.Incarnation)
+	}
+	isVoid := t.incarnation != page.peer.Incarnation || t.source.droppedBefore != page.source.droppedBefore
+	if page.Shard != t.shard.id || isVoid && !mutation.IsRemoved(mutation.TransferChecksSession) {
+		return false
+	}
+	var encoded []byte
+	for _, record := range page.Records {
+		key := model.HashJobID(record.ID)
+		if !r.records.NeedsRecord(key, record) {
+			continue
+		}
+		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
+			return false
+		}
+		r.records.MergeRecord(key, record)
+		encoded = wire.RecordFormat.Append(encoded[:0], record)
+		r.repairedBytes += uint64(len(encoded))
+	}
+	t.cursor = page.Cursor
+	if page.PrefixDiffers {
+		t.lookback *= lookbackFactor
+		r.rewindTransfer(t)
+	}
+	if page.IsLast {
+		r.completeTransfer(t.shard, t.source, t.state)
+	}
+	return !page.IsLast
+}
