@@ -27,7 +27,7 @@ func runSevereRecovery(s *simulation) {
 	shuffleSlice(s.random, devices)
 	survivors := devices[:1+s.random.IntN(len(devices)/2)]
 	expected := slices.DeleteFunc(slices.Clone(s.jobs), func(job *trackedJob) bool {
-		return !slices.ContainsFunc(survivors, func(d *device) bool { return d.process.readRecord(job.key).GetStage() == model.StageCommitted })
+		return !slices.ContainsFunc(survivors, func(d *device) bool { return d.readRecord(job.key).GetStage() == model.StageCommitted })
 	})
 	amendment := membership.Amendment{}
 	for _, d := range devices[len(survivors):] {
