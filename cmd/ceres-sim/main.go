@@ -24,10 +24,10 @@ const gcPercent = 300
 var errCheckFailed = errors.New("a check failed")
 
 type commandLine struct {
-	Run    runCommand    `cmd:"" help:"Run one seed of a scenario and print its report."`
-	Search searchCommand `cmd:"" help:"Run a range of seeds and print the failures."`
-	List   listCommand   `cmd:"" help:"List the scenarios and their defaults."`
-	mutationCommands
+	Run      runCommand       `cmd:"" help:"Run one seed of a scenario and print its report."`
+	Search   searchCommand    `cmd:"" help:"Run a range of seeds and print the failures."`
+	List     listCommand      `cmd:"" help:"List the scenarios and their defaults."`
+	Mutation mutationCommands `embed:""`
 
 	CPUProfile string `help:"Write a CPU profile to this file." type:"path"`
 }

@@ -17,23 +17,39 @@ type executorProfile struct {
 	failureProbability     float64
 	// blobOutputThreshold is the share of specs, out of 256, whose output is a blob.
 	blobOutputThreshold byte
+	// blobSize is the size of an input or output that is a blob.
+	blobSize uint32
+	// hasUnequalDevices makes every fourth slot slow, and leaves another fourth without workers.
+	hasUnequalDevices bool
 }
 
 var errExecutorFailed = errors.New("simulated executor failure")
+
+// getCapacity returns the Workers and Speed of the devices in target.
+func (e *executorProfile) getCapacity(target *slot) (workerCount, speed uint32) {
+	switch {
+	case e.hasUnequalDevices && target.index%4 == 2:
+		return uint32(e.workerCount), 10
+	case e.hasUnequalDevices && target.index%4 == 3:
+		return 0, 0
+	}
+	return uint32(e.workerCount), 100
+}
 
 // computeResult returns the fields of an outcome that spec determines.
 func (s *simulation) computeResult(spec model.Spec) model.Outcome {
 	output := sha256.Sum256(slices.Concat(spec.Program.Digest[:], spec.Input.Digest[:]))
 	if output[0] < s.executor.blobOutputThreshold {
-		return model.Outcome{OutputRef: model.BlobRef{Digest: output, Size: 3 * model.MaxInlineSize}}
+		return model.Outcome{OutputRef: model.BlobRef{Digest: output, Size: s.executor.blobSize}}
 	}
 	return model.Outcome{OutputRef: model.MakeBlobRef(output[:]), Output: output[:]}
 }
 
 func (p *process) Execute(job *model.Job, done func(*model.Outcome, error)) {
 	s := p.simulation
-	if p.executionCount++; p.executionCount > s.executor.workerCount {
-		s.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, s.executor.workerCount)
+	p.executionCount++
+	if workerCount, _ := s.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
+		s.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
 	}
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	if isInputMissing || slices.ContainsFunc(job.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {

@@ -63,8 +63,9 @@ func (s *simulation) startDevice(d *device) {
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
 	}
 	s.tracef("%s starts as incarnation %s at %s", d.name, formatIncarnation(p.peer.Incarnation), d.address)
+	workerCount, speed := s.executor.getCapacity(d.slot)
 	config := core.Config{
-		Self:   model.Member{Peer: *p.peer, Workers: uint32(s.executor.workerCount), Speed: 100},
+		Self:   model.Member{Peer: *p.peer, Workers: workerCount, Speed: speed},
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		Views:  s.viewCache,
 		Tuning: s.tuning,

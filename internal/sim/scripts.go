@@ -26,6 +26,14 @@ var scripts = []script{
 	{configureSmallPages, (*swarm).rollBackTransferSource},
 }
 
+// longScripts cost about ten ordinary runs each, so few seeds select them.
+var longScripts = []script{
+	// Below a twentieth of its peak, a view keeps absent members.
+	{func(w *swarm) int { w.duration = 80 * w.tick; return 60 + w.random.IntN(25) }, (*swarm).shrinkFleet},
+	// Views are checkpointed, and their history truncated, only after many epochs.
+	{func(w *swarm) int { w.duration = 120 * w.tick; return w.groupSize + 2 + w.random.IntN(4) }, (*swarm).outlastViewHistory},
+}
+
 func configureSmallMajority(w *swarm) int {
 	w.tuning.ShardCount = 1
 	w.groupSize = drawChoice(w.random, 3, 5)
@@ -172,4 +180,29 @@ func (w *swarm) returnAfterDrop() {
 func (w *swarm) rollBackTransferSource() {
 	w.startJoinStorm(2, 0)
 	w.awaitMessage(classSyncReply, func(cause sentMessage) { w.scheduleFault(0, func() { w.rollBack(cause.sender) }) })
+}
+
+// shrinkFleet stops a share of the running devices in every few ticks.
+func (w *swarm) shrinkFleet() {
+	processes := w.listReachableProcesses()
+	shuffleSlice(w.random, processes)
+	for _, p := range processes[:min(len(processes), 1+len(processes)/4)] {
+		if w.random.drawChance(0.5) {
+			w.crashDevice(p.device)
+		} else if !p.isLeaving {
+			w.leaveMesh(p)
+		}
+	}
+	w.scheduleFault(w.tuning.EvictionTimeout+2*w.tick, w.shrinkFleet)
+}
+
+// outlastViewHistory keeps a device away while restarts of the others force many views.
+func (w *swarm) outlastViewHistory() {
+	absent := w.drawDevice()
+	w.startPartition(w.selectDevices(absent), false, w.random.drawDuration(0, w.duration))
+	w.scheduleRepeatedly(0.7/w.tick.Seconds(), w.duration, func() {
+		if d := w.drawDevice(); d != absent && !w.hasFaultsStopped {
+			w.restartDevice(d)
+		}
+	})
 }

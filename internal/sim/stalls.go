@@ -49,16 +49,17 @@ func (s *simulation) hasViewQuorum(view *placement.View) bool {
 	return originalCount >= view.GetMajoritySize() || reachableCount >= getRestartedQuorumSize(view)
 }
 
-// isMajorityLost reports whether the reachable devices lack a quorum of the
-// newest view that they have installed, or of a later one that they must decide again.
+// isMajorityLost reports whether the reachable devices lack a worker, a quorum of the
+// newest view that they have installed, or one of a later view that they must decide again.
 func (s *simulation) isMajorityLost() bool {
-	installedEpoch := model.Epoch(0)
+	installedEpoch, hasWorker := model.Epoch(0), false
 	for _, p := range s.listReachableProcesses() {
-		if isJoined(p) {
+		workerCount, _ := s.executor.getCapacity(p.device.slot)
+		if hasWorker = hasWorker || workerCount > 0; isJoined(p) {
 			installedEpoch = max(installedEpoch, p.core.GetView().Epoch)
 		}
 	}
-	return installedEpoch == 0 || slices.ContainsFunc(s.recentViews, func(view *placement.View) bool {
+	return !hasWorker || installedEpoch == 0 || slices.ContainsFunc(s.recentViews, func(view *placement.View) bool {
 		return view.Epoch >= installedEpoch && !s.hasViewQuorum(view)
 	})
 }

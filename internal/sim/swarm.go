@@ -14,6 +14,7 @@ type swarm struct {
 	*simulation
 	// tick is the heartbeat interval, the unit of all fault timings.
 	tick           time.Duration
+	duration       time.Duration // of the faults
 	maxFaultLength time.Duration
 	maxSlotCount   int
 	faults         []func(*swarm)
@@ -28,8 +29,13 @@ func runSwarm(s *simulation) {
 	w := &swarm{simulation: s}
 	deviceCount := w.drawEnvironment()
 	var selected *script
-	if s.random.drawChance(0.3) {
+	switch {
+	case s.random.drawChance(0.3):
 		selected = &scripts[s.random.IntN(len(scripts))]
+	case s.random.drawChance(0.015):
+		selected = &longScripts[s.random.IntN(len(longScripts))]
+	}
+	if selected != nil {
 		deviceCount = selected.configure(w)
 	}
 	deviceCount = cmp.Or(s.options.DeviceCount, deviceCount)
@@ -38,10 +44,7 @@ func runSwarm(s *simulation) {
 	if s.random.drawChance(0.85) {
 		s.runUntil(20*w.tick, func() bool { return len(s.latestView.Members) == deviceCount })
 	}
-	duration := s.options.Duration
-	if duration == 0 {
-		duration = s.random.drawDuration(15*w.tick, 50*w.tick)
-	}
+	duration := cmp.Or(s.options.Duration, w.duration)
 	s.beginOutage()
 	w.startClients(duration)
 	for _, d := range s.listDevices() {
@@ -98,6 +101,7 @@ func (w *swarm) drawEnvironment() int {
 	deviceCount := drawChoice(random, 2+random.IntN(4), s.groupSize+random.IntN(4), s.groupSize+random.IntN(4), 2*s.groupSize+random.IntN(3), 5+random.IntN(21))
 	w.tick = drawChoice(random, 250*time.Millisecond, 500*time.Millisecond, time.Second)
 	w.maxFaultLength = w.tick * drawChoice[time.Duration](random, 2, 6, 6, 15)
+	w.duration = random.drawDuration(15*w.tick, 50*w.tick)
 	w.drawTuning()
 
 	roundTripTime := w.tick / drawChoice[time.Duration](random, 500, 50, 20)
@@ -113,7 +117,11 @@ func (w *swarm) drawEnvironment() int {
 	s.executor = executorProfile{
 		workerCount: drawChoice(random, 1, 2, 4), maxRunTime: drawChoice(random, time.Millisecond, w.tick/10, w.tick),
 		longRunProbability: drawChoice(random, 0, 0, 0.1), failureProbability: drawChoice(random, 0, 0, 0.1),
-		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64),
+		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64), blobSize: drawChoice[uint32](random, 64<<10, 64<<10, 512<<10),
+		hasUnequalDevices: random.drawChance(0.15),
+	}
+	if s.link.bitsPerSecond == 0 && random.drawChance(0.2) {
+		s.executor.blobSize = 6 << 20
 	}
 	if random.drawChance(0.1) {
 		w.useLongRuns()
@@ -130,7 +138,8 @@ func (w *swarm) drawEnvironment() int {
 
 // useLongRuns makes every run so long that the checker knows a job was still running at a cut.
 func (w *swarm) useLongRuns() {
-	w.executor = executorProfile{workerCount: 16, minRunTime: 2 * time.Second, maxRunTime: 3 * time.Second}
+	e := &w.executor
+	e.workerCount, e.minRunTime, e.maxRunTime, e.longRunProbability = 16, 2*time.Second, 3*time.Second, 0
 }
 
 func (w *swarm) drawTuning() {
@@ -171,7 +180,7 @@ func (w *swarm) startClients(duration time.Duration) {
 		for rank := range 1 + random.IntN(maxRivalCount) {
 			inputSize := drawChoice(random, 8, 8, 2000)
 			if random.drawChance(blobProbability) {
-				inputSize = 2 * model.MaxInlineSize
+				inputSize = int(s.executor.blobSize)
 			}
 			payload := s.createPayload(job, drawChoice(random, programs...), inputSize)
 			s.schedule(min(time.Duration(rank), 1)*random.drawDuration(0, raceLength), func() { w.sendRacingRequest(job, payload, retryProbability) })
