@@ -66,6 +66,11 @@ func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCa
 		return
 	}
 	ref := refs[missingIndex]
+	if arrivalTime := p.blobArrivalTimes[ref.Digest]; arrivalTime > s.now {
+		// Concurrent fetches of one blob share its transfer.
+		p.scheduleCallback(arrivalTime-s.now+time.Microsecond, func() { p.transferBlobs(refs, sources, isCanceled, done) })
+		return
+	}
 	source := p.findBlobSource(ref, sources)
 	if source == nil || !p.HasDiskSpace() {
 		p.scheduleCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
@@ -75,7 +80,8 @@ func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCa
 		return
 	}
 	s.statistics.BlobBytes += int64(ref.Size)
-	delay := s.reserveBulkTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
+	delay := s.reserveBlobTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
+	p.blobArrivalTimes[ref.Digest] = s.now + delay
 	p.scheduleCallback(delay, func() {
 		if *isCanceled {
 			done(context.Canceled)

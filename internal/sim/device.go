@@ -15,7 +15,7 @@ type slot struct {
 	site   int
 	device *device // nil while the slot is empty
 	// The link is busy until these times.
-	egressFreeTime, bulkFreeTime, ingressFreeTime time.Duration
+	egressFreeTime, bulkFreeTime, blobFreeTime, ingressFreeTime time.Duration
 	// impairedUntil is the end of the latest fault that may justify an eviction.
 	impairedUntil time.Duration
 }

@@ -222,21 +222,23 @@ func (s *simulation) getTransmissionTime(size int) time.Duration {
 }
 
 // reserveEgress queues size bytes and returns the time at which the last one leaves.
+// Bulk messages wait for quorum traffic and do not delay it.
 func (s *simulation) reserveEgress(sender *slot, size int, isBulk bool) (departureTime time.Duration, hasRoom bool) {
 	switch {
 	case isBulk && sender.bulkFreeTime-s.now > maxBulkBacklog, sender.egressFreeTime-s.now > maxLinkBacklog:
 		return 0, false
 	case isBulk:
-		return s.reserveBulkTime(sender, size), true
+		sender.bulkFreeTime = max(sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
+		return sender.bulkFreeTime, true
 	}
 	sender.egressFreeTime = max(sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
 	return sender.egressFreeTime, true
 }
 
-// reserveBulkTime queues size bytes behind all other traffic, without delaying later quorum traffic.
-func (s *simulation) reserveBulkTime(sender *slot, size int) time.Duration {
-	sender.bulkFreeTime = max(sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
-	return sender.bulkFreeTime
+// reserveBlobTime queues size bytes behind all other traffic, without delaying later messages.
+func (s *simulation) reserveBlobTime(sender *slot, size int) time.Duration {
+	sender.blobFreeTime = max(sender.blobFreeTime, sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
+	return sender.blobFreeTime
 }
 
 // receiveMessage passes e through the receiver's link. The sender has paid for

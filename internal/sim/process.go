@@ -47,7 +47,8 @@ type process struct {
 	executionCount       int
 	executorPausedUntil  time.Duration
 	isCollectorScheduled bool
-	requests             []*request // unanswered
+	blobArrivalTimes     map[model.Digest]time.Duration // of the latest transfer
+	requests             []*request                     // unanswered
 }
 
 // startDevice starts a process on d unless one is running.
@@ -57,7 +58,7 @@ func (s *simulation) startDevice(d *device) {
 	}
 	s.assignAddress(d)
 	p := &process{
-		disk: d.disk, simulation: s, device: d, timerTime: never,
+		disk: d.disk, simulation: s, device: d, timerTime: never, blobArrivalTimes: map[model.Digest]time.Duration{},
 		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
 		clockStart: s.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
