@@ -58,7 +58,7 @@ func runOnNode(t *testing.T, node *harness.Node, stdin string, expectedExitCode 
 	return result
 }
 
-func loadProgram(t *testing.T, name string) client.Program {
+func loadProgram(t testing.TB, name string) client.Program {
 	t.Helper()
 	module, err := programs.Load(name)
 	requireNoError(t, err)

@@ -40,6 +40,10 @@ type Tuning struct {
 	RequestTimeout time.Duration
 	// SaveDelay is how long a job may run before its spec is written ahead of its outcome.
 	SaveDelay time.Duration
+	// MinUploadSize is the size from which an input or output waits for its turn on the uplink.
+	MinUploadSize int
+	// MaxActiveUploadSize bounds the bytes of those being uploaded, so that large jobs finish one after another.
+	MaxActiveUploadSize int
 
 	// RepairPageSize is the number of record bytes in one repair reply.
 	RepairPageSize int
@@ -54,22 +58,24 @@ type Tuning struct {
 // DefaultTuning returns the values that a node runs with.
 func DefaultTuning() Tuning {
 	return Tuning{
-		ShardCount:        model.ShardCount,
-		HeartbeatInterval: time.Second,
-		EvictionTimeout:   3 * time.Second,
-		ViewInterval:      time.Second,
-		ViewHistoryLength: 256,
-		MaxFlatViewSize:   16,
-		BarrierInterval:   50 * time.Millisecond,
-		BarrierPollShare:  0.6,
-		LeaseDuration:     3 * time.Second,
-		StragglerTimeouts: 2.2,
-		PromiseRetention:  30 * time.Second,
-		RequestTimeout:    10 * time.Second,
-		SaveDelay:         50 * time.Millisecond,
-		RepairPageSize:    64 << 10,
-		RepairKeyCount:    1024,
-		HandoverDelay:     2 * time.Second,
-		MaxFormerShards:   64,
+		ShardCount:          model.ShardCount,
+		HeartbeatInterval:   time.Second,
+		EvictionTimeout:     3 * time.Second,
+		ViewInterval:        time.Second,
+		ViewHistoryLength:   256,
+		MaxFlatViewSize:     16,
+		BarrierInterval:     50 * time.Millisecond,
+		BarrierPollShare:    0.6,
+		LeaseDuration:       3 * time.Second,
+		StragglerTimeouts:   2.2,
+		PromiseRetention:    30 * time.Second,
+		RequestTimeout:      10 * time.Second,
+		SaveDelay:           50 * time.Millisecond,
+		MinUploadSize:       256 << 10,
+		MaxActiveUploadSize: model.MaxPayloadSize,
+		RepairPageSize:      64 << 10,
+		RepairKeyCount:      1024,
+		HandoverDelay:       2 * time.Second,
+		MaxFormerShards:     64,
 	}
 }

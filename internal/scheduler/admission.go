@@ -46,7 +46,7 @@ func (a *admission) finishJob() {
 // canSaveInTime reports whether a large input can be uploaded within maxUploadBacklog, or needs
 // no upload because its program is known to finish on this device before then.
 func (s *Scheduler) canSaveInTime(job *model.Job, choice workerChoice) bool {
-	size := int64(getUploadSize(job))
+	size := int64(s.getUploadSize(job))
 	if size == 0 || s.admission.unsavedSize == 0 || s.uploads.estimateTime(s.admission.unsavedSize+size) <= maxUploadBacklog {
 		return true
 	}

@@ -88,7 +88,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		t := s.addTask(key, job)
 		t.owner, t.isAdmitted = c, true
 		s.admission.unsavedCount++
-		t.admittedSize = getUploadSize(job)
+		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assign(choice)
 	}

@@ -252,7 +252,7 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 	}
 	sources := t.register.ListSources(t.key, nil)
 	switch {
-	case t.hasOrigin && t.predecessor.Epoch != 0 && getUploadSize(t.job) > 0:
+	case t.hasOrigin && t.predecessor.Epoch != 0 && t.getUploadSize(t.job) > 0:
 		// The origin held the lease, so it has saved the input, and the group spares its uplink.
 		sources = append(sources, *t.dispatchers[0].peer)
 	case t.hasOrigin:

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// minUploadSize is the size from which an input or output waits for its turn on the uplink.
-	minUploadSize = 256 << 10
-	// maxActiveUploadSize bounds the bytes being uploaded at once, so that large jobs finish one after another.
-	maxActiveUploadSize = model.MaxPayloadSize
 	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
 	maxUploadBacklog = 30 * time.Second
 	// An upload stops counting as active after uploadTimeoutFactor times its expected time
@@ -50,20 +46,22 @@ func (q *uploadQueue) estimateTime(size int64) time.Duration { return time.Durat
 
 // estimateWait returns the time until a new upload of size bytes would start.
 func (q *uploadQueue) estimateWait(size uint32) time.Duration {
-	if size < minUploadSize || q.canStart(size) && len(q.waiting) == 0 {
+	if !q.isLarge(size) || q.canStart(size) && len(q.waiting) == 0 {
 		return 0
 	}
 	return q.estimateTime(q.activeSize + q.waitingSize)
 }
 
 func (q *uploadQueue) canStart(size uint32) bool {
-	return q.activeSize+int64(size) <= maxActiveUploadSize
+	return q.activeSize == 0 || q.activeSize+int64(size) <= int64(q.env.Tuning.MaxActiveUploadSize)
 }
+
+func (q *uploadQueue) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
 
 // acquire reports whether u may upload now. Otherwise it calls start once u may.
 // Outputs go first, because their jobs may be saved already.
 func (q *uploadQueue) acquire(u *upload, size uint32, isOutput bool, start func()) bool {
-	if size < minUploadSize || u.isActive {
+	if !q.isLarge(size) || u.isActive {
 		return true
 	}
 	u.start = start
@@ -86,7 +84,7 @@ func (q *uploadQueue) acquire(u *upload, size uint32, isOutput bool, start func(
 func (q *uploadQueue) activate(u *upload) {
 	u.isActive, u.startedAt = true, q.env.Now()
 	q.activeSize += int64(u.size)
-	q.env.StartTimer(&u.timer, minUploadTimeout+uploadTimeoutFactor*q.estimateTime(maxActiveUploadSize), func() { q.finish(u) })
+	q.env.StartTimer(&u.timer, minUploadTimeout+uploadTimeoutFactor*q.estimateTime(int64(q.env.Tuning.MaxActiveUploadSize)), func() { q.finish(u) })
 }
 
 // finish releases u and takes its duration as a sample of the uplink.
@@ -126,8 +124,8 @@ func (q *uploadQueue) startUploads() {
 }
 
 // getUploadSize returns the size of the job's input if that needs a turn on the uplink, or 0.
-func getUploadSize(job *model.Job) uint32 {
-	if job.Spec.Input.Size < minUploadSize {
+func (s *Scheduler) getUploadSize(job *model.Job) uint32 {
+	if !s.uploads.isLarge(job.Spec.Input.Size) {
 		return 0
 	}
 	return job.Spec.Input.Size
@@ -138,13 +136,13 @@ func (t *task) isInputLocal() bool { return !t.hasOrigin && !t.isRecovery && !t.
 
 // acquireInputUpload reports whether the input may leave this device now. Otherwise it calls start once it may.
 func (t *task) acquireInputUpload(start func()) bool {
-	return !t.isInputLocal() || t.uploads.acquire(&t.inputUpload, getUploadSize(t.job), false, start)
+	return !t.isInputLocal() || t.uploads.acquire(&t.inputUpload, t.getUploadSize(t.job), false, start)
 }
 
 // scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
 // otherwise after a delay. A worker that still fetches a large input forwards it as it arrives.
 func (t *task) scheduleSave() {
-	size, delay := getUploadSize(t.job), t.env.Tuning.SaveDelay
+	size, delay := t.getUploadSize(t.job), t.env.Tuning.SaveDelay
 	saveTime := delay
 	if t.isInputLocal() {
 		uploadTime := min(t.uploads.estimateTime(int64(size)), time.Duration(size)*byteTransferTime)
@@ -161,8 +159,8 @@ func (t *task) scheduleSave() {
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports
 // false if the outcome is for another spec than the job's.
 func (t *task) commitOutcome() bool {
-	if t.outcomeSpec == t.job.Spec && t.outcome.OutputRef.Size >= minUploadSize && !t.isRecovery {
-		if getUploadSize(t.job) == 0 {
+	if t.outcomeSpec == t.job.Spec && t.uploads.isLarge(t.outcome.OutputRef.Size) && !t.isRecovery {
+		if t.getUploadSize(t.job) == 0 {
 			t.save()
 		} else if !t.inputUpload.isActive {
 			t.uploads.release(&t.inputUpload)

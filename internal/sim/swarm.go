@@ -158,6 +158,7 @@ func (w *swarm) drawTuning() {
 	tuning.RequestTimeout = w.tick * drawChoice[time.Duration](random, 10, 20)
 	tuning.SaveDelay = drawChoice(random, 0, w.tick/20, w.tick)
 	tuning.RepairPageSize = drawChoice(random, 1, 512, 48<<10)
+	tuning.MinUploadSize, tuning.MaxActiveUploadSize = 2*model.MaxInlineSize, 4*model.MaxInlineSize
 	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)
 	tuning.HandoverDelay = w.tick * drawChoice[time.Duration](random, 1, 8) / 4
 	tuning.MaxFormerShards = drawChoice(random, 0, 0, 64)
