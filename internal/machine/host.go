@@ -8,6 +8,7 @@
 package machine
 
 import (
+	"errors"
 	"time"
 
 	"cepheid.example/ceres/internal/model"
@@ -34,6 +35,9 @@ type Storage interface {
 	Sync(done func())
 }
 
+// ErrDeferred reports a job that Host.Execute did not start, because an earlier one took too long or failed.
+var ErrDeferred = errors.New("execution was deferred")
+
 // Host provides everything but storage.
 type Host interface {
 	// Now returns the time on a monotonic clock with an arbitrary origin.
@@ -53,11 +57,13 @@ type Host interface {
 	// IsDiskLow reports whether HasDiskSpace is false or about to be, so that optional data must go.
 	IsDiskLow() bool
 
-	// Execute runs job, whose blobs are local, in the sandbox. The outcome has all
-	// fields set but Worker and Sequence, and a blob output is stored and synced.
-	// An error means that this device failed, not the job. At most
-	// Member.Workers executions are in progress.
-	Execute(job *model.Job, done func(*model.Outcome, error))
+	// Execute runs jobs, whose blobs are local, one after another on one worker, and
+	// calls done once for each, in any order. They have the same program, and inline
+	// inputs if there are several. An outcome has all fields set but Worker and
+	// Sequence, and a blob output is stored and synced. An error means that this
+	// device failed, not the job, or is ErrDeferred for any job but the first. At
+	// most Member.Workers calls are in progress.
+	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error))
 
 	// OnViewInstalled announces each view, including the stored one at start.
 	OnViewInstalled(view *placement.View)

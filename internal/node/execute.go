@@ -2,10 +2,12 @@ package node
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 
 	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/sandbox"
 )
@@ -39,45 +41,75 @@ func (c *programPathCache) getPath(blobs *blob.Store, program model.BlobRef) (st
 	return path, nil
 }
 
-func (d *driver) executeJob(job *model.Job) (*model.Outcome, error) {
+// executeJobs implements machine.Host.Execute, and returns when the worker is free.
+func (d *driver) executeJobs(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
 	d.runningCount.Add(1)
 	defer d.runningCount.Add(-1)
-	result, err := d.runSandbox(job)
+	requests, err := d.makeRequests(jobs)
 	if err != nil {
-		if d.context.Err() == nil {
-			d.node.counters.executionFailures.Add(1)
-			d.node.logger.Warn("execution failed on this device", "job", job.ID, "error", err)
-			// This deletes a corrupt program, so that the next attempt fetches it again.
-			_, _ = d.blobs.GetPath(job.Spec.Program)
+		d.reportExecutionFailure(jobs[0], err)
+		for index := range jobs {
+			done(index, nil, err)
 		}
-		return nil, err
-	}
-	outcome := &model.Outcome{
-		Limit: result.Limit, ExitCode: result.ExitCode, OutputRef: result.OutputRef, Output: result.Output,
-		Stderr: result.Stderr, CPUMillis: uint32(result.CPUTime.Milliseconds()),
-	}
-	_, _ = rand.Read(outcome.ExecutionID[:]) // never fails
-	return outcome, nil
-}
-
-func (d *driver) runSandbox(job *model.Job) (result sandbox.Result, err error) {
-	request := sandbox.Request{Program: job.Spec.Program, Input: job.Input, InputRef: job.Spec.Input}
-	if request.ProgramPath, err = d.programPaths.getPath(d.blobs, job.Spec.Program); err != nil {
-		return result, err
-	}
-	if !job.Spec.Input.IsInline() {
-		if request.InputPath, err = d.blobs.GetPath(job.Spec.Input); err != nil {
-			return result, err
-		}
+		return
 	}
 	d.node.counters.executions.Add(1)
-	if result, err = d.sandbox.Run(d.context, request); err != nil || result.OutputRef.IsInline() {
-		return result, err
+	d.sandbox.RunBatch(d.context, requests, func(index int, result sandbox.Result, err error) {
+		if errors.Is(err, sandbox.ErrDeferred) {
+			done(index, nil, machine.ErrDeferred)
+			return
+		}
+		if index > 0 {
+			d.node.counters.executions.Add(1)
+		}
+		if err == nil && !result.OutputRef.IsInline() {
+			err = d.storeOutput(&result)
+		}
+		if err != nil {
+			d.reportExecutionFailure(jobs[index], err)
+			done(index, nil, err)
+			return
+		}
+		outcome := &model.Outcome{
+			Limit: result.Limit, ExitCode: result.ExitCode, OutputRef: result.OutputRef, Output: result.Output,
+			Stderr: result.Stderr, CPUMillis: uint32(result.CPUTime.Milliseconds()),
+		}
+		_, _ = rand.Read(outcome.ExecutionID[:]) // never fails
+		done(index, outcome, nil)
+	})
+}
+
+func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
+	programPath, err := d.programPaths.getPath(d.blobs, jobs[0].Spec.Program)
+	if err != nil {
+		return nil, err
 	}
+	requests := make([]sandbox.Request, len(jobs))
+	for index, job := range jobs {
+		requests[index] = sandbox.Request{Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input}
+		if !job.Spec.Input.IsInline() {
+			if requests[index].InputPath, err = d.blobs.GetPath(job.Spec.Input); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return requests, nil
+}
+
+func (d *driver) storeOutput(result *sandbox.Result) error {
 	stored, err := d.blobs.Adopt(result.OutputPath)
 	d.blobAdded.notify()
 	if err == nil && stored != result.OutputRef {
 		err = fmt.Errorf("output file has digest %s; the sandbox reported %s", stored.Digest, result.OutputRef.Digest)
 	}
-	return result, err
+	return err
+}
+
+func (d *driver) reportExecutionFailure(job *model.Job, err error) {
+	if d.context.Err() == nil {
+		d.node.counters.executionFailures.Add(1)
+		d.node.logger.Warn("execution failed on this device", "job", job.ID, "error", err)
+		// This deletes a corrupt program, so that the next attempt fetches it again.
+		_, _ = d.blobs.GetPath(job.Spec.Program)
+	}
 }

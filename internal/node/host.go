@@ -38,10 +38,11 @@ func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
 
 func (h host) IsDiskLow() bool { return h.disk.isLow() }
 
-func (h host) Execute(job *model.Job, done func(*model.Outcome, error)) {
+func (h host) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
 	h.goroutines.Go(func() {
-		outcome, err := h.executeJob(job)
-		h.loop.post(func() { done(outcome, err) })
+		h.executeJobs(jobs, func(index int, outcome *model.Outcome, err error) {
+			h.loop.post(func() { done(index, outcome, err) })
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"strconv"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 )
@@ -35,6 +37,8 @@ type executor struct {
 	cache    diskCache
 	programs map[model.Digest]*loadedProgram
 	guest    *guest
+	// responseTime is the CPU clock at the latest response, from which the pool counts too.
+	responseTime time.Duration
 }
 
 func serveRequests(version string, arguments []string) error {
@@ -55,25 +59,39 @@ func serveRequests(version string, arguments []string) error {
 	if err := confineProcess(memoryCap); err != nil {
 		return fmt.Errorf("limit the executor to %d bytes of memory: %w", memoryCap, err)
 	}
-	state := executor{diskCache{cacheDirectory}, map[model.Digest]*loadedProgram{}, guest}
-	stream := frameStream{reader: os.Stdin, writer: os.Stdout}
+	state := executor{cache: diskCache{cacheDirectory}, programs: map[model.Digest]*loadedProgram{}, guest: guest}
+	stream := frameStream{reader: bufio.NewReaderSize(os.Stdin, maxRetainedFrameSize), writer: os.Stdout}
 	for {
-		request, err := stream.readRequest()
-		if err != nil {
+		if err := state.serveBatch(&stream); err != nil {
 			return err
 		}
-		response, err := state.handleRequest(&request)
+	}
+}
+
+func (e *executor) serveBatch(stream *frameStream) error {
+	requests, err := stream.readRequests()
+	if err != nil {
+		return err
+	}
+	batchStartTime := e.responseTime
+	for index, hasNext := 0, true; hasNext; index++ {
+		response, err := e.handleRequest(&requests[index])
 		if err != nil {
 			response = encodeError(err)
 		}
 		if response.ProcessTime == 0 {
 			response.ProcessTime = readOwnCPUClock()
 		}
+		// After any other response the pool moves or removes the output file.
+		isPlainResult := err == nil && response.Limit == model.LimitNone && response.OutputRef.IsInline()
+		hasNext = requests[index].HasNext && isPlainResult && response.ProcessTime-batchStartTime <= maxBatchCPUTime
+		response.HasNext, e.responseTime = hasNext, response.ProcessTime
 		if err := stream.writeResponse(&response); err != nil {
 			return err
 		}
-		guest.reset() // after the response, where the job does not wait for it
+		e.guest.reset() // after the response, where the job does not wait for it
 	}
+	return nil
 }
 
 func (e *executor) handleRequest(request *executorRequest) (response executorResponse, err error) {

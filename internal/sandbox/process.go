@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -44,6 +45,14 @@ type budget struct {
 	stallTimeout time.Duration
 }
 
+// batchListener receives the events of a call with several requests.
+type batchListener struct {
+	// onEarlierResponse receives each response after which the executor has started the next request.
+	onEarlierResponse func(*executorResponse)
+	// onSlowRequest reports, on another goroutine, that the executor will start no further request.
+	onSlowRequest func()
+}
+
 // executorProcess is the parent's handle on an executor. One goroutine at a time
 // makes calls; the watchdog and kill run concurrently with it.
 type executorProcess struct {
@@ -58,12 +67,13 @@ type executorProcess struct {
 	idleSince time.Time
 	hasExited bool
 
-	mutex      sync.Mutex
-	killReason error
-	isBusy     bool
-	budget     budget
-	startTime  time.Duration // the executor's CPU clock at its last response
-	polledTime time.Duration // its CPU clock at the last poll
+	mutex         sync.Mutex
+	killReason    error
+	isBusy        bool
+	onSlowRequest func() // nil once called
+	budget        budget
+	startTime     time.Duration // the executor's CPU clock at its last response
+	polledTime    time.Duration // its CPU clock at the last poll
 	// stalledTime sums the nominal delays of the polls that saw no progress. A
 	// freeze of the parent, however long, adds one delay.
 	stalledTime time.Duration
@@ -93,9 +103,10 @@ func startExecutor(config *executorConfig, threadCount int) (*executorProcess, e
 		"GODEBUG=asyncpreemptoff=1", // guest code cannot be preempted, so the signals are waste
 	}
 	p.command.Stderr = &p.stderr
-	var stdinErr, stdoutErr error
+	var stdinErr error
 	p.stream.writer, stdinErr = p.command.StdinPipe()
-	p.stream.reader, stdoutErr = p.command.StdoutPipe()
+	stdout, stdoutErr := p.command.StdoutPipe()
+	p.stream.reader = bufio.NewReader(stdout)
 	// Start closes the pipes if it fails.
 	p.command.Err = errors.Join(stdinErr, stdoutErr)
 	if err := startProcess(p.command, threadCount); err != nil {
@@ -112,26 +123,35 @@ func makeTemporaryPath(directory string) string {
 // call sends request and waits for the response. If the executor dies or is
 // killed, call reaps it and returns the cause.
 func (p *executorProcess) call(ctx context.Context, request *executorRequest, limits budget) (executorResponse, error) {
+	return p.callBatch(ctx, []executorRequest{*request}, limits, batchListener{})
+}
+
+// callBatch is call for a batch. It returns the response to, or the death during, the last request that was started.
+func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequest, limits budget, listener batchListener) (executorResponse, error) {
 	stopWatchingContext := context.AfterFunc(ctx, func() { p.kill(context.Cause(ctx)) })
 	p.mutex.Lock()
 	p.isBusy, p.budget, p.polledTime, p.stalledTime = true, limits, p.startTime, 0
+	p.onSlowRequest = listener.onSlowRequest
 	p.schedulePollLocked(pollInterval)
 	p.mutex.Unlock()
 
 	var response executorResponse
 	err := errNotDelivered
-	if p.stream.writeRequest(request) == nil {
-		if request.Operation == operationRun {
+	for isStarted := p.stream.writeRequests(requests) == nil; isStarted; {
+		if requests[0].Operation == operationRun {
 			p.config.executionCount.Add(1)
 		}
 		response, err = p.stream.readResponse()
+		if isStarted = err == nil && response.HasNext; isStarted {
+			listener.onEarlierResponse(&response)
+		}
 	}
 	if !stopWatchingContext() {
 		p.kill(context.Cause(ctx)) // now, so that a late callback cannot hit the next job
 	}
 
 	p.mutex.Lock()
-	p.isBusy, p.startTime = false, response.ProcessTime
+	p.isBusy, p.startTime, p.onSlowRequest = false, response.ProcessTime, nil
 	p.watchdog.Stop()
 	killReason := p.killReason
 	p.mutex.Unlock()
@@ -163,6 +183,10 @@ func (p *executorProcess) checkProgress() {
 		p.polledTime, p.stalledTime = cpuTime, 0
 	} else {
 		p.stalledTime += p.pollDelay
+	}
+	if p.onSlowRequest != nil && p.polledTime-p.startTime > maxBatchCPUTime {
+		go p.onSlowRequest()
+		p.onSlowRequest = nil
 	}
 	remainingTime := p.startTime + p.budget.cpuTime + cpuTimeMargin - p.polledTime
 	switch {

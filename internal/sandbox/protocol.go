@@ -1,23 +1,23 @@
 package sandbox
 
 import (
+	"bufio"
 	"encoding/binary"
 	"io"
-	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/model"
 )
 
-// The pool writes one frame to an executor's stdin and reads one from its
-// stdout. A frame is a fixed-size header followed by byte strings whose sizes
-// the header gives.
+// The pool writes a batch of frames to an executor's stdin and reads one frame
+// per started request from its stdout. A frame is a fixed-size header followed by
+// byte strings whose sizes the header gives.
 
 // executorVariable marks a process as an executor. Its value is protocolVersion,
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "1"
+	protocolVersion  = "2"
 )
 
 type operation uint8
@@ -31,6 +31,7 @@ const (
 
 type requestHeader struct {
 	Operation     operation
+	HasNext       bool // another request of the batch follows
 	Program       model.BlobRef
 	InputRef      model.BlobRef
 	PathSize      uint32
@@ -53,6 +54,7 @@ const (
 // stderr or, unless Status is statusOK, an error message.
 type responseHeader struct {
 	Status      status
+	HasNext     bool // the executor starts the next request of the batch
 	Limit       model.Limit
 	ExitCode    uint32
 	OutputRef   model.BlobRef
@@ -78,75 +80,73 @@ type executorResponse struct {
 // maxRetainedFrameSize bounds the buffer that a frameStream keeps between frames.
 const maxRetainedFrameSize = 2 * model.MaxInlineSize
 
-// frameStream is one end of the pipes. A frame that fits in the pipe costs one
-// write and one read.
+// frameStream is one end of the pipes.
 type frameStream struct {
-	reader io.Reader
+	reader *bufio.Reader
 	writer io.Writer
-	buffer []byte
+	buffer []byte // the frames of one write
 }
 
-func (s *frameStream) writeRequest(request *executorRequest) error {
-	request.PathSize, request.InlineSize = uint32(len(request.path)), uint32(len(request.input))
-	return s.writeFrame(&request.requestHeader, []byte(request.path), request.input)
-}
-
-// readRequest returns a request whose input is valid until the next call on s.
-func (s *frameStream) readRequest() (request executorRequest, err error) {
-	body, err := s.readFrame(&request.requestHeader, func() uint32 { return request.PathSize + request.InlineSize })
-	if err == nil {
-		request.path, request.input = string(body[:request.PathSize]), body[request.PathSize:]
+func (s *frameStream) writeRequests(requests []executorRequest) error {
+	for index := range requests {
+		request := &requests[index]
+		request.HasNext, request.PathSize, request.InlineSize = index+1 < len(requests), uint32(len(request.path)), uint32(len(request.input))
+		s.appendFrame(&request.requestHeader, []byte(request.path), request.input)
 	}
-	return request, err
+	return s.flush()
+}
+
+// readRequests reads a whole batch, because the pool reads no response before it has written all of it.
+func (s *frameStream) readRequests() (requests []executorRequest, err error) {
+	for {
+		var request executorRequest
+		body, err := s.readFrame(&request.requestHeader, func() uint32 { return request.PathSize + request.InlineSize })
+		if err != nil {
+			return nil, err
+		}
+		request.path, request.input = string(body[:request.PathSize]), body[request.PathSize:]
+		if requests = append(requests, request); !request.HasNext {
+			return requests, nil
+		}
+	}
 }
 
 func (s *frameStream) writeResponse(response *executorResponse) error {
 	response.InlineSize, response.MessageSize = uint32(len(response.output)), uint32(len(response.message))
-	return s.writeFrame(&response.responseHeader, response.output, response.message)
+	s.appendFrame(&response.responseHeader, response.output, response.message)
+	return s.flush()
 }
 
 func (s *frameStream) readResponse() (response executorResponse, err error) {
 	body, err := s.readFrame(&response.responseHeader, func() uint32 { return response.InlineSize + response.MessageSize })
-	if err == nil {
-		response.output = append([]byte(nil), body[:response.InlineSize]...)
-		response.message = append([]byte(nil), body[response.InlineSize:]...)
+	if err == nil && response.InlineSize > 0 {
+		response.output = body[:response.InlineSize:response.InlineSize]
+	}
+	if err == nil && response.MessageSize > 0 {
+		response.message = body[response.InlineSize:]
 	}
 	return response, err
 }
 
-func (s *frameStream) writeFrame(header any, first, second []byte) error {
-	frame, err := binary.Append(s.buffer[:0], binary.LittleEndian, header)
-	if err != nil {
-		return err
+func (s *frameStream) appendFrame(header any, first, second []byte) {
+	s.buffer, _ = binary.Append(s.buffer, binary.LittleEndian, header) // fails only for a type without a fixed size
+	s.buffer = append(append(s.buffer, first...), second...)
+}
+
+func (s *frameStream) flush() error {
+	_, err := s.writer.Write(s.buffer)
+	if s.buffer = s.buffer[:0]; cap(s.buffer) > maxRetainedFrameSize {
+		s.buffer = nil
 	}
-	frame = append(append(frame, first...), second...)
-	s.retainBuffer(frame)
-	_, err = s.writer.Write(frame)
 	return err
 }
 
-// readFrame decodes header and returns the body. The peers alternate, so the
-// pipe never holds bytes of a later frame.
+// readFrame decodes header and returns the body.
 func (s *frameStream) readFrame(header any, getBodySize func() uint32) ([]byte, error) {
-	headerSize := binary.Size(header)
-	frame := slices.Grow(s.buffer[:0], 4<<10)
-	receivedSize, err := io.ReadAtLeast(s.reader, frame[:cap(frame)], headerSize)
-	if err != nil {
+	if err := binary.Read(s.reader, binary.LittleEndian, header); err != nil {
 		return nil, err
 	}
-	frame = frame[:receivedSize]
-	if _, err := binary.Decode(frame, binary.LittleEndian, header); err != nil {
-		return nil, err
-	}
-	frameSize := headerSize + int(getBodySize())
-	frame = slices.Grow(frame, frameSize-receivedSize)[:frameSize]
-	s.retainBuffer(frame)
-	_, err = io.ReadFull(s.reader, frame[receivedSize:])
-	return frame[headerSize:], err
-}
-
-func (s *frameStream) retainBuffer(frame []byte) {
-	if cap(frame) <= maxRetainedFrameSize {
-		s.buffer = frame
-	}
+	body := make([]byte, getBodySize())
+	_, err := io.ReadFull(s.reader, body)
+	return body, err
 }

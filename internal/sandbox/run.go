@@ -18,10 +18,8 @@ const (
 	maxCompileAttempts = 3
 )
 
-// Run executes request, waiting for a free worker and compiling the program if
-// needed. A program that cannot be compiled has a Result too, so a job that
-// fails on every device still reaches an outcome.
-func (p *Pool) Run(ctx context.Context, request Request) (Result, error) {
+// runUntilLastResult returns the result of the request at which b ends, and finishes the earlier ones.
+func (p *Pool) runUntilLastResult(ctx context.Context, b *batch) (Result, error) {
 	if p.config.Workers == 0 {
 		return Result{}, errors.New("sandbox pool has 0 workers")
 	}
@@ -32,10 +30,10 @@ func (p *Pool) Run(ctx context.Context, request Request) (Result, error) {
 		return Result{}, err
 	}
 	defer p.calls.Done()
-	result, err := p.runOnWorker(ctx, &request)
+	result, err := p.runOnWorker(ctx, b)
 	for attempt := 0; errors.Is(err, errCacheMiss) && attempt < maxCompileAttempts; attempt++ {
-		if err = p.Prepare(ctx, request.Program, request.ProgramPath); err == nil {
-			result, err = p.runOnWorker(ctx, &request)
+		if err = p.Prepare(ctx, b.requests[0].Program, b.requests[0].ProgramPath); err == nil {
+			result, err = p.runOnWorker(ctx, b)
 		}
 	}
 	if invalid, ok := errors.AsType[*InvalidModuleError](err); ok {
@@ -55,18 +53,19 @@ func (p *Pool) beginCall() error {
 }
 
 // runOnWorker returns errCacheMiss if the program must be compiled first.
-func (p *Pool) runOnWorker(ctx context.Context, request *Request) (Result, error) {
+func (p *Pool) runOnWorker(ctx context.Context, b *batch) (Result, error) {
 	select {
 	case p.workerSlots <- struct{}{}:
 		defer func() { <-p.workerSlots }()
 	case <-ctx.Done():
 		return Result{}, context.Cause(ctx)
 	}
-	result, err := p.runOnExecutor(ctx, p.takeIdleExecutor(request.Program), request)
+	result, err := p.runOnExecutor(ctx, p.takeIdleExecutor(b.requests[0].Program), b)
 	if isCrash(err) || errors.Is(err, errNotDelivered) {
 		// Earlier jobs or a damaged process can be the cause. Only a crash that
 		// repeats in a new executor is attributed to the job.
-		result, err = p.runOnExecutor(ctx, nil, request)
+		b.deferWaitingRequests()
+		result, err = p.runOnExecutor(ctx, nil, b)
 	}
 	switch {
 	case errors.Is(err, errOutOfMemory):
@@ -77,8 +76,9 @@ func (p *Pool) runOnWorker(ctx context.Context, request *Request) (Result, error
 	return result, err
 }
 
-// runOnExecutor runs request on process, or on a new executor if that is nil, and releases it.
-func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, request *Request) (result Result, err error) {
+// runOnExecutor runs b on process, or on a new executor if that is nil, and releases it.
+func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, b *batch) (result Result, err error) {
+	request := &b.requests[0]
 	if process == nil {
 		if !p.cache.hasEntry(request.Program.Digest) {
 			return Result{}, errCacheMiss
@@ -91,8 +91,15 @@ func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, requ
 	if err := p.loadProgram(ctx, process, request); err != nil {
 		return Result{}, err
 	}
-	call := executorRequest{requestHeader{Operation: operationRun, Program: request.Program, InputRef: request.InputRef}, request.InputPath, request.Input}
-	response, err := process.call(ctx, &call, p.runBudget)
+	remaining := b.listRemainingRequests()
+	calls := make([]executorRequest, len(remaining))
+	for index, next := range remaining {
+		calls[index] = executorRequest{requestHeader{Operation: operationRun, Program: next.Program, InputRef: next.InputRef}, next.InputPath, next.Input}
+	}
+	response, err := process.callBatch(ctx, calls, p.runBudget, batchListener{
+		onEarlierResponse: func(response *executorResponse) { b.finishCurrentRequest(p.makeResult(response, process.outputPath)) },
+		onSlowRequest:     b.deferWaitingRequests,
+	})
 	if errors.Is(err, errCPUTimeExceeded) {
 		response.GuestTime = p.runBudget.cpuTime + cpuTimeMargin
 	} else if err != nil {

@@ -13,7 +13,10 @@ const (
 	// unknownRunTime is assumed for a program that this device has not run.
 	unknownRunTime = 20 * time.Millisecond
 	// runOverhead is the cost of a run beyond the guest's CPU time.
-	runOverhead = 200 * time.Microsecond
+	runOverhead = 100 * time.Microsecond
+	// maxBatchTime bounds the expected time of the queued jobs that one worker takes at once.
+	// One at a time, a worker would wait for a step of a busy device between any two.
+	maxBatchTime = 4 * time.Millisecond
 	// maxKnownPrograms bounds the table of run times; it is cleared when full.
 	maxKnownPrograms = 1024
 )
@@ -35,6 +38,13 @@ type slot struct {
 	startsAt time.Duration
 }
 
+// batch is the jobs that occupy one worker.
+type batch struct {
+	tasks           []*task
+	startedAt       time.Duration
+	unfinishedCount int
+}
+
 // executor is the queue in front of this device's sandbox.
 type executor struct {
 	env      *machine.Env
@@ -46,7 +56,7 @@ type executor struct {
 	// queues holds this device's own jobs and those of others. They take turns.
 	queues    [2][]*task
 	nextQueue int
-	running   []*task // oldest first
+	running   []*batch // oldest first
 	slotCount int
 	backlog   time.Duration // expected time of all slots
 }
@@ -73,7 +83,7 @@ func (e *executor) getBusyTime() time.Duration {
 	if len(e.running) == 0 || len(e.running) < int(e.env.Self.Workers) {
 		return 0
 	}
-	return e.env.Now() - e.running[len(e.running)-1].slot.startsAt
+	return e.env.Now() - e.running[len(e.running)-1].startedAt
 }
 
 // estimateWait returns the time until a new job would start.
@@ -127,12 +137,22 @@ func (e *executor) enqueue(t *task) {
 
 func (e *executor) startRuns() {
 	for len(e.running) < int(e.env.Self.Workers) && len(e.queues[0])+len(e.queues[1]) > 0 {
-		if e.nextQueue ^= 1; len(e.queues[e.nextQueue]) == 0 {
-			continue
+		e.nextQueue ^= 1
+		if tasks := e.takeBatch(&e.queues[e.nextQueue]); len(tasks) > 0 {
+			e.startBatch(tasks)
 		}
-		queue := e.queues[e.nextQueue]
-		t := queue[0]
-		queue[0], e.queues[e.nextQueue] = nil, queue[1:]
+	}
+}
+
+// takeBatch removes the first runnable task from queue, and the short jobs of its program that follow it.
+func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
+	var expectedTime time.Duration
+	for len(*queue) > 0 {
+		t := (*queue)[0]
+		if len(tasks) > 0 && t.slot.state == slotQueued && (expectedTime+t.slot.expectedTime > maxBatchTime || !canShareBatch(tasks[0].job, t.job)) {
+			break
+		}
+		(*queue)[0], *queue = nil, (*queue)[1:]
 		switch {
 		case t.slot.state != slotQueued:
 		case t.proposal.IsWritingOutcome():
@@ -141,26 +161,38 @@ func (e *executor) startRuns() {
 			// Another large output would only wait. The task's review queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
-			e.startRun(t)
+			t.slot.state, t.slot.startsAt = slotRunning, e.env.Now()
+			tasks, expectedTime = append(tasks, t), expectedTime+t.slot.expectedTime
 		default:
 			// A job runs only under a lease (J1). OnLease queues it again.
 			t.slot.state = slotReserved
 			t.proposal.Restart()
 		}
 	}
+	return tasks
 }
 
-func (e *executor) startRun(t *task) {
-	job := t.job
-	t.slot.state, t.slot.startsAt, e.running = slotRunning, e.env.Now(), append(e.running, t)
-	e.env.Host.Execute(job, func(outcome *model.Outcome, err error) {
-		e.running = slices.DeleteFunc(e.running, func(other *task) bool { return other == t })
-		e.freeSlot(t)
-		if err == nil {
-			e.recordRunTime(job, time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
-			e.outputSizes[job.Spec.Program.Digest] = outcome.OutputRef.Size
+func canShareBatch(first, second *model.Job) bool {
+	return first.Spec.Program == second.Spec.Program && first.Spec.Input.IsInline() && second.Spec.Input.IsInline()
+}
+
+func (e *executor) startBatch(tasks []*task) {
+	b := &batch{tasks: tasks, startedAt: e.env.Now(), unfinishedCount: len(tasks)}
+	jobs := make([]*model.Job, len(tasks))
+	for index, t := range tasks {
+		jobs[index] = t.job
+	}
+	e.running = append(e.running, b)
+	e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
+		if b.unfinishedCount--; b.unfinishedCount == 0 {
+			e.running = slices.DeleteFunc(e.running, func(other *batch) bool { return other == b })
 		}
-		t.finishRun(job.Spec, outcome, err)
+		e.freeSlot(tasks[index])
+		if err == nil {
+			e.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
+			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
+		}
+		tasks[index].finishRun(jobs[index].Spec, outcome, err)
 		e.startRuns()
 	})
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -276,6 +277,12 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 // finishRun receives the result of an execution of spec.
 func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	if t.isEnded {
+		return
+	}
+	if errors.Is(err, machine.ErrDeferred) {
+		if t.proposal != nil && !t.proposal.IsWritingOutcome() {
+			t.findSlot(false)
+		}
 		return
 	}
 	if err != nil || outcome.Limit == model.LimitTime && t.workers.isSlow(t.env.Self) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -45,12 +46,34 @@ func (s *simulation) computeResult(spec model.Spec) model.Outcome {
 	return model.Outcome{OutputRef: model.MakeBlobRef(output[:]), Output: output[:]}
 }
 
-func (p *process) Execute(job *model.Job, done func(*model.Outcome, error)) {
+func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
 	s := p.simulation
 	p.executionCount++
 	if workerCount, _ := s.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
 		s.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
 	}
+	var runFrom func(index int)
+	runFrom = func(index int) {
+		p.runJob(jobs[index], func(outcome *model.Outcome, err error) {
+			if index+1 < len(jobs) && err == nil && outcome.CPUMillis <= maxBatchedRunMillis {
+				runFrom(index + 1)
+			} else {
+				p.executionCount--
+				for deferredIndex := index + 1; deferredIndex < len(jobs); deferredIndex++ {
+					done(deferredIndex, nil, machine.ErrDeferred)
+				}
+			}
+			done(index, outcome, err)
+		})
+	}
+	runFrom(0)
+}
+
+// maxBatchedRunMillis is the longest run after which a batch goes on.
+const maxBatchedRunMillis = 20
+
+func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) {
+	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	if isInputMissing || slices.ContainsFunc(job.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
 		s.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
@@ -67,7 +90,6 @@ func (p *process) Execute(job *model.Job, done func(*model.Outcome, error)) {
 			p.scheduleCallback(remaining, finish)
 			return
 		}
-		p.executionCount--
 		if s.random.drawChance(s.executor.failureProbability) {
 			s.tracef("%s fails to execute %s", p.device.name, job.ID)
 			done(nil, errExecutorFailed)
