@@ -4,7 +4,7 @@
 //	c SHARD SEQUENCE KEY  committed record
 //	i KEY                 sequence of a committed record
 //	b KEY                 blob output of a committed record
-//	s SHARD               summary of the committed records
+//	s SHARD               summary of the committed records below a sequence
 //	h SHARD               coverage
 //	v                     view checkpoint
 //	d EPOCH               decision that closed an epoch
@@ -34,13 +34,13 @@ const (
 // Ledger reads and writes typed values. It panics with machine.CorruptionError if one does not decode.
 type Ledger struct {
 	storage   machine.Storage
-	summaries map[model.Shard]*wire.ShardSummary
+	summaries map[model.Shard]*shardSummary
 	buffer    []byte
 }
 
 // New returns the ledger in storage.
 func New(storage machine.Storage) *Ledger {
-	return &Ledger{storage: storage, summaries: make(map[model.Shard]*wire.ShardSummary)}
+	return &Ledger{storage: storage, summaries: make(map[model.Shard]*shardSummary)}
 }
 
 func decodeValue[T any](format wire.Format[T], data []byte) *T {

@@ -88,40 +88,32 @@ func (l *Ledger) GetCommitted(key model.JobKey) *model.Record {
 // PutCommitted stores a committed record. The ledger must not hold one for key yet.
 func (l *Ledger) PutCommitted(key model.JobKey, record *model.Record) {
 	shard, outcome := key.GetShard(), record.Outcome
+	summary := l.loadSummary(shard) // before the write, which loading would count
 	setValue(l, wire.RecordFormat, makeCommittedKey(shard, model.Position{Sequence: outcome.Sequence, Key: key}), record)
 	setValue(l, wire.SequenceFormat, makeJobKey(prefixIndex, key), &outcome.Sequence)
 	if !outcome.OutputRef.IsInline() {
 		setValue(l, wire.BlobRefFormat, makeJobKey(prefixBlob, key), &outcome.OutputRef)
 	}
-	summary := l.loadSummary(shard)
-	summary.NextSequence = max(summary.NextSequence, outcome.Sequence+1)
-	subtle.XORBytes(summary.Fingerprint[:], summary.Fingerprint[:], key[:])
-	setValue(l, wire.ShardSummaryFormat, makeShardKey(prefixSummary, shard), summary)
+	l.addToSummary(summary, model.Position{Sequence: outcome.Sequence, Key: key})
 }
 
 // ScanCommitted visits the committed records of shard in position order.
 func (l *Ledger) ScanCommitted(shard model.Shard, from model.Position, visit func(Entry) bool) {
-	if from.Sequence >= l.GetNextSequence(shard) {
-		return
+	if from.Sequence < l.GetNextSequence(shard) {
+		l.scanCommitted(shard, from, visit)
 	}
+}
+
+func (l *Ledger) scanCommitted(shard model.Shard, from model.Position, visit func(Entry) bool) {
 	l.storage.Scan(makeCommittedKey(shard, from), makeShardKey(prefixCommitted, shard+1), func(key, data []byte) bool {
 		return visit(Entry{model.Position{Sequence: binary.BigEndian.Uint64(key[3:]), Key: model.JobKey(key[11:])}, data})
 	})
 }
 
-func (l *Ledger) loadSummary(shard model.Shard) *wire.ShardSummary {
-	summary := l.summaries[shard]
-	if summary == nil {
-		if summary = getValue(l, wire.ShardSummaryFormat, makeShardKey(prefixSummary, shard)); summary == nil {
-			summary = &wire.ShardSummary{}
-		}
-		l.summaries[shard] = summary
-	}
-	return summary
-}
-
 // GetNextSequence returns a sequence above those of all committed records of shard; 0 if there are none.
-func (l *Ledger) GetNextSequence(shard model.Shard) uint64 { return l.loadSummary(shard).NextSequence }
+func (l *Ledger) GetNextSequence(shard model.Shard) uint64 {
+	return l.loadSummary(shard).current.NextSequence
+}
 
 // ComputePrefixFingerprint returns the XOR of the committed keys before end.
 // It reads only the records from end on.
@@ -129,7 +121,7 @@ func (l *Ledger) ComputePrefixFingerprint(shard model.Shard, end model.Position)
 	if end == (model.Position{}) {
 		return model.JobKey{}
 	}
-	fingerprint := l.loadSummary(shard).Fingerprint
+	fingerprint := l.loadSummary(shard).current.Fingerprint
 	l.ScanCommitted(shard, end, func(entry Entry) bool {
 		subtle.XORBytes(fingerprint[:], fingerprint[:], entry.Position.Key[:])
 		return true

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -124,8 +126,9 @@ func (s *Store) commitBuffer() (err error) {
 	}()
 	// Set, Delete and Merge can fail on an indexed batch only.
 	batch := s.db.NewBatch()
-	for key, value := range s.committing.values {
-		if value == nil {
+	// Sorted, because the memtable resumes its search at the previous key.
+	for _, key := range slices.Sorted(maps.Keys(s.committing.values)) {
+		if value := s.committing.values[key]; value == nil {
 			_ = batch.Delete([]byte(key), nil)
 			s.deletedCount.Add(1)
 		} else {

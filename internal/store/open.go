@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -29,6 +30,15 @@ const (
 	bloomBitsPerKey = 10
 	maxOpenFiles    = 256
 	maxManifestSize = 4 << 20
+
+	// Keys are hashes, so every flush overlaps the whole base level, and each
+	// compaction of level 0 rewrites it. These values halve the bytes rewritten;
+	// see journal/throughput.md.
+	level0CompactionThreshold = 16
+	level0StallThreshold      = 40
+	maxBaseLevelSize          = 16 << 20
+	level0TableSize           = 4 << 20
+	blockSize                 = 16 << 10
 )
 
 // Options configures Open. The callbacks run on goroutines of the store.
@@ -132,11 +142,18 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 		MemTableStopWritesThreshold: maxMemTables,
 		MaxOpenFiles:                maxOpenFiles,
 		MaxManifestFileSize:         maxManifestSize,
+		L0CompactionThreshold:       level0CompactionThreshold,
+		L0StopWritesThreshold:       level0StallThreshold,
+		LBaseMaxBytes:               maxBaseLevelSize,
 		EventListener: &pebble.EventListener{
 			BackgroundError: failure.reportBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = failure.report(info.Details) },
 		},
 	}
+	options.TargetFileSizes[0], options.Levels[0].BlockSize = level0TableSize, blockSize
+	// Only the last level, which holds most of a large store, is compressed.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // inherited by all levels
 	options.Experimental.FileCacheShards = 1                             // each shard has a goroutine
 	options.Experimental.ReadSamplingMultiplier = -1                     // reads never trigger compactions

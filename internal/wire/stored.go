@@ -48,7 +48,7 @@ func codeShardState(c *coder, state *ShardState) {
 	codeList(c, &state.Gaps, codePastInterval)
 }
 
-// ShardSummary describes all committed records of a shard.
+// ShardSummary describes the committed records of a shard that are below NextSequence.
 type ShardSummary struct {
 	NextSequence uint64       // above every Outcome.Sequence
 	Fingerprint  model.JobKey // XOR of all keys
