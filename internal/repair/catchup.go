@@ -259,7 +259,8 @@ func (r *Repair) hasMergedSurvivors(s *shard, group []model.DeviceID, epochs mod
 		})
 }
 
-// listUnmergedDevices returns the members of uncovered intervals whose copies are missing.
+// listUnmergedDevices returns the members of uncovered intervals whose copies are missing. If no source
+// remembers those members, the zero ID stands for them, so that the shard still counts as blocked.
 func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 	var devices []model.DeviceID
 	for _, gap := range s.state.Gaps {
@@ -268,6 +269,9 @@ func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 				devices = append(devices, device)
 			}
 		}
+	}
+	if len(s.state.Gaps) == 0 {
+		return []model.DeviceID{{}}
 	}
 	return devices
 }
