@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/sim"
 )
 
@@ -70,6 +71,9 @@ func (f *scenarioFlags) formatReplay(seed uint64) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(f.Tune)) {
 		command += fmt.Sprintf(" --tune %s=%s", name, f.Tune[name])
+	}
+	if index := slices.IndexFunc(mutation.Rules, mutation.IsRemoved); index >= 0 {
+		command += fmt.Sprint(" --remove ", mutation.Rules[index])
 	}
 	return command + " --trace"
 }

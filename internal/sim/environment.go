@@ -3,7 +3,9 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
@@ -38,6 +40,9 @@ func (s *simulation) startJoinStorm(deviceCount int, duration time.Duration) {
 	}
 }
 
+// zeroableTuningFields may be 0. A zero in another field can make a timer fire forever within one step.
+var zeroableTuningFields = []string{"StragglerTimeouts", "SaveDelay", "MaxFormerShards", "MaxFlatViewSize", "BarrierInterval"}
+
 // overrideTuning sets the fields of tuning that overrides names.
 func overrideTuning(tuning *machine.Tuning, overrides map[string]string) error {
 	for name, text := range overrides {
@@ -61,6 +66,9 @@ func overrideTuning(tuning *machine.Tuning, overrides map[string]string) error {
 			return fmt.Errorf("tuning field %s: %w", name, err)
 		}
 		field.Set(reflect.ValueOf(value).Convert(field.Type()))
+		if strings.HasPrefix(text, "-") || field.IsZero() && field.Kind() != reflect.Bool && !slices.Contains(zeroableTuningFields, name) {
+			return fmt.Errorf("tuning field %s is %s; expected a positive value", name, text)
+		}
 	}
 	return nil
 }

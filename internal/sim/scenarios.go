@@ -57,7 +57,7 @@ func findScenario(options Options) (*Scenario, error) {
 		return nil, err
 	case index < 0:
 		return nil, fmt.Errorf("unknown scenario %q", name)
-	case tuning.ShardCount < 1 || tuning.ShardCount > model.ShardCount:
+	case tuning.ShardCount > model.ShardCount:
 		return nil, fmt.Errorf("ShardCount is %d; expected 1 to %d", tuning.ShardCount, model.ShardCount)
 	case options.DeviceCount != 0 && (options.DeviceCount < MinDeviceCount || options.DeviceCount > MaxDeviceCount):
 		return nil, fmt.Errorf("device count is %d; expected %d to %d", options.DeviceCount, MinDeviceCount, MaxDeviceCount)

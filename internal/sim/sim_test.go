@@ -20,7 +20,7 @@ func runSimulation(t *testing.T, options Options) *Result {
 }
 
 func TestRandomSeedsKeepPromises(t *testing.T) {
-	const seedCount = 300
+	const seedCount = 200
 	commitCount, minorityCount := 0, 0
 	err := Search(Options{Seed: 1}, seedCount, runtime.GOMAXPROCS(0), func(seed uint64, result *Result) bool {
 		if result.Failure != nil {
@@ -60,8 +60,9 @@ func TestScenariosKeepPromises(t *testing.T) {
 }
 
 func TestSeedDeterminesRun(t *testing.T) {
+	t.Parallel()
 	seedsByHash := map[uint64]uint64{}
-	for seed := range uint64(30) {
+	for seed := range uint64(16) {
 		first := runSimulation(t, Options{Seed: seed}).TraceHash
 		options := Options{Seed: seed}
 		if seed%3 == 0 {

@@ -1,0 +1,79 @@
+# What the simulator found
+
+Seeds renumber with every change, so each entry gives the order of events. None of the first findings broke a safety rule of the register or the views. All were in the code around those rules: recovery, joining, timeouts and admission.
+
+## A job ran with an empty input (wrong result)
+
+About 1 seed in 1,500, as `missing-payload`.
+
+1. d2 holds an unconfirmed `Done` record that a majority of the group does not hold.
+2. The lease lapses. d2 starts a recovery task from its record. A `Done` record has no input.
+3. d2's own promise is missing from the majority (it is no voter, or outside the group), so the lease shows no record.
+4. The proposal falls back to the "submitted" job and runs it with an empty input. The outcome would have been committed under the real spec.
+
+Fix: a recovery task starts with the record's outcome, as a result kept under J6. A proposal that adopts another spec also keeps it for later ballots. The history checker could not have seen this in the simulator, whose results depend only on the digests; the executor's own check of its input did.
+
+## A shard stayed blocked with every device alive
+
+1 seed in 20,000.
+
+1. View 7 gives the shard a new group. All devices lose power before two of the three members install it, and the third is rolled back.
+2. View 8 lists new incarnations, and they lose power again.
+3. After the restart each device installs views 7 and 8 as a non-member. It recorded the group of such an epoch (C5) only for shards that it had held before.
+4. Nobody covers epoch 7 and nobody knows its group, so C3 can never be evaluated. Reads timed out without naming any device.
+
+Fix: a device records the group for every shard in which an earlier process of it was listed.
+
+## The majority side never evicted the minority
+
+About 1 seed in 2,000, when 30 to 50% of a view larger than `MaxFlatViewSize` was unreachable.
+
+A relay with dead members replies after `RelayTimeout`, half the round timeout. That reply was a latency sample, and so were replies to retransmissions. The estimate fed on itself up to 2 s, no heartbeat gathered a quorum within its 1 s, and silence is charged only in rounds with a quorum.
+
+| Change | Stalls of this kind |
+| --- | --- |
+| None | 3 in 6,000 seeds |
+| Sample only nearly complete replies to the first transmission; let a heartbeat without a quorum run for a second interval | 0 in 30,000, then 3 in 20,000 after the fault mix changed |
+| Also cap the timeouts of heartbeats and view changes at 0.4 heartbeat intervals | 1 in 15,000 |
+| Also cap the wait for a quorum without restarted votes (V5) at half an interval | 0 in 15,000 |
+
+The wrong guess was that filtering the samples would be enough. Without samples, an estimate that earlier faults had raised stayed high for good. In the last case the proposer waited twice that estimate while holding a quorum; the voters heard nothing, elected new leaders, and the ballot round reached 66 without a decision.
+
+## Two joiners polled only each other
+
+About 1 seed in 300. A joiner sent its next `Join` only to the peer that had answered the last one. Two evicted devices that did not know a leader answered each other forever. Fix: each poll also tries one random contact and one random member.
+
+## A blocked shard was reported as a timeout
+
+About 1 seed in 150. A read withheld the "shard blocked" answer if any member held an unconfirmed `Done`, waiting for a commit that a blocked shard cannot make. Fix: the answer no longer depends on that.
+
+A rarer case (1 seed in 10,000) had the same symptom. Every device that knew an uncovered epoch's group was destroyed, so there was nobody to name, and an empty list meant "not blocked". The shard looked as if it were catching up for good, and `ceres recover` offered nothing. Fix: the zero device ID stands for the unknown members.
+
+## Saved jobs waited more than 60 s under overload
+
+`retry-storm --devices 50 --rate 20`: 5 s jobs at five times the capacity. Admission compared only the best worker's expected wait with its limit, and an untried remote worker counts as free. Three workers declined each job, and it then joined the local queue unchecked. Only 10 submissions were refused, and a saved job missed its deadline. Fix: the local queue must have room too. The same run then refused 6,927 attempts, and goodput stayed at the capacity.
+
+## False alarms
+
+These failures were faults of the simulator.
+
+- A device that restarted at a new address was unreachable for good. The real transport follows the source address of a peer's newest datagram; now the model does.
+- A disk cloned during a partition started on the other side and carried a committed record across the cut.
+- A device that was leaving when the faults stopped exited during the verification.
+- Blob transfers shared a queue with repair messages, and concurrent fetches of one blob were not merged.
+
+One check was too weak: the verification could pass before a destroyed group had been evicted. A test that destroys a whole group and expects one blocked shard showed it.
+
+## Biasing the schedules
+
+With timed faults and single triggers, 27 of 37 removed rules were caught within 1,500 seeds, and one more at seed 1,608. The two V5 rules and `F2-skip-needs-unsealed` survived 7,500 seeds. Seven scripts, each the shortest fault sequence in which its rule matters, and the `lost-write` invariant caught eight more within 1,703 seeds.
+
+`J3-accept-checks-interval` is not caught, and by reasoning cannot be: the `Accepted` reply carries the acceptor's epoch, so the proposer installs that view and abandons the ballot before it counts the reply. The check stays, as a redundant one.
+
+Statement coverage of the core under 1,500 seeds then showed what no seed reached: absent members, view checkpoints, slow workers and queued uploads. Each got a script or a random setting.
+
+## Speed
+
+Searching for job IDs that hash into the one to eight managed shards cost up to 4,096 hashes per job, so all runs share one list. Ending the verification 20 s after only excused shards remain, instead of after 60 s, cut the events per seed from 16,200 to 13,800.
+
+At 4,000 devices the profile is flat and bound by cache misses: the event heap takes 6%, and no other function more than 5%. The cost is the protocol's 170,000 messages per simulated second, nearly all of them barrier rounds, at about 5 µs each. A run is therefore about as fast as real time, and only a parallel simulator would change that.
