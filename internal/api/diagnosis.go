@@ -55,7 +55,7 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	case errors.Is(status.Exclusion, identity.ErrDeviceAbandoned):
 		// Reported even with a majority, because the abandoned devices may have formed one among themselves.
 		problem.Code, problem.Cause = "abandoned", status.Exclusion.Error()+", so the mesh went on without this device and does not see its jobs"
-		problem.Remedy = "export what it can still list with `ceres list --outputs --json`, stop it, and join it again with an empty data directory"
+		problem.Remedy = "stop it, join it again with an empty data directory, and repeat the submissions that went through it"
 	case errors.Is(status.Exclusion, identity.ErrKeyRevoked) && !status.HasMajority:
 		problem.Code, problem.Cause = "revoked", status.Exclusion.Error()
 		problem.Remedy = "join it again with an empty data directory and the current invite"

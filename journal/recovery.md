@@ -1,0 +1,31 @@
+# Recovery and revocation
+
+## Problem
+
+The first version of policy changes was written with the protocol and had never run. Reading it against the design found the faults below, before any test did.
+
+| Fault | Consequence | Change |
+| --- | --- | --- |
+| A recovery ended with the first view that contained it. | That view can be decided before the restarted devices have asked to join, and then has no quorum either. | It ends with a heartbeat in which a majority answers as the listed incarnations. |
+| Abandoned devices counted as sources toward a majority (C3). | With 3 of 7 abandoned, one survivor sufficed, although three others that were only cut off might hold a write. | Every member that is not abandoned must be read. Otherwise the shard stays blocked and names it. |
+| One epoch number served both steps. | A mild step after any earlier severe one gave up epochs with unknown groups. | `AbandonedBefore` is separate from `TrustedBefore`. |
+| A former holder that had finished its handover never offered its copy again. | The last copy of a record could be ignored. | A recovery restarts all handovers, and the wait before an epoch is given up. |
+| Snapshots were compared only by their first views. | A device could jump to the abandoned side's history. | A snapshot across a severe step is a fork. |
+| Revocation needed the device's key. | A lost device leaves the view within seconds, and its key with it. | See below. |
+
+The severe step then kept every surviving record in 1,000 simulated seeds (groups of 3 to 7; at least half of the devices destroyed, and about half of the others restarted).
+
+## Revoking a device that has left the view
+
+| Option | Drawback |
+| --- | --- |
+| Revoke the device ID | The device draws a new instance number and returns. |
+| Keep every key that a view ever listed | An unbounded table, which a new member lacks. |
+| Only replace the invite | It also shuts out every device that is switched off. |
+| Put a 64-bit hash of the key into the device ID | A mistyped ID cannot be detected. |
+
+The last was chosen: it needs no state. The first half of the ID, which placement uses, is unchanged.
+
+## Left as it is
+
+A rejection is not authenticated, so abandoned devices that form a majority among themselves report an error but do not stop. Stopping would let an outsider on the path halt any node.
