@@ -7,8 +7,8 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-// surveyHeartbeats is how long a survey waits for a member, in heartbeat intervals.
-const surveyHeartbeats = 2
+// surveyPollCount is the number of direct requests, half a heartbeat interval apart, that a silent member has ignored.
+const surveyPollCount = 4
 
 // Survey sorts the members of one view by their reply to a round.
 type Survey struct {
@@ -46,7 +46,16 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 		}
 		env.Emit(func() { done(survey) })
 	}
-	env.StartTimer(timer, surveyHeartbeats*env.Tuning.HeartbeatInterval, finishSurvey)
+	var pollMembers func(remainingCount int)
+	pollMembers = func(remainingCount int) {
+		if remainingCount == 0 || env.View != view {
+			finishSurvey()
+			return
+		}
+		round.PollDirectly()
+		env.StartTimer(timer, env.Tuning.HeartbeatInterval/2, func() { pollMembers(remainingCount - 1) })
+	}
+	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
 	round = m.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, func(round *tree.Round) {
 		if round.Tally.Present == len(view.Members) {
 			env.HastenTimer(timer, 0, finishSurvey)

@@ -14,7 +14,7 @@ import (
 // that every shard answers again with every committed record that a survivor held.
 func runSevereRecovery(s *simulation) {
 	s.tuning.ShardCount, s.groupSize = 16, drawChoice(s.random, 3, 5, 7)
-	s.formMesh(s.groupSize + s.random.IntN(20))
+	s.formMesh(s.groupSize + s.random.IntN(drawChoice(s.random, 20, 20, 20, 200)))
 	for range 2 {
 		s.startLoad(s.getMixedLoad(), 3*time.Second)
 		s.runFor(4 * time.Second)
@@ -29,10 +29,8 @@ func runSevereRecovery(s *simulation) {
 	expected := slices.DeleteFunc(slices.Clone(s.jobs), func(job *trackedJob) bool {
 		return !slices.ContainsFunc(survivors, func(d *device) bool { return d.readRecord(job.key).GetStage() == model.StageCommitted })
 	})
-	amendment := membership.Amendment{}
 	for _, d := range devices[len(survivors):] {
 		d.hasAskedToLeave = true // exempts the recovery from the check that a view keeps a majority
-		amendment.Abandoned = append(amendment.Abandoned, d.id)
 		s.destroyDevice(d)
 	}
 	for _, d := range survivors {
@@ -44,10 +42,21 @@ func runSevereRecovery(s *simulation) {
 
 	p, listed := survivors[0].process, map[string]bool{}
 	p.scheduleCallback(0, func() {
-		p.core.Amend(amendment, func(err error) {
-			if err != nil {
-				s.fail("no-progress", "the recovery failed: %v", err)
+		p.core.SurveyMembers(func(survey membership.Survey) {
+			if lostCount := len(devices) - len(survivors); len(survey.Silent) != lostCount || survey.HasQuorum {
+				s.fail("bad-survey", "%d members are silent, and HasQuorum is %t; expected %d and false", len(survey.Silent), survey.HasQuorum, lostCount)
 			}
+			var amendment membership.Amendment
+			for _, member := range survey.Silent {
+				amendment.Abandoned = append(amendment.Abandoned, member.Device)
+			}
+			p.scheduleCallback(0, func() {
+				p.core.Amend(amendment, func(err error) {
+					if err != nil {
+						s.fail("no-progress", "the recovery failed: %v", err)
+					}
+				})
+			})
 		})
 	})
 	s.runFor(history.CommitTimeout)
