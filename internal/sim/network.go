@@ -33,6 +33,9 @@ type linkProfile struct {
 	longDelayProbability float64
 	longDelay            time.Duration
 	bitsPerSecond        int64 // per device and direction; 0 is unlimited
+	// sharedMessageTime is the time for which each message occupies one queue that all devices share, such as a radio channel.
+	sharedMessageTime time.Duration
+	sharedFreeTime    time.Duration
 }
 
 var fieldLink = linkProfile{roundTripTime: 50 * time.Millisecond, jitter: 10 * time.Millisecond, lossProbability: 0.01, bitsPerSecond: 20e6}
@@ -142,6 +145,9 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 	}
 	s.countMessage(reflect.TypeOf(envelope.Message), size)
 	departureTime, hasRoom := s.reserveEgress(sender, size, wire.IsBulk(envelope.Message))
+	if hasRoom && s.link.sharedMessageTime > 0 {
+		departureTime, hasRoom = s.reserveSharedQueue(departureTime)
+	}
 	if !hasRoom {
 		s.traceLoss(p, to, envelope, "full link")
 		return

@@ -40,6 +40,7 @@ var Scenarios = []Scenario{
 	{"discovery-storm", "half of the devices join within the duration", 1000, 30 * time.Second, 500, runDiscoveryStorm},
 	{"stalled-worker", "workers pause mid-job and wake before, during and after the takeover", 1000, time.Minute, 100, runStalledWorker},
 	{"retry-storm", "five times the capacity is offered and clients retry at once", 1000, 20 * time.Second, 2000, runRetryStorm},
+	{"saturation", "all devices share one deep queue that carries the rate; five times as much is offered", 200, 20 * time.Second, 400, runSaturation},
 	{"churn", "field churn with only new devices", 1000, 30 * time.Minute, fieldJobRate, runChurn},
 	{"partitions", "70/30, 60/40, 50/50, one-way and flapping cuts under churn, each for the duration", 1000, 90 * time.Second, 200, runPartitions},
 	{"mid-step-crashes", "submitters, workers, round leaders and view proposers die mid-step", 1000, 2 * time.Minute, 100, runMidStepCrashes},

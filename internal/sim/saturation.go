@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// maxSharedBacklog is the queueing delay at which the shared queue drops a message. It exceeds every protocol timeout.
+	maxSharedBacklog = 8 * time.Second
+	// saturationMessagesPerJob converts the scenario's job rate to the shared queue's message rate.
+	saturationMessagesPerJob = 60
+)
+
+func (s *simulation) reserveSharedQueue(readyTime time.Duration) (departureTime time.Duration, hasRoom bool) {
+	if s.link.sharedFreeTime-s.now > maxSharedBacklog {
+		return 0, false
+	}
+	s.link.sharedFreeTime = max(s.link.sharedFreeTime, s.now) + s.link.sharedMessageTime
+	return max(readyTime, s.link.sharedFreeTime), true
+}
+
+// runSaturation overloads the quorum traffic itself, where retry-storm overloads the workers.
+// Timeouts, elections and takeovers then add traffic, and can keep the queue full after the load has gone.
+func runSaturation(s *simulation) {
+	s.formMesh(s.options.DeviceCount)
+	s.link.sharedMessageTime = time.Duration(float64(time.Second) / (s.options.JobRate * saturationMessagesPerJob))
+	factors, stormStart := []float64{0.5, 1, 5, 5, 0.5, 0.5}, s.now
+	for _, factor := range factors {
+		load := s.getHeadlineLoad()
+		load.rate, load.retryDelay, load.maxAttemptCount = factor*s.options.JobRate, time.Millisecond, 3
+		commitCount := s.statistics.commitCount
+		s.startLoad(load, s.options.Duration)
+		s.runMeasured(s.options.Duration)
+		s.addNote("offered %.0f jobs/s: goodput %.0f jobs/s, backlog %v at the end", load.rate,
+			float64(s.statistics.commitCount-commitCount)/s.options.Duration.Seconds(), max(0, s.link.sharedFreeTime-s.now).Round(time.Millisecond))
+	}
+	s.finishScenario()
+	for index, factor := range factors {
+		startTime := stormStart + time.Duration(index)*s.options.Duration
+		s.noteLatency(fmt.Sprintf("in phase %d, at %g times the capacity", index+1, factor), startTime, startTime+s.options.Duration)
+	}
+}
