@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+func makeMember(number int, incarnation model.Incarnation) *model.Member {
+	return &model.Member{Peer: model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, uint64(number)), Incarnation: incarnation}}
+}
+
+func makeView(memberCount, shardCount int) *View {
+	change := &model.ViewChange{}
+	for number := 1; number < memberCount; number++ {
+		change.Admitted = append(change.Admitted, makeMember(number, 1))
+	}
+	return BuildView(MakeFirstSnapshot(*makeMember(0, 1), 7), shardCount).ApplyChange(change)
+}
+
+func selectBySorting(view *View, shard model.Shard) []*model.Member {
+	members := slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool { return member.IsAbsent })
+	slices.SortStableFunc(members, func(left, right *model.Member) int {
+		return cmp.Compare(computeScore(getSeed(right.Device), uint64(shard)), computeScore(getSeed(left.Device), uint64(shard)))
+	})
+	return members[:min(view.GroupSize, len(members))]
+}
+
+func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
+	const shardCount = 32
+	rapid.Check(t, func(t *rapid.T) {
+		view := makeView(rapid.IntRange(1, 20).Draw(t, "size"), shardCount)
+		for range 8 {
+			change := &model.ViewChange{}
+			for _, number := range rapid.SliceOfN(rapid.IntRange(1, 24), 0, 4).Draw(t, "numbers") {
+				member := makeMember(number, model.Incarnation(rapid.IntRange(1, 2).Draw(t, "incarnation")))
+				member.IsAbsent = rapid.IntRange(0, 5).Draw(t, "absence") == 0
+				if rapid.Bool().Draw(t, "isRemoved") {
+					change.Removed = append(change.Removed, member.Device)
+				} else {
+					change.Admitted = append(change.Admitted, member)
+				}
+			}
+			next := view.ApplyChange(change)
+			restored := BuildView(next.MakeSnapshot(), shardCount)
+			for shard := range model.Shard(shardCount) {
+				group, previous := next.GetGroup(shard), view.GetGroup(shard)
+				expected := &Group{Members: selectBySorting(next, shard), IntervalStart: next.Epoch, minScore: group.minScore}
+				if expected.hasSameProcesses(previous) {
+					expected.IntervalStart = previous.IntervalStart
+				}
+				if !reflect.DeepEqual(group, expected) || !reflect.DeepEqual(restored.GetGroup(shard), expected) {
+					t.Fatalf("shard %d: group %+v, restored %+v; expected %+v", shard, group, restored.GetGroup(shard), expected)
+				}
+				if slices.Contains(next.ChangedShards, shard) != (expected.IntervalStart == next.Epoch) {
+					t.Fatalf("shard %d with interval start %d: changed shards of epoch %d are %v", shard, expected.IntervalStart, next.Epoch, next.ChangedShards)
+				}
+			}
+			view = next
+		}
+	})
+}
+
+func TestShardsSpreadEvenly(t *testing.T) {
+	const memberCount = 100
+	view := makeView(memberCount, model.ShardCount)
+	counts := make(map[model.DeviceID]int)
+	for shard := range model.Shard(model.ShardCount) {
+		for _, member := range view.GetGroup(shard).Members {
+			counts[member.Device]++
+		}
+	}
+	// The mean is 287 with a standard deviation of 16.
+	for _, member := range view.Members {
+		if count := counts[member.Device]; count < 220 || count > 355 {
+			t.Errorf("device %s holds %d shards; expected 220 to 355", member.Device, count)
+		}
+	}
+}
+
+// Stored views hold only members, so a changed score would move every shard of an existing mesh.
+func TestScoreIsSplitMix64(t *testing.T) {
+	if score := computeScore(0, 0); score != 0xe220a8397b1dcdaf {
+		t.Errorf("score %#x; expected the first output of SplitMix64 for seed 0", score)
+	}
+}
+
+func TestForkedFoundersDifferInAncestry(t *testing.T) {
+	first := BuildView(MakeFirstSnapshot(*makeMember(0, 1), 7), 1)
+	grown := first.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(1, 1)}}).ApplyChange(&model.ViewChange{})
+	alone := first.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(0, 2)}})
+	if len(grown.Ancestry) != 2 || grown.Ancestry[0] != alone.Ancestry[0] || grown.Ancestry[1] == alone.Ancestry[1] {
+		t.Errorf("ancestries %x and %x; expected two hashes each, with only the first equal", grown.Ancestry, alone.Ancestry)
+	}
+}
+
+func BenchmarkApplyChange(b *testing.B) {
+	view := makeView(4000, model.ShardCount)
+	change := &model.ViewChange{}
+	for number := range 7 {
+		change.Removed, change.Admitted = append(change.Removed, makeMember(number, 1).Device), append(change.Admitted, makeMember(5000+number, 1))
+	}
+	for b.Loop() {
+		view.ApplyChange(change)
+	}
+}

@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// fillValue sets every field to a nonzero value that satisfies all invariants of the decoder.
+func fillValue(value reflect.Value) {
+	switch value.Kind() {
+	case reflect.Bool:
+		value.SetBool(true)
+	case reflect.String:
+		value.SetString("text")
+	case reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillValue(value.Elem())
+	case reflect.Slice:
+		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
+		fillValue(value.Index(0))
+	case reflect.Array:
+		for index := range value.Len() {
+			fillValue(value.Index(index))
+		}
+	case reflect.Struct:
+		for _, field := range value.Fields() {
+			fillValue(field)
+		}
+	default:
+		switch value.SetUint(1); value.Type() {
+		case reflect.TypeFor[CallKind]():
+			value.SetUint(uint64(CallAccept))
+		case reflect.TypeFor[model.RecordStage]():
+			value.SetUint(uint64(model.StageCommitted))
+		case reflect.TypeFor[model.Shard]():
+			value.SetUint(uint64(model.JobKey{1, 1}.GetShard()))
+		}
+	}
+}
+
+func listFilledEnvelopes() []Envelope {
+	var envelopes []Envelope
+	for _, prototype := range messagePrototypes {
+		message := reflect.New(reflect.TypeOf(prototype).Elem())
+		fillValue(message.Elem())
+		envelopes = append(envelopes, Envelope{Epoch: 412, ViewHash: 1 << 55, Message: message.Interface().(Message)})
+	}
+	return envelopes
+}
+
+func TestEveryMessageFieldSurvivesEncoding(t *testing.T) {
+	for _, envelope := range listFilledEnvelopes() {
+		decoded, err := DecodeEnvelope(AppendEnvelope(nil, envelope))
+		if err != nil || !reflect.DeepEqual(decoded, envelope) {
+			t.Errorf("%T: decoded %+v, error %v; expected %+v", envelope.Message, decoded.Message, err, envelope.Message)
+		}
+	}
+}
+
+func TestTruncatedAndExtendedEnvelopesAreRefused(t *testing.T) {
+	for _, envelope := range listFilledEnvelopes() {
+		data := AppendEnvelope(nil, envelope)
+		for length := range data {
+			if _, err := DecodeEnvelope(data[:length]); err == nil {
+				t.Errorf("%T: the first %d of %d bytes decoded", envelope.Message, length, len(data))
+			}
+		}
+		if _, err := DecodeEnvelope(append(data, 0)); err == nil {
+			t.Errorf("%T: a trailing byte was ignored", envelope.Message)
+		}
+	}
+}
+
+func TestInvalidEnvelopesNameTheCause(t *testing.T) {
+	encode := func(message Message) []byte { return AppendEnvelope(nil, Envelope{Message: message}) }
+	for cause, data := range map[string][]byte{
+		"wire version 2":     {2, 0, 0, 0},
+		"message type 127":   {Version, 127, 0, 0},
+		"shard order":        encode(&BarrierRequest{Marks: model.Marks{{Shard: 2}, {Shard: 1}}}),
+		"shard count":        encode(&HandoverQuery{Shards: []model.Shard{model.ShardCount}}),
+		"valid job ID":       encode(&Accept{Record: &model.Record{}}),
+		"a committed record": encode(&Committed{Record: &model.Record{Job: model.Job{ID: "a"}}}),
+	} {
+		if _, err := DecodeEnvelope(data); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("error %v; expected it to mention %q", err, cause)
+		}
+	}
+}
+
+// checkFormat checks that whatever decodes is stable under another round trip.
+func checkFormat[T any](t *testing.T, format Format[T], data []byte) {
+	value, err := format.Decode(data)
+	if err != nil {
+		return
+	}
+	encoded := format.Append(nil, value)
+	again, err := format.Decode(encoded)
+	if err != nil || !bytes.Equal(format.Append(nil, again), encoded) || !reflect.DeepEqual(again, value) {
+		t.Errorf("%s %x changed in a round trip; error %v", format.name, data, err)
+	}
+}
+
+func FuzzDecodeEnvelope(f *testing.F) {
+	for _, envelope := range listFilledEnvelopes() {
+		f.Add(AppendEnvelope(nil, envelope))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) { checkFormat(t, envelopeFormat, data) })
+}
+
+func addStoredSeed[T any](f *testing.F, format Format[T]) {
+	value := new(T)
+	fillValue(reflect.ValueOf(value).Elem())
+	data := format.Append(nil, value)
+	if decoded, err := format.Decode(data); err != nil || !reflect.DeepEqual(decoded, value) {
+		f.Errorf("%s: decoded %+v, error %v; expected %+v", format.name, decoded, err, value)
+	}
+	f.Add(data)
+}
+
+func FuzzDecodeStoredValue(f *testing.F) {
+	addStoredSeed(f, RecordFormat)
+	addStoredSeed(f, SnapshotFormat)
+	addStoredSeed(f, DecisionFormat)
+	addStoredSeed(f, ViewVoteFormat)
+	addStoredSeed(f, ShardStateFormat)
+	addStoredSeed(f, ShardSummaryFormat)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkFormat(t, RecordFormat, data)
+		checkFormat(t, SnapshotFormat, data)
+		checkFormat(t, DecisionFormat, data)
+		checkFormat(t, ViewVoteFormat, data)
+		checkFormat(t, ShardStateFormat, data)
+		checkFormat(t, ShardSummaryFormat, data)
+	})
+}
