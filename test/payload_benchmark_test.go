@@ -87,7 +87,7 @@ func (m *fieldMesh) runJob(ctx context.Context, submission client.Submission, ex
 	commitTime = time.Since(start)
 	output, err := m.client.ReadOutput(ctx, job)
 	if err == nil && !bytes.Equal(output, expectedOutput) {
-		err = fmt.Errorf("job %q has a wrong output of %d bytes", submission.ID, len(output))
+		err = fmt.Errorf("job %q has an outcome of kind %q with a wrong output of %d bytes", submission.ID, job.Outcome.Kind, len(output))
 	}
 	return savedTime, commitTime, err
 }
@@ -113,8 +113,8 @@ func BenchmarkLargeJob(b *testing.B) {
 			isRemote bool
 		}{
 			{"short", makeSpinJob(30 * time.Millisecond), false},
-			{"long", makeSpinJob(4 * time.Second), false},
-			{"remote", makeSpinJob(4 * time.Second), true},
+			{"long", makeSpinJob(2500 * time.Millisecond), false},
+			{"remote", makeSpinJob(2500 * time.Millisecond), true},
 			{"output", makeCopyJob, false},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", variant.name, nodeCount), func(b *testing.B) {

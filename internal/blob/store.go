@@ -32,6 +32,8 @@ const (
 	temporaryDirectoryName = "tmp"
 	programSuffix          = ".wasm"
 	wasmMagic              = "\x00asm"
+	// maxActivePuts keeps hundreds of concurrent Puts from delaying the goroutines that answer heartbeats.
+	maxActivePuts = 2
 )
 
 // StoreOptions configures a Store. A zero field selects its default.
@@ -50,6 +52,9 @@ type Store struct {
 	blobDirectory      string
 	temporaryDirectory string
 	options            StoreOptions
+
+	// putTurn is held while a Put hashes and writes a piece of its content.
+	putTurn chan struct{}
 
 	// renameMutex makes each change of a directory entry atomic with the change of
 	// its index entry. It precedes mutex, which is never held during a system call.
@@ -83,6 +88,7 @@ func OpenStore(directory string, options StoreOptions) (*Store, error) {
 		blobDirectory:      filepath.Join(directory, blobDirectoryName),
 		temporaryDirectory: filepath.Join(directory, temporaryDirectoryName),
 		options:            options,
+		putTurn:            make(chan struct{}, maxActivePuts),
 		entries:            map[model.Digest]*entry{},
 		pinCounts:          map[model.Digest]int{},
 	}
@@ -204,11 +210,35 @@ func (s *Store) put(reader io.Reader, maxSize int64, expected *model.BlobRef) (m
 	if err != nil {
 		return model.BlobRef{}, wrapDiskError("store blob", err)
 	}
-	ref, err := computeRef(io.TeeReader(reader, file), min(maxSize, MaxSize))
+	turns := &turnReader{reader: reader, turn: s.putTurn}
+	ref, err := computeRef(io.TeeReader(turns, file), min(maxSize, MaxSize))
+	turns.endTurn()
 	if err == nil && expected != nil && ref != *expected {
 		err = ErrCorrupt
 	}
 	return ref, s.finishFile(file, ref, err)
+}
+
+// turnReader holds a turn from the end of each Read to the start of the next, so a slow reader occupies none.
+type turnReader struct {
+	reader  io.Reader
+	turn    chan struct{}
+	hasTurn bool
+}
+
+func (r *turnReader) Read(buffer []byte) (int, error) {
+	r.endTurn()
+	count, err := r.reader.Read(buffer)
+	r.turn <- struct{}{}
+	r.hasTurn = true
+	return count, err
+}
+
+func (r *turnReader) endTurn() {
+	if r.hasTurn {
+		r.hasTurn = false
+		<-r.turn
+	}
 }
 
 // Adopt moves the file at path, which must be on the store's file system, into

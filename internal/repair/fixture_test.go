@@ -1,0 +1,250 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/ledger/ledgertest"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/register"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	stepTime = 5 * time.Millisecond // also the delay of a message
+	// testOutputSize makes a record about 300 bytes long.
+	testOutputSize = 130
+)
+
+type failer interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+}
+
+// testMesh runs repair and the register on devices whose views the test decides.
+type testMesh struct {
+	t        failer
+	tuning   machine.Tuning
+	random   *rand.Rand
+	lossRate float64
+	now      time.Duration
+	view     *placement.View
+	devices  []*testDevice // running ones
+	inFlight []testMessage
+	onSend   func(from *testDevice, message wire.Message, size int)
+}
+
+type testMessage struct {
+	from    *model.Peer
+	to      model.DeviceID
+	encoded []byte
+}
+
+type testFetch struct {
+	refs []model.BlobRef
+	done func(error)
+}
+
+// testDevice is a machine.Host whose fetches end only when the test says so.
+type testDevice struct {
+	machine.Host
+	*Repair
+	mesh      *testMesh
+	storage   *ledgertest.Storage
+	register  *register.Register
+	blobs     []model.BlobRef
+	fetches   []*testFetch
+	isDiskLow bool
+}
+
+func newTestMesh(t failer, deviceCount, groupSize int, tune func(*machine.Tuning)) *testMesh {
+	m := &testMesh{t: t, tuning: machine.DefaultTuning(), random: rand.New(rand.NewPCG(1, 2))}
+	m.tuning.ShardCount = 1
+	if tune != nil {
+		tune(&m.tuning)
+	}
+	snapshot := &model.Snapshot{Epoch: 1, GroupSize: uint8(groupSize)}
+	for range deviceCount {
+		snapshot.Members = append(snapshot.Members, m.addDevice().env.Self)
+	}
+	slices.SortFunc(snapshot.Members, func(left, right *model.Member) int { return left.Device.Compare(right.Device) })
+	m.view = placement.BuildView(snapshot, m.tuning.ShardCount)
+	for _, d := range m.devices {
+		d.installView(nil)
+	}
+	return m
+}
+
+// addDevice starts a device that knows the view and is not a member.
+func (m *testMesh) addDevice() *testDevice {
+	d := &testDevice{mesh: m, storage: ledgertest.NewStorage()}
+	self := &model.Member{Peer: model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, m.random.Uint64()), Incarnation: 1}}
+	env := &machine.Env{Host: d, Storage: d.storage, Tuning: m.tuning, Random: m.random, Logger: slog.New(slog.DiscardHandler), Self: self, View: m.view}
+	records := ledger.New(d.storage)
+	d.register = register.New(env, records, nil)
+	d.Repair = New(env, records, d.register)
+	d.register.Start(d.Repair, d)
+	m.devices = append(m.devices, d)
+	return d
+}
+
+func (d *testDevice) installView(decision *model.Decision) {
+	previous, wasMember := d.env.View, d.env.IsMember
+	d.env.View, d.env.IsMember = d.mesh.view, d.mesh.view.ListsProcess(&d.env.Self.Peer)
+	if d.env.IsMember && !wasMember {
+		d.env.MemberSince = d.env.View.Epoch
+	}
+	d.StoreTransition(previous, decision, wasMember)
+}
+
+// changeView stops the removed devices, and closes the epoch with a mark in every shard for each marked one.
+func (m *testMesh) changeView(admitted, removed, marked []*testDevice) {
+	decision := &model.Decision{Change: &model.ViewChange{}}
+	for _, d := range admitted {
+		decision.Change.Admitted = append(decision.Change.Admitted, d.env.Self)
+	}
+	for _, d := range removed {
+		decision.Change.Removed = append(decision.Change.Removed, d.env.Self.Device)
+	}
+	for shard := range model.Shard(m.tuning.ShardCount) {
+		mark := model.Mark{Shard: shard}
+		for _, d := range marked {
+			if position := m.view.GetGroup(shard).FindDevice(d.env.Self.Device); position >= 0 {
+				mark.Positions |= 1 << position
+			}
+		}
+		decision.Marks = append(decision.Marks, mark)
+	}
+	m.devices = slices.DeleteFunc(slices.Clone(m.devices), func(d *testDevice) bool { return slices.Contains(removed, d) })
+	m.view = m.view.ApplyChange(decision.Change)
+	for _, d := range m.devices {
+		d.installView(decision)
+	}
+}
+
+func (m *testMesh) step() {
+	m.now += stepTime
+	arrived := m.inFlight
+	m.inFlight = nil
+	for _, d := range m.devices {
+		for _, message := range arrived {
+			if message.to != d.env.Self.Device {
+				continue
+			}
+			envelope, err := wire.DecodeEnvelope(message.encoded)
+			if err != nil {
+				m.t.Fatalf("decode a message: %v", err)
+			}
+			d.HandleMessage(message.from, envelope.Epoch, envelope.Message)
+		}
+		d.env.RunPending(func(*model.Peer, wire.Envelope) { m.t.Fatalf("repair sent a message to its own device") })
+		callbacks := d.storage.SyncCallbacks
+		d.storage.SyncCallbacks = nil
+		for _, callback := range callbacks {
+			callback()
+		}
+	}
+}
+
+func (m *testMesh) runFor(duration time.Duration) {
+	for end := m.now + duration; m.now < end; {
+		m.step()
+	}
+}
+
+func (m *testMesh) runUntilSynced() {
+	m.t.Helper()
+	for end := m.now + 10*time.Minute; slices.ContainsFunc(m.devices, func(d *testDevice) bool { return d.getStatus().UnsyncedShards > 0 }); m.step() {
+		if m.now > end {
+			m.t.Fatalf("shards are still unsynced at %v", m.now)
+		}
+	}
+}
+
+func (d *testDevice) getStatus() (status model.Status) {
+	d.FillStatus(&status)
+	return status
+}
+
+func (d *testDevice) storeRecord(record *model.Record) {
+	d.register.MergeRecord(model.HashJobID(record.ID), record)
+}
+
+func (d *testDevice) hasCommitted(id string) bool { return d.ledger.HasCommitted(model.HashJobID(id)) }
+
+func (d *testDevice) isInGroup(shard model.Shard) bool {
+	return d.mesh.view.GetGroup(shard).FindDevice(d.env.Self.Device) >= 0
+}
+
+func (d *testDevice) finishFetch(fetch *testFetch, err error) {
+	if index := slices.Index(d.fetches, fetch); index >= 0 {
+		if d.fetches = slices.Delete(d.fetches, index, index+1); err == nil {
+			d.blobs = append(d.blobs, fetch.refs...)
+		}
+		d.storage.Sync(func() { fetch.done(err) })
+	}
+}
+
+func (d *testDevice) Now() time.Duration                                 { return d.mesh.now }
+func (d *testDevice) HasBlob(ref model.BlobRef) bool                     { return slices.Contains(d.blobs, ref) }
+func (*testDevice) HasDiskSpace() bool                                   { return true }
+func (d *testDevice) IsDiskLow() bool                                    { return d.isDiskLow }
+func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
+func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
+
+func (d *testDevice) FetchBlobs(refs []model.BlobRef, _ []model.Peer, done func(error)) (cancel func()) {
+	fetch := &testFetch{refs, done}
+	d.fetches = append(d.fetches, fetch)
+	return func() { d.finishFetch(fetch, context.Canceled) }
+}
+
+func (d *testDevice) Send(to *model.Peer, envelope wire.Envelope) {
+	m, encoded := d.mesh, wire.AppendEnvelope(nil, envelope)
+	if m.onSend != nil {
+		m.onSend(d, envelope.Message, len(encoded))
+	}
+	if m.random.Float64() >= m.lossRate {
+		m.inFlight = append(m.inFlight, testMessage{&d.env.Self.Peer, to.Device, encoded})
+	}
+}
+
+// syncCost is what one receiver's catch-up took.
+type syncCost struct{ roundTripCount, requestBytes, replyBytes, missedBytes, scannedCount int }
+
+// makeReplicas returns a mesh of a source with all of ids, and a receiver without those that isMissing selects.
+func makeReplicas(t failer, ids []string, isMissing func(index int) bool) (m *testMesh, source, receiver *testDevice) {
+	m = newTestMesh(t, 2, 2, nil)
+	source, receiver = m.devices[0], m.devices[1]
+	for index, id := range ids {
+		record := ledgertest.MakeCommitted(id, uint64(index), testOutputSize)
+		if source.storeRecord(record); !isMissing(index) {
+			receiver.storeRecord(record)
+		}
+	}
+	return m, source, receiver
+}
+
+func measureSync(t failer, ids []string, isMissing func(index int) bool) (cost syncCost) {
+	t.Helper()
+	m, source, receiver := makeReplicas(t, ids, isMissing)
+	m.onSend = func(from *testDevice, _ wire.Message, size int) {
+		if from == receiver {
+			cost.roundTripCount, cost.requestBytes = cost.roundTripCount+1, cost.requestBytes+size
+		} else {
+			cost.replyBytes += size
+		}
+	}
+	m.changeView(nil, nil, []*testDevice{receiver})
+	m.runUntilSynced()
+	if index := slices.IndexFunc(ids, func(id string) bool { return !receiver.hasCommitted(id) }); index >= 0 {
+		t.Fatalf("the receiver lacks record %d", index)
+	}
+	cost.missedBytes, cost.scannedCount = int(receiver.repairedBytes), source.storage.ScannedCount+receiver.storage.ScannedCount
+	return cost
+}
