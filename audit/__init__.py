@@ -1,0 +1,1 @@
+"""A black-box audit of Ceres that uses only the documented CLI and HTTP API."""

@@ -1,0 +1,109 @@
+"""Record what clients of a Ceres mesh send and receive, and check it against each promise."""
+
+import argparse
+import asyncio
+import resource
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from .checker import Checker, run_checks
+from .faults import DEFAULT_FAULTS, OTHER_FAULTS, FaultInjector
+from .history import Entry, HistoryWriter, get_time, read_faults, read_history
+from .mesh import Mesh
+from .recorder import Recorder
+
+
+def read_endpoints(path: Path) -> dict[str, str]:
+    rows = [line.split() for line in path.read_text().splitlines() if line.strip()]
+    if not rows or any(len(row) != 2 for row in rows):
+        raise ValueError(f"{path}: expected one HOST:PORT and token per line")
+    return {address: token for address, token in rows}
+
+
+async def record_remote(options: argparse.Namespace) -> None:
+    recorder = Recorder(read_endpoints(options.endpoints), HistoryWriter(options.history), options.seed)
+    if options.fault_free_duration > 0:
+        await recorder.measure_executions(options.rate, options.fault_free_duration)
+    print(f"faults may start now, at {get_time():.3f}", file=sys.stderr)
+    load = asyncio.create_task(recorder.generate_load(options.rate))
+    deadline = get_time() + options.duration
+    while get_time() < deadline:
+        await asyncio.sleep(1)
+        recorder.tokens.update(read_endpoints(options.endpoints))
+    load.cancel()
+    print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
+    await recorder.read_back()
+
+
+async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
+    recorder = Recorder({}, HistoryWriter(options.output / "history.jsonl"), options.seed)
+    mesh = Mesh(options.binary.resolve(), options.nodes, data_directory, options.output, recorder)
+    try:
+        start = get_time()
+        await mesh.create()
+        print(f"{options.nodes} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
+        await recorder.measure_executions(options.rate, options.fault_free_duration)
+        load = asyncio.create_task(recorder.generate_load(options.rate))
+        await FaultInjector(mesh, options.seed, options.partition_duration).run(options.faults, options.duration)
+        load.cancel()
+        print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
+        await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
+        for node, status in zip(mesh.nodes, await asyncio.gather(*(recorder.get_status(node.endpoint) for node in mesh.nodes))):
+            mesh.report_health(f"node-{node.index}", "has_fork is true" if status.get("has_fork") else "")
+        await mesh.stop_nodes(mesh.nodes)
+    finally:
+        mesh.kill_all()
+
+
+def report_verdicts(entries: list[Entry]) -> int:
+    """Print the verdicts and return the exit code, which is 1 after a violation or if no job was saved."""
+    checker = Checker(entries)
+    verdicts = run_checks(checker)
+    print(checker.summarize(), *verdicts, sep="\n")
+    return int(not checker.saved_jobs or any(verdict.violations for verdict in verdicts))
+
+
+def parse_arguments() -> argparse.Namespace:
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--duration", type=float, default=60, help="seconds of load with faults (default 60)")
+    load.add_argument("--fault-free-duration", type=float, default=6, help="seconds of load before that (default 6)")
+    load.add_argument("--rate", type=float, default=100, help="new clients a second (default 100)")
+    load.add_argument("--seed", type=int, default=1)
+    parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    local = commands.add_parser("local", parents=[load], help="start a mesh, inject faults, record and check")
+    local.add_argument("--binary", type=Path, required=True, help="the ceres executable")
+    local.add_argument("--output", type=Path, required=True, help="a new directory for the history and the logs")
+    local.add_argument("--nodes", type=int, default=20, choices=range(5, 1001), metavar="5..1000")
+    local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
+    local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
+    local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")
+    record = commands.add_parser("record", parents=[load], help="load and record an existing mesh")
+    record.add_argument("--endpoints", type=Path, required=True, help="a file with HOST:PORT TOKEN on each line")
+    record.add_argument("--history", type=Path, required=True, help="a new file")
+    check = commands.add_parser("check", help="check a recorded history")
+    check.add_argument("history", type=Path)
+    check.add_argument("--faults", type=Path, help="a JSON Lines file of external faults")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_arguments()
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    if options.command == "record":
+        asyncio.run(record_remote(options))
+        return 0
+    if options.command == "check":
+        return report_verdicts(read_history(options.history) + (read_faults(options.faults) if options.faults else []))
+    options.output.mkdir(parents=True)
+    with tempfile.TemporaryDirectory(prefix="ceres-audit-", dir=options.data_root) as data_directory:
+        asyncio.run(record_local(options, Path(data_directory)))
+    return report_verdicts(read_history(options.output / "history.jsonl"))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,246 @@
+"""Checks a history against each promise. A call precedes another if it ended before the other started."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from .history import Call, Entry, ExecutionCount, Fault, HealthCheck, Listing
+
+COMMIT_DEADLINE_S = 60
+MAX_EXECUTIONS_PER_JOB = 1.05
+MAX_PRINTED_VIOLATIONS = 5
+# Status 401 occurs when a node with a new disk has a new token.
+ERROR_CODES = {
+    401: {"unauthorized"},
+    404: {"not_found"},
+    409: {"spec_mismatch"},
+    422: {"program_missing"},
+    429: {"overloaded"},
+    503: {"no_majority", "shard_blocked", "not_member", "timeout", "disk_full", "output_unavailable", "shutting_down"},
+}
+# A check yields one item per case: None if the promise held, or a description of the violation.
+Cases = Iterator[str | None]
+
+
+class JobHistory:
+    def __init__(self, calls: list[Call]) -> None:
+        self.job_id = calls[0].job_id
+        self.calls = sorted(calls, key=lambda call: call.end)
+        self.submissions = [call for call in self.calls if call.operation == "put"]
+        self.acknowledgements = [call for call in self.calls if call.spec or call.result]
+        self.commits = [call for call in self.calls if call.result]
+        self.submit_time = min((call.start for call in self.submissions), default=math.inf)
+        self.save_time = self.acknowledgements[0].end if self.acknowledgements else math.inf
+        self.commit_time = self.commits[0].end if self.commits else math.inf
+        self.was_blocked = any(call.error_code == "shard_blocked" for call in self.calls)
+
+
+def describe_call(call: Call) -> str:
+    return f"{call.operation} {call.job_id!r} at {call.endpoint} [{call.start:.3f}, {call.end:.3f}] gave {call.status}"
+
+
+class Checker:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.entries = entries
+        self.calls = [entry for entry in entries if isinstance(entry, Call)]
+        self.faults = sorted((entry for entry in entries if isinstance(entry, Fault)), key=lambda fault: fault.start)
+        calls_by_id: dict[str, list[Call]] = defaultdict(list)
+        for call in self.calls:
+            calls_by_id[call.job_id].append(call)
+        self.jobs = [JobHistory(calls) for calls in calls_by_id.values()]
+        self.saved_jobs = [job for job in self.jobs if job.acknowledgements]
+
+    def check_receipts(self) -> Cases:
+        for call in self.calls:
+            if call.group or call.stored_by or (call.operation == "put" and call.status == 202):
+                holders, group = set(call.stored_by), set(call.group)
+                is_valid = holders <= group and 2 * len(holders) > len(call.group)
+                yield None if is_valid else f"{describe_call(call)}, stored by {call.stored_by} of {call.group}"
+
+    def check_durability(self) -> Cases:
+        for job in self.saved_jobs:
+            if any(call.is_final for call in job.commits):
+                yield None
+            else:
+                yield f"no final read has the outcome; last: {describe_call(job.calls[-1])} {job.calls[-1].error_message}"
+
+    def check_no_false_not_found(self) -> Cases:
+        for job in self.saved_jobs:
+            for call in job.calls:
+                if call.start > job.save_time and call.status:
+                    yield f"{describe_call(call)} after {describe_call(job.acknowledgements[0])}" if call.status == 404 else None
+
+    def check_no_false_pending(self) -> Cases:
+        for job in self.saved_jobs:
+            for call in job.acknowledgements:
+                if call.start > job.commit_time:
+                    yield None if call.result else f"{describe_call(call)} without an outcome after {describe_call(job.commits[0])}"
+
+    def check_single_outcome(self) -> Cases:
+        for job in self.saved_jobs:
+            if len(job.commits) > 1:
+                results = {call.result for call in job.commits}
+                outcomes = {call.outcome_sha256: call.execution_id for call in job.commits if call.outcome_sha256}
+                yield None if len(results) == 1 and len(outcomes) <= 1 else f"{job.job_id!r} has {results}, {outcomes}"
+
+    def check_results(self) -> Cases:
+        for job in self.saved_jobs:
+            expected_results = {call.submitted_spec: call.expected_result for call in job.submissions}
+            job_spec = next((call.spec for call in job.acknowledgements if call.spec), "")
+            for call in job.commits:
+                expected = [expected_results.get(job_spec)] if job_spec else list(expected_results.values())
+                yield None if call.result in expected else f"{describe_call(call)} with {call.result}, expected {expected}"
+
+    def check_execution_ids(self) -> Cases:
+        job_ids: dict[str, str] = {}
+        for job in self.saved_jobs:
+            for execution_id in {call.execution_id for call in job.commits if call.outcome_sha256}:
+                other_id = job_ids.setdefault(execution_id, job.job_id)
+                yield None if other_id == job.job_id else f"{job.job_id!r} and {other_id!r} share {execution_id!r}"
+
+    def check_single_spec(self) -> Cases:
+        for job in self.saved_jobs:
+            specs = {call.spec for call in job.acknowledgements if call.spec}
+            yield None if len(specs) <= 1 else f"{job.job_id!r} has the specs {specs}"
+
+    def check_resubmissions(self) -> Cases:
+        for call in self.calls:
+            if call.operation == "put" and call.spec:
+                is_valid = (call.status == 409) == (call.spec != call.submitted_spec)
+                yield None if is_valid else f"{describe_call(call)} with {call.spec} for {call.submitted_spec}"
+
+    def check_no_invented_jobs(self) -> Cases:
+        for job in self.jobs:
+            invented = [
+                call
+                for call in job.acknowledgements
+                if not any(put.start < call.end and call.spec in ("", put.submitted_spec) for put in job.submissions)
+            ]
+            yield f"{describe_call(invented[0])} before any such submission" if invented else None
+
+    def get_commit_deadline(self, job: JobHistory) -> float:
+        """Return the end of the first 60 s after the save in which a majority, with the job's shard, was available."""
+        start = job.save_time
+        for fault in self.faults:
+            stops_job = fault.kind == "outage" or (job.was_blocked and fault.kind.endswith("partition"))
+            if stops_job and fault.start < start + COMMIT_DEADLINE_S:
+                start = max(start, fault.end)
+        return start + COMMIT_DEADLINE_S
+
+    def check_commit_deadline(self) -> Cases:
+        for job in self.saved_jobs:
+            if job.commit_time == job.save_time:
+                continue
+            deadline = self.get_commit_deadline(job)
+            # A late first read proves nothing unless it is pending. A job that was polled must be seen in time.
+            was_polled = any(call.is_poll for call in job.calls)
+            is_pending = any(call.start > deadline and not call.result for call in job.acknowledgements)
+            is_late = job.commit_time > deadline and (was_polled or is_pending or not job.commits)
+            yield f"{job.job_id!r} saved at {job.save_time:.3f}, seen committed at {job.commit_time:.3f}" if is_late else None
+
+    def check_minority(self) -> Cases:
+        for fault in self.faults:
+            if not fault.kind.endswith("partition"):
+                continue
+            minority = set(fault.endpoints)
+            for job in self.jobs:
+                calls = [call for call in job.calls if fault.start < call.end < fault.end]
+                sides = {call.endpoint in minority for call in job.submissions if call.start < fault.end}
+                if fault.kind == "one-way-partition" and False in sides:
+                    continue  # The minority receives the majority's commits, and may serve them.
+                for call in calls:
+                    # A run of cpu_ms cannot have ended before this time, so its commit was not under way.
+                    is_after_cut = job.submit_time + call.cpu_ms / 1000 > fault.start
+                    is_isolated = sides == {True} and job.submit_time > fault.start
+                    if fault.kind == "one-way-partition":
+                        is_case = is_isolated
+                    else:
+                        is_case = is_isolated or (call.endpoint in minority and is_after_cut)
+                    if is_case:
+                        yield f"{describe_call(call)} after the cut at {fault.start:.3f}" if call.spec or call.result else None
+
+    def check_execution_count(self) -> Cases:
+        for entry in self.entries:
+            if isinstance(entry, ExecutionCount) and entry.job_count:
+                yield None if entry.execution_count <= MAX_EXECUTIONS_PER_JOB * entry.job_count else str(entry)
+
+    def check_listings(self) -> Cases:
+        for entry in self.entries:
+            if isinstance(entry, Listing):
+                counts = Counter(entry.job_ids)
+                saved_ids = {job.job_id for job in self.saved_jobs if job.save_time < entry.start}
+                for job_id in sorted(counts.keys() | saved_ids):
+                    is_valid = counts[job_id] == job_id.startswith(entry.prefix)
+                    yield None if is_valid else f"the listing at {entry.start:.3f} has {job_id!r} {counts[job_id]} times"
+
+    def check_format(self) -> Cases:
+        for call in self.calls:
+            if call.status:
+                is_documented = call.status in (200, 202) or call.error_code in ERROR_CODES.get(call.status, ())
+                details = f"{call.error_code} {call.error_message} {call.format_error}"
+                yield None if is_documented and not call.format_error else f"{describe_call(call)} {details}"
+
+    def check_health(self) -> Cases:
+        for entry in self.entries:
+            if isinstance(entry, HealthCheck):
+                yield f"{entry.subject} at {entry.time:.3f}: {entry.problem}" if entry.problem else None
+
+    def summarize(self) -> str:
+        answers = Counter(call.error_code or str(call.status or "none") for call in self.calls if call.operation != "list")
+        polled_jobs = [job for job in self.saved_jobs if job.commits and any(call.is_poll for call in job.calls)]
+        lines = [
+            f"{answers.total()} requests, {len(self.jobs)} IDs, {len(self.saved_jobs)} saved jobs",
+            f"answers: {dict(answers.most_common())}",
+            f"faults: {dict(Counter(fault.kind for fault in self.faults))}",
+            f"complete listings: {sum(isinstance(entry, Listing) for entry in self.entries)}",
+            f"longest time from save to commit: {max((job.commit_time - job.save_time for job in polled_jobs), default=0):.1f} s",
+            f"saved jobs that met a blocked shard, the exception to P4: {sum(job.was_blocked for job in self.saved_jobs)}",
+        ]
+        for fault in self.faults:
+            if fault.kind.endswith("partition"):
+                count = sum(fault.start < job.submit_time and job.commit_time < fault.end for job in self.saved_jobs)
+                lines.append(f"{fault.kind} of {fault.end - fault.start:.0f} s: {count} new jobs committed meanwhile")
+        lines += [
+            f"without faults: {entry.execution_count} executions of {entry.job_count} jobs"
+            for entry in self.entries
+            if isinstance(entry, ExecutionCount)
+        ]
+        return "\n".join(lines)
+
+
+CHECKS: dict[str, Callable[[Checker], Cases]] = {
+    "P1 receipt": Checker.check_receipts,
+    "P1 durability": Checker.check_durability,
+    "P1 not-found": Checker.check_no_false_not_found,
+    "P2 outcome": Checker.check_single_outcome,
+    "P2 pending": Checker.check_no_false_pending,
+    "P2 result": Checker.check_results,
+    "P2 execution-id": Checker.check_execution_ids,
+    "P3 spec": Checker.check_single_spec,
+    "P3 resubmission": Checker.check_resubmissions,
+    "P4 deadline": Checker.check_commit_deadline,
+    "P4 minority": Checker.check_minority,
+    "P5 executions": Checker.check_execution_count,
+    "origin": Checker.check_no_invented_jobs,
+    "listing": Checker.check_listings,
+    "format": Checker.check_format,
+    "health": Checker.check_health,
+}
+
+
+@dataclass(frozen=True)
+class Verdict:
+    name: str
+    case_count: int
+    violations: list[str]
+
+    def __str__(self) -> str:
+        state = "VIOLATED" if self.violations else "held" if self.case_count else "untested"
+        heading = f"{self.name:16} {state:9} {len(self.violations)} of {self.case_count} cases failed"
+        return "\n    ".join([heading, *self.violations[:MAX_PRINTED_VIOLATIONS]])
+
+
+def run_checks(checker: Checker) -> list[Verdict]:
+    results = {name: list(check(checker)) for name, check in CHECKS.items()}
+    return [Verdict(name, len(cases), [case for case in cases if case]) for name, cases in results.items()]

@@ -1,0 +1,59 @@
+"""Inputs for guest.wat, each with an outcome that is computed without Ceres."""
+
+import enum
+import hashlib
+import random
+import struct
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+MODULE = Path(__file__).with_name("guest.wasm").read_bytes()
+PROGRAM_DIGEST = "sha256:" + hashlib.sha256(MODULE).hexdigest()
+TRAP_EXIT_CODE = 134
+
+
+class Mode(enum.IntEnum):
+    DIGEST = 0
+    ECHO = 1
+    SPIN = 2
+    EXIT = 3
+    TRAP = 4
+    EXCEED_TIME = 5
+    EXCEED_MEMORY = 6
+    EXCEED_OUTPUT = 7
+
+
+LIMITS = {Mode.EXCEED_TIME: "time", Mode.EXCEED_MEMORY: "memory", Mode.EXCEED_OUTPUT: "output"}
+
+
+@dataclass(frozen=True)
+class Job:
+    input: bytes
+    spec: str
+    expected_result: str
+
+
+def compute_sha256(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def format_spec(program: str, input_size: int, input_sha256: str) -> str:
+    return f"{program} {input_size} {input_sha256}"
+
+
+def format_result(kind: str, limit: str, exit_code: int, output_size: int, output_sha256: str) -> str:
+    """Return a comparable summary. The API leaves exit_code unspecified after an exceeded limit."""
+    return f"{kind} {limit or exit_code} {output_size} {output_sha256}"
+
+
+def create_job(generator: random.Random, mode: Mode, input_size: int, parameter: int = 0) -> Job:
+    """Create a job with a random input of input_size bytes, which must be at least 24."""
+    data = struct.pack("<BI", mode, parameter) + generator.randbytes(input_size - 5)
+    if mode in LIMITS:
+        result = format_result("limit_exceeded", LIMITS[mode], 0, 0, compute_sha256(b""))
+    else:
+        output = data if mode == Mode.ECHO else data[:24] + struct.pack("<I", zlib.adler32(data))
+        exit_code = {Mode.EXIT: parameter, Mode.TRAP: TRAP_EXIT_CODE}.get(mode, 0)
+        result = format_result("result", "", exit_code, len(output), compute_sha256(output))
+    return Job(data, format_spec(PROGRAM_DIGEST, len(data), compute_sha256(data)), result)

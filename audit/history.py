@@ -1,0 +1,104 @@
+"""The entries of a history and their JSON Lines format. All times are Unix seconds."""
+
+import json
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+FORMAT_VERSION = 1
+CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Return Unix time from the monotonic clock, so that a clock step cannot reorder calls."""
+    return CLOCK_OFFSET + time.monotonic()
+
+
+@dataclass
+class Call:
+    """One request about a job. operation is put, get, output, or list for one entry of a listing."""
+
+    operation: str
+    job_id: str
+    endpoint: str
+    start: float
+    end: float = 0
+    status: int = 0
+    is_final: bool = False
+    is_poll: bool = False
+    submitted_spec: str = ""
+    expected_result: str = ""
+    error_code: str = ""
+    error_message: str = ""
+    format_error: str = ""
+    spec: str = ""
+    result: str = ""
+    outcome_sha256: str = ""
+    execution_id: str = ""
+    cpu_ms: int = 0
+    group: list[str] = field(default_factory=list)
+    stored_by: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Listing:
+    """A listing that reached its last page."""
+
+    prefix: str
+    start: float
+    end: float
+    job_ids: list[str]
+
+
+@dataclass
+class Fault:
+    """The checker interprets the kinds partition and outage; audit/README.md defines their fields."""
+
+    kind: str
+    start: float
+    end: float
+    endpoints: list[str] = field(default_factory=list)
+
+
+@dataclass
+class ExecutionCount:
+    """Sandbox runs and saved jobs in a period without faults."""
+
+    execution_count: int
+    job_count: int
+
+
+@dataclass
+class HealthCheck:
+    """An observation of the nodes. problem is empty if they were healthy."""
+
+    time: float
+    subject: str
+    problem: str = ""
+
+
+Entry = Call | Listing | Fault | ExecutionCount | HealthCheck
+ENTRY_TYPES: dict[str, type[Entry]] = {
+    entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, ExecutionCount, HealthCheck)
+}
+
+
+class HistoryWriter:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("x", encoding="utf-8", buffering=1)
+        print(json.dumps({"version": FORMAT_VERSION}), file=self.file)
+
+    def append(self, entry: Entry) -> None:
+        self.file.write(json.dumps({"type": type(entry).__name__, **vars(entry)}) + "\n")
+
+
+def read_history(path: Path) -> list[Entry]:
+    with path.open(encoding="utf-8") as file:
+        header = json.loads(file.readline())
+        if header != {"version": FORMAT_VERSION}:
+            raise ValueError(f"{path}: header is {header}, expected version {FORMAT_VERSION}")
+        return [ENTRY_TYPES[fields.pop("type")](**fields) for fields in map(json.loads, file)]
+
+
+def read_faults(path: Path) -> list[Entry]:
+    return [Fault(**json.loads(line)) for line in path.read_text(encoding="utf-8").splitlines() if line.strip()]

@@ -1,0 +1,144 @@
+"""Real node processes on loopback addresses."""
+
+import asyncio
+import os
+import random
+import shutil
+import signal
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from .history import HealthCheck, get_time
+from .recorder import Recorder
+
+FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%,rate=20mbit"
+MESH_PORT = 17420
+API_PORT = 17421
+START_TIMEOUT_S = 60
+
+
+@dataclass(eq=False)
+class Node:
+    index: int
+    host: str
+    data_directory: Path
+    process: subprocess.Popen[bytes] | None = None
+    is_reserved: bool = False
+
+    @property
+    def endpoint(self) -> str:
+        return f"{self.host}:{API_PORT}"
+
+    @property
+    def mesh_address(self) -> str:
+        return f"{self.host}:{MESH_PORT}"
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        """Signal the node and its executors, which share its process group."""
+        if self.process and self.process.poll() is None:
+            os.killpg(self.process.pid, signal_number)
+
+
+class Mesh:
+    def __init__(self, binary: Path, node_count: int, directory: Path, log_directory: Path, recorder: Recorder) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.log_directory = log_directory
+        self.recorder = recorder
+        # The subnet depends on the process ID, so that concurrent audits use different addresses.
+        subnet = f"127.{40 + os.getpid() % 200}"
+        self.nodes = [
+            Node(index, f"{subnet}.{index // 250}.{index % 250 + 1}", directory / f"node-{index}")
+            for index in range(node_count)
+        ]
+
+    def report_health(self, subject: str, problem: str = "") -> None:
+        self.recorder.history.append(HealthCheck(get_time(), subject, problem))
+
+    async def start_node(self, node: Node, peer_candidates: list[Node] | None = None) -> None:
+        """Start node and wait until its API answers."""
+        candidates = [peer for peer in peer_candidates or self.nodes if peer is not node]
+        command = [
+            str(self.binary), "node", f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
+            f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery", "--workers=1",
+            f"--emulate-link={FIELD_LINK}", f"--compile-cache-dir={self.directory}/compiled",
+            *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
+        ]  # fmt: skip
+        with (self.log_directory / f"node-{node.index}.log").open("ab") as log:
+            node.process = process = subprocess.Popen(
+                command, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "1"}, process_group=0
+            )
+        deadline = get_time() + START_TIMEOUT_S
+        token_path = node.data_directory / "api-token"
+        while process.poll() is None and get_time() < deadline:
+            await asyncio.sleep(0.3)
+            if token_path.exists():
+                self.recorder.tokens[node.endpoint] = token_path.read_text().strip()
+                if await self.recorder.get_status(node.endpoint):
+                    return
+        self.report_health(f"node-{node.index}", f"no API after its start; exit code {process.returncode}")
+
+    async def start_nodes(self, nodes: list[Node], peer_candidates: list[Node] | None = None) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for node in nodes:
+                tasks.create_task(self.start_node(node, peer_candidates))
+                await asyncio.sleep(0.003)
+
+    async def stop_node(self, node: Node, signal_number: signal.Signals = signal.SIGKILL) -> None:
+        process = node.process
+        if process is None:
+            return
+        has_exited = process.poll() is not None
+        self.report_health(f"node-{node.index}", f"exited by itself with code {process.returncode}" if has_exited else "")
+        process.send_signal(signal_number)
+        deadline = get_time() + START_TIMEOUT_S
+        while process.poll() is None:
+            await asyncio.sleep(0.1)
+            if get_time() > deadline:
+                self.report_health(f"node-{node.index}", f"still runs {START_TIMEOUT_S} s after {signal_number.name}")
+                deadline = float("inf")
+                process.kill()
+        node.process = None
+
+    async def stop_nodes(self, nodes: list[Node], signal_number: signal.Signals = signal.SIGKILL) -> None:
+        await asyncio.gather(*(self.stop_node(node, signal_number) for node in nodes))
+
+    async def replace_disk(self, node: Node, source: Path | None) -> None:
+        """Replace the stopped node's data directory with a copy of source, or with nothing."""
+        await asyncio.to_thread(shutil.rmtree, node.data_directory)
+        if source:
+            await asyncio.to_thread(shutil.copytree, source, node.data_directory)
+
+    async def wait_until_ready(self, subject: str, nodes: list[Node], share: float = 1, timeout_s: float = 60) -> bool:
+        """Wait until the given share of nodes has reported ready and a majority. A timeout is a health problem."""
+        deadline = get_time() + timeout_s
+        remaining = nodes
+        while True:
+            statuses = await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in remaining))
+            unready = [pair for pair in zip(remaining, statuses) if not (pair[1].get("ready") and pair[1]["has_majority"])]
+            remaining = [node for node, _ in unready]
+            if len(remaining) <= (1 - share) * len(nodes):
+                self.report_health(subject)
+                return True
+            if get_time() > deadline:
+                node, status = unready[0]
+                self.report_health(subject, f"{len(unready)} nodes not ready after {timeout_s} s; node-{node.index}: {status}")
+                return False
+            await asyncio.sleep(0.5 + len(remaining) / 1000)
+
+    async def create(self) -> None:
+        founder = self.nodes[0]
+        command = [str(self.binary), "init", f"--data-dir={founder.data_directory}"]
+        (self.directory / "invite").write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
+        await self.start_nodes([founder], [founder])
+        await self.start_nodes(self.nodes[1:], self.nodes[:8])
+        if not await self.wait_until_ready("first start", self.nodes, timeout_s=150):
+            raise RuntimeError(f"the mesh did not start; see {self.log_directory}")
+
+    def kill_all(self) -> None:
+        for node in self.nodes:
+            node.send_signal(signal.SIGKILL)
+        for node in self.nodes:
+            if node.process:
+                node.process.wait()

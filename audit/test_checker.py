@@ -1,0 +1,107 @@
+"""Shows that a correct history passes and that each check can fail. Run: python3 -m unittest discover -t . -s audit"""
+
+import base64
+import json
+import unittest
+from dataclasses import replace
+
+from .checker import CHECKS, Checker, run_checks
+from .guest import compute_sha256
+from .history import Call, Entry, ExecutionCount, Fault, HealthCheck, Listing
+from .replies import JSONObject, decode_response
+from .transport import Response
+
+SUBMISSION = Call("put", "job", "a", 10, 11, 503, submitted_spec="spec", expected_result="result", error_code="timeout")
+SAVE = replace(SUBMISSION, status=202, error_code="", spec="spec", group=["x", "y", "z"], stored_by=["x", "y"])
+PENDING = Call("get", "job", "b", 11.2, 11.4, 202, spec="spec")
+COMMIT = Call("get", "job", "b", 12, 13, 200, spec="spec", result="result", outcome_sha256="outcome", execution_id="run")
+FINAL_READ = replace(COMMIT, start=200, end=201, is_final=True)
+NOT_FOUND = Call("get", "job", "c", 10.5, 14, 404, error_code="not_found")
+MISMATCH = replace(COMMIT, operation="put", start=14, end=15, status=409, error_code="spec_mismatch", submitted_spec="other")
+LATE_POLL = replace(COMMIT, start=70, end=72, is_poll=True)
+BLOCKED = Call("get", "job", "b", 20, 21, 503, error_code="shard_blocked")
+COMMITTED_JOB: list[Entry] = [SAVE, COMMIT, FINAL_READ]
+SLOW_JOB: list[Entry] = [SAVE, LATE_POLL, FINAL_READ]
+
+VALID_HISTORIES: dict[str, list[Entry]] = {
+    "stale answers to concurrent reads": [*COMMITTED_JOB, NOT_FOUND, replace(PENDING, start=12.5, end=20)],
+    "commit after a refusal": [SUBMISSION, NOT_FOUND, FINAL_READ],
+    "mismatch": [*COMMITTED_JOB, MISMATCH],
+    "late first read": [SAVE, FINAL_READ],
+    "late commit after an outage": [*SLOW_JOB, Fault("outage", 12, 30)],
+    "late commit of a blocked shard": [*SLOW_JOB, BLOCKED, Fault("partition", 12, 30, ["c"])],
+    "commit under way at the cut": [*COMMITTED_JOB, Fault("partition", 10.5, 30, ["a", "b"])],
+    "one-way cut": [*COMMITTED_JOB, Fault("one-way-partition", 5, 30, ["b"])],
+    "listings": [*COMMITTED_JOB, Listing("j", 10.5, 20, []), Listing("j", 20, 21, ["job"])],
+    "executions at the limit": [ExecutionCount(105, 100), HealthCheck(1, "node")],
+}
+INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
+    ("P1 receipt", [replace(SAVE, stored_by=["x", "x"]), FINAL_READ]),
+    ("P1 receipt", [replace(SAVE, stored_by=["x", "outsider"]), FINAL_READ]),
+    ("P1 receipt", [replace(SAVE, group=[], stored_by=[]), FINAL_READ]),
+    ("P1 durability", [SAVE, COMMIT, replace(BLOCKED, is_final=True)]),
+    ("P1 not-found", [*COMMITTED_JOB, replace(NOT_FOUND, start=11.1)]),
+    ("P2 outcome", [SAVE, COMMIT, replace(FINAL_READ, outcome_sha256="second outcome")]),
+    ("P2 pending", [*COMMITTED_JOB, replace(PENDING, start=14, end=15)]),
+    ("P2 pending", [*COMMITTED_JOB, replace(MISMATCH, result="", outcome_sha256="")]),
+    ("P2 result", [SAVE, replace(FINAL_READ, result="wrong")]),
+    ("P2 execution-id", [SAVE, FINAL_READ, replace(SAVE, job_id="second"), replace(FINAL_READ, job_id="second")]),
+    ("P3 spec", [*COMMITTED_JOB, replace(SAVE, start=10.5, end=11.5, spec="other", submitted_spec="other")]),
+    ("P3 resubmission", [*COMMITTED_JOB, replace(MISMATCH, status=200)]),
+    ("P3 resubmission", [*COMMITTED_JOB, replace(MISMATCH, submitted_spec="spec", expected_result="result")]),
+    ("P4 deadline", SLOW_JOB),
+    ("P4 deadline", [*SLOW_JOB, Fault("partition", 12, 30, ["c"])]),
+    ("P4 deadline", [*SLOW_JOB, Fault("outage", 100, 110)]),
+    ("P4 deadline", [SAVE, replace(PENDING, start=72, end=73), FINAL_READ]),
+    ("P4 minority", [SAVE, FINAL_READ, Fault("partition", 9, 30, ["a"])]),
+    ("P4 minority", [SAVE, FINAL_READ, Fault("one-way-partition", 9, 30, ["a"])]),
+    ("P4 minority", [SAVE, replace(COMMIT, cpu_ms=2000), FINAL_READ, Fault("partition", 11.5, 30, ["b"])]),
+    ("P5 executions", [ExecutionCount(106, 100)]),
+    ("origin", [replace(SUBMISSION, start=300, end=301), FINAL_READ]),
+    ("listing", [*COMMITTED_JOB, Listing("j", 20, 21, [])]),
+    ("listing", [*COMMITTED_JOB, Listing("j", 20, 21, ["job", "job"])]),
+    ("listing", [*COMMITTED_JOB, Listing("other", 20, 21, ["job"])]),
+    ("format", [replace(BLOCKED, status=500, error_code="internal")]),
+    ("format", [SAVE, replace(FINAL_READ, format_error="no id")]),
+    ("health", [HealthCheck(1, "node", "exited")]),
+]
+
+
+def get_violated_checks(entries: list[Entry]) -> list[str]:
+    return [verdict.name for verdict in run_checks(Checker(entries)) if verdict.violations]
+
+
+def decode_job(status: int = 200, job_id: str = "job", **outcome_changes: str | int) -> Call:
+    outcome: JSONObject = {
+        "kind": "result", "exit_code": 0, "output": base64.b64encode(b"42").decode(), "output_size": 2,
+        "output_sha256": compute_sha256(b"42"), "execution_id": "run", "cpu_ms": 1, **outcome_changes,
+    }  # fmt: skip
+    spec = {"program": "p", "input_size": 1, "input_sha256": "i"}
+    body = json.dumps({"id": job_id, "state": "committed", "spec": spec, "outcome": outcome})
+    call = Call("get", "job", "a", 0)
+    decode_response(call, Response(status, {}, body.encode()))
+    return call
+
+
+class CheckerTest(unittest.TestCase):
+    def test_valid_histories_pass(self) -> None:
+        for name, entries in VALID_HISTORIES.items():
+            with self.subTest(name):
+                self.assertEqual(get_violated_checks(entries), [])
+
+    def test_each_invalid_history_fails_only_its_check(self) -> None:
+        for index, (name, entries) in enumerate(INVALID_HISTORIES):
+            with self.subTest(name, index=index):
+                self.assertEqual(get_violated_checks(entries), [name])
+
+    def test_every_check_has_an_invalid_history(self) -> None:
+        self.assertEqual({name for name, _ in INVALID_HISTORIES}, set(CHECKS))
+
+    def test_outcome_digest_covers_unchecked_fields(self) -> None:
+        self.assertEqual(decode_job().outcome_sha256, decode_job().outcome_sha256)
+        self.assertNotEqual(decode_job().outcome_sha256, decode_job(stderr="text").outcome_sha256)
+
+    def test_inconsistent_responses_are_format_errors(self) -> None:
+        self.assertEqual(decode_job().format_error, "")
+        for call in (decode_job(output="AAA="), decode_job(job_id="other"), decode_job(202), decode_job(503)):
+            self.assertNotEqual(call.format_error, "")
