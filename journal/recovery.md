@@ -15,6 +15,10 @@ The first version of policy changes was written with the protocol and had never 
 
 The severe step then kept every surviving record in 1,000 simulated seeds (groups of 3 to 7; at least half of the devices destroyed, and about half of the others restarted).
 
+## Finding the missing devices
+
+The first survey was an ordinary round. With most devices dead, most relays are too, so live members looked missing and `--abandon-missing` would have named them: 83 of 500 seeds with up to 200 devices gave a wrong list. With four direct requests to each silent member, none did.
+
 ## Revoking a device that has left the view
 
 | Option | Drawback |
