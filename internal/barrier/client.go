@@ -68,12 +68,22 @@ func (c *Client) Request(mark model.Mark, done func(model.Epoch)) *Ticket {
 	c.tickets = append(c.tickets, ticket)
 	delay := time.Duration(0)
 	if !c.tree.IsFlat() {
-		delay = max(0, c.lastSentAt+c.env.Tuning.BarrierInterval/4-c.env.Now())
+		delay = max(0, c.lastSentAt+max(c.env.Tuning.BarrierInterval/4, c.latency.GetMean()/12)-c.env.Now())
 	}
 	if !c.sendTimer.IsRunning() {
 		c.env.StartTimer(&c.sendTimer, delay, func() { c.sendRequest() })
 	}
 	return ticket
+}
+
+// GetOldestWait returns how long the oldest pending request has waited, or 0.
+func (c *Client) GetOldestWait() time.Duration {
+	for _, ticket := range c.tickets {
+		if ticket.done != nil && ticket.sequence != 0 {
+			return c.env.Now() - ticket.sentAt
+		}
+	}
+	return 0
 }
 
 // ObserveRound learns from a round which member serves barrier requests.
@@ -154,7 +164,7 @@ func (c *Client) handleTimeout() {
 	if request == nil || c.tree.IsFlat() || !c.env.HasMajority() {
 		return
 	}
-	if c.timeoutCount > 2 || c.env.Now()-c.runnerHeardAt > c.latency.GetTimeout()*2/3 {
+	if c.timeoutCount > 3 || c.env.Now()-c.runnerHeardAt > c.latency.GetTimeout()*2/3 {
 		c.env.Send(&c.env.View.GetMemberByRank((c.timeoutCount-1)%fallbackRunnerCount).Peer, request)
 	}
 }

@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	// maxActiveRounds bounds the pipeline. When it is full, a new round replaces the oldest after a timeout.
-	maxActiveRounds = 8
+	// maxActiveRounds bounds the pipeline. When it is full, a new round replaces the oldest.
+	maxActiveRounds = 12
+	// maxRoundInterval bounds the pause between rounds while none succeeds.
+	maxRoundInterval = 2 * time.Second
 	// maxWaitingRequests bounds the runner's queue. Clients retransmit what it drops.
 	maxWaitingRequests = 16384
 	// requestLifetime is how long the runner serves a request that is not retransmitted.
-	requestLifetime = 3 * time.Second
+	requestLifetime = 5 * time.Second
 )
 
 type request struct {
@@ -86,16 +88,23 @@ func (r *Runner) OnViewInstalled() {
 
 // ScheduleRound starts a round as soon as the pacing allows, if a request needs one.
 func (r *Runner) ScheduleRound() {
-	if r.startTimer.IsRunning() || len(r.requests) == 0 {
+	if len(r.requests) == 0 {
 		return
 	}
-	interval := r.env.Tuning.BarrierInterval
-	if len(r.batches) == maxActiveRounds {
-		interval = r.tree.Latency.GetTimeout()
-	} else if r.tree.IsFlat() {
-		interval = r.tree.Latency.GetMean() / 4
+	r.env.StartTimer(&r.startTimer, max(0, r.lastStartedAt+r.getRoundInterval()-r.env.Now()), r.startRound)
+}
+
+// getRoundInterval grows with the latency of rounds and with the age of the oldest unfinished
+// one. A round costs the whole mesh, so a fixed rate would keep an overloaded mesh overloaded.
+func (r *Runner) getRoundInterval() time.Duration {
+	interval := r.tree.Latency.GetMean() / 3
+	if !r.tree.IsFlat() {
+		interval = max(interval, r.env.Tuning.BarrierInterval)
 	}
-	r.env.StartTimer(&r.startTimer, max(0, r.lastStartedAt+interval-r.env.Now()), r.startRound)
+	if len(r.batches) > 0 {
+		interval = max(interval, (r.lastStartedAt-r.batches[0].round.StartedAt)/2)
+	}
+	return min(interval, maxRoundInterval)
 }
 
 // MakeBatch returns the batch of all waiting requests, for a round that starts now.
@@ -112,13 +121,21 @@ func (r *Runner) startRound() {
 		return
 	}
 	if len(r.batches) == maxActiveRounds {
-		r.batches[0].round.Stop()
-		r.batches = r.batches[1:]
+		r.stopOldestRound()
 	}
 	batch := r.MakeBatch()
 	r.batches, r.lastStartedAt = append(r.batches, batch), r.env.Now()
 	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.IsLeader, Marks: batch.Marks}
 	batch.round = r.tree.StartRound(call, func(round *tree.Round) { r.CheckBatch(batch, round) })
+	// Only the oldest round retransmits: it is the closest to a majority.
+	batch.round.IsMuted = len(r.batches) > 1
+}
+
+func (r *Runner) stopOldestRound() {
+	r.batches[0].round.Stop()
+	if r.batches = r.batches[1:]; len(r.batches) > 0 {
+		r.batches[0].round.IsMuted = false
+	}
 }
 
 // CheckBatch answers the batch's requests if round, which carries the batch's marks, has succeeded (B1).
@@ -132,8 +149,7 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 	}
 	r.confirmedMarks = r.confirmedMarks.Union(batch.Marks)
 	for len(r.batches) > 0 && r.batches[0].lastNumber <= batch.lastNumber {
-		r.batches[0].round.Stop()
-		r.batches = r.batches[1:]
+		r.stopOldestRound()
 	}
 	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency
 	answered := make(map[model.DeviceID]bool)
@@ -149,6 +165,7 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 			r.repeats = append(r.repeats, func() { r.env.Send(served.from, result) })
 		}
 	}
+	r.ScheduleRound()
 	if len(r.repeats) > 0 {
 		r.env.HastenTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
 	}

@@ -5,7 +5,9 @@ import "time"
 const (
 	initialTimeout = 200 * time.Millisecond
 	minTimeoutGap  = 10 * time.Millisecond
-	maxTimeout     = 2 * time.Second
+	maxTimeout     = 12 * time.Second
+	// maxBackoff keeps retransmissions from sustaining an overload, and bounds the delay after a heal.
+	maxBackoff = 2500 * time.Millisecond
 )
 
 // Estimator derives a retransmission timeout from the smoothed mean and deviation of response times.
@@ -19,6 +21,10 @@ func (e *Estimator) AddSample(sample time.Duration) {
 	if e.mean == 0 {
 		e.mean, e.deviation, e.minimum = sample, sample/4, sample
 		return
+	}
+	if sample < e.mean/8 && e.mean > initialTimeout {
+		// A deep queue has drained. Smoothing would keep the timeout long for dozens of samples.
+		e.mean, e.deviation = e.mean/2, e.deviation/2
 	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8
 	e.mean += (sample - e.mean) / 8
@@ -43,5 +49,5 @@ func (e *Estimator) GetTimeout() time.Duration {
 // The first retry keeps the timeout, because one loss says nothing about congestion.
 func (e *Estimator) GetBackoff(retryCount int) time.Duration {
 	timeout := e.GetTimeout()
-	return max(timeout, min(time.Second, timeout<<min(max(retryCount-1, 0), 7)))
+	return max(timeout, min(maxBackoff, timeout<<min(max(retryCount-1, 0), 8)))
 }

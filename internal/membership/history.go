@@ -163,7 +163,7 @@ func (h *history) fetchViews() {
 	}
 	timeout := h.env.RoundTrip.GetBackoff(h.fetchCount)
 	if h.env.View == nil || h.sourceEpoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
-		timeout = max(timeout, snapshotTimeout)
+		timeout = max(timeout, snapshotTimeout<<h.fetchCount)
 	}
 	h.fetchCount++
 	h.env.Send(h.source, &wire.ViewRequest{})

@@ -1,7 +1,7 @@
 package membership
 
 import (
-	"math/bits"
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
@@ -13,8 +13,8 @@ import (
 const (
 	// quorumHeartbeats is how many heartbeat intervals evidence of a quorum stays valid; it outlasts a change of leader.
 	quorumHeartbeats = 6
-	// maxFailedHeartbeats is the number of rounds without a quorum after which a leader steps down.
-	maxFailedHeartbeats = 2
+	// maxFailedHeartbeats is the number of intervals without a quorum after which a leader steps down.
+	maxFailedHeartbeats = 4
 	// founderSearchHeartbeats is how long a restarted lone founder looks for a newer view before it goes on alone.
 	founderSearchHeartbeats = 3
 )
@@ -29,11 +29,11 @@ type leader struct {
 	*Membership
 	isLeading   bool
 	knownLeader *model.Member // another member whose rounds were seen last
-	// isBackingOff means that the election timer has the long delay that follows a failure to reach a quorum.
-	isBackingOff bool
-	timer        machine.Timer
+	timer       machine.Timer
 
-	round       *tree.Round
+	round *tree.Round
+	// quorumTime is how long the heartbeat round took to reach a quorum, or 0.
+	quorumTime  time.Duration
 	hasQuorum   bool
 	failedCount int
 	// silence holds, for each member that missed the latest round, how long it has
@@ -54,8 +54,8 @@ func (l *leader) noteQuorum() {
 	l.joiner.postponePoll()
 }
 
-// startElectionTimer staggers members by the logarithm of their rank, so that a
-// leader is found quickly even if most ranks are dead.
+// startElectionTimer staggers members by rank. Progress needs half of them alive, so an
+// early rank is, and a mesh that is merely slow gains only a few candidates a second.
 func (l *leader) startElectionTimer(base time.Duration) {
 	if l.env.SelfIndex < 0 {
 		l.timer.Stop()
@@ -63,17 +63,15 @@ func (l *leader) startElectionTimer(base time.Duration) {
 	}
 	step := l.env.Tuning.HeartbeatInterval * 3 / 10
 	rank := l.env.View.GetRank(l.env.SelfIndex)
-	l.isBackingOff = false
-	l.env.StartTimer(&l.timer, base+time.Duration(bits.Len(uint(rank)))*step+l.env.DrawDuration(step/2), l.startLeading)
+	l.env.StartTimer(&l.timer, base+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.startLeading)
 }
 
 func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.HeartbeatInterval * 7 / 4 }
 
-// backOff spreads the attempts of a side without a quorum to a few a second in all.
+// backOff leaves a side without a quorum with about one candidate at a time.
 func (l *leader) backOff() {
 	interval := l.env.Tuning.HeartbeatInterval
-	l.isBackingOff = true
-	l.env.StartTimer(&l.timer, interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members))/2), l.startLeading)
+	l.env.StartTimer(&l.timer, 2*interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members))/2), l.startLeading)
 }
 
 func (l *leader) observeRound(origin int, call *wire.Call) {
@@ -91,12 +89,10 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 		}
 		l.stopLeading()
 	}
-	switch {
-	case call.HasQuorum:
+	if call.HasQuorum {
 		l.knownLeader = env.View.Members[origin]
 		l.startElectionTimer(l.getLeaderTimeout())
-	case !l.isBackingOff:
-		// A candidate that can send but not receive must not silence the others for good.
+	} else {
 		l.backOff()
 	}
 }
@@ -133,7 +129,7 @@ func (l *leader) onViewInstalled(transition Transition) {
 }
 
 func (l *leader) startLeading() {
-	l.isLeading, l.knownLeader, l.failedCount, l.isBackingOff, l.lastViewAt = true, nil, 0, false, l.env.Now()
+	l.isLeading, l.knownLeader, l.failedCount, l.lastViewAt = true, nil, 0, l.env.Now()
 	l.silence, l.joins = make(map[model.DeviceID]time.Duration), make(map[model.DeviceID]pendingJoin)
 	if !l.env.IsMember {
 		l.joiner.schedulePoll(0)
@@ -162,12 +158,14 @@ func (l *leader) isPresentQuorum(round *tree.Round) bool {
 
 func (l *leader) startHeartbeat() {
 	l.endProposal()
+	l.quorumTime = 0
 	l.env.StartTimer(&l.timer, l.env.Tuning.HeartbeatInterval, l.endHeartbeat)
 	l.startRound(wire.Call{Kind: wire.CallHeartbeat}, func(round *tree.Round) {
 		if !l.isPresentQuorum(round) {
 			return
 		}
 		l.noteQuorum()
+		l.quorumTime = cmp.Or(l.quorumTime, l.env.Now()-round.StartedAt)
 		l.checkAmendment(round)
 		if !l.hasQuorum {
 			// Start the next round at once, to tell the other members.
@@ -229,9 +227,11 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 	}
 }
 
-// recordSilence charges the duration of a round that reached a quorum to the members that missed it.
+// recordSilence charges the duration of a round that reached a quorum to the members that
+// missed it. A round whose quorum came late counts for less, since they may only be slow.
 func (l *leader) recordSilence(round *tree.Round) {
-	duration := min(l.env.Now()-round.StartedAt, l.env.Tuning.HeartbeatInterval)
+	duration := l.env.Now() - round.StartedAt
+	duration = min(duration, l.env.Tuning.HeartbeatInterval, 3*(duration-l.quorumTime))
 	silence := make(map[model.DeviceID]time.Duration)
 	for index, member := range l.env.View.Members {
 		if round.GetMemberVotes(index).Present == 0 {

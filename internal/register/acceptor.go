@@ -72,7 +72,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	default:
 		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
-		r.extendLease(e, r.env.Tuning.LeaseDuration)
+		r.extendLease(e, r.getLeaseDuration())
 		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard)}
 		if !prepare.IsRenewal {
 			promise.Record = e.record
@@ -114,9 +114,9 @@ func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
 	e.raisePromise(ballot)
 	if e.record.IsDone() {
 		// Only the confirmation is left, so another holder may finish it sooner.
-		r.extendLease(e, r.env.Tuning.LeaseDuration/2)
+		r.extendLease(e, r.getLeaseDuration()/2)
 	} else {
-		r.extendLease(e, r.env.Tuning.LeaseDuration)
+		r.extendLease(e, r.getLeaseDuration())
 	}
 	reply := &wire.Accepted{
 		Key: key, Tag: ballot.GetTag(), IsDone: record.IsDone(), IsVoter: r.coverage.IsVoter(key.GetShard()),

@@ -16,9 +16,11 @@ const (
 	maxWaiters = 16
 	// maxFetches bounds the Accepts of one job that wait for their blobs.
 	maxFetches = 4
-	// recoveryStagger separates the holders of a record when its lease lapses. It exceeds a round trip,
-	// so that each holder sees its predecessor's Prepare.
-	recoveryStagger = 100 * time.Millisecond
+	// maxLeaseDuration leaves time for two takeovers within the 60 s of P4.
+	maxLeaseDuration = 20 * time.Second
+	// minRecoveryStagger separates the holders of a record when its lease lapses. The stagger
+	// exceeds a round trip, so that each holder sees its predecessor's Prepare.
+	minRecoveryStagger = 100 * time.Millisecond
 )
 
 // entry is the acceptor state of one uncommitted job.
@@ -98,6 +100,12 @@ func (r *Register) storeRecord(e *entry, record *model.Record) {
 	r.ledger.PutPending(e.key, record)
 }
 
+// getLeaseDuration stretches leases while round trips are long. Otherwise an overloaded
+// mesh would add renewals and takeovers to its load, and run jobs twice.
+func (r *Register) getLeaseDuration() time.Duration {
+	return max(r.env.Tuning.LeaseDuration, min(maxLeaseDuration, 16*r.env.RoundTrip.GetMean()))
+}
+
 // extendLease restarts the lease, and with it the wait after which this holder drives the job itself.
 func (r *Register) extendLease(e *entry, duration time.Duration) {
 	e.leaseUntil, e.lapseCount = r.env.Now()+duration, 0
@@ -114,7 +122,8 @@ func (r *Register) scheduleLapse(e *entry, delay time.Duration) {
 				rank = position
 			}
 		}
-		delay += time.Duration(rank)*recoveryStagger + r.env.DrawDuration(recoveryStagger/4)
+		stagger := max(minRecoveryStagger, min(time.Second, r.env.RoundTrip.GetMean()*3/2))
+		delay += time.Duration(rank)*stagger + r.env.DrawDuration(stagger/4)
 	}
 	r.env.StartTimer(&e.timer, delay, func() { r.handleLapse(e) })
 }
@@ -129,7 +138,7 @@ func (r *Register) handleLapse(e *entry) {
 		return
 	}
 	e.lapseCount++
-	r.scheduleLapse(e, r.env.Tuning.LeaseDuration*time.Duration(min(e.lapseCount, 4))/2)
+	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)
 	r.listener.OnLeaseLapsed(e.key, e.record)
 }
 
@@ -192,7 +201,7 @@ func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 		e.raisePromise(record.Ballot)
 		r.storeRecord(e, record)
 		// The proposer may be alive, but a copied record gives it no lease here.
-		r.scheduleLapse(e, r.env.Tuning.LeaseDuration)
+		r.scheduleLapse(e, r.getLeaseDuration())
 	}
 }
 

@@ -172,7 +172,7 @@ func (p *Proposal) handlePrepareTimeout() {
 func (p *Proposal) renewLease() {
 	p.preparedAt, p.promised = p.env.Now(), 0
 	p.env.SendToGroup(p.group, p.group.GetFullMask(), &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRenewal: true})
-	p.env.StartTimer(&p.timer, p.env.Tuning.LeaseDuration/3, p.renewLease)
+	p.env.StartTimer(&p.timer, p.register.getLeaseDuration()/3, p.renewLease)
 }
 
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
@@ -196,7 +196,7 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	if !p.group.IsMajority(p.promised) {
 		return
 	}
-	p.leaseUntil = p.preparedAt + env.Tuning.LeaseDuration
+	p.leaseUntil = p.preparedAt + p.register.getLeaseDuration()
 	if p.job == nil {
 		p.chooseValue()
 	}
@@ -205,8 +205,8 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 // chooseValue implements J2.
 func (p *Proposal) chooseValue() {
 	// Promises to a retransmission are younger than preparedAt, and a renewal follows soon.
-	p.leaseUntil = max(p.leaseUntil, p.env.Now()+p.env.Tuning.LeaseDuration/2)
-	p.env.StartTimer(&p.timer, p.env.Tuning.LeaseDuration/3, p.renewLease)
+	p.leaseUntil = max(p.leaseUntil, p.env.Now()+p.register.getLeaseDuration()/2)
+	p.env.StartTimer(&p.timer, p.register.getLeaseDuration()/3, p.renewLease)
 	p.job = p.submitted
 	if p.highest != nil && !mutation.IsRemoved(mutation.ContinuesFromHighest) {
 		p.job = &p.highest.Job
@@ -229,7 +229,7 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 			p.blocked |= bit
 		}
 		if p.job == nil && !p.group.IsMajority(p.group.GetFullMask()&^p.blocked) {
-			p.giveUp(p.env.Tuning.LeaseDuration, refusal.AwaitedDevices)
+			p.giveUp(p.register.getLeaseDuration(), refusal.AwaitedDevices)
 		}
 		return
 	case wire.RefusedLeased:

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"time"
+
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
@@ -23,6 +25,7 @@ type Read struct {
 // readAttempt is the state of one query of the group.
 type readAttempt struct {
 	id                       uint64
+	sentAt                   time.Duration
 	group                    *placement.Group
 	replied, voters, blocked model.GroupMask
 	hasRecord, hasDone       bool
@@ -55,7 +58,7 @@ func (d *Read) isOutdated() bool {
 func (d *Read) restart() {
 	env := d.register.env
 	d.ticket.Cancel()
-	d.readAttempt = readAttempt{id: env.AllocateID(), group: env.View.GetGroup(d.key.GetShard())}
+	d.readAttempt = readAttempt{id: env.AllocateID(), sentAt: env.Now(), group: env.View.GetGroup(d.key.GetShard())}
 	d.sendRequests()
 }
 
@@ -77,6 +80,9 @@ func (d *Read) handleReply(from *model.Peer, reply *wire.ReadReply) {
 		return
 	}
 	bit := model.GroupMask(1) << position
+	if env := d.register.env; d.replied&bit == 0 && !d.group.IsMajority(d.replied) && from.Device != env.Self.Device {
+		env.RoundTrip.AddSample(env.Now() - d.sentAt)
+	}
 	d.replied |= bit
 	if reply.IsVoter || mutation.IsRemoved(mutation.ReadNeedsVoters) {
 		d.voters |= bit

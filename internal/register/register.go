@@ -4,6 +4,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
@@ -77,6 +78,12 @@ func (r *Register) Start(coverage Coverage, listener Listener) {
 
 // GetPendingCount returns the number of uncommitted records on this device.
 func (r *Register) GetPendingCount() int { return r.pendingCount }
+
+// GetReadCount returns the number of reads in progress.
+func (r *Register) GetReadCount() int { return len(r.reads) }
+
+// GetBarrierDelay returns how long the oldest barrier request of this device has waited.
+func (r *Register) GetBarrierDelay() time.Duration { return r.barrier.GetOldestWait() }
 
 // GetCommitted returns this device's committed record of key, or nil.
 func (r *Register) GetCommitted(key model.JobKey) *model.Record {

@@ -76,7 +76,7 @@ func (w *write) sendAccepts() {
 		accept.Uploaders = 1 << position
 	}
 	w.env.SendToGroup(w.group, missing&^w.refused, accept)
-	w.env.StartTimer(&w.retryTimer, w.getLatency().GetBackoff(w.sendCount), func() {
+	w.env.StartTimer(&w.retryTimer, max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean()), func() {
 		w.sendAccepts()
 		w.checkProgress()
 	})

@@ -5,6 +5,7 @@ import (
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/register"
 )
 
 const (
@@ -12,11 +13,17 @@ const (
 	// room for a wrong estimate and a takeover within the 60 s of P4.
 	maxAdmittedWait = 15 * time.Second
 
-	initialAdmissionLimit = 1024
-	minAdmissionLimit     = 2
-	maxAdmissionLimit     = 4096
+	maxAdmissionLimit = 4096
 	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
 	congestionDelay = 250 * time.Millisecond
+	// barrierCongestionDelay is the same for a barrier. It exceeds the time to replace a dead runner.
+	barrierCongestionDelay = 1500 * time.Millisecond
+	// congestionMemory is how long after the last sign of congestion the limit is lifted.
+	congestionMemory = 10 * time.Second
+	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
+	firstCutSlack = 4
+	// maxMinorityReads bounds the lookups of committed records by a device that sees no majority, perhaps because of overload.
+	maxMinorityReads = 4
 )
 
 // admission limits the jobs that this device has admitted and not yet saved. The
@@ -24,21 +31,46 @@ const (
 // so an overloaded mesh refuses work before it spends any quorum traffic on it.
 type admission struct {
 	env          *machine.Env
+	register     *register.Register
 	unsavedCount int
 	unsavedSize  int64 // of their large inputs
 	limit        int
-	nextCutAt    time.Duration
+	lastCutAt    time.Duration
 }
 
-func (a *admission) hasCapacity() bool { return a.unsavedCount < a.limit }
+// checkCongestion reports whether quorum round trips or barriers show standing
+// queues. If so, it lowers the limit, at most once per round trip.
+func (a *admission) checkCongestion() bool {
+	roundTrip, now := &a.env.RoundTrip, a.env.Now()
+	if roundTrip.GetMean() <= 2*roundTrip.GetMinimum()+congestionDelay && a.register.GetBarrierDelay() <= 4*roundTrip.GetMinimum()+barrierCongestionDelay {
+		if now-a.lastCutAt > congestionMemory {
+			a.limit = maxAdmissionLimit
+		}
+		return false
+	}
+	if now-a.lastCutAt >= min(max(roundTrip.GetMean(), congestionDelay), time.Second) {
+		a.limit, a.lastCutAt = max(1, min(a.limit, a.unsavedCount+firstCutSlack)*3/4), now
+	}
+	return true
+}
+
+// hasCapacity checks for congestion too, because in a severe overload no job finishes.
+func (a *admission) hasCapacity() bool {
+	a.checkCongestion()
+	return a.unsavedCount < a.limit
+}
+
+// canRead reports whether another read may start. Reads cost nearly as much as jobs.
+func (a *admission) canRead() bool {
+	if !a.env.HasMajority() {
+		return a.register.GetReadCount() < maxMinorityReads
+	}
+	return !a.checkCongestion() || a.register.GetReadCount() < a.limit
+}
 
 func (a *admission) finishJob() {
-	roundTrip, now := &a.env.RoundTrip, a.env.Now()
-	switch {
-	case roundTrip.GetMean() <= 2*roundTrip.GetMinimum()+congestionDelay:
+	if !a.checkCongestion() {
 		a.limit = min(maxAdmissionLimit, a.limit+1)
-	case now >= a.nextCutAt:
-		a.limit, a.nextCutAt = max(minAdmissionLimit, min(a.limit, a.unsavedCount)*3/4), now+roundTrip.GetMean()
 	}
 	a.unsavedCount--
 }

@@ -69,15 +69,7 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 		c.needsRead = true
 		q.startRead()
 	}
-	q.env.StartTimer(&c.timer, remaining, func() {
-		cause := model.CauseTimeout
-		if !q.env.IsMember {
-			cause = model.CauseNotMember
-		} else if !q.env.HasMajority() {
-			cause = model.CauseNoMajority
-		}
-		q.answer(c, model.Answer{Cause: cause})
-	})
+	q.env.StartTimer(&c.timer, remaining, func() { q.answer(c, model.Answer{Cause: q.getUnavailableCause()}) })
 }
 
 func (q *inquiry) answer(c *client, answer model.Answer) {

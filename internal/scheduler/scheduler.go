@@ -49,7 +49,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
 		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		workers:   workerTable{env: env},
-		admission: admission{env: env, limit: initialAdmissionLimit},
+		admission: admission{env: env, register: jobs, limit: maxAdmissionLimit},
 		uploads:   uploadQueue{env: env, byteTime: byteTransferTime},
 	}
 }
@@ -65,7 +65,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.Program.Size+job.Spec.Input.Size)*time.Second/minUploadRate
 	switch {
 	case !s.env.HasMajority():
-		s.addClient(key, c, 0, minorityTimeout)
+		s.lookUpWithoutMajority(key, c)
 	case s.tasks[key] != nil:
 		s.addClient(key, c, wait, timeout)
 	case !s.env.Host.HasDiskSpace():
@@ -99,11 +99,33 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 	key, c := model.HashJobID(id), &client{done: done}
 	switch {
 	case s.answerLocally(key, c):
-	case s.env.HasMajority():
-		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
+	case !s.env.HasMajority():
+		s.lookUpWithoutMajority(key, c)
+	case s.inquiries[key] == nil && !s.admission.canRead():
+		s.refuseClient(c, model.CauseOverloaded)
 	default:
-		s.addClient(key, c, 0, minorityTimeout)
+		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
 	}
+}
+
+// lookUpWithoutMajority briefly looks for a committed record, which is the only answer that needs no majority.
+func (s *Scheduler) lookUpWithoutMajority(key model.JobKey, c *client) {
+	if s.admission.canRead() {
+		s.addClient(key, c, 0, minorityTimeout)
+	} else {
+		s.refuseClient(c, s.getUnavailableCause())
+	}
+}
+
+// getUnavailableCause returns the most likely reason why nothing can be proven.
+func (s *Scheduler) getUnavailableCause() model.Cause {
+	switch {
+	case !s.env.IsMember:
+		return model.CauseNotMember
+	case !s.env.HasMajority():
+		return model.CauseNoMajority
+	}
+	return model.CauseTimeout
 }
 
 // answerLocally answers a client for which no other device has to be asked, and reports whether it did.
@@ -152,7 +174,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 
 // OnLeaseLapsed takes over a job whose record this device holds.
 func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
-	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || !s.env.HasMajority() {
+	if s.tasks[key] != nil || s.recoveryCount >= min(maxRecoveryTasks, s.admission.limit) || !s.env.HasMajority() {
 		return
 	}
 	t := s.addTask(key, &record.Job)

@@ -40,6 +40,8 @@ type Round struct {
 	Findings wire.Findings
 	// StartedAt is the time of the first transmission.
 	StartedAt time.Duration
+	// IsMuted suspends retransmission. Replies still count.
+	IsMuted bool
 
 	tree        *Tree
 	request     wire.RoundRequest
@@ -93,6 +95,10 @@ func (r *Round) GetMemberVotes(index int) wire.Votes {
 
 func (r *Round) transmit() {
 	t := r.tree
+	if r.IsMuted {
+		t.env.StartTimer(&r.timer, t.Latency.GetTimeout()/2, r.transmit)
+		return
+	}
 	subtreeCount := len(r.votes)
 	pollCount := subtreeCount
 	if r.attempt == 0 && r.request.Call.Kind == wire.CallBarrier {
