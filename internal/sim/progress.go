@@ -147,17 +147,29 @@ func (s *simulation) verifyService() string {
 	}
 	endTime := s.now + time.Duration(len(jobs))*verificationInterval + history.CommitTimeout
 	isResolved := make(map[*trackedJob]bool, len(jobs))
+	resolve := func(job *trackedJob, payload *model.Job) {
+		isResolved[job] = false
+		s.resolveJob(job, payload, &endTime, func() { isResolved[job] = true })
+	}
 	for index, job := range jobs {
 		var payload *model.Job
 		if index >= readCount {
 			payload = s.createPayload(job, sharedProgram, 16)
 		}
-		s.schedule(time.Duration(index)*verificationInterval, func() { s.resolveJob(job, payload, &endTime, func() { isResolved[job] = true }) })
+		s.schedule(time.Duration(index)*verificationInterval, func() { resolve(job, payload) })
 	}
-	unresolved, unreplicated := slices.Clone(jobs), slices.Clone(jobs)
+	unreplicated := slices.Clone(jobs)
 	isExcused := s.makeExcuseCache()
 	findStall := func() string {
-		unresolved = slices.DeleteFunc(unresolved, func(job *trackedJob) bool { return isResolved[job] })
+		var unresolved []*trackedJob
+		for _, job := range jobs {
+			if isResolved[job] && job.isSaved && !job.isCommitted {
+				resolve(job, nil) // An earlier submission has taken effect after "not found".
+			}
+			if !isResolved[job] {
+				unresolved = append(unresolved, job)
+			}
+		}
 		if stall := findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
 			return stall
 		}
