@@ -121,7 +121,8 @@ func (f *rangeFlags) Validate() error {
 
 type searchCommand struct {
 	rangeFlags
-	MaxFailures int `default:"10" help:"Stop after this many failures."`
+	MaxFailures int           `default:"10" help:"Stop after this many failures."`
+	TimeLimit   time.Duration `help:"Start no further seed after this much wall time."`
 }
 
 func (c *searchCommand) Run() error {
@@ -144,7 +145,7 @@ func (c *searchCommand) Run() error {
 		case result.StalledShardCount > 0:
 			blockedCount++
 		}
-		return failureCount < int64(c.MaxFailures)
+		return failureCount < int64(c.MaxFailures) && (c.TimeLimit == 0 || time.Since(startTime) < c.TimeLimit)
 	})
 	if err != nil {
 		return err
