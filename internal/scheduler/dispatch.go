@@ -68,6 +68,7 @@ func (t *task) pollWorker() {
 }
 
 func (t *task) replaceWorker() {
+	t.timer.Stop() // The task may now wait for an upload slot, with no worker to poll.
 	t.excluded, t.remote = append(t.excluded, t.remote.worker.Device), nil
 	if t.isRecovery || t.isSaved || t.isAwaited() {
 		t.place()
