@@ -1,0 +1,33 @@
+# Overload of the quorum traffic
+
+## How I knew
+
+`ceres chaos discovery-storm --nodes 1000` ran on a machine whose cores were mostly taken by other work. It never finished. Five minutes in, the view had been stuck at epoch 34, and nodes that had committed a dozen jobs had sent 80,000 messages each. The simulator's `retry-storm` passed, because it overloads the workers and not the messages.
+
+I added the scenario `saturation`: 200 devices share one queue, 8 s deep, that carries about 400 jobs/s. The load goes through 0.5, 1, 5, 5, 0.5 and 0.5 times that. The mesh collapsed and stayed collapsed after the load had gone, which breaks P4.
+
+## Steps
+
+Goodput in jobs/s per phase, seed 1, phases of 10 s (15 s in the last row).
+
+| Version | 0.5× | 1× | 5× | 5× | 0.5× | 0.5× | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before (`559ce1f`) | 198 | 62 | 0 | 0 | 0 | 0 | no progress after 60 s |
+| rounds and elections back off | 198 | 328 | 19 | 0 | 0 | 0 | no progress after 60 s |
+| timeouts, leases and admission follow the delay | 198 | 217 | 189 | 306 | 235 | 197 | recovers |
+| leases of 16 round trips in place of 6 (`87d30f8`) | 200 | 374 | 200 | 416 | 209 | 205 | recovers; 1.000 executions per job |
+
+My first guess was the mesh-wide traffic, and it was only half of the cause:
+
+- Up to nine runners each had eight rounds in flight, and each round retransmitted to the whole view. Now only the oldest round retransmits, and the interval grows with its age.
+- Candidates for leader were staggered by the *logarithm* of their rank, so one late heartbeat made half of the mesh start a round within 150 ms. Progress needs half of the members alive, so an early rank always is, and a linear stagger loses nothing.
+
+After that, 85% of the messages were `Prepare`, `Promise`, `Accept` and `Accepted`:
+
+- Timeouts were capped below the real round trip, so every request was sent several times. The cap is now 12 s, with a fast decay once the queue drains.
+- Every waiting job renewed its lease each second, and leases still lapsed, which started takeovers and second executions (1.3 to 1.45 per job with real processes on three cores).
+- Admission looked for congestion only when a job finished, and none did. It now looks at each submission, watches the barrier too, and also limits reads and takeovers. A device without a majority had answered every submission with an unlimited read.
+
+## What remains
+
+The first seconds of a fivefold step run at half of the capacity: the signal is a round trip, so each device admits a few jobs before it knows. Afterwards the limit needs a few seconds to open again.
