@@ -54,11 +54,11 @@ func startFieldMesh(b *testing.B, nodeCount int) *fieldMesh {
 	return &fieldMesh{cluster, submitter, submitter.GetEndpoint().Client}
 }
 
-func (m *fieldMesh) countBytesSent(b *testing.B) float64 {
+func (m *fieldMesh) countBlobBytesSent(b *testing.B) float64 {
 	b.Helper()
 	counters, err := m.submitter.ReadCounters(b.Context())
 	requireNoError(b, err)
-	return counters[harness.CounterBytesSent]
+	return counters[harness.CounterBlobBytesSent]
 }
 
 // startSmallJobs sends small jobs through the submitter. The returned function stops them and reports their p99.
@@ -120,7 +120,7 @@ func BenchmarkLargeJob(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", variant.name, nodeCount), func(b *testing.B) {
 				mesh := startFieldMesh(b, nodeCount)
 				requireNoError(b, mesh.client.SetPaused(b.Context(), variant.isRemote))
-				stopSmallJobs, initialBytes := mesh.startSmallJobs(b), mesh.countBytesSent(b)
+				stopSmallJobs, initialBytes := mesh.startSmallJobs(b), mesh.countBlobBytesSent(b)
 				var savedTimes, commitTimes []time.Duration
 				for b.Loop() {
 					program, input, expectedOutput := variant.makeJob()
@@ -128,7 +128,7 @@ func BenchmarkLargeJob(b *testing.B) {
 					requireNoError(b, err)
 					savedTimes, commitTimes = append(savedTimes, savedTime), append(commitTimes, commitTime)
 				}
-				b.ReportMetric((mesh.countBytesSent(b)-initialBytes)/float64(b.N*largePayloadSize), "uploads/op")
+				b.ReportMetric((mesh.countBlobBytesSent(b)-initialBytes)/float64(b.N*largePayloadSize), "uploads/op")
 				b.ReportMetric(slices.Max(savedTimes).Seconds(), "max-saved-s")
 				b.ReportMetric(slices.Max(commitTimes).Seconds(), "max-commit-s")
 				stopSmallJobs()
@@ -186,7 +186,7 @@ func BenchmarkNewProgram(b *testing.B) {
 	for b.Loop() {
 		mesh := startFieldMesh(b, nodeCount)
 		initial, start := mesh.MeasureUsage(b.Context()), time.Now()
-		initialBytes := mesh.countBytesSent(b)
+		initialBytes := mesh.countBlobBytesSent(b)
 		_, err := mesh.client.UploadProgram(b.Context(), tally.Module)
 		requireNoError(b, err)
 		var clients sync.WaitGroup
@@ -207,7 +207,10 @@ func BenchmarkNewProgram(b *testing.B) {
 		}
 		usage := mesh.MeasureUsage(b.Context()).Subtract(initial)
 		b.ReportMetric(time.Since(start).Seconds(), "all-committed-s")
-		b.ReportMetric((mesh.countBytesSent(b)-initialBytes)/1e6, "submitter-MB")
+		b.ReportMetric((mesh.countBlobBytesSent(b)-initialBytes)/1e6, "program-MB-from-submitter")
+		b.ReportMetric(usage.Counters[harness.CounterBlobBytesReceived]/(nodeCount-1)/1e6, "program-MB/receiver")
+		b.ReportMetric(usage.Counters["messages_sent"]/jobCount, "messages/job")
+		b.ReportMetric(usage.ExecutorCPUTime.Seconds(), "executor-CPU-s")
 		b.ReportMetric(usage.Counters[harness.CounterBytesSent]/nodeCount/1e6, "MB/node")
 		b.ReportMetric(usage.Counters[harness.CounterExecutions]/jobCount, "executions/job")
 	}

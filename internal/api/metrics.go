@@ -84,6 +84,8 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("datagrams_received", "Mesh datagrams received.", status.DatagramsReceived)
 	emitCounter("bytes_sent", "Mesh bytes sent.", status.BytesSent)
 	emitCounter("bytes_received", "Mesh bytes received.", status.BytesReceived)
+	emitCounter("blob_bytes_sent", "Bytes of programs, inputs and outputs sent.", status.BlobBytesSent)
+	emitCounter("blob_bytes_received", "Bytes of programs, inputs and outputs received.", status.BlobBytesReceived)
 	emitCounter("repair_bytes_received", "Bytes of sync, handover and view snapshot messages received.", status.RepairBytesReceived)
 	emitCounter("repaired_bytes", "Bytes of the records that repair has added.", status.RepairedBytes)
 	emitCounter("store_syncs", "Disk syncs of the record store.", status.StoreSyncs)

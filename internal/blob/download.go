@@ -221,6 +221,7 @@ func (e *Exchange) handleStatus(from *model.Peer, message status) {
 }
 
 func (e *Exchange) handleChunk(from *model.Peer, message chunk) {
+	e.receivedBytes.Add(uint64(len(message.data)))
 	d := e.subscriptions[message.id]
 	if d == nil || from.Device != d.subscribedTo.Device || message.stream.size > d.ref.Size {
 		return

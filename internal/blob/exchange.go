@@ -53,14 +53,15 @@ type ExchangeOptions struct {
 // Exchange fetches blobs from peers into a Store and serves that Store to peers.
 // Its methods are safe for concurrent use.
 type Exchange struct {
-	store        *Store
-	link         Link
-	logger       *slog.Logger
-	startTime    time.Time
-	pendingCount atomic.Int32
-	workerSlots  chan struct{}
-	goroutines   sync.WaitGroup
-	wakeup       chan struct{}
+	store                    *Store
+	link                     Link
+	logger                   *slog.Logger
+	startTime                time.Time
+	pendingCount             atomic.Int32
+	sentBytes, receivedBytes atomic.Uint64
+	workerSlots              chan struct{}
+	goroutines               sync.WaitGroup
+	wakeup                   chan struct{}
 
 	mutex    sync.Mutex
 	inbox    inbox
@@ -202,6 +203,11 @@ func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, results ch
 	case !e.postTask(func() { e.addWaiter(ref, sources, waiter{finish: finish, results: results}) }):
 		finish(ErrClosed)
 	}
+}
+
+// GetTraffic returns the bytes of all chunks sent and received, duplicates included.
+func (e *Exchange) GetTraffic() (sentBytes, receivedBytes uint64) {
+	return e.sentBytes.Load(), e.receivedBytes.Load()
 }
 
 // Close fails all fetches with ErrClosed, deletes the temporary files and

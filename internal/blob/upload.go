@@ -326,6 +326,7 @@ func (e *Exchange) sendRun(u *upload, source *stream, first, count int) error {
 	if _, err := source.file.ReadAt(e.readBuffer, int64(offset)); err != nil {
 		return err
 	}
+	e.sentBytes.Add(uint64(size))
 	if len(u.inFlight) == 0 {
 		u.timerStart = e.now
 	}

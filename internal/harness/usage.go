@@ -22,6 +22,8 @@ const (
 	CounterExecutions          = "executions"
 	CounterDatagramsSent       = "datagrams_sent"
 	CounterBytesSent           = "bytes_sent"
+	CounterBlobBytesSent       = "blob_bytes_sent"
+	CounterBlobBytesReceived   = "blob_bytes_received"
 	CounterRepairBytesReceived = "repair_bytes_received"
 	CounterRepairedBytes       = "repaired_bytes"
 )

@@ -82,3 +82,14 @@ func (l *Ledger) deleteRange(start, end []byte) {
 		l.storage.Delete([]byte(key))
 	}
 }
+
+// MeasureProtocolState returns the bytes of all keys and values that do not belong to a record.
+func (l *Ledger) MeasureProtocolState() (size int) {
+	for _, prefix := range []byte{prefixSummary, prefixShardState, prefixCheckpoint, prefixDecision, prefixVote} {
+		l.storage.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+			size += len(key) + len(value)
+			return true
+		})
+	}
+	return size
+}

@@ -27,7 +27,9 @@ type Counters struct {
 	DatagramsReceived   uint64
 	BytesSent           uint64
 	BytesReceived       uint64
-	RepairBytesReceived uint64            // of sync, handover and view snapshot messages
+	RepairBytesReceived uint64 // of sync, handover and view snapshot messages
+	BlobBytesSent       uint64
+	BlobBytesReceived   uint64
 	DatagramDrops       map[string]uint64 // by cause
 }
 
@@ -87,6 +89,7 @@ func (n *Node) GetStatus() Status {
 		DatagramDrops:       traffic.Drops,
 	}
 	status.Exclusion = d.join.getExclusion()
+	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
 	status.HasDiskSpace, status.FreeDiskBytes = freeSize > 0, max(freeSize, 0)

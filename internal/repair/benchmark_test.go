@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"sync"
 	"testing"
 
 	"cepheid.example/ceres/internal/ledger/ledgertest"
@@ -10,9 +9,9 @@ import (
 // fullShardSize is a shard's share of 50 million outcomes.
 const fullShardSize = 12_200
 
-var listFullShardIDs = sync.OnceValue(func() []string { return ledgertest.ListJobIDs(0, fullShardSize) })
-
-func runSyncCases(b *testing.B, measure func(failer, []string, func(int) bool) syncCost) {
+// BenchmarkSync reports the cost of one shard's catch-up; see journal/history-sync.md.
+func BenchmarkSync(b *testing.B) {
+	ids := ledgertest.ListJobIDs(0, fullShardSize)
 	for _, difference := range []struct {
 		name     string
 		isMissed func(age int) bool
@@ -26,10 +25,9 @@ func runSyncCases(b *testing.B, measure func(failer, []string, func(int) bool) s
 		{"all", func(int) bool { return true }},
 	} {
 		b.Run(difference.name, func(b *testing.B) {
-			ids := listFullShardIDs()
 			var cost syncCost
 			for b.Loop() {
-				cost = measure(b, ids, func(index int) bool { return difference.isMissed(fullShardSize - 1 - index) })
+				cost = measureSync(b, ids, func(index int) bool { return difference.isMissed(fullShardSize - 1 - index) })
 			}
 			b.ReportMetric(float64(cost.missedBytes), "missed-B")
 			b.ReportMetric(float64(cost.requestBytes+cost.replyBytes-cost.missedBytes), "overhead-B")
@@ -38,5 +36,3 @@ func runSyncCases(b *testing.B, measure func(failer, []string, func(int) bool) s
 		})
 	}
 }
-
-func BenchmarkSync(b *testing.B) { runSyncCases(b, measureSync) }

@@ -53,8 +53,8 @@ type executor struct {
 	// outputSizes holds the size of each known program's last output.
 	outputSizes map[model.Digest]uint32
 
-	// queues holds this device's own jobs and those of others. They take turns.
-	queues    [2][]*task
+	// queues holds this device's own jobs, those of others, and its own with large inputs. They take turns.
+	queues    [3][]*task
 	nextQueue int
 	running   []*batch // oldest first
 	slotCount int
@@ -129,6 +129,8 @@ func (e *executor) enqueue(t *task) {
 		queue := 0
 		if t.hasOrigin {
 			queue = 1
+		} else if t.getUploadSize(t.job) > 0 {
+			queue = 2
 		}
 		t.slot.state, e.queues[queue] = slotQueued, append(e.queues[queue], t)
 		e.startRuns()
@@ -136,8 +138,8 @@ func (e *executor) enqueue(t *task) {
 }
 
 func (e *executor) startRuns() {
-	for len(e.running) < int(e.env.Self.Workers) && len(e.queues[0])+len(e.queues[1]) > 0 {
-		e.nextQueue ^= 1
+	for len(e.running) < int(e.env.Self.Workers) && len(e.queues[0])+len(e.queues[1])+len(e.queues[2]) > 0 {
+		e.nextQueue = (e.nextQueue + 1) % len(e.queues)
 		if tasks := e.takeBatch(&e.queues[e.nextQueue]); len(tasks) > 0 {
 			e.startBatch(tasks)
 		}

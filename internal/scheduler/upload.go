@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
-	maxUploadBacklog = 30 * time.Second
+	maxUploadBacklog = 20 * time.Second
 	// An upload stops counting as active after uploadTimeoutFactor times its expected time
 	// plus minUploadTimeout, so that one unreachable group does not stall the queue.
 	uploadTimeoutFactor = 2

@@ -1,0 +1,34 @@
+package test
+
+import (
+	"errors"
+	"testing"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/harness"
+)
+
+func TestFullDeviceRefusesJobsUntilItsFormerShardsAreDropped(t *testing.T) {
+	// The history takes about 55 MiB, and jobs are refused above 48.
+	cluster, err := harness.Start(t.Context(), harness.Config{
+		Executable: executable, NodeCount: 1, GroupSize: 1, Workers: 1, NodeArguments: []string{"--disk-budget=64"},
+		History: harness.History{OutcomesPerNode: 190_000, ShardCount: 256},
+	})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, cluster.Close(nil)) }()
+	founder := cluster.ListRunningNodes()[0]
+	submission := client.Submission{ID: "job", Program: loadProgram(t, "checksum"), Input: []byte("input")}
+	if _, err := founder.GetEndpoint().Client.Submit(t.Context(), submission); !errors.Is(err, client.CodeDiskFull) {
+		t.Fatalf("submission to a full device returned %v; expected %s", err, client.CodeDiskFull)
+	}
+	requireNoError(t, cluster.VerifyHistory(t.Context()))
+
+	newcomers, err := cluster.CreateNodes(2)
+	requireNoError(t, err)
+	requireNoError(t, cluster.StartNodes(t.Context(), newcomers))
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	requireNoError(t, founder.WaitForStatus(t.Context(), func(status *client.Status) bool { return status.FreeDiskBytes > 8<<20 }))
+	_, err = founder.GetEndpoint().Client.Submit(t.Context(), submission)
+	requireNoError(t, err)
+	requireNoError(t, cluster.VerifyHistory(t.Context()))
+}
