@@ -43,7 +43,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
     try:
         start = get_time()
         await mesh.create()
-        print(f"{options.nodes} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
+        print(f"{len(recorder.tokens)} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(recorder.generate_load(options.rate))
         await FaultInjector(mesh, options.seed, options.partition_duration).run(options.faults, options.duration)

@@ -18,7 +18,7 @@ CHURN_SHARE_PER_SECOND = 0.1 / 60
 MIN_CHURN_PER_SECOND = 0.2
 PAUSE_DURATION_S = 8
 DEFAULT_FAULTS = ("partition", "one-way", "pause", "kill-leader", "kill-holders", "disks", "kill-all")
-OTHER_FAULTS = ("flap", "kill-majority", "shutdown-all")
+OTHER_FAULTS = ("flap", "kill-majority", "shutdown-all", "turnover", "old-disks")
 
 
 class FaultInjector:
@@ -68,8 +68,14 @@ class FaultInjector:
         await asyncio.to_thread(shutil.copytree, node.data_directory, destination)
         node.send_signal(signal.SIGCONT)
 
-    async def create_backups(self) -> None:
-        self.backups = {node: self.mesh.directory / f"backup-{node.index}" for node in self.choose_nodes(0.02)}
+    async def join_remaining_nodes(self) -> None:
+        nodes = [node for node in self.mesh.nodes if not node.process]
+        async with self.reserve_nodes("join-storm", nodes):
+            await self.mesh.start_nodes(nodes, [node for node in self.mesh.nodes if node.process])
+            await self.mesh.wait_until_ready("after the join storm", nodes)
+
+    async def create_backups(self, share: float = 0.02) -> None:
+        self.backups = {node: self.mesh.directory / f"backup-{node.index}" for node in self.choose_nodes(share)}
         await asyncio.gather(*(self.copy_disk(node, path) for node, path in self.backups.items()))
 
     async def cycle_node(self, node: Node, kind: str, downtime_s: float) -> None:
@@ -169,19 +175,21 @@ class FaultInjector:
             await self.cycle_node(node, "kill-leader", 2)
 
     async def kill_holders(self) -> None:
-        """At a receipt, erase the largest minority of the group that stored the job, and kill the submitter."""
+        """At a receipt, erase the largest minority of the group that stored the job, and remove the submitter."""
         async with self.suspend_churn():
             await self.mesh.wait_until_ready("before kill-holders", self.mesh.nodes, share=0.99)
             submitter = self.choose_nodes(0)[0]
             view = json.loads((await self.recorder.send(submitter.endpoint, "GET", "/v1/peers")).body)
             nodes_by_address = {node.mesh_address: node for node in self.mesh.nodes}
             nodes_by_id = {peer["device_id"]: nodes_by_address[peer["address"]] for peer in view["peers"]}
-            job_id, job = self.recorder.create_job_id(), guest.create_job(self.generator, guest.Mode.SPIN, 100000, 1000)
+            job_id = self.recorder.create_job_id()
+            job = guest.create_job(self.generator, guest.Mode.SPIN, 100000, 3000, has_new_program=True)
             call = await self.recorder.put_job(job_id, job, 0, submitter.endpoint)
             holders = [nodes_by_id[device_id] for device_id in call.stored_by if device_id in nodes_by_id]
             kinds = {node: "empty-disk" for node in holders[: (len(call.group) - 1) // 2]}
             if len(self.mesh.nodes) > 8:
-                kinds.setdefault(submitter, "kill-submitter")
+                is_in_group = submitter in [nodes_by_id.get(device_id) for device_id in call.group]
+                kinds.setdefault(submitter, "kill" if is_in_group else "empty-disk")
             if call.spec:
                 self.recorder.start_client(self.recorder.poll_until_committed(job_id))
             await asyncio.gather(*(self.cycle_node(node, kind, 1) for node, kind in kinds.items()))
@@ -195,6 +203,22 @@ class FaultInjector:
             kinds.update(zip(others[: 1 if len(self.mesh.nodes) < 7 else 2], ("cloned-disk", "damaged-disk")))
             await asyncio.gather(*(self.cycle_node(node, kind, 0) for node, kind in kinds.items()))
             await self.mesh.wait_until_ready("after disks", list(kinds))
+
+    async def cycle_in_batches(self, nodes: list[Node], kind: str) -> None:
+        """Cycle at most three nodes, and less than half of the mesh, as soon as the mesh reports ready."""
+        batch_size = min(3, (len(self.mesh.nodes) - 1) // 2)
+        async with self.suspend_churn():
+            for index in range(0, len(nodes), batch_size):
+                await self.mesh.wait_until_ready(f"before {kind}", self.mesh.nodes)
+                await asyncio.gather(*(self.cycle_node(node, kind, 0) for node in nodes[index : index + batch_size]))
+            await self.mesh.wait_until_ready(f"after {kind}", self.mesh.nodes)
+
+    async def restore_old_disks(self) -> None:
+        async with self.suspend_churn():
+            await self.create_backups(0.5)
+            await asyncio.sleep(3)
+        await self.cycle_in_batches(list(self.backups), "old-disk")
+        self.backups = dict(list(self.backups.items())[:1])
 
     async def restart_together(self, share: float, signal_number: signal.Signals) -> None:
         """Stop a majority at once. One node returns with an old disk if the mesh is large enough to tolerate it."""
@@ -210,7 +234,7 @@ class FaultInjector:
             await self.mesh.wait_until_ready("after an outage", self.mesh.nodes, share=0.9)
 
     async def run(self, names: list[str], duration_s: float) -> None:
-        """Inject each named fault once in a seeded order, and repeat until duration_s has passed."""
+        """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
         injectors: dict[str, Callable[[], Awaitable[None]]] = {
             "partition": lambda: self.split_mesh(self.partition_duration_s),
             "one-way": lambda: self.split_mesh(self.partition_duration_s / 2, is_one_way=True),
@@ -219,11 +243,14 @@ class FaultInjector:
             "kill-leader": self.kill_leader,
             "kill-holders": self.kill_holders,
             "disks": self.replace_disks,
+            "turnover": lambda: self.cycle_in_batches(self.choose_nodes(0.5), "empty-disk"),
+            "old-disks": self.restore_old_disks,
             "kill-all": lambda: self.restart_together(1, signal.SIGKILL),
             "kill-majority": lambda: self.restart_together(0.6, signal.SIGKILL),
             "shutdown-all": lambda: self.restart_together(1, signal.SIGTERM),
         }
         start = get_time()
+        await self.join_remaining_nodes()
         await self.create_backups()
         churn = asyncio.create_task(self.run_churn())
         schedule = self.generator.sample(names, len(names))

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODULE = Path(__file__).with_name("guest.wasm").read_bytes()
-PROGRAM_DIGEST = "sha256:" + hashlib.sha256(MODULE).hexdigest()
 TRAP_EXIT_CODE = 134
 
 
@@ -29,6 +28,8 @@ LIMITS = {Mode.EXCEED_TIME: "time", Mode.EXCEED_MEMORY: "memory", Mode.EXCEED_OU
 
 @dataclass(frozen=True)
 class Job:
+    module: bytes
+    program_digest: str
     input: bytes
     spec: str
     expected_result: str
@@ -47,8 +48,11 @@ def format_result(kind: str, limit: str, exit_code: int, output_size: int, outpu
     return f"{kind} {limit or exit_code} {output_size} {output_sha256}"
 
 
-def create_job(generator: random.Random, mode: Mode, input_size: int, parameter: int = 0) -> Job:
+def create_job(generator: random.Random, mode: Mode, input_size: int, parameter: int = 0, has_new_program: bool = False) -> Job:
     """Create a job with a random input of input_size bytes, which must be at least 24."""
+    # A custom section with an empty name and random content gives a program that no other node holds.
+    module = MODULE + b"\x00\x11\x00" + generator.randbytes(16) if has_new_program else MODULE
+    program_digest = "sha256:" + compute_sha256(module)
     data = struct.pack("<BI", mode, parameter) + generator.randbytes(input_size - 5)
     if mode in LIMITS:
         result = format_result("limit_exceeded", LIMITS[mode], 0, 0, compute_sha256(b""))
@@ -56,4 +60,4 @@ def create_job(generator: random.Random, mode: Mode, input_size: int, parameter:
         output = data if mode == Mode.ECHO else data[:24] + struct.pack("<I", zlib.adler32(data))
         exit_code = {Mode.EXIT: parameter, Mode.TRAP: TRAP_EXIT_CODE}.get(mode, 0)
         result = format_result("result", "", exit_code, len(output), compute_sha256(output))
-    return Job(data, format_spec(PROGRAM_DIGEST, len(data), compute_sha256(data)), result)
+    return Job(module, program_digest, data, format_spec(program_digest, len(data), compute_sha256(data)), result)

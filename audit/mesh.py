@@ -128,12 +128,14 @@ class Mesh:
             await asyncio.sleep(0.5 + len(remaining) / 1000)
 
     async def create(self) -> None:
+        """Start the first half of the nodes."""
+        nodes = self.nodes[: (len(self.nodes) + 1) // 2]
         founder = self.nodes[0]
         command = [str(self.binary), "init", f"--data-dir={founder.data_directory}"]
         (self.directory / "invite").write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
         await self.start_nodes([founder], [founder])
-        await self.start_nodes(self.nodes[1:], self.nodes[:8])
-        if not await self.wait_until_ready("first start", self.nodes, timeout_s=150):
+        await self.start_nodes(nodes[1:], nodes[:8])
+        if not await self.wait_until_ready("first start", nodes, timeout_s=150):
             raise RuntimeError(f"the mesh did not start; see {self.log_directory}")
 
     def kill_all(self) -> None:

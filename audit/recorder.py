@@ -67,7 +67,7 @@ class Recorder:
             ],
             weights=[880, 25, 30, 15, 20, 15, 10, 4, 1],
         )[0]
-        return guest.create_job(generator, mode, input_size, parameter)
+        return guest.create_job(generator, mode, input_size, parameter, has_new_program=generator.random() < 0.02)
 
     async def send(self, endpoint: str, method: str, path: str, body: bytes = b"", timeout_s: float = 10) -> Response:
         return await send_request(endpoint, self.tokens[endpoint], method, path, body, timeout_s)
@@ -89,10 +89,10 @@ class Recorder:
             self.large_output_ids.add(job_id)
         for _ in range(2):
             call = Call("put", job_id, endpoint, get_time(), submitted_spec=job.spec, expected_result=job.expected_result)
-            await self.record_call(call, "PUT", f"?program={guest.PROGRAM_DIGEST}&", job.input, wait_s)
+            await self.record_call(call, "PUT", f"?program={job.program_digest}&", job.input, wait_s)
             if call.status != 422:
                 break
-            await self.send(endpoint, "POST", "/v1/programs", guest.MODULE)
+            await self.send(endpoint, "POST", "/v1/programs", job.module)
         return call
 
     async def read_job(
@@ -131,7 +131,7 @@ class Recorder:
 
     async def submit_and_leave(self, job_id: str) -> None:
         """Submit a job that outlasts its receipt, and send no read that could drive it to its commit."""
-        await self.put_job(job_id, guest.create_job(self.generator, Mode.SPIN, 1024, 30000), 0)
+        await self.put_job(job_id, guest.create_job(self.generator, Mode.SPIN, 1024, 30000, has_new_program=True), 0)
 
     async def race_inputs(self, job_id: str) -> None:
         submissions = [self.submit_with_retries(job_id, self.choose_job(), wait_s) for wait_s in (0, 0, 10)]
