@@ -49,6 +49,7 @@ func (c *nodeCommand) Validate() error {
 }
 
 func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
+	tuneRuntime()
 	logger := c.newLogger(console)
 	running, err := c.startNode(logger)
 	if err != nil {
