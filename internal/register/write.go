@@ -13,6 +13,10 @@ import (
 // largeRecordSize is the payload size from which a record is fragmented, and timed apart from the small ones.
 const largeRecordSize = 1024
 
+// minStragglerTimeout replaces a shorter retransmission timeout in the wait for stragglers. On a fast
+// network, a garbage collection or a slow sync would otherwise cost a view change and a catch-up.
+const minStragglerTimeout = 35 * time.Millisecond
+
 // write is one Saved or Done record on its way to confirmation (J4).
 type write struct {
 	*Proposal
@@ -148,7 +152,8 @@ func (w *write) checkProgress() {
 // forces its member to catch up and leaves one fewer that can restore the shard alone.
 func (w *write) awaitsStragglers(missing model.GroupMask) bool {
 	awaited := missing &^ w.refused
-	if w.sendCount > 1 {
+	elapsed, timeoutCount := w.env.Now()-w.startedAt, w.env.Tuning.StragglerTimeouts
+	if w.sendCount > 1 && float64(elapsed) >= timeoutCount*float64(minStragglerTimeout) {
 		// A member that has ignored both the Prepare and the Accept is more likely dead than unlucky.
 		awaited &= w.responded
 	}
@@ -161,9 +166,8 @@ func (w *write) awaitsStragglers(missing model.GroupMask) bool {
 		return false
 	}
 	if !w.stragglerTimer.IsRunning() {
-		elapsed := w.env.Now() - w.startedAt
-		wait := time.Duration(w.env.Tuning.StragglerTimeouts*float64(w.getLatency().GetTimeout())) - elapsed
-		w.env.StartTimer(&w.stragglerTimer, max(wait, time.Duration(w.env.Tuning.StragglerTimeouts*float64(elapsed)/8)), func() {
+		wait := time.Duration(timeoutCount*float64(max(minStragglerTimeout, w.getLatency().GetTimeout()))) - elapsed
+		w.env.StartTimer(&w.stragglerTimer, max(wait, time.Duration(timeoutCount*float64(elapsed)/8)), func() {
 			w.isStragglerWaitOver = true
 			w.checkProgress()
 		})
