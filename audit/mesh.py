@@ -16,6 +16,7 @@ FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%,rate=20mbit"
 MESH_PORT = 17420
 API_PORT = 17421
 START_TIMEOUT_S = 60
+START_BATCH_SIZE = 25
 
 
 @dataclass(eq=False)
@@ -59,8 +60,10 @@ class Mesh:
     async def start_node(self, node: Node, peer_candidates: list[Node] | None = None) -> None:
         """Start node and wait until its API answers."""
         candidates = [peer for peer in peer_candidates or self.nodes if peer is not node]
+        # At equal priority, 1,000 nodes leave the recorder too little CPU time.
         command = [
-            str(self.binary), "node", f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
+            "nice", "-n", "15", str(self.binary), "node",
+            f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
             f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery", "--workers=1",
             f"--emulate-link={FIELD_LINK}", f"--compile-cache-dir={self.directory}/compiled",
             *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
@@ -81,9 +84,10 @@ class Mesh:
 
     async def start_nodes(self, nodes: list[Node], peer_candidates: list[Node] | None = None) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for node in nodes:
+            for index, node in enumerate(nodes, 1):
                 tasks.create_task(self.start_node(node, peer_candidates))
-                await asyncio.sleep(0.003)
+                if index % START_BATCH_SIZE == 0:
+                    await asyncio.sleep(0.1)
 
     async def stop_node(self, node: Node, signal_number: signal.Signals = signal.SIGKILL) -> None:
         process = node.process

@@ -167,13 +167,13 @@ class Recorder:
         return f"{self.prefix}{self.client_count}-"
 
     def start_client(self, coroutine: Coroutine[None, None, None]) -> None:
-        def remove_if_successful(task: asyncio.Task[None]) -> None:
-            if task.exception() is None:
+        def remove_unless_failed(task: asyncio.Task[None]) -> None:
+            if task.cancelled() or task.exception() is None:
                 self.clients.discard(task)
 
         task = asyncio.create_task(coroutine)
         self.clients.add(task)
-        task.add_done_callback(remove_if_successful)
+        task.add_done_callback(remove_unless_failed)
 
     async def generate_load(self, rate: float) -> None:
         """Start rate clients a second, with Poisson arrivals, until cancelled."""
