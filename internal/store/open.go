@@ -157,6 +157,8 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // inherited by all levels
 	options.Experimental.FileCacheShards = 1                             // each shard has a goroutine
 	options.Experimental.ReadSamplingMultiplier = -1                     // reads never trigger compactions
+	// Every flush has the tombstones of the uncommitted records, and would at once be merged with the whole base level.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	// The default scheduler wakes every 100 ms to notice a raised concurrency
 	// limit. The limit is constant here, and a finished compaction starts the next.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
