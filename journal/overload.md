@@ -28,6 +28,20 @@ After that, 85% of the messages were `Prepare`, `Promise`, `Accept` and `Accepte
 - Every waiting job renewed its lease each second, and leases still lapsed, which started takeovers and second executions (1.3 to 1.45 per job with real processes on three cores).
 - Admission looked for congestion only when a job finished, and none did. It now looks at each submission, watches the barrier too, and also limits reads and takeovers. A device without a majority had answered every submission with an unlimited read.
 
+## A thin channel
+
+The same scenario with 24 devices on 600 messages a second still collapsed, within two seconds and at half load. Each device there submits one job in five seconds, so its estimate is always stale, and every new request went out seven times before its first reply.
+
+| Change | Result at 24 devices |
+| --- | --- |
+| Fewer polls for views, growing backoff for candidates, a budget for lookups without a majority | still collapsed |
+| No barrier rounds without a quorum; rounds are not pipelined through queues | still collapsed, but the queue drained at times |
+| A request that *nobody* has answered waits six more timeouts; a runner counts as silent only after three of its usual gaps | 20 of 20 seeds recover |
+
+The last idea mattered most. Loss hits receivers one at a time, so silence from all seven is delay. At 200 devices the phases now give 200, 396, 351, 356, 241 and 196 jobs/s.
+
+The scenario's last step was wrong too: it read 2,800 IDs back through the thin channel, which takes more than the 60 s allowed even with no waste. It now demands that the queue has drained and every record has committed 60 s after the load, and only then widens the channel for the read-back.
+
 ## What remains
 
-The first seconds of a fivefold step run at half of the capacity: the signal is a round trip, so each device admits a few jobs before it knows. Afterwards the limit needs a few seconds to open again.
+Goodput at five times the load is 89% of the peak. A burst that arrives within one round trip is admitted whole, up to 4,096 jobs per device, because there is no signal yet. After an overload the limit needs a few seconds to open again.

@@ -54,12 +54,16 @@ type Client struct {
 
 	runner        *model.Member
 	runnerHeardAt time.Duration
+	// runnerGap is the smoothed time between two of the runner's rounds. It grows when the mesh is idle or overloaded.
+	runnerGap time.Duration
 
 	sendTimer, retryTimer, repeatTimer machine.Timer
 }
 
 // NewClient returns a client with no pending request.
-func NewClient(env *machine.Env, rounds *tree.Tree) *Client { return &Client{env: env, tree: rounds} }
+func NewClient(env *machine.Env, rounds *tree.Tree) *Client {
+	return &Client{env: env, tree: rounds, runnerGap: env.Tuning.HeartbeatInterval}
+}
 
 // Request calls done with the epoch of a barrier that began after this call and recorded mark.
 // The caller must check that the epoch lies in the interval that mark refers to.
@@ -102,6 +106,7 @@ func (c *Client) ObserveRound(origin *model.Member, call *wire.Call) {
 			c.sendRequest()
 		}
 	}
+	c.runnerGap += (min(now-c.runnerHeardAt, c.env.Tuning.HeartbeatInterval) - c.runnerGap) / 8
 	c.runnerHeardAt = now
 }
 
@@ -155,7 +160,7 @@ func (c *Client) sendRequest() *wire.BarrierRequest {
 }
 
 func (c *Client) startRetryTimer() {
-	c.env.StartTimer(&c.retryTimer, c.latency.GetBackoff(c.timeoutCount), c.handleTimeout)
+	c.env.StartTimer(&c.retryTimer, max(c.latency.GetBackoff(c.timeoutCount), 3*c.env.RoundTrip.GetMean()), c.handleTimeout)
 }
 
 func (c *Client) handleTimeout() {
@@ -164,7 +169,7 @@ func (c *Client) handleTimeout() {
 	if request == nil || c.tree.IsFlat() || !c.env.HasMajority() {
 		return
 	}
-	if c.timeoutCount > 3 || c.env.Now()-c.runnerHeardAt > c.latency.GetTimeout()*2/3 {
+	if c.timeoutCount > 4 || c.env.Now()-c.runnerHeardAt > max(c.latency.GetTimeout()*2/3, 3*c.runnerGap) {
 		c.env.Send(&c.env.View.GetMemberByRank((c.timeoutCount-1)%fallbackRunnerCount).Peer, request)
 	}
 }

@@ -61,9 +61,10 @@ func NewRunner(env *machine.Env, rounds *tree.Tree) *Runner {
 	return &Runner{env: env, tree: rounds, lastSequences: make(map[model.DeviceID]uint64)}
 }
 
-// HandleRequest queues a request for the next round.
+// HandleRequest queues a request for the next round. While no quorum is in sight it
+// drops the request, and leaves the network to the heartbeats that look for one.
 func (r *Runner) HandleRequest(from *model.Peer, message *wire.BarrierRequest) {
-	if r.lastSequences[from.Device] == message.Sequence || len(r.requests) == maxWaitingRequests {
+	if r.env.Now() >= r.env.QuorumUntil || r.lastSequences[from.Device] == message.Sequence || len(r.requests) == maxWaitingRequests {
 		return
 	}
 	r.lastNumber++
@@ -97,9 +98,12 @@ func (r *Runner) ScheduleRound() {
 // getRoundInterval grows with the latency of rounds and with the age of the oldest unfinished
 // one. A round costs the whole mesh, so a fixed rate would keep an overloaded mesh overloaded.
 func (r *Runner) getRoundInterval() time.Duration {
-	interval := r.tree.Latency.GetMean() / 3
+	// The tree's estimate is stale on a device that has not run rounds recently.
+	latency := max(r.tree.Latency.GetMean(), r.env.RoundTrip.GetMean())
+	interval := latency / 3
 	if !r.tree.IsFlat() {
-		interval = max(interval, r.env.Tuning.BarrierInterval)
+		// Time spent in queues is not pipelined.
+		interval = max(interval, r.env.Tuning.BarrierInterval, latency-4*r.env.RoundTrip.GetMinimum()-r.env.Tuning.BarrierInterval)
 	}
 	if len(r.batches) > 0 {
 		interval = max(interval, (r.lastStartedAt-r.batches[0].round.StartedAt)/2)

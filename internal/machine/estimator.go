@@ -6,6 +6,7 @@ const (
 	initialTimeout = 200 * time.Millisecond
 	minTimeoutGap  = 10 * time.Millisecond
 	maxTimeout     = 12 * time.Second
+	silenceFactor  = 6
 	// maxBackoff keeps retransmissions from sustaining an overload, and bounds the delay after a heal.
 	maxBackoff = 2500 * time.Millisecond
 )
@@ -50,4 +51,16 @@ func (e *Estimator) GetTimeout() time.Duration {
 func (e *Estimator) GetBackoff(retryCount int) time.Duration {
 	timeout := e.GetTimeout()
 	return max(timeout, min(maxBackoff, timeout<<min(max(retryCount-1, 0), 8)))
+}
+
+// StartRetryTimer calls retransmit after timeout, or several timeouts later if by then no other device has
+// replied. Loss hits a request's receivers one at a time, so silence from all means delay, which a copy makes worse.
+func (e *Env) StartRetryTimer(timer *Timer, timeout time.Duration, hasAnyReply func() bool, retransmit func()) {
+	e.StartTimer(timer, timeout, func() {
+		if hasAnyReply() {
+			retransmit()
+		} else {
+			e.StartTimer(timer, min(silenceFactor*timeout, maxBackoff), retransmit)
+		}
+	})
 }

@@ -14,6 +14,8 @@ const (
 	maxContacts = 64
 	// pollFanOut is the number of contacts, and of members, that one poll tries while none has answered.
 	pollFanOut = 3
+	// maxEagerJoiners is the number of devices whose requests, about three a second each, take a quarter of the leader's field link.
+	maxEagerJoiners = 1024
 	// leaveTimeout is how long a leaving device waits for the view that removes it.
 	leaveTimeout = 3 * time.Second
 )
@@ -24,6 +26,7 @@ type joiner struct {
 	*Membership
 	contacts   []model.Peer
 	responsive *model.Peer // answered the last poll
+	joinCount  int         // requests since this device was last a member
 	pollTimer  machine.Timer
 
 	isLeaving  bool
@@ -86,6 +89,7 @@ func (j *joiner) onViewInstalled(transition Transition) {
 	}
 	switch {
 	case j.env.IsMember:
+		j.joinCount = 0
 		j.postponePoll()
 	case j.isLeaving:
 		if j.leaveTimer.IsRunning() {
@@ -104,21 +108,32 @@ func (j *joiner) getListedIncarnation() model.Incarnation {
 	return j.env.View.Members[j.env.SelfIndex].Incarnation
 }
 
+// getJoinInterval backs off in a large view, where all members join at once after a mass restart.
+func (j *joiner) getJoinInterval() time.Duration {
+	factor := 1
+	if j.env.View != nil {
+		factor += min(j.joinCount/2, len(j.env.View.Members)/maxEagerJoiners)
+	}
+	return j.env.Tuning.HeartbeatInterval * time.Duration(factor)
+}
+
 func (j *joiner) poll() {
 	env := j.env
 	if j.isLeaving {
 		return
 	}
-	interval := env.Tuning.HeartbeatInterval
-	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
+	// Every member polls while the leader is silent, which may be because of overload, so they poll little.
+	interval, fanOut := 2*env.Tuning.HeartbeatInterval, 1
 	var message wire.Message = &wire.ViewRequest{}
 	if !j.isListedCorrectly() {
+		interval, fanOut = j.getJoinInterval(), pollFanOut
+		j.joinCount++
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
 		if message = join; j.leader.isLeading {
 			j.leader.addJoin(join)
 		}
 	}
-	fanOut := pollFanOut
+	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
 	if j.responsive != nil {
 		env.Send(j.responsive, message)
 		// The responsive peer may itself be outside the mesh and poll only this device, so keep looking.

@@ -36,6 +36,8 @@ type leader struct {
 	quorumTime  time.Duration
 	hasQuorum   bool
 	failedCount int
+	// failedAttempts counts the times that this device has stepped down since it last saw a quorum.
+	failedAttempts int
 	// silence holds, for each member that missed the latest round, how long it has
 	// missed rounds. Only rounds that reached a quorum count, so a leader that is
 	// paused, overloaded or cut off suspects nobody.
@@ -50,7 +52,7 @@ type leader struct {
 
 func (l *leader) noteQuorum() {
 	l.env.QuorumUntil = l.env.Now() + quorumHeartbeats*l.env.Tuning.HeartbeatInterval
-	l.unreachable = nil
+	l.unreachable, l.failedAttempts = nil, 0
 	l.joiner.postponePoll()
 }
 
@@ -68,10 +70,11 @@ func (l *leader) startElectionTimer(base time.Duration) {
 
 func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.HeartbeatInterval * 7 / 4 }
 
-// backOff leaves a side without a quorum with about one candidate at a time.
+// backOff leaves a side without a quorum with about one candidate at a time. The delay grows
+// with this device's failed attempts, because under overload candidates hear of each other too late.
 func (l *leader) backOff() {
 	interval := l.env.Tuning.HeartbeatInterval
-	l.env.StartTimer(&l.timer, 2*interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members))/2), l.startLeading)
+	l.env.StartTimer(&l.timer, 2*interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members)<<min(l.failedAttempts, 2))/2), l.startLeading)
 }
 
 func (l *leader) observeRound(origin int, call *wire.Call) {
@@ -222,6 +225,7 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 		l.failedCount = 0
 		l.startHeartbeat()
 	default:
+		l.failedAttempts++
 		l.stopLeading()
 		l.backOff()
 	}

@@ -156,7 +156,8 @@ func (p *Proposal) writeDone(outcome *model.Outcome) {
 func (p *Proposal) sendPrepare() {
 	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor}
 	p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.promised, prepare)
-	p.env.StartTimer(&p.timer, p.env.RoundTrip.GetBackoff(p.retryCount), p.handlePrepareTimeout)
+	hasAnyReply := func() bool { return p.register.includesOthers(p.group, p.responded) }
+	p.env.StartRetryTimer(&p.timer, p.env.RoundTrip.GetBackoff(p.retryCount), hasAnyReply, p.handlePrepareTimeout)
 }
 
 func (p *Proposal) handlePrepareTimeout() {

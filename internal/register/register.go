@@ -10,6 +10,7 @@ import (
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -103,6 +104,14 @@ func (r *Register) VisitBlobs(visit func(model.BlobRef)) {
 		}
 	}
 	r.ledger.VisitOutputBlobs(func(_ model.JobKey, ref model.BlobRef) { visit(ref) })
+}
+
+// includesOthers reports whether positions holds a member of group other than this device.
+func (r *Register) includesOthers(group *placement.Group, positions model.GroupMask) bool {
+	if own := group.FindDevice(r.env.Self.Device); own >= 0 {
+		positions &^= 1 << own
+	}
+	return positions != 0
 }
 
 // listMatchingKeys returns the keys of the matching values in order, because map order would break determinism.

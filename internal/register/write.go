@@ -80,7 +80,8 @@ func (w *write) sendAccepts() {
 		accept.Uploaders = 1 << position
 	}
 	w.env.SendToGroup(w.group, missing&^w.refused, accept)
-	w.env.StartTimer(&w.retryTimer, max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean()), func() {
+	hasAnyReply := func() bool { return w.register.includesOthers(w.group, w.accepted) }
+	w.env.StartRetryTimer(&w.retryTimer, max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean()), hasAnyReply, func() {
 		w.sendAccepts()
 		w.checkProgress()
 	})

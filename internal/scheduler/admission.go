@@ -22,20 +22,23 @@ const (
 	congestionMemory = 10 * time.Second
 	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
 	firstCutSlack = 4
-	// maxMinorityReads bounds the lookups of committed records by a device that sees no majority, perhaps because of overload.
-	maxMinorityReads = 4
+	// A device that sees no majority, perhaps because of overload, still looks up committed records.
+	// It may fail lookupBurst times at once, and then once per lookupInterval.
+	lookupBurst    = 4
+	lookupInterval = 4 * time.Second
 )
 
 // admission limits the jobs that this device has admitted and not yet saved. The
 // limit shrinks while quorum round trips show standing queues, and grows otherwise,
 // so an overloaded mesh refuses work before it spends any quorum traffic on it.
 type admission struct {
-	env          *machine.Env
-	register     *register.Register
-	unsavedCount int
-	unsavedSize  int64 // of their large inputs
-	limit        int
-	lastCutAt    time.Duration
+	env           *machine.Env
+	register      *register.Register
+	unsavedCount  int
+	unsavedSize   int64 // of their large inputs
+	limit         int
+	lookupsPaidAt time.Duration
+	lastCutAt     time.Duration
 }
 
 // checkCongestion reports whether quorum round trips or barriers show standing
@@ -62,11 +65,20 @@ func (a *admission) hasCapacity() bool {
 
 // canRead reports whether another read may start. Reads cost nearly as much as jobs.
 func (a *admission) canRead() bool {
-	if !a.env.HasMajority() {
-		return a.register.GetReadCount() < maxMinorityReads
-	}
 	return !a.checkCongestion() || a.register.GetReadCount() < a.limit
 }
+
+// startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
+func (a *admission) startLookup() bool {
+	now := a.env.Now()
+	if a.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
+		return false
+	}
+	a.lookupsPaidAt = max(a.lookupsPaidAt, now) + lookupInterval
+	return true
+}
+
+func (a *admission) refundLookup() { a.lookupsPaidAt -= lookupInterval }
 
 func (a *admission) finishJob() {
 	if !a.checkCongestion() {

@@ -65,7 +65,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.Program.Size+job.Spec.Input.Size)*time.Second/minUploadRate
 	switch {
 	case !s.env.HasMajority():
-		s.lookUpWithoutMajority(key, c)
+		s.refuseClient(c, s.getUnavailableCause())
 	case s.tasks[key] != nil:
 		s.addClient(key, c, wait, timeout)
 	case !s.env.Host.HasDiskSpace():
@@ -110,11 +110,18 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 
 // lookUpWithoutMajority briefly looks for a committed record, which is the only answer that needs no majority.
 func (s *Scheduler) lookUpWithoutMajority(key model.JobKey, c *client) {
-	if s.admission.canRead() {
-		s.addClient(key, c, 0, minorityTimeout)
-	} else {
+	if !s.admission.startLookup() {
 		s.refuseClient(c, s.getUnavailableCause())
+		return
 	}
+	done := c.done
+	c.done = func(answer model.Answer) {
+		if answer.State != model.StateUnavailable {
+			s.admission.refundLookup()
+		}
+		done(answer)
+	}
+	s.addClient(key, c, 0, minorityTimeout)
 }
 
 // getUnavailableCause returns the most likely reason why nothing can be proven.

@@ -3,11 +3,14 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"cepheid.example/ceres/internal/history"
 )
 
 const (
 	// maxSharedBacklog is the queueing delay at which the shared queue drops a message. It exceeds every protocol timeout.
-	maxSharedBacklog = 8 * time.Second
+	maxSharedBacklog  = 8 * time.Second
+	maxDrainedBacklog = 250 * time.Millisecond
 	// saturationMessagesPerJob converts the scenario's job rate to the shared queue's message rate.
 	saturationMessagesPerJob = 60
 )
@@ -35,9 +38,25 @@ func runSaturation(s *simulation) {
 		s.addNote("offered %.0f jobs/s: goodput %.0f jobs/s, backlog %v at the end", load.rate,
 			float64(s.statistics.commitCount-commitCount)/s.options.Duration.Seconds(), max(0, s.link.sharedFreeTime-s.now).Round(time.Millisecond))
 	}
+	s.runFor(history.CommitTimeout)
+	s.requireDrained()
+	// Reading every ID back at once can take more messages than the queue carries in 60 s.
+	s.link.sharedMessageTime = 0
 	s.finishScenario()
 	for index, factor := range factors {
 		startTime := stormStart + time.Duration(index)*s.options.Duration
 		s.noteLatency(fmt.Sprintf("in phase %d, at %g times the capacity", index+1, factor), startTime, startTime+s.options.Duration)
+	}
+}
+
+// requireDrained fails unless every record has committed and the shared queue is short again.
+func (s *simulation) requireDrained() {
+	if backlog := s.link.sharedFreeTime - s.now; backlog > maxDrainedBacklog {
+		s.fail("no-progress", "the shared queue holds %v of messages %v after the load ended", backlog, history.CommitTimeout)
+	}
+	for _, d := range s.listDevices() {
+		if status := d.process.core.GetStatus(); status.PendingRecords > 0 || !status.HasMajority {
+			s.fail("no-progress", "%s has %d uncommitted records (majority: %t) %v after the load ended", d.name, status.PendingRecords, status.HasMajority, history.CommitTimeout)
+		}
 	}
 }

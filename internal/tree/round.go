@@ -113,7 +113,7 @@ func (r *Round) transmit() {
 	if r.request.Call.Kind != wire.CallBarrier {
 		timeout = min(timeout, t.getMaxTimeout())
 	}
-	t.env.StartTimer(&r.timer, timeout, r.transmit)
+	t.env.StartRetryTimer(&r.timer, timeout, func() bool { return r.Tally.Present > 1 }, r.transmit)
 	r.attempt++
 }
 
