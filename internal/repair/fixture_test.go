@@ -182,6 +182,14 @@ func (d *testDevice) isInGroup(shard model.Shard) bool {
 	return d.mesh.view.GetGroup(shard).FindDevice(d.env.Self.Device) >= 0
 }
 
+// countQueued returns the number of transfers from source that have not been requested yet.
+func (d *testDevice) countQueued(source *testDevice) int {
+	if l := d.links[source.env.Self.Device]; l != nil {
+		return len(l.queue)
+	}
+	return 0
+}
+
 func (d *testDevice) finishFetch(fetch *testFetch, err error) {
 	if index := slices.Index(d.fetches, fetch); index >= 0 {
 		if d.fetches = slices.Delete(d.fetches, index, index+1); err == nil {

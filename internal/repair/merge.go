@@ -69,7 +69,8 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 func (r *Repair) finishPage(t *transfer, page receivedPage) {
 	if r.mergePage(t, page) {
 		r.queueTransfer(t, page.peer)
-	} else {
+		r.startPrefetches(t, page)
+	} else if t.parent == nil {
 		r.advanceCatchUp(t.shard)
 	}
 }
@@ -102,7 +103,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 		t.lookback *= lookbackFactor
 		r.rewindTransfer(t)
 	}
-	if page.IsLast {
+	if page.IsLast && t.parent == nil {
 		r.completeTransfer(t.shard, t.source, t.state)
 	}
 	return !page.IsLast

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -236,6 +237,36 @@ func TestRecordsSurviveAndStateStaysBoundedUnderTurnover(t *testing.T) {
 		for shard, id := range ids {
 			if d.isInGroup(model.Shard(shard)) && !d.hasCommitted(id) {
 				t.Errorf("a member of shard %d lacks its record", shard)
+			}
+		}
+	}
+}
+
+func TestLongShardIsCopiedFromSeveralSourcesAndProvenByOne(t *testing.T) {
+	ids := ledgertest.ListJobIDs(0, 300)
+	for _, emptyCount := range []int{0, 1, 2} {
+		m := newTestMesh(t, 3, 4, func(tuning *machine.Tuning) { tuning.RepairPageSize, tuning.RepairKeyCount = 2<<10, 32 })
+		holders, newcomer := slices.Clone(m.devices), m.addDevice()
+		replyBytes := map[*testDevice]int{}
+		m.onSend = func(from *testDevice, _ wire.Message, size int) { replyBytes[from] += size }
+		m.changeView([]*testDevice{newcomer}, nil, nil)
+		m.step()
+		// The transfer's own source goes last, so it has the records even if no source of a prefetch has.
+		slices.SortStableFunc(holders, func(left, right *testDevice) int {
+			return cmp.Compare(newcomer.countQueued(left), newcomer.countQueued(right))
+		})
+		for sequence, id := range ids {
+			for _, d := range holders[emptyCount:] {
+				d.storeRecord(ledgertest.MakeCommitted(id, uint64(sequence), testOutputSize))
+			}
+		}
+		m.runUntilSynced()
+		if index := slices.IndexFunc(ids, func(id string) bool { return !newcomer.hasCommitted(id) }); index >= 0 {
+			t.Fatalf("with %d empty sources, the newcomer lacks record %d", emptyCount, index)
+		}
+		for _, d := range holders[emptyCount:] {
+			if share := float64(replyBytes[d]) / float64(newcomer.repairedBytes); share < 0.25 || emptyCount == 0 && share > 0.45 {
+				t.Errorf("with %d empty sources, one sent %.2f of the shard; expected a third, and more only in place of an empty one", emptyCount, share)
 			}
 		}
 	}

@@ -25,7 +25,11 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		if s := r.shards[query.Shard]; s != nil {
 			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore, Gaps: s.state.Gaps}
 		}
-		r.fillPage(&page, query, &budget)
+		if r.fillPage(&page, query, &budget); page.IsLast {
+			page.Cursor = wire.Cursor{}
+		} else {
+			page.NextSequence = r.ledger.GetNextSequence(page.Shard)
+		}
 		budget -= pageOverhead + gapSize*len(page.State.Gaps)
 		reply.Pages = append(reply.Pages, page)
 	}

@@ -42,9 +42,19 @@ type transfer struct {
 	state       *wire.ShardState
 	source      mergedSource
 	incarnation model.Incarnation
+
+	hasPrefetches bool
+	// A prefetch has a parent, and ends before endSequence.
+	parent      *transfer
+	endSequence uint64
 }
 
-func (t *transfer) isCurrent() bool { return t.shard.catchUp != nil && t.shard.catchUp.transfer == t }
+func (t *transfer) isCurrent() bool {
+	if t.parent != nil {
+		return t.isPrefetchUseful()
+	}
+	return t.shard.catchUp != nil && t.shard.catchUp.transfer == t
+}
 
 // link batches all transfers from one source.
 type link struct {
@@ -187,7 +197,7 @@ func (r *Repair) transmitRequest(l *link) {
 		l.queue = nil
 		r.finishRequest(l)
 		for _, t := range failed {
-			if t.isCurrent() {
+			if t.parent == nil && t.isCurrent() {
 				r.advanceCatchUp(t.shard)
 			}
 		}

@@ -69,6 +69,8 @@ type ShardPage struct {
 	Cursor        Cursor
 	PrefixDiffers bool
 	IsLast        bool
+	// NextSequence is above those of the source's committed records. The last page has neither it nor a Cursor.
+	NextSequence uint64
 }
 
 // SyncReply answers a prefix of the request's queries.
@@ -90,6 +92,7 @@ func (m *SyncReply) code(c *coder) {
 		codeCursor(c, &page.Cursor)
 		codeBool(c, &page.PrefixDiffers)
 		codeBool(c, &page.IsLast)
+		codeUint(c, &page.NextSequence)
 	})
 }
 
