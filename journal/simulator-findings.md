@@ -53,12 +53,27 @@ A rarer case (1 seed in 10,000) had the same symptom. Every device that knew an 
 
 `retry-storm --devices 50 --rate 20`: 5 s jobs at five times the capacity. Admission compared only the best worker's expected wait with its limit, and an untried remote worker counts as free. Three workers declined each job, and it then joined the local queue unchecked. Only 10 submissions were refused, and a saved job missed its deadline. Fix: the local queue must have room too. The same run then refused 6,927 attempts, and goodput stayed at the capacity.
 
+## A large mesh did not recover from a total power loss
+
+`restarts --devices 4000`: no view was decided in the 120 s after the last device had started again. 1,000 devices recovered in 9 s, and no small seed showed anything.
+
+Growth was limited to a quarter per view, but re-admissions were not limited. The leader proposed all of them in one change, about 300 KB, and sent it to 63 relays: several seconds on a field link, against a phase timeout of about one. Meanwhile every device asked to join about three times a second, and each request ended at the leader.
+
+| Change | 2,000 devices | 4,000 to 4,400 devices |
+| --- | --- | --- |
+| None | not ready after 100 s | no view in 120 s |
+| At most 8,192/√N admissions per view | ready after 33 s | 4,400: views every 4 to 5 s, not ready after 100 s |
+| Also back off repeated requests by up to 1 + N/1,024 | not measured | 4,000: ready after 71 s |
+
+Times count from the last start, with 256 shards. A re-admission that carried only an index and an incarnation would allow about eight times as many per view; that needs a new wire format and was not tried.
+
 ## False alarms
 
 These failures were faults of the simulator.
 
 - A device that restarted at a new address was unreachable for good. The real transport follows the source address of a peer's newest datagram; now the model does.
 - A disk cloned during a partition started on the other side and carried a committed record across the cut.
+- A listing reported a job saved after the verification had read it as not found, and nobody read it again.
 - A device that was leaving when the faults stopped exited during the verification.
 - Blob transfers shared a queue with repair messages, and concurrent fetches of one blob were not merged.
 

@@ -3,6 +3,7 @@ package membership
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	// peakShrinkFactor bounds how far a view follows a fleet that is switched off:
 	// to a twentieth of its peak. Beyond that, removed members stay listed as absent.
 	peakShrinkFactor = 20
+	// maxAdmittedCopies bounds the member entries that one hop of a round sends, since it sends the change to about √N
+	// members. They take 0.25 s on a field link. A change that takes longer than a heartbeat is never decided.
+	maxAdmittedCopies = 8192
 	// maxPendingJoins bounds the leader's queue; joiners repeat their requests.
 	maxPendingJoins = 8192
 	// joinLifetimeHeartbeats is how long a request stays valid, so that a dead joiner is rarely admitted.
@@ -70,11 +74,15 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 	}
 	// Large steps in either direction would outrun repair.
 	maxStep := max(3, len(view.Members)/4)
+	maxAdmitted := maxAdmittedCopies / int(math.Sqrt(float64(len(view.Members))))
 	size, activeCount := len(view.Members), 0
 	l.discardStaleJoins()
 	for _, pending := range slices.SortedFunc(maps.Values(l.joins), func(left, right pendingJoin) int {
 		return cmp.Or(cmp.Compare(left.firstAt, right.firstAt), left.Member.Device.Compare(right.Member.Device))
 	}) {
+		if len(change.Admitted) == maxAdmitted {
+			break
+		}
 		isNew := pending.Replaces == 0
 		if isNew && (size == len(view.Members)+maxStep || policy.InviteGeneration != view.Policy.InviteGeneration) || isExcluded(policy, pending.Member) {
 			continue
