@@ -45,6 +45,15 @@ func (r *Repair) findUncovered(s *shard) model.EpochSet {
 	return r.GetCoverage(s.id).FindMissing(model.EpochRange{From: 1, To: r.env.View.Epoch})
 }
 
+// findUnknownEpochs returns the closed epochs that are neither covered nor in a known gap.
+func (r *Repair) findUnknownEpochs(s *shard) model.EpochSet {
+	known := r.GetCoverage(s.id)
+	for _, gap := range s.state.Gaps {
+		known = known.Add(gap.EpochRange)
+	}
+	return known.FindMissing(model.EpochRange{From: 1, To: r.env.View.Epoch})
+}
+
 func (r *Repair) startCatchUp(s *shard) {
 	if s.catchUp == nil {
 		if len(r.findUncovered(s)) == 0 {

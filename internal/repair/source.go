@@ -23,7 +23,10 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		}
 		page := wire.ShardPage{Shard: query.Shard, Cursor: query.Cursor}
 		if s := r.shards[query.Shard]; s != nil {
-			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore, Gaps: s.state.Gaps}
+			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore}
+			if query.NeedsGaps {
+				page.State.Gaps = s.state.Gaps
+			}
 		}
 		if r.fillPage(&page, query, &budget); page.IsLast {
 			page.Cursor = wire.Cursor{}

@@ -19,7 +19,7 @@ const (
 	// so that many sources with little to send can be asked at once.
 	minPageDivisor    = 16
 	minQueriesPerSend = 4
-	maxQueriesPerSend = 256
+	maxQueriesPerSend = 1024
 	// The timeout of each attempt grows by replyAllowance, and by byteAllowance (2 Mbit/s) for the page.
 	replyAllowance  = 100 * time.Millisecond
 	byteAllowance   = 4 * time.Microsecond
@@ -106,7 +106,7 @@ func (r *Repair) startTransfer(s *shard, source *model.Peer) {
 func (r *Repair) queueTransfer(t *transfer, source *model.Peer) {
 	l := r.links[source.Device]
 	if l == nil {
-		l = &link{pageSize: r.getMinPageSize(), answeredCount: maxQueriesPerSend / 8}
+		l = &link{pageSize: r.getMinPageSize(), answeredCount: maxQueriesPerSend / 16}
 		r.links[source.Device] = l
 	}
 	if l.peer = source; t.state == nil {
@@ -175,7 +175,7 @@ func (r *Repair) sendRequests() {
 }
 
 func (r *Repair) makeQuery(t *transfer) wire.ShardQuery {
-	query := wire.ShardQuery{Shard: t.shard.id, Cursor: t.cursor}
+	query := wire.ShardQuery{Shard: t.shard.id, Cursor: t.cursor, NeedsGaps: t.state == nil && len(r.findUnknownEpochs(t.shard)) > 0}
 	if !t.cursor.IsPastPrefix {
 		query.PrefixFingerprint = r.ledger.ComputePrefixFingerprint(t.shard.id, t.cursor.NextCommitted)
 	}

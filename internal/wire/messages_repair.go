@@ -39,6 +39,7 @@ type ShardQuery struct {
 	// KnownKeys are the receiver's committed keys from Cursor.NextCommitted up to KnownUntil.
 	KnownKeys  []model.JobKey
 	KnownUntil *model.Position // nil for the end of the shard
+	NeedsGaps  bool            // the receiver lacks the group of an epoch that it does not cover (C5)
 }
 
 // SyncRequest asks one source about several shards.
@@ -58,6 +59,7 @@ func (m *SyncRequest) code(c *coder) {
 		codeOptionalKey(c, &query.PrefixFingerprint)
 		codeList(c, &query.KnownKeys, codeJobKey)
 		codeOptional(c, &query.KnownUntil, codePosition)
+		codeBool(c, &query.NeedsGaps)
 	})
 }
 
