@@ -17,7 +17,8 @@ from .mesh import Mesh, Node
 CHURN_SHARE_PER_SECOND = 0.1 / 60
 MIN_CHURN_PER_SECOND = 0.2
 PAUSE_DURATION_S = 8
-DEFAULT_FAULTS = ("partition", "one-way", "pause", "kill-leader", "kill-holders", "disks", "kill-all")
+CHURN_ONLY_DURATION_S = 12
+DEFAULT_FAULTS = ("churn", "partition", "one-way", "pause", "kill-leader", "kill-holders", "disks", "kill-all")
 OTHER_FAULTS = ("flap", "kill-majority", "shutdown-all", "turnover", "old-disks")
 
 
@@ -236,6 +237,7 @@ class FaultInjector:
     async def run(self, names: list[str], duration_s: float) -> None:
         """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
         injectors: dict[str, Callable[[], Awaitable[None]]] = {
+            "churn": lambda: asyncio.sleep(CHURN_ONLY_DURATION_S),
             "partition": lambda: self.split_mesh(self.partition_duration_s),
             "one-way": lambda: self.split_mesh(self.partition_duration_s / 2, is_one_way=True),
             "flap": self.flap_partitions,
