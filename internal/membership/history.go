@@ -130,6 +130,10 @@ func (h *history) handleSnapshot(snapshot *model.Snapshot) {
 			h.reportFork(view.Epoch)
 			return
 		}
+		if h.env.HasMajority() && snapshot.Epoch-view.Epoch <= model.Epoch(h.env.Tuning.ViewHistoryLength) {
+			// The sender has only just joined. Other members have the decisions, and a snapshot would end this membership.
+			return
+		}
 	}
 	h.applySnapshot(snapshot)
 }
