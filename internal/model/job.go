@@ -109,6 +109,9 @@ const (
 
 func (l Limit) String() string { return [...]string{"", "time", "memory", "output"}[l] }
 
+// ExitCodeTrap is the exit code of a guest that trapped.
+const ExitCodeTrap = 134
+
 // Outcome is the product of one execution.
 type Outcome struct {
 	Limit       Limit

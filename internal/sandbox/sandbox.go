@@ -22,7 +22,7 @@ const (
 	// ExitCodeInvalidModule is the exit code of a program that cannot be compiled.
 	ExitCodeInvalidModule = 126
 	// ExitCodeTrap is the exit code of a guest that trapped.
-	ExitCodeTrap = 134
+	ExitCodeTrap = model.ExitCodeTrap
 )
 
 // Failures of the device that callers may want to tell apart.

@@ -274,6 +274,12 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 	})
 }
 
+// mayDependOnEngine reports whether a faster device might reach another outcome. An interpreter
+// is slower than compiled code, needs more memory for a module and has a smaller call stack.
+func mayDependOnEngine(outcome *model.Outcome) bool {
+	return outcome.Limit == model.LimitTime || outcome.Limit == model.LimitMemory || outcome.ExitCode == model.ExitCodeTrap
+}
+
 // finishRun receives the result of an execution of spec.
 func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	if t.isEnded {
@@ -285,7 +291,7 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		}
 		return
 	}
-	if err != nil || outcome.Limit == model.LimitTime && t.workers.isSlow(t.env.Self) {
+	if err != nil || mayDependOnEngine(outcome) && t.workers.isSlow(t.env.Self) {
 		// The device failed, not the job.
 		t.env.Logger.Warn("execution did not finish; the job runs elsewhere", "job_id", t.job.ID, "error", err)
 		t.excluded = append(t.excluded, t.env.Self.Device)

@@ -1,0 +1,88 @@
+package scheduler
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/register"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// fakeDriver has an empty store and a network that loses every message.
+type fakeDriver struct {
+	machine.Host
+	machine.Storage
+	now time.Duration
+}
+
+func (d *fakeDriver) Now() time.Duration            { return d.now }
+func (*fakeDriver) Send(*model.Peer, wire.Envelope) {}
+func (*fakeDriver) HasDiskSpace() bool              { return true }
+func (*fakeDriver) Get([]byte) []byte               { return nil }
+
+// makeScheduler returns the scheduler of self, in a view with three other workers of speed 100.
+func makeScheduler(self model.Member) (*Scheduler, *fakeDriver) {
+	snapshot := &model.Snapshot{Epoch: 1, GroupSize: 3, Members: []*model.Member{&self}}
+	for index := range byte(3) {
+		snapshot.Members = append(snapshot.Members, &model.Member{Peer: model.Peer{Device: model.DeviceID{index + 1}}, Workers: 1, Speed: 100})
+	}
+	driver := &fakeDriver{}
+	env := &machine.Env{
+		Host: driver, Storage: driver, Tuning: machine.DefaultTuning(), Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+		Self: &self, View: placement.BuildView(snapshot, model.ShardCount), IsMember: true, QuorumUntil: time.Hour,
+	}
+	return New(env, register.New(env, ledger.New(driver), barrier.NewClient(env, nil))), driver
+}
+
+func TestDeclinedJobWaitsForTheUplinkWithoutPolling(t *testing.T) {
+	s, driver := makeScheduler(model.Member{})
+	submitLargeJob := func(id string) *task {
+		s.Submit(&model.Job{ID: id, Spec: model.Spec{Input: model.BlobRef{Size: model.MaxPayloadSize}}}, time.Minute, func(model.Answer) {})
+		return s.tasks[model.HashJobID(id)]
+	}
+	declined := submitLargeJob("declined")
+	declined.handleDispatchStatus(&wire.DispatchStatus{State: wire.DispatchObserved}) // releases the uplink
+	uploading := submitLargeJob("uploading")
+	declined.handleDispatchStatus(&wire.DispatchStatus{State: wire.DispatchDeclined})
+
+	driver.now += dispatchPollInterval
+	s.env.RunPending(func(*model.Peer, wire.Envelope) {})
+	if declined.remote != nil {
+		t.Fatal("the declined job was dispatched while another input occupied the uplink")
+	}
+	uploading.end()
+	s.env.RunPending(func(*model.Peer, wire.Envelope) {})
+	if declined.remote == nil {
+		t.Fatal("the declined job was not dispatched after the uplink became free")
+	}
+}
+
+func TestSlowDeviceKeepsNoOutcomeThatItsEngineMayHaveCaused(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcome            model.Outcome
+		isKeptBySlowDevice bool
+	}{
+		"success":      {model.Outcome{}, true},
+		"nonzero exit": {model.Outcome{ExitCode: 1}, true},
+		"output limit": {model.Outcome{Limit: model.LimitOutput}, true},
+		"time limit":   {model.Outcome{Limit: model.LimitTime}, false},
+		"memory limit": {model.Outcome{Limit: model.LimitMemory}, false},
+		"trap":         {model.Outcome{ExitCode: model.ExitCodeTrap}, false},
+	} {
+		for speed, expected := range map[uint32]bool{2: test.isKeptBySlowDevice, 100: true} {
+			s, _ := makeScheduler(model.Member{Workers: 1, Speed: speed})
+			finished := s.addTask(model.JobKey{}, &model.Job{})
+			finished.finishRun(model.Spec{}, &test.outcome, nil)
+			if isKept := finished.outcome != nil; isKept != expected {
+				t.Errorf("%s at speed %d: isKept is %t; expected %t", name, speed, isKept, expected)
+			}
+		}
+	}
+}
