@@ -23,6 +23,7 @@ var scripts = []script{
 	{configureLongRuns, (*swarm).cutOffRunningJob},
 	{configureEagerDrops, (*swarm).displaceGroup},
 	{configureEagerDrops, (*swarm).returnAfterDrop},
+	{configureLongRuns, (*swarm).rebindSpecDuringRun},
 	{configureSmallPages, (*swarm).rollBackTransferSource},
 }
 
@@ -147,6 +148,28 @@ func (w *swarm) cutOffRunningJob() {
 	w.submitNewJob(w.drawDevice())
 	w.awaitMessage(classConfirmSaved, func(cause sentMessage) {
 		w.startPartition(w.selectDevices(append(w.listOtherMembers(cause), cause.sender)...), false, 2*w.executor.maxRunTime)
+	})
+}
+
+// rebindSpecDuringRun saves another spec while a worker runs the first, and then lets only that worker take the lease.
+func (w *swarm) rebindSpecDuringRun() {
+	w.submitNewJob(w.drawDevice())
+	w.awaitMessage(classAccept, func(first sentMessage) {
+		worker, endTime := w.selectDevices(first.sender), w.now+30*w.tick
+		silence := &linkFault{senders: worker, receivers: allSlots, classes: classPrepare | classAccept, endTime: endTime}
+		w.addLinkFault(silence)
+		w.scheduleFault(w.tuning.LeaseDuration+w.tick, func() {
+			rival := w.drawProcess(func(p *process) bool { return p.device != first.sender })
+			if rival == nil {
+				return
+			}
+			w.sendRequest(rival, first.job, w.createPayload(first.job, sharedProgram, 8), 0, func(model.Answer) {
+				w.scheduleFault(0, func() {
+					w.removeLinkFault(silence)
+					w.addLinkFault(&linkFault{senders: worker.invert(), receivers: allSlots, classes: classPrepare | classAccept, endTime: w.now + 10*w.tick})
+				})
+			})
+		})
 	})
 }
 
