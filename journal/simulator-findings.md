@@ -67,6 +67,10 @@ Growth was limited to a quarter per view, but re-admissions were not limited. Th
 
 Times count from the last start, with 256 shards. A re-admission that carried only an index and an incarnation would allow about eight times as many per view; that needs a new wire format and was not tried.
 
+## A device and its clone duelled forever
+
+Seen once in about 100,000 seeds. A clone and its original both led. Leaders yield by rank when they see each other's rounds, but no round is sent to the origin's own member index, so each kept preempting the other's ballot, and the view that would have exposed the clone was never decided. Fix: a proposer that is preempted by its own device ID steps down for a random time.
+
 ## False alarms
 
 These failures were faults of the simulator.
@@ -82,6 +86,8 @@ One check was too weak: the verification could pass before a destroyed group had
 ## Biasing the schedules
 
 With timed faults and single triggers, 27 of 37 removed rules were caught within 1,500 seeds, and one more at seed 1,608. The two V5 rules and `F2-skip-needs-unsealed` survived 7,500 seeds. Seven scripts, each the shortest fault sequence in which its rule matters, and the `lost-write` invariant caught eight more within 1,703 seeds.
+
+`J6-result-needs-same-spec` was caught at seed 665 by luck and, after later protocol changes, survived 6,000 seeds. An eighth script catches it within 100.
 
 `J3-accept-checks-interval` is not caught, and by reasoning cannot be: the `Accepted` reply carries the acceptor's epoch, so the proposer installs that view and abandons the ballot before it counts the reply. The check stays, as a redundant one.
 

@@ -74,7 +74,13 @@ func (l *leader) checkPhase(round *tree.Round) {
 		l.finishPhase(round, false)
 	case round.Findings.Vote.Promised.Compare(p.ballot) > 0:
 		l.lastRound = max(l.lastRound, round.Findings.Vote.Promised.Round)
-		l.startHeartbeat()
+		if round.Findings.Vote.Promised.Device != l.env.Self.Device {
+			l.startHeartbeat()
+			return
+		}
+		// The rival is a clone of this device. Neither sees the other's rounds, so neither would ever yield.
+		l.stopLeading()
+		l.backOff()
 	case tally.Granted < withRestarted:
 	case len(l.env.View.Members)-tally.PresentRestarted < withoutRestarted:
 		l.finishPhase(round, true)
