@@ -50,10 +50,11 @@ type driver struct {
 	join      joinMonitor
 	view      atomic.Pointer[placement.View]
 
-	programPaths programPathCache
-	runningCount atomic.Int64
-	blobAdded    signal
-	diskPressure signal
+	programPaths  programPathCache
+	validPrograms validProgramSet
+	runningCount  atomic.Int64
+	blobAdded     signal
+	diskPressure  signal
 
 	// receivedEvents belongs to the transport's receive goroutine.
 	receivedEvents []event

@@ -28,7 +28,7 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		return model.Answer{}, model.Spec{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
 	}
 	d := n.driver.Load()
-	program, err := d.findProgram(submission.Program)
+	program, err := d.findProgram(ctx, submission.Program)
 	if err != nil {
 		return model.Answer{}, model.Spec{}, err
 	}

@@ -51,6 +51,37 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyAValidModuleIsAProgram(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	program := putProgram(t, mesh.nodes[0], "checksum")
+	input := make([]byte, model.MaxInlineSize+1)
+	_, _, err := mesh.nodes[0].Submit(t.Context(), makeSubmission("input", program, input))
+	requireNoError(t, err)
+	// Its structure is valid, so it is stored before the compiler refuses it.
+	refused := strings.Replace(zeroWriterModule, "fd_write", "fd_wrote", 1)
+	if _, err := mesh.nodes[0].PutProgram(t.Context(), strings.NewReader(refused)); !errors.Is(err, ErrInvalidModule) {
+		t.Fatalf("PutProgram of a module with an unknown import = %v", err)
+	}
+	checkRefusals := func() {
+		for _, content := range [][]byte{input, []byte(refused)} {
+			if answer, _, err := mesh.nodes[0].Submit(t.Context(), makeSubmission("job", model.MakeBlobRef(content).Digest, nil)); !errors.Is(err, ErrUnknownProgram) {
+				t.Errorf("Submit with a blob of %d bytes as its program = %+v, %v; expected ErrUnknownProgram", len(content), answer, err)
+			}
+		}
+	}
+	checkRefusals()
+	mesh.nodes[0] = mesh.startNode(mesh.stopNode(0))
+	mesh.waitUntilReady()
+	checkRefusals()
+
+	answer, _, err := mesh.nodes[0].Submit(t.Context(), makeSubmission("job", program, nil))
+	requireNoError(t, err)
+	if output := readOutput(t, mesh.nodes[0], answer); !bytes.Equal(output, programs.ComputeChecksumOutput(nil)) {
+		t.Errorf("the ID of the refused submissions has the output %q", output)
+	}
+}
+
 func TestInputSizesAroundTheInlineLimit(t *testing.T) {
 	t.Parallel()
 	node := startMesh(t, 1).nodes[0]

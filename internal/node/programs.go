@@ -2,10 +2,14 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
 
 	"cepheid.example/ceres/internal/blob"
 	"cepheid.example/ceres/internal/model"
@@ -14,6 +18,32 @@ import (
 
 // maxProgramUploads bounds the modules that are in memory for validation at once.
 const maxProgramUploads = 4
+
+// maxValidPrograms bounds a validProgramSet, which is emptied when it is full.
+const maxValidPrograms = 4096
+
+// validProgramSet holds the programs that PutProgram has accepted in this process.
+type validProgramSet struct {
+	validations singleflight.Group // by digest
+
+	mutex   sync.Mutex
+	digests map[model.Digest]bool
+}
+
+func (s *validProgramSet) add(digest model.Digest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.digests == nil || len(s.digests) >= maxValidPrograms {
+		s.digests = map[model.Digest]bool{}
+	}
+	s.digests[digest] = true
+}
+
+func (s *validProgramSet) contains(digest model.Digest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.digests[digest]
+}
 
 // PutProgram validates, stores and compiles a module.
 func (n *Node) PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error) {
@@ -37,6 +67,7 @@ func (n *Node) PutProgram(ctx context.Context, module io.Reader) (model.BlobRef,
 		// The failure is this device's, and other devices can still run the program.
 		n.logger.Warn("cannot compile a program", "program", program.Digest, "error", err)
 	}
+	d.validPrograms.add(program.Digest)
 	return program, nil
 }
 
@@ -91,16 +122,36 @@ func (d *driver) storeBlob(reader io.Reader, expectedSize, maxSize int64) (model
 	return ref, err
 }
 
-// findProgram returns the reference of a program that is on disk and intact.
-func (d *driver) findProgram(digest model.Digest) (model.BlobRef, error) {
+// findProgram returns the reference of a valid program that is on disk and intact.
+func (d *driver) findProgram(ctx context.Context, digest model.Digest) (model.BlobRef, error) {
 	program, _ := d.blobs.Lookup(digest)
-	if !d.blobs.Has(program) {
-		// A file of an earlier process counts only after it has been verified.
-		if _, err := d.blobs.GetPath(program); err != nil {
-			return model.BlobRef{}, convertProgramError(digest, err)
-		}
+	if d.blobs.Has(program) && d.validPrograms.contains(digest) {
+		return program, nil
 	}
-	return program, nil
+	validation := d.validPrograms.validations.DoChan(digest.String(), func() (any, error) { return d.validateStoredProgram(digest) })
+	result, err := waitForResult(ctx, d, validation)
+	if err = cmp.Or(err, result.Err); err != nil {
+		return model.BlobRef{}, err
+	}
+	return result.Val.(model.BlobRef), nil
+}
+
+// validateStoredProgram applies the checks of an upload to a blob, which may be
+// an input, an output, a refused module or a file of an earlier process.
+func (d *driver) validateStoredProgram(digest model.Digest) (model.BlobRef, error) {
+	module, err := d.node.OpenProgram(digest)
+	if err != nil {
+		return model.BlobRef{}, err
+	}
+	defer module.Close()
+	program, err := d.node.PutProgram(d.context, module)
+	switch {
+	case errors.Is(err, ErrInvalidModule):
+		err = fmt.Errorf("%w: %s is not a valid module", ErrUnknownProgram, digest)
+	case d.context.Err() != nil:
+		err = ErrClosed
+	}
+	return program, err
 }
 
 func convertProgramError(digest model.Digest, err error) error {
