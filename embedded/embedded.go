@@ -30,6 +30,9 @@ var (
 	ErrInviteRequired = node.ErrInviteRequired
 )
 
+// ErrJoinRefused is the error of [Node.Close] if the mesh refused the invite on a first start.
+var ErrJoinRefused = node.ErrJoinRefused
+
 // Config holds the settings of a node. Only DataDirectory is required.
 type Config struct {
 	DataDirectory string

@@ -14,8 +14,8 @@ import (
 	"cepheid.example/ceres/client"
 )
 
-// startNode waits until the node is ready, and returns a function that stops it and returns its log.
-func (u user) startNode(arguments ...string) (stopNode func() string) {
+// spawnNode returns a function that stops the node and returns its log.
+func (u user) spawnNode(arguments ...string) (stopNode func() string) {
 	u.t.Helper()
 	var stderr bytes.Buffer
 	command := u.newCommand(executable, append([]string{"node"}, arguments...)...)
@@ -31,10 +31,22 @@ func (u user) startNode(arguments ...string) (stopNode func() string) {
 		return stderr.String()
 	}
 	u.t.Cleanup(func() { stopNode() })
+	return stopNode
+}
+
+// startNode is spawnNode, and waits until the node is ready.
+func (u user) startNode(arguments ...string) (stopNode func() string) {
+	u.t.Helper()
+	stopNode = u.spawnNode(arguments...)
+	u.waitUntilReady()
+	return stopNode
+}
+
+func (u user) waitUntilReady() {
+	u.t.Helper()
 	waitUntil(u.t, "the node is ready", func() bool {
 		return strings.Contains(u.runProgram(executable, "status", "--json").stdout, `"ready":true,"has_majority":true`)
 	})
-	return stopNode
 }
 
 func (u user) getStatus() client.Status {
@@ -54,6 +66,10 @@ func TestInitJoinRunAndRestart(t *testing.T) {
 	requireContains(t, founder.runCeres(6, "doctor").stdout, "no member has a worker", "--workers")
 	requireContains(t, founder.withStdin(tallyInput).runCeres(0, "submit", "tally", "-", "--id", "first").stdout, "first\tsaved in epoch", "1 of 1 devices")
 	requireContains(t, founder.runCeres(8, "get", "first").stderr, "--wait")
+
+	otherInvite := user{t: t, dataDirectory: t.TempDir()}.runCeres(0, "init").stdout
+	outsider := user{t: t, dataDirectory: t.TempDir(), environment: []string{"CERES_INVITE_FILE=" + writeFile(t, t.TempDir(), "invite", otherInvite)}}
+	requireContains(t, outsider.runCeres(2, "node", "--peer", founder.getStatus().MeshAddress).stderr, "check the invite")
 
 	inviteFile := writeFile(t, t.TempDir(), "invite", invite)
 	joiner := user{t: t, dataDirectory: filepath.Join(t.TempDir(), "joiner"), environment: []string{

@@ -68,6 +68,10 @@ func TestTokenSources(t *testing.T) {
 	u := user{t: t, dataDirectory: t.TempDir()}
 	requireContains(t, u.runCeres(2, "status", "--api", server.URL).stderr, "CERES_TOKEN")
 	writeFile(t, u.dataDirectory, client.TokenFileName, "from-directory")
+	writeFile(t, u.dataDirectory, client.AddressFileName, "127.0.0.1:1")
+	requireContains(t, u.runCeres(2, "status", "--api", server.URL).stderr, "CERES_TOKEN")
+	requireEqual(t, authorization.Load(), nil)
+	writeFile(t, u.dataDirectory, client.AddressFileName, server.Listener.Addr().String())
 	u.runCeres(0, "status", "--api", server.URL)
 	requireEqual(t, authorization.Load(), "Bearer from-directory")
 	u.runCeres(0, "status", "--api", server.URL, "--token-file", writeFile(t, t.TempDir(), "token", "from-file\n"))
@@ -75,6 +79,21 @@ func TestTokenSources(t *testing.T) {
 	u.environment = []string{"CERES_API=" + server.Listener.Addr().String(), "CERES_TOKEN=from-variable"}
 	u.runCeres(0, "status")
 	requireEqual(t, authorization.Load(), "Bearer from-variable")
+}
+
+func TestTimeoutEndsARequestThatWaitsForAMajority(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/v1/status" {
+			<-request.Context().Done()
+			return
+		}
+		writer.Write([]byte(`{"member": true, "has_majority": false, "problems": [{"cause": "2 of 3 are missing", "remedy": "start them"}]}`))
+	}))
+	defer server.Close()
+	u := user{t: t, environment: []string{"CERES_API=" + server.URL, "CERES_TOKEN=token", "CERES_TIMEOUT=100ms"}}
+	requireContains(t, u.runCeres(6, "run", "checksum").stderr, "2 of 3 are missing; start them", "not known to be saved")
+	requireEqual(t, decodeJSON[client.ErrorResponse](t, u.runCeres(6, "get", "a", "--json").stdout).Error.Code, client.CodeNoMajority)
 }
 
 func TestCheck(t *testing.T) {

@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"net"
-	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -47,29 +45,22 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 		return nodeClient, err
 	}
 	token := f.Token
-	switch {
-	case f.TokenFile != "":
+	if f.TokenFile != "" {
 		content, err := os.ReadFile(f.TokenFile)
 		if err != nil {
 			return nil, newUsageError("--token-file: %v", err)
 		}
 		token = strings.TrimSpace(string(content))
-	case token == "" && isLocalAddress(f.API): // this device's token is never sent to another host
-		token, _ = client.ReadToken(f.DataDirectory)
 	}
-	if token == "" {
-		return nil, newUsageError("--api needs that node's token in CERES_TOKEN, --token-file or --token")
+	selected := client.New(f.API, token)
+	if token != "" {
+		return selected, nil
 	}
-	return client.New(f.API, token), nil
-}
-
-func isLocalAddress(address string) bool {
-	base, err := url.Parse(client.New(address, "").GetBaseURL())
-	if err != nil {
-		return false
+	// The data directory's token goes only to the address that its node published.
+	if local, err := client.Open(f.DataDirectory); err == nil && local.GetBaseURL() == selected.GetBaseURL() {
+		return local, nil
 	}
-	ip := net.ParseIP(base.Hostname())
-	return base.Hostname() == "localhost" || ip.IsLoopback() || ip.IsUnspecified()
+	return nil, newUsageError("--api needs that node's token in CERES_TOKEN, --token-file or --token")
 }
 
 // callNode makes one request that the node answers without the mesh.

@@ -64,7 +64,10 @@ func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 			logger.Warn("the mesh did not confirm the departure", "error", err)
 		}
 	}
-	return running.Close()
+	if err = running.Close(); errors.Is(err, embedded.ErrJoinRefused) {
+		return newUsageError("%v", err)
+	}
+	return err
 }
 
 func (c *nodeCommand) newLogger(console *Console) *slog.Logger {

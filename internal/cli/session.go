@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	meshRequestTimeout = 4 * time.Minute
 	// pollDuration is the wait parameter of each request for an outcome.
 	pollDuration = 10 * time.Second
+	// majorityCheckInterval separates the status requests of callMajority.
+	majorityCheckInterval = time.Second
 )
 
 // session is a connection to a node that has answered once.
@@ -52,6 +55,39 @@ func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, req
 	})
 }
 
+// callMajority is callMesh for a request that the node holds while it has no
+// majority. After timeout, that condition also ends the attempt in progress;
+// a slow transfer in a healthy mesh continues.
+func callMajority(ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (*client.Job, error)) (*client.Job, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for delay := max(timeout, majorityCheckInterval); ; delay = majorityCheckInterval {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if status, err := s.client.Load().GetStatus(ctx); err == nil && !status.HasMajority && len(status.Problems) > 0 {
+				cancel(makeNoMajorityError(status))
+			}
+		}
+	}()
+	job, err := callMesh(ctx, s, timeout, request)
+	if cause := context.Cause(ctx); client.IsRetryable(err) && client.IsRetryable(cause) {
+		return nil, cause
+	}
+	return job, err
+}
+
+func makeNoMajorityError(status *client.Status) *client.Error {
+	code, problem := client.CodeNoMajority, status.Problems[0]
+	if !status.Member {
+		code = client.CodeNotMember
+	}
+	return &client.Error{Code: code, Message: problem.Cause + "; " + problem.Remedy, AwaitedDevices: status.AwaitedDevices, StatusCode: http.StatusServiceUnavailable}
+}
+
 // generateJobID returns a new ID and shows it, so that the user can retry under it.
 func (s *session) generateJobID(console *Console, inputPath string) string {
 	id := client.GenerateJobID(s.status.BlockedShardIDs...)
@@ -64,13 +100,13 @@ func (s *session) generateJobID(console *Console, inputPath string) string {
 }
 
 func (s *session) getJob(ctx context.Context, id string, wait time.Duration) (*client.Job, error) {
-	return callMesh(ctx, s, s.flags.Timeout+wait, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
+	return callMajority(ctx, s, s.flags.Timeout+wait, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
 		return nodeClient.GetJob(ctx, id, wait)
 	})
 }
 
 func (s *session) submitJob(ctx context.Context, submission client.Submission, timeout time.Duration) (*client.Job, error) {
-	return callMesh(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
+	return callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
 		return nodeClient.Submit(ctx, submission)
 	})
 }
