@@ -112,6 +112,13 @@ func TestWebPage(t *testing.T) {
 	page.waitForText("#share-hint", "--api")
 	page.checkLayout("result")
 
+	for _, id := range []string{".", "..", "a+b&id=c"} {
+		page.submitFile(id, tallyInput+"site "+id+",Water,5\n")
+		page.waitForText("#result-output", "Water,5")
+		page.waitForCondition(fmt.Sprintf(`document.querySelector("#result-id").textContent === %q`, id))
+		requireContains(t, users[1].runCeres(0, "get", id).stdout, "Water,5")
+	}
+
 	page.submitFile(longID, tallyInput)
 	page.waitForText("#result-state", "different input")
 	users[1].withStdin("site,item,quantity\na,b,many\n").runCeres(3, "run", "tally", "-", "--id", "from another node")

@@ -250,7 +250,7 @@ paths:
   /v1/execution:
     put:
       operationId: setExecution
-      summary: Pause or resume job execution on this device, until the node restarts.
+      summary: Pause or resume job execution on this device. The setting survives a restart.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Execution"}}}
@@ -311,7 +311,7 @@ components:
 
   parameters:
     JobID:
-      {name: id, in: path, required: true, description: "1 to 256 bytes of UTF-8, with / encoded as %2F.", schema: {type: string}}
+      {name: id, in: path, required: true, description: "1 to 256 bytes of UTF-8, with / encoded as %2F. If the segment is empty, the query parameter id holds the ID.", schema: {type: string}}
     Wait:
       {name: wait, in: query, description: How long to wait for the commit. Values above 5m count as 5m., schema: {type: string, default: 0s}}
     Program:

@@ -108,14 +108,24 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request request) er
 	}
 	if hasID {
 		var err error
-		if request.jobID, err = url.PathUnescape(escapedID); err == nil {
-			err = model.ValidateJobID(request.jobID)
-		}
-		if err != nil {
+		if request.jobID, err = parseJobID(request.URL, escapedID); err != nil {
 			return newError(client.CodeInvalidRequest, "%v", err)
 		}
 	}
 	return route.handle(writer, request)
+}
+
+// parseJobID takes the ID from the query if its path segment is empty. Browsers
+// need that, because they resolve the segments "." and ".." even when escaped.
+func parseJobID(target *url.URL, escapedID string) (string, error) {
+	id, err := url.PathUnescape(escapedID)
+	if err != nil {
+		return "", err
+	}
+	if id == "" {
+		id = target.Query().Get("id")
+	}
+	return id, model.ValidateJobID(id)
 }
 
 var methodAliases = map[string]string{http.MethodHead: http.MethodGet}

@@ -37,9 +37,6 @@ export async function sendRequest(path, options = {}) {
 /** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
 export const requestJson = async (path, options) => (await sendRequest(path, options)).json();
 
-/** @param {string} id @returns {string} */
-export function encodeJobId(id) {
-  // A browser resolves these two path segments even when they are percent-encoded.
-  if (id === "." || id === "..") throw new Error(`a browser cannot send the job ID "${id}"; use the ceres command`);
-  return encodeURIComponent(id);
-}
+/** Puts the ID in the query, because a browser resolves the path segments "." and ".." even when they are escaped.
+ * @param {string} id @returns {string} */
+export const formatIdQuery = (id) => `?id=${encodeURIComponent(id)}`;

@@ -1,5 +1,5 @@
 // The submission form and the result card.
-import { ApiError, encodeJobId, requestJson, sendRequest } from "./api.js";
+import { ApiError, formatIdQuery, requestJson, sendRequest } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
 
 /** @typedef {import("./api.js").Job} Job */
@@ -41,13 +41,13 @@ async function showResult(id, fill) {
 
 /** @param {Job} job @param {AbortSignal} signal @returns {Promise<void>} */
 async function followJob(job, signal) {
-  const path = `/v1/jobs/${encodeJobId(job.id)}`;
+  const query = formatIdQuery(job.id);
   while (!job.outcome) {
     const copies = job.receipt ? ` on ${job.receipt.stored_by.length} devices` : "";
     showState(`Saved${copies}. Waiting for the outcome…`, "warning");
-    job = await requestJson(`${path}?wait=20s`, { signal });
+    job = await requestJson(`/v1/jobs/${query}&wait=20s`, { signal });
   }
-  const output = await (await sendRequest(`${path}/output`, { signal })).arrayBuffer();
+  const output = await (await sendRequest(`/v1/jobs//output${query}`, { signal })).arrayBuffer();
   showOutcome(job.outcome, output);
 }
 
@@ -80,7 +80,7 @@ async function sendJob(collection, id, signal) {
   const query = builtinName ? `?builtin=${encodeURIComponent(builtinName)}` : "";
   /** @type {{digest: string}} */
   const { digest } = await requestJson(`/v1/programs${query}`, { method: "POST", body: module, signal });
-  return requestJson(`/v1/${collection}/${encodeJobId(id)}?program=${digest}&wait=2s`, { method: "PUT", body: input, signal });
+  return requestJson(`/v1/${collection}/${formatIdQuery(id)}&program=${digest}&wait=2s`, { method: "PUT", body: input, signal });
 }
 
 /** @returns {void} */
@@ -111,7 +111,7 @@ function queueJob() {
 
 /** @param {string} id @returns {void} */
 export function showJob(id) {
-  showResult(id, async (signal) => followJob(await requestJson(`/v1/jobs/${encodeJobId(id)}`, { signal }), signal));
+  showResult(id, async (signal) => followJob(await requestJson(`/v1/jobs/${formatIdQuery(id)}`, { signal }), signal));
 }
 
 /** @param {{name: string, description: string}[]} builtinPrograms @returns {void} */
