@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,7 +18,13 @@ import (
 func TestDemoChecksOutcomesAndCleansUp(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	report := decodeSuccess[demo.Report](t, runCeres(t, "", "demo", "--json", "--data-dir", directory))
+	result := runCeres(t, "", "demo", "--json", "--data-dir", directory)
+	report := decodeSuccess[demo.Report](t, result)
+	for _, outputPart := range []string{"Camp 7,Rice", "distance_m", "water_fraction"} {
+		if !strings.Contains(result.stderr, outputPart) {
+			t.Errorf("the demo shows no output with %q:\n%s", outputPart, result.stderr)
+		}
+	}
 	for _, promise := range []history.Promise{history.P1, history.P2, history.P3, history.P4, history.Linearizability} {
 		if verdict := report.Verdict.History.Promises[promise].Verdict; verdict != history.VerdictHeld {
 			t.Errorf("%v is %s; expected held", promise, verdict)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -22,7 +21,6 @@ const (
 	// NodeCount exceeds the group size, so that groups differ between jobs.
 	NodeCount = 9
 
-	tallyJobID  = "tally/day-1"
 	loadRate    = 50
 	faultCount  = 3
 	faultPeriod = 1500 * time.Millisecond
@@ -79,14 +77,14 @@ func (d *demo) runSteps(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	founder := d.cluster.ListNodes()[0]
-	job := d.generateTallyJob()
-	outcome, err := d.commitJob(ctx, founder.GetEndpoint(), tallyJobID, job)
+	examples, err := loadExamples(d.tally)
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(d.progress, "\nJob %q, a supply tally submitted on the founder, was committed by execution %.8s:\n\n", tallyJobID, outcome.ExecutionID)
-	for line := range strings.Lines(string(outcome.Output)) {
-		fmt.Fprintf(d.progress, "    %s", line)
+	for _, example := range examples {
+		if err := d.showExample(ctx, founder.GetEndpoint(), example); err != nil {
+			return nil, err
+		}
 	}
 
 	fmt.Fprintf(d.progress, "\nSending %d jobs a second, some racing for one ID, while nodes die.\n", loadRate)
@@ -99,15 +97,29 @@ func (d *demo) runSteps(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 
-	if outcome, err = d.commitJob(ctx, d.driver.PickEndpoint(nil), tallyJobID, job); err != nil {
+	first := examples[0]
+	outcome, err := d.commitJob(ctx, d.driver.PickEndpoint(nil), first.id, first.job)
+	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(d.progress, "Resubmitting %q on another node returned the outcome of execution %.8s.\n", tallyJobID, outcome.ExecutionID)
+	fmt.Fprintf(d.progress, "Resubmitting %q on another node returned the outcome of execution %.8s.\n", first.id, outcome.ExecutionID)
 	fmt.Fprintf(d.progress, "Reading every job back and checking all answers.\n\n")
 	report := &Report{KillCount: faultCount, Latency: samples.Summarize(jobTimeout)}
 	report.Verdict = d.driver.Judge(ctx, &history.History{HasFaults: true}, d.cluster, load.ReadBackTimeout)
 	report.ViolationCount = report.Verdict.CountViolations()
 	return report, errors.Join(ctx.Err(), report.Verdict.GetError())
+}
+
+func (d *demo) showExample(ctx context.Context, endpoint *harness.Endpoint, example example) error {
+	outcome, err := d.commitJob(ctx, endpoint, example.id, example.job)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(d.progress, "\nJob %q, %s submitted on the founder, was committed by execution %.8s:\n\n", example.id, example.description, outcome.ExecutionID)
+	for line := range strings.Lines(string(outcome.Output)) {
+		fmt.Fprintf(d.progress, "    %s", line)
+	}
+	return nil
 }
 
 // killNodes replaces the founder by a new device, and restarts the other victims on their disks.
@@ -129,7 +141,7 @@ func (d *demo) killNodes(ctx context.Context, founder *harness.Node) error {
 		} else {
 			fmt.Fprintf(d.progress, "    SIGKILL to %v; it restarts on its disk\n", victim)
 		}
-		if _, err := d.commitJob(ctx, d.driver.PickEndpoint(nil), fmt.Sprintf("tally/day-%d", index+2), d.generateTallyJob()); err != nil {
+		if _, err := d.commitJob(ctx, d.driver.PickEndpoint(nil), fmt.Sprintf("tally/day-%d", index+2), generateTallyJob(d.tally)); err != nil {
 			return err
 		}
 		if err := d.cluster.StartNode(ctx, victim); err != nil {
@@ -145,22 +157,4 @@ func (d *demo) commitJob(ctx context.Context, endpoint *harness.Endpoint, id str
 		return nil, errors.Join(ctx.Err(), fmt.Errorf("job %q did not commit within %v", id, jobTimeout))
 	}
 	return d.driver.AwaitOutcome(ctx, id, endpoint)
-}
-
-// generateTallyJob returns random deliveries, with totals that are computed here.
-func (d *demo) generateTallyJob() *load.Job {
-	const header, deliveryCount = "site,item,quantity,unit\n", 50
-	input, expected := []byte(header), []byte(header)
-	for _, site := range []string{"Camp 3", "Camp 7"} {
-		for _, supply := range []struct{ item, unit string }{{"Rice", "kg"}, {"Water", "L"}} {
-			total := 0
-			for range deliveryCount {
-				quantity := 1 + rand.IntN(200)
-				total += quantity
-				input = fmt.Appendf(input, "%s,%s,%d,%s\n", site, supply.item, quantity, supply.unit)
-			}
-			expected = fmt.Appendf(expected, "%s,%s,%d,%s\n", site, supply.item, total, supply.unit)
-		}
-	}
-	return load.NewJob(d.tally, input, expected)
 }
