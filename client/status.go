@@ -97,8 +97,8 @@ func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
 	return metrics, err
 }
 
-// SetPaused stops or resumes the start of jobs on the node's device, until the
-// node restarts. A paused device still stores and submits jobs.
+// SetPaused stops or resumes the start of jobs on the node's device, also after
+// a restart. A paused device still stores and submits jobs.
 func (c *Client) SetPaused(ctx context.Context, isPaused bool) error {
 	return putJSON(ctx, c, "/v1/execution", Execution{Paused: isPaused})
 }

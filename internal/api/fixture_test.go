@@ -55,8 +55,9 @@ func (d *fakeDevice) GetView() node.View {
 	return node.View{Epoch: 412, GroupSize: 7, Members: []*model.Member{{Peer: model.Peer{Device: model.DeviceID{1}, Address: "127.0.0.1:7420"}, Workers: 2}}}
 }
 
-func (d *fakeDevice) SetAcceptingJobs(isAccepting bool) {
+func (d *fakeDevice) SetAcceptingJobs(isAccepting bool) error {
 	d.update(func() { d.status.IsAcceptingJobs = isAccepting })
+	return nil
 }
 
 func (d *fakeDevice) SetDropFilter(filter node.DropFilter) error {

@@ -53,7 +53,7 @@ type Device interface {
 	GetAuthority() identity.Authority
 	SurveyMembers(ctx context.Context) (membership.Survey, error)
 	Amend(ctx context.Context, amendment membership.Amendment) error
-	SetAcceptingJobs(isAccepting bool)
+	SetAcceptingJobs(isAccepting bool) error
 	SetDropFilter(filter node.DropFilter) error
 }
 

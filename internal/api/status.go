@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 
 	"cepheid.example/ceres/client"
@@ -59,7 +60,9 @@ func (s *Server) putExecution(writer http.ResponseWriter, request request) error
 	if err != nil {
 		return err
 	}
-	s.config.Device.SetAcceptingJobs(!execution.Paused)
+	if err := s.config.Device.SetAcceptingJobs(!execution.Paused); err != nil {
+		return fmt.Errorf("the setting applies, but only until a restart: %w", err)
+	}
 	s.config.Logger.Info("job execution setting changed", "paused", execution.Paused)
 	return writeJSON(writer, http.StatusOK, execution)
 }

@@ -9,7 +9,7 @@ import (
 type pauseCommand struct{ clientFlags }
 
 func (*pauseCommand) Help() string {
-	return `Running jobs finish, and other devices take the new ones. The device still stores and submits jobs. "ceres resume" or a restart ends the pause.`
+	return `Running jobs finish, and other devices take the new ones. The device still stores and submits jobs. The pause lasts until "ceres resume", also across restarts.`
 }
 
 func (c *pauseCommand) Run(ctx context.Context, console *Console) error {

@@ -47,7 +47,7 @@ func TestCorruptBlobsAreRestoredAndInputsAreDeleted(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 3)
 	for _, node := range mesh.nodes {
-		node.SetAcceptingJobs(false)
+		requireNoError(t, node.SetAcceptingJobs(false))
 	}
 	submitter, holder := mesh.nodes[0], mesh.nodes[1]
 	program, err := submitter.PutProgram(t.Context(), strings.NewReader(zeroWriterModule))
@@ -69,7 +69,7 @@ func TestCorruptBlobsAreRestoredAndInputsAreDeleted(t *testing.T) {
 	requireRestoration(t, holder, spec.Input)
 	requireRestoration(t, holder, spec.Program)
 
-	submitter.SetAcceptingJobs(true)
+	requireNoError(t, submitter.SetAcceptingJobs(true))
 	answer, err = holder.Get(t.Context(), "job", testTimeout)
 	requireNoError(t, err)
 	if output := readOutput(t, holder, answer); len(output) != zeroWriterSize {

@@ -20,6 +20,7 @@ const (
 	damagedPrefix = "damaged-"
 	compiledName  = "compiled"
 	peersName     = "peers"
+	pausedName    = "paused"
 )
 
 // StorePath is the path of the record store within a data directory.

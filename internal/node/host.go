@@ -16,6 +16,9 @@ type host struct{ *driver }
 func (h host) Now() time.Duration { return h.getTime() }
 
 func (h host) Send(to *model.Peer, envelope wire.Envelope) {
+	if h.context.Err() != nil {
+		return // The rest of the batch still runs after OnDeviceCloned or a failure of the store.
+	}
 	if envelope != h.sentEnvelope {
 		h.sendBuffer, h.sentEnvelope = wire.AppendEnvelope(h.sendBuffer[:0], envelope), envelope
 	}

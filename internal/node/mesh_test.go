@@ -216,7 +216,7 @@ func TestLargeInputAndOutputCrossDevices(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 9) // Two devices are outside each group.
 	submitter := mesh.nodes[0]
-	submitter.SetAcceptingJobs(false)
+	requireNoError(t, submitter.SetAcceptingJobs(false))
 
 	input := bytes.Repeat([]byte("0123456789"), 100_000)
 	submission := makeSubmission("input", putProgram(t, submitter, "checksum"), input)

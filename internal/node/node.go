@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,7 @@ type Node struct {
 	driver          atomic.Pointer[driver]
 	dropFilter      atomic.Pointer[map[netip.AddrPort]bool]
 	isRejectingJobs atomic.Bool
+	pauseMutex      sync.Mutex // keeps isRejectingJobs and its file in agreement
 
 	context context.Context
 	cancel  context.CancelCauseFunc
@@ -62,6 +64,9 @@ func Start(config Config) (*Node, error) {
 		startTime: time.Now(), programSlots: make(chan struct{}, maxProgramUploads), done: make(chan struct{}),
 	}
 	n.peers = loadPeerFile(directory, n.logger)
+	if n.isRejectingJobs.Store(directory.hasEntry(pausedName)); n.isRejectingJobs.Load() {
+		n.logger.Warn("job execution is paused on this device; `ceres resume` resumes it")
+	}
 	n.context, n.cancel = context.WithCancelCause(context.Background())
 	if err = n.startProfile(); err == nil {
 		if err = n.startDriver(false); errors.Is(err, store.ErrDamaged) {

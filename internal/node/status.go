@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -113,11 +116,18 @@ func (n *Node) GetView() View {
 	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy}
 }
 
-// SetAcceptingJobs sets whether this device runs jobs.
-func (n *Node) SetAcceptingJobs(isAccepting bool) {
+// SetAcceptingJobs sets whether this device runs jobs, also after a restart.
+// After an error the setting holds for this process only.
+func (n *Node) SetAcceptingJobs(isAccepting bool) error {
+	n.pauseMutex.Lock()
+	defer n.pauseMutex.Unlock()
 	n.isRejectingJobs.Store(!isAccepting)
 	d := n.driver.Load()
 	d.loop.post(func() { d.core.SetAcceptingJobs(!n.isRejectingJobs.Load()) })
+	if !isAccepting {
+		return atomicfile.Write(n.directory.getPath(pausedName), nil)
+	}
+	return errors.Join(os.RemoveAll(n.directory.getPath(pausedName)), atomicfile.SyncDirectory(n.directory.path))
 }
 
 // DropFilter simulates a partition in tests.

@@ -30,7 +30,7 @@ func (d *driver) runBatch(events []event) (isHealthy bool) {
 		d.cancel(err)
 		return false
 	}
-	d.loop.isBusy = d.core.GetTaskCount() >= minBusyTaskCount
+	d.loop.isBusy = d.core != nil && d.core.GetTaskCount() >= minBusyTaskCount
 	if d.needsFlush {
 		d.needsFlush = false
 		d.transport.Flush()
@@ -46,6 +46,9 @@ func (d *driver) runSteps(events []event) (err error) {
 		} else {
 			d.core.HandleEnvelope(next.from, next.envelope)
 		}
+	}
+	if d.core == nil {
+		return nil // see restoreBlobs
 	}
 	deadline := noDeadline
 	if coreDeadline, hasDeadline := d.core.FinishStep(); hasDeadline {
