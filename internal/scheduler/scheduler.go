@@ -181,6 +181,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 
 // OnLeaseLapsed takes over a job whose record this device holds.
 func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
+	s.admission.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
 	if s.tasks[key] != nil || s.recoveryCount >= min(maxRecoveryTasks, s.admission.limit) || !s.env.HasMajority() {
 		return
 	}

@@ -86,3 +86,16 @@ func TestSlowDeviceKeepsNoOutcomeThatItsEngineMayHaveCaused(t *testing.T) {
 		}
 	}
 }
+
+func TestTakeoverLimitIsLiftedWithoutClients(t *testing.T) {
+	const jobCount = 3
+	s, driver := makeScheduler(model.Member{})
+	s.admission.limit = 1 // as after an overload
+	driver.now += 2 * congestionMemory
+	for index := range byte(jobCount) {
+		s.OnLeaseLapsed(model.JobKey{index}, &model.Record{})
+	}
+	if s.recoveryCount != jobCount {
+		t.Errorf("recoveryCount is %d; expected %d", s.recoveryCount, jobCount)
+	}
+}
