@@ -31,6 +31,6 @@ The reachability cases found one real mistake. To save states, version 2 stopped
 
 ## Findings
 
-- No rule of the design had to change.
+- No rule of the protocol had to change.
 - A merged record need not raise the receiver's promise, and a promise may be forgotten when the interval ends. The model does both.
 - The early barrier and the seal check of faster path 2 were removed against `NO_STALE_GROUP`, the property that they exist for: without either, a group that the mesh has replaced still confirms new writes.

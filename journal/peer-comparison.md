@@ -4,7 +4,7 @@
 
 T2 to T4 are stated against etcd and NATS JetStream. Neither is a job system, so the result depends on the job protocol that we write on top of them. A weak protocol would flatter Ceres.
 
-The references in the targets came from queue designs: on etcd a save, a claim and a commit with two watches (7,800 jobs/s, 322 ms at a 50 ms round trip), and on NATS a work-queue stream with a pull consumer (2,109 jobs/s). But Ceres runs a job on the submitting node when it can, and a peer may do the same: two create-if-absent writes, with no watch and no consumer.
+The first reference figures came from queue designs: on etcd a save, a claim and a commit with two watches (7,800 jobs/s, 322 ms at a 50 ms round trip), and on NATS a work-queue stream with a pull consumer (2,109 jobs/s). But Ceres runs a job on the submitting node when it can, and a peer may do the same: two create-if-absent writes, with no watch and no consumer.
 
 ## Trials
 

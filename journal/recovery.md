@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first version of policy changes was written with the protocol and had never run. Reading it against the design found the faults below, before any test did.
+The first version of policy changes was written with the protocol and had never run. Reading it against the protocol's rules found the faults below, before any test did.
 
 | Fault | Consequence | Change |
 | --- | --- | --- |

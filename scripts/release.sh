@@ -39,7 +39,7 @@ while read -r GOOS GOARCH; do
 	name=ceres-$version-$GOOS-$GOARCH
 	contents=$staging_directory/$name
 	go build -trimpath -ldflags='-s -w' -o "$contents/" ./cmd/ceres
-	cp -r LICENSE README.md docs "$contents"
+	cp -r LICENSE README.md CHANGELOG.md docs "$contents"
 	print_third_party_licenses >"$contents/THIRD_PARTY_LICENSES"
 	if [[ $GOOS == linux ]]; then
 		cp packaging/ceres.service "$contents"
