@@ -20,6 +20,7 @@ type Status struct {
 	Leader          bool     `json:"leader"` // runs the heartbeat rounds of this epoch
 	HasFork         bool     `json:"has_fork"`
 	BlockedShardIDs []int    `json:"blocked_shard_ids"`
+	AvoidedShardIDs []int    `json:"avoided_shard_ids"` // blocked on any member
 	AwaitedDevices  []string `json:"awaited_devices"`
 	HeldShards      int      `json:"held_shards"`
 	UnsyncedShards  int      `json:"unsynced_shards"`

@@ -49,7 +49,7 @@ type Submission struct {
 }
 
 // GenerateJobID returns a random job ID outside avoidedShards, which is usually
-// [Status.BlockedShardIDs]. If all shards are listed, none is avoided.
+// [Status.AvoidedShardIDs]. If all shards are listed, none is avoided.
 func GenerateJobID(avoidedShards ...int) string {
 	for {
 		id := strings.ToLower(rand.Text())

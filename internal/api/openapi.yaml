@@ -560,7 +560,7 @@ components:
       type: object
       required:
         [device_id, epoch, member_count, ready, has_majority, blocked_shards, executions, member, leader, has_fork,
-         blocked_shard_ids, awaited_devices, held_shards, unsynced_shards, pending_records, active_tasks, mesh_address,
+         blocked_shard_ids, avoided_shard_ids, awaited_devices, held_shards, unsynced_shards, pending_records, active_tasks, mesh_address,
          workers, running_jobs, paused, queued_jobs, free_disk_bytes, uptime_s, problems]
       properties:
         device_id: {$ref: "#/components/schemas/DeviceID"}
@@ -574,6 +574,7 @@ components:
         leader: {type: boolean, description: Runs the heartbeat rounds of this epoch.}
         has_fork: {type: boolean, description: A peer presented a different view for a known epoch.}
         blocked_shard_ids: {type: array, items: {type: integer}}
+        avoided_shard_ids: {type: array, items: {type: integer}, description: The shards that are blocked on any member. Generated job IDs avoid them.}
         awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
         held_shards: {type: integer}
         unsynced_shards: {type: integer}

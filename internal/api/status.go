@@ -3,18 +3,27 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 )
+
+// formatShards returns the distinct shards in ascending order.
+func formatShards(shards []model.Shard) []int {
+	ids := make([]int, len(shards))
+	for index, shard := range shards {
+		ids[index] = int(shard)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
 
 func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
 	status := s.config.Device.GetStatus()
 	queuedCount, rejectedCount := s.config.Outbox.CountEntries()
-	blockedShards := make([]int, len(status.BlockedShards))
-	for index, shard := range status.BlockedShards {
-		blockedShards[index] = int(shard)
-	}
+	blockedShards := formatShards(status.BlockedShards)
 	return writeJSON(writer, http.StatusOK, client.Status{
 		DeviceID:        status.Device.String(),
 		Epoch:           uint64(status.Epoch),
@@ -27,6 +36,7 @@ func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
 		Leader:          status.IsLeader,
 		HasFork:         status.HasFork,
 		BlockedShardIDs: blockedShards,
+		AvoidedShardIDs: formatShards(slices.Concat(status.BlockedShards, status.MeshBlockedShards)),
 		AwaitedDevices:  formatDeviceIDs(status.AwaitedDevices),
 		HeldShards:      status.HeldShards,
 		UnsyncedShards:  status.UnsyncedShards,

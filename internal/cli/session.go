@@ -90,7 +90,7 @@ func makeNoMajorityError(status *client.Status) *client.Error {
 
 // generateJobID returns a new ID and shows it, so that the user can retry under it.
 func (s *session) generateJobID(console *Console, inputPath string) string {
-	id := client.GenerateJobID(s.status.BlockedShardIDs...)
+	id := client.GenerateJobID(s.status.AvoidedShardIDs...)
 	if inputPath == "" {
 		console.printNotice("job ID: %s", id)
 	} else {

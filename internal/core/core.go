@@ -84,6 +84,10 @@ func (l viewListener) OnViewInstalled(membership.Transition) {
 	l.listing.OnViewInstalled()
 }
 
+func (l viewListener) ListBlockedShards(limit int) []model.Shard {
+	return l.repair.ListBlockedShards(limit)
+}
+
 // HandleEnvelope processes a message from an authenticated peer. Both arguments are retained.
 func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 	if c.membership.HandleEnvelope(from, envelope) &&

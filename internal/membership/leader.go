@@ -163,7 +163,7 @@ func (l *leader) startHeartbeat() {
 	l.endProposal()
 	l.quorumTime = 0
 	l.env.StartTimer(&l.timer, l.env.Tuning.HeartbeatInterval, l.endHeartbeat)
-	l.startRound(wire.Call{Kind: wire.CallHeartbeat}, func(round *tree.Round) {
+	l.startRound(wire.Call{Kind: wire.CallHeartbeat, BlockedShards: l.blockedShards}, func(round *tree.Round) {
 		if !l.isPresentQuorum(round) {
 			return
 		}
@@ -198,7 +198,7 @@ func (l *leader) endHeartbeat() {
 		l.handleMissingQuorum(round)
 		return
 	}
-	l.failedCount = 0
+	l.failedCount, l.blockedShards = 0, round.Findings.BlockedShards
 	l.recordSilence(round)
 	if l.isViewChangeDue(round) {
 		l.startProposal()
@@ -226,6 +226,7 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 		l.startHeartbeat()
 	default:
 		l.failedAttempts++
+		l.announceSilentMembers(round)
 		l.stopLeading()
 		l.backOff()
 	}

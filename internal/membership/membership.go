@@ -29,6 +29,8 @@ type Listener interface {
 	StoreTransition(transition Transition)
 	// OnViewInstalled runs after StoreTransition. Its output waits for the disk.
 	OnViewInstalled(transition Transition)
+	// ListBlockedShards returns the first limit shards that are blocked on this device.
+	ListBlockedShards(limit int) []model.Shard
 	// HandleEnvelope receives the envelopes that were deferred until their view arrived.
 	HandleEnvelope(from *model.Peer, envelope wire.Envelope)
 }
@@ -49,6 +51,9 @@ type Membership struct {
 	voter   voter
 	joiner  joiner
 	leader  leader
+
+	// blockedShards is what all members reported to the leader's latest heartbeat.
+	blockedShards []model.Shard
 }
 
 // New returns a membership that does nothing until Start.
@@ -151,7 +156,11 @@ func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wir
 		m.Barrier.ObserveRound(m.env.View.Members[origin], request.Call)
 		m.leader.observeRound(origin, request.Call)
 	}
-	return m.voter.castVote(request, bit)
+	votes, findings := m.voter.castVote(request, bit)
+	if call := request.Call; call.Kind == wire.CallHeartbeat && call.HasQuorum {
+		m.blockedShards, findings.BlockedShards = call.BlockedShards, m.listener.ListBlockedShards(wire.MaxReportedShards)
+	}
+	return votes, findings
 }
 
 // HandleEnvelope processes membership's own messages. It reports whether the
@@ -174,6 +183,10 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 		if isCurrent {
 			m.Tree.HandleReply(from, message)
 		}
+	case *wire.SilentMembers:
+		if isCurrent {
+			m.leader.handleSilentMembers(message)
+		}
 	case *wire.BarrierRequest:
 		m.Runner.HandleRequest(from, message)
 	case *wire.BarrierResult:
@@ -188,6 +201,7 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 func (m *Membership) FillStatus(status *model.Status) {
 	env := m.env
 	status.Device, status.IsMember, status.HasMajority = env.Self.Device, env.IsMember, env.HasMajority()
+	status.MeshBlockedShards = m.blockedShards
 	status.IsLeader, status.HasFork = m.Runner.IsLeader, m.history.hasFork
 	if env.View != nil {
 		status.Epoch, status.MemberCount = env.View.Epoch, len(env.View.Members)

@@ -54,6 +54,8 @@ type Status struct {
 	HeldShards     int
 	UnsyncedShards int
 	BlockedShards  []Shard
+	// MeshBlockedShards holds those of all members, as of the latest heartbeats.
+	MeshBlockedShards []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.
 	AwaitedDevices []DeviceID
 	RepairedBytes  uint64 // of the records that repair has added

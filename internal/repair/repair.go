@@ -98,6 +98,16 @@ func (r *Repair) ListAwaitedDevices(id model.Shard) []model.DeviceID {
 	return nil
 }
 
+// ListBlockedShards returns the first limit shards that are blocked on this device.
+func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
+	for _, s := range r.shards {
+		if s != nil && len(blocked) < limit && len(r.ListAwaitedDevices(s.id)) > 0 {
+			blocked = append(blocked, s.id)
+		}
+	}
+	return blocked
+}
+
 // FillStatus sets the fields of status that repair knows.
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes

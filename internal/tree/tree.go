@@ -129,6 +129,12 @@ func mergeVotes(into *wire.Votes, from wire.Votes) {
 func mergeFindings(into *wire.Findings, from wire.Findings) {
 	into.NeedsViewChange = into.NeedsViewChange || from.NeedsViewChange
 	into.Marks = into.Marks.Union(from.Marks)
+	if len(from.BlockedShards) > 0 {
+		shards := slices.Concat(into.BlockedShards, from.BlockedShards)
+		slices.Sort(shards)
+		shards = slices.Compact(shards)
+		into.BlockedShards = shards[:min(len(shards), wire.MaxReportedShards)]
+	}
 	if from.Vote.Promised.Compare(into.Vote.Promised) > 0 {
 		into.Vote.Promised = from.Vote.Promised
 	}

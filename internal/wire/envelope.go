@@ -32,7 +32,7 @@ var messagePrototypes = []Message{
 	&ReadRequest{}, &ReadReply{},
 	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
-	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{},
+	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {

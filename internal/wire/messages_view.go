@@ -62,6 +62,8 @@ type Call struct {
 	Change    *model.ViewChange // for CallAccept
 	// Decision leads to the envelope's epoch. The first rounds of an epoch carry it.
 	Decision *model.Decision
+	// BlockedShards, for CallHeartbeat, repeats what the members reported in the previous one.
+	BlockedShards []model.Shard
 }
 
 func codeCall(c *coder, call *Call) {
@@ -72,6 +74,7 @@ func codeCall(c *coder, call *Call) {
 	codeBallot(c, &call.Ballot)
 	codeOptional(c, &call.Change, codeViewChange)
 	codeOptional(c, &call.Decision, codeDecision)
+	codeList(c, &call.BlockedShards, codeShard)
 	c.require(call.Kind <= CallAccept && (call.Kind == CallAccept) == (call.Change != nil), "a known call, with a change only to accept")
 }
 
@@ -109,7 +112,12 @@ type Findings struct {
 	Marks           model.Marks // for CallAccept (V3)
 	// Vote holds the highest promised ballot and, for CallPrepare, the highest accepted change.
 	Vote ViewVote
+	// BlockedShards, for CallHeartbeat, is sorted and has at most MaxReportedShards entries.
+	BlockedShards []model.Shard
 }
+
+// MaxReportedShards keeps a heartbeat that names blocked shards within one datagram.
+const MaxReportedShards = 256
 
 // RoundReply aggregates the replies from one subtree.
 type RoundReply struct {
@@ -130,7 +138,15 @@ func (m *RoundReply) code(c *coder) {
 	codeBool(c, &m.Findings.NeedsViewChange)
 	codeMarks(c, &m.Findings.Marks)
 	codeViewVote(c, &m.Findings.Vote)
+	codeList(c, &m.Findings.BlockedShards, codeShard)
 }
+
+// SilentMembers tells the members that answered a candidate who kept it from a quorum.
+type SilentMembers struct {
+	Bitmap []byte // by member index in the envelope's view, lowest bit first
+}
+
+func (m *SilentMembers) code(c *coder) { codeBytes(c, &m.Bitmap) }
 
 // BarrierRequest asks for a barrier. Marks covers all of the sender's unanswered
 // requests, so a result also answers every lower Sequence.

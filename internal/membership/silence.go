@@ -1,0 +1,31 @@
+package membership
+
+import (
+	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// announceSilentMembers lets every device on a side without a quorum name the missing ones, although few of them ever lead.
+func (l *leader) announceSilentMembers(round *tree.Round) {
+	members := l.env.View.Members
+	message := &wire.SilentMembers{Bitmap: make([]byte, (len(members)+7)/8)}
+	for index := range members {
+		if round.GetMemberVotes(index).Present == 0 {
+			message.Bitmap[index/8] |= 1 << (index % 8)
+		}
+	}
+	for index, member := range members {
+		if round.GetMemberVotes(index).Present != 0 && index != l.env.SelfIndex {
+			l.env.Send(&member.Peer, message)
+		}
+	}
+}
+
+func (l *leader) handleSilentMembers(message *wire.SilentMembers) {
+	l.unreachable = nil
+	for index, member := range l.env.View.Members {
+		if index/8 < len(message.Bitmap) && message.Bitmap[index/8]>>(index%8)&1 != 0 {
+			l.unreachable = append(l.unreachable, member.Device)
+		}
+	}
+}
