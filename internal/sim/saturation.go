@@ -40,6 +40,7 @@ func runSaturation(s *simulation) {
 	}
 	s.runFor(history.CommitTimeout)
 	s.requireDrained()
+	s.requireService(0.25 * s.options.JobRate)
 	// Reading every ID back at once can take more messages than the queue carries in 60 s.
 	s.link.sharedMessageTime = 0
 	s.finishScenario()
@@ -57,6 +58,19 @@ func (s *simulation) requireDrained() {
 	for _, d := range s.listDevices() {
 		if status := d.process.core.GetStatus(); status.PendingRecords > 0 || !status.HasMajority {
 			s.fail("no-progress", "%s has %d uncommitted records (majority: %t) %v after the load ended", d.name, status.PendingRecords, status.HasMajority, history.CommitTimeout)
+		}
+	}
+}
+
+// requireService fails unless every job of a new load commits through the shared queue.
+func (s *simulation) requireService(rate float64) {
+	load, firstIndex := s.getHeadlineLoad(), len(s.jobs)
+	load.rate = rate
+	s.startLoad(load, s.options.Duration)
+	s.runFor(s.options.Duration + clientTimeout)
+	for _, job := range s.jobs[firstIndex:] {
+		if !job.isCommitted {
+			s.fail("no-progress", "job %s, submitted at %.0f jobs/s after the overload, has not committed in %v", job.id, rate, clientTimeout)
 		}
 	}
 }
