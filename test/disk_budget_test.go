@@ -27,7 +27,7 @@ func TestFullDeviceRefusesJobsUntilItsFormerShardsAreDropped(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, cluster.StartNodes(t.Context(), newcomers))
 	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
-	requireNoError(t, founder.WaitForStatus(t.Context(), func(status *client.Status) bool { return status.FreeDiskBytes > 8<<20 }))
+	requireNoError(t, founder.WaitForStatus(t.Context(), harness.ReadyTimeout, func(status *client.Status) bool { return status.FreeDiskBytes > 8<<20 }))
 	_, err = founder.GetEndpoint().Client.Submit(t.Context(), submission)
 	requireNoError(t, err)
 	requireNoError(t, cluster.VerifyHistory(t.Context()))

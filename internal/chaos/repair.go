@@ -65,11 +65,11 @@ func (r *run) measureCatchUp(ctx context.Context, node *harness.Node) (time.Dura
 	if err := r.cluster.StartNode(ctx, node); err != nil {
 		return 0, nil, err
 	}
-	if err := node.WaitUntilReady(ctx); err != nil {
+	if err := node.WaitForStatus(ctx, r.cluster.GetReadyTimeout(), func(*client.Status) bool { return true }); err != nil {
 		return 0, nil, err
 	}
 	readyTime := r.now() - startTime
-	if err := node.WaitForStatus(ctx, func(status *client.Status) bool { return status.UnsyncedShards == 0 }); err != nil {
+	if err := node.WaitForStatus(ctx, harness.ReadyTimeout, func(status *client.Status) bool { return status.UnsyncedShards == 0 }); err != nil {
 		return 0, nil, err
 	}
 	counters, err := node.ReadCounters(ctx)

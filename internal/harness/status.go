@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// ReadyTimeout bounds WaitUntilReady.
+	// ReadyTimeout bounds WaitUntilReady in a mesh without history.
 	ReadyTimeout = 3 * time.Minute
+	// outcomeCopyTime is allowed for each preloaded outcome of a node: 300 bytes at 5 Mbit/s.
+	outcomeCopyTime = 500 * time.Microsecond
 	// sweepDelayPerNode spaces the status sweeps of a large cluster, to bound their load.
 	sweepDelayPerNode = 500 * time.Microsecond
 	minSweepDelay     = 25 * time.Millisecond
@@ -32,12 +34,12 @@ func (n *Node) GetStatus(ctx context.Context) (*client.Status, error) {
 
 // WaitUntilReady waits until the node's process is ready. It fails if the process exits.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	return n.WaitForStatus(ctx, func(*client.Status) bool { return true })
+	return n.WaitForStatus(ctx, ReadyTimeout, func(*client.Status) bool { return true })
 }
 
 // WaitForStatus waits until the node's process is ready and condition holds. It fails if the process exits.
-func (n *Node) WaitForStatus(ctx context.Context, condition func(*client.Status) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, ReadyTimeout)
+func (n *Node) WaitForStatus(ctx context.Context, timeout time.Duration, condition func(*client.Status) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isReady := false
 	err := pollUntil(ctx, func() bool {
@@ -95,7 +97,7 @@ func (c *Cluster) WaitForStatuses(ctx context.Context, timeout time.Duration, co
 // exactly as many members as there are running nodes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	runningCount := len(c.ListRunningNodes())
-	err := c.WaitForStatuses(ctx, ReadyTimeout, func(node *Node, status *client.Status) bool {
+	err := c.WaitForStatuses(ctx, c.GetReadyTimeout(), func(node *Node, status *client.Status) bool {
 		process := node.process.Load()
 		return process != nil && process.isReady.Load() && status.Ready && status.HasMajority && status.BlockedShards == 0 &&
 			(status.MemberCount == runningCount || c.config.InviteFile != "")
@@ -111,5 +113,10 @@ func (c *Cluster) WaitUntilReplicated(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	return c.WaitForStatuses(ctx, ReadyTimeout, func(_ *Node, status *client.Status) bool { return status.UnsyncedShards == 0 })
+	return c.WaitForStatuses(ctx, c.GetReadyTimeout(), func(_ *Node, status *client.Status) bool { return status.UnsyncedShards == 0 })
+}
+
+// GetReadyTimeout returns how long a node may take to be ready, which includes copying its history.
+func (c *Cluster) GetReadyTimeout() time.Duration {
+	return ReadyTimeout + time.Duration(c.config.History.OutcomesPerNode)*outcomeCopyTime
 }

@@ -12,6 +12,9 @@ import (
 // diskCheckInterval is how often a device with kept former shards checks whether it needs their space.
 const diskCheckInterval = 30 * time.Second
 
+// maxDroppedRecords bounds the records that one step deletes, beyond the shard that passes the bound.
+const maxDroppedRecords = 1 << 14
+
 // handover offers a former shard to its group until all members are voters (C4).
 type handover struct {
 	approvals  model.GroupMask // in the current interval
@@ -104,7 +107,7 @@ func (r *Repair) handleHandoverQuery(from *model.Peer, query *wire.HandoverQuery
 }
 
 func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, reply *wire.HandoverReply) {
-	keptCount := 0
+	keptCount, droppedCount := 0, uint64(0)
 	for _, s := range r.formerShards {
 		if s.handover != nil && s.handover.isKept {
 			keptCount++
@@ -127,6 +130,11 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 			keptCount++
 			continue
 		}
+		if droppedCount >= maxDroppedRecords {
+			s.handover.approvals &^= 1 << position // The next query repeats it.
+			continue
+		}
+		droppedCount += r.ledger.GetNextSequence(id)
 		r.records.DropShard(id)
 		r.stopHandover(s)
 		s.state = wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}

@@ -100,7 +100,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 	}
 	t.cursor = page.Cursor
 	if page.PrefixDiffers {
-		t.lookback *= lookbackFactor
+		t.lookback = max(firstLookback, t.lookback*lookbackFactor)
 		r.rewindTransfer(t)
 	}
 	if page.IsLast && t.parent == nil {

@@ -47,6 +47,7 @@ type Repair struct {
 	waitingLinks  []*link // with queued transfers and no request in flight
 	windowUsage   int     // bytes of the pages that are requested or wait for blobs
 	repairedBytes uint64
+	replyLatency  machine.Estimator
 	sendTimer     machine.Timer
 
 	formerShards  []*shard

@@ -67,6 +67,7 @@ type link struct {
 	answeredCount int // pages in the last reply
 	windowUsage   int
 	isWaiting     bool
+	requestedAt   time.Duration
 	silentUntil   time.Duration
 	timer         machine.Timer
 }
@@ -97,6 +98,9 @@ func (r *Repair) computeUrgency(s *shard) (urgency int) {
 
 func (r *Repair) startTransfer(s *shard, source *model.Peer) {
 	t := &transfer{shard: s, lookback: firstLookback, urgency: r.computeUrgency(s)}
+	if len(s.catchUp.merged) > 0 {
+		t.lookback = 0 // A further source usually has nothing new, which the summaries show without a scan.
+	}
 	r.rewindTransfer(t)
 	s.catchUp.transfer = t
 	r.queueTransfer(t, source)
@@ -169,7 +173,7 @@ func (r *Repair) sendRequests() {
 			continue
 		}
 		r.windowUsage += l.pageSize
-		l.request, l.sendCount, l.windowUsage = request, 0, l.pageSize
+		l.request, l.sendCount, l.windowUsage, l.requestedAt = request, 0, l.pageSize, r.env.Now()
 		r.transmitRequest(l)
 	}
 }
@@ -206,7 +210,7 @@ func (r *Repair) transmitRequest(l *link) {
 	r.env.Send(l.peer, l.request)
 	l.sendCount++
 	allowance := replyAllowance + time.Duration(l.pageSize)*byteAllowance
-	r.env.StartTimer(&l.timer, r.env.RoundTrip.GetTimeout()+allowance*time.Duration(l.sendCount), func() { r.transmitRequest(l) })
+	r.env.StartTimer(&l.timer, max(r.env.RoundTrip.GetTimeout(), r.replyLatency.GetTimeout())+allowance*time.Duration(l.sendCount), func() { r.transmitRequest(l) })
 }
 
 // releaseWindow makes size bytes available to the waiting links.
@@ -227,6 +231,8 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 		return
 	}
 	l.timer.Stop()
+	// A busy source must not be asked again, because it would send the page twice.
+	r.replyLatency.AddSample(r.env.Now() - l.requestedAt)
 	transfers := l.inFlight
 	l.answeredCount = len(reply.Pages)
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)

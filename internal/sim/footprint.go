@@ -50,24 +50,25 @@ func runEndurance(s *simulation) {
 
 // countElements counts the objects, slice elements and map entries that value reaches, outside the simulator.
 func countElements(value reflect.Value, visited map[unsafe.Pointer]bool) (count int) {
-	switch kind := value.Kind(); {
-	case kind == reflect.Pointer:
+	switch value.Kind() {
+	case reflect.Pointer:
 		isShared := value.Type() == reflect.TypeFor[*process]() || value.Type() == reflect.TypeFor[*placement.Cache]()
 		if value.IsNil() || isShared || visited[value.UnsafePointer()] {
 			return 0
 		}
 		visited[value.UnsafePointer()] = true
 		return 1 + countElements(value.Elem(), visited)
-	case kind == reflect.Interface:
+	case reflect.Interface:
 		return countElements(value.Elem(), visited)
-	case kind == reflect.Struct:
+	case reflect.Struct:
 		for index := range value.NumField() {
 			count += countElements(value.Field(index), visited)
 		}
-	case kind == reflect.Map || kind == reflect.Slice:
+	case reflect.Map, reflect.Slice:
 		for _, element := range value.Seq2() {
 			count += 1 + countElements(element, visited)
 		}
+	default:
 	}
 	return count
 }
