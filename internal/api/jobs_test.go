@@ -68,6 +68,18 @@ func TestEquivalentEscapesNameOneJob(t *testing.T) {
 	}
 }
 
+func TestParseJobID(t *testing.T) {
+	// curl -T appends its file name to a path that ends in a slash, as in the last case.
+	for target, expected := range map[string]string{"/v1/jobs/a%2Fb": "a/b", "/v1/jobs/?id=..": "..", "/v1/jobs//output?id=a%2Bb": "a+b", "/v1/jobs/": "", "/v1/jobs/stock.csv?id=..": ""} {
+		parsed, err := url.ParseRequestURI(target)
+		requireNoError(t, err)
+		_, escapedID := splitPath(getEscapedPath(parsed))
+		if id, err := parseJobID(parsed, escapedID); id != expected || (err != nil) != (expected == "") {
+			t.Errorf("%s has the job ID %q, error %v; expected %q", target, id, err, expected)
+		}
+	}
+}
+
 func FuzzSplitPath(f *testing.F) {
 	for _, id := range specialJobIDs {
 		f.Add(id)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -122,8 +123,11 @@ func parseJobID(target *url.URL, escapedID string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if id == "" {
-		id = target.Query().Get("id")
+	if query := target.Query(); query.Has("id") {
+		if id != "" {
+			return "", fmt.Errorf("the path has the job ID %.256q and the query has the parameter id; expected only one", id)
+		}
+		id = query.Get("id")
 	}
 	return id, model.ValidateJobID(id)
 }
