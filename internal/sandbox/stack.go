@@ -4,8 +4,8 @@ import _ "unsafe" // for go:linkname
 
 // maxInterpreterCallDepth replaces wazero's 2,000 frames, at which an ordinary recursive
 // search would trap on a device that interprets and succeed on one that compiles.
-// The interpreter recurses on the Go stack, which must fit in maxExecutorMemory.
-const maxInterpreterCallDepth = 50_000
+// A frame takes 6.2 KB of Go stack on 386. The stack grows by doubling, and 64 MiB is the last size that fits in maxExecutorMemory.
+const maxInterpreterCallDepth = 8_000
 
 // interpreterCallDepth has no setter in wazero. TestInterpreterCallDepth fails if an upgrade renames it.
 //
