@@ -171,7 +171,7 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 	}
 	r.ScheduleRound()
 	if len(r.repeats) > 0 {
-		r.env.HastenTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
+		r.env.AdvanceTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
 	}
 }
 

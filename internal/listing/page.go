@@ -34,11 +34,11 @@ type page struct {
 
 func (p *page) start() {
 	p.byDevice = make(map[model.DeviceID]*link)
-	p.noteProgress()
+	p.recordProgress()
 	p.advance()
 }
 
-func (p *page) noteProgress() {
+func (p *page) recordProgress() {
 	p.env.StartTimer(&p.stallTimer, p.env.Tuning.RequestTimeout, p.handleStall)
 }
 
@@ -58,8 +58,8 @@ func (p *page) advance() {
 	}
 }
 
-// shed closes a full page. It discards the shards after the first one that is still being read.
-func (p *page) shed() {
+// truncateShards closes a full page. It discards the shards after the first one that is still being read.
+func (p *page) truncateShards() {
 	p.isClosed = true
 	if index := slices.IndexFunc(p.shards, func(s *shard) bool { return s.isReading }); index >= 0 {
 		for _, s := range p.shards[index+1:] {

@@ -93,7 +93,7 @@ func (s *shard) fail(cause model.Cause, awaited []model.DeviceID) {
 	}
 	s.discard()
 	s.failure = &model.ShardFailure{Shard: s.id, Cause: cause, AwaitedDevices: awaited}
-	s.page.noteProgress()
+	s.page.recordProgress()
 }
 
 func (s *shard) needsReplyFrom(position int) bool {
@@ -131,7 +131,7 @@ func (s *shard) addReply(position int, reply *wire.ListSegment) {
 	if s.group.IsMajority(s.voters) {
 		s.finishSegment()
 	} else if s.page.size >= s.page.maxSize {
-		s.page.shed()
+		s.page.truncateShards()
 	}
 }
 
@@ -143,7 +143,7 @@ func (s *shard) addNonvoter(position int, awaited []model.DeviceID) {
 			return
 		}
 	}
-	s.page.env.HastenTimer(&s.page.retryTimer, nonvoterRetryDelay, s.page.retryNonvoters)
+	s.page.env.AdvanceTimer(&s.page.retryTimer, nonvoterRetryDelay, s.page.retryNonvoters)
 }
 
 func (p *page) retryNonvoters() {
@@ -186,10 +186,10 @@ func (s *shard) finishSegment() {
 	}
 	if s.next.Compare(s.furthest) > 0 {
 		s.furthest = s.next
-		p.noteProgress()
+		p.recordProgress()
 	}
 	if p.size >= p.maxSize {
-		if p.shed(); s.isFinished {
+		if p.truncateShards(); s.isFinished {
 			return
 		}
 	}
@@ -220,7 +220,7 @@ func (s *shard) handleBarrier(epoch model.Epoch) {
 func (s *shard) checkFinished() {
 	if !s.isReading && s.ticket == nil && s.unresolvedCount == 0 {
 		s.markFinished()
-		s.page.noteProgress()
+		s.page.recordProgress()
 	}
 }
 

@@ -60,7 +60,7 @@ func TestTimersFireByDeadlineAndThenByStartOrder(t *testing.T) {
 		env.StartTimer(&timers[index], delay, func() { fired = append(fired, index) })
 	}
 	timers[3].Stop()
-	env.HastenTimer(&timers[0], 8, func() { t.Error("a later deadline replaced an earlier one") })
+	env.AdvanceTimer(&timers[0], 8, func() { t.Error("a later deadline replaced an earlier one") })
 	driver.now = 3
 	if deadline, _ := env.RunPending(nil); deadline != 9 || !slices.Equal(fired, []int{1, 2, 0}) {
 		t.Errorf("fired %v with next deadline %d; expected [1 2 0] and 9", fired, deadline)

@@ -36,8 +36,8 @@ func (e *Env) StartTimer(timer *Timer, delay time.Duration, fire func()) {
 	}
 }
 
-// HastenTimer is StartTimer, unless timer is already set to fire sooner.
-func (e *Env) HastenTimer(timer *Timer, delay time.Duration, fire func()) {
+// AdvanceTimer is StartTimer, unless timer is already set to fire sooner.
+func (e *Env) AdvanceTimer(timer *Timer, delay time.Duration, fire func()) {
 	if !timer.IsRunning() || e.Now()+delay < timer.deadline {
 		e.StartTimer(timer, delay, fire)
 	}

@@ -42,7 +42,7 @@ func (l *leader) addJoin(join *wire.Join) {
 	}
 	pending.Join, pending.lastAt = join, l.env.Now()
 	l.joins[join.Member.Device] = pending
-	l.hastenForJoins()
+	l.shortenHeartbeatForJoins()
 }
 
 func (l *leader) isJoinValid(join *wire.Join) bool {

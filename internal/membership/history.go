@@ -53,7 +53,7 @@ func (h *history) getEpoch() model.Epoch {
 	return h.env.View.Epoch
 }
 
-func (h *history) rememberView() {
+func (h *history) recordView() {
 	view := h.env.View
 	h.recentHashes[view.Epoch%recentHashCount], h.installedAt = viewHash{view.Epoch, view.GetShortHash()}, h.env.Now()
 }
@@ -86,7 +86,7 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	epochBefore, isConsumed := h.getEpoch(), true
 	switch message := envelope.Message.(type) {
 	case *wire.ViewHint:
-		h.joiner.noteResponsive(from)
+		h.joiner.recordResponsivePeer(from)
 	case *wire.ViewRequest:
 		h.serveViews(from, envelope.Epoch)
 	case *wire.ViewDecisions:
@@ -191,8 +191,8 @@ func (h *history) serveViews(to *model.Peer, theirEpoch model.Epoch) {
 	h.env.Send(to, reply)
 }
 
-// hintLaggard tells the sender of a round of a closed epoch to fetch views.
-func (h *history) hintLaggard(to *model.Peer) {
+// sendViewHint tells the sender of a round of a closed epoch to fetch views.
+func (h *history) sendViewHint(to *model.Peer) {
 	if h.env.Now()-h.installedAt >= hintDelay {
 		h.env.Send(to, &wire.ViewHint{})
 	}

@@ -69,7 +69,7 @@ func (j *joiner) isListedCorrectly() bool {
 	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address
 }
 
-func (j *joiner) noteResponsive(peer *model.Peer) { j.responsive = peer }
+func (j *joiner) recordResponsivePeer(peer *model.Peer) { j.responsive = peer }
 
 func (j *joiner) schedulePoll(delay time.Duration) { j.env.StartTimer(&j.pollTimer, delay, j.poll) }
 

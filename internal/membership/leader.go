@@ -50,7 +50,7 @@ type leader struct {
 	amendment   *pendingAmendment
 }
 
-func (l *leader) noteQuorum() {
+func (l *leader) recordQuorum() {
 	l.env.QuorumUntil = l.env.Now() + quorumHeartbeats*l.env.Tuning.HeartbeatInterval
 	l.unreachable, l.failedAttempts = nil, 0
 	l.joiner.postponePoll()
@@ -83,7 +83,7 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 		return
 	}
 	if call.HasQuorum {
-		l.noteQuorum()
+		l.recordQuorum()
 	}
 	if l.isLeading {
 		hasBetterRank := env.View.GetRank(origin) < env.View.GetRank(env.SelfIndex)
@@ -107,7 +107,7 @@ func (l *leader) onViewInstalled(transition Transition) {
 		clear(l.joins) // They may rest on the replaced invite. The other joiners repeat their requests.
 	}
 	if transition.Decision != nil && env.IsMember {
-		l.noteQuorum()
+		l.recordQuorum()
 	}
 	hadLeader := l.knownLeader != nil
 	if hadLeader {
@@ -167,7 +167,7 @@ func (l *leader) startHeartbeat() {
 		if !l.isPresentQuorum(round) {
 			return
 		}
-		l.noteQuorum()
+		l.recordQuorum()
 		l.quorumTime = cmp.Or(l.quorumTime, l.env.Now()-round.StartedAt)
 		l.checkAmendment(round)
 		if !l.hasQuorum {
@@ -175,14 +175,14 @@ func (l *leader) startHeartbeat() {
 			l.setQuorum(true)
 			l.env.StartTimer(&l.timer, 0, l.endHeartbeat)
 		}
-		l.hastenForJoins()
+		l.shortenHeartbeatForJoins()
 	})
 }
 
-// hastenForJoins ends the heartbeat early while a small mesh is forming.
-func (l *leader) hastenForJoins() {
+// shortenHeartbeatForJoins ends the heartbeat early while a small mesh is forming.
+func (l *leader) shortenHeartbeatForJoins() {
 	if len(l.joins) > 0 && l.proposal == nil && l.round != nil && l.isPresentQuorum(l.round) {
-		l.env.HastenTimer(&l.timer, max(l.getJoinDueAt()-l.env.Now(), l.round.StartedAt+l.getJoinInterval()-l.env.Now(), 0), l.endHeartbeat)
+		l.env.AdvanceTimer(&l.timer, max(l.getJoinDueAt()-l.env.Now(), l.round.StartedAt+l.getJoinInterval()-l.env.Now(), 0), l.endHeartbeat)
 	}
 }
 

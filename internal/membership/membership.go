@@ -142,7 +142,7 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 	env.Host.OnViewInstalled(view)
 
 	m.voter = voter{Membership: m}
-	m.history.rememberView()
+	m.history.recordView()
 	m.Tree.OnViewInstalled(transition.Previous)
 	m.Barrier.OnViewInstalled()
 	m.leader.onViewInstalled(transition)
@@ -177,7 +177,7 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 		if isCurrent {
 			m.Tree.HandleRequest(from, message)
 		} else {
-			m.history.hintLaggard(from)
+			m.history.sendViewHint(from)
 		}
 	case *wire.RoundReply:
 		if isCurrent {

@@ -98,7 +98,7 @@ func (l *leader) checkPhase(round *tree.Round) {
 func (l *leader) finishPhase(round *tree.Round, usesRestartedVotes bool) {
 	p := l.proposal
 	p.graceTimer.Stop()
-	l.noteQuorum()
+	l.recordQuorum()
 	if p.change != nil {
 		l.decide(&model.Decision{
 			ParentHash: l.env.View.GetShortHash(), Change: p.change, Marks: round.Findings.Marks,

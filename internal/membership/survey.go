@@ -58,7 +58,7 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
 	round = m.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, func(round *tree.Round) {
 		if round.Tally.Present == len(view.Members) {
-			env.HastenTimer(timer, 0, finishSurvey)
+			env.AdvanceTimer(timer, 0, finishSurvey)
 		}
 	})
 }

@@ -103,7 +103,7 @@ func (r *Repair) addOffer(s *shard, source *model.Peer) {
 	c.offers = append(c.offers, source)
 	c.tried = slices.DeleteFunc(c.tried, func(device model.DeviceID) bool { return device == source.Device })
 	if c.transfer == nil {
-		r.env.HastenTimer(&c.timer, 0, func() { r.advanceCatchUp(s) })
+		r.env.AdvanceTimer(&c.timer, 0, func() { r.advanceCatchUp(s) })
 	}
 }
 

@@ -46,13 +46,13 @@ func (r *Repair) scheduleHandovers() {
 			delay = min(delay, max(0, s.handover.dueAt-r.env.Now()))
 		}
 	}
-	r.env.HastenTimer(&r.handoverTimer, delay, r.sendHandoverQueries)
+	r.env.AdvanceTimer(&r.handoverTimer, delay, r.sendHandoverQueries)
 }
 
 // ReleaseFormerShards checks at once whether the kept shards must go.
 func (r *Repair) ReleaseFormerShards() {
 	if r.handoverTimer.IsRunning() {
-		r.env.HastenTimer(&r.handoverTimer, 0, r.sendHandoverQueries)
+		r.env.AdvanceTimer(&r.handoverTimer, 0, r.sendHandoverQueries)
 	}
 }
 

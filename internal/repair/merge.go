@@ -11,8 +11,8 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-// fetchReviewInterval is how often a page that waits for blobs checks whether it still needs them.
-const fetchReviewInterval = 250 * time.Millisecond
+// fetchCheckInterval is how often a page that waits for blobs checks whether it still needs them.
+const fetchCheckInterval = 250 * time.Millisecond
 
 // receivedPage is a page with its origin.
 type receivedPage struct {
@@ -55,15 +55,15 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 		}
 	})
 	// Most blobs are the inputs of running jobs, which a commit makes unnecessary.
-	var review func()
-	review = func() {
+	var checkFetch func()
+	checkFetch = func() {
 		if t.isCurrent() && len(r.listMissingBlobs(page.ShardPage)) > 0 {
-			r.env.StartTimer(&timer, fetchReviewInterval, review)
+			r.env.StartTimer(&timer, fetchCheckInterval, checkFetch)
 		} else {
 			cancel()
 		}
 	}
-	r.env.StartTimer(&timer, fetchReviewInterval, review)
+	r.env.StartTimer(&timer, fetchCheckInterval, checkFetch)
 }
 
 func (r *Repair) finishPage(t *transfer, page receivedPage) {

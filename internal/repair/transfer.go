@@ -142,7 +142,7 @@ func (r *Repair) scheduleLink(l *link) {
 func (r *Repair) scheduleSend() {
 	if len(r.waitingLinks) > 0 {
 		// The delay lets the transfers of one step share requests.
-		r.env.HastenTimer(&r.sendTimer, time.Millisecond, r.sendRequests)
+		r.env.AdvanceTimer(&r.sendTimer, time.Millisecond, r.sendRequests)
 	}
 }
 

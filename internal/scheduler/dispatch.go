@@ -71,7 +71,7 @@ func (t *task) replaceWorker() {
 	t.timer.Stop() // The task may now wait for an upload slot, with no worker to poll.
 	t.excluded, t.remote = append(t.excluded, t.remote.worker.Device), nil
 	if t.isRecovery || t.isSaved || t.isAwaited() {
-		t.place()
+		t.reassignWorker()
 	} else {
 		t.end()
 	}

@@ -160,7 +160,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
 		case t.uploads.hasWaitingOutput() && t.estimateOutputWait(t.job) > 0:
-			// Another large output would only wait. The task's review queues it again, or moves it.
+			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
 			t.slot.state, t.slot.startsAt = slotRunning, e.env.Now()

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// reviewInterval is how often a task that waits for a slot looks for a better worker.
-	reviewInterval = 250 * time.Millisecond
+	// reassignmentInterval is how often a task that waits for a slot looks for a better worker.
+	reassignmentInterval = 250 * time.Millisecond
 	// abandonAfter is how long a task that nobody waits for goes on without a lease. If the job is saved, its holders take over.
 	abandonAfter = 10 * time.Second
 	// maxExclusions is the number of workers that may fail or decline a job before it stays on this device.
@@ -94,8 +94,8 @@ func (t *task) isAwaited() bool {
 		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return t.env.Now()-d.heardAt < dispatcherTimeout })
 }
 
-// place chooses a worker again. A task that was dispatched to this device stays here.
-func (t *task) place() {
+// reassignWorker chooses a worker again. A task that was dispatched to this device stays here.
+func (t *task) reassignWorker() {
 	if t.hasOrigin || t.outcome != nil || t.slot.state == slotRunning {
 		t.propose()
 	} else {
@@ -126,11 +126,11 @@ func (t *task) propose() {
 			t.proposal.SetInputSource(t.dispatchers[0].peer.Device)
 		}
 	}
-	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
+	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
 }
 
-// review runs periodically while the task has a proposal.
-func (t *task) review() {
+// checkAssignment runs periodically while the task has a proposal.
+func (t *task) checkAssignment() {
 	now := t.env.Now()
 	if t.proposal.HoldsLease() {
 		t.leaseSeenAt = now
@@ -138,7 +138,7 @@ func (t *task) review() {
 		t.end()
 		return
 	}
-	t.env.StartTimer(&t.timer, 4*reviewInterval, t.review)
+	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
 	if t.proposal.HoldsLease() && !t.proposal.IsWritingOutcome() && t.outcome == nil && t.slot.state != slotRunning && (t.isSaved || t.isRecovery) {
 		t.excluded = nil
 		t.findSlot(true)
@@ -214,7 +214,7 @@ func (t *task) observeOnly() {
 
 func (t *task) retry() {
 	if t.isAwaited() {
-		t.place()
+		t.reassignWorker()
 	} else {
 		t.end()
 	}
@@ -232,7 +232,7 @@ func (t *task) findSlot(mayMove bool) {
 			return
 		}
 	}
-	t.env.HastenTimer(&t.timer, reviewInterval, t.review)
+	t.env.AdvanceTimer(&t.timer, reassignmentInterval, t.checkAssignment)
 	if !t.canRunHere() {
 		t.executor.release(t)
 		t.save()
@@ -267,7 +267,7 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 		case err != nil:
 			// The holders of an unconfirmed record may be gone; a new ballot will show that.
 			t.proposal.Release()
-			t.OnRefused(reviewInterval, nil)
+			t.OnRefused(reassignmentInterval, nil)
 		case t.proposal.HoldsLease():
 			t.findSlot(false)
 		}

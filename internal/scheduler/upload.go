@@ -110,7 +110,7 @@ func (q *uploadQueue) release(u *upload) {
 	u.timer.Stop()
 	*u = upload{}
 	if len(q.waiting) > 0 {
-		q.env.HastenTimer(&q.startTimer, 0, q.startUploads)
+		q.env.AdvanceTimer(&q.startTimer, 0, q.startUploads)
 	}
 }
 

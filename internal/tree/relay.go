@@ -83,7 +83,7 @@ func (r *relay) addReply(votes wire.Votes, findings wire.Findings) {
 	case isMostOf(present, r.expected) && !isMostOf(r.reported, r.expected):
 		r.report()
 	default:
-		r.tree.env.HastenTimer(&r.timer, r.timeout, r.report)
+		r.tree.env.AdvanceTimer(&r.timer, r.timeout, r.report)
 	}
 }
 
