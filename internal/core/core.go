@@ -122,9 +122,6 @@ func (c *Core) GetStatus() model.Status {
 	return status
 }
 
-// GetTaskCount returns the number of jobs that this device drives.
-func (c *Core) GetTaskCount() int { return c.scheduler.GetTaskCount() }
-
 // GetView returns the installed view, or nil. It may be read from any goroutine.
 func (c *Core) GetView() *placement.View { return c.env.View }
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"time"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
@@ -16,8 +15,6 @@ const (
 	maxQueuedSize   = 16 << 20
 	// maxBatchSize bounds the steps whose output waits for one flush.
 	maxBatchSize = 1024
-	// busyPause is how long a busy loop lets events collect between two batches.
-	busyPause = time.Millisecond
 )
 
 // event is the input of one step: a function, or else a received envelope.
@@ -34,8 +31,6 @@ type event struct {
 type eventLoop struct {
 	// runBatch returns false to stop the loop.
 	runBatch func(events []event) bool
-	// isBusy belongs to the goroutine that runs the queue. runBatch sets it to request a busyPause.
-	isBusy bool
 	// runsInline is false with a single thread, where a hand-off wakes nobody and makes batches larger.
 	runsInline bool
 	wakeups    signal
@@ -54,9 +49,6 @@ func startEventLoop(runBatch func(events []event) bool, runsInline bool) *eventL
 	go func() {
 		for range l.wakeups {
 			for hasMore := true; hasMore; {
-				if l.isBusy {
-					time.Sleep(busyPause)
-				}
 				l.mutex.Lock()
 				hasMore = l.runQueueAndUnlock()
 			}
@@ -111,7 +103,6 @@ func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 	l.queue, l.queuedSize = l.spareQueue, 0
 	l.mutex.Unlock()
 
-	l.isBusy = false
 	for start := 0; start < len(events) && isHealthy; start += maxBatchSize {
 		isHealthy = l.runBatch(events[start:min(start+maxBatchSize, len(events))])
 	}
@@ -121,7 +112,7 @@ func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 	defer l.mutex.Unlock()
 	l.spareQueue = events[:0]
 	l.isStopped = l.isStopped || !isHealthy
-	l.isRunning = (len(l.queue) > 0 || l.isBusy) && !l.isStopped
+	l.isRunning = len(l.queue) > 0 && !l.isStopped
 	if l.idleSignal != nil {
 		close(l.idleSignal)
 	}

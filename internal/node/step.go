@@ -13,10 +13,6 @@ import (
 
 const noDeadline = time.Duration(math.MaxInt64)
 
-// minBusyTaskCount is the number of jobs in flight from which the loop pauses between
-// batches. Each then waits far longer than the pause, and fuller datagrams and syncs shorten that.
-const minBusyTaskCount = 64
-
 // errQueueFull is the refusal of a request by the full event queue.
 var errQueueFull = errors.New("event queue is full")
 
@@ -30,7 +26,6 @@ func (d *driver) runBatch(events []event) (isHealthy bool) {
 		d.cancel(err)
 		return false
 	}
-	d.loop.isBusy = d.core != nil && d.core.GetTaskCount() >= minBusyTaskCount
 	if d.needsFlush {
 		d.needsFlush = false
 		d.transport.Flush()
