@@ -71,9 +71,9 @@ Times count from the last start, with 256 shards. A re-admission that carried on
 
 Seen once in about 100,000 seeds. A clone and its original both led. Leaders yield by rank when they see each other's rounds, but no round is sent to the origin's own member index, so each kept preempting the other's ballot, and the view that would have exposed the clone was never decided. Fix: a proposer that is preempted by its own device ID steps down for a random time.
 
-## Open: members that have all moved find each other slowly
+## Members that had all moved did not find each other
 
-Seed 3096 at commit cffbed6, 1 in 15,000. A fleet of 73 shrinks to a view of three, and those three restart at new addresses together with 70 non-members. The view needs all three votes. The simulated discovery offers one random device every few seconds, and a joiner polls a random one of up to 64 contacts, so two of the members exchanged no message in 60 s. Real multicast discovery delivers more contacts than the model. The likely fix has two parts, neither tried: poll at once a contact that the view lists under another address, and let the model deliver every announcement.
+Seed 3096 at commit cffbed6, 1 in 15,000. A fleet of 73 shrinks to a view of three, and those three restart at new addresses together with 70 non-members. The view needs all three votes. The simulated discovery offers one random device every few seconds, and a joiner polls a random one of up to 64 contacts, so two of the members exchanged no message in 60 s. Now a device asks at once a contact that the view lists under another address, and the answer to a join names the last such device, so the non-members introduce the members. The seed passes with that change and an unchanged model.
 
 ## False alarms
 

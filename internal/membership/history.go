@@ -86,7 +86,7 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	epochBefore, isConsumed := h.getEpoch(), true
 	switch message := envelope.Message.(type) {
 	case *wire.ViewHint:
-		h.joiner.recordResponsivePeer(from)
+		h.joiner.handleHint(from, message)
 	case *wire.ViewRequest:
 		h.serveViews(from, envelope.Epoch)
 	case *wire.ViewDecisions:

@@ -25,8 +25,9 @@ const (
 type joiner struct {
 	*Membership
 	contacts   []model.Peer
-	responsive *model.Peer // answered the last poll
-	joinCount  int         // requests since this device was last a member
+	responsive *model.Peer   // answered the last poll
+	moved      *model.Member // the last device that asked to join from a new address
+	joinCount  int           // requests since this device was last a member
 	pollTimer  machine.Timer
 
 	isLeaving  bool
@@ -39,6 +40,10 @@ func (m *Membership) AddContact(contact model.Peer) {
 	j := &m.joiner
 	if contact.Device == m.env.Self.Device || contact.Address == m.env.Self.Address {
 		return
+	}
+	if j.hasMoved(&contact) && !m.env.HasMajority() {
+		// The transport learns the new address from this exchange, in both directions.
+		m.env.Send(&contact, &wire.ViewRequest{})
 	}
 	j.contacts = slices.DeleteFunc(j.contacts, func(known model.Peer) bool { return known.Address == contact.Address })
 	if len(j.contacts) == maxContacts {
@@ -69,7 +74,21 @@ func (j *joiner) isListedCorrectly() bool {
 	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address
 }
 
-func (j *joiner) recordResponsivePeer(peer *model.Peer) { j.responsive = peer }
+func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
+	j.responsive = from
+	if hint.Moved != nil && j.hasMoved(&hint.Moved.Peer) {
+		j.AddContact(hint.Moved.Peer)
+	}
+}
+
+// hasMoved reports whether the view lists peer's device under another address.
+func (j *joiner) hasMoved(peer *model.Peer) bool {
+	if j.env.View == nil {
+		return false
+	}
+	_, listed := j.env.View.FindMember(peer.Device)
+	return listed != nil && listed.Address != peer.Address
+}
 
 func (j *joiner) schedulePoll(delay time.Duration) { j.env.StartTimer(&j.pollTimer, delay, j.poll) }
 
@@ -161,7 +180,11 @@ func (j *joiner) poll() {
 func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wire.Join) {
 	isFromJoiner := from.IsSameProcess(&join.Member.Peer) && from.Key == join.Member.Key
 	if isFromJoiner {
-		j.env.Send(from, &wire.ViewHint{})
+		// Members that have all moved can find each other only through the devices that they each reach.
+		j.env.Send(from, &wire.ViewHint{Moved: j.moved})
+		if j.hasMoved(&join.Member.Peer) {
+			j.moved = join.Member
+		}
 	} else if _, forwarder := j.env.View.FindMember(from.Device); forwarder == nil {
 		return
 	}

@@ -2,10 +2,13 @@ package wire
 
 import "cepheid.example/ceres/internal/model"
 
-// ViewHint carries only its envelope, which tells a lagging receiver to fetch views.
-type ViewHint struct{}
+// ViewHint tells a lagging receiver, by its envelope, to fetch views.
+type ViewHint struct {
+	// Moved is a device that the view lists under an outdated address, or nil.
+	Moved *model.Member
+}
 
-func (*ViewHint) code(*coder) {}
+func (m *ViewHint) code(c *coder) { codeOptional(c, &m.Moved, codeMember) }
 
 // ViewRequest asks for the views after the envelope's epoch.
 type ViewRequest struct{}
