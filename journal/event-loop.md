@@ -27,7 +27,7 @@ The guess was that inline would win everywhere. It saves 10 to 17% over the goro
 
 Inline with several threads, and the goroutine with one; the two differ by one condition. Against inline alone, on the last row's load: 11.05, 10.43, 11.32 against 11.04, 11.42, 11.42.
 
-The queue refuses messages and client requests beyond 8,192 events or 16 MiB. A batch is at most 128 steps, so that replies do not wait behind a long queue.
+The queue refuses messages and client requests beyond 8,192 events or 16 MiB. A batch is at most 1,024 steps, so that replies do not wait behind a long queue.
 
 ## The timer
 

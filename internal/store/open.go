@@ -32,7 +32,7 @@ const (
 	maxManifestSize = 4 << 20
 
 	// Keys are hashes, so every flush overlaps the whole base level, and each
-	// compaction of level 0 rewrites it. These values halve the bytes rewritten;
+	// compaction of level 0 rewrites it. These values make that rarer and smaller;
 	// see journal/throughput.md.
 	level0CompactionThreshold = 16
 	level0StallThreshold      = 40
