@@ -48,7 +48,8 @@ func TestBenchReportsItsFigures(t *testing.T) {
 func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t, 1), t.TempDir()
-	startTime := strconv.FormatInt(time.Now().Add(10*time.Second).Unix(), 10)
+	const joinTimeout = 25 * time.Second // bench fails unless its nodes are ready by the start time
+	startTime := strconv.FormatInt(time.Now().Add(joinTimeout).Unix(), 10)
 	paths := []string{filepath.Join(directory, "first"), filepath.Join(directory, "second")}
 	results := make([]commandResult, len(paths))
 	var processes sync.WaitGroup
