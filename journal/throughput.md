@@ -16,6 +16,8 @@ The first wrong guess was a stall: the same code gave 3,000 to 7,000 jobs/s with
 | 8c14134, four minutes later | 27,232, 24,922, 24,409 | 70 to 76 | 0.52 to 0.56 | 137 MiB |
 | 8c14134, 30 s runs | 25,700, 23,552, 25,132 | 72 to 77 | 0.54 to 0.59 | 152 MiB |
 
+T2 is missed. Alternating runs of `bench/` at 8c14134 gave 24,812, 27,687 and 30,572 jobs/s, against etcd's 14,356, 16,881 and 17,713: 1.64 to 1.73 times. The `etcd-queue` design was not run.
+
 ## Changes
 
 | Change | Before | After | Kept |
