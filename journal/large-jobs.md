@@ -1,0 +1,20 @@
+# Scheduling large jobs
+
+## Problem
+
+Saving an 8 MiB input puts it on seven devices, and takes 4.6 s of seven uplinks. The scheduler treated it like a small one: it wrote `Saved` after 50 ms, for any number of jobs at once, and the transfers ran on after the commit.
+
+## Changes
+
+Figures are from `go test -run '^$' -bench . ./test` on field links, on a machine with a load average of 300 to 1,500.
+
+| Change | Effect |
+| --- | --- |
+| Hold the input back for a third of its upload time while the job runs. `Done` needs no input. | A 30 ms job uploads under 2% of its input on average, and commits in 0.7 to 1.5 s. Half would leave under 1 s of T9's 7 s. |
+| Cancel transfers when an outcome is stored | Not measured by itself |
+| A remote worker writes `Saved` while it still receives, and names the submitter in the `Accept`, so that the chain skips it | With the submitter in the group, it uploads 1.03 times the input, against 1.36 without the name. Twice was expected; the second receiver probably moves to a faster source. |
+| At most 8 MiB leave a device at once, in order; inputs beyond 20 s of backlog are refused | 200 jobs at once on a device that runs none: 12 committed in 73 s, the rest refused, none timed out. With a bound of 30 s, three timed out. |
+| Hash at most two uploads at once, a buffer at a time | Before, 200 concurrent HTTP uploads starved the event loop, and the device was evicted. |
+| A queue of their own for large jobs in front of the sandbox | Small jobs' p99 during that burst: 2.9 s before, 1.3 and 3.1 s after, so no gain is established. |
+
+A fixed number of upload slots in the API was rejected: a few slow phones would have held them all.
