@@ -154,5 +154,6 @@ func (c *Core) ListReferencedBlobs() map[model.Digest]struct{} {
 	addBlob := func(ref model.BlobRef) { digests[ref.Digest] = struct{}{} }
 	c.register.VisitBlobs(addBlob)
 	c.scheduler.VisitBlobs(addBlob)
+	c.repair.VisitBlobs(addBlob)
 	return digests
 }

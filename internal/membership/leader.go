@@ -94,7 +94,7 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 	}
 	if call.HasQuorum {
 		l.knownLeader = env.View.Members[origin]
-		l.startElectionTimer(l.getLeaderTimeout())
+		l.startElectionTimer(l.getLeaderTimeout() + l.getRetryAllowance(call.Ballot))
 	} else {
 		l.backOff()
 	}

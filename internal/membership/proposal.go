@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"time"
+
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
@@ -8,6 +10,9 @@ import (
 	"cepheid.example/ceres/internal/tree"
 	"cepheid.example/ceres/internal/wire"
 )
+
+// maxRetryHeartbeats bounds the extra time of a phase, in heartbeat intervals.
+const maxRetryHeartbeats = 8
 
 // proposal is one Paxos ballot for the successor of the installed view (V1).
 type proposal struct {
@@ -49,8 +54,15 @@ func (l *leader) startProposal() {
 	l.startPhase(wire.Call{Kind: wire.CallPrepare, Ballot: l.proposal.ballot})
 }
 
+// getRetryAllowance is the extra time that leader and followers give a phase of ballot.
+// It grows with each failed ballot, since a large change on slow links may need it.
+func (l *leader) getRetryAllowance(ballot model.Ballot) time.Duration {
+	return l.env.Tuning.HeartbeatInterval * time.Duration(min(max(ballot.Round, 1)-1, maxRetryHeartbeats))
+}
+
 func (l *leader) startPhase(call wire.Call) {
-	l.env.StartTimer(&l.timer, max(l.env.Tuning.HeartbeatInterval, 4*l.Tree.Latency.GetTimeout()), l.startHeartbeat)
+	timeout := max(l.env.Tuning.HeartbeatInterval, 4*l.Tree.Latency.GetTimeout()) + l.getRetryAllowance(call.Ballot)
+	l.env.StartTimer(&l.timer, timeout, l.startHeartbeat)
 	l.startRound(call, l.checkPhase)
 }
 

@@ -47,8 +47,10 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 	}
 	var timer machine.Timer
 	r.windowUsage += r.getMinPageSize()
+	r.fetchingPages[page.ShardPage] = struct{}{}
 	cancel := r.env.Host.FetchBlobs(missing, sources, func(error) {
 		timer.Stop()
+		delete(r.fetchingPages, page.ShardPage)
 		r.releaseWindow(r.getMinPageSize())
 		if t.isCurrent() {
 			r.finishPage(t, page)
@@ -64,6 +66,18 @@ func (r *Repair) receivePage(t *transfer, page receivedPage) {
 		}
 	}
 	r.env.StartTimer(&timer, fetchCheckInterval, checkFetch)
+}
+
+// VisitBlobs calls visit for the blobs of the pages that wait for a fetch. The first
+// of them must not be collected while the last is still on its way.
+func (r *Repair) VisitBlobs(visit func(model.BlobRef)) {
+	for page := range r.fetchingPages {
+		for _, record := range page.Records {
+			for _, ref := range record.ListBlobs() {
+				visit(ref)
+			}
+		}
+	}
 }
 
 func (r *Repair) finishPage(t *transfer, page receivedPage) {

@@ -47,6 +47,7 @@ type Repair struct {
 	waitingLinks  []*link // with queued transfers and no request in flight
 	windowUsage   int     // bytes of the pages that are requested or wait for blobs
 	repairedBytes uint64
+	fetchingPages map[*wire.ShardPage]struct{}
 	replyLatency  machine.Estimator
 	sendTimer     machine.Timer
 
@@ -56,7 +57,7 @@ type Repair struct {
 
 // New loads the stored coverage.
 func New(env *machine.Env, store *ledger.Ledger, records Records) *Repair {
-	r := &Repair{env: env, ledger: store, records: records, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link)}
+	r := &Repair{env: env, ledger: store, records: records, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
 	return r
 }

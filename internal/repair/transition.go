@@ -52,8 +52,12 @@ func (r *Repair) restartCoverage(previous *placement.View) {
 				s.state.Coverage = s.state.Coverage.Add(model.EpochRange{From: last.Epoch, To: last.Epoch + 1})
 			}
 		}
-		if s.isHeld() {
+		if last.GetGroup(s.id).FindDevice(r.env.Self.Device) >= 0 {
+			// This holds for a device that is listed as an earlier process too. A snapshot may skip the end of the epoch.
 			r.addPastInterval(s, last)
+			r.storeShard(s)
+		}
+		if s.isHeld() {
 			r.leaveGroup(s, last.Epoch)
 		} else if s.handover != nil {
 			s.handover.approvals = 0
@@ -127,6 +131,16 @@ func (r *Repair) applyNewGroup(id model.Shard, previous *placement.View) {
 		}
 		r.storeShard(s)
 		r.startCatchUp(s)
+	case !r.env.IsMember && previous != nil && view.GetGroup(id).FindDevice(r.env.Self.Device) >= 0:
+		// An earlier process of this device has entered the group. Only this one can keep the previous group for it (C5).
+		s = r.obtainShard(id)
+		r.addPastInterval(s, previous)
+		r.storeShard(s)
+		if s.isHeld() {
+			r.leaveGroup(s, view.Epoch)
+		} else if s.handover == nil {
+			r.startHandover(s)
+		}
 	case s == nil:
 	case isInGroup:
 		if s.catchUp != nil {

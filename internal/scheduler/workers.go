@@ -121,7 +121,8 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	if !load.IsAccepting {
 		c.skippedUntil = now + refusalPeriod
 	}
-	if roundTrip > 0 {
+	// A reply to an earlier process of this device carries a time from another clock.
+	if roundTrip > 0 && roundTrip < maxRemoteWait {
 		c.roundTrip = roundTrip
 	}
 }

@@ -235,7 +235,7 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 // member that is unreachable or no voter. It returns "" if there is none.
 func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
 	for _, p := range s.listReachableProcesses() {
-		if !p.isMember() || !isJoined(p) {
+		if (!p.isMember() || !isJoined(p)) && !s.knowsNoReachablePeer(p) {
 			return p.device.name + " is not a member"
 		}
 	}
@@ -252,6 +252,16 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 		}
 	}
 	return ""
+}
+
+// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone, which
+// is also its only contact, and cannot reach the founder. It then has no address to join through.
+func (s *simulation) knowsNoReachablePeer(p *process) bool {
+	if s.hasDiscovery || !isJoined(p) {
+		return false
+	}
+	members := p.core.GetView().Members
+	return len(members) == 1 && s.findReachableProcess(members[0].Device) == nil
 }
 
 func (s *simulation) isVoter(p *process, shard model.Shard) bool {
