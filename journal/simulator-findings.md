@@ -88,6 +88,10 @@ Seeds from 1,000,000 at commit f98ffcb. None broke a safety check. Each passes w
 | 1313464 | A repair page needed four blobs. The first was collected before the last arrived, again and again. | Pages that wait for blobs count as references. |
 | 1279273 | A false alarm: a joiner without discovery knew only the founder, which was cut off. | The check excuses exactly that case. |
 
+## Evicting 1,600 devices at once
+
+In `partitions --devices 4000` the majority side committed nothing during a one-way 60/40 cut. No promise check failed, because nothing was saved either; the latency line showed it. The change that removed the minority was 26 KB, each hop of the round sends it 63 times, and so its phases took longer than their timeouts. In four traced seeds the first view after that change took 15 s or more. A change now removes at most four times as many members as it may admit (about 500 at this size), and the same seeds finish the eviction in three views, 10 to 11 s after the cut.
+
 ## False alarms
 
 These failures were faults of the simulator.

@@ -21,6 +21,8 @@ const (
 	// maxAdmittedCopies bounds the member entries that one hop of a round sends, since it sends the change to about √N
 	// members. They take 0.25 s on a field link. A change that takes longer than a heartbeat is never decided.
 	maxAdmittedCopies = 8192
+	// removalsPerAdmission is how many removals take the bytes of one admission.
+	removalsPerAdmission = 4
 	// maxPendingJoins bounds the leader's queue; joiners repeat their requests.
 	maxPendingJoins = 8192
 	// joinLifetimeHeartbeats is how long a request stays valid, so that a dead joiner is rarely admitted.
@@ -114,7 +116,7 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 		}
 	}
 	minSize := max(minViewSize, view.PeakSize/peakShrinkFactor)
-	for _, member := range departing {
+	for _, member := range departing[:min(len(departing), removalsPerAdmission*maxAdmitted)] {
 		switch {
 		case activeCount < minViewSize && !member.IsAbsent:
 			activeCount++

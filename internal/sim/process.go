@@ -28,6 +28,7 @@ type process struct {
 	core         *core.Core
 	peer         *model.Peer // the sender of its messages
 	learnedPeers map[model.DeviceID]*model.Peer
+	contacts     []*device // given to the core by its operator
 	isLeaving    bool
 	isStopped    bool
 	firstEpoch   model.Epoch // of the first view that lists this process, or 0
@@ -80,6 +81,7 @@ func (s *simulation) startDevice(d *device) {
 	for range contactCount {
 		if contact := s.drawProcess(isJoined); contact != nil {
 			config.Contacts = append(config.Contacts, model.Peer{Address: contact.peer.Address})
+			p.contacts = append(p.contacts, contact.device)
 		}
 	}
 	d.process = p
@@ -109,6 +111,9 @@ func (p *process) discoverPeer() {
 		isAudible := func(other *process) bool { return other != p && s.isConnected(other.device.slot, p.device.slot) }
 		if other := s.drawProcess(isAudible); other != nil {
 			p.core.AddContact(*other.peer)
+			if !s.hasDiscovery {
+				p.contacts = append(p.contacts, other.device)
+			}
 		}
 	}
 	p.scheduleCallback(s.random.drawDuration(discoveryInterval/2, 2*discoveryInterval), p.discoverPeer)

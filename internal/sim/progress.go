@@ -254,14 +254,15 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 	return ""
 }
 
-// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone, which
-// is also its only contact, and cannot reach the founder. It then has no address to join through.
+// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone,
+// and can reach neither the founder nor any contact. It then has no address to join through.
 func (s *simulation) knowsNoReachablePeer(p *process) bool {
 	if s.hasDiscovery || !isJoined(p) {
 		return false
 	}
 	members := p.core.GetView().Members
-	return len(members) == 1 && s.findReachableProcess(members[0].Device) == nil
+	return len(members) == 1 && s.findReachableProcess(members[0].Device) == nil &&
+		!slices.ContainsFunc(p.contacts, func(d *device) bool { return isReachable(d.process) })
 }
 
 func (s *simulation) isVoter(p *process, shard model.Shard) bool {
