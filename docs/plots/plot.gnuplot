@@ -1,0 +1,24 @@
+# Run in this directory: gnuplot plot.gnuplot
+set terminal svg size 560,340 font "sans-serif,13" background "white"
+set datafile separator ","
+set key autotitle columnhead top left
+set grid
+set logscale xy 2
+
+set output "load.svg"
+set xlabel "Offered jobs per second"
+set ylabel "Submission to outcome, ms"
+set xrange [400:10000]
+set yrange [125:12000]
+set xtics (500, 1000, 2000, 4000, 8000)
+set ytics (125, 250, 500, 1000, 2500, 5000, "miss" 10000)
+plot "load.csv" using 1:4 with linespoints pt 7 title "p99", "" using 1:3 with linespoints pt 7 title "p90", "" using 1:2 with linespoints pt 7 title "p50"
+
+set output "scale.svg"
+set xlabel "Devices, one per machine"
+set ylabel "Saturated jobs per second"
+set xrange [5:56]
+set yrange [10000:140000]
+set xtics (6, 12, 24, 48)
+set ytics (16000, 32000, 64000, 128000)
+plot "scale.csv" using 1:2:3:4 with yerrorlines pt 7 title "measured", 16110 * x / 6 dashtype 2 linecolor "gray" title "proportional"
