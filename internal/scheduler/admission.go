@@ -11,7 +11,7 @@ import (
 const (
 	// maxAdmittedWait is the longest expected queue that a new job may join. It leaves
 	// room for a wrong estimate and a takeover within the 60 s of P4.
-	maxAdmittedWait = 15 * time.Second
+	maxAdmittedWait = 8 * time.Second
 
 	maxAdmissionLimit = 4096
 	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.

@@ -40,6 +40,8 @@ type slot struct {
 
 // batch is the jobs that occupy one worker.
 type batch struct {
+	// isProgramKnown means that the elapsed time includes no compilation.
+	isProgramKnown  bool
 	tasks           []*task
 	startedAt       time.Duration
 	unfinishedCount int
@@ -59,6 +61,9 @@ type executor struct {
 	running   []*batch // oldest first
 	slotCount int
 	backlog   time.Duration // expected time of all slots
+
+	// slowdown is the ratio of elapsed time to CPU time in the long run that ended at slowdownAt.
+	slowdown, slowdownAt time.Duration
 }
 
 func (e *executor) isAccepting() bool { return e.env.Self.Workers > 0 && !e.isPaused }
@@ -92,7 +97,7 @@ func (e *executor) estimateWait() time.Duration {
 	if workers == 0 || e.slotCount < workers {
 		return 0
 	}
-	return max(e.backlog/time.Duration(workers), e.getBusyTime())
+	return max(e.backlog*e.estimateSlowdown()/time.Duration(workers), e.getBusyTime())
 }
 
 // estimateWaitOf returns the time until t would start, from its position if it has one.
@@ -184,6 +189,7 @@ func (e *executor) startBatch(tasks []*task) {
 	for index, t := range tasks {
 		jobs[index] = t.job
 	}
+	_, b.isProgramKnown = e.runTimes[jobs[0].Spec.Program.Digest]
 	e.running = append(e.running, b)
 	e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
 		if b.unfinishedCount--; b.unfinishedCount == 0 {
@@ -192,6 +198,7 @@ func (e *executor) startBatch(tasks []*task) {
 		e.freeSlot(tasks[index])
 		if err == nil {
 			e.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
+			e.recordSlowdown(time.Duration(outcome.CPUMillis)*time.Millisecond, b)
 			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
 		}
 		tasks[index].finishRun(jobs[index].Spec, outcome, err)
