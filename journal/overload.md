@@ -42,6 +42,19 @@ The last idea mattered most. Loss hits receivers one at a time, so silence from 
 
 The scenario's last step was wrong too: it read 2,800 IDs back through the thin channel, which takes more than the 60 s allowed even with no waste. It now demands that the queue has drained and every record has committed 60 s after the load, and only then widens the channel for the read-back.
 
+## Starved workers
+
+One run with photos, on a machine at a load average of several hundred, had taken 100 s to commit two saved jobs. I reproduced the kind with `taskset -c 12-14 ceres chaos retry-storm --nodes 60 --rate 100`: 60 workers on three cores. Admission allowed a backlog of 15 s measured in CPU time, and each job took 40 to 80 times its CPU time.
+
+| Version | Saved jobs seen late | Time to drain |
+| --- | --- | --- |
+| before | 515 | 98 s |
+| Expected run time is the smoothed elapsed time | 80 | 76 s |
+| A slowdown factor per device, which also counts the run in progress, up to 64 | 2, 3 | 48, 52 s |
+| The same up to 256, and a backlog of 8 s | 0, 0 | 32, 28 s |
+
+Elapsed time alone is too late: the whole backlog is admitted before the first slow job finishes.
+
 ## What remains
 
 Goodput at five times the load is 89% of the peak. A burst that arrives within one round trip is admitted whole, up to 4,096 jobs per device, because there is no signal yet. After an overload the limit needs a few seconds to open again.
