@@ -60,7 +60,9 @@ func (s *Server) addBlockedShards(ctx context.Context, plan *client.RecoveryPlan
 			return explainCause(page.Cause, nil)
 		}
 		for _, failure := range page.Failures {
-			if failure.Cause == model.CauseShardBlocked {
+			// A shard that waits only for devices that answer has merely timed out on them, and will retry.
+			isMissing := func(device model.DeviceID) bool { return !listsDevice(answering, device) }
+			if failure.Cause == model.CauseShardBlocked && slices.ContainsFunc(failure.AwaitedDevices, isMissing) {
 				plan.BlockedShards++
 				awaited = append(awaited, failure.AwaitedDevices...)
 			} else {

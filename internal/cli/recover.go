@@ -23,6 +23,8 @@ of restarted devices as current.
 If the devices are only cut off and still running, the mesh splits in two and never merges again.`
 	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
 	planAttemptTimeout = 15 * time.Second
+	// catchUpTimeout is how long the check after a recovery waits for shards that are being copied.
+	catchUpTimeout = 30 * time.Second
 )
 
 type recoverCommand struct {
@@ -102,7 +104,12 @@ func (c *recoverCommand) applyStep(ctx context.Context, console *Console, sessio
 		return nil, err
 	}
 	console.printNotice("Applied. Checking every shard.")
-	return session.planRecovery(ctx, console)
+	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(time.Second) {
+		plan, err := session.planRecovery(ctx, console)
+		if err != nil || plan.Step != client.StepNone || plan.CatchingUpShards == 0 || time.Now().After(deadline) {
+			return plan, err
+		}
+	}
 }
 
 func (c *recoverCommand) selectAbandoned(plan *client.RecoveryPlan) ([]string, error) {
