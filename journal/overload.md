@@ -53,7 +53,7 @@ One run with photos, on a machine at a load average of several hundred, had take
 | A slowdown factor per device, which also counts the run in progress, up to 64 | 2, 3 | 48, 52 s |
 | The same up to 256, and a backlog of 8 s | 0, 0 | 32, 28 s |
 
-Elapsed time alone is too late: the whole backlog is admitted before the first slow job finishes.
+Three later runs of the photo scenario passed. Elapsed time alone is too late: the whole backlog is admitted before the first slow job finishes.
 
 ## What remains
 

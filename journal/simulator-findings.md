@@ -92,6 +92,10 @@ Seeds from 1,000,000 at commit f98ffcb. None broke a safety check. Each passes w
 
 In `partitions --devices 4000` the majority side committed nothing during a one-way 60/40 cut. No promise check failed, because nothing was saved either; the latency line showed it. The change that removed the minority was 26 KB, each hop of the round sends it 63 times, and so its phases took longer than their timeouts. In four traced seeds the first view after that change took 15 s or more. A change now removes at most four times as many members as it may admit (about 500 at this size), and the same seeds finish the eviction in three views, 10 to 11 s after the cut.
 
+## Open: catch-up behind slow blob transfers
+
+Seed 3097237 at commit 04a3d5c. Three of a group's four members were not voters 60 s after the faults had stopped. The links carry 4 Mbit/s, and one member sent no repair request for 35 s while it waited for the blobs of one page. My guess is that those transfers queue behind many others at the only source that covers the shard; I have not confirmed it. If so, a member should become a voter before the outputs of *committed* records arrive, which needs a rule of its own.
+
 ## False alarms
 
 These failures were faults of the simulator.
