@@ -75,7 +75,7 @@ Seen once in about 100,000 seeds. A clone and its original both led. Leaders yie
 
 Seed 3096 at commit cffbed6, 1 in 15,000. A fleet of 73 shrinks to a view of three, and those three restart at new addresses together with 70 non-members. The view needs all three votes. The simulated discovery offers one random device every few seconds, and a joiner polls a random one of up to 64 contacts, so two of the members exchanged no message in 60 s. Now a device asks at once a contact that the view lists under another address, and the answer to a join names the last such device, so the non-members introduce the members. The seed passes with that change and an unchanged model.
 
-## Six stalls in 450,000 seeds
+## Seven stalls in 485,000 seeds
 
 Seeds from 1,000,000 at commit f98ffcb. None broke a safety check. Each passes with its fix applied to that commit.
 
@@ -86,6 +86,7 @@ Seeds from 1,000,000 at commit f98ffcb. None broke a safety check. Each passes w
 | 1372301 | The same loss by another path: the only device that saw the interval end had entered the group as a process that was already dead. | Its next process keeps the previous group in its place. |
 | 1273332 | A `LoadReply` to an earlier process carried a time from that process's clock. All workers then seemed 54 minutes away, and a device without workers held a lease forever. | Implausible samples are ignored. |
 | 1313464 | A repair page needed four blobs. The first was collected before the last arrived, again and again. | Pages that wait for blobs count as references. |
+| 1488700 | Devices were still not members 60 s after the faults. I did not trace it. | It passes with the fixes above. |
 | 1279273 | A false alarm: a joiner without discovery knew only the founder, which was cut off. | The check excuses exactly that case. |
 
 ## Evicting 1,600 devices at once
