@@ -55,6 +55,7 @@ func (d *driver) runCollector() {
 			d.loop.post(func() { d.core.ReleaseFormerShards() })
 			d.collectBlobs(blob.CollectAll)
 			if d.storage.ReclaimSpace(d.context) {
+				d.loop.post(d.storage.ReleaseTables)
 				d.disk.expire()
 			}
 			select {

@@ -16,3 +16,7 @@ func (s *Store) ReclaimSpace(ctx context.Context) bool {
 	// A failed compaction is reported through Options.OnFailure.
 	return s.db.Compact(ctx, []byte{0}, []byte{DriverPrefix}, false) == nil
 }
+
+// ReleaseTables must follow a ReclaimSpace that compacted. Until then, or the next
+// commit, the iterator that Get reuses keeps the replaced tables on the disk.
+func (s *Store) ReleaseTables() { s.closeReader() }
