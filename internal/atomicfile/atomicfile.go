@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 )
 
 // TemporarySuffix ends the name of a file that an interrupted Write left behind.
@@ -20,22 +19,10 @@ func Write(path string, content []byte) error {
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
+		err = Rename(file.Name(), path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
 	}
 	return SyncDirectory(filepath.Dir(path))
-}
-
-// SyncDirectory makes the creations, renames and removals in a directory durable.
-func SyncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil // Windows cannot flush a directory handle that os.Open returns
-	}
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -25,18 +25,8 @@ func wrapDiskError(operation string, err error) error {
 }
 
 // syncFile opens path for writing, which Windows requires for a sync.
-func syncFile(path string) error { return syncPath(path, os.O_RDWR) }
-
-// syncDirectory does nothing on Windows, where a read-only handle cannot be synced.
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	return syncPath(path, os.O_RDONLY)
-}
-
-func syncPath(path string, flag int) error {
-	file, err := os.OpenFile(filepath.Clean(path), flag, 0)
+func syncFile(path string) error {
+	file, err := os.OpenFile(filepath.Clean(path), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}

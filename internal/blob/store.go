@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -96,8 +97,8 @@ func OpenStore(directory string, options StoreOptions) (*Store, error) {
 		os.RemoveAll(s.temporaryDirectory),
 		os.MkdirAll(s.temporaryDirectory, 0o700),
 		os.MkdirAll(s.blobDirectory, 0o700),
-		syncDirectory(directory),
-		syncDirectory(filepath.Dir(filepath.Clean(directory))),
+		atomicfile.SyncDirectory(directory),
+		atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))),
 		s.loadIndex(),
 	)
 	if err != nil {
@@ -299,7 +300,7 @@ func (s *Store) renameFile(path string, ref model.BlobRef, isProgram bool) (*ent
 	if previous != nil && previous.size == ref.Size {
 		added = previous // whichever concurrent call syncs first makes Has true for both
 	}
-	if err := os.Rename(path, s.makePath(ref.Digest, added)); err != nil {
+	if err := atomicfile.Rename(path, s.makePath(ref.Digest, added)); err != nil {
 		return nil, err
 	}
 	s.setEntry(ref.Digest, added)
@@ -308,7 +309,7 @@ func (s *Store) renameFile(path string, ref model.BlobRef, isProgram bool) (*ent
 
 // syncEntry makes the directory entry of a synced file durable.
 func (s *Store) syncEntry(e *entry) error {
-	if err := syncDirectory(s.blobDirectory); err != nil {
+	if err := atomicfile.SyncDirectory(s.blobDirectory); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -337,6 +338,10 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 	}
 	actual, err := computeRef(io.NewSectionReader(file, 0, MaxSize+1), MaxSize)
 	switch {
+	case err != nil && !errors.Is(err, ErrTooLarge):
+		// The error may be transient and this copy the last, so the file stays until a download replaces it.
+		s.markUnverified(found)
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	case err != nil || actual.Digest != ref.Digest:
 		_ = file.Close()
 		s.discardLostEntry(ref.Digest, found)
@@ -353,6 +358,16 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 		return nil, wrapDiskError("open blob", err)
 	}
 	return file, nil
+}
+
+func (s *Store) markUnverified(e *entry) {
+	s.mutex.Lock()
+	wasSynced := e.isSynced
+	e.isSynced = false
+	s.mutex.Unlock()
+	if wasSynced && s.options.OnLoss != nil {
+		s.options.OnLoss()
+	}
 }
 
 func (s *Store) discardLostEntry(digest model.Digest, lost *entry) {
