@@ -60,7 +60,15 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 		waitUntil(t, "the abandoned device reports its state", func() bool { return hasProblem(t, node, "abandoned") })
 	}
 	waitForMemberCount(t, nodes[0], 2)
+
+	// Out of the recovered mesh's range they are a majority of their last view, and the mild step would start it.
+	harness.KillNodes(nodes)
+	requireNoError(t, cluster.StartNodes(t.Context(), lost))
+	runOnNode(t, lost[0], "", 6, []string{"recover", "--yes"}, "1 of 5 members answer")
+	runOnNode(t, lost[0], "", 9, []string{"submit", "checksum", "--id", "second mesh", "--queue"})
+	runOnNode(t, lost[0], "", 0, []string{"status"}, "abandoned")
 	harness.KillNodes(lost)
+	requireNoError(t, cluster.StartNodes(t.Context(), nodes[:2]))
 	requireNoError(t, lost[0].EraseDisk())
 	requireNoError(t, cluster.StartNode(t.Context(), lost[0]))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))

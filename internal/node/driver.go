@@ -49,6 +49,8 @@ type driver struct {
 	disk      *diskMonitor
 	join      joinMonitor
 	view      atomic.Pointer[placement.View]
+	// isAbandoned is set before the core exists; see abandonment.go.
+	isAbandoned bool
 
 	programPaths  programPathCache
 	validPrograms validProgramSet
@@ -204,7 +206,7 @@ func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
 		address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
 	}
 	d.address.Store(&address)
-	return nil
+	return d.isolateIfAbandoned()
 }
 
 // listContacts returns the configured and the remembered peers, without this device.

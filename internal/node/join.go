@@ -31,9 +31,13 @@ func (m *joinMonitor) getExclusion() error {
 	return m.exclusion
 }
 
-// handleRejection records a refused handshake. The refusal is not
-// authenticated, so it stops only a device that no member has ever answered.
+// handleRejection records a refused handshake. A refusal that is not
+// authenticated stops only a device that no member has ever answered.
 func (d *driver) handleRejection(address netip.AddrPort, reason error) {
+	if errors.Is(reason, transport.ErrAbandonmentProven) {
+		d.cancel(reason)
+		return
+	}
 	refusal := fmt.Errorf("%w at %s: %w", ErrJoinRefused, address, reason)
 	if errors.Is(reason, transport.ErrOtherMesh) {
 		refusal = fmt.Errorf("%w; check the invite and the peer address", refusal)

@@ -122,6 +122,8 @@ func (n *Node) superviseDriver() {
 		case canRestart && errors.Is(cause, errDeviceCloned) && err == nil:
 			n.logger.Warn("restarting as a new device", "cause", cause, "previous_device", d.device.ID)
 			err = n.startDriver(true)
+		case errors.Is(cause, transport.ErrAbandonmentProven) && err == nil:
+			err = n.restartAsAbandoned(d)
 		default:
 			err = errors.Join(cause, err)
 		}

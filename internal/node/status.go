@@ -151,7 +151,7 @@ func (n *Node) SetDropFilter(filter DropFilter) error {
 }
 
 func (d *driver) applyDropFilter() {
-	if filter := &d.node.dropFilter; filter.Load() != nil {
+	if filter := &d.node.dropFilter; filter.Load() != nil && !d.isAbandoned {
 		d.transport.SetDropFilter(func(destination netip.AddrPort) bool { return (*filter.Load())[destination] })
 	}
 }

@@ -57,8 +57,8 @@ type Config struct {
 	Link LinkProfile
 	// OnRejected, if set, reports that the peer at address refused a handshake of
 	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrDuplicateDevice or
-	// one of the admission errors of package identity. It is not authenticated, so
-	// it may explain a failed join but must never stop a node that has joined. It
-	// runs on the receive goroutine.
+	// one of the admission errors of package identity. Only ErrAbandonmentProven is
+	// authenticated. Any other may explain a failed join, but must never stop a node
+	// that has joined. It runs on the receive goroutine.
 	OnRejected func(address netip.AddrPort, reason error)
 }

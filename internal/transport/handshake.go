@@ -67,6 +67,10 @@ func (t *Transport) allowHandshake() bool {
 
 // sendHandshake sends the local certificate, with a proof for answered if prover is set.
 func (t *Transport) sendHandshake(destination netip.AddrPort, issued challenge, prover *session, answered challenge) {
+	t.sendCertificate(kindHandshake, destination, issued, prover, answered)
+}
+
+func (t *Transport) sendCertificate(kind byte, destination netip.AddrPort, issued challenge, prover *session, answered challenge) {
 	message := handshake{
 		challenge:   issued,
 		mesh:        t.meshID,
@@ -80,6 +84,7 @@ func (t *Transport) sendHandshake(destination netip.AddrPort, issued challenge, 
 	}
 	p := newPacket(destination, classControl, 0)
 	p.size = len(message.append(p.data[:0]))
+	p.data[0] = kind
 	if prover != nil {
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
 		p.size += tagSize
@@ -108,14 +113,11 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		t.sendRejection(d.source, message.challenge, err)
+		t.refuseHandshake(d.source, device, &message, err)
 		return
 	}
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
-	s, isKnown := t.sessions[process]
-	if !isKnown {
-		s = t.deriveSession(device, process.incarnation)
-	}
+	s, isKnown := t.findOrDeriveSession(device, process.incarnation)
 	if message.answered.isZero() {
 		if !message.challenge.isZero() {
 			t.sendHandshake(d.source, t.issueChallenge(0, now), s, message.challenge)
@@ -135,6 +137,13 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	t.openHeldDatagrams(s, now)
 	t.recordRunningProcess(s, message.answered.getIssueTime(), now)
 	t.completeHandshakes(s, message.answered.getHandshakeID(), now)
+}
+
+func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.Incarnation) (s *session, isKnown bool) {
+	if s, isKnown = t.sessions[processID{device.id, incarnation}]; !isKnown {
+		s = t.deriveSession(device, incarnation)
+	}
+	return s, isKnown
 }
 
 // admitDevice returns the sender's record, or an element of rejectionReasons.
