@@ -16,6 +16,8 @@ type SignIn struct {
 	// Loopback reports that only a browser on the node's own device can open URL.
 	Loopback bool   `json:"loopback"`
 	QRCode   []byte `json:"qr_png"` // URL as a PNG image
+	// CertificateSHA256 identifies the self-signed certificate of an HTTPS URL.
+	CertificateSHA256 string `json:"certificate_sha256,omitempty"`
 }
 
 // Activity describes the recent submissions to one node.

@@ -44,6 +44,8 @@ type Config struct {
 	AdvertiseAddress string
 	// APIAddress is the HOST:PORT of the HTTP API. The default is DefaultAPIAddress.
 	APIAddress string
+	// WebAddress, if set, is a HOST:PORT that serves the web page and the API over HTTPS.
+	WebAddress string
 	// Peers are the mesh addresses of existing devices.
 	Peers []string
 	// DisableDiscovery turns multicast off.
@@ -113,7 +115,7 @@ func Start(config Config) (*Node, error) {
 	}
 	server, err := api.Start(api.Config{
 		DataDirectory: config.DataDirectory, ListenAddress: cmp.Or(config.APIAddress, DefaultAPIAddress),
-		Device: device, Outbox: jobOutbox, Logger: logger, AllowFaultInjection: config.AllowFaultInjection,
+		Device: device, Outbox: jobOutbox, Logger: logger, AllowFaultInjection: config.AllowFaultInjection, WebAddress: config.WebAddress,
 	})
 	if err != nil {
 		return nil, errors.Join(err, device.Close())

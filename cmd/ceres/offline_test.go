@@ -41,6 +41,7 @@ func TestUsageErrors(t *testing.T) {
 		{[]string{"node", "--invite-file", input}, "invite"},
 		{[]string{"node", "--emulate-link", "delay=fast"}, "delay"},
 		{[]string{"node", "--api", "7421"}, "HOST:PORT"},
+		{[]string{"node", "--web", "7421"}, "HOST:PORT"},
 		{[]string{"node", "--workers=-1"}, "--workers"},
 	} {
 		requireContains(t, u.runCeres(2, test.arguments...).stderr, test.expectedText)

@@ -27,7 +27,7 @@ type browser struct {
 
 func startBrowser(t *testing.T) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findProgram(t, "chromium")),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.IgnoreCertErrors,
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 2*testTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
@@ -88,8 +88,9 @@ func (b browser) checkLayout(name string) {
 func TestWebPage(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
-	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeArguments: []string{"--web", "127.0.0.1:0"}})
 	link := strings.TrimSpace(users[0].runCeres(0, "web").stdout)
+	requireContains(t, link, "https://")
 	origin, _, _ := strings.Cut(link, "#")
 
 	page.runActions(chromedp.Navigate(origin), chromedp.SendKeys("#token", "wrong\r"))
@@ -109,7 +110,7 @@ func TestWebPage(t *testing.T) {
 	requireContains(t, users[1].runCeres(0, "get", longID).stdout, "Camp 7,Rice,100")
 	page.runActions(chromedp.Click("#members summary"), chromedp.Click("#share"))
 	page.waitForText("#member-list", users[2].getStatus().DeviceID[:8])
-	page.waitForText("#share-hint", "--api")
+	page.waitForText("#share-hint", "--web")
 	page.checkLayout("result")
 
 	for _, id := range []string{".", "..", "a+b&id=c"} {

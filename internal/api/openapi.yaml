@@ -656,6 +656,7 @@ components:
         expires_at: {type: string, format: date-time}
         loopback: {type: boolean, description: Only the node's own device can open the URL.}
         qr_png: {type: string, format: byte}
+        certificate_sha256: {type: string, description: "The self-signed certificate of an HTTPS URL, on a node started with --web."}
     DropFilter:
       type: object
       required: [destinations]

@@ -64,24 +64,28 @@ func (s *Server) postSignIn(writer http.ResponseWriter, request request) error {
 	if request.credential.role == roleGuest && request.credential.expiresAt.Before(expiresAt) {
 		expiresAt = request.credential.expiresAt // a guest can share its access, but not extend it
 	}
-	host := s.choosePageHost()
+	scheme, address, fingerprint := "http", s.address, ""
+	if s.web != nil {
+		scheme, address, fingerprint = "https", s.web.address, s.web.fingerprint
+	}
+	host := s.choosePageHost(address.IP)
 	token := signGuestToken(s.token, expiresAt)
 	// A browser never sends the fragment, so the token stays out of request lines and referrers.
-	link := url.URL{Scheme: "http", Host: net.JoinHostPort(host, strconv.Itoa(s.address.Port)), Path: "/", Fragment: "token=" + token}
+	link := url.URL{Scheme: scheme, Host: net.JoinHostPort(host, strconv.Itoa(address.Port)), Path: "/", Fragment: "token=" + token}
 	code, err := qr.Encode(link.String(), qr.M)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, client.SignIn{
-		URL: link.String(), Token: token, ExpiresAt: expiresAt.UTC(),
+		URL: link.String(), Token: token, ExpiresAt: expiresAt.UTC(), CertificateSHA256: fingerprint,
 		Loopback: host == "localhost" || net.ParseIP(host).IsLoopback(), QRCode: code.PNG(),
 	})
 }
 
-// choosePageHost returns the host at which a neighbouring device reaches this server.
-func (s *Server) choosePageHost() string {
-	if host, _, err := net.SplitHostPort(s.config.Device.GetStatus().Address); err == nil && s.address.IP.IsUnspecified() {
+// choosePageHost returns the host at which a neighbouring device reaches a listener on listenIP.
+func (s *Server) choosePageHost(listenIP net.IP) string {
+	if host, _, err := net.SplitHostPort(s.config.Device.GetStatus().Address); err == nil && listenIP.IsUnspecified() {
 		return host
 	}
-	return s.address.IP.String()
+	return listenIP.String()
 }

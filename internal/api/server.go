@@ -57,7 +57,7 @@ type Device interface {
 	SetDropFilter(filter node.DropFilter) error
 }
 
-// Config holds the settings of a server. All fields but the last are required.
+// Config holds the settings of a server. All fields but the last two are required.
 type Config struct {
 	// DataDirectory receives the token and address files. The caller holds its lock.
 	DataDirectory string
@@ -67,6 +67,8 @@ type Config struct {
 	Logger        *slog.Logger
 	// AllowFaultInjection enables PUT /v1/faults/drop-filter.
 	AllowFaultInjection bool
+	// WebAddress also serves everything over HTTPS, and sign-in links then name it.
+	WebAddress string
 }
 
 // Server is a running HTTP server.
@@ -74,6 +76,7 @@ type Server struct {
 	config          Config
 	token           string
 	address         *net.TCPAddr
+	web             *webListener                // nil without Config.WebAddress
 	routes          map[string]map[string]route // by path pattern, then method
 	httpServer      *http.Server
 	cancelRequests  context.CancelFunc
@@ -117,12 +120,23 @@ func Start(config Config) (*Server, error) {
 		IdleTimeout:  idleTimeout,
 		ErrorLog:     slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
-	go func() {
-		if err := s.httpServer.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
-			config.Logger.Error("HTTP server stopped", "error", err)
+	if config.WebAddress != "" {
+		if s.web, err = listenForWeb(config.WebAddress, config.DataDirectory, time.Now()); err != nil {
+			return nil, errors.Join(err, listener.Close(), s.Close())
 		}
-	}()
+		go s.serveConnections(s.web)
+	}
+	if !s.address.IP.IsLoopback() {
+		config.Logger.Warn("the API is plain HTTP, so this network can read its tokens and jobs; --web serves HTTPS", "address", s.address)
+	}
+	go s.serveConnections(netutil.LimitListener(listener, maxConnections))
 	return s, nil
+}
+
+func (s *Server) serveConnections(listener net.Listener) {
+	if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		s.config.Logger.Error("HTTP server stopped", "error", err)
+	}
 }
 
 // GetAddress returns the HOST:PORT at which a client on this device reaches the server.

@@ -85,8 +85,8 @@ func FuzzAuthenticate(f *testing.F) {
 func TestSignInUsesMeshHostForWildcardListener(t *testing.T) {
 	device := &fakeDevice{status: node.Status{Address: "192.168.4.2:7420"}}
 	for listenIP, expectedHost := range map[string]string{"::": "192.168.4.2", "10.0.0.5": "10.0.0.5", "127.0.0.1": "127.0.0.1"} {
-		server := &Server{config: Config{Device: device}, address: &net.TCPAddr{IP: net.ParseIP(listenIP)}}
-		if host := server.choosePageHost(); host != expectedHost {
+		server := &Server{config: Config{Device: device}}
+		if host := server.choosePageHost(net.ParseIP(listenIP)); host != expectedHost {
 			t.Errorf("listener on %s: page host is %s; expected %s", listenIP, host, expectedHost)
 		}
 	}

@@ -18,7 +18,8 @@ type nodeCommand struct {
 	Advertise       string     `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string   `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
 	NoDiscovery     bool       `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
-	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the HTTP API and web page, as HOST:PORT. Port 0 is any free port."`
+	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
+	Web             string     `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
 	Workers         uint16     `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
 	DiskBudget      uint32     `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size of the data directory in MiB. The default is the whole disk."`
 	Moved           bool       `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
@@ -38,12 +39,15 @@ Examples:
 	ceres node                                    # the device that ran init, or any restart
 	ceres node --invite-file invite.txt           # join on the same network
 	ceres node --invite-file invite.txt --peer 10.0.4.17:7420
-	ceres node --api :7421                        # let phones open the web page`
+	ceres node --web :7421                        # let phones open the web page`
 }
 
 func (c *nodeCommand) Validate() error {
 	if _, _, err := net.SplitHostPort(c.API); err != nil {
 		return fmt.Errorf("--api is %q; expected HOST:PORT", c.API)
+	}
+	if _, _, err := net.SplitHostPort(c.Web); err != nil && c.Web != "" {
+		return fmt.Errorf("--web is %q; expected HOST:PORT", c.Web)
 	}
 	return nil
 }
@@ -92,6 +96,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		ListenAddress:         c.Listen,
 		AdvertiseAddress:      c.Advertise,
 		APIAddress:            c.API,
+		WebAddress:            c.Web,
 		Peers:                 c.Peers,
 		DisableDiscovery:      c.NoDiscovery,
 		Workers:               int(c.Workers),

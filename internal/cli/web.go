@@ -20,11 +20,11 @@ type webCommand struct {
 }
 
 func (*webCommand) Help() string {
-	return `Whoever opens the link can submit and read jobs through this node until it expires. The page uses plain HTTP, so share it only on a network that you trust.
+	return `Whoever opens the link can submit and read jobs through this node until it expires. The certificate is self-signed, so a browser warns on the first visit.
 
 Example, for a phone that has only a browser:
 
-	ceres node --api :7421 &
+	ceres node --web :7421 &
 	ceres web`
 }
 
@@ -38,13 +38,18 @@ func (c *webCommand) Run(ctx context.Context, console *Console) error {
 	case c.JSON:
 		return console.PrintJSON(signIn)
 	case signIn.Loopback:
-		console.printNotice("This link works only on the node's own device. For phones, start the node with --api :7421.")
+		console.printNotice("This link works only on the node's own device. For phones, start the node with --web :7421.")
 	default:
 		code, err := qr.Encode(signIn.URL, qr.L)
 		if err != nil {
 			return err
 		}
 		console.printNotice("%sScan the code on the same network. It is valid for %v.", renderQRCode(code), c.Lifetime)
+		if signIn.CertificateSHA256 == "" {
+			console.printNotice("This link is plain HTTP, so the network can read its token and jobs. Start the node with --web in place of --api.")
+		} else {
+			console.printNotice("The browser warns of a self-signed certificate. Go on if its SHA-256 fingerprint is %s.", escapeLine(signIn.CertificateSHA256))
+		}
 	}
 	_, err = fmt.Fprintln(console.Stdout, escapeLine(signIn.URL))
 	return err

@@ -28,7 +28,7 @@ async function shareAccess() {
   const signIn = await requestJson("/v1/sign-ins", { method: "POST" });
   Object.assign(getElement("share-code"), { src: `data:image/png;base64,${signIn.qr_png}`, hidden: signIn.loopback });
   showText("share-hint", signIn.loopback
-    ? "This node accepts connections only from its own device. For phones, start it with --api :7421."
+    ? "This node accepts connections only from its own device. For phones, start it with --web :7421."
     : `Whoever scans this on the same network can submit and read jobs until ${new Date(signIn.expires_at).toLocaleString()}.`);
 }
 

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"cepheid.example/ceres/internal/atomicfile"
+)
+
+const (
+	certificateFileName = "web-certificate"
+	// Apple's systems refuse a server certificate that is valid for more than 825 days.
+	certificateLifetime = 800 * 24 * time.Hour
+	// clockTolerance backdates the certificate for a phone whose clock is behind.
+	clockTolerance = 7 * 24 * time.Hour
+	// maxWebConnections bounds the open HTTPS connections; further ones wait in the listen backlog.
+	maxWebConnections = 1024
+)
+
+// webListener serves the page and the API to other devices, over TLS.
+type webListener struct {
+	net.Listener
+	address     *net.TCPAddr
+	fingerprint string // SHA-256 of the certificate, as browsers show it
+}
+
+func listenForWeb(address, dataDirectory string, now time.Time) (*webListener, error) {
+	certificate, err := loadOrCreateCertificate(filepath.Join(dataDirectory, certificateFileName), now)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("open the web address: %w", err)
+	}
+	return &webListener{
+		Listener:    tls.NewListener(netutil.LimitListener(listener, maxWebConnections), &tls.Config{Certificates: []tls.Certificate{certificate}}),
+		address:     listener.Addr().(*net.TCPAddr),
+		fingerprint: fmt.Sprintf("%x", sha256.Sum256(certificate.Certificate[0])),
+	}, nil
+}
+
+// loadOrCreateCertificate keeps a valid certificate across restarts, because a
+// browser asks its user about each new one. Without internet access it can only be self-signed.
+func loadOrCreateCertificate(path string, now time.Time) (tls.Certificate, error) {
+	if stored, err := tls.LoadX509KeyPair(path, path); err == nil && now.After(stored.Leaf.NotBefore) && now.Before(stored.Leaf.NotAfter) {
+		return stored, nil
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Ceres node"}, DNSNames: []string{"localhost"},
+		NotBefore: now.Add(-clockTolerance), NotAfter: now.Add(certificateLifetime),
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	encodedCertificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, fmt.Errorf("create the web certificate: %w", err)
+	}
+	content := append(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encodedCertificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
+	if err := atomicfile.Write(path, content); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(content, content)
+}
