@@ -14,6 +14,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
@@ -35,7 +37,6 @@ const (
 type Ledger struct {
 	storage   machine.Storage
 	summaries map[model.Shard]*shardSummary
-	buffer    []byte
 }
 
 // New returns the ledger in storage.
@@ -59,9 +60,14 @@ func getValue[T any](l *Ledger, format wire.Format[T], key []byte) *T {
 	return decodeValue(format, data)
 }
 
+// encodeBuffers keeps each ledger from retaining a buffer of a checkpoint's size.
+var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func setValue[T any](l *Ledger, format wire.Format[T], key []byte, value *T) {
-	l.buffer = format.Append(l.buffer[:0], value)
-	l.storage.Set(key, l.buffer)
+	buffer, _ := encodeBuffers.Get().(*[]byte)
+	*buffer = format.Append((*buffer)[:0], value)
+	l.storage.Set(key, *buffer)
+	encodeBuffers.Put(buffer)
 }
 
 func scanPrefix[T any](l *Ledger, format wire.Format[T], prefix byte, visit func(key []byte, value *T)) {
