@@ -60,6 +60,7 @@ func (r *Repair) startCatchUp(s *shard) {
 			return
 		}
 		s.catchUp = &catchUp{startedAt: r.env.Now()}
+		r.catchUpCount++
 	}
 	r.retryCatchUp(s)
 }
@@ -89,6 +90,7 @@ func (r *Repair) stopCatchUp(s *shard) {
 	if s.catchUp != nil {
 		s.catchUp.timer.Stop()
 		s.catchUp = nil
+		r.catchUpCount--
 	}
 }
 

@@ -40,8 +40,9 @@ type Repair struct {
 	ledger  *ledger.Ledger
 	records Records
 
-	shards    []*shard // by ID; nil for a shard that this device never held
-	heldCount int
+	shards       []*shard // by ID; nil for a shard that this device never held
+	heldCount    int
+	catchUpCount int // lets a heartbeat skip the scan of shards
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
@@ -102,6 +103,9 @@ func (r *Repair) ListAwaitedDevices(id model.Shard) []model.DeviceID {
 
 // ListBlockedShards returns the first limit shards that are blocked on this device.
 func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
+	if r.catchUpCount == 0 {
+		return nil
+	}
 	for _, s := range r.shards {
 		if s != nil && len(blocked) < limit && len(r.ListAwaitedDevices(s.id)) > 0 {
 			blocked = append(blocked, s.id)
@@ -113,6 +117,9 @@ func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
 // FillStatus sets the fields of status that repair knows.
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
+	if r.catchUpCount == 0 {
+		return
+	}
 	for _, s := range r.shards {
 		if s == nil || s.catchUp == nil {
 			continue
