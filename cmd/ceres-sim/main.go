@@ -22,6 +22,9 @@ import (
 // gcPercent trades memory for speed: a run allocates many short-lived messages.
 const gcPercent = 300
 
+// progressInterval is the wall time between two progress lines of a run.
+const progressInterval = 30 * time.Second
+
 var errCheckFailed = errors.New("a check failed")
 
 type commandLine struct {
@@ -92,6 +95,13 @@ func (c *runCommand) Run() error {
 		options.Trace, options.TraceStart = output, c.TraceStart
 	}
 	startTime := time.Now()
+	reportTime := startTime
+	options.OnProgress = func(simulatedTime time.Duration, viewCount int) {
+		if time.Since(reportTime) >= progressInterval {
+			reportTime = time.Now()
+			fmt.Fprintf(os.Stderr, "simulated %v with %d views in %v\n", simulatedTime, viewCount, reportTime.Sub(startTime).Round(time.Second))
+		}
+	}
 	result, err := sim.Run(options)
 	if err != nil {
 		return err

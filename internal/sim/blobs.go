@@ -26,7 +26,7 @@ func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
 // storeBlob adds a blob and makes sure that a collection is scheduled.
 func (p *process) storeBlob(ref model.BlobRef) {
 	s := p.simulation
-	p.device.blobs[ref.Digest] = s.now
+	p.device.blobs[ref.Digest] = p.now
 	if s.blobGracePeriod > 0 && !p.isCollectorScheduled {
 		p.isCollectorScheduled = true
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
@@ -39,8 +39,8 @@ func (p *process) collectBlobs() {
 	referenced := p.core.ListReferencedBlobs()
 	for digest, lastUse := range blobs {
 		if _, isReferenced := referenced[digest]; isReferenced {
-			blobs[digest] = s.now
-		} else if s.now-lastUse >= s.blobGracePeriod && p.countUnsyncedSteps() == 0 {
+			blobs[digest] = p.now
+		} else if p.now-lastUse >= s.blobGracePeriod && p.countUnsyncedSteps() == 0 {
 			delete(blobs, digest)
 		}
 	}
@@ -52,28 +52,32 @@ func (p *process) collectBlobs() {
 // FetchBlobs fails a canceled fetch when the blob in transit would have arrived.
 func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	isCanceled := false
-	p.transferBlobs(refs, sources, &isCanceled, done)
+	if slices.ContainsFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
+		p.runExclusively(func() { p.transferBlobs(refs, sources, &isCanceled, done) })
+	} else {
+		p.scheduleCallback(0, func() { done(nil) })
+	}
 	return func() { isCanceled = true }
 }
 
 // transferBlobs transfers one missing blob at a time. A transfer fails if its
-// source is gone, cut off or without the blob when it ends.
+// source is gone, cut off or without the blob when it ends. It must be called exclusively.
 func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCanceled *bool, done func(error)) {
 	s := p.simulation
 	missingIndex := slices.IndexFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
 	if missingIndex < 0 {
-		p.scheduleCallback(0, func() { done(nil) })
+		p.scheduleExclusiveCallback(0, func() { done(nil) })
 		return
 	}
 	ref := refs[missingIndex]
 	if arrivalTime := p.blobArrivalTimes[ref.Digest]; arrivalTime > s.now {
 		// Concurrent fetches of one blob share its transfer.
-		p.scheduleCallback(arrivalTime-s.now+time.Microsecond, func() { p.transferBlobs(refs, sources, isCanceled, done) })
+		p.scheduleExclusiveCallback(arrivalTime-s.now+time.Microsecond, func() { p.transferBlobs(refs, sources, isCanceled, done) })
 		return
 	}
 	source := p.findBlobSource(ref, sources)
 	if source == nil || !p.HasDiskSpace() {
-		p.scheduleCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
+		p.scheduleExclusiveCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
 			s.tracef("%s fails to fetch blob %x", p.device.name, ref.Digest[:4])
 			done(errBlobUnavailable)
 		})
@@ -82,7 +86,7 @@ func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCa
 	s.statistics.BlobBytes += int64(ref.Size)
 	delay := s.reserveBlobTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
 	p.blobArrivalTimes[ref.Digest] = s.now + delay
-	p.scheduleCallback(delay, func() {
+	p.scheduleExclusiveCallback(delay, func() {
 		if *isCanceled {
 			done(context.Canceled)
 			return

@@ -11,6 +11,7 @@ import (
 // slot is a position in the network. It outlives the devices that occupy it, so
 // a replacement inherits its predecessor's site and side of a partition.
 type slot struct {
+	lane   *lane // runs the steps of its device
 	index  int
 	site   int
 	device *device // nil while the slot is empty
@@ -50,7 +51,10 @@ func newImage() image { return image{newDisk(), map[model.Digest]time.Duration{}
 func (i image) clone() image { return image{i.disk.clone(), maps.Clone(i.blobs)} }
 
 func (s *simulation) addSlot() *slot {
-	added := &slot{index: len(s.slots), site: len(s.slots) % max(1, s.link.siteCount)}
+	added := &slot{lane: s.lane, index: len(s.slots), site: len(s.slots) % max(1, s.link.siteCount)}
+	if s.parallelLanes != nil {
+		added.lane = s.parallelLanes[added.index%laneCount]
+	}
 	s.slots = append(s.slots, added)
 	return added
 }
@@ -173,16 +177,16 @@ func (s *simulation) findProcess(peer *model.Peer) *process {
 }
 
 // drawProcess returns a random running process that satisfies isEligible, or nil.
-func (s *simulation) drawProcess(isEligible func(*process) bool) *process {
+func (l *lane) drawProcess(isEligible func(*process) bool) *process {
 	const randomProbeCount = 8
-	start := 0
-	for probe := range randomProbeCount + len(s.slots) {
-		index := (start + probe) % len(s.slots)
+	slots, start := l.simulation.slots, 0
+	for probe := range randomProbeCount + len(slots) {
+		index := (start + probe) % len(slots)
 		if probe < randomProbeCount {
-			index = s.random.IntN(len(s.slots))
+			index = l.random.IntN(len(slots))
 			start = index
 		}
-		if d := s.slots[index].device; d != nil && d.process != nil && isEligible(d.process) {
+		if d := slots[index].device; d != nil && d.process != nil && isEligible(d.process) {
 			return d.process
 		}
 	}

@@ -3,12 +3,17 @@ package sim
 import (
 	"slices"
 	"strings"
+	"unique"
 	"unsafe"
 
 	"github.com/RaduBerinde/btreemap"
 )
 
-const diskTreeDegree = 16
+const (
+	diskTreeDegree = 16
+	// minSharedValueSize is the size from which disks share equal values, as all members store the same views.
+	minSharedValueSize = 512
+)
 
 // disk is an ordered key-value store that can lose its unsynced steps.
 type disk struct {
@@ -31,6 +36,9 @@ func newDisk() *disk {
 // borrowString converts key without a copy, for a lookup that does not retain it.
 func borrowString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
+// borrowBytes converts text without a copy, for a reader that does not modify it.
+func borrowBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
 func (d *disk) Get(key []byte) []byte {
 	_, value, _ := d.entries.Get(borrowString(key))
 	return value
@@ -40,9 +48,14 @@ func (d *disk) Set(key, value []byte) {
 	if len(value) == 0 {
 		panic("Storage.Set called with an empty value")
 	}
-	entry := slices.Concat(key, value)
-	ownedKey := borrowString(entry[:len(key)])
-	_, previous, _ := d.entries.ReplaceOrInsert(ownedKey, entry[len(key):len(entry):len(entry)])
+	var ownedKey string
+	if len(value) >= minSharedValueSize {
+		ownedKey, value = string(key), borrowBytes(unique.Make(borrowString(value)).Value())
+	} else {
+		entry := slices.Concat(key, value)
+		ownedKey, value = borrowString(entry[:len(key)]), slices.Clip(entry[len(key):])
+	}
+	_, previous, _ := d.entries.ReplaceOrInsert(ownedKey, value)
 	d.undoLog = append(d.undoLog, undoEntry{ownedKey, previous})
 }
 
@@ -55,7 +68,7 @@ func (d *disk) Delete(key []byte) {
 func (d *disk) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	writeCount := len(d.undoLog)
 	d.entries.AscendFunc(btreemap.GE(borrowString(start)), btreemap.LT(borrowString(end)), func(key string, value []byte) bool {
-		return visit(unsafe.Slice(unsafe.StringData(key), len(key)), value)
+		return visit(borrowBytes(key), value)
 	})
 	if len(d.undoLog) != writeCount {
 		panic("Storage.Scan callback wrote to the storage")

@@ -50,7 +50,7 @@ func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model
 	s := p.simulation
 	p.executionCount++
 	if workerCount, _ := s.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
-		s.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
+		p.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
 	}
 	var runFrom func(index int)
 	runFrom = func(index int) {
@@ -76,28 +76,28 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) {
 	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	if isInputMissing || slices.ContainsFunc(job.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
-		s.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
+		p.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
 	}
-	s.history.ExecutionCount++
-	runTime := s.random.drawDuration(s.executor.minRunTime, s.executor.maxRunTime)
-	if s.random.drawChance(s.executor.longRunProbability) {
-		runTime = s.random.drawDuration(0, model.MaxCPUTime)
+	p.runExclusively(func() { s.history.ExecutionCount++ })
+	runTime := p.random.drawDuration(s.executor.minRunTime, s.executor.maxRunTime)
+	if p.random.drawChance(s.executor.longRunProbability) {
+		runTime = p.random.drawDuration(0, model.MaxCPUTime)
 	}
-	s.tracef("%s executes %s for %v", p.device.name, job.ID, runTime)
+	p.tracef("%s executes %s for %v", p.device.name, job.ID, runTime)
 	var finish func()
 	finish = func() {
-		if remaining := p.executorPausedUntil - s.now; remaining > 0 {
+		if remaining := p.executorPausedUntil - p.now; remaining > 0 {
 			p.scheduleCallback(remaining, finish)
 			return
 		}
-		if s.random.drawChance(s.executor.failureProbability) {
-			s.tracef("%s fails to execute %s", p.device.name, job.ID)
+		if p.random.drawChance(s.executor.failureProbability) {
+			p.tracef("%s fails to execute %s", p.device.name, job.ID)
 			done(nil, errExecutorFailed)
 			return
 		}
 		outcome := s.computeResult(job.Spec)
 		outcome.CPUMillis = uint32(runTime.Milliseconds())
-		s.random.fillBytes(outcome.ExecutionID[:])
+		p.random.fillBytes(outcome.ExecutionID[:])
 		if !outcome.OutputRef.IsInline() {
 			p.storeBlob(outcome.OutputRef)
 		}

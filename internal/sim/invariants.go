@@ -18,9 +18,6 @@ const (
 // observeView checks that all devices install the same view for each epoch, and
 // that each view keeps a majority of its predecessor.
 func (s *simulation) observeView(p *process, view *placement.View) {
-	if s.options.Trace != nil {
-		s.tracef("%s installs view %d", p.device.name, view.Epoch)
-	}
 	if int(view.Epoch) <= len(s.viewHashes) {
 		if expected := s.viewHashes[view.Epoch-1]; view.Hash != expected {
 			s.fail("view-fork", "%s installs view %d with hash %x; another device installed %x", p.device.name, view.Epoch, view.Hash[:4], expected[:4])

@@ -142,18 +142,31 @@ func (s *simulation) observeMessage(sender *process, receiver *device, message w
 		sent.isRelayed = s.onSend != nil && typed.Origin != 0 && !isMemberAt(sender, int(typed.Origin)-1)
 	case *wire.BarrierRequest:
 		sent.isRelayed = true
-	case *wire.Accept:
-		s.observeWrite(sent.job, typed.Record)
-	case *wire.Confirm:
-		sent.isFirstConfirmation = s.observeConfirmation(sent.job, typed.Ballot, typed.Receipt == nil)
-	case *wire.Committed:
-		s.observeWrite(sent.job, typed.Record)
-		sent.isFirstConfirmation = s.observeConfirmation(sent.job, typed.Record.Ballot, true)
+	case *wire.Accept, *wire.Confirm, *wire.Committed:
+		if job := sent.job; sender.isInWindow {
+			sender.runExclusively(func() { s.observeJobMessage(job, message) })
+		} else {
+			sent.isFirstConfirmation = s.observeJobMessage(job, message)
+		}
 	}
 	if s.onSend != nil {
 		s.onSend(sent)
 	}
 	return class
+}
+
+// observeJobMessage tracks the writes of job, and reports whether message is the first to show one as confirmed.
+func (s *simulation) observeJobMessage(job *trackedJob, message wire.Message) bool {
+	switch typed := message.(type) {
+	case *wire.Accept:
+		s.observeWrite(job, typed.Record)
+	case *wire.Confirm:
+		return s.observeConfirmation(job, typed.Ballot, typed.Receipt == nil)
+	case *wire.Committed:
+		s.observeWrite(job, typed.Record)
+		return s.observeConfirmation(job, typed.Record.Ballot, true)
+	}
+	return false
 }
 
 // isMemberAt reports whether the device of p has this index in its installed view.

@@ -27,9 +27,10 @@ func (s *simulation) watchRepair(victim *process) {
 		return
 	}
 	isRepaired := func(shard model.Shard) bool {
-		return !slices.ContainsFunc(s.latestView.GetGroup(shard).Members, func(member *model.Member) bool {
+		group := s.latestView.GetGroup(shard)
+		return group.FindProcess(peer) < 0 && !slices.ContainsFunc(group.Members, func(member *model.Member) bool {
 			p := s.findProcess(&member.Peer)
-			return member.IsSameProcess(peer) || isReachable(p) && !s.isVoter(p, shard)
+			return isReachable(p) && !s.isVoter(p, shard)
 		})
 	}
 	var poll func()
@@ -43,7 +44,8 @@ func (s *simulation) watchRepair(victim *process) {
 			s.schedule(repairPollInterval, poll)
 		}
 	}
-	s.schedule(repairPollInterval, poll)
+	// All polls share their instants, because each event of the main lane ends a window.
+	s.schedule(repairPollInterval-s.now%repairPollInterval, poll)
 }
 
 // countBlockedShards returns the number of shards that a reachable device reports blocked.

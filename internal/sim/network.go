@@ -40,6 +40,14 @@ type linkProfile struct {
 
 var fieldLink = linkProfile{roundTripTime: 50 * time.Millisecond, jitter: 10 * time.Millisecond, lossProbability: 0.01, bitsPerSecond: 20e6}
 
+// getMinDelay returns the least time that a message takes.
+func (link *linkProfile) getMinDelay() time.Duration {
+	if link.siteCount > 1 {
+		return min(link.roundTripTime, link.siteRoundTripTime) / 2
+	}
+	return link.roundTripTime / 2
+}
+
 // slotSet holds a flag for each slot index. Slots past its end are not in the set.
 type slotSet []bool
 
@@ -125,7 +133,7 @@ func (p *process) learnAddress(peer *model.Peer) {
 // Send transmits to the address of to and, if that differs, to the one from which its device was last heard.
 func (p *process) Send(to *model.Peer, envelope wire.Envelope) {
 	if to.Device == p.peer.Device {
-		p.simulation.fail("send-to-self", "%s sends %T to its own device ID", p.device.name, envelope.Message)
+		p.fail("send-to-self", "%s sends %T to its own device ID", p.device.name, envelope.Message)
 	}
 	p.transmit(to, envelope)
 	if learned := p.learnedPeers[to.Device]; learned != nil && learned.Address != to.Address {
@@ -139,68 +147,68 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 	class := s.observeMessage(p, receiver, envelope.Message)
 	size, datagramCount := 0, 1
 	if s.options.IsEncoding || s.link.bitsPerSecond > 0 {
-		envelope, size = s.encodeEnvelope(envelope)
+		envelope, size = p.encodeEnvelope(envelope)
 		datagramCount = (size + datagramPayloadSize - 1) / datagramPayloadSize
 		size += datagramCount * datagramOverhead
 	}
-	s.countMessage(reflect.TypeOf(envelope.Message), size)
-	departureTime, hasRoom := s.reserveEgress(sender, size, wire.IsBulk(envelope.Message))
+	p.countMessage(reflect.TypeOf(envelope.Message), size)
+	departureTime, hasRoom := sender.reserveEgress(size, wire.IsBulk(envelope.Message))
 	if hasRoom && s.link.sharedMessageTime > 0 {
 		departureTime, hasRoom = s.reserveSharedQueue(departureTime)
 	}
 	if !hasRoom {
-		s.traceLoss(p, to, envelope, "full link")
+		p.traceLoss(to, envelope, "full link")
 		return
 	}
 	if receiver == nil || receiver.id == p.device.id {
-		s.traceLoss(p, to, envelope, "wrong address")
+		p.traceLoss(to, envelope, "wrong address")
 		return
 	}
 	if fault := s.findLinkFault(sender, receiver.slot, class); fault != nil {
 		if !fault.isDelay {
-			s.traceLoss(p, to, envelope, "link fault")
+			p.traceLoss(to, envelope, "link fault")
 			return
 		}
 		departureTime = max(departureTime, fault.endTime)
 	}
-	for hasCopy := true; hasCopy; hasCopy = s.random.drawChance(s.link.duplicateProbability) {
-		retransmissionCount, isDelivered := s.drawLoss(datagramCount)
+	for hasCopy := true; hasCopy; hasCopy = p.random.drawChance(s.link.duplicateProbability) {
+		retransmissionCount, isDelivered := p.drawLoss(datagramCount)
 		if !isDelivered {
-			s.traceLoss(p, to, envelope, "random loss")
+			p.traceLoss(to, envelope, "random loss")
 			continue
 		}
 		// Each retransmission takes a gap timeout of about one round trip, and a round trip.
-		delay := s.drawDelay(sender, receiver.slot) * time.Duration(1+4*retransmissionCount)
-		if s.random.drawChance(s.link.longDelayProbability) {
-			delay += s.random.drawDuration(0, s.link.longDelay)
+		delay := p.drawDelay(sender, receiver.slot) * time.Duration(1+4*retransmissionCount)
+		if p.random.drawChance(s.link.longDelayProbability) {
+			delay += p.random.drawDuration(0, s.link.longDelay)
 		}
-		s.queue.push(departureTime+delay, event{kind: eventArrival, sender: p.peer, receiver: receiver, envelope: envelope, size: size})
+		p.postMessage(departureTime+delay, event{kind: eventArrival, sender: p.peer, receiver: receiver, envelope: envelope, size: size})
 	}
 }
 
 // encodeEnvelope returns the encoded size of envelope and, with Options.IsEncoding, its decoded copy.
-func (s *simulation) encodeEnvelope(envelope wire.Envelope) (wire.Envelope, int) {
-	s.encodeBuffer = wire.AppendEnvelope(s.encodeBuffer[:0], envelope)
-	size := len(s.encodeBuffer)
+func (l *lane) encodeEnvelope(envelope wire.Envelope) (wire.Envelope, int) {
+	l.encodeBuffer = wire.AppendEnvelope(l.encodeBuffer[:0], envelope)
+	size := len(l.encodeBuffer)
 	if size > wire.MaxEnvelopeSize {
-		s.fail("oversized-message", "%T has %d bytes; expected at most %d", envelope.Message, size, wire.MaxEnvelopeSize)
+		l.fail("oversized-message", "%T has %d bytes; expected at most %d", envelope.Message, size, wire.MaxEnvelopeSize)
 	}
-	if !s.options.IsEncoding {
+	if !l.simulation.options.IsEncoding {
 		return envelope, size
 	}
-	decoded, err := wire.DecodeEnvelope(s.encodeBuffer)
+	decoded, err := wire.DecodeEnvelope(l.encodeBuffer)
 	if err != nil {
-		s.fail("undecodable-message", "%T: %v", envelope.Message, err)
+		l.fail("undecodable-message", "%T: %v", envelope.Message, err)
 		return envelope, size
 	}
 	return decoded, size
 }
 
 // drawLoss models selective retransmission: a receiver that has any fragment of a message asks for the rest.
-func (s *simulation) drawLoss(datagramCount int) (retransmissionCount int, isDelivered bool) {
+func (l *lane) drawLoss(datagramCount int) (retransmissionCount int, isDelivered bool) {
 	for missingCount := datagramCount; retransmissionCount <= maxRetransmissionCount; retransmissionCount++ {
 		for range missingCount {
-			if !s.random.drawChance(s.link.lossProbability) {
+			if !l.random.drawChance(l.simulation.link.lossProbability) {
 				missingCount--
 			}
 		}
@@ -212,12 +220,13 @@ func (s *simulation) drawLoss(datagramCount int) (retransmissionCount int, isDel
 }
 
 // drawDelay returns a one-way propagation delay.
-func (s *simulation) drawDelay(sender, receiver *slot) time.Duration {
-	roundTripTime := s.link.roundTripTime
+func (l *lane) drawDelay(sender, receiver *slot) time.Duration {
+	link := &l.simulation.link
+	roundTripTime := link.roundTripTime
 	if sender.site != receiver.site {
-		roundTripTime = s.link.siteRoundTripTime
+		roundTripTime = link.siteRoundTripTime
 	}
-	return s.random.drawDuration(roundTripTime, roundTripTime+s.link.jitter) / 2
+	return l.random.drawDuration(roundTripTime, roundTripTime+link.jitter) / 2
 }
 
 func (s *simulation) getTransmissionTime(size int) time.Duration {
@@ -229,16 +238,17 @@ func (s *simulation) getTransmissionTime(size int) time.Duration {
 
 // reserveEgress queues size bytes and returns the time at which the last one leaves.
 // Bulk messages wait for quorum traffic and do not delay it.
-func (s *simulation) reserveEgress(sender *slot, size int, isBulk bool) (departureTime time.Duration, hasRoom bool) {
+func (link *slot) reserveEgress(size int, isBulk bool) (departureTime time.Duration, hasRoom bool) {
+	s, now := link.lane.simulation, link.lane.now
 	switch {
-	case isBulk && sender.bulkFreeTime-s.now > maxBulkBacklog, sender.egressFreeTime-s.now > maxLinkBacklog:
+	case isBulk && link.bulkFreeTime-now > maxBulkBacklog, link.egressFreeTime-now > maxLinkBacklog:
 		return 0, false
 	case isBulk:
-		sender.bulkFreeTime = max(sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
-		return sender.bulkFreeTime, true
+		link.bulkFreeTime = max(link.bulkFreeTime, link.egressFreeTime, now) + s.getTransmissionTime(size)
+		return link.bulkFreeTime, true
 	}
-	sender.egressFreeTime = max(sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
-	return sender.egressFreeTime, true
+	link.egressFreeTime = max(link.egressFreeTime, now) + s.getTransmissionTime(size)
+	return link.egressFreeTime, true
 }
 
 // reserveBlobTime queues size bytes behind all other traffic, without delaying later messages.
@@ -249,16 +259,16 @@ func (s *simulation) reserveBlobTime(sender *slot, size int) time.Duration {
 
 // receiveMessage passes e through the receiver's link. The sender has paid for
 // its transmission time, so e waits only for the messages ahead of it.
-func (s *simulation) receiveMessage(e *event) {
-	link := e.receiver.slot
+func (link *slot) receiveMessage(e *event) {
+	s, now := link.lane.simulation, link.lane.now
 	if e.kind == eventArrival && e.size > 0 && !wire.IsBulk(e.envelope.Message) {
-		readyTime := max(s.now, link.ingressFreeTime+s.getTransmissionTime(e.size))
-		if readyTime-s.now > maxLinkBacklog {
+		readyTime := max(now, link.ingressFreeTime+s.getTransmissionTime(e.size))
+		if readyTime-now > maxLinkBacklog {
 			return
 		}
-		if link.ingressFreeTime = readyTime; readyTime > s.now {
+		if link.ingressFreeTime = readyTime; readyTime > now {
 			e.kind = eventMessage
-			s.queue.push(readyTime, *e)
+			link.lane.queue.push(readyTime, *e)
 			return
 		}
 	}
@@ -267,11 +277,11 @@ func (s *simulation) receiveMessage(e *event) {
 	}
 }
 
-func (s *simulation) deliverMessage(e *event) {
-	s.traceHash = mixHash(s.traceHash, uint64(e.sender.Incarnation)+uint64(e.envelope.Epoch)+uint64(e.size)<<32)
-	if s.options.Trace != nil {
-		s.tracef("%s <- %s e%d %s", e.receiver.name, s.getDeviceName(e.sender.Device), e.envelope.Epoch, s.formatValue(e.envelope.Message))
+func (p *process) deliverMessage(e *event) {
+	p.traceHash = mixHash(p.traceHash, uint64(e.sender.Incarnation)+uint64(e.envelope.Epoch)+uint64(e.size)<<32)
+	if s := p.simulation; s.options.Trace != nil {
+		p.tracef("%s <- %s e%d %s", e.receiver.name, s.getDeviceName(e.sender.Device), e.envelope.Epoch, s.formatValue(e.envelope.Message))
 	}
-	e.receiver.process.learnAddress(e.sender)
-	e.receiver.process.core.HandleEnvelope(e.sender, e.envelope)
+	p.learnAddress(e.sender)
+	p.core.HandleEnvelope(e.sender, e.envelope)
 }

@@ -23,7 +23,7 @@ const (
 // process is one run of a device. It is the machine.Host and machine.Storage of its core.
 type process struct {
 	*disk
-	simulation   *simulation
+	*lane
 	device       *device
 	core         *core.Core
 	peer         *model.Peer // the sender of its messages
@@ -59,9 +59,9 @@ func (s *simulation) startDevice(d *device) {
 	}
 	s.assignAddress(d)
 	p := &process{
-		disk: d.disk, simulation: s, device: d, timerTime: never, blobArrivalTimes: map[model.Digest]time.Duration{},
+		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobArrivalTimes: map[model.Digest]time.Duration{},
 		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
-		clockStart: s.now, clockOffset: s.random.drawDuration(0, time.Hour),
+		clockStart: d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
 	}
 	s.tracef("%s starts as incarnation %s at %s", d.name, formatIncarnation(p.peer.Incarnation), d.address)
@@ -109,14 +109,14 @@ func (p *process) discoverPeer() {
 	}
 	if !p.isMember() || !isJoined(p) || s.hasMovedDevice && !p.core.GetStatus().HasMajority {
 		isAudible := func(other *process) bool { return other != p && s.isConnected(other.device.slot, p.device.slot) }
-		if other := s.drawProcess(isAudible); other != nil {
-			p.core.AddContact(*other.peer)
+		if other := p.drawProcess(isAudible); other != nil {
+			p.core.AddContact(model.Peer{Device: other.device.id, Key: other.device.key, Address: other.device.address})
 			if !s.hasDiscovery {
 				p.contacts = append(p.contacts, other.device)
 			}
 		}
 	}
-	p.scheduleCallback(s.random.drawDuration(discoveryInterval/2, 2*discoveryInterval), p.discoverPeer)
+	p.scheduleCallback(p.random.drawDuration(discoveryInterval/2, 2*discoveryInterval), p.discoverPeer)
 }
 
 // crashDevice ends the process of d, if any, and loses a random suffix of its unsynced steps.
@@ -131,24 +131,26 @@ func (s *simulation) crashDevice(d *device) {
 	p.crash(keptCount)
 	d.process, d.stopTime = nil, s.now
 	s.abortRequests(p)
-	*p = process{device: d, peer: p.peer, isStopped: true}
+	*p = process{lane: p.lane, device: d, peer: p.peer, isStopped: true}
 }
 
 // leaveMesh stops p gracefully.
 func (s *simulation) leaveMesh(p *process) {
 	p.isLeaving, p.device.hasAskedToLeave = true, true
 	p.scheduleCallback(0, func() {
-		s.tracef("%s asks to leave", p.device.name)
+		p.tracef("%s asks to leave", p.device.name)
 		p.core.Leave(func() { p.scheduleExit(s.crashDevice) })
 	})
 }
 
 // scheduleExit calls exit after the current step, unless the process has stopped by then.
 func (p *process) scheduleExit(exit func(*device)) {
-	p.simulation.schedule(0, func() {
-		if !p.isStopped {
-			exit(p.device)
-		}
+	p.runExclusively(func() {
+		p.simulation.schedule(0, func() {
+			if !p.isStopped {
+				exit(p.device)
+			}
+		})
 	})
 }
 
@@ -169,8 +171,8 @@ func (s *simulation) pauseProcess(p *process, duration time.Duration, isSuspende
 		if isSuspended {
 			p.clockStart, p.clockOffset = s.now, clockAtPause
 		}
-		p.pausedUntil, p.timerTime = 0, s.now+s.random.drawDuration(0, time.Duration(len(p.backlog)))
-		s.queue.push(p.timerTime, event{kind: eventTimer, process: p})
+		p.pausedUntil, p.timerTime = 0, p.now+s.random.drawDuration(0, time.Duration(len(p.backlog)))
+		p.queue.push(p.timerTime, event{kind: eventTimer, process: p})
 		for index, withheld := range p.backlog {
 			s.queue.push(s.now+time.Duration(index), withheld)
 		}
@@ -181,12 +183,17 @@ func (s *simulation) pauseProcess(p *process, duration time.Duration, isSuspende
 func (p *process) isPaused() bool { return p.pausedUntil != 0 }
 
 func (p *process) scheduleCallback(delay time.Duration, callback func()) {
+	p.queue.push(p.now+delay, event{kind: eventCallback, process: p, action: callback})
+}
+
+// scheduleExclusiveCallback is scheduleCallback for a step that accesses other
+// devices. It must itself be called exclusively.
+func (p *process) scheduleExclusiveCallback(delay time.Duration, callback func()) {
 	p.simulation.queue.push(p.simulation.now+delay, event{kind: eventCallback, process: p, action: callback})
 }
 
 // handleEvent runs e as one step, or withholds it during a pause.
 func (p *process) handleEvent(e *event) {
-	s := p.simulation
 	if p.isPaused() {
 		if e.kind == eventMessage {
 			p.backlogMessageCount++
@@ -198,12 +205,12 @@ func (p *process) handleEvent(e *event) {
 	}
 	switch e.kind {
 	case eventTimer:
-		if s.now != p.timerTime {
+		if p.now != p.timerTime {
 			return
 		}
 		p.timerTime = never
 	case eventMessage:
-		s.deliverMessage(e)
+		p.deliverMessage(e)
 	default:
 		e.action()
 	}
@@ -212,12 +219,11 @@ func (p *process) handleEvent(e *event) {
 
 // endStep lets the core finish the step, then arms its timer and starts a sync that it asked for.
 func (p *process) endStep() {
-	s := p.simulation
 	if deadline, hasDeadline := p.core.FinishStep(); hasDeadline {
 		elapsed := (int64(deadline-p.clockOffset)*nominalClockRate + p.clockRate - 1) / p.clockRate
-		if at := max(p.clockStart+time.Duration(elapsed), s.now+time.Microsecond); at < p.timerTime {
+		if at := max(p.clockStart+time.Duration(elapsed), p.now+time.Microsecond); at < p.timerTime {
 			p.timerTime = at
-			s.queue.push(at, event{kind: eventTimer, process: p})
+			p.queue.push(at, event{kind: eventTimer, process: p})
 		}
 	}
 	p.finishStep()
@@ -231,9 +237,9 @@ func (p *process) startSync() {
 	s := p.simulation
 	waiters, stepCount := p.syncWaiters, p.countUnsyncedSteps()
 	p.syncWaiters, p.isSyncing = nil, true
-	delay := s.random.drawDuration(s.syncTime/4, s.syncTime*7/4)
-	if remaining := p.device.diskSlowUntil - s.now; remaining > 0 {
-		delay += s.random.drawDuration(0, remaining)
+	delay := p.random.drawDuration(s.syncTime/4, s.syncTime*7/4)
+	if remaining := p.device.diskSlowUntil - p.now; remaining > 0 {
+		delay += p.random.drawDuration(0, remaining)
 	}
 	p.scheduleCallback(delay, func() {
 		p.persistSteps(stepCount)
@@ -247,20 +253,26 @@ func (p *process) startSync() {
 func (p *process) Sync(done func()) { p.syncWaiters = append(p.syncWaiters, done) }
 
 func (p *process) Now() time.Duration {
-	return p.clockOffset + time.Duration(int64(p.simulation.now-p.clockStart)*p.clockRate/nominalClockRate)
+	return p.clockOffset + time.Duration(int64(p.now-p.clockStart)*p.clockRate/nominalClockRate)
 }
 
-func (p *process) HasDiskSpace() bool { return p.simulation.now >= p.device.diskFullUntil }
+func (p *process) HasDiskSpace() bool { return p.now >= p.device.diskFullUntil }
 
 func (p *process) OnViewInstalled(view *placement.View) {
 	if p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch
 	}
-	p.simulation.observeView(p, view)
+	s := p.simulation
+	if s.options.Trace != nil {
+		p.tracef("%s installs view %d", p.device.name, view.Epoch)
+	}
+	if int(view.Epoch) > len(s.viewHashes) || view.Hash != s.viewHashes[view.Epoch-1] {
+		p.runExclusively(func() { s.observeView(p, view) })
+	}
 }
 
 func (p *process) OnIncarnationChanged(incarnation model.Incarnation) {
-	p.simulation.tracef("%s becomes incarnation %s", p.device.name, formatIncarnation(incarnation))
+	p.tracef("%s becomes incarnation %s", p.device.name, formatIncarnation(incarnation))
 	peer := *p.peer
 	peer.Incarnation = incarnation
 	p.peer = &peer
@@ -269,7 +281,7 @@ func (p *process) OnIncarnationChanged(incarnation model.Incarnation) {
 func (p *process) OnDeviceCloned() {
 	s := p.simulation
 	if len(s.devicesByID[p.device.id]) == 1 {
-		s.fail("false-clone", "%s reports a clone, but no other process ever had its device ID", p.device.name)
+		p.fail("false-clone", "%s reports a clone, but no other process ever had its device ID", p.device.name)
 	}
 	p.scheduleExit(s.renewIdentity)
 }

@@ -62,9 +62,12 @@ func (q *eventQueue) push(at time.Duration, value event) {
 	q.entries[index] = queueEntry{at, pooled}
 }
 
-// hasEventBy reports whether an event is due at or before deadline.
-func (q *eventQueue) hasEventBy(deadline time.Duration) bool {
-	return len(q.entries) > 0 && q.entries[0].time <= deadline
+// getNextTime returns the time of the earliest event, or never.
+func (q *eventQueue) getNextTime() time.Duration {
+	if len(q.entries) == 0 {
+		return never
+	}
+	return q.entries[0].time
 }
 
 // pop removes the earliest event. The queue must not be empty.

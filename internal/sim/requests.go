@@ -54,13 +54,15 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 	r := &request{job: job, operationIndex: len(s.history.Operations), listIndex: len(p.requests), done: done}
 	s.history.Operations, p.requests = append(s.history.Operations, operation), append(p.requests, r)
 	p.scheduleCallback(time.Microsecond, func() {
-		handleAnswer := func(answer model.Answer) { s.recordAnswer(p, r, answer) }
+		handleAnswer := func(answer model.Answer) {
+			p.runExclusively(func() { s.recordAnswer(p, r, answer) })
+		}
 		if payload == nil {
-			s.tracef("%s gets a read of %s (shard %d, wait %v)", p.device.name, job.id, job.key.GetShard(), wait)
+			p.tracef("%s gets a read of %s (shard %d, wait %v)", p.device.name, job.id, job.key.GetShard(), wait)
 			p.core.Read(job.id, wait, handleAnswer)
 			return
 		}
-		s.tracef("%s gets a submission of %s (shard %d, spec-%x, wait %v)", p.device.name, job.id, job.key.GetShard(), payload.Spec.Input.Digest[:2], wait)
+		p.tracef("%s gets a submission of %s (shard %d, spec-%x, wait %v)", p.device.name, job.id, job.key.GetShard(), payload.Spec.Input.Digest[:2], wait)
 		for _, ref := range payload.ListBlobs() {
 			p.storeBlob(ref)
 		}

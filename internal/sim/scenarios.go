@@ -212,6 +212,7 @@ func runRetryStorm(s *simulation) {
 }
 
 func runChurn(s *simulation) {
+	s.useParallelLanes()
 	s.formMesh(s.options.DeviceCount)
 	s.startChurn(s.options.Duration, 0)
 	s.startLoad(s.getMixedLoad(), s.options.Duration)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
 )
 
 func runSimulation(t *testing.T, options Options) *Result {
@@ -75,6 +77,67 @@ func TestSeedDeterminesRun(t *testing.T) {
 			t.Errorf("seeds %d and %d have the same trace hash", other, seed)
 		}
 		seedsByHash[first] = seed
+	}
+}
+
+// It changes GOMAXPROCS, so it must not run in parallel with other tests.
+func TestParallelLanesDoNotDependOnCoreCount(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	var expectedHash uint64
+	var expectedTrace string
+	for _, coreCount := range []int{1, 2, 8} {
+		runtime.GOMAXPROCS(coreCount)
+		var trace strings.Builder
+		options := Options{Scenario: "churn", DeviceCount: 40, Duration: 30 * time.Second, JobRate: 5, TuningOverrides: map[string]string{"ShardCount": "16"}}
+		if coreCount != 2 {
+			options.Trace = &trace
+		}
+		result := runSimulation(t, options)
+		if result.Failure != nil {
+			t.Fatal(result.Failure)
+		}
+		if coreCount == 1 {
+			expectedHash, expectedTrace = result.TraceHash, trace.String()
+		}
+		if result.TraceHash != expectedHash || options.Trace != nil && trace.String() != expectedTrace {
+			t.Errorf("%d cores gave the trace hash %x and %d bytes of trace; expected %x and %d", coreCount, result.TraceHash, trace.Len(), expectedHash, len(expectedTrace))
+		}
+	}
+}
+
+func TestParallelLanesReportFailures(t *testing.T) {
+	for kind, inject := range map[string]func(*process){
+		"panic":        func(*process) { panic("injected") },
+		"send-to-self": func(p *process) { p.Send(p.peer, wire.Envelope{Message: &wire.ViewHint{}}) },
+		"livelock": func(p *process) {
+			var repeat func()
+			repeat = func() { p.scheduleCallback(0, repeat) }
+			repeat()
+		},
+		"view-fork": func(p *process) {
+			forked := *p.core.GetView()
+			forked.Hash[0]++
+			p.OnViewInstalled(&forked)
+		},
+		"ballot-reused": func(p *process) {
+			for input := range byte(2) {
+				record := &model.Record{Job: model.Job{ID: p.simulation.jobs[0].id, Spec: model.Spec{Input: model.BlobRef{Digest: model.Digest{input}}}}}
+				p.Send(&model.Peer{}, wire.Envelope{Message: &wire.Accept{Record: record}})
+			}
+		},
+	} {
+		scenario := Scenario{run: func(s *simulation) {
+			s.useParallelLanes()
+			s.tuning.ShardCount = 2
+			s.formMesh(3)
+			s.createJob()
+			p := s.drawProcess(isAnyProcess)
+			p.scheduleCallback(time.Millisecond, func() { inject(p) })
+			s.runFor(time.Second)
+		}}
+		if failure := scenario.simulate(Options{}).Failure; failure == nil || failure.Kind != kind {
+			t.Errorf("failure is %v; expected kind %s", failure, kind)
+		}
 	}
 }
 

@@ -1,16 +1,16 @@
 // Package sim runs the production protocol core on simulated networks, disks,
 // clocks and executors, injects faults, and checks the promises.
 //
-// A run is a pure function of its Options: it uses one goroutine and one seeded
-// generator. A scenario is straight-line code that alternates between injecting
-// faults and advancing simulated time. docs/simulator.md describes the fault
-// model, the checks and the scenarios.
+// A run is a pure function of its Options: all choices come from seeded
+// generators, and none depends on the scheduling of goroutines. A scenario is
+// straight-line code that alternates between injecting faults and advancing
+// simulated time. docs/simulator.md describes the fault model, the checks and
+// the scenarios.
 package sim
 
 import (
 	"fmt"
 	"io"
-	"reflect"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -40,6 +40,8 @@ type Options struct {
 	// Trace receives one line for each event at or after TraceStart.
 	Trace      io.Writer
 	TraceStart time.Duration
+	// OnProgress, if set, is called after each simulated second. It does not affect the run.
+	OnProgress func(simulatedTime time.Duration, viewCount int)
 }
 
 // Failure is the first violation that a run found.
@@ -67,15 +69,10 @@ type Result struct {
 }
 
 type simulation struct {
-	options   Options
-	random    generator
-	queue     eventQueue
-	now       time.Duration
-	traceHash uint64
-	failure   *Failure
-	// The livelock check compares the event count with that at the start of each second.
-	secondStart           time.Duration
-	secondStartEventCount int64
+	*lane         // the main lane
+	parallelLanes []*lane
+	options       Options
+	failure       *Failure
 
 	// The environment, which a scenario sets before it starts the first device.
 	tuning                   machine.Tuning
@@ -95,7 +92,6 @@ type simulation struct {
 	hasLostDisk      bool // some disk was destroyed or rolled back
 	linkFaults       []*linkFault
 	partitions       []*partition
-	encodeBuffer     []byte
 
 	viewCache   *placement.Cache
 	latestView  *placement.View
@@ -111,7 +107,6 @@ type simulation struct {
 	stableTime       time.Duration
 	hasFaultsStopped bool
 	statistics       Statistics
-	traffic          map[reflect.Type]*Traffic
 
 	// Optional hooks for faults that follow protocol events. They run inside a step.
 	onExecution func(worker *process, job *model.Job)
@@ -129,10 +124,11 @@ func Run(options Options) (*Result, error) {
 
 func (scenario *Scenario) simulate(options Options) *Result {
 	s := &simulation{
-		options: scenario.applyDefaults(options), random: newGenerator(options.Seed), viewCache: placement.NewCache(),
+		options: scenario.applyDefaults(options), viewCache: placement.NewCache(),
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
-		jobsByKey: map[model.JobKey]*trackedJob{}, traffic: map[reflect.Type]*Traffic{},
+		jobsByKey: map[model.JobKey]*trackedJob{},
 	}
+	s.lane = s.newLane(options.Seed)
 	s.useFieldEnvironment()
 	result := &Result{}
 	s.runGuarded(func() {
@@ -140,25 +136,31 @@ func (scenario *Scenario) simulate(options Options) *Result {
 		result.History = s.checkHistory()
 	})
 	result.Failure, result.TraceHash, result.Statistics = s.failure, s.traceHash, s.finishStatistics()
+	for _, l := range s.parallelLanes {
+		result.TraceHash = mixHash(result.TraceHash, l.traceHash)
+	}
 	return result
 }
 
 // runGuarded calls run and records a panic as a failure.
-func (s *simulation) runGuarded(run func()) {
+func (l *lane) runGuarded(run func()) {
 	defer func() {
-		if value := recover(); value != nil && value != any(s.failure) {
-			s.fail("panic", "%v\n%s", value, debug.Stack())
+		if value := recover(); value != nil && value != any(l.simulation.failure) {
+			l.fail("panic", "%v\n%s", value, debug.Stack())
 		}
 	}()
 	run()
 }
 
-// fail records the first failure, which ends the run after the current event.
-func (s *simulation) fail(kind, format string, arguments ...any) {
-	if s.failure == nil {
-		s.failure = &Failure{Kind: kind, Time: s.now, Message: fmt.Sprintf(format, arguments...)}
-		s.tracef("FAILURE %v", s.failure)
-	}
+// fail records the first failure, which ends the run after the current event or window.
+func (l *lane) fail(kind, format string, arguments ...any) {
+	s, failure := l.simulation, &Failure{Kind: kind, Time: l.now, Message: fmt.Sprintf(format, arguments...)}
+	l.runExclusively(func() {
+		if s.failure == nil {
+			s.failure = failure
+			s.tracef("FAILURE %v", failure)
+		}
+	})
 }
 
 func (s *simulation) schedule(delay time.Duration, action func()) {
@@ -186,33 +188,18 @@ func (s *simulation) scheduleRepeatedly(rate float64, duration time.Duration, ac
 // runFor advances simulated time. After a failure it unwinds the scenario to runGuarded.
 func (s *simulation) runFor(duration time.Duration) {
 	endTime := s.now + duration
-	var e event
-	for s.failure == nil && s.queue.hasEventBy(endTime) {
-		s.now, e = s.queue.pop()
-		s.traceHash = mixHash(s.traceHash, uint64(s.now)<<3|uint64(e.kind))
-		if s.statistics.EventCount++; s.statistics.EventCount&0xffff == 0 {
-			s.checkLivelock()
+	for isRunning := true; isRunning; isRunning = s.now < endTime {
+		nextSecond := s.now.Truncate(time.Second) + time.Second
+		stepEnd := min(endTime, nextSecond)
+		if s.parallelLanes != nil {
+			stepEnd = s.runWindow(stepEnd)
 		}
-		switch {
-		case e.kind == eventAction:
-			e.action()
-		case e.receiver != nil:
-			s.receiveMessage(&e)
-		case !e.process.isStopped:
-			e.process.handleEvent(&e)
+		if s.runEvents(stepEnd); s.failure != nil {
+			panic(s.failure)
 		}
-	}
-	if s.failure != nil {
-		panic(s.failure)
-	}
-	s.now = endTime
-}
-
-func (s *simulation) checkLivelock() {
-	if s.now-s.secondStart > time.Second {
-		s.secondStart, s.secondStartEventCount = s.now, s.statistics.EventCount
-	} else if count := s.statistics.EventCount - s.secondStartEventCount; count > maxEventsPerSlot*int64(len(s.slots)) {
-		s.fail("livelock", "%d events in one simulated second", count)
+		if s.now = stepEnd; s.now == nextSecond && s.options.OnProgress != nil {
+			s.options.OnProgress(s.now, len(s.viewHashes))
+		}
 	}
 }
 

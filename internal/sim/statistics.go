@@ -46,18 +46,34 @@ type sample struct {
 // Traffic counts the messages of one type. ByteCount includes datagram headers.
 type Traffic struct{ MessageCount, ByteCount int64 }
 
-func (s *simulation) countMessage(messageType reflect.Type, size int) {
-	traffic := s.traffic[messageType]
+func (l *lane) countMessage(messageType reflect.Type, size int) {
+	traffic := l.traffic[messageType]
 	if traffic == nil {
 		traffic = &Traffic{}
-		s.traffic[messageType] = traffic
+		l.traffic[messageType] = traffic
 	}
 	traffic.MessageCount++
 	traffic.ByteCount += int64(size)
 }
 
+// takeTraffic returns the counts of all lanes and resets them.
+func (s *simulation) takeTraffic() map[reflect.Type]Traffic {
+	totals := map[reflect.Type]Traffic{}
+	for _, l := range s.listLanes() {
+		for messageType, traffic := range l.traffic {
+			total := totals[messageType]
+			totals[messageType] = Traffic{total.MessageCount + traffic.MessageCount, total.ByteCount + traffic.ByteCount}
+		}
+		clear(l.traffic)
+	}
+	return totals
+}
+
 func (s *simulation) finishStatistics() Statistics {
 	s.statistics.SimulatedTime, s.statistics.ViewCount = s.now, len(s.viewHashes)
+	for _, l := range s.listLanes() {
+		s.statistics.EventCount += l.eventCount
+	}
 	return s.statistics
 }
 
@@ -97,19 +113,20 @@ func (s *simulation) noteLatency(label string, startTime, endTime time.Duration)
 
 // runMeasured advances time by duration and notes the traffic of that period.
 func (s *simulation) runMeasured(duration time.Duration) {
-	clear(s.traffic)
+	s.takeTraffic()
 	s.statistics.BlobBytes = 0
 	firstSample, firstView, deviceCount := len(s.statistics.samples), len(s.viewHashes), len(s.latestView.Members)
 	s.runFor(duration)
+	trafficByType := s.takeTraffic()
 	jobCount := float64(max(1, len(s.statistics.samples)-firstSample))
 	deviceSeconds := float64(deviceCount) * duration.Seconds()
-	messageTypes := slices.SortedFunc(maps.Keys(s.traffic), func(a, b reflect.Type) int {
-		return cmp.Or(cmp.Compare(s.traffic[b].ByteCount, s.traffic[a].ByteCount), cmp.Compare(a.String(), b.String()))
+	messageTypes := slices.SortedFunc(maps.Keys(trafficByType), func(a, b reflect.Type) int {
+		return cmp.Or(cmp.Compare(trafficByType[b].ByteCount, trafficByType[a].ByteCount), cmp.Compare(a.String(), b.String()))
 	})
 	var table strings.Builder
 	var total, job Traffic
 	for _, messageType := range messageTypes {
-		traffic := s.traffic[messageType]
+		traffic := trafficByType[messageType]
 		total.MessageCount, total.ByteCount = total.MessageCount+traffic.MessageCount, total.ByteCount+traffic.ByteCount
 		if slices.Contains(jobMessageTypes, messageType) {
 			job.MessageCount, job.ByteCount = job.MessageCount+traffic.MessageCount, job.ByteCount+traffic.ByteCount

@@ -14,15 +14,16 @@ import (
 // maxTracedElements bounds the elements of a slice that a trace line shows.
 const maxTracedElements = 32
 
-func (s *simulation) tracef(format string, arguments ...any) {
-	if s.options.Trace != nil && s.now >= s.options.TraceStart {
-		fmt.Fprintf(s.options.Trace, "%11.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+func (l *lane) tracef(format string, arguments ...any) {
+	if options := &l.simulation.options; options.Trace != nil && l.now >= options.TraceStart {
+		line := fmt.Sprintf("%11.6f %s\n", l.now.Seconds(), fmt.Sprintf(format, arguments...))
+		l.runExclusively(func() { fmt.Fprint(options.Trace, line) })
 	}
 }
 
-func (s *simulation) traceLoss(sender *process, to *model.Peer, envelope wire.Envelope, reason string) {
-	if s.options.Trace != nil {
-		s.tracef("%s -x %s e%d %s (%s)", sender.device.name, s.getDeviceName(to.Device), envelope.Epoch, s.formatValue(envelope.Message), reason)
+func (p *process) traceLoss(to *model.Peer, envelope wire.Envelope, reason string) {
+	if s := p.simulation; s.options.Trace != nil {
+		p.tracef("%s -x %s e%d %s (%s)", p.device.name, s.getDeviceName(to.Device), envelope.Epoch, s.formatValue(envelope.Message), reason)
 	}
 }
 
@@ -115,13 +116,13 @@ func (s *simulation) makeLogger(d *device) *slog.Logger {
 	if s.options.Trace == nil {
 		return nil
 	}
-	return slog.New(traceHandler{s, d.name})
+	return slog.New(traceHandler{d.slot.lane, d.name})
 }
 
 // traceHandler is a slog.Handler that flattens groups.
 type traceHandler struct {
-	simulation *simulation
-	prefix     string
+	*lane
+	prefix string
 }
 
 func (traceHandler) Enabled(context.Context, slog.Level) bool { return true }
@@ -140,7 +141,7 @@ func (h traceHandler) Handle(_ context.Context, record slog.Record) error {
 	for attribute := range record.Attrs {
 		line += h.formatAttribute(attribute)
 	}
-	h.simulation.tracef("%s", line)
+	h.tracef("%s", line)
 	return nil
 }
 
