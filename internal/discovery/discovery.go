@@ -206,7 +206,8 @@ func (s *Service) sendPacket(link linkAddress, packet packet) {
 		err = s.connection.SetMulticastInterface(link.getInterface())
 	}
 	if err == nil {
-		_, err = s.connection.WriteTo(data, nil, multicastGroup)
+		// The default source is the interface's first address, which a receiver on another of its subnets ignores.
+		_, err = s.connection.WriteTo(data, &ipv4.ControlMessage{Src: link.prefix.Addr().AsSlice()}, multicastGroup)
 	}
 	if err != nil {
 		s.config.Logger.Debug("mDNS send failed", "interface", link.name, "error", err)

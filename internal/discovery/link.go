@@ -3,6 +3,7 @@ package discovery
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -53,6 +54,12 @@ func (s *Service) refreshLinks(now time.Time) {
 	if err != nil {
 		s.config.Logger.Debug("listing interfaces failed", "error", err)
 		return
+	}
+	// Linux allows a socket 20 memberships, and keeps those of deleted interfaces.
+	for link := range s.links {
+		if !slices.ContainsFunc(addresses, func(current linkAddress) bool { return current.index == link.index }) {
+			_ = s.connection.LeaveGroup(link.getInterface(), multicastGroup) // fails for all but one address of an interface
+		}
 	}
 	links := map[linkAddress]*schedule{}
 	for _, link := range addresses {

@@ -190,3 +190,33 @@ func TestSearchingDevicesFindEachOtherAfterAddressChange(t *testing.T) {
 	}
 	first.waitForContact("192.0.2.22:7002", "192.0.2.2:7002")
 }
+
+func TestDeviceIsFoundOnItsSecondSubnet(t *testing.T) {
+	link := newTestLink(t)
+	member := link.startDevice(1, Searching, "198.51.100.1/24", "192.0.2.1:7001")
+	if err := member.configure("address add 192.0.2.1/24 dev eth0"); err != nil {
+		t.Fatal(err)
+	}
+	link.startDevice(1, Joining, "192.0.2.2/24", "0.0.0.0:7002").waitForContact("192.0.2.1:7001")
+}
+
+// Linux limits the memberships of a socket, to 20 by default, and counts those of deleted interfaces.
+func TestDeletedInterfaceFreesItsMembership(t *testing.T) {
+	link := newTestLink(t)
+	member := link.startDevice(1, Searching, "192.0.2.1/24", "0.0.0.0:7001")
+	joiner := link.startDevice(1, Joining, "192.0.2.2/24", "0.0.0.0:7002")
+	joiner.waitForContact("192.0.2.1:7001")
+	limit := exec.Command("nsenter", "--net", "--target", fmt.Sprint(joiner.pid), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/igmp_max_memberships")
+	if output, err := limit.CombinedOutput(); err != nil {
+		t.Skipf("cannot lower the limit: %v: %s", err, output)
+	}
+	if err := errors.Join(
+		joiner.configure("link delete eth0"),
+		member.configure("address flush dev eth0", "address add 192.0.2.11/24 dev eth0"),
+		link.bridge.configure(fmt.Sprintf("link add tether0 up master bridge0 type veth peer name eth1 netns %d", joiner.pid)),
+		joiner.configure("link set eth1 up", "address add 192.0.2.2/24 dev eth1"),
+	); err != nil {
+		t.Fatal(err)
+	}
+	joiner.waitForContact("192.0.2.11:7001", "192.0.2.1:7001")
+}
