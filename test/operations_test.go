@@ -145,11 +145,12 @@ func TestListExportsTallies(t *testing.T) {
 	} {
 		runOnNode(t, nodes[0], header+rows, 0, []string{"run", "tally", "-", "--id", id})
 	}
-	mergeArguments := []string{"list", "--prefix", "day/", "--latest", "--format", "merged-csv"}
+	mergeArguments := []string{"list", "--prefix", "day/", "--format", "merged-csv"}
 	merged := runOnNode(t, nodes[1], "", 0, mergeArguments, "day/camp,Camp 7,Rice,60,\n", "day/clinic/revision-10,Clinic,Rice,5,\n").stdout
 	if !strings.HasPrefix(merged, "job_id,site,item,quantity,unit\n") || strings.Count(merged, "\n") != 3003 {
 		t.Errorf("the merged table has %d lines; expected a header and 3002 rows: %.200q", strings.Count(merged, "\n"), merged)
 	}
+	runOnNode(t, nodes[1], "", 0, append(mergeArguments, "--no-latest"), "day/clinic,Clinic,")
 	rows, err := csv.NewReader(strings.NewReader(runOnNode(t, nodes[2], "", 0, []string{"list", "--prefix", "=", "--format", "csv", "--outputs"}).stdout)).ReadAll()
 	requireNoError(t, err)
 	if len(rows) != 2 || rows[1][0] != "'=1+1" || rows[1][10] != "site,item,quantity,unit\nCamp 7,Rice,1,\n" {

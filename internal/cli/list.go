@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,14 +14,11 @@ import (
 	"cepheid.example/ceres/client"
 )
 
-// revisionSeparator joins the ID of a job and the number of its correction.
-const revisionSeparator = "/revision-"
-
 type listCommand struct {
 	Prefix  string `placeholder:"TEXT" help:"List only the jobs whose IDs start with this."`
 	Format  string `default:"text" enum:"text,jsonl,csv,merged-csv" help:"text, jsonl, csv, or merged-csv: the rows of all jobs' CSV outputs under one header."`
 	Outputs bool   `help:"Include each job's output in jsonl or csv."`
-	Latest  bool   `help:"Omit each job that a correction, named ID/revision-N, has replaced."`
+	Latest  *bool  `negatable:"" help:"Omit each job that a correction, named ID/revision-N, has replaced. This is the default for merged-csv."`
 	meshFlags
 }
 
@@ -31,7 +29,7 @@ Examples:
 
 	ceres list --prefix tally/day-3/
 	ceres list --format csv --outputs > jobs.csv
-	ceres list --prefix tally/day-3/ --latest --format merged-csv > day-3.csv`
+	ceres list --prefix tally/day-3/ --format merged-csv > day-3.csv`
 }
 
 func (c *listCommand) Validate() error {
@@ -54,7 +52,9 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	}
 	run := &listRun{session: session, failures: map[int]client.ShardFailure{}}
 	revisions := revisionTable{}
-	if c.Latest {
+	// A merged table is there to be summed, and would count a corrected file twice.
+	omitsReplaced := *cmp.Or(c.Latest, new(c.Format == "merged-csv"))
+	if omitsReplaced {
 		// A first pass, so that memory grows only with the number of corrections.
 		if err := run.visitJobs(ctx, client.ListOptions{Prefix: c.Prefix}, revisions.addJob); err != nil {
 			return err
@@ -64,7 +64,7 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	writer := newJobWriter(c.Format, c.Outputs, output, console)
 	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || c.Format == "merged-csv"}, 0
 	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
-		if c.Latest && !revisions.isLatest(job.ID) {
+		if omitsReplaced && !revisions.isLatest(job.ID) {
 			return nil
 		}
 		jobCount++
@@ -139,32 +139,4 @@ func (r *listRun) describeFailures() error {
 	}
 	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s\n"+
 		"Start or reconnect those devices and list again. If they will never return, see `ceres recover`.", len(r.failures), &message)
-}
-
-// revisionTable holds the highest revision of each ID that has a correction.
-type revisionTable map[string]uint64
-
-// splitRevision returns the original ID and the revision, which is 0 for an ID that is no correction.
-func splitRevision(id string) (original string, revision uint64) {
-	if index := strings.LastIndex(id, revisionSeparator); index >= 0 {
-		number := id[index+len(revisionSeparator):]
-		// Only the canonical form counts, so that no two IDs are the same revision.
-		if revision, err := strconv.ParseUint(number, 10, 64); err == nil && revision > 0 && strconv.FormatUint(revision, 10) == number {
-			return id[:index], revision
-		}
-	}
-	return id, 0
-}
-
-func (t revisionTable) addJob(job *client.ListedJob) error {
-	if original, revision := splitRevision(job.ID); revision > t[original] {
-		t[original] = revision
-	}
-	return nil
-}
-
-// isLatest also rejects a correction that arrived after the table was built, because its predecessor is listed.
-func (t revisionTable) isLatest(id string) bool {
-	original, revision := splitRevision(id)
-	return revision == t[original]
 }

@@ -19,7 +19,8 @@ func TestNeutralizeFormula(t *testing.T) {
 }
 
 func TestOnlyHighestKnownRevisionIsLatest(t *testing.T) {
-	ids := []string{"a", "a/revision-2", "a/revision-10", "a/revision-010", "b", "c/revision-1", "d", "d/revision-x", "d/revision-0"}
+	ids := []string{"a", "a/revision-2", "a/revision-10", "a/revision-010", "b", "c/revision-1", "d", "d/revision-x",
+		"e", "e/revision-2", "e/revision-2/revision-3", "f/revision-2/revision-9", "f/revision-3", "g", "g/revision-02"}
 	table := revisionTable{}
 	for _, id := range ids {
 		if err := table.addJob(&client.ListedJob{ID: id}); err != nil {
@@ -27,7 +28,7 @@ func TestOnlyHighestKnownRevisionIsLatest(t *testing.T) {
 		}
 	}
 	latest := slices.DeleteFunc(slices.Concat(ids, []string{"b/revision-2"}), func(id string) bool { return !table.isLatest(id) })
-	if expected := []string{"a/revision-10", "a/revision-010", "b", "c/revision-1", "d", "d/revision-x", "d/revision-0"}; !slices.Equal(latest, expected) {
+	if expected := []string{"a/revision-10", "b", "c/revision-1", "d", "d/revision-x", "e/revision-2/revision-3", "f/revision-3", "g/revision-02"}; !slices.Equal(latest, expected) {
 		t.Errorf("latest IDs are %q; expected %q", latest, expected)
 	}
 }
