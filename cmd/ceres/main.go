@@ -7,12 +7,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"cepheid.example/ceres/embedded"
 	"cepheid.example/ceres/internal/cli"
-	"cepheid.example/ceres/internal/sandbox"
 )
 
 func main() {
-	sandbox.RunExecutorIfRequested()
+	embedded.RunExecutorIfRequested()
 	ctx, stopCatchingSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopCatchingSignals) // a second signal kills the process
 	os.Exit(cli.Run(ctx, os.Args[1:], &cli.Console{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))

@@ -13,8 +13,7 @@ import (
 )
 
 type checkCommand struct {
-	programArgument
-	Input string `arg:"" optional:"" help:"The file that becomes the job's stdin; - is this command's stdin. The default is empty."`
+	jobArguments
 	jsonFlag
 }
 
@@ -46,11 +45,7 @@ type checkReport struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context, console *Console) error {
-	program, err := c.loadProgram()
-	if err != nil {
-		return err
-	}
-	input, err := readInput(ctx, console, c.Input, program)
+	program, input, err := c.loadJob(ctx, console)
 	if err != nil {
 		return err
 	}

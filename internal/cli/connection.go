@@ -46,11 +46,11 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 	}
 	token := f.Token
 	if f.TokenFile != "" {
-		content, err := os.ReadFile(f.TokenFile)
+		content, err := readSecretFile(f.TokenFile)
 		if err != nil {
 			return nil, newUsageError("--token-file: %v", err)
 		}
-		token = strings.TrimSpace(string(content))
+		token = strings.TrimSpace(content)
 	}
 	selected := client.New(f.API, token)
 	if token != "" {

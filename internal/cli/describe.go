@@ -24,7 +24,7 @@ Example:
 }
 
 func (c *describeCommand) Run(ctx context.Context, console *Console) error {
-	session, err := (&meshFlags{clientFlags: c.clientFlags}).openSession(ctx)
+	session, err := c.openSessionWithoutRetries(ctx)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func (*initCommand) Help() string {
 
 Example:
 
-	(umask 077; ceres init > invite.txt)
+	ceres init > invite.txt
 	ceres node`
 }
 
@@ -42,9 +42,5 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 	console.printNotice("Created a new mesh in %s. Start this device with `ceres node`.\n"+
 		"The invite is a secret: other devices join with `ceres node --invite-file FILE`.\n"+
 		"Separate meshes never merge. To join an existing one, use its invite with an empty data directory.", escapeLine(c.DataDirectory))
-	if c.JSON {
-		return console.PrintJSON(map[string]string{"invite": invite})
-	}
-	_, err = fmt.Fprintln(console.Stdout, invite)
-	return err
+	return printSecret(console, invite, map[string]string{"invite": invite}, c.JSON)
 }

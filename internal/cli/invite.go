@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"path/filepath"
 
 	"rsc.io/qr"
@@ -22,7 +21,7 @@ func (f *administratorFlags) openAdministration(ctx context.Context) (*session, 
 	if err != nil {
 		return nil, nil, newUsageError("this command needs the administrator key, which `ceres init` wrote; pass it with --admin-key: %v", err)
 	}
-	session, err := (&meshFlags{clientFlags: f.clientFlags}).openSession(ctx)
+	session, err := f.openSessionWithoutRetries(ctx)
 	return session, administrator, err
 }
 
@@ -38,7 +37,7 @@ func (*inviteCommand) Help() string {
 Examples:
 
 	ceres invite
-	(umask 077; ceres invite --replace --admin-key /media/usb/admin-key > invite.txt)`
+	ceres invite --replace --admin-key /media/usb/admin-key > invite.txt`
 }
 
 func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
@@ -61,16 +60,12 @@ func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
 	case !session.status.HasMajority:
 		console.printNotice("This device has no majority, so it cannot tell whether the invite has been replaced.")
 	}
-	if c.JSON {
-		return console.PrintJSON(invite)
-	}
-	if c.QR || isTerminal(console.Stdout) {
+	if !c.JSON && (c.QR || isTerminal(console.Stdout)) {
 		code, err := qr.Encode(invite.Text, qr.L)
 		if err != nil {
 			return err
 		}
 		console.printNotice("%sInvite %d is a secret: whoever has it can join, and read every job.", renderQRCode(code), invite.Generation)
 	}
-	_, err = fmt.Fprintln(console.Stdout, invite.Text)
-	return err
+	return printSecret(console, invite.Text, invite, c.JSON)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 
 	"cepheid.example/ceres/embedded"
 )
@@ -21,7 +20,7 @@ type nodeCommand struct {
 	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
 	Web             string     `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
 	Workers         uint16     `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
-	DiskBudget      uint32     `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size of the data directory in MiB. The default is the whole disk."`
+	DiskBudget      uint32     `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, without the outbox. The default is the whole disk."`
 	Moved           bool       `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
 	CompileCacheDir string     `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
 	LogLevel        slog.Level `env:"CERES_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
@@ -85,14 +84,14 @@ func (c *nodeCommand) newLogger(console *Console) *slog.Logger {
 func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 	// An unreadable invite matters only if the device turns out to need one: a
 	// service keeps the flag after the operator has deleted the secret.
-	var invite []byte
+	var invite string
 	var inviteErr error
 	if c.InviteFile != "" {
-		invite, inviteErr = os.ReadFile(c.InviteFile)
+		invite, inviteErr = readSecretFile(c.InviteFile)
 	}
 	running, err := embedded.Start(embedded.Config{
 		DataDirectory:         c.DataDirectory,
-		Invite:                string(invite),
+		Invite:                invite,
 		ListenAddress:         c.Listen,
 		AdvertiseAddress:      c.Advertise,
 		APIAddress:            c.API,

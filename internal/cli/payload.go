@@ -31,6 +31,19 @@ func (a *programArgument) loadProgram() (client.Program, error) {
 	return client.NewProgram(module), err
 }
 
+// jobArguments name the program and the input of a single job.
+type jobArguments struct {
+	programArgument
+	Input string `arg:"" optional:"" help:"The file that becomes the job's stdin; - is this command's stdin. The default is empty."`
+}
+
+func (a *jobArguments) loadJob(ctx context.Context, console *Console) (program client.Program, input []byte, err error) {
+	if program, err = a.loadProgram(); err == nil {
+		input, err = readInput(ctx, console, a.Input, program)
+	}
+	return program, input, err
+}
+
 // readInput returns the content of path, which may be stdinPath or empty.
 func readInput(ctx context.Context, console *Console, path string, program client.Program) ([]byte, error) {
 	switch path {

@@ -24,7 +24,8 @@ If the devices are only cut off and still running, the mesh splits in two and ne
 	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
 	planAttemptTimeout = 15 * time.Second
 	// catchUpTimeout is how long the check after a recovery waits for shards that are being copied.
-	catchUpTimeout = 30 * time.Second
+	catchUpTimeout      = 30 * time.Second
+	catchUpPollInterval = time.Second
 )
 
 type recoverCommand struct {
@@ -45,7 +46,7 @@ Examples:
 }
 
 func (c *recoverCommand) Run(ctx context.Context, console *Console) error {
-	session, err := (&meshFlags{clientFlags: c.clientFlags}).openSession(ctx)
+	session, err := c.openSessionWithoutRetries(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,10 +105,15 @@ func (c *recoverCommand) applyStep(ctx context.Context, console *Console, sessio
 		return nil, err
 	}
 	console.printNotice("Applied. Checking every shard.")
-	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(time.Second) {
+	for deadline := time.Now().Add(catchUpTimeout); ; {
 		plan, err := session.planRecovery(ctx, console)
 		if err != nil || plan.Step != client.StepNone || plan.CatchingUpShards == 0 || time.Now().After(deadline) {
 			return plan, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(catchUpPollInterval):
 		}
 	}
 }

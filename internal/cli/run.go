@@ -8,9 +8,8 @@ import (
 )
 
 type runCommand struct {
-	programArgument
-	Input string `arg:"" optional:"" help:"The file that becomes the job's stdin; - is this command's stdin. The default is empty."`
-	ID    jobID  `placeholder:"ID" help:"The job ID. Repeating one returns the first outcome. The default is a random ID, shown on stderr."`
+	jobArguments
+	ID jobID `placeholder:"ID" help:"The job ID. Repeating one returns the first outcome. The default is a random ID, shown on stderr."`
 	meshFlags
 }
 
@@ -23,11 +22,7 @@ func (*runCommand) Help() string {
 }
 
 func (c *runCommand) Run(ctx context.Context, console *Console) error {
-	program, err := c.loadProgram()
-	if err != nil {
-		return err
-	}
-	input, err := readInput(ctx, console, c.Input, program)
+	program, input, err := c.loadJob(ctx, console)
 	if err != nil {
 		return err
 	}

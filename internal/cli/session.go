@@ -37,6 +37,11 @@ func (f *meshFlags) openSession(ctx context.Context) (*session, error) {
 	return s, err
 }
 
+// openSessionWithoutRetries is openSession for a command that has no --timeout.
+func (f *clientFlags) openSessionWithoutRetries(ctx context.Context) (*session, error) {
+	return (&meshFlags{clientFlags: *f}).openSession(ctx)
+}
+
 // callMesh repeats request while the mesh is unavailable, starting no attempt after timeout.
 func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (T, error)) (T, error) {
 	retryContext, cancelRetries := context.WithTimeout(ctx, timeout)

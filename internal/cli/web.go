@@ -2,17 +2,12 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"time"
 
 	"rsc.io/qr"
 
 	"cepheid.example/ceres/client"
 )
-
-// qrQuietZone is the light border, in modules, that the QR standard requires.
-const qrQuietZone = 4
 
 type webCommand struct {
 	Lifetime time.Duration `default:"12h" help:"How long the link is valid."`
@@ -36,7 +31,6 @@ func (c *webCommand) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		return console.PrintJSON(signIn)
 	case signIn.Loopback:
 		console.printNotice("This link works only on the node's own device. For phones, start the node with --web :7421.")
 	default:
@@ -51,20 +45,5 @@ func (c *webCommand) Run(ctx context.Context, console *Console) error {
 			console.printNotice("The browser warns of a self-signed certificate. Go on if its SHA-256 fingerprint is %s.", escapeLine(signIn.CertificateSHA256))
 		}
 	}
-	_, err = fmt.Fprintln(console.Stdout, escapeLine(signIn.URL))
-	return err
-}
-
-// renderQRCode draws two rows of modules per line, black on white in any terminal theme.
-func renderQRCode(code *qr.Code) string {
-	blocks := map[[2]bool]string{{false, false}: " ", {true, false}: "▀", {false, true}: "▄", {true, true}: "█"}
-	var text strings.Builder
-	for y := -qrQuietZone; y < code.Size+qrQuietZone; y += 2 {
-		text.WriteString("\x1b[30;107m")
-		for x := -qrQuietZone; x < code.Size+qrQuietZone; x++ {
-			text.WriteString(blocks[[2]bool{code.Black(x, y), code.Black(x, y+1)}])
-		}
-		text.WriteString("\x1b[0m\n")
-	}
-	return text.String()
+	return printSecret(console, signIn.URL, signIn, c.JSON)
 }
