@@ -12,7 +12,7 @@ cd "$work_directory"
 mkdir archive installed home
 
 git clone --quiet "$repository_root" clone
-GOBIN=$work_directory/installed go -C clone install ./cmd/ceres
+CGO_ENABLED=0 GOBIN=$work_directory/installed go -C clone install ./cmd/ceres
 rm -rf clone
 
 (cd "$release_directory" && sha256sum --check --quiet SHA256SUMS)
