@@ -48,6 +48,7 @@ type driver struct {
 	sandbox   *sandbox.Pool
 	disk      *diskMonitor
 	join      joinMonitor
+	suspended suspendClock
 	view      atomic.Pointer[placement.View]
 	// isAbandoned is set before the core exists; see abandonment.go.
 	isAbandoned bool

@@ -35,6 +35,7 @@ func (d *driver) runBatch(events []event) (isHealthy bool) {
 
 func (d *driver) runSteps(events []event) (err error) {
 	defer recoverFailure(&err)
+	d.accountForSuspend()
 	for index := range events {
 		if next := &events[index]; next.run != nil {
 			next.run()
@@ -58,8 +59,6 @@ func (d *driver) runSteps(events []event) (err error) {
 	d.followAddressChange(now)
 	return nil
 }
-
-func (d *driver) getTime() time.Duration { return time.Since(d.node.startTime) }
 
 func (d *driver) openTimer() (err error) {
 	markExpired := func() { d.timerDeadline = noDeadline }
