@@ -10,7 +10,7 @@ import (
 
 // The blob exchange serves peers, and can find a corrupt blob, before the core exists.
 func TestLostBlobBeforeTheCoreExistsIsIgnored(t *testing.T) {
-	d := &driver{context: t.Context()}
+	d := &driver{node: &Node{}, context: t.Context()}
 	d.loop = startEventLoop(d.runBatch, true)
 	d.restoreBlobs()
 	if d.loop.stop(); d.isStepAborted {
