@@ -117,6 +117,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 	case s.canAcceptDispatch(message) && s.register.GetCommitted(key) == nil:
 		t = s.addTask(key, message.Job)
 		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
+		t.isSuccessor = message.Predecessor.Epoch != 0
 		t.propose()
 		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
 			t.fetchBlobs(missing)

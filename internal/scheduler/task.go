@@ -30,6 +30,7 @@ type task struct {
 	dispatchers  []dispatcher // the first is the origin if it started the task
 	hasOrigin    bool
 	isRecovery   bool
+	isSuccessor  bool // the origin held the lease before
 	isAdmitted   bool // counted by admission control
 	admittedSize uint32
 
@@ -45,6 +46,7 @@ type task struct {
 	slot                      slot
 	outcome                   *model.Outcome // kept across ballots (J6)
 	outcomeSpec               model.Spec
+	isOutcomeProvisional      bool // a faster device might reach another outcome
 	leaseSeenAt               time.Duration
 	isEnded                   bool
 	timer, saveTimer          machine.Timer
@@ -96,6 +98,9 @@ func (t *task) isAwaited() bool {
 
 // reassignWorker chooses a worker again. A task that was dispatched to this device stays here.
 func (t *task) reassignWorker() {
+	if t.handOffProvisionalOutcome() {
+		return
+	}
 	if t.hasOrigin || t.outcome != nil || t.slot.state == slotRunning {
 		t.propose()
 	} else {
@@ -136,6 +141,9 @@ func (t *task) checkAssignment() {
 		t.leaseSeenAt = now
 	} else if now-t.leaseSeenAt > abandonAfter && !t.isAwaited() {
 		t.end()
+		return
+	}
+	if t.handOffStarvedRun() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
@@ -302,7 +310,9 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	}
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
-	t.outcome, t.outcomeSpec = &finished, spec
+	t.outcome, t.outcomeSpec, t.isOutcomeProvisional = &finished, spec, mayDependOnEngine(outcome)
 	t.saveTimer.Stop()
-	t.resumeCommit()
+	if t.proposal == nil || t.proposal.IsWritingOutcome() || !t.handOffProvisionalOutcome() {
+		t.resumeCommit()
+	}
 }

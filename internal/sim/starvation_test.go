@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+func TestStarvedRunsCommitInTime(t *testing.T) {
+	for name, starveExecutors := range map[string]func(*simulation){
+		"one device": func(s *simulation) {
+			s.onExecution = func(worker *process, _ *model.Job) {
+				worker.executorPausedUntil, s.onExecution = s.now+time.Hour, nil
+			}
+		},
+		"every device": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 28*time.Second, 28*time.Second },
+	} {
+		scenario := &Scenario{JobRate: 1, run: func(s *simulation) {
+			s.tuning.ShardCount, s.executor.workerCount = 16, 8
+			s.formMesh(7)
+			starveExecutors(s)
+			s.startLoad(s.getMixedLoad(), 5*time.Second)
+			s.runFor(2 * time.Minute)
+			if s.history.ExecutionCount == 0 || s.statistics.commitCount < len(s.jobs) {
+				s.fail("no-progress", "%d of %d jobs committed, in %d executions", s.statistics.commitCount, len(s.jobs), s.history.ExecutionCount)
+			}
+		}}
+		for seed := range uint64(20) {
+			if failure := scenario.simulate(Options{Seed: seed}).Failure; failure != nil {
+				t.Errorf("%s, seed %d: %v", name, seed, failure)
+			}
+		}
+	}
+}
