@@ -16,6 +16,8 @@ const (
 	pollFanOut = 3
 	// maxEagerJoiners is the number of devices whose requests, about three a second each, take a quarter of the leader's field link.
 	maxEagerJoiners = 1024
+	// maxNamedJoins is the number of requests after which a joiner also uses its view's addresses as contacts, at the cost of a handshake each.
+	maxNamedJoins = 8
 	// leaveTimeout is how long a leaving device waits for the view that removes it.
 	leaveTimeout = 3 * time.Second
 )
@@ -171,6 +173,10 @@ func (j *joiner) poll() {
 			if member := env.View.GetMemberByRank(first + rank); member.Device != env.Self.Device {
 				env.Send(&member.Peer, message)
 			}
+		}
+		if address := env.View.GetMemberByRank(first).Address; j.joinCount > maxNamedJoins && address != env.Self.Address {
+			// The address may have passed to another device of the mesh, which cannot read a message for the listed one.
+			env.Send(&model.Peer{Address: address}, message)
 		}
 	}
 }
