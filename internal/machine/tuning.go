@@ -20,9 +20,11 @@ type Tuning struct {
 	ViewInterval time.Duration
 	// ViewHistoryLength is the number of decisions kept for lagging devices.
 	ViewHistoryLength int
+	// MaxSmallChangeSize is the largest view change, in bytes, that is sent again with its decision. It fits one datagram.
+	MaxSmallChangeSize int
 	// MaxFlatViewSize is the largest view in which rounds have no relays and each proposer runs its own.
 	MaxFlatViewSize int
-	// BarrierInterval is the least time between two shared barrier rounds.
+	// BarrierInterval is the least time between two shared barrier rounds, except in a small view on a fast network.
 	// A write waits half of it on average, and each round costs two datagrams per polled member.
 	BarrierInterval time.Duration
 	// BarrierPollShare is the share of subtrees that a barrier round asks first, plus two.
@@ -63,6 +65,7 @@ func DefaultTuning() Tuning {
 		EvictionTimeout:     3 * time.Second,
 		ViewInterval:        time.Second,
 		ViewHistoryLength:   256,
+		MaxSmallChangeSize:  1024,
 		MaxFlatViewSize:     16,
 		BarrierInterval:     50 * time.Millisecond,
 		BarrierPollShare:    0.6,

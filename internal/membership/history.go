@@ -6,6 +6,7 @@ import (
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -98,8 +99,8 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	case *wire.ViewSnapshot:
 		h.handleSnapshot(message.Snapshot)
 	case *wire.RoundRequest:
-		if decision := message.Call.Decision; decision != nil && epochBefore != 0 && envelope.Epoch == epochBefore+1 {
-			h.applyDecision(decision)
+		if announcement := message.Call.Announcement; announcement != nil && epochBefore != 0 && envelope.Epoch == epochBefore+1 {
+			h.handleAnnouncement(announcement)
 		}
 		isConsumed = false
 	default:
@@ -118,6 +119,17 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	}
 	h.scheduleFetch(from, envelope.Epoch)
 	return false
+}
+
+// handleAnnouncement installs the next view if its change is known. A ballot proposes only one change.
+func (h *history) handleAnnouncement(announcement *wire.Announcement) {
+	decision := announcement.Decision
+	if vote := &h.voter.vote; decision.Change == nil && (vote.Accepted == announcement.Ballot || mutation.IsRemoved(mutation.DecisionNeedsBallot)) {
+		decision.Change = vote.Change
+	}
+	if decision.Change != nil {
+		h.applyDecision(&decision)
+	}
 }
 
 func (h *history) handleSnapshot(snapshot *model.Snapshot) {

@@ -62,8 +62,8 @@ func (l *leader) getRetryAllowance(ballot model.Ballot) time.Duration {
 
 func (l *leader) startPhase(call wire.Call) {
 	timeout := max(l.env.Tuning.HeartbeatInterval, 4*l.Tree.Latency.GetTimeout()) + l.getRetryAllowance(call.Ballot)
-	l.env.StartTimer(&l.timer, timeout, l.startHeartbeat)
 	l.startRound(call, l.checkPhase)
+	l.env.StartTimer(&l.timer, timeout+l.round.TransferTime, l.startHeartbeat)
 }
 
 func (l *leader) endProposal() {
@@ -130,8 +130,9 @@ func (l *leader) decide(decision *model.Decision) {
 	for _, member := range decision.Change.Admitted {
 		delete(l.silence, member.Device)
 	}
+	ballot := l.proposal.ballot
 	l.applyDecision(decision)
-	l.Tree.Announce(decision)
+	l.Tree.Announce(ballot, decision)
 	if l.isLeading {
 		l.startHeartbeat()
 	} else {

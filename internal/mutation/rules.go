@@ -21,6 +21,7 @@ var (
 	ViewVoteIsDurable      = defineRule("V1-vote-is-durable")
 	ViewKeepsAcceptedValue = defineRule("V1-keeps-accepted-value")
 	ViewNeedsMajority      = defineRule("V1-needs-majority")
+	DecisionNeedsBallot    = defineRule("V1-decision-needs-ballot")
 	SealStopsBarriers      = defineRule("V3-seal-stops-barriers")
 	RestartedSkipsBarrier  = defineRule("V4-restarted-skips-barrier")
 	RestartedNeedsExtra    = defineRule("V5-restarted-needs-extra-votes")

@@ -149,6 +149,7 @@ func (w *swarm) drawTuning() {
 	tuning.EvictionTimeout = w.tick * drawChoice[time.Duration](random, 2, 3, 3, 6)
 	tuning.ViewInterval = w.tick / drawChoice[time.Duration](random, 1, 1, 4)
 	tuning.ViewHistoryLength = drawChoice(random, 2, 8, 256)
+	tuning.MaxSmallChangeSize = drawChoice(random, 1, 1024)
 	tuning.MaxFlatViewSize = drawChoice(random, 3, 6, 16)
 	tuning.BarrierInterval = w.tick / drawChoice[time.Duration](random, 100, 20, 5)
 	tuning.BarrierPollShare = drawChoice(random, 0.1, 0.6, 1)

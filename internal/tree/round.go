@@ -40,6 +40,8 @@ type Round struct {
 	Findings wire.Findings
 	// StartedAt is the time of the first transmission.
 	StartedAt time.Duration
+	// TransferTime is the extra time that a large call needs to reach all members.
+	TransferTime time.Duration
 	// IsMuted suspends retransmission. Replies still count.
 	IsMuted bool
 
@@ -56,14 +58,14 @@ type Round struct {
 // StartRound sends call to the members and calls onReply after each reply.
 func (t *Tree) StartRound(call wire.Call, onReply func(*Round)) *Round {
 	env := t.env
-	if env.Now() <= t.decisionUntil {
-		call.Decision = t.decision
+	if env.Now() <= t.announcementUntil {
+		call.Announcement = t.announcement
 	}
 	if t.heardAt == nil {
 		t.heardAt = make([]time.Duration, len(env.View.Members))
 	}
 	round := &Round{
-		tree: t, onReply: onReply, StartedAt: env.Now(),
+		tree: t, onReply: onReply, StartedAt: env.Now(), TransferTime: t.estimateTransferTime(call.Change),
 		votes: make([]wire.Votes, t.getSubtreeCount()), triedRelays: make([]uint64, t.getSubtreeCount()),
 		request: wire.RoundRequest{ID: env.AllocateID(), Origin: uint32(env.SelfIndex + 1), Call: &call},
 	}
@@ -112,6 +114,10 @@ func (r *Round) transmit() {
 	timeout := t.Latency.GetBackoff(r.attempt)
 	if r.request.Call.Kind != wire.CallBarrier {
 		timeout = min(timeout, t.getMaxTimeout())
+	}
+	if r.attempt == 0 {
+		// A copy that is sent while the first ones are still queued only delays them.
+		timeout += r.TransferTime
 	}
 	t.env.StartRetryTimer(&r.timer, timeout, func() bool { return r.Tally.Present > 1 }, r.transmit)
 	r.attempt++
@@ -167,11 +173,11 @@ func (r *Round) chooseRelay(subtree int, candidates, present uint64) uint64 {
 	return relayBit
 }
 
-// isLatencySample excludes the replies that waited for a retransmission or for a relay's timeout.
-// Both derive from the estimate, so with many dead members it would grow until no heartbeat finishes.
+// isLatencySample excludes the replies to a large call, and those that waited for a retransmission or for a relay's timeout.
+// The last two derive from the estimate, so with many dead members it would grow until no heartbeat finishes.
 func (r *Round) isLatencySample(reply *wire.RoundReply) bool {
 	t := r.tree
-	if r.attempt > 1 && r.hasSample || r.Tally.Present >= t.env.View.GetMajoritySize() {
+	if r.TransferTime > 0 || r.attempt > 1 && r.hasSample || r.Tally.Present >= t.env.View.GetMajoritySize() {
 		return false
 	}
 	return t.IsFlat() || isMostOf(reply.Votes.Present|r.votes[reply.Subtree].Present, t.getSubtreeMask(int(reply.Subtree)))

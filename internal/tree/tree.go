@@ -20,7 +20,11 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-const maxSubtreeSize = 64
+const (
+	maxSubtreeSize = 64
+	// byteTransferTime is the time that one byte takes on a 20 Mbit/s link.
+	byteTransferTime = 400 * time.Nanosecond
+)
 
 // Responder returns this device's reply to a request, with its votes in the given bit.
 type Responder func(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings)
@@ -38,8 +42,8 @@ type Tree struct {
 	// heardAt holds, by member index, the time of the last reply. It is nil until this device starts a round.
 	heardAt []time.Duration
 
-	decision      *model.Decision
-	decisionUntil time.Duration
+	announcement      *wire.Announcement
+	announcementUntil time.Duration
 }
 
 // New returns a tree that answers calls with respond.
@@ -53,7 +57,7 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 	for _, relay := range t.relays {
 		relay.timer.Stop()
 	}
-	t.rounds, t.relays, t.decision = nil, nil, nil
+	t.rounds, t.relays, t.announcement = nil, nil, nil
 	members := t.env.View.Members
 	t.subtreeSize = maxSubtreeSize
 	if !t.IsFlat() {
@@ -71,10 +75,26 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 	}
 }
 
-// Announce attaches the decision that led to the installed view to the rounds
+// Announce attaches the decision of ballot, which led to the installed view, to the rounds
 // that start before most members can have it.
-func (t *Tree) Announce(decision *model.Decision) {
-	t.decision, t.decisionUntil = decision, t.env.Now()+t.Latency.GetMean()/2
+func (t *Tree) Announce(ballot model.Ballot, decision *model.Decision) {
+	t.announcement, t.announcementUntil = &wire.Announcement{Ballot: ballot, Decision: *decision}, t.env.Now()+t.Latency.GetMean()/2
+	if t.estimateTransferTime(decision.Change) > 0 {
+		t.announcement.Decision.Change = nil
+	}
+}
+
+// estimateTransferTime returns how long the origin and then a relay take to send change on field links, or 0 if it is small or nil.
+func (t *Tree) estimateTransferTime(change *model.ViewChange) time.Duration {
+	if change == nil {
+		return 0
+	}
+	size := len(wire.ViewChangeFormat.Append(nil, change))
+	if size <= t.env.Tuning.MaxSmallChangeSize {
+		return 0
+	}
+	copyCount := t.getSubtreeCount() + min(t.subtreeSize, len(t.env.View.Members))
+	return time.Duration(size*copyCount) * byteTransferTime
 }
 
 // IsFlat reports whether the view is small enough for rounds to skip the relays.

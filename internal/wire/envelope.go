@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the first byte of every envelope.
-const Version = 1
+const Version = 2
 
 // MaxEnvelopeSize bounds an encoded envelope.
 const MaxEnvelopeSize = 1 << 20

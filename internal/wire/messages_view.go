@@ -55,6 +55,22 @@ const (
 	CallAccept             // phase 2 of a view change
 )
 
+// Announcement is a decision on its way down the tree.
+type Announcement struct {
+	// Ballot decided the change.
+	Ballot model.Ballot
+	// Decision has a nil Change if the change is large. A member that accepted Ballot has it already, and the others fetch it.
+	Decision model.Decision
+}
+
+func codeAnnouncement(c *coder, announcement *Announcement) {
+	codeBallot(c, &announcement.Ballot)
+	codeUint(c, &announcement.Decision.ParentHash)
+	codeOptional(c, &announcement.Decision.Change, codeViewChange)
+	codeMarks(c, &announcement.Decision.Marks)
+	codeBool(c, &announcement.Decision.MarksAll)
+}
+
 // Call is the request that a round delivers to every member.
 type Call struct {
 	Kind      CallKind
@@ -63,8 +79,8 @@ type Call struct {
 	Marks     model.Marks
 	Ballot    model.Ballot
 	Change    *model.ViewChange // for CallAccept
-	// Decision leads to the envelope's epoch. The first rounds of an epoch carry it.
-	Decision *model.Decision
+	// Announcement leads to the envelope's epoch. The first rounds of an epoch carry it.
+	Announcement *Announcement
 	// BlockedShards, for CallHeartbeat, repeats what the members reported in the previous one.
 	BlockedShards []model.Shard
 }
@@ -76,7 +92,7 @@ func codeCall(c *coder, call *Call) {
 	codeMarks(c, &call.Marks)
 	codeBallot(c, &call.Ballot)
 	codeOptional(c, &call.Change, codeViewChange)
-	codeOptional(c, &call.Decision, codeDecision)
+	codeOptional(c, &call.Announcement, codeAnnouncement)
 	codeList(c, &call.BlockedShards, codeShard)
 	c.require(call.Kind <= CallAccept && (call.Kind == CallAccept) == (call.Change != nil), "a known call, with a change only to accept")
 }
