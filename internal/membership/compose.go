@@ -76,6 +76,8 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 	}
 	// Large steps in either direction would outrun repair.
 	maxStep := max(3, len(view.Members)/4)
+	// Evicted devices return at once after a partition, and each further view would move the same shards again.
+	maxGrowth := max(maxStep, min(view.PeakSize-len(view.Members), len(view.Members)*3/4))
 	maxAdmitted := maxAdmittedCopies / int(math.Sqrt(float64(len(view.Members))))
 	size, activeCount := len(view.Members), 0
 	l.discardStaleJoins()
@@ -86,7 +88,7 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 			break
 		}
 		isNew := pending.Replaces == 0
-		if isNew && (size == len(view.Members)+maxStep || policy.InviteGeneration != view.Policy.InviteGeneration) || isExcluded(policy, pending.Member) {
+		if isNew && (size == len(view.Members)+maxGrowth || policy.InviteGeneration != view.Policy.InviteGeneration) || isExcluded(policy, pending.Member) {
 			continue
 		}
 		if isNew {
