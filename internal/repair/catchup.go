@@ -39,6 +39,8 @@ type catchUp struct {
 	transfer  *transfer
 	awaited   []model.DeviceID
 	timer     machine.Timer
+	// isHedged means that one source was already skipped after a single timeout.
+	isHedged bool
 }
 
 func (r *Repair) findUncovered(s *shard) model.EpochSet {

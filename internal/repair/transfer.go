@@ -207,10 +207,24 @@ func (r *Repair) transmitRequest(l *link) {
 		}
 		return
 	}
+	if l.sendCount == 1 {
+		r.hedgeTransfers(l)
+	}
 	r.env.Send(l.peer, l.request)
 	l.sendCount++
 	allowance := replyAllowance + time.Duration(l.pageSize)*byteAllowance
 	r.env.StartTimer(&l.timer, max(r.env.RoundTrip.GetTimeout(), r.replyLatency.GetTimeout())+allowance*time.Duration(l.sendCount), func() { r.transmitRequest(l) })
+}
+
+// hedgeTransfers moves the shards that have received nothing yet from l to their next source, once per catch-up.
+// The source may be dead and not yet evicted, and waiting for all attempts would take four times as long.
+func (r *Repair) hedgeTransfers(l *link) {
+	for _, t := range l.inFlight {
+		if c := t.shard.catchUp; t.parent == nil && t.state == nil && t.isCurrent() && !c.isHedged && len(c.merged) == 0 {
+			c.isHedged = true
+			r.advanceCatchUp(t.shard)
+		}
+	}
 }
 
 // releaseWindow makes size bytes available to the waiting links.
