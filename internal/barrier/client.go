@@ -72,7 +72,7 @@ func (c *Client) Request(mark model.Mark, done func(model.Epoch)) *Ticket {
 	c.tickets = append(c.tickets, ticket)
 	delay := time.Duration(0)
 	if !c.tree.IsFlat() {
-		delay = max(0, c.lastSentAt+max(c.env.Tuning.BarrierInterval/4, c.latency.GetMean()/12)-c.env.Now())
+		delay = max(0, c.lastSentAt+max(getBaseInterval(c.env, c.tree)/4, c.latency.GetMean()/12)-c.env.Now())
 	}
 	if !c.sendTimer.IsRunning() {
 		c.env.StartTimer(&c.sendTimer, delay, func() { c.sendRequest() })

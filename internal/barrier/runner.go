@@ -16,6 +16,9 @@ const (
 	maxActiveRounds = 12
 	// maxRoundInterval bounds the pause between rounds while none succeeds.
 	maxRoundInterval = 2 * time.Second
+	// fullIntervalViewSize is the view size from which rounds are Tuning.BarrierInterval apart on any network.
+	// The runner exchanges a few datagrams with every busy member per round, so below it that rate is constant.
+	fullIntervalViewSize = 256
 	// maxWaitingRequests bounds the runner's queue. Clients retransmit what it drops.
 	maxWaitingRequests = 16384
 	// requestLifetime is how long the runner serves a request that is not retransmitted.
@@ -95,6 +98,13 @@ func (r *Runner) ScheduleRound() {
 	r.env.StartTimer(&r.startTimer, max(0, r.lastStartedAt+r.getRoundInterval()-r.env.Now()), r.startRound)
 }
 
+// getBaseInterval returns the least time between two shared rounds. It is below Tuning.BarrierInterval
+// only in a view that is both fast, where the pause would be most of the latency, and small, where rounds are cheap.
+func getBaseInterval(env *machine.Env, rounds *tree.Tree) time.Duration {
+	limit := env.Tuning.BarrierInterval
+	return min(limit, max(limit*time.Duration(len(env.View.Members))/fullIntervalViewSize, rounds.Latency.GetMean()/2, env.RoundTrip.GetMean()))
+}
+
 // getRoundInterval grows with the latency of rounds and with the age of the oldest unfinished
 // one. A round costs the whole mesh, so a fixed rate would keep an overloaded mesh overloaded.
 func (r *Runner) getRoundInterval() time.Duration {
@@ -103,7 +113,7 @@ func (r *Runner) getRoundInterval() time.Duration {
 	interval := latency / 3
 	if !r.tree.IsFlat() {
 		// Time spent in queues is not pipelined.
-		interval = max(interval, r.env.Tuning.BarrierInterval, latency-4*r.env.RoundTrip.GetMinimum()-r.env.Tuning.BarrierInterval)
+		interval = max(interval, getBaseInterval(r.env, r.tree), latency-4*r.env.RoundTrip.GetMinimum()-r.env.Tuning.BarrierInterval)
 	}
 	if len(r.batches) > 0 {
 		interval = max(interval, (r.lastStartedAt-r.batches[0].round.StartedAt)/2)
