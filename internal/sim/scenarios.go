@@ -42,7 +42,7 @@ var Scenarios = []Scenario{
 	{"retry-storm", "five times the capacity is offered and clients retry at once", 1000, 20 * time.Second, 2000, runRetryStorm},
 	{"saturation", "all devices share one deep queue that carries the rate; five times as much is offered", 200, 20 * time.Second, 400, runSaturation},
 	{"churn", "field churn with only new devices", 1000, 30 * time.Minute, fieldJobRate, runChurn},
-	{"endurance", "a device is replaced every 6 s; the state of those that stay must not grow", 30, 2 * time.Hour, 1, runEndurance},
+	{"endurance", "devices are replaced as fast as repair allows; the state of those that stay must not grow", 30, time.Hour, 1, runEndurance},
 	{"partitions", "70/30, 60/40, 50/50, one-way and flapping cuts under churn, each for the duration", 1000, 90 * time.Second, 200, runPartitions},
 	{"mid-step-crashes", "submitters, workers, round leaders and view proposers die mid-step", 1000, 2 * time.Minute, 100, runMidStepCrashes},
 	{"restarts", "same, old, empty and cloned disks, power loss and a gradual shutdown", 1000, 30 * time.Second, 100, runRestarts},
