@@ -210,16 +210,14 @@ func (l *leader) endHeartbeat() {
 func (l *leader) handleMissingQuorum(round *tree.Round) {
 	l.setQuorum(false)
 	clear(l.silence)
-	l.unreachable = nil
-	for index, member := range l.env.View.Members {
-		if round.GetMemberVotes(index).Present == 0 {
-			l.unreachable = append(l.unreachable, member.Device)
-		}
-	}
 	l.failedCount++
+	l.recordUnreachable(round, l.failedCount == maxFailedHeartbeats)
 	switch {
 	case l.failedCount < maxFailedHeartbeats:
 		// The round keeps its replies: with many dead members, finding a live relay in each subtree takes several attempts.
+		if l.failedCount > 1 && !l.Tree.IsFlat() {
+			round.PollDirectly()
+		}
 		l.env.StartTimer(&l.timer, l.env.Tuning.HeartbeatInterval, l.endHeartbeat)
 	case l.amendment != nil:
 		l.failedCount = 0

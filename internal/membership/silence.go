@@ -1,9 +1,25 @@
 package membership
 
 import (
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/tree"
 	"cepheid.example/ceres/internal/wire"
 )
+
+// recordUnreachable stores the members that missed a round without a quorum. Until the round is
+// final it can only shorten an existing list, because it may not have found every running member yet.
+func (l *leader) recordUnreachable(round *tree.Round, isFinal bool) {
+	previous := l.unreachable
+	l.unreachable = nil
+	for index, member := range l.env.View.Members {
+		_, isListed := slices.BinarySearchFunc(previous, member.Device, model.DeviceID.Compare)
+		if round.GetMemberVotes(index).Present == 0 && (isFinal || isListed || previous == nil) {
+			l.unreachable = append(l.unreachable, member.Device)
+		}
+	}
+}
 
 // announceSilentMembers lets every device on a side without a quorum name the missing ones, although few of them ever lead.
 func (l *leader) announceSilentMembers(round *tree.Round) {

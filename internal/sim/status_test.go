@@ -29,7 +29,7 @@ func runStatusAfterCut(s *simulation) {
 }
 
 func TestEveryDeviceReportsBlockedShardsAndMissingDevices(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(20) {
 		if failure := (&Scenario{run: runStatusAfterCut}).simulate(Options{Seed: seed}).Failure; failure != nil {
 			t.Errorf("seed %d: %v", seed, failure)
 		}
