@@ -78,7 +78,7 @@ func TestTruncatedAndExtendedEnvelopesAreRefused(t *testing.T) {
 func TestInvalidEnvelopesNameTheCause(t *testing.T) {
 	encode := func(message Message) []byte { return AppendEnvelope(nil, Envelope{Message: message}) }
 	for cause, data := range map[string][]byte{
-		"wire version 2":     {2, 0, 0, 0},
+		"wire version 1":     {1, 0, 0, 0},
 		"message type 127":   {Version, 127, 0, 0},
 		"shard order":        encode(&BarrierRequest{Marks: model.Marks{{Shard: 2}, {Shard: 1}}}),
 		"shard count":        encode(&HandoverQuery{Shards: []model.Shard{model.ShardCount}}),
