@@ -15,12 +15,15 @@ type Group struct {
 	IntervalStart model.Epoch
 	// minScore is the score that a device needs to enter the group.
 	minScore uint64
+	// firstBytes holds the first byte of each member's device ID. Every device looks for
+	// itself in every changed group, and this spares it a cache miss for each member.
+	firstBytes [model.MaxGroupSize]byte
 }
 
 // FindDevice returns the position of device, or -1.
 func (g *Group) FindDevice(device model.DeviceID) int {
-	for position, member := range g.Members {
-		if member.Device == device {
+	for position := range g.Members {
+		if g.firstBytes[position] == device[0] && g.Members[position].Device == device {
 			return position
 		}
 	}
@@ -109,7 +112,8 @@ func (s *selector) selectGroup(shard model.Shard, intervalStart model.Epoch) *Gr
 	}
 	group := &Group{Members: make([]*model.Member, count), IntervalStart: intervalStart, minScore: minScore}
 	for position := range group.Members {
-		group.Members[position] = s.members[indexes[position]]
+		member := s.members[indexes[position]]
+		group.Members[position], group.firstBytes[position] = member, member.Device[0]
 	}
 	return group
 }

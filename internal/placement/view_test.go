@@ -51,6 +51,9 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 			for shard := range model.Shard(shardCount) {
 				group, previous := next.GetGroup(shard), view.GetGroup(shard)
 				expected := &Group{Members: selectBySorting(next, shard), IntervalStart: next.Epoch, minScore: group.minScore}
+				for position, member := range expected.Members {
+					expected.firstBytes[position] = member.Device[0]
+				}
 				if expected.hasSameProcesses(previous) {
 					expected.IntervalStart = previous.IntervalStart
 				}
