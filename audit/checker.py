@@ -17,7 +17,7 @@ ERROR_CODES = {
     409: {"spec_mismatch"},
     422: {"program_missing"},
     429: {"overloaded"},
-    503: {"no_majority", "shard_blocked", "not_member", "timeout", "disk_full", "output_unavailable", "shutting_down"},
+    503: {"no_majority", "shard_blocked", "not_member", "timeout", "disk_full", "output_unavailable", "payload_lost", "shutting_down"},
 }
 # A check yields one item per case: None if the promise held, or a description of the violation.
 Cases = Iterator[str | None]

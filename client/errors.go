@@ -39,6 +39,7 @@ const (
 	CodeTimeout           Code = "timeout"            // 503
 	CodeDiskFull          Code = "disk_full"          // 503
 	CodeOutputUnavailable Code = "output_unavailable" // 503: committed, but no holder of the output answers
+	CodePayloadLost       Code = "payload_lost"       // 503: not committed, and no reachable device has a blob that the job needs
 	CodeOutboxFull        Code = "outbox_full"        // 503
 	CodeShuttingDown      Code = "shutting_down"      // 503
 )

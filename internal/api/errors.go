@@ -44,6 +44,7 @@ var statusCodes = map[client.Code]int{
 	client.CodeTimeout:           http.StatusServiceUnavailable,
 	client.CodeDiskFull:          http.StatusServiceUnavailable,
 	client.CodeOutputUnavailable: http.StatusServiceUnavailable,
+	client.CodePayloadLost:       http.StatusServiceUnavailable,
 	client.CodeOutboxFull:        http.StatusServiceUnavailable,
 	client.CodeShuttingDown:      http.StatusServiceUnavailable,
 }
@@ -114,6 +115,11 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 		response = newError(client.CodeShardBlocked, "the shard is blocked because the devices that hold its state are unreachable%s; %s", describeAwaitedDevices(awaited), remedyBlockedJobs)
 	case model.CauseDiskFull:
 		response = newError(client.CodeDiskFull, "%v; %s", node.ErrDiskFull, remedyDiskFull)
+	case model.CauseGroupFull:
+		response = newError(client.CodeDiskFull, "too many devices of the job's group have no disk space%s; free disk space on them, or raise their --disk-budget", describeAwaitedDevices(awaited))
+	case model.CausePayloadLost:
+		response = newError(client.CodePayloadLost, "the job cannot finish, because its program, input or uncommitted output is on no reachable device; "+
+			"submit it again with the same ID, program and input, or under a new ID if this error remains")
 	default:
 		response = newError(client.CodeTimeout, "the shard's group did not answer in time%s", describeAwaitedDevices(awaited))
 	}

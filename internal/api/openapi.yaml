@@ -676,6 +676,6 @@ components:
               enum:
                 [invalid_request, invalid_program, unauthorized, forbidden, not_found, unknown_path, method_not_allowed,
                  spec_mismatch, too_large, program_missing, overloaded, internal, not_member, no_majority, shard_blocked,
-                 timeout, disk_full, output_unavailable, outbox_full, shutting_down]
+                 timeout, disk_full, output_unavailable, payload_lost, outbox_full, shutting_down]
             message: {type: string}
             awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}

@@ -17,6 +17,8 @@ const (
 	pollDuration = 10 * time.Second
 	// majorityCheckInterval separates the status requests of callMajority.
 	majorityCheckInterval = time.Second
+	// diskFullTimeout ends the retries of a request that a full disk refuses. A device drops its caches within that time.
+	diskFullTimeout = 2500 * time.Millisecond
 )
 
 // session is a connection to a node that has answered once.
@@ -46,10 +48,14 @@ func (f *clientFlags) openSessionWithoutRetries(ctx context.Context) (*session, 
 func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (T, error)) (T, error) {
 	retryContext, cancelRetries := context.WithTimeout(ctx, timeout)
 	defer cancelRetries()
+	startTime := time.Now()
 	return client.Retry(retryContext, func() (T, error) {
 		ctx, cancel := context.WithTimeout(ctx, meshRequestTimeout)
 		defer cancel()
 		value, err := request(ctx, s.client.Load())
+		if errors.Is(err, client.CodeDiskFull) && time.Since(startTime) >= diskFullTimeout {
+			cancelRetries()
+		}
 		// A restarted node may listen on another port.
 		if _, isUnreachable := errors.AsType[*client.ConnectionError](err); isUnreachable {
 			if reopened, err := s.flags.openClient(); err == nil {

@@ -26,6 +26,14 @@ func makeShardBound(prefix byte, shard model.Shard) []byte {
 	return makeShardKey(prefix, shard<<4)
 }
 
+// makeScanStart returns the makeJobKey of from, or the start of shard if from is the zero key.
+func makeScanStart(prefix byte, shard model.Shard, from model.JobKey) []byte {
+	if from.GetShard() == shard {
+		return makeJobKey(prefix, from)
+	}
+	return makeShardBound(prefix, shard)
+}
+
 func makeCommittedKey(shard model.Shard, position model.Position) []byte {
 	key := append(make([]byte, 0, 27), prefixCommitted, byte(shard>>8), byte(shard))
 	return append(binary.BigEndian.AppendUint64(key, position.Sequence), position.Key[:]...)
@@ -58,11 +66,7 @@ func (e Entry) DecodeRecord() *model.Record { return decodeValue(wire.RecordForm
 
 // ScanPending visits the uncommitted records of shard in key order, from the given key or the zero key.
 func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(Entry) bool) {
-	start := makeShardBound(prefixPending, shard)
-	if from.GetShard() == shard {
-		start = makeJobKey(prefixPending, from)
-	}
-	l.storage.Scan(start, makeShardBound(prefixPending, shard+1), func(key, data []byte) bool {
+	l.storage.Scan(makeScanStart(prefixPending, shard, from), makeShardBound(prefixPending, shard+1), func(key, data []byte) bool {
 		return visit(Entry{model.Position{Key: model.JobKey(key[1:])}, data})
 	})
 }
@@ -143,6 +147,13 @@ func (l *Ledger) DeleteCommitted(shard model.Shard) {
 // VisitOutputBlobs calls visit for the blob output of every committed record.
 func (l *Ledger) VisitOutputBlobs(visit func(model.JobKey, model.BlobRef)) {
 	scanPrefix(l, wire.BlobRefFormat, prefixBlob, func(key []byte, ref *model.BlobRef) { visit(model.JobKey(key), *ref) })
+}
+
+// ScanOutputBlobs visits the blob outputs of shard's committed records in key order, from the given key or the zero key.
+func (l *Ledger) ScanOutputBlobs(shard model.Shard, from model.JobKey, visit func(model.JobKey, model.BlobRef) bool) {
+	l.storage.Scan(makeScanStart(prefixBlob, shard, from), makeShardBound(prefixBlob, shard+1), func(key, data []byte) bool {
+		return visit(model.JobKey(key[1:]), *decodeValue(wire.BlobRefFormat, data))
+	})
 }
 
 // PutShardState stores the coverage of shard.

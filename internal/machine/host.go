@@ -49,6 +49,8 @@ type Host interface {
 
 	// HasBlob reports whether the blob is on the local disk, synced.
 	HasBlob(ref model.BlobRef) bool
+	// HasBlobFile is like HasBlob, but also true for a file that this process has not verified yet.
+	HasBlobFile(ref model.BlobRef) bool
 	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
 	// Calling cancel may make it fail early; done is called in any case.
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())

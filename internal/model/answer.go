@@ -24,6 +24,9 @@ const (
 	CauseTimeout            // the group did not answer in time
 	CauseOverloaded         // refused by admission control before any quorum traffic
 	CauseDiskFull           // refused because this device has no disk space
+	CauseGroupFull          // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
+	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
+	CauseCount              // the number of causes
 )
 
 // Answer is the reply to a submission or a read.
@@ -45,12 +48,12 @@ type Status struct {
 	Epoch       Epoch
 	MemberCount int
 	IsMember    bool
-	IsReady     bool // a member that is a voter in all its groups that are not blocked
+	IsReady     bool // a member that is a voter in all its groups that are not blocked, and has copied their blobs
 	HasMajority bool
 	IsLeader    bool // runs the heartbeat rounds and proposes views
 	HasFork     bool // a peer presented a different view for a known epoch
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
-	// them lack coverage, and BlockedShards of those cannot obtain it.
+	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int
 	UnsyncedShards int
 	BlockedShards  []Shard

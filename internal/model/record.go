@@ -35,10 +35,13 @@ type Receipt struct {
 }
 
 // ListStoredBy returns the group members that stored the job.
-func (r *Receipt) ListStoredBy() []DeviceID {
+func (r *Receipt) ListStoredBy() []DeviceID { return r.StoredBy.SelectDevices(r.Group) }
+
+// SelectDevices returns the devices at the positions of m in group.
+func (m GroupMask) SelectDevices(group []DeviceID) []DeviceID {
 	var devices []DeviceID
-	for position, device := range r.Group {
-		if r.StoredBy.Contains(position) {
+	for position, device := range group {
+		if m.Contains(position) {
 			devices = append(devices, device)
 		}
 	}

@@ -56,6 +56,7 @@ var (
 	MergeSkipsDropped      = defineRule("C3-skips-dropped-copy")
 	MergeCountsOnlyMembers = defineRule("C3-counts-only-group-members")
 	DropNeedsAllVoters     = defineRule("C4-drop-needs-all-voters")
+	DropNeedsBlobs         = defineRule("C6-drop-needs-blobs")
 
 	EarlyBarrierNeedsAll   = defineRule("F2-early-barrier-needs-all")
 	EarlyBarrierIsFresh    = defineRule("F2-early-barrier-is-fresh")

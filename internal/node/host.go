@@ -33,6 +33,11 @@ func (h host) Send(to *model.Peer, envelope wire.Envelope) {
 
 func (h host) HasBlob(ref model.BlobRef) bool { return h.blobs.Has(ref) }
 
+func (h host) HasBlobFile(ref model.BlobRef) bool {
+	_, isStored := h.blobs.Lookup(ref.Digest)
+	return isStored
+}
+
 func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	return h.fetchBlobs(refs, sources, func(err error) { h.loop.post(func() { done(err) }) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,8 +72,8 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	case err != nil:
 		return err
 	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
-		// A blocked or slow shard must not delay the entries of other shards.
-		if answer.Cause != model.CauseShardBlocked && answer.Cause != model.CauseTimeout {
+		// A failure of one shard or job must not delay the other entries.
+		if !slices.Contains([]model.Cause{model.CauseShardBlocked, model.CauseTimeout, model.CauseGroupFull, model.CausePayloadLost}, answer.Cause) {
 			return errMeshUnavailable
 		}
 	case answer.Spec != entry.Spec:

@@ -33,12 +33,18 @@ func (r *Register) obtainEntry(from *model.Peer, key model.JobKey, ballot model.
 		return e
 	}
 	if len(r.entries) >= maxEntries {
-		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNoSpace})
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedTableFull})
 		return nil
 	}
 	e := r.addEntry(key)
 	r.scheduleLapse(e, 0)
 	return e
+}
+
+// lacksSpaceFor reports whether the disk is full and key has no record. A job that has one may finish.
+func (r *Register) lacksSpaceFor(key model.JobKey) bool {
+	e := r.entries[key]
+	return (e == nil || e.record == nil) && !r.env.Host.HasDiskSpace()
 }
 
 // handlePrepare implements J1.
@@ -52,6 +58,11 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedInterval})
 		return
 	}
+	if r.lacksSpaceFor(key) {
+		// This member would refuse the Accept, so its promise could not help a write.
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedDiskFull})
+		return
+	}
 	if !r.coverage.IsVoter(shard) && !mutation.IsRemoved(mutation.OnlyVotersPromise) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNotVoter, AwaitedDevices: r.coverage.ListAwaitedDevices(shard)})
 		return
@@ -59,6 +70,10 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	e := r.obtainEntry(from, key, ballot)
 	if e == nil {
 		return
+	}
+	if !prepare.IsRenewal && from.Device != r.env.Self.Device && r.isPayloadLost(e) {
+		// The proposer has the blobs if a client has submitted the job again.
+		e.addFetch(r.env.Host.FetchBlobs(r.ListMissingBlobs(e.record.ListBlobs()), []model.Peer{*from}, func(error) {}))
 	}
 	remaining := e.leaseUntil - r.env.Now()
 	switch {
@@ -100,15 +115,19 @@ func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedSuperseded, PromisedRound: e.promised.Round})
 		return
 	}
-	if e.record == nil && !r.env.Host.HasDiskSpace() {
-		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedNoSpace})
+	if r.lacksSpaceFor(key) {
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedDiskFull})
 		return
 	}
+	kept := e.record // which may lack a blob too (C6)
 	if record.Supersedes(e.record) || mutation.IsRemoved(mutation.AcceptKeepsHigher) {
-		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) > 0 {
-			r.fetchForAccept(from, e, accept, missing)
-			return
-		}
+		kept = record
+	}
+	if missing := r.ListMissingBlobs(kept.ListBlobs()); len(missing) > 0 {
+		r.fetchForAccept(from, e, accept, missing)
+		return
+	}
+	if kept != e.record {
 		r.storeRecord(e, record)
 	}
 	e.raisePromise(ballot)
@@ -187,6 +206,7 @@ func (r *Register) handleReadRequest(from *model.Peer, senderEpoch model.Epoch, 
 	if e := r.entries[request.Key]; e != nil && e.record != nil {
 		e.addWaiter(from)
 		reply.Spec, reply.IsDone, reply.Receipt = &e.record.Spec, e.record.IsDone(), e.record.Receipt
+		reply.IsPayloadLost = r.isPayloadLost(e)
 	}
 	r.env.Send(from, reply)
 }

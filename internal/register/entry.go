@@ -142,11 +142,15 @@ func (r *Register) handleLapse(e *entry) {
 	r.listener.OnLeaseLapsed(e.key, e.record)
 }
 
+// holdsJob reports whether this device has an uncommitted record of key, or is in its group.
+func (r *Register) holdsJob(key model.JobKey) bool {
+	e := r.entries[key]
+	return e != nil && e.record != nil || r.isInGroup(key.GetShard())
+}
+
 // learnCommitted ends all work on a committed job, and stores its record if this device holds the job.
 func (r *Register) learnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
-	e := r.entries[key]
-	group := r.env.View.GetGroup(key.GetShard())
-	if e != nil && e.record != nil || group.FindDevice(r.env.Self.Device) >= 0 {
+	if r.holdsJob(key) {
 		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) == 0 {
 			r.MergeRecord(key, record)
 			return
@@ -154,6 +158,9 @@ func (r *Register) learnCommitted(key model.JobKey, record *model.Record, source
 			r.env.Host.FetchBlobs(missing, r.ListSources(key, source), func(err error) {
 				if err == nil {
 					r.MergeRecord(key, record)
+				} else if r.holdsJob(key) {
+					r.MergeRecord(key, record)
+					r.RestoreShardBlobs(key.GetShard(), source)
 				}
 			})
 		}
@@ -177,7 +184,7 @@ func (r *Register) NeedsRecord(key model.JobKey, record *model.Record) bool {
 	return !r.ledger.HasCommitted(key)
 }
 
-// MergeRecord keeps record, whose blobs are local, if it supersedes this device's copy.
+// MergeRecord keeps record if it supersedes this device's copy. If a blob of it is missing, the caller calls RestoreShardBlobs.
 func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 	e := r.entries[key]
 	isKnownCommitted := e == nil && r.ledger.HasCommitted(key)
@@ -213,6 +220,9 @@ func (r *Register) DropShard(shard model.Shard) {
 	}
 	delete(r.promiseFloors, shard)
 	r.ledger.DeleteCommitted(shard)
+	if s := r.restorer.shards[shard]; s != nil {
+		r.requestPass(s) // which finds nothing missing and removes s
+	}
 }
 
 // ListMissingBlobs returns the refs that are not on this device.

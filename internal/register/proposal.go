@@ -20,6 +20,9 @@ type Driver interface {
 	// OnRefused is called after the proposal has stopped, because another proposer
 	// holds the lease or because the shard waits for the given devices.
 	OnRefused(retryAfter time.Duration, awaited []model.DeviceID)
+	// OnGroupFull is called after the proposal has stopped, because the given members
+	// have no disk space and the others are no majority.
+	OnGroupFull(full []model.DeviceID)
 }
 
 // Proposal holds the lease on one job and writes its records, under as many
@@ -47,6 +50,7 @@ type attempt struct {
 	promised   model.GroupMask // since preparedAt
 	// refused holds the members that will not grant this ballot, and leased and blocked say why.
 	refused, leased, blocked model.GroupMask
+	full                     model.GroupMask // the members whose latest reply was RefusedDiskFull
 	leaseRemaining           time.Duration
 	// holderTag is the ballot of the first lease reported, and hasSeveralHolders says that another was reported too.
 	holderTag         uint64
@@ -188,6 +192,7 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	p.promised |= 1 << position
 	p.refused &^= 1 << position
 	p.leased &^= 1 << position
+	p.full &^= 1 << position
 	if p.job == nil {
 		p.nextSequence = max(p.nextSequence, promise.NextSequence)
 		if promise.Record.Supersedes(p.highest) {
@@ -242,7 +247,14 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 			p.Restart()
 			return
 		}
-	case wire.RefusedNoSpace:
+	case wire.RefusedDiskFull:
+		if p.full |= bit; !p.group.IsMajority(p.group.GetFullMask() &^ p.full) {
+			p.Release()
+			p.driver.OnGroupFull(p.full.SelectDevices(p.group.ListDevices()))
+			return
+		}
+		fallthrough
+	case wire.RefusedTableFull:
 		p.register.suspects[p.group.Members[position].Device] = struct{}{}
 	case wire.RefusedInterval, wire.RefusedFetching:
 		// The envelope of the first brings the new view; the second only shows that the member is alive.
@@ -284,6 +296,7 @@ func (p *Proposal) giveUp(retryAfter time.Duration, awaited []model.DeviceID) {
 }
 
 func (p *Proposal) handleAccepted(position int, accepted *wire.Accepted) {
+	p.full &^= 1 << position
 	w := p.saved
 	if accepted.IsDone {
 		w = p.done

@@ -29,12 +29,14 @@ type readAttempt struct {
 	group                    *placement.Group
 	replied, voters, blocked model.GroupMask
 	hasRecord, hasDone       bool
-	flagged                  *wire.ReadReply // a reply with the saved flag
-	ticket                   *barrier.Ticket
+	// hasPayload means that a reply with the highest phase so far did not report a lost blob.
+	hasPayload bool
+	flagged    *wire.ReadReply // a reply with the saved flag
+	ticket     *barrier.Ticket
 }
 
-// StartRead calls done with StateNotFound, StateSaved or CauseShardBlocked. If the job
-// is committed, Listener.OnCommitted is called instead. There must be no other read of key.
+// StartRead calls done with StateNotFound, StateSaved, CauseShardBlocked or CausePayloadLost.
+// If the job is committed, Listener.OnCommitted is called instead. There must be no other read of key.
 func (r *Register) StartRead(key model.JobKey, done func(model.Answer)) *Read {
 	read := &Read{register: r, key: key, done: done}
 	r.reads[key] = read
@@ -90,6 +92,11 @@ func (d *Read) handleReply(from *model.Peer, reply *wire.ReadReply) {
 	} else if len(reply.AwaitedDevices) > 0 {
 		d.blocked |= bit
 	}
+	if reply.IsDone && !d.hasDone {
+		d.hasPayload = !reply.IsPayloadLost
+	} else if reply.Spec != nil && reply.IsDone == d.hasDone {
+		d.hasPayload = d.hasPayload || !reply.IsPayloadLost
+	}
 	d.hasRecord = d.hasRecord || reply.Spec != nil
 	d.hasDone = d.hasDone || reply.IsDone && !mutation.IsRemoved(mutation.PendingNeedsNoDone)
 	if reply.Spec != nil && (reply.Receipt != nil || mutation.IsRemoved(mutation.PendingNeedsSavedFlag)) {
@@ -101,7 +108,10 @@ func (d *Read) handleReply(from *model.Peer, reply *wire.ReadReply) {
 			// Every member has had its chance to answer with a committed record.
 			d.finish(model.Answer{Cause: model.CauseShardBlocked, AwaitedDevices: reply.AwaitedDevices})
 		}
-	case !d.group.IsMajority(d.voters) || d.hasDone:
+	case !d.group.IsMajority(d.voters):
+	case d.hasRecord && !d.hasPayload:
+		d.finish(model.Answer{Cause: model.CausePayloadLost})
+	case d.hasDone:
 	case d.flagged != nil:
 		d.confirmAnswer(model.Answer{State: model.StateSaved, Spec: *d.flagged.Spec, Receipt: d.flagged.Receipt})
 	case !d.hasRecord:

@@ -63,10 +63,11 @@ func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client) *Regi
 		env: env, ledger: store, barrier: barriers,
 		entries: make(map[model.JobKey]*entry), promiseFloors: make(map[model.Shard]model.Ballot),
 		proposals: make(map[model.JobKey]*Proposal), reads: make(map[model.JobKey]*Read), suspects: make(map[model.DeviceID]struct{}),
+		restorer: restorer{shards: make(map[model.Shard]*shardRestore)},
 	}
 }
 
-// Start loads the uncommitted records.
+// Start loads the uncommitted records, and resumes the fetches of missing blobs.
 func (r *Register) Start(coverage Coverage, listener Listener) {
 	r.coverage, r.listener = coverage, listener
 	r.ledger.LoadPending(func(key model.JobKey, record *model.Record) {
@@ -75,6 +76,7 @@ func (r *Register) Start(coverage Coverage, listener Listener) {
 		r.pendingCount++
 		r.extendLease(e, r.env.Tuning.LeaseDuration)
 	})
+	r.restoreAllShards(r.env.Host.HasBlobFile)
 }
 
 // GetPendingCount returns the number of uncommitted records on this device.
@@ -96,14 +98,18 @@ func (r *Register) GetCommitted(key model.JobKey) *model.Record {
 
 // VisitBlobs calls visit for every blob that a stored record needs.
 func (r *Register) VisitBlobs(visit func(model.BlobRef)) {
+	r.visitRecordBlobs(func(_ model.JobKey, ref model.BlobRef) { visit(ref) })
+}
+
+func (r *Register) visitRecordBlobs(visit func(model.JobKey, model.BlobRef)) {
 	for _, e := range r.entries {
 		if e.record != nil {
 			for _, ref := range e.record.ListBlobs() {
-				visit(ref)
+				visit(e.key, ref)
 			}
 		}
 	}
-	r.ledger.VisitOutputBlobs(func(_ model.JobKey, ref model.BlobRef) { visit(ref) })
+	r.ledger.VisitOutputBlobs(visit)
 }
 
 // includesOthers reports whether positions holds a member of group other than this device.
@@ -139,6 +145,7 @@ func (r *Register) OnViewInstalled() {
 	for _, key := range listMatchingKeys(r.reads, (*Read).isOutdated) {
 		r.reads[key].restart()
 	}
+	r.resumeRestores()
 }
 
 // HandleMessage processes a message whose view is installed, and reports whether it belongs to the register.

@@ -1,62 +1,254 @@
 package register
 
-import "cepheid.example/ceres/internal/model"
+import (
+	"maps"
+	"slices"
+	"time"
 
-const (
-	// maxQueuedRestores bounds the blobs that one scan queues, and maxActiveRestores those being fetched.
-	maxQueuedRestores = 1024
-	maxActiveRestores = 2
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
 )
 
-type missingBlob struct {
-	key model.JobKey
-	ref model.BlobRef
+const (
+	// A further fetch starts while fewer than maxActiveRestores, of fewer than maxActiveRestoreSize
+	// bytes in all, are in progress. The blobs of running jobs queue behind those at each source.
+	maxActiveRestores    = 16
+	maxActiveRestoreSize = 1 << 20
+	// maxRestoreSources bounds the devices that one shard remembers as sources, besides its group.
+	maxRestoreSources = 8
+	// A failed pass is repeated after minRestoreDelay plus a quarter of the time since the first failure, up to maxRestoreDelay.
+	minRestoreDelay = 500 * time.Millisecond
+	maxRestoreDelay = 10 * time.Minute
+)
+
+// restorer fetches the blobs that stored records need and this device lacks (C6). The
+// records are its durable work list: a new process finds the missing blobs by scanning them.
+type restorer struct {
+	// shards holds the shards that lack a blob, or have one that this process has not verified.
+	shards map[model.Shard]*shardRestore
+	// scanning holds those whose pass has records left.
+	scanning                []*shardRestore
+	activeCount, activeSize int
 }
 
-// restorer fetches the blobs that stored records need and this device has lost.
-type restorer struct {
-	queue       []missingBlob
-	activeCount int
-	// needsScan is set if a blob may have been lost since the scan, or did not fit in the queue.
-	needsScan, isTruncated bool
+// shardRestore makes passes over the records of one shard until none lacks a blob.
+type shardRestore struct {
+	shard   model.Shard
+	sources []model.Peer // newest first
+	// hasUntriedBlobs means that the next pass is the first attempt at some blob, and no retry or verification.
+	hasUntriedBlobs bool
+	// intervalStart identifies the group at the start of the latest pass, and wasMember says that this process was in it.
+	intervalStart model.Epoch
+	wasMember     bool
+	// isFailing means that every pass since firstFailureAt has left a blob missing.
+	isFailing      bool
+	firstFailureAt time.Duration
+	timer          machine.Timer
+	pass           *restorePass // nil between passes
 }
+
+type restorePass struct {
+	cursor          blobCursor
+	hasUntriedBlobs bool
+	isScanOver      bool
+	activeCount     int
+	hasFailed       bool
+	// isOutdated means that a record or a source was added after the pass began.
+	isOutdated bool
+}
+
+// blobCursor is a position among a shard's records, of which the uncommitted ones come first.
+type blobCursor struct {
+	isPastPending bool
+	lastKey       model.JobKey
+}
+
+// scanMissingBlobs calls visit for each record of shard after cursor that lacks blobs, until visit returns false. It advances cursor.
+func (r *Register) scanMissingBlobs(shard model.Shard, cursor *blobCursor, visit func(missing []model.BlobRef) bool) {
+	shouldContinue := true
+	visitRecord := func(key model.JobKey, refs []model.BlobRef) bool {
+		if key != cursor.lastKey {
+			cursor.lastKey = key
+			missing := r.ListMissingBlobs(refs)
+			shouldContinue = len(missing) == 0 || visit(missing)
+		}
+		return shouldContinue
+	}
+	if !cursor.isPastPending {
+		r.ledger.ScanPending(shard, cursor.lastKey, func(entry ledger.Entry) bool {
+			return visitRecord(entry.Position.Key, entry.DecodeRecord().ListBlobs())
+		})
+		if !shouldContinue {
+			return
+		}
+		*cursor = blobCursor{isPastPending: true}
+	}
+	r.ledger.ScanOutputBlobs(shard, cursor.lastKey, func(key model.JobKey, ref model.BlobRef) bool {
+		return visitRecord(key, []model.BlobRef{ref})
+	})
+}
+
+// ListMissingShardBlobs returns the blobs that the records of shard lack. It stops once it has more than limit.
+func (r *Register) ListMissingShardBlobs(shard model.Shard, limit int) (refs []model.BlobRef) {
+	r.scanMissingBlobs(shard, &blobCursor{}, func(missing []model.BlobRef) bool {
+		refs = append(refs, missing...)
+		return len(refs) <= limit
+	})
+	return refs
+}
+
+// ListShardsCopyingBlobs returns, in any order, the shards that lack blobs which this device has not yet failed to fetch.
+func (r *Register) ListShardsCopyingBlobs() (shards []model.Shard) {
+	for shard, s := range r.restorer.shards {
+		if s.hasUntriedBlobs || s.pass != nil && s.pass.hasUntriedBlobs {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// isPayloadLost reports whether the record of e lacks a blob, in a shard whose blobs could not all be fetched.
+func (r *Register) isPayloadLost(e *entry) bool {
+	s := r.restorer.shards[e.key.GetShard()]
+	return s != nil && s.isFailing && e.record != nil && slices.ContainsFunc(e.record.ListBlobs(), r.lacksBlobFile)
+}
+
+func (r *Register) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
 // RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.
 // That also verifies the files of earlier processes.
-func (r *Register) RestoreBlobs() {
-	s := &r.restorer
-	if s.needsScan = s.activeCount > 0; s.needsScan || r.env.View == nil {
-		return
+func (r *Register) RestoreBlobs() { r.restoreAllShards(r.env.Host.HasBlob) }
+
+// restoreAllShards starts a pass in each shard with a blob for which isPresent is false.
+func (r *Register) restoreAllShards(isPresent func(model.BlobRef) bool) {
+	incomplete := map[model.Shard]struct{}{}
+	r.visitRecordBlobs(func(key model.JobKey, ref model.BlobRef) {
+		if !isPresent(ref) {
+			incomplete[key.GetShard()] = struct{}{}
+		}
+	})
+	for _, shard := range slices.Sorted(maps.Keys(incomplete)) {
+		r.requestPass(r.obtainRestore(shard))
 	}
-	s.isTruncated = false
-	addBlob := func(key model.JobKey, ref model.BlobRef) {
-		switch {
-		case r.env.Host.HasBlob(ref):
-		case len(s.queue) == maxQueuedRestores:
-			s.isTruncated = true
-		default:
-			s.queue = append(s.queue, missingBlob{key, ref})
+}
+
+// RestoreShardBlobs follows the merge of a record without its blobs. Source, which may be nil, sent the record.
+func (r *Register) RestoreShardBlobs(shard model.Shard, source *model.Peer) {
+	r.obtainRestore(shard).hasUntriedBlobs = true
+	r.AddBlobSource(shard, source)
+}
+
+// AddBlobSource tries again to fetch the blobs that the records of shard lack, and asks source first unless it is nil.
+func (r *Register) AddBlobSource(shard model.Shard, source *model.Peer) {
+	s := r.obtainRestore(shard)
+	if source != nil {
+		others := slices.DeleteFunc(s.sources, func(known model.Peer) bool { return known.Device == source.Device })
+		s.sources = append([]model.Peer{*source}, others[:min(len(others), maxRestoreSources-1)]...)
+	}
+	r.requestPass(s)
+}
+
+func (r *Register) obtainRestore(shard model.Shard) *shardRestore {
+	if r.restorer.shards[shard] == nil {
+		r.restorer.shards[shard] = &shardRestore{shard: shard}
+	}
+	return r.restorer.shards[shard]
+}
+
+// resumeRestores repeats the passes of the shards whose group has changed.
+func (r *Register) resumeRestores() {
+	for _, shard := range slices.Sorted(maps.Keys(r.restorer.shards)) {
+		if s := r.restorer.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
+			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
+			r.requestPass(s)
 		}
 	}
-	for _, key := range listMatchingKeys(r.entries, func(e *entry) bool { return e.record != nil }) {
-		for _, ref := range r.entries[key].record.ListBlobs() {
-			addBlob(key, ref)
-		}
+}
+
+// requestPass starts a pass after the current step's other work, or after the pass in progress.
+func (r *Register) requestPass(s *shardRestore) {
+	if s.pass != nil {
+		s.pass.isOutdated = true
+	} else if r.env.View != nil {
+		r.env.AdvanceTimer(&s.timer, 0, func() { r.startPass(s) })
 	}
-	r.ledger.VisitOutputBlobs(addBlob)
+}
+
+func (r *Register) startPass(s *shardRestore) {
+	s.pass, s.hasUntriedBlobs = &restorePass{hasUntriedBlobs: s.hasUntriedBlobs}, false
+	s.intervalStart, s.wasMember = r.env.View.GetGroup(s.shard).IntervalStart, r.env.IsMember && r.isInGroup(s.shard)
+	r.restorer.scanning = append(r.restorer.scanning, s)
 	r.startRestores()
 }
 
+func (r *Register) isInGroup(shard model.Shard) bool {
+	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device) >= 0
+}
+
 func (r *Register) startRestores() {
-	s := &r.restorer
-	for ; s.activeCount < maxActiveRestores && len(s.queue) > 0; s.queue = s.queue[1:] {
-		s.activeCount++
-		r.env.Host.FetchBlobs([]model.BlobRef{s.queue[0].ref}, r.ListSources(s.queue[0].key, nil), func(err error) {
-			s.activeCount--
-			s.needsScan = s.needsScan || s.isTruncated && err == nil
-			if r.startRestores(); s.needsScan {
-				r.RestoreBlobs()
-			}
-		})
+	q := &r.restorer
+	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize < maxActiveRestoreSize {
+		s := q.scanning[0]
+		if refs := r.findNextRestore(s); len(refs) == 0 {
+			q.scanning, s.pass.isScanOver = q.scanning[1:], true
+			r.finishPass(s)
+		} else if r.fetchForRestore(s, refs); s.isFailing {
+			// Each lost blob takes seconds to fail, so the other shards go first.
+			q.scanning = append(q.scanning[1:], s)
+		}
+	}
+}
+
+// findNextRestore returns the next record's blobs to fetch. Without space, or outside the group, files are only verified.
+func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
+	canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace()
+	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
+		if refs = missing; !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
+			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
+		}
+		return len(refs) == 0
+	})
+	return refs
+}
+
+func (r *Register) fetchForRestore(s *shardRestore, refs []model.BlobRef) {
+	q, size := &r.restorer, 0
+	for _, ref := range refs {
+		size += int(ref.Size)
+	}
+	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
+	s.pass.activeCount++
+	sources := slices.Clone(s.sources)
+	for _, member := range r.ListSources(s.pass.cursor.lastKey, nil) {
+		if !slices.ContainsFunc(s.sources, func(known model.Peer) bool { return known.Device == member.Device }) {
+			sources = append(sources, member)
+		}
+	}
+	r.env.Host.FetchBlobs(refs, sources, func(err error) {
+		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
+		s.pass.activeCount--
+		s.pass.hasFailed = s.pass.hasFailed || err != nil
+		r.finishPass(s)
+		r.startRestores()
+	})
+}
+
+// finishPass ends the pass of s if its scan and all its fetches are over.
+func (r *Register) finishPass(s *shardRestore) {
+	pass, now := s.pass, r.env.Now()
+	if !pass.isScanOver || pass.activeCount > 0 {
+		return
+	}
+	if !s.isFailing {
+		s.firstFailureAt = now
+	}
+	switch s.pass, s.isFailing = nil, pass.hasFailed; {
+	case pass.isOutdated:
+		r.requestPass(s)
+	case !pass.hasFailed:
+		delete(r.restorer.shards, s.shard)
+	case r.isInGroup(s.shard):
+		r.env.StartTimer(&s.timer, min(maxRestoreDelay, minRestoreDelay+(now-s.firstFailureAt)/4), func() { r.startPass(s) })
 	}
 }

@@ -47,8 +47,9 @@ type testMessage struct {
 }
 
 type testFetch struct {
-	refs []model.BlobRef
-	done func(error)
+	refs    []model.BlobRef
+	sources []model.Peer
+	done    func(error)
 }
 
 // testDevice is a machine.Host whose fetches end only when the test says so.
@@ -101,6 +102,7 @@ func (d *testDevice) installView(decision *model.Decision) {
 		d.env.MemberSince = d.env.View.Epoch
 	}
 	d.StoreTransition(previous, decision, wasMember)
+	d.register.OnViewInstalled()
 }
 
 // changeView stops the removed devices, and closes the epoch with a mark in every shard for each marked one.
@@ -201,13 +203,14 @@ func (d *testDevice) finishFetch(fetch *testFetch, err error) {
 
 func (d *testDevice) Now() time.Duration                                 { return d.mesh.now }
 func (d *testDevice) HasBlob(ref model.BlobRef) bool                     { return slices.Contains(d.blobs, ref) }
+func (d *testDevice) HasBlobFile(ref model.BlobRef) bool                 { return d.HasBlob(ref) }
 func (*testDevice) HasDiskSpace() bool                                   { return true }
 func (d *testDevice) IsDiskLow() bool                                    { return d.isDiskLow }
 func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
 func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
 
-func (d *testDevice) FetchBlobs(refs []model.BlobRef, _ []model.Peer, done func(error)) (cancel func()) {
-	fetch := &testFetch{refs, done}
+func (d *testDevice) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	fetch := &testFetch{refs, sources, done}
 	d.fetches = append(d.fetches, fetch)
 	return func() { d.finishFetch(fetch, context.Canceled) }
 }

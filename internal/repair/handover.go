@@ -15,7 +15,10 @@ const diskCheckInterval = 30 * time.Second
 // maxDroppedRecords bounds the records that one step deletes, beyond the shard that passes the bound.
 const maxDroppedRecords = 1 << 14
 
-// handover offers a former shard to its group until all members are voters (C4).
+// maxReportedBlobs bounds the missing blobs in one HandoverReply. A shard whose list does not fit is left out.
+const maxReportedBlobs = 256
+
+// handover offers a former shard to its group until all members are voters (C4) that lack no blob of this device (C6).
 type handover struct {
 	approvals  model.GroupMask // in the current interval
 	dueAt      time.Duration
@@ -89,13 +92,20 @@ func (r *Repair) sendHandoverQueries() {
 }
 
 func (r *Repair) handleHandoverQuery(from *model.Peer, query *wire.HandoverQuery) {
-	reply := &wire.HandoverReply{}
+	reply, reportLimit := &wire.HandoverReply{}, maxReportedBlobs
 	for _, id := range query.Shards {
 		if int(id) >= len(r.shards) || r.shards[id] == nil {
 			continue
 		}
-		if r.IsVoter(id) || mutation.IsRemoved(mutation.DropNeedsAllVoters) {
-			reply.Shards = append(reply.Shards, id)
+		missing := r.records.ListMissingShardBlobs(id, reportLimit)
+		if len(missing) > 0 && r.shards[id].isHeld() {
+			r.records.AddBlobSource(id, from)
+		}
+		if mutation.IsRemoved(mutation.DropNeedsBlobs) {
+			missing = nil
+		}
+		if (r.IsVoter(id) || mutation.IsRemoved(mutation.DropNeedsAllVoters)) && len(missing) <= reportLimit {
+			reply.Shards, reportLimit = append(reply.Shards, wire.HeldShard{Shard: id, MissingBlobs: missing}), reportLimit-len(missing)
 		}
 		if s := r.shards[id]; s.catchUp != nil {
 			r.addOffer(s, from)
@@ -113,8 +123,9 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 			keptCount++
 		}
 	}
-	for _, id := range reply.Shards {
-		if int(id) >= len(r.shards) || r.shards[id] == nil || r.shards[id].handover == nil {
+	for _, held := range reply.Shards {
+		id := held.Shard
+		if int(id) >= len(r.shards) || r.shards[id] == nil || r.shards[id].handover == nil || slices.ContainsFunc(held.MissingBlobs, r.env.Host.HasBlobFile) {
 			continue
 		}
 		s, group := r.shards[id], r.env.View.GetGroup(id)

@@ -21,10 +21,19 @@ type receivedPage struct {
 	source mergedSource
 }
 
-// listMissingBlobs returns the blobs that this device lacks for the page's records that it needs.
+// listAwaitedBlobs returns the blobs that must arrive before record, one of page, is merged (C6). An uncommitted
+// record waits for those that its source has: without them it could replace a version that can still commit.
+func (r *Repair) listAwaitedBlobs(page *wire.ShardPage, record *model.Record) []model.BlobRef {
+	if record.IsCommitted {
+		return nil
+	}
+	return slices.DeleteFunc(r.records.ListMissingBlobs(record.ListBlobs()), func(ref model.BlobRef) bool { return slices.Contains(page.LostBlobs, ref) })
+}
+
+// listMissingBlobs returns the awaited blobs of the page's records that this device needs.
 func (r *Repair) listMissingBlobs(page *wire.ShardPage) (missing []model.BlobRef) {
 	for _, record := range page.Records {
-		if refs := r.records.ListMissingBlobs(record.ListBlobs()); len(refs) > 0 && r.records.NeedsRecord(model.HashJobID(record.ID), record) {
+		if refs := r.listAwaitedBlobs(page, record); len(refs) > 0 && r.records.NeedsRecord(model.HashJobID(record.ID), record) {
 			missing = append(missing, refs...)
 		}
 	}
@@ -32,7 +41,7 @@ func (r *Repair) listMissingBlobs(page *wire.ShardPage) (missing []model.BlobRef
 	return slices.Compact(missing)
 }
 
-// receivePage merges page once its blobs are local. Meanwhile the other shards of its source go on.
+// receivePage merges page once its awaited blobs are local. Meanwhile the other shards of its source go on.
 func (r *Repair) receivePage(t *transfer, page receivedPage) {
 	missing := r.listMissingBlobs(page.ShardPage)
 	if len(missing) == 0 {
@@ -105,10 +114,13 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 		if !r.records.NeedsRecord(key, record) {
 			continue
 		}
-		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
+		if len(r.listAwaitedBlobs(page.ShardPage, record)) > 0 {
 			return false
 		}
 		r.records.MergeRecord(key, record)
+		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
+			r.records.RestoreShardBlobs(t.shard.id, page.peer)
+		}
 		encoded = wire.RecordFormat.Append(encoded[:0], record)
 		r.repairedBytes += uint64(len(encoded))
 	}

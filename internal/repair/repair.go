@@ -1,6 +1,6 @@
 // Package repair tracks for which epochs this device holds all confirmed writes
 // of each shard, copies shards until it may vote on them, and drops those that
-// it no longer holds (C1 to C5).
+// it no longer holds (C1 to C6).
 package repair
 
 import (
@@ -16,9 +16,17 @@ import (
 type Records interface {
 	// NeedsRecord reports whether record supersedes this device's copy.
 	NeedsRecord(key model.JobKey, record *model.Record) bool
-	// MergeRecord keeps the higher version. The record's blobs are local.
+	// MergeRecord keeps the higher version. If a blob of record is missing, RestoreShardBlobs follows.
 	MergeRecord(key model.JobKey, record *model.Record)
 	ListMissingBlobs(refs []model.BlobRef) []model.BlobRef
+	// RestoreShardBlobs fetches, in the background, the blobs that the shard's records lack.
+	RestoreShardBlobs(shard model.Shard, source *model.Peer)
+	// AddBlobSource names a device that may have those blobs.
+	AddBlobSource(shard model.Shard, source *model.Peer)
+	// ListMissingShardBlobs returns those blobs. It stops once it has more than limit.
+	ListMissingShardBlobs(shard model.Shard, limit int) []model.BlobRef
+	// ListShardsCopyingBlobs returns, in any order, the shards that lack blobs which this device has not yet failed to fetch.
+	ListShardsCopyingBlobs() []model.Shard
 	DropShard(shard model.Shard)
 }
 
@@ -117,6 +125,13 @@ func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
 // FillStatus sets the fields of status that repair knows.
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
+	for _, id := range r.records.ListShardsCopyingBlobs() {
+		if s := r.shards[id]; s != nil && s.isHeld() {
+			if status.IsReady = false; s.catchUp == nil {
+				status.UnsyncedShards++
+			}
+		}
+	}
 	if r.catchUpCount == 0 {
 		return
 	}

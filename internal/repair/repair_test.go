@@ -142,6 +142,7 @@ func TestShardWaitsForItsBlobsWithoutDelayingOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newTestMesh(t, 1, 2, setShardCount(2))
+			m.devices[0].blobs = []model.BlobRef{testBlob}
 			m.devices[0].storeRecord(makeSaved(id, 1, testBlob))
 			newcomer := m.addDevice()
 			m.changeView([]*testDevice{newcomer}, nil, nil)
@@ -185,6 +186,7 @@ func TestFormerShardIsDroppedOnlyWhenReplicatedAndSpaceIsNeeded(t *testing.T) {
 	}
 	ids := ledgertest.ListJobIDs(shard, 2)
 	founder.storeRecord(ledgertest.MakeCommitted(ids[0], 0, 10))
+	founder.blobs = []model.BlobRef{testBlob}
 	founder.storeRecord(makeSaved(ids[1], 1, testBlob))
 	requireCopy := func(isExpected bool, situation string) {
 		t.Helper()

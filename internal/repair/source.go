@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
@@ -46,8 +48,16 @@ func (r *Repair) fillPage(page *wire.ShardPage, query *wire.ShardQuery, budget *
 		record := entry.DecodeRecord()
 		page.Records = append(page.Records, record)
 		*budget -= entry.GetSize()
+		if record.IsCommitted {
+			return
+		}
+		for _, ref := range record.ListBlobs() {
+			if !r.env.Host.HasBlobFile(ref) && !slices.Contains(page.LostBlobs, ref) {
+				page.LostBlobs = append(page.LostBlobs, ref)
+			}
+		}
 		if outcome := record.Outcome; outcome != nil && !outcome.OutputRef.IsInline() {
-			// The receiver fetches the blobs of a whole reply before it asks for more.
+			// The receiver fetches these outputs before it asks for the next page.
 			*budget -= int(outcome.OutputRef.Size) / 64
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,9 @@ type client struct {
 	isInRead  bool // the read in progress began after this client arrived
 	isDue     bool // its wait is over
 	evidence  *model.Answer
-	timer     machine.Timer
+	// timeoutCause, if set, replaces the most likely cause when the request times out.
+	timeoutCause model.Cause
+	timer        machine.Timer
 }
 
 // inquiry holds the clients of one job ID, which share their reads.
@@ -69,7 +72,7 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 		c.needsRead = true
 		q.startRead()
 	}
-	q.env.StartTimer(&c.timer, remaining, func() { q.answer(c, model.Answer{Cause: q.getUnavailableCause()}) })
+	q.env.StartTimer(&c.timer, remaining, func() { q.answer(c, model.Answer{Cause: cmp.Or(c.timeoutCause, q.getUnavailableCause())}) })
 }
 
 func (q *inquiry) answer(c *client, answer model.Answer) {
@@ -88,6 +91,15 @@ func (q *inquiry) answer(c *client, answer model.Answer) {
 func (q *inquiry) answerAll(answer model.Answer) {
 	for len(q.clients) > 0 {
 		q.answer(q.clients[len(q.clients)-1], answer)
+	}
+}
+
+// refuseSubmitters answers the submissions that have no evidence of a saved job.
+func (q *inquiry) refuseSubmitters(answer model.Answer) {
+	for _, c := range slices.Clone(q.clients) {
+		if c.spec != nil && c.evidence == nil {
+			q.answer(c, answer)
+		}
 	}
 }
 
@@ -130,6 +142,8 @@ func (q *inquiry) handleReadResult(answer model.Answer) {
 		case !c.isInRead:
 		case answer.State == model.StateSaved:
 			q.addEvidence(c, answer)
+		case answer.Cause == model.CausePayloadLost && c.spec != nil:
+			c.timeoutCause = answer.Cause // The submission may bring the blobs back.
 		case c.evidence == nil && (answer.State == model.StateUnavailable || c.spec == nil):
 			q.answer(c, answer)
 		}

@@ -208,6 +208,19 @@ func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
 	t.env.StartTimer(&t.timer, retryAfter, t.retry)
 }
 
+// OnGroupFull implements register.Driver. An origin that is declined learns the cause from its own proposal.
+func (t *task) OnGroupFull(full []model.DeviceID) {
+	if q := t.inquiries[t.key]; q != nil && !t.isSaved {
+		q.refuseSubmitters(model.Answer{Cause: model.CauseGroupFull, AwaitedDevices: full})
+	}
+	if !t.hasOrigin || t.isSaved {
+		t.OnRefused(t.env.Tuning.LeaseDuration, nil)
+		return
+	}
+	t.end()
+	t.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)
+}
+
 // observeOnly makes the task's clients read for themselves, since this task may never write Saved.
 func (t *task) observeOnly() {
 	t.leaveAdmission()

@@ -21,6 +21,8 @@ func (d *device) hasBlob(ref model.BlobRef) bool {
 
 func (p *process) HasBlob(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
 
+func (p *process) HasBlobFile(ref model.BlobRef) bool { return p.HasBlob(ref) }
+
 func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
 
 // storeBlob adds a blob and makes sure that a collection is scheduled.
@@ -49,60 +51,101 @@ func (p *process) collectBlobs() {
 	}
 }
 
-// FetchBlobs fails a canceled fetch when the blob in transit would have arrived.
+// blobFetch is one call of FetchBlobs.
+type blobFetch struct {
+	refs       []model.BlobRef
+	sources    []model.Peer
+	done       func(error)
+	isCanceled bool
+}
+
+// blobTransfer copies one blob. Concurrent fetches of that blob share it.
+type blobTransfer struct {
+	source   *device
+	receiver *process
+	ref      model.BlobRef
+	fetches  []*blobFetch
+}
+
+// FetchBlobs fails a canceled fetch when its transfer ends or is skipped.
 func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
-	isCanceled := false
+	fetch := &blobFetch{refs: refs, sources: sources, done: done}
 	if slices.ContainsFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
-		p.runExclusively(func() { p.transferBlobs(refs, sources, &isCanceled, done) })
+		p.runExclusively(func() { p.continueFetch(fetch) })
 	} else {
 		p.scheduleCallback(0, func() { done(nil) })
 	}
-	return func() { isCanceled = true }
+	return func() { fetch.isCanceled = true }
 }
 
-// transferBlobs transfers one missing blob at a time. A transfer fails if its
-// source is gone, cut off or without the blob when it ends. It must be called exclusively.
-func (p *process) transferBlobs(refs []model.BlobRef, sources []model.Peer, isCanceled *bool, done func(error)) {
+// continueFetch transfers one missing blob at a time. Like the functions below, it must be called exclusively.
+func (p *process) continueFetch(fetch *blobFetch) {
 	s := p.simulation
-	missingIndex := slices.IndexFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
+	missingIndex := slices.IndexFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
 	if missingIndex < 0 {
-		p.scheduleExclusiveCallback(0, func() { done(nil) })
+		p.scheduleExclusiveCallback(0, func() { fetch.done(nil) })
 		return
 	}
-	ref := refs[missingIndex]
-	if arrivalTime := p.blobArrivalTimes[ref.Digest]; arrivalTime > s.now {
-		// Concurrent fetches of one blob share its transfer.
-		p.scheduleExclusiveCallback(arrivalTime-s.now+time.Microsecond, func() { p.transferBlobs(refs, sources, isCanceled, done) })
+	ref := fetch.refs[missingIndex]
+	if shared := p.blobTransfers[ref.Digest]; shared != nil {
+		shared.fetches = append(shared.fetches, fetch)
 		return
 	}
-	source := p.findBlobSource(ref, sources)
+	source := p.findBlobSource(ref, fetch.sources)
 	if source == nil || !p.HasDiskSpace() {
 		p.scheduleExclusiveCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
 			s.tracef("%s fails to fetch blob %x", p.device.name, ref.Digest[:4])
-			done(errBlobUnavailable)
+			fetch.done(errBlobUnavailable)
 		})
 		return
 	}
-	s.statistics.BlobBytes += int64(ref.Size)
-	delay := s.reserveBlobTime(source.slot, int(ref.Size)) - s.now + 2*s.drawDelay(source.slot, p.device.slot)
-	p.blobArrivalTimes[ref.Digest] = s.now + delay
-	p.scheduleExclusiveCallback(delay, func() {
-		if *isCanceled {
-			done(context.Canceled)
-			return
+	transfer := &blobTransfer{source, p, ref, []*blobFetch{fetch}}
+	p.blobTransfers[ref.Digest] = transfer
+	if source.slot.blobQueue = append(source.slot.blobQueue, transfer); len(source.slot.blobQueue) == 1 {
+		s.sendNextBlob(source.slot)
+	}
+}
+
+// isViable reports whether the receiver still awaits the blob and can fetch it from the source.
+func (t *blobTransfer) isViable() bool {
+	return t.receiver.canFetchFrom(t.source, t.ref) && slices.ContainsFunc(t.fetches, func(fetch *blobFetch) bool { return !fetch.isCanceled })
+}
+
+// sendNextBlob starts the first viable transfer of sender. Like a real sender, it spends no time on the others.
+func (s *simulation) sendNextBlob(sender *slot) {
+	for ; len(sender.blobQueue) > 0; sender.blobQueue = sender.blobQueue[1:] {
+		t := sender.blobQueue[0]
+		if t.receiver.device.process != t.receiver {
+			continue
 		}
-		if !p.canFetchFrom(source, ref) {
-			p.transferBlobs(refs, sources, isCanceled, done)
-			return
+		if !t.isViable() {
+			t.receiver.scheduleExclusiveCallback(0, func() { t.finish(false) })
+			continue
 		}
-		s.tracef("%s fetches blob %x from %s", p.device.name, ref.Digest[:4], source.name)
-		p.storeBlob(ref)
-		if slices.ContainsFunc(refs, func(other model.BlobRef) bool { return !p.HasBlob(other) }) {
-			p.transferBlobs(refs, sources, isCanceled, done)
+		s.statistics.BlobBytes += int64(t.ref.Size)
+		duration := s.reserveBlobTime(sender, int(t.ref.Size)) - s.now
+		t.receiver.scheduleExclusiveCallback(duration+2*s.drawDelay(sender, t.receiver.device.slot), func() { t.finish(t.isViable()) })
+		s.schedule(duration, func() {
+			sender.blobQueue = sender.blobQueue[1:]
+			s.sendNextBlob(sender)
+		})
+		return
+	}
+}
+
+func (t *blobTransfer) finish(hasArrived bool) {
+	p := t.receiver
+	if delete(p.blobTransfers, t.ref.Digest); hasArrived {
+		p.simulation.tracef("%s fetches blob %x from %s", p.device.name, t.ref.Digest[:4], t.source.name)
+		p.storeBlob(t.ref)
+	}
+	for _, fetch := range t.fetches {
+		if fetch.isCanceled {
+			p.scheduleExclusiveCallback(0, func() { fetch.done(context.Canceled) })
 		} else {
-			done(nil)
+			p.continueFetch(fetch)
 		}
-	})
+	}
 }
 
 func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *device {
@@ -121,6 +164,9 @@ func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *devic
 
 func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
 	s, local := p.simulation, p.device.slot
+	if s.now < s.blobOutageUntil && !s.hasFaultsStopped && ref.Size == s.executor.blobSize {
+		return false
+	}
 	return source.process != nil && !source.process.isPaused() && source.hasBlob(ref) &&
 		s.isConnected(source.slot, local) && s.isConnected(local, source.slot)
 }

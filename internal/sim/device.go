@@ -17,6 +17,8 @@ type slot struct {
 	device *device // nil while the slot is empty
 	// The link is busy until these times.
 	egressFreeTime, bulkFreeTime, blobFreeTime, ingressFreeTime time.Duration
+	// blobQueue holds the transfers from this slot. The first is in progress.
+	blobQueue []*blobTransfer
 	// impairedUntil is the end of the latest fault that may justify an eviction.
 	impairedUntil time.Duration
 }

@@ -170,8 +170,8 @@ func (s *simulation) findInterval(shard model.Shard, epoch model.Epoch) (group *
 }
 
 // checkCoverage checks that a device which covers a finished interval and all
-// before it holds each write that was confirmed in it, or a higher version,
-// with its blobs. A write may be confirmed in any epoch of its ballot's interval.
+// before it holds each write that was confirmed in it, or a higher version, with
+// its blobs unless that is committed (C6). A write may be confirmed in any epoch of its ballot's interval.
 func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 	shard := job.key.GetShard()
 	coveredEnd := p.core.GetCoverage(shard).GetPrefixEnd()
@@ -192,7 +192,7 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
-		if slices.ContainsFunc(record.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
+		if !record.IsCommitted && slices.ContainsFunc(record.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) && !s.isBlobDestroyed[ref] }) {
 			s.fail("missing-blob", "%s covers shard %d before epoch %d, but lacks a blob of job %s", p.device.name, shard, coveredEnd, job.id)
 		}
 	}
@@ -214,5 +214,31 @@ func (s *simulation) checkDisks() {
 		if !s.hasLostDisk && !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) {
 			s.fail("lost-write", "no device holds job %s, which had a confirmed write", job.id)
 		}
+		s.checkOutput(job, devices)
 	}
+}
+
+// checkOutput checks that a committed output is on a device with its record, unless a fault has destroyed a copy (C6).
+func (s *simulation) checkOutput(job *trackedJob, devices []*device) {
+	if s.hasLostDisk {
+		return
+	}
+	for _, d := range devices {
+		if record := d.readRecord(job.key); record != nil && record.IsCommitted {
+			ref := record.Outcome.OutputRef
+			if !ref.IsInline() && !s.isBlobDestroyed[ref] && !slices.ContainsFunc(devices, func(holder *device) bool { return holder.holdsOutput(job, ref) }) {
+				s.fail("lost-output", "no device holds committed job %s with its output", job.id)
+			}
+			return
+		}
+	}
+}
+
+// holdsOutput reports whether d has the blob ref, and a record of job that keeps it from being collected.
+func (d *device) holdsOutput(job *trackedJob, ref model.BlobRef) bool {
+	if !d.hasBlob(ref) {
+		return false
+	}
+	record := d.readRecord(job.key)
+	return record.IsDone() && record.Outcome.OutputRef == ref
 }

@@ -48,8 +48,8 @@ type process struct {
 	executionCount       int
 	executorPausedUntil  time.Duration
 	isCollectorScheduled bool
-	blobArrivalTimes     map[model.Digest]time.Duration // of the latest transfer
-	requests             []*request                     // unanswered
+	blobTransfers        map[model.Digest]*blobTransfer
+	requests             []*request // unanswered
 }
 
 // startDevice starts a process on d unless one is running.
@@ -59,7 +59,7 @@ func (s *simulation) startDevice(d *device) {
 	}
 	s.assignAddress(d)
 	p := &process{
-		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobArrivalTimes: map[model.Digest]time.Duration{},
+		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobTransfers: map[model.Digest]*blobTransfer{},
 		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
 		clockStart: d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),

@@ -212,7 +212,7 @@ func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime *ti
 	s.sendRequest(p, job, payload, verificationWait, func(answer model.Answer) {
 		switch answer.State {
 		case model.StateCommitted:
-			if s.isOutputAvailable(p.device, answer) {
+			if s.isOutputAvailable(p.device, answer) || s.isOutputLost(job, answer.Outcome.OutputRef) {
 				done()
 			} else {
 				retry()
@@ -229,6 +229,11 @@ func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime *ti
 func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool {
 	ref := answer.Outcome.OutputRef
 	return ref.IsInline() || reader.hasBlob(ref) || reader.process != nil && reader.process.findBlobSource(ref, answer.Holders) != nil
+}
+
+// isOutputLost reports whether no reachable device holds job with its blob output ref.
+func (s *simulation) isOutputLost(job *trackedJob, ref model.BlobRef) bool {
+	return !slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return p.device.holdsOutput(job, ref) })
 }
 
 // findUnreadyDevice describes a reachable device that is no member, or a group
@@ -269,11 +274,16 @@ func (s *simulation) isVoter(p *process, shard model.Shard) bool {
 	return p.core.GetCoverage(shard).GetPrefixEnd() >= s.latestView.GetGroup(shard).IntervalStart
 }
 
-// isReplicated reports whether every reachable member of job's group holds its outcome.
+// isReplicated reports whether every reachable member of job's group holds its outcome, with its output unless that is lost.
 func (s *simulation) isReplicated(job *trackedJob) bool {
 	for _, member := range s.latestView.GetGroup(job.key.GetShard()).Members {
 		if p := s.findProcess(&member.Peer); isReachable(p) {
-			if s.checkCoverage(p, job); !p.device.readRecord(job.key).IsDone() {
+			s.checkCoverage(p, job)
+			record := p.device.readRecord(job.key)
+			if !record.IsDone() {
+				return false
+			}
+			if ref := record.Outcome.OutputRef; !ref.IsInline() && !p.HasBlob(ref) && !s.isOutputLost(job, ref) {
 				return false
 			}
 		}

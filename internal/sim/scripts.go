@@ -23,6 +23,7 @@ var scripts = []script{
 	{configureLongRuns, (*swarm).cutOffRunningJob},
 	{configureEagerDrops, (*swarm).displaceGroup},
 	{configureEagerDrops, (*swarm).returnAfterDrop},
+	{configureBlobOutputs, (*swarm).displaceGroupWithoutOutputs},
 	{configureLongRuns, (*swarm).rebindSpecDuringRun},
 	{configureSmallPages, (*swarm).rollBackTransferSource},
 }
@@ -50,6 +51,11 @@ func configureLongRuns(w *swarm) int {
 func configureEagerDrops(w *swarm) int {
 	w.tuning.MaxFormerShards, w.tuning.HandoverDelay, w.groupSize = 0, w.tick/4, 3
 	return 4 + w.random.IntN(3)
+}
+
+func configureBlobOutputs(w *swarm) int {
+	w.executor.blobOutputThreshold = 192
+	return configureEagerDrops(w)
 }
 
 func configureSmallPages(w *swarm) int {
@@ -181,6 +187,14 @@ func (w *swarm) blockTransfers(senders slotFilter) {
 func (w *swarm) displaceGroup() {
 	w.blockTransfers(allSlots)
 	w.startJoinStorm(12, w.tick)
+}
+
+// displaceGroupWithoutOutputs lets new devices take over the groups while they can copy records but no outputs.
+func (w *swarm) displaceGroupWithoutOutputs() {
+	w.scheduleFault(w.duration/4, func() {
+		w.blobOutageUntil = w.now + 12*w.tick
+		w.startJoinStorm(12, w.tick)
+	})
 }
 
 // returnAfterDrop brings back a member that missed a write, after another has

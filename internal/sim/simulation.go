@@ -81,7 +81,9 @@ type simulation struct {
 	executor                 executorProfile
 	syncTime                 time.Duration // mean
 	maxClockSkew             float64
-	blobGracePeriod          time.Duration // 0 disables collection
+	blobOutageUntil          time.Duration          // until then no input or output is transferred
+	isBlobDestroyed          map[model.BlobRef]bool // on all disks at once
+	blobGracePeriod          time.Duration          // 0 disables collection
 	hasDiscovery             bool
 	addressChangeProbability float64 // at each process start
 

@@ -25,7 +25,7 @@ type Statistics struct {
 	IsMajorityLost bool
 	// MaxBlockedShardCount is the most shards that the majority side reported blocked at once.
 	MaxBlockedShardCount int
-	RefusalCounts        [model.CauseDiskFull + 1]int
+	RefusalCounts        [model.CauseCount]int
 	BlobBytes            int64
 	// Notes are the scenario's own figures, one a line.
 	Notes []string
@@ -150,7 +150,7 @@ func (r *Result) String() string {
 	lines = append(lines,
 		fmt.Sprintf("refusals: %d still pending, %d not a member, %d no majority, %d shard blocked, %d timeout, %d overloaded, %d disk full",
 			refusals[model.CauseNone], refusals[model.CauseNotMember], refusals[model.CauseNoMajority], refusals[model.CauseShardBlocked],
-			refusals[model.CauseTimeout], refusals[model.CauseOverloaded], refusals[model.CauseDiskFull]),
+			refusals[model.CauseTimeout], refusals[model.CauseOverloaded], refusals[model.CauseDiskFull]+refusals[model.CauseGroupFull]),
 		fmt.Sprintf("blocked shards: at most %d at once, %d at the end; evictions of healthy devices: %d", r.MaxBlockedShardCount, r.StalledShardCount, r.HealthyEvictionCount),
 		fmt.Sprintf("simulated %v: %d events, %d views, trace hash %016x", r.SimulatedTime.Round(time.Millisecond), r.EventCount, r.ViewCount, r.TraceHash))
 	if r.IsMajorityLost {

@@ -72,8 +72,9 @@ const (
 	RefusedSuperseded                      // a higher ballot is promised
 	RefusedLeased                          // another proposer holds the lease
 	RefusedNotVoter                        // the member has not caught up
-	RefusedNoSpace                         // the member's disk or job table is full
+	RefusedTableFull                       // the member's job table is full
 	RefusedFetching                        // the member is still fetching the record's blobs
+	RefusedDiskFull                        // the member has no disk space for a new job
 )
 
 // Refusal answers the Prepare or Accept whose ballot has this Tag.
@@ -149,6 +150,7 @@ type ReadReply struct {
 	IsVoter        bool
 	Spec           *model.Spec // nil without a record
 	IsDone         bool
+	IsPayloadLost  bool // the member lacks a blob of the record and has failed to fetch it
 	Receipt        *model.Receipt
 	AwaitedDevices []model.DeviceID
 }
@@ -159,6 +161,7 @@ func (m *ReadReply) code(c *coder) {
 	codeBool(c, &m.IsVoter)
 	codeOptional(c, &m.Spec, codeSpec)
 	codeBool(c, &m.IsDone)
+	codeBool(c, &m.IsPayloadLost)
 	codeOptional(c, &m.Receipt, codeReceipt)
 	codeList(c, &m.AwaitedDevices, codeDevice)
 }

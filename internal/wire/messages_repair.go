@@ -1,6 +1,10 @@
 package wire
 
-import "cepheid.example/ceres/internal/model"
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+)
 
 // Cursor is the progress of one shard transfer. The source keeps no state.
 //
@@ -65,9 +69,11 @@ func (m *SyncRequest) code(c *coder) {
 
 // ShardPage answers a ShardQuery. State was read before Records.
 type ShardPage struct {
-	Shard         model.Shard
-	State         ShardState
-	Records       []*model.Record
+	Shard   model.Shard
+	State   ShardState
+	Records []*model.Record
+	// LostBlobs are the blobs of uncommitted Records that the source lacks.
+	LostBlobs     []model.BlobRef
 	Cursor        Cursor
 	PrefixDiffers bool
 	IsLast        bool
@@ -87,15 +93,65 @@ type SyncReply struct {
 func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.MemberSince)
+	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
-		codeShard(c, &page.Shard)
-		codeShardState(c, &page.State)
-		codeList(c, &page.Records, codeRecordPointer)
-		codeCursor(c, &page.Cursor)
-		codeBool(c, &page.PrefixDiffers)
-		codeBool(c, &page.IsLast)
-		codeUint(c, &page.NextSequence)
+		codeShardPage(c, page, &previous)
+		previous = *page
 	})
+}
+
+// The bits of a page's first byte. The last four say which fields follow.
+const (
+	pagePrefixDiffers uint8 = 1 << iota
+	pageIsLast
+	pageHasNewState
+	pageHasRecords
+	pageHasLostBlobs
+	pageHasCursor
+	pageFlagsEnd
+)
+
+// codeShardPage omits empty fields and a repeated State, so a shard in which the receiver has missed nothing
+// costs about two bytes. In a small mesh a returning device asks about thousands of those.
+func codeShardPage(c *coder, page, previous *ShardPage) {
+	var flags uint8
+	setFlag := func(flag uint8, isSet bool) {
+		if isSet {
+			flags |= flag
+		}
+	}
+	setFlag(pagePrefixDiffers, page.PrefixDiffers)
+	setFlag(pageIsLast, page.IsLast)
+	setFlag(pageHasNewState, !page.State.canRepeat(&previous.State))
+	setFlag(pageHasRecords, len(page.Records) > 0)
+	setFlag(pageHasLostBlobs, len(page.LostBlobs) > 0)
+	setFlag(pageHasCursor, page.Cursor != Cursor{} || page.NextSequence != 0)
+	codeUint(c, &flags)
+	c.require(flags < pageFlagsEnd, "known page flags")
+	distance := (page.Shard - previous.Shard) % model.ShardCount
+	if codeShard(c, &distance); c.isDecoding {
+		page.Shard, page.PrefixDiffers, page.IsLast = (previous.Shard+distance)%model.ShardCount, flags&pagePrefixDiffers != 0, flags&pageIsLast != 0
+	}
+	if flags&pageHasNewState != 0 {
+		codeShardState(c, &page.State)
+	} else if c.isDecoding {
+		page.State = previous.State
+	}
+	if flags&pageHasRecords != 0 {
+		codeList(c, &page.Records, codeRecordPointer)
+	}
+	if flags&pageHasLostBlobs != 0 {
+		codeList(c, &page.LostBlobs, codeBlobRef)
+	}
+	if flags&pageHasCursor != 0 {
+		codeCursor(c, &page.Cursor)
+		codeUint(c, &page.NextSequence)
+	}
+}
+
+// canRepeat reports whether s equals other and has no gaps, which differ from shard to shard.
+func (s *ShardState) canRepeat(other *ShardState) bool {
+	return len(s.Gaps)+len(other.Gaps) == 0 && s.InSyncSince == other.InSyncSince && s.DroppedBefore == other.DroppedBefore && slices.Equal(s.Coverage, other.Coverage)
 }
 
 // HandoverQuery comes from a former holder of the shards. It offers them as a
@@ -105,6 +161,17 @@ type HandoverQuery struct{ Shards []model.Shard }
 func (m *HandoverQuery) code(c *coder) { codeList(c, &m.Shards, codeShard) }
 
 // HandoverReply lists the queried shards in which the sender is a voter in the envelope's epoch.
-type HandoverReply struct{ Shards []model.Shard }
+type HandoverReply struct{ Shards []HeldShard }
 
-func (m *HandoverReply) code(c *coder) { codeList(c, &m.Shards, codeShard) }
+// HeldShard is a shard of which the sender has the blobs of all its records, except MissingBlobs (C6).
+type HeldShard struct {
+	Shard        model.Shard
+	MissingBlobs []model.BlobRef
+}
+
+func (m *HandoverReply) code(c *coder) {
+	codeList(c, &m.Shards, func(c *coder, held *HeldShard) {
+		codeShard(c, &held.Shard)
+		codeList(c, &held.MissingBlobs, codeBlobRef)
+	})
+}

@@ -61,6 +61,18 @@ func TestEveryMessageFieldSurvivesEncoding(t *testing.T) {
 	}
 }
 
+func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
+	reply := &SyncReply{}
+	for index := range model.Shard(1000) {
+		state := ShardState{Coverage: model.EpochSet{{From: 1, To: 500 + model.Epoch(index/100)}}}
+		reply.Pages = append(reply.Pages, ShardPage{Shard: (4000 + 3*index) % model.ShardCount, State: state, IsLast: true})
+	}
+	data := AppendEnvelope(nil, Envelope{Message: reply})
+	if decoded, err := DecodeEnvelope(data); err != nil || !reflect.DeepEqual(decoded.Message, reply) || len(data) > 2100 {
+		t.Errorf("1,000 pages took %d bytes and decoded with error %v; expected the same pages from at most 2,100", len(data), err)
+	}
+}
+
 func TestTruncatedAndExtendedEnvelopesAreRefused(t *testing.T) {
 	for _, envelope := range listFilledEnvelopes() {
 		data := AppendEnvelope(nil, envelope)
