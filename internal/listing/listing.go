@@ -41,7 +41,7 @@ func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, cover
 
 // ListPage calls done once, with the page that starts at from. The page ends once it holds about maxSize bytes.
 func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize int, done func(model.ListPage)) {
-	cause := l.findMeshFailure()
+	cause := l.env.FindMeshFailure()
 	if cause == model.CauseNone {
 		for index, active := range l.pages {
 			if active == nil {
@@ -53,16 +53,6 @@ func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize i
 		cause = model.CauseOverloaded
 	}
 	l.env.Emit(func() { done(model.ListPage{Cause: cause}) })
-}
-
-func (l *Listing) findMeshFailure() model.Cause {
-	switch {
-	case !l.env.IsMember:
-		return model.CauseNotMember
-	case !l.env.HasMajority():
-		return model.CauseNoMajority
-	}
-	return model.CauseNone
 }
 
 // OnViewInstalled restarts the shards whose interval has ended before their barrier.

@@ -79,7 +79,7 @@ func (p *page) restartOutdatedShards() {
 
 // handleStall fails the unfinished shards after a request timeout in which none has advanced.
 func (p *page) handleStall() {
-	if cause := p.findMeshFailure(); cause != model.CauseNone {
+	if cause := p.env.FindMeshFailure(); cause != model.CauseNone {
 		p.finish(model.ListPage{Cause: cause})
 		return
 	}

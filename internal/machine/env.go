@@ -50,6 +50,17 @@ func (e *Env) Now() time.Duration { return e.Host.Now() }
 // HasMajority reports whether this device is a member that recently saw evidence of a quorum.
 func (e *Env) HasMajority() bool { return e.IsMember && e.Now() < e.QuorumUntil }
 
+// FindMeshFailure returns why this device can prove nothing at present, or CauseNone.
+func (e *Env) FindMeshFailure() model.Cause {
+	switch {
+	case !e.IsMember:
+		return model.CauseNotMember
+	case !e.HasMajority():
+		return model.CauseNoMajority
+	}
+	return model.CauseNone
+}
+
 // AllocateID returns increasing request IDs. They start at a random number, so
 // that a reply to an earlier process matches no request of this one.
 func (e *Env) AllocateID() uint64 {

@@ -7,6 +7,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
@@ -126,13 +127,7 @@ func (s *Scheduler) lookUpWithoutMajority(key model.JobKey, c *client) {
 
 // getUnavailableCause returns the most likely reason why nothing can be proven.
 func (s *Scheduler) getUnavailableCause() model.Cause {
-	switch {
-	case !s.env.IsMember:
-		return model.CauseNotMember
-	case !s.env.HasMajority():
-		return model.CauseNoMajority
-	}
-	return model.CauseTimeout
+	return cmp.Or(s.env.FindMeshFailure(), model.CauseTimeout)
 }
 
 // answerLocally answers a client for which no other device has to be asked, and reports whether it did.
