@@ -75,8 +75,10 @@ func (f *scenarioFlags) formatReplay(seed uint64) string {
 	for _, name := range slices.Sorted(maps.Keys(f.Tune)) {
 		command += fmt.Sprintf(" --tune %s=%s", name, f.Tune[name])
 	}
-	if index := slices.IndexFunc(mutation.Rules, mutation.IsRemoved); index >= 0 {
-		command += fmt.Sprint(" --remove ", mutation.Rules[index])
+	for _, rule := range mutation.Rules {
+		if mutation.IsRemoved(rule) {
+			command += fmt.Sprint(" --remove ", rule)
+		}
 	}
 	return command + " --trace"
 }

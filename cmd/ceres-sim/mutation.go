@@ -13,15 +13,20 @@ import (
 
 type mutationCommands struct {
 	Mutate mutateCommand `cmd:"" help:"Remove each safety rule in turn and print the first seed that catches it."`
-	Remove removedRule   `placeholder:"RULE" help:"Run without this safety rule."`
+	Remove removedRules  `placeholder:"RULE" help:"Run without these safety rules."`
 }
 
-type removedRule mutation.Rule
+type removedRules []mutation.Rule
 
 // AfterApply is called by kong if the flag is set.
-func (r removedRule) AfterApply() error {
-	mutation.Remove(mutation.Rule(r))
-	return validateRule(mutation.Rule(r))
+func (rules removedRules) AfterApply() error {
+	for _, rule := range rules {
+		if err := validateRule(rule); err != nil {
+			return err
+		}
+	}
+	mutation.SetRemoved(rules...)
+	return nil
 }
 
 func validateRule(rule mutation.Rule) error {
@@ -49,16 +54,17 @@ func (c *mutateCommand) Run() error {
 		if err != nil {
 			return err
 		}
-		switch reason, isRedundant := sim.RedundantRules[rule]; {
-		case catch != nil:
-			catchCount++
-			fmt.Printf("%-33s seed %-8d %s\n", rule, catch.Seed, catch.Failure.Kind)
-		case isRedundant:
-			fmt.Printf("%-33s not caught in %d seeds, as expected: %s\n", rule, c.Seeds, reason)
-		default:
+		if catch == nil {
 			missCount++
 			fmt.Printf("%-33s NOT CAUGHT in %d seeds\n", rule, c.Seeds)
+			continue
 		}
+		catchCount++
+		fmt.Printf("%-33s seed %-8d %s", rule, catch.Seed, catch.Failure.Kind)
+		if mask, isMasked := sim.MaskingRules[rule]; isMasked {
+			fmt.Printf(", only without %s too", mask)
+		}
+		fmt.Println()
 	}
 	fmt.Printf("%d of %d rules caught; replay: %s --remove RULE\n", catchCount, len(c.Rules), strings.Replace(c.formatReplay(0), "--seed 0", "--seed SEED", 1))
 	if missCount > 0 {

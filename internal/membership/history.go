@@ -114,6 +114,9 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	if envelope.Epoch <= h.getEpoch() {
 		return !isConsumed && h.env.View != nil
 	}
+	if _, isAccepted := envelope.Message.(*wire.Accepted); isAccepted && mutation.IsRemoved(mutation.AcceptedWaitsForView) {
+		return h.env.View != nil
+	}
 	if !isConsumed && len(h.deferred) < maxDeferredEnvelopes {
 		h.deferred = append(h.deferred, deferredEnvelope{from, envelope})
 	}

@@ -2,13 +2,12 @@
 
 package mutation
 
-var removedRule Rule
+import "slices"
 
-// IsRemoved reports whether rule is the removed one.
-func IsRemoved(rule Rule) bool { return rule == removedRule }
+var removedRules []Rule
 
-// Remove disables rule in the whole process. No state machine may be running.
-func Remove(rule Rule) { removedRule = rule }
+// IsRemoved reports whether rule is disabled.
+func IsRemoved(rule Rule) bool { return slices.Contains(removedRules, rule) }
 
-// Restore enables all rules.
-func Restore() { removedRule = "" }
+// SetRemoved disables exactly rules, in the whole process. No state machine may be running.
+func SetRemoved(rules ...Rule) { removedRules = rules }

@@ -4,9 +4,11 @@ package sim
 
 import "cepheid.example/ceres/internal/mutation"
 
-// RedundantRules holds the rules whose removal no schedule can expose, each with the mechanism that masks it.
-var RedundantRules = map[mutation.Rule]string{
-	mutation.AcceptChecksInterval: "a reply carries the acceptor's epoch, so the proposer installs that view and abandons its ballot (J6) before it counts the reply",
+// MaskingRules maps a rule whose removal alone no schedule can expose to the rule that masks it.
+// Each of these two keeps a proposer from counting an acceptance given after the ballot's interval.
+var MaskingRules = map[mutation.Rule]mutation.Rule{
+	mutation.AcceptChecksInterval: mutation.AcceptedWaitsForView,
+	mutation.AcceptedWaitsForView: mutation.AcceptChecksInterval,
 }
 
 // Catch is a seed that fails without a rule and passes with it.
@@ -16,18 +18,24 @@ type Catch struct {
 }
 
 // FindCatch removes rule, and returns the lowest of seedCount seeds that breaks
-// a safety check because of that, or nil. No other simulation may be running.
+// a safety check because of that, or nil. A masking rule is absent both from the run
+// that fails and from the one that passes. No other simulation may be running.
 func FindCatch(rule mutation.Rule, options Options, seedCount uint64, workerCount int) (*Catch, error) {
+	defer mutation.SetRemoved()
+	var masks []mutation.Rule
+	if mask, isMasked := MaskingRules[rule]; isMasked {
+		masks = append(masks, mask)
+	}
 	for endSeed := options.Seed + seedCount; options.Seed < endSeed; options.Seed++ {
 		var first *Catch
-		mutation.Remove(rule)
+		mutation.SetRemoved(append(masks, rule)...)
 		err := Search(options, endSeed-options.Seed, workerCount, func(seed uint64, result *Result) bool {
 			if result.Failure != nil && result.Failure.IsSafetyViolation() && (first == nil || seed < first.Seed) {
 				first = &Catch{seed, result.Failure}
 			}
 			return first == nil
 		})
-		mutation.Restore()
+		mutation.SetRemoved(masks...)
 		if first == nil {
 			return nil, err
 		}

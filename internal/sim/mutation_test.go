@@ -13,9 +13,6 @@ import (
 func TestRemovedRulesAreCaught(t *testing.T) {
 	const seedCount = 30_000
 	for _, rule := range mutation.Rules {
-		if _, isRedundant := RedundantRules[rule]; isRedundant {
-			continue
-		}
 		t.Run(rule.String(), func(t *testing.T) {
 			catch, err := FindCatch(rule, Options{Seed: 1}, seedCount, runtime.GOMAXPROCS(0))
 			if err != nil || catch == nil {

@@ -26,6 +26,7 @@ var scripts = []script{
 	{configureBlobOutputs, (*swarm).displaceGroupWithoutOutputs},
 	{configureLongRuns, (*swarm).rebindSpecDuringRun},
 	{configureSmallPages, (*swarm).rollBackTransferSource},
+	{configureFastLinks, (*swarm).delayAcceptsPastInterval},
 }
 
 // longScripts cost about ten ordinary runs each, so few seeds select them.
@@ -61,6 +62,14 @@ func configureBlobOutputs(w *swarm) int {
 func configureSmallPages(w *swarm) int {
 	w.tuning.RepairPageSize = 1
 	return w.groupSize + w.random.IntN(3)
+}
+
+// configureFastLinks lets a view change and a transfer finish while an early barrier is fresh.
+func configureFastLinks(w *swarm) int {
+	w.groupSize, w.tuning.ShardCount, w.tuning.BarrierInterval = 3, 1, w.tick/100
+	w.link.roundTripTime, w.link.jitter, w.link.siteCount = time.Millisecond, time.Millisecond, 1
+	w.syncTime, w.executor.minRunTime, w.executor.maxRunTime = time.Millisecond, 0, time.Millisecond
+	return 6 + w.random.IntN(3)
 }
 
 // awaitMessage calls then inside the step that sends the next message of classes, and replaces an earlier wait.
@@ -146,6 +155,24 @@ func (w *swarm) cutOffSealedGroup() {
 			w.startPartition(w.selectDevices(members...), false, 4*w.tick)
 			w.submitNewJob(members[0])
 		}
+	})
+}
+
+// delayAcceptsPastInterval gives a proposer an early barrier just before a view replaces
+// a group member, withholds that view from it, and delivers its Accepts after the transfer.
+func (w *swarm) delayAcceptsPastInterval() {
+	const decisionDelay, acceptDelay = 25 * time.Millisecond, 90 * time.Millisecond
+	w.startJoinStorm(3, 0)
+	w.awaitMessage(classViewPrepare, func(cause sentMessage) {
+		outsiders := removeDevices(w.listMemberDevices(w.latestView.Members), append(w.listGroupDevices(w.drawGroup()), cause.sender)...)
+		if len(outsiders) == 0 {
+			return
+		}
+		proposer := w.selectDevices(outsiders[0])
+		w.addLinkFault(&linkFault{senders: allSlots, receivers: allSlots, classes: classViewAccept, isDelay: true, endTime: w.now + decisionDelay})
+		w.addLinkFault(&linkFault{senders: proposer, receivers: allSlots, classes: classAccept, isDelay: true, endTime: w.now + acceptDelay})
+		w.addLinkFault(&linkFault{senders: allSlots, receivers: proposer, classes: classRound | classViewTransfer, endTime: w.now + w.tick})
+		w.submitNewJob(outsiders[0])
 	})
 }
 
