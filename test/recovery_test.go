@@ -64,7 +64,7 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	// Out of the recovered mesh's range they are a majority of their last view, and the mild step would start it.
 	harness.KillNodes(nodes)
 	requireNoError(t, cluster.StartNodes(t.Context(), lost))
-	runOnNode(t, lost[0], "", 6, []string{"recover", "--yes"}, "1 of 5 members answer")
+	runOnNode(t, lost[0], "", 6, []string{"recover", "--yes"}, "1 of 5 members answer", "would start a second mesh")
 	runOnNode(t, lost[0], "", 9, []string{"submit", "checksum", "--id", "second mesh", "--queue"})
 	runOnNode(t, lost[0], "", 0, []string{"status"}, "abandoned")
 	harness.KillNodes(lost)

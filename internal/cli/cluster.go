@@ -4,52 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"os"
 	"strings"
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/harness"
 )
 
 // crashPollInterval is how often "ceres cluster" looks for nodes that have exited.
 const crashPollInterval = time.Second
-
-// localMeshFlags are shared by the commands that start node processes.
-type localMeshFlags struct {
-	DataDir       string   `group:"Local mesh" placeholder:"DIR" help:"Parent of the nodes' temporary data directories, such as /dev/shm. Default: the temporary directory."`
-	LogDir        string   `group:"Local mesh" placeholder:"DIR" help:"Keep the nodes' logs in DIR. By default they are kept only after a failure."`
-	GroupSize     int      `group:"Local mesh" placeholder:"N" help:"Devices that store each job. Default: 7."`
-	Workers       int      `group:"Local mesh" placeholder:"N" help:"Jobs that each node runs at once. Default: its share of the cores."`
-	EmulateLink   string   `group:"Local mesh" placeholder:"SPEC" help:"Link of every node: 'field', 'none', or a value of 'ceres node --emulate-link'."`
-	NodeFlag      []string `group:"Local mesh" placeholder:"FLAG" sep:"none" help:"Extra argument of every node, as in --node-flag=--log-level=debug. Repeatable."`
-	NodeEnv       []string `group:"Local mesh" placeholder:"NAME=VALUE" sep:"none" help:"Extra environment variable of every node. Repeatable."`
-	History       int      `group:"Local mesh" placeholder:"N" help:"Start each node with about N committed outcomes of 300 bytes. A device's share of 14 days is 90000."`
-	HistoryShards int      `group:"Local mesh" placeholder:"N" help:"Put that history in only N shards, to get the shard size of a larger mesh."`
-	Seed          uint64   `group:"Local mesh" placeholder:"N" help:"Seed that selects the victims of faults. Default: random."`
-}
-
-// buildConfig uses defaultLink unless --emulate-link is given.
-func (f *localMeshFlags) buildConfig(nodeCount int, defaultLink string) harness.Config {
-	config := harness.Config{
-		NodeCount: nodeCount, ParentDirectory: f.DataDir, LogDirectory: f.LogDir, GroupSize: f.GroupSize, Workers: f.Workers,
-		Link: f.EmulateLink, NodeArguments: f.NodeFlag, NodeEnvironment: f.NodeEnv, Seed: f.Seed,
-		History: harness.History{OutcomesPerNode: f.History, ShardCount: f.HistoryShards},
-	}
-	switch f.EmulateLink {
-	case "":
-		config.Link = defaultLink
-	case "field":
-		config.Link = harness.FieldLink
-	case "none":
-		config.Link = ""
-	}
-	if config.Seed == 0 {
-		config.Seed = uint64(rand.Uint32())
-	}
-	return config
-}
 
 type clusterCommand struct {
 	Nodes         int    `default:"5" placeholder:"N" help:"Number of node processes. Default: ${default}."`
@@ -117,11 +81,8 @@ func (c *clusterCommand) describeNodes(console *Console, cluster *harness.Cluste
 		descriptions = append(descriptions, clusterNode{node.DataDirectory, node.Address, endpoint.Client.GetBaseURL(), node.GetProcessID(), node.LogPath})
 	}
 	if c.EndpointsFile != "" {
-		// The file holds tokens, and WriteFile would keep the permissions of an existing one.
-		if err := os.Remove(c.EndpointsFile); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-		if err := os.WriteFile(c.EndpointsFile, []byte(endpoints.String()), 0o600); err != nil {
+		// The file holds tokens, and os.WriteFile would keep the permissions of an existing one.
+		if err := atomicfile.Write(c.EndpointsFile, []byte(endpoints.String())); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"cepheid.example/ceres/internal/demo"
 )
@@ -24,16 +23,4 @@ func (c *demoCommand) Run(ctx context.Context, console *Console) error {
 	}
 	report, err := demo.Run(ctx, c.buildConfig(demo.NodeCount, ""), progress)
 	return errors.Join(err, printRunReport(console, report, c.JSON))
-}
-
-// printRunReport prints report as JSON or text, unless it is nil.
-func printRunReport[T any](console *Console, report *T, isJSON bool) error {
-	switch {
-	case report == nil:
-		return nil
-	case isJSON:
-		return console.PrintJSON(report)
-	}
-	_, err := fmt.Fprint(console.Stdout, report)
-	return err
 }

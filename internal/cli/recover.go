@@ -54,6 +54,11 @@ func (c *recoverCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	for _, problem := range session.status.Problems {
+		if problem.Code == "abandoned" {
+			console.printNotice("\nA recovery here would start a second mesh: %s.\nInstead, %s.", escapeLine(problem.Cause), escapeLine(problem.Remedy))
+		}
+	}
 	if plan.Step != client.StepNone {
 		if plan, err = c.applyStep(ctx, console, session, plan); err != nil {
 			return err

@@ -25,7 +25,7 @@ const (
 	ExitCodeTrap = model.ExitCodeTrap
 )
 
-// Failures of the device that callers may want to tell apart.
+// Failures of the device that callers can distinguish.
 var (
 	// ErrStalled reports an executor that was killed because its CPU clock stopped.
 	ErrStalled = errors.New("executor made no CPU progress")
