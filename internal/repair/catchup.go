@@ -13,6 +13,8 @@ import (
 const (
 	// maxOffers bounds the former holders that one shard remembers as sources.
 	maxOffers = 32
+	// maxMergedSources is the number of merged copies beyond which a shard forgets those that no rule can use.
+	maxMergedSources = 64
 	// firstPassDelay, doubled up to maxPassDelay, separates the passes over all sources of a shard.
 	firstPassDelay = 200 * time.Millisecond
 	maxPassDelay   = 4 * time.Second
@@ -178,6 +180,17 @@ func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.Sha
 		addGap(s, gap)
 	}
 	r.addCoverage(s, state.Coverage)
+	if len(c.merged) > maxMergedSources {
+		r.forgetMergedSources(s)
+	}
+}
+
+// forgetMergedSources keeps only the copies that a rule can use. A blocked shard merges from every device that passes through its group.
+func (r *Repair) forgetMergedSources(s *shard) {
+	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known mergedSource) bool {
+		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 &&
+			!slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return slices.Contains(gap.Devices, known.device) })
+	})
 }
 
 // addCoverage stores new coverage after the records that it describes, and holds all output until both are on disk.

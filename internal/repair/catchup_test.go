@@ -1,0 +1,40 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestBlockedShardStateStaysBoundedUnderChurn(t *testing.T) {
+	m := newTestMesh(t, 5, 7, nil)
+	lasting, survivor := m.devices[0], m.devices[1]
+	m.changeView(nil, m.devices[2:], m.devices[:2])
+	m.runFor(time.Second)
+	previous := survivor
+	for range 4 * maxMergedSources {
+		added := m.addDevice()
+		m.changeView([]*testDevice{added}, []*testDevice{previous}, nil)
+		m.runFor(time.Second)
+		previous = added
+	}
+	s := lasting.shards[0]
+	if len(s.catchUp.merged) > maxMergedSources || len(s.state.Gaps) != 1 || len(lasting.GetCoverage(0)) != 1 {
+		t.Errorf("%d merged sources, %d gaps and coverage %v; expected at most %d, 1 and one range", len(s.catchUp.merged), len(s.state.Gaps), lasting.GetCoverage(0), maxMergedSources)
+	}
+	if awaited := lasting.ListAwaitedDevices(0); len(awaited) != 3 || slices.Contains(awaited, survivor.env.Self.Device) {
+		t.Errorf("the shard awaits %v; expected only the 3 devices whose copies were never merged", awaited)
+	}
+}
+
+func TestCatchUpSkipsADeadSourceAfterOneTimeout(t *testing.T) {
+	for deadIndex := range 3 {
+		m := newTestMesh(t, 3, 7, nil)
+		newcomer := m.addDevice()
+		m.devices = slices.Delete(m.devices, deadIndex, deadIndex+1)
+		m.changeView([]*testDevice{newcomer}, nil, nil)
+		if m.runFor(500 * time.Millisecond); !newcomer.IsVoter(0) {
+			t.Errorf("with device %d dead, the newcomer is no voter after %v of simulated time", deadIndex, m.now)
+		}
+	}
+}
