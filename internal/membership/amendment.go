@@ -62,13 +62,32 @@ func (m *Membership) Amend(amendment Amendment, done func(error)) {
 		done(fmt.Errorf("%w: a device cannot exclude itself or a copy of its data directory; use another device", ErrAmendmentRefused))
 		return
 	}
-	l.amendment = &pendingAmendment{Amendment: amendment, startEpoch: m.env.View.Epoch, done: done}
+	pending := &pendingAmendment{Amendment: amendment, startEpoch: m.env.View.Epoch, done: done}
+	if err := pending.checkViewSize(m.env.View); err != nil {
+		done(err)
+		return
+	}
+	l.amendment = pending
 	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
 	if l.isLeading {
 		l.startHeartbeat()
 	} else {
 		l.startLeading()
 	}
+}
+
+// checkViewSize refuses a revocation that would shrink view below minViewSize (V2). Only the severe recovery step may do that.
+func (a *pendingAmendment) checkViewSize(view *placement.View) error {
+	policy, keptCount := a.makePolicy(view), 0
+	for _, member := range view.Members {
+		if !isExcluded(policy, member) {
+			keptCount++
+		}
+	}
+	if len(a.Abandoned) > 0 || keptCount >= min(minViewSize, len(view.Members)) {
+		return nil
+	}
+	return fmt.Errorf("%w: it would leave %d of %d members, and a mesh keeps at least %d; join another device first", ErrAmendmentRefused, keptCount, len(view.Members), minViewSize)
 }
 
 func (l *leader) finishAmendment(err error) {

@@ -106,6 +106,11 @@ func (l *leader) onViewInstalled(transition Transition) {
 	if transition.Previous != nil && transition.Previous.Policy.InviteGeneration != env.View.Policy.InviteGeneration {
 		clear(l.joins) // They may rest on the replaced invite. The other joiners repeat their requests.
 	}
+	if l.amendment != nil {
+		if err := l.amendment.checkViewSize(env.View); err != nil {
+			l.finishAmendment(err)
+		}
+	}
 	if transition.Decision != nil && env.IsMember {
 		l.recordQuorum()
 	}
