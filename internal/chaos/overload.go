@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -45,10 +44,9 @@ func runRetryStorm(ctx context.Context, r *run) error {
 	}
 	r.report.addFigure("executions during the retry storm, per s", storm.executionRate)
 
-	slotCount := min(r.Cluster.NodeCount*r.cluster.GetWorkersPerNode(), runtime.GOMAXPROCS(0))
 	workload := load.MakeComputeWorkload(overloadJobTime)
 	r.log("measuring the capacity for jobs of %v", overloadJobTime)
-	peak, err := r.measurePhase(ctx, load.Config{Concurrency: clientsPerSlot * slotCount, Workload: workload, Timeout: clientTimeout})
+	peak, err := r.measurePhase(ctx, load.Config{Concurrency: clientsPerSlot * r.countWorkerSlots(), Workload: workload, Timeout: clientTimeout})
 	if err != nil {
 		return err
 	}
@@ -66,8 +64,12 @@ func runRetryStorm(ctx context.Context, r *run) error {
 	}
 	recoveryTime := probes.measureRecovery(drainEnd, r.now(), func(*load.Sample) bool { return true })
 
+	// The probe jobs execute too, but they cost almost nothing and are no part of the capacity.
+	getExecutionRate := func(phase phaseResult) float64 {
+		return phase.executionRate - phase.getOutcomeRate(probes.stop())
+	}
 	r.report.addFigure("peak capacity, jobs/s", capacity)
-	r.report.addFigureWithMinimum("executions under overload, % of those at the peak", 100*overload.executionRate/max(peak.executionRate, 1), "T7", 90)
+	r.report.addFigureWithMinimum("executions under overload, % of those at the peak", 100*getExecutionRate(overload)/max(getExecutionRate(peak), 1), "T7", 90)
 	r.report.addFigure("outcomes that reached their client within 4 s under overload, % of the peak", 100*overload.outcomeRate/capacity)
 	r.report.addFigureWithMaximum("healthy devices evicted", float64(countEvictions()), "T7", 0)
 	r.report.addFigure("time to drain the saved jobs, s", overload.drainTime.Seconds())
@@ -76,20 +78,27 @@ func runRetryStorm(ctx context.Context, r *run) error {
 }
 
 type phaseResult struct {
-	outcomeRate, executionRate float64 // per second
+	samples                    load.Samples
+	start, end                 time.Duration // of the measurement
+	outcomeRate, executionRate float64       // per second
 	drainTime                  time.Duration
 }
 
+func (p *phaseResult) getOutcomeRate(samples load.Samples) float64 {
+	return float64(samples.CountOutcomes(p.start, p.end)) / (p.end - p.start).Seconds()
+}
+
 // measurePhase runs a load for the scenario's duration, and waits until its saved jobs have committed.
+// The rates leave out the first third, in which the jobs in progress build up.
 func (r *run) measurePhase(ctx context.Context, config load.Config) (phaseResult, error) {
+	loadEnd := r.now() + r.Duration
+	running := r.driver.Start(ctx, config, loadEnd)
+	_ = harness.Sleep(ctx, r.Duration/3) // WaitForStatuses checks ctx.
 	initialExecutionCount, start := r.cluster.CountExecutions(ctx), r.now()
-	running := r.driver.Start(ctx, config, start+r.Duration)
-	_ = harness.Sleep(ctx, r.Duration) // WaitForStatuses checks ctx.
+	_ = harness.Sleep(ctx, loadEnd-start)
 	executionCount, end := r.cluster.CountExecutions(ctx)-initialExecutionCount, r.now()
-	result := phaseResult{
-		outcomeRate:   float64(running.Wait().CountOutcomes(start, start+r.Duration)) / r.Duration.Seconds(),
-		executionRate: float64(executionCount) / (end - start).Seconds(),
-	}
+	result := phaseResult{samples: running.Wait(), start: start, end: end, executionRate: float64(executionCount) / (end - start).Seconds()}
+	result.outcomeRate = result.getOutcomeRate(result.samples)
 	// The probe jobs keep a few records pending at all times.
 	err := r.cluster.WaitForStatuses(ctx, maxDrainingTime, func(_ *harness.Node, status *client.Status) bool { return status.PendingRecords <= probeRate })
 	result.drainTime = r.now() - end

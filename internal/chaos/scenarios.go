@@ -51,6 +51,10 @@ func ListScenarios() []*Scenario {
 			Name: "retry-storm", Description: "Clients with short timeouts retry at once for D; then 5 times the capacity for D.",
 			DefaultRate: 2000, DefaultDuration: 15 * time.Second, execute: runRetryStorm,
 		},
+		{
+			Name: "flood", Description: "One device submits twice the mesh's capacity in jobs of 50 ms to 3 s for D; the others keep working.",
+			DefaultRate: 20, DefaultDuration: 30 * time.Second, execute: runFlood,
+		},
 		makePartition("partition-70-30", "30% of the nodes are cut off for D, under churn.", partitionScenario{0.3, []harness.Direction{harness.DropBothWays}}.execute),
 		makePartition("partition-60-40", "40% of the nodes are cut off for D, under churn.", partitionScenario{0.4, []harness.Direction{harness.DropBothWays}}.execute),
 		makePartition("partition-50-50", "An even split for D, under churn: neither side may commit.", partitionScenario{0.5, []harness.Direction{harness.DropBothWays}}.execute),
