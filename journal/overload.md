@@ -55,6 +55,45 @@ One run with photos, on a machine at a load average of several hundred, had take
 
 Three later runs of the photo scenario passed. Elapsed time alone is too late: the whole backlog is admitted before the first slow job finishes.
 
+## A burst broke P4 with no fault at all
+
+Reading the admission code again, I noticed that it takes an unknown program to run for 20 ms. `ceres bench --nodes 5 --workers 1 --rate 600 --duration 500ms --warmup 0s --compute-time 2s-2s --adversarial --timeout 100s` then saved about 300 jobs of 2 s on five workers, and 41 of them missed the 60 s. No scenario had shown it, because each of them ran its program before the overload and kept its run time. A crew that tries a program on one small file and then submits the real batch does neither.
+
+| Option | Why not |
+| --- | --- |
+| Assume 5 s for an unknown program | Refuses most of a burst of quick jobs, and does nothing for a known program whose inputs get harder |
+| Refuse by the measured queueing delay | The burst is admitted before the first job ends |
+| **Save at most four jobs per worker ahead of their run** | Chosen. It needs no estimate. Quick jobs commit without being saved first, so they do not notice. |
+
+The same run then had no violation: 218 jobs committed and the others were refused. The simulator's `burst` scenario fails without the change.
+
+My first version tied the permit to the position in the queue, and failed at 60 and 200 devices. A saved job that moved to another worker freed a permit, the next job was saved and moved too, and the receivers took them all, because their estimates were as wrong. Now a task keeps its permit until a worker has accepted it, and a worker without a free permit declines a job that may be saved.
+
+## Workers at five times their capacity
+
+`ceres chaos retry-storm --nodes 7 --workers 1 --rate 200` on 8 cores, three alternating runs each.
+
+| Version | Executions, % of the peak | Outcomes within 4 s, % of the peak | Drain |
+| --- | --- | --- | --- |
+| A queue of 8 s | 80, 80, 87 | 23, 25, 26 | 8.8 to 9.9 s |
+| A queue of 1 s once it has stood for 2 s | (another count) | 60, 67, 81, 85 | 1.5 to 1.8 s |
+| **A queue of 1.5 s while workers decline jobs** | 89, 90, 94 | 89, 91, 93 | 1.8 to 2.2 s |
+
+The second row admits 8 s of work in its first two seconds. It also cut the flood below from 89 and 94% of the capacity to 63 and 72%, because one long job in the submitter's own queue closed the whole mesh to it.
+
+Part of the missing goodput was a fault of the figure. It counted the 20 tiny probe jobs a second, which ran at the peak and were refused under overload. It also started with the load, so the jobs still running at the end were lost to it; with 1,000 workers on 32 cores that is a sixth of all jobs. The scenario now subtracts the probes (as the table does), and starts to count after a third of the phase.
+
+## One device's flood
+
+`ceres chaos flood --nodes 7 --workers 1` on 8 cores, with jobs of up to 4 s, three alternating runs each.
+
+| Version | Flood, % of the capacity | Others' p50 | Others' p99 | Others refused |
+| --- | --- | --- | --- | --- |
+| Queues take turns by job; all queued work counts in admission | 81, 82, 100 | 0.97 to 1.21 s | a miss | 4.9 to 8.5% |
+| **Queues share time; only a device's own jobs count** | 81, 85, 87 | 0.25 to 0.30 s | 3.4 to 4.9 s | 0 to 0.2% |
+
+The p99 is one running job of the flood, which nothing preempts. One run of the old version failed the checker with a time limit: the machine needed more than 5 s for a nominal 4 s. The scenario's longest job is now 3 s.
+
 ## What remains
 
 Goodput at five times the load is 89% of the peak. A burst that arrives within one round trip is admitted whole, up to 4,096 jobs per device, because there is no signal yet. After an overload the limit needs a few seconds to open again.

@@ -129,6 +129,9 @@ func (p *Proposal) SetInputSource(device model.DeviceID) { p.inputSource = devic
 // HoldsLease reports whether a majority's leases are still running.
 func (p *Proposal) HoldsLease() bool { return p.job != nil && p.env.Now() < p.leaseUntil }
 
+// HasRecord reports whether a promise to the current ballot has shown a record of the job.
+func (p *Proposal) HasRecord() bool { return p.highest != nil }
+
 // IsWritingOutcome reports whether the current ballot has a Done write.
 func (p *Proposal) IsWritingOutcome() bool { return p.done != nil }
 

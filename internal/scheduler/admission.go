@@ -9,9 +9,12 @@ import (
 )
 
 const (
-	// maxAdmittedWait is the longest expected queue that a new job may join. It leaves
-	// room for a wrong estimate and a takeover within the 60 s of P4.
+	// maxAdmittedWait is the longest expected queue of a device's own jobs that a new one may join.
 	maxAdmittedWait = 8 * time.Second
+	// maxOverloadedWait takes its place for declineMemory after a worker has declined a job, and if no other
+	// worker is known. A longer queue would then add only latency and lease renewals.
+	maxOverloadedWait = 1500 * time.Millisecond
+	declineMemory     = time.Second
 
 	maxAdmissionLimit = 4096
 	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
@@ -39,6 +42,8 @@ type admission struct {
 	limit         int
 	lookupsPaidAt time.Duration
 	lastCutAt     time.Duration
+	// workersBusyUntil is declineMemory after the last declined job.
+	workersBusyUntil time.Duration
 }
 
 // checkCongestion reports whether quorum round trips or barriers show standing
@@ -85,6 +90,27 @@ func (a *admission) finishJob() {
 		a.limit = min(maxAdmissionLimit, a.limit+1)
 	}
 	a.unsavedCount--
+}
+
+// admitJob chooses a worker for a new job, or reports that the job must be refused. Other
+// devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
+func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
+	// A job that remote workers decline joins the local queue, so that queue must have room too.
+	ownWait := s.executor.estimateDrainTime(s.executor.ownBacklog)
+	isQueueLong := ownWait > maxOverloadedWait
+	if len(s.tasks) >= maxTasks || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
+		return choice, false
+	}
+	if choice = s.chooseWorker(job, nil); choice.remote == nil {
+		if !s.executor.isAccepting() {
+			// Without a worker of its own a device cannot see the backlog, so it counts the jobs that it holds.
+			ownWait = time.Duration(len(s.tasks)) * unknownRunTime
+		}
+		if isQueueLong || ownWait+s.estimateOutputWait(job) > maxAdmittedWait {
+			return choice, false
+		}
+	}
+	return choice, s.canSaveInTime(job, choice)
 }
 
 // canSaveInTime reports whether a large input can be uploaded within maxUploadBacklog, or needs

@@ -86,10 +86,12 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	}
 	t.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.State == wire.DispatchDeclined {
+		t.admission.workersBusyUntil = t.env.Now() + declineMemory
 		t.replaceWorker()
 		return
 	}
 	d.isAccepted, d.unansweredCount = true, 0
+	t.executor.releaseSavePermit(t)
 	t.env.StartTimer(&t.timer, dispatchPollInterval, t.pollWorker)
 	if status.Receipt != nil && !t.isSaved {
 		t.OnSaved(status.Spec, status.Receipt)
@@ -118,6 +120,9 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 		t = s.addTask(key, message.Job)
 		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
 		t.isSuccessor = message.Predecessor.Epoch != 0
+		if message.Predecessor.Epoch != 0 {
+			s.executor.grantSavePermit(t)
+		}
 		t.propose()
 		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
 			t.fetchBlobs(missing)
@@ -127,6 +132,10 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 }
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
+	// A job whose lease another device has held may be saved.
+	if message.Predecessor.Epoch != 0 && !s.executor.hasFreeSavePermit() {
+		return false
+	}
 	load := s.executor.getLoad()
 	return load.IsAccepting && load.WaitMillis+uint32(s.estimateOutputWait(message.Job).Milliseconds()) <= message.MaxWaitMillis && len(s.tasks) < maxTasks
 }

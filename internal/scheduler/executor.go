@@ -36,6 +36,8 @@ type slot struct {
 	expectedTime time.Duration
 	// startsAt is the expected start while waiting, and the actual one while running.
 	startsAt time.Duration
+	// isInOwnBacklog means that expectedTime counts in executor.ownBacklog.
+	isInOwnBacklog bool
 }
 
 // batch is the jobs that occupy one worker.
@@ -47,6 +49,11 @@ type batch struct {
 	unfinishedCount int
 }
 
+type runQueue struct {
+	tasks    []*task
+	usedTime time.Duration
+}
+
 // executor is the queue in front of this device's sandbox.
 type executor struct {
 	env      *machine.Env
@@ -55,15 +62,22 @@ type executor struct {
 	// outputSizes holds the size of each known program's last output.
 	outputSizes map[model.Digest]uint32
 
-	// queues holds this device's own jobs, those of others, and its own with large inputs. They take turns.
-	queues    [3][]*task
-	nextQueue int
+	// queues holds this device's own jobs, those of others, and its own with large inputs.
+	// They share the workers' time equally, so that long jobs in one do not starve short ones in another.
+	queues [3]runQueue
+	// virtualTime is the usedTime of the queue that was served last.
+	virtualTime time.Duration
+	permits     savePermits
+
 	running   []*batch // oldest first
 	slotCount int
 	backlog   time.Duration // expected time of all slots
+	// ownBacklog is the expected time of the jobs that this device admitted and has not started.
+	ownBacklog time.Duration
 
 	// slowdown is the ratio of elapsed time to CPU time in the long run that ended at slowdownAt.
-	slowdown, slowdownAt time.Duration
+	slowdown   int
+	slowdownAt time.Duration
 }
 
 func (e *executor) isAccepting() bool { return e.env.Self.Workers > 0 && !e.isPaused }
@@ -97,7 +111,12 @@ func (e *executor) estimateWait() time.Duration {
 	if workers == 0 || e.slotCount < workers {
 		return 0
 	}
-	return max(e.backlog*e.estimateSlowdown()/time.Duration(workers), e.getBusyTime())
+	return max(e.estimateDrainTime(e.backlog), e.getBusyTime())
+}
+
+// estimateDrainTime returns how long the workers need for jobs that take cpuTime in all.
+func (e *executor) estimateDrainTime(cpuTime time.Duration) time.Duration {
+	return cpuTime * time.Duration(e.estimateSlowdown()) / time.Duration(max(1, e.env.Self.Workers))
 }
 
 // estimateWaitOf returns the time until t would start, from its position if it has one.
@@ -110,9 +129,20 @@ func (e *executor) estimateWaitOf(t *task) time.Duration {
 
 func (e *executor) reserve(t *task) {
 	if t.slot.state == slotNone && t.outcome == nil {
+		t.isSaveDeferred = false // Without a slot it was not in the line for a permit.
 		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
 		e.slotCount++
 		e.backlog += t.slot.expectedTime
+		if t.slot.isInOwnBacklog = !t.hasOrigin; t.slot.isInOwnBacklog {
+			e.ownBacklog += t.slot.expectedTime
+		}
+	}
+}
+
+func (e *executor) leaveOwnBacklog(t *task) {
+	if t.slot.isInOwnBacklog {
+		t.slot.isInOwnBacklog = false
+		e.ownBacklog -= t.slot.expectedTime
 	}
 }
 
@@ -124,29 +154,50 @@ func (e *executor) release(t *task) {
 }
 
 func (e *executor) freeSlot(t *task) {
+	e.leaveOwnBacklog(t)
 	e.slotCount--
 	e.backlog -= t.slot.expectedTime
+	t.isSaveDeferred = false
 	t.slot = slot{}
 }
 
 func (e *executor) enqueue(t *task) {
-	if t.slot.state == slotReserved {
-		queue := 0
-		if t.hasOrigin {
-			queue = 1
-		} else if t.getUploadSize(t.job) > 0 {
-			queue = 2
-		}
-		t.slot.state, e.queues[queue] = slotQueued, append(e.queues[queue], t)
-		e.startRuns()
+	if t.slot.state != slotReserved {
+		return
 	}
+	queue := &e.queues[0]
+	if t.hasOrigin {
+		queue = &e.queues[1]
+	} else if t.getUploadSize(t.job) > 0 {
+		queue = &e.queues[2]
+	}
+	if len(queue.tasks) == 0 {
+		queue.usedTime = max(queue.usedTime, e.virtualTime) // An idle queue earns no credit.
+	}
+	index := len(queue.tasks)
+	if t.hasSavePermit {
+		if first := slices.IndexFunc(queue.tasks, func(other *task) bool { return other.isSaveDeferred }); first >= 0 {
+			index = first
+		}
+	}
+	t.slot.state, queue.tasks = slotQueued, slices.Insert(queue.tasks, index, t)
+	e.startRuns()
 }
 
 func (e *executor) startRuns() {
-	for len(e.running) < int(e.env.Self.Workers) && len(e.queues[0])+len(e.queues[1])+len(e.queues[2]) > 0 {
-		e.nextQueue = (e.nextQueue + 1) % len(e.queues)
-		if tasks := e.takeBatch(&e.queues[e.nextQueue]); len(tasks) > 0 {
-			e.startBatch(tasks)
+	for len(e.running) < int(e.env.Self.Workers) {
+		var next *runQueue
+		for index := range e.queues {
+			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.usedTime < next.usedTime) {
+				next = queue
+			}
+		}
+		if next == nil {
+			return
+		}
+		if tasks := e.takeBatch(&next.tasks); len(tasks) > 0 {
+			e.virtualTime = max(e.virtualTime, next.usedTime)
+			e.startBatch(next, tasks)
 		}
 	}
 }
@@ -168,6 +219,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
+			e.leaveOwnBacklog(t)
 			t.slot.state, t.slot.startsAt = slotRunning, e.env.Now()
 			tasks, expectedTime = append(tasks, t), expectedTime+t.slot.expectedTime
 		default:
@@ -183,7 +235,7 @@ func canShareBatch(first, second *model.Job) bool {
 	return first.Spec.Program == second.Spec.Program && first.Spec.Input.IsInline() && second.Spec.Input.IsInline()
 }
 
-func (e *executor) startBatch(tasks []*task) {
+func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 	b := &batch{tasks: tasks, startedAt: e.env.Now(), unfinishedCount: len(tasks)}
 	jobs := make([]*model.Job, len(tasks))
 	for index, t := range tasks {
@@ -193,10 +245,12 @@ func (e *executor) startBatch(tasks []*task) {
 	e.running = append(e.running, b)
 	e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
 		if b.unfinishedCount--; b.unfinishedCount == 0 {
+			queue.usedTime += e.env.Now() - b.startedAt + runOverhead
 			e.running = slices.DeleteFunc(e.running, func(other *batch) bool { return other == b })
 		}
 		e.freeSlot(tasks[index])
 		if err == nil {
+			e.releaseSavePermit(tasks[index])
 			e.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
 			e.recordSlowdown(time.Duration(outcome.CPUMillis)*time.Millisecond, b)
 			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size

@@ -72,7 +72,13 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 		c.needsRead = true
 		q.startRead()
 	}
-	q.env.StartTimer(&c.timer, remaining, func() { q.answer(c, model.Answer{Cause: cmp.Or(c.timeoutCause, q.getUnavailableCause())}) })
+	q.env.StartTimer(&c.timer, remaining, func() {
+		cause := cmp.Or(c.timeoutCause, q.getUnavailableCause())
+		if t := q.tasks[q.key]; cause == model.CauseTimeout && t != nil && t.isSaveDeferred {
+			cause = model.CauseOverloaded
+		}
+		q.answer(c, model.Answer{Cause: cause})
+	})
 }
 
 func (q *inquiry) answer(c *client, answer model.Answer) {

@@ -71,16 +71,9 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.addClient(key, c, wait, timeout)
 	case !s.env.Host.HasDiskSpace():
 		s.refuseClient(c, model.CauseDiskFull)
-	case len(s.tasks) >= maxTasks || !s.admission.hasCapacity():
-		s.refuseClient(c, model.CauseOverloaded)
 	default:
-		choice := s.chooseWorker(job, nil)
-		// A job that remote workers decline joins the local queue, so that queue must have room too.
-		if max(choice.wait, s.executor.estimateWait()) > maxAdmittedWait {
-			s.refuseClient(c, model.CauseOverloaded)
-			return
-		}
-		if !s.canSaveInTime(job, choice) {
+		choice, isAdmitted := s.admitJob(job)
+		if !isAdmitted {
 			s.refuseClient(c, model.CauseOverloaded)
 			return
 		}

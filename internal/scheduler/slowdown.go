@@ -13,21 +13,21 @@ const (
 
 func (e *executor) recordSlowdown(cpuTime time.Duration, b *batch) {
 	if now := e.env.Now(); b.isProgramKnown && cpuTime >= unknownRunTime {
-		e.slowdown, e.slowdownAt = (now-b.startedAt)/cpuTime, now
+		e.slowdown, e.slowdownAt = int((now-b.startedAt)/cpuTime), now
 	}
 }
 
 // estimateSlowdown returns the factor by which jobs take longer than their CPU time, because other
 // processes use the cores. Runs in progress count too: by the time that the first slow one has
 // finished, a backlog estimated in CPU time would already exceed the 60 s of P4.
-func (e *executor) estimateSlowdown() time.Duration {
-	slowdown, now := time.Duration(1), e.env.Now()
+func (e *executor) estimateSlowdown() int {
+	slowdown, now := 1, e.env.Now()
 	if now-e.slowdownAt < slowdownMemory {
 		slowdown = max(slowdown, e.slowdown)
 	}
 	if busyTime := e.getBusyTime(); busyTime >= minSlowdownTime {
 		if b := e.running[len(e.running)-1]; b.isProgramKnown {
-			slowdown = max(slowdown, busyTime/e.estimateRunTime(b.tasks[0].job))
+			slowdown = max(slowdown, int(busyTime/e.estimateRunTime(b.tasks[0].job)))
 		}
 	}
 	return min(slowdown, maxSlowdown)

@@ -40,6 +40,8 @@ type task struct {
 	excluded    []model.DeviceID
 
 	needsSave, isSaved        bool
+	hasSavePermit             bool
+	isSaveDeferred            bool // the job waits for a save permit
 	isFetching                bool
 	cancelFetch               func()
 	inputUpload, outputUpload upload
@@ -66,6 +68,7 @@ func (t *task) end() {
 		t.cancelFetch()
 	}
 	t.leaveAdmission()
+	t.executor.releaseSavePermit(t)
 	if t.isRecovery {
 		t.recoveryCount--
 	}
@@ -80,6 +83,7 @@ func (t *task) stopLocalWork() {
 	}
 	t.saveTimer.Stop()
 	t.executor.release(t)
+	t.isSaveDeferred = false
 }
 
 func (t *task) leaveAdmission() {
@@ -147,9 +151,13 @@ func (t *task) checkAssignment() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
-	if t.proposal.HoldsLease() && !t.proposal.IsWritingOutcome() && t.outcome == nil && t.slot.state != slotRunning && (t.isSaved || t.isRecovery) {
+	switch {
+	case !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() || t.outcome != nil || t.slot.state == slotRunning:
+	case t.isSaved || t.isRecovery:
 		t.excluded = nil
 		t.findSlot(true)
+	case t.isSaveDeferred:
+		t.reviewDeferredTask()
 	}
 }
 
@@ -175,7 +183,7 @@ func (t *task) OnLease(job *model.Job) {
 
 func (t *task) save() {
 	t.needsSave = true
-	if !t.isSaved && t.proposal != nil && t.acquireInputUpload(t.save) {
+	if !t.isSaved && t.proposal != nil && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}
 }
@@ -248,7 +256,7 @@ func (t *task) findSlot(mayMove bool) {
 		return
 	}
 	if mayMove && !t.hasOrigin {
-		if choice := t.chooseWorkerFor(t); choice.remote != nil {
+		if choice := t.chooseWorkerFor(t); choice.remote != nil && (!t.isSaveDeferred || t.acquireInputUpload(t.retry)) {
 			t.dispatchTo(choice)
 			return
 		}
@@ -260,6 +268,9 @@ func (t *task) findSlot(mayMove bool) {
 		return
 	}
 	t.executor.reserve(t)
+	if t.mayBeSaved() {
+		t.executor.grantSavePermit(t)
+	}
 	t.scheduleSave()
 	if missing := t.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
 		t.fetchBlobs(missing)

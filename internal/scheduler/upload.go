@@ -151,7 +151,7 @@ func (t *task) scheduleSave() {
 	switch {
 	case t.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching:
 		t.save()
-	case !t.needsSave && !t.saveTimer.IsRunning():
+	case !t.isSaved && !t.isSaveDeferred && !t.saveTimer.IsRunning():
 		t.env.StartTimer(&t.saveTimer, delay, t.save)
 	}
 }

@@ -50,7 +50,6 @@ type workerTable struct {
 // workerChoice is where a job is expected to start first.
 type workerChoice struct {
 	remote *model.Member // nil for this device
-	wait   time.Duration
 	// maxWait is the queue at the remote worker beyond which the choice was wrong.
 	maxWait time.Duration
 }
@@ -198,12 +197,10 @@ func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
 }
 
 func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, localWait, uploadWait time.Duration) workerChoice {
-	localWait += s.estimateOutputWait(job)
-	local := workerChoice{wait: localWait}
-	localCost := localWait
+	var local workerChoice
+	localCost := localWait + s.estimateOutputWait(job)
 	if !s.executor.isAccepting() || slices.Contains(excluded, s.env.Self.Device) {
-		// Without a worker of its own a device cannot see the backlog, so it counts the jobs that it holds.
-		local.wait, localCost = time.Duration(len(s.tasks))*unknownRunTime, unusableWait
+		localCost = unusableWait
 	} else if s.workers.isSlow(s.env.Self) {
 		localCost += slowWorkerPenalty
 	}
@@ -214,5 +211,5 @@ func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, lo
 	if remote == nil || localCost <= 2*remoteCost+uploadWait+minRemoteGain {
 		return local
 	}
-	return workerChoice{remote: remote, wait: remoteCost, maxWait: localCost / 2}
+	return workerChoice{remote: remote, maxWait: localCost / 2}
 }

@@ -40,6 +40,7 @@ var Scenarios = []Scenario{
 	{"discovery-storm", "half of the devices join within the duration", 1000, 30 * time.Second, 500, runDiscoveryStorm},
 	{"stalled-worker", "workers pause mid-job and wake before, during and after the takeover", 1000, time.Minute, 100, runStalledWorker},
 	{"retry-storm", "five times the capacity is offered and clients retry at once", 1000, 20 * time.Second, 2000, runRetryStorm},
+	{"burst", "a program that was quick gets ten minutes of work for all workers within the duration", 20, time.Second, 200, runBurst},
 	{"saturation", "all devices share one deep queue that carries the rate; five times as much is offered", 200, 20 * time.Second, 400, runSaturation},
 	{"churn", "field churn with only new devices", 1000, 30 * time.Minute, fieldJobRate, runChurn},
 	{"endurance", "devices are replaced as fast as repair allows; the state of those that stay must not grow", 30, time.Hour, 1, runEndurance},

@@ -1,0 +1,89 @@
+package scheduler
+
+import "slices"
+
+// savePermitsPerWorker bounds the saved jobs that run on or wait for one worker. A saved job must
+// commit within 60 s (P4), and any job may take model.MaxCPUTime whatever its program took before,
+// so no estimate can keep that promise. Further jobs wait unsaved, and only while a client waits too.
+const savePermitsPerWorker = 4
+
+// savePermits counts the tasks whose jobs may be saved and have not run. A task that moves keeps
+// its permit until another worker has given it one, so that moving jobs makes no room for more.
+type savePermits struct {
+	count int
+	// deferred holds the tasks that wait for a permit, oldest first. Outdated entries are skipped.
+	deferred []*task
+}
+
+func (e *executor) hasFreeSavePermit() bool {
+	return e.permits.count < savePermitsPerWorker*int(e.env.Self.Workers)
+}
+
+// grantSavePermit counts t whatever the limit.
+func (e *executor) grantSavePermit(t *task) {
+	t.isSaveDeferred = false
+	if !t.hasSavePermit {
+		t.hasSavePermit = true
+		e.permits.count++
+	}
+}
+
+func (e *executor) releaseSavePermit(t *task) {
+	if !t.hasSavePermit {
+		return
+	}
+	t.hasSavePermit = false
+	e.permits.count--
+	for len(e.permits.deferred) > 0 && e.hasFreeSavePermit() {
+		next := e.permits.deferred[0]
+		e.permits.deferred[0], e.permits.deferred = nil, e.permits.deferred[1:]
+		if next.isSaveDeferred && next.slot.state != slotNone {
+			e.grantSavePermit(next)
+			e.env.StartTimer(&next.saveTimer, 0, next.save)
+		}
+	}
+}
+
+// mayBeSaved reports whether some device may have reported the job as saved.
+func (t *task) mayBeSaved() bool { return t.isSaved || t.isRecovery || t.proposal.HasRecord() }
+
+// acquireSavePermit reports whether the job may be saved now. Otherwise the task saves it
+// when a permit is free or, without a slot, when it next looks for a worker.
+func (t *task) acquireSavePermit() bool {
+	hasSlot := t.slot.state != slotNone
+	switch {
+	case t.outcome != nil:
+		return true
+	case t.hasSavePermit, t.mayBeSaved(), hasSlot && t.executor.hasFreeSavePermit():
+	case !hasSlot && !t.workers.hasBusyWorker():
+		// No device runs jobs at all. The job is kept until one does.
+	default:
+		if hasSlot && !t.isSaveDeferred {
+			t.executor.permits.deferred = append(t.executor.permits.deferred, t)
+		}
+		t.isSaveDeferred = true
+		return false
+	}
+	t.executor.grantSavePermit(t)
+	return true
+}
+
+// reviewDeferredTask ends a job that nobody waits for any more, and moves one that would wait too long.
+func (t *task) reviewDeferredTask() {
+	switch {
+	case !t.isAwaited():
+		t.proposal.Release()
+		t.end()
+	case t.hasOrigin && t.executor.estimateWaitOf(t) > maxRemoteWait:
+		t.declineOrigin()
+	case t.slot.state == slotNone || t.env.Now() >= t.admission.workersBusyUntil:
+		t.excluded = nil
+		t.findSlot(true)
+	}
+}
+
+// hasBusyWorker reports whether a known worker accepts jobs but has no free slot.
+func (w *workerTable) hasBusyWorker() bool {
+	now := w.env.Now()
+	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return now >= c.skippedUntil && now < c.freeAt })
+}
