@@ -149,8 +149,32 @@ func (w *write) checkProgress() {
 	})
 }
 
-// awaitsStragglers makes every write wait for its whole group, or for the view that replaces the missing members.
-func (w *write) awaitsStragglers(missing model.GroupMask) bool { return missing&^w.refused != 0 }
+// awaitsStragglers reports whether a member that has not accepted is worth waiting for. Each mark
+// forces its member to catch up and leaves one fewer that can restore the shard alone.
+func (w *write) awaitsStragglers(missing model.GroupMask) bool {
+	awaited := missing &^ w.refused
+	elapsed, timeoutCount := w.env.Now()-w.startedAt, w.env.Tuning.StragglerTimeouts
+	if w.sendCount > 1 && float64(elapsed) >= timeoutCount*float64(minStragglerTimeout) {
+		// A member that has ignored both the Prepare and the Accept is more likely dead than unlucky.
+		awaited &= w.responded
+	}
+	for position, member := range w.group.Members {
+		if _, isSuspected := w.register.suspects[member.Device]; isSuspected {
+			awaited &^= 1 << position
+		}
+	}
+	if awaited == 0 || w.isStragglerWaitOver {
+		return false
+	}
+	if !w.stragglerTimer.IsRunning() {
+		wait := time.Duration(timeoutCount*float64(max(minStragglerTimeout, w.getLatency().GetTimeout()))) - elapsed
+		w.env.StartTimer(&w.stragglerTimer, max(wait, time.Duration(timeoutCount*float64(elapsed)/8)), func() {
+			w.isStragglerWaitOver = true
+			w.checkProgress()
+		})
+	}
+	return true
+}
 
 // confirm implements J5.
 func (w *write) confirm() {
