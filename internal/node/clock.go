@@ -16,14 +16,17 @@ const (
 // suspendClock measures the time for which the machine was suspended. Go's monotonic clock stops
 // meanwhile on Linux and macOS, so a barrier from before a partition would look fresh after waking.
 type suspendClock struct {
-	wallLead time.Duration // of the wall clock over the monotonic one, at the last update
-	total    atomic.Int64
+	// wallLeads are those of the wall clock over the monotonic one at the last two updates. time.Now
+	// reads the wall clock first, so one of them is too low if the thread was preempted in between.
+	wallLeads [2]time.Duration
+	total     atomic.Int64
 }
 
 // update takes the time since the start on both clocks, and reports whether the total has grown.
 func (c *suspendClock) update(wallTime, monotonicTime time.Duration) bool {
-	gap := wallTime - monotonicTime - c.wallLead
-	if c.wallLead += gap; gap < minSuspendTime {
+	lead := wallTime - monotonicTime
+	gap := lead - max(c.wallLeads[0], c.wallLeads[1])
+	if c.wallLeads = [2]time.Duration{c.wallLeads[1], lead}; gap < minSuspendTime {
 		return false
 	}
 	c.total.Add(int64(min(gap, maxSuspendTime)))

@@ -14,9 +14,12 @@ func TestSuspendClock(t *testing.T) {
 	}{
 		{"drift", time.Millisecond, 0},
 		{"short suspend", 300 * time.Millisecond, 300 * time.Millisecond},
+		{"preempted between the two readings", -time.Second, 0},
+		{"after the preemption", time.Second, 0},
 		{"wall clock set back", -time.Hour, 0},
-		{"long suspend", 10 * time.Minute, maxSuspendTime},
 		{"running", 0, 0},
+		{"long suspend", 10 * time.Minute, maxSuspendTime},
+		{"awake", 0, 0},
 	} {
 		wallTime, monotonicTime = wallTime+time.Second+step.wallStep, monotonicTime+time.Second
 		before := clock.total.Load()
