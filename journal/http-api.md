@@ -34,4 +34,13 @@ The outbox keeps a file per job and its own copy of each program, because the bl
 
 A QR code with the node's own token would give a phone permanent and full control. A table of sessions would need storage and a bound. A guest token is instead an expiry time with an HMAC under the node's token: stateless, limited in scope, and revoked with the token file. It travels in the URL fragment and then in a header, so there is no cookie and no cross-site request to defend against.
 
-The page uses plain HTTP because a phone without internet access cannot validate a certificate for a local address.
+The page first used plain HTTP, because a phone without internet access cannot validate a certificate for a local address. On open Wi-Fi that showed the token and every job to anyone in range.
+
+| Option | Drawback |
+| --- | --- |
+| TLS on every `--api` address but loopback | It breaks each script that calls a remote node. |
+| Both protocols on one port, told apart by the first byte | The plain one stays exposed, and the node's own token with it. |
+| Encryption in the page's JavaScript | The script itself arrives unprotected, and browsers offer `crypto.subtle` only to HTTPS pages. |
+| A second listener, `--web`, with a self-signed certificate | One browser warning per phone. |
+
+The last was chosen. It defeats a listener outright, and an active outsider if the user compares the fingerprint.

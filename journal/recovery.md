@@ -30,6 +30,8 @@ The first survey was an ordinary round. With most devices dead, most relays are 
 
 The last was chosen: it needs no state. The first half of the ID, which placement uses, is unchanged.
 
-## Left as it is
+## Abandoned devices that return
 
-A rejection is not authenticated, so abandoned devices that form a majority among themselves report an error but do not stop. Stopping would let an outsider on the path halt any node.
+At first they only reported an error, and a majority of them could go on as a second mesh that accepted jobs and drained their outboxes. Stopping on a plain rejection would let an outsider on the path halt any node. The refusing member knows the sender's key, so this one rejection now carries a handshake's proof.
+
+The receiver records it on disk and stops sending. Exiting was rejected: the device could no longer show its outcomes and its outbox, and a service would restart it in a loop. The price is that a mistaken severe step silences each member that later contacts the device that took it.
