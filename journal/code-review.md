@@ -35,7 +35,7 @@ The `saturation` scenario had moved its read-back to an unlimited network. That 
 All of these were found by reading, and none was reproduced.
 
 - **A job that fails on a slow device waits while every faster worker is paused,** if those are the majority.
-- **A job that has moved once keeps its lease on a starved device.**
+- **A job that has moved once keeps its lease on a starved device.** If both devices are starved, the move also costs it 25 s.
 - **An executor can read the node's files** if a guest exploits a bug in wazero. Landlock could confine it on Linux, but binds to directory inodes, and the compilation cache may be deleted at any time.
 - **The outbox is outside `--disk-budget`.** Counting it would let a full outbox refuse its own submissions.
 - **A committed output that is lost on every holder blocks the catch-up of its whole shard,** because a page merges only with its blobs. In a mesh of one, a single damaged file does that. Skipping the record would claim coverage without the bytes.
@@ -56,4 +56,4 @@ All of these were found by reading, and none was reproduced.
 - *The reused iterator hides a commit, or `SeekPrefixGE` finds a longer key.* Each commit closes it, and the default comparer's prefix is the whole key.
 - *A read sees a batch that pebble has published but not synced.* The store's own buffer shows the same writes, and every acknowledgement waits for the sync.
 - *A listing skips or repeats a job at a page boundary.* A page ends at the lowest key that a majority has covered, and the next starts there.
-- *A spreadsheet's or editor's spelling of a file changes a result.* Of 125 generated variants of the `tally` and `route` samples, 87 gave the same result, 6 were refused with the row or byte named, and the other 32 changed a value on purpose.
+- *A spreadsheet's or editor's spelling of a file changes a result.* Of 125 generated variants of the `tally` and `route` samples, 90 gave the same result, 6 were refused with the row or byte named, and the other 29 changed a value on purpose.
