@@ -75,6 +75,11 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		// The proposer has the blobs if a client has submitted the job again.
 		e.addFetch(r.env.Host.FetchBlobs(r.ListMissingBlobs(e.record.ListBlobs()), []model.Peer{*from}, func(error) {}))
 	}
+	if e.record.IsDone() && r.isPayloadLost(e) {
+		// J2 would repeat an outcome that nobody may be able to store. If it is confirmed, every other majority returns it too.
+		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedOutputLost})
+		return
+	}
 	remaining := e.leaseUntil - r.env.Now()
 	switch {
 	case remaining > 0 && !e.promised.HasSameProposer(ballot) && !e.promised.HasSameProposer(prepare.Predecessor):

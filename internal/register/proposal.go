@@ -56,6 +56,7 @@ type attempt struct {
 	holderTag         uint64
 	hasSeveralHolders bool
 	highest           *model.Record
+	highestSource     model.GroupMask
 	nextSequence      uint64
 
 	job        *model.Job // the value by J2; nil until the lease is held
@@ -199,7 +200,7 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	if p.job == nil {
 		p.nextSequence = max(p.nextSequence, promise.NextSequence)
 		if promise.Record.Supersedes(p.highest) {
-			p.highest = promise.Record
+			p.highest, p.highestSource = promise.Record, 1<<position
 		}
 	}
 	if !p.group.IsMajority(p.promised) {
@@ -259,6 +260,11 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 		fallthrough
 	case wire.RefusedTableFull:
 		p.register.suspects[p.group.Members[position].Device] = struct{}{}
+	case wire.RefusedOutputLost:
+		if bit == p.highestSource {
+			p.Restart()
+		}
+		return
 	case wire.RefusedInterval, wire.RefusedFetching:
 		// The envelope of the first brings the new view; the second only shows that the member is alive.
 		return

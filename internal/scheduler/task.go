@@ -147,7 +147,7 @@ func (t *task) checkAssignment() {
 		t.end()
 		return
 	}
-	if t.handOffStarvedRun() {
+	if t.discardLostOutcome() || t.handOffStarvedRun() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
@@ -161,8 +161,26 @@ func (t *task) checkAssignment() {
 	}
 }
 
+// discardLostOutcome releases the lease if the output file of the task's outcome has turned
+// out to be damaged, so that the job can run again. It reports whether it did.
+func (t *task) discardLostOutcome() bool {
+	if t.outcome == nil || t.outcome.OutputRef.IsInline() || t.env.Host.HasBlobFile(t.outcome.OutputRef) {
+		return false
+	}
+	t.proposal.Release()
+	if t.outcome = nil; t.isRecovery {
+		t.end() // A task that started from a Done record has no input.
+	} else {
+		t.OnRefused(reassignmentInterval, nil)
+	}
+	return true
+}
+
 // OnLease implements register.Driver.
 func (t *task) OnLease(job *model.Job) {
+	if t.discardLostOutcome() {
+		return
+	}
 	t.leaseSeenAt = t.env.Now()
 	if job.Spec != t.job.Spec {
 		// The submitter may hear of the mismatch only once the other spec is confirmed.

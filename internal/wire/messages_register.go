@@ -75,6 +75,7 @@ const (
 	RefusedTableFull                       // the member's job table is full
 	RefusedFetching                        // the member is still fetching the record's blobs
 	RefusedDiskFull                        // the member has no disk space for a new job
+	RefusedOutputLost                      // the member's uncommitted Done lacks its output
 )
 
 // Refusal answers the Prepare or Accept whose ballot has this Tag.
