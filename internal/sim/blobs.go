@@ -19,9 +19,12 @@ func (d *device) hasBlob(ref model.BlobRef) bool {
 	return isPresent
 }
 
-func (p *process) HasBlob(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
+func (p *process) HasBlob(ref model.BlobRef) bool {
+	_, isUnverified := p.unverifiedBlobs[ref.Digest]
+	return p.HasBlobFile(ref) && !isUnverified
+}
 
-func (p *process) HasBlobFile(ref model.BlobRef) bool { return p.HasBlob(ref) }
+func (p *process) HasBlobFile(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
 
 func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
 
@@ -29,6 +32,8 @@ func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
 func (p *process) storeBlob(ref model.BlobRef) {
 	s := p.simulation
 	p.device.blobs[ref.Digest] = p.now
+	delete(p.device.damagedBlobs, ref.Digest)
+	delete(p.unverifiedBlobs, ref.Digest)
 	if s.blobGracePeriod > 0 && !p.isCollectorScheduled {
 		p.isCollectorScheduled = true
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
@@ -81,7 +86,7 @@ func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done fu
 // continueFetch transfers one missing blob at a time. Like the functions below, it must be called exclusively.
 func (p *process) continueFetch(fetch *blobFetch) {
 	s := p.simulation
-	missingIndex := slices.IndexFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) })
+	missingIndex := slices.IndexFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) && !p.openBlob(ref) })
 	if missingIndex < 0 {
 		p.scheduleExclusiveCallback(0, func() { fetch.done(nil) })
 		return
@@ -118,7 +123,7 @@ func (s *simulation) sendNextBlob(sender *slot) {
 		if t.receiver.device.process != t.receiver {
 			continue
 		}
-		if !t.isViable() {
+		if !t.isViable() || !t.source.process.openBlob(t.ref) {
 			t.receiver.scheduleExclusiveCallback(0, func() { t.finish(false) })
 			continue
 		}

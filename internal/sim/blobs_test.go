@@ -30,7 +30,7 @@ func (s *simulation) commitNewJob(wait time.Duration) (*trackedJob, *model.Outco
 }
 
 func (s *simulation) destroyBlob(ref model.BlobRef) {
-	s.isBlobDestroyed = map[model.BlobRef]bool{ref: true}
+	s.damageCounts[ref.Digest]++
 	for _, d := range s.listDevices() {
 		delete(d.blobs, ref.Digest)
 		if p := d.process; p != nil {

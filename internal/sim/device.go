@@ -45,12 +45,17 @@ type device struct {
 type image struct {
 	disk *disk
 	// blobs holds the time of each blob's last use.
-	blobs map[model.Digest]time.Duration
+	blobs        map[model.Digest]time.Duration
+	damagedBlobs map[model.Digest]bool
 }
 
-func newImage() image { return image{newDisk(), map[model.Digest]time.Duration{}} }
+func newImage() image {
+	return image{newDisk(), map[model.Digest]time.Duration{}, map[model.Digest]bool{}}
+}
 
-func (i image) clone() image { return image{i.disk.clone(), maps.Clone(i.blobs)} }
+func (i image) clone() image {
+	return image{i.disk.clone(), maps.Clone(i.blobs), maps.Clone(i.damagedBlobs)}
+}
 
 func (s *simulation) addSlot() *slot {
 	added := &slot{lane: s.lane, index: len(s.slots), site: len(s.slots) % max(1, s.link.siteCount)}
@@ -147,6 +152,7 @@ func (s *simulation) cloneDevice(original *device, isDetected bool) {
 func (s *simulation) renewIdentity(d *device) {
 	s.crashDevice(d)
 	renewed := s.createDevice(d.slot, d.image)
+	renewed.key = d.key
 	s.tracef("%s takes over the disk of %s", renewed.name, d.name)
 	s.startDevice(renewed)
 }

@@ -75,8 +75,13 @@ const maxBatchedRunMillis = 20
 func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) {
 	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
-	if isInputMissing || slices.ContainsFunc(job.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
+	missing := slices.DeleteFunc(job.ListBlobs(), p.openBlob)
+	if isInputMissing || slices.ContainsFunc(missing, func(ref model.BlobRef) bool { return s.damageCounts[ref.Digest] == 0 }) {
 		p.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
+	}
+	if len(missing) > 0 {
+		p.scheduleCallback(0, func() { done(nil, errBlobDamaged) })
+		return
 	}
 	p.runExclusively(func() { s.history.ExecutionCount++ })
 	runTime := p.random.drawDuration(s.executor.minRunTime, s.executor.maxRunTime)

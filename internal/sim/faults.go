@@ -24,6 +24,7 @@ var faultKinds = []func(*swarm){
 	func(w *swarm) { w.rollBack(w.drawDevice()) },
 	(*swarm).cloneRandomDevice,
 	func(w *swarm) { w.replaceDevice(w.drawDevice()) },
+	func(w *swarm) { w.damageRandomBlob(w.drawDevice()) },
 	(*swarm).addDevices,
 	func(w *swarm) { w.leaveBriefly(w.drawDevice()) },
 }
@@ -199,7 +200,7 @@ func (w *swarm) mayRollBack(d *device) bool {
 func (w *swarm) rollBack(d *device) {
 	if d.backup != nil && w.mayRollBack(d) {
 		w.rolledBackID = d.id
-		w.rollBackDevice(d)
+		drawChoice(w.random, w.rollBackDevice, w.rollBackDevice, w.damageLogTail)(d)
 	}
 }
 
@@ -225,7 +226,11 @@ func (w *swarm) replaceDevice(d *device) {
 		}
 	}
 	if !d.isDestroyed && (survivorCount >= getRestartedQuorumSize(w.latestView) || w.random.drawChance(0.02)) {
-		w.startNewDevice(d.slot)
+		if w.random.drawChance(0.5) {
+			w.damageStore(d)
+		} else {
+			w.startNewDevice(d.slot)
+		}
 	}
 }
 

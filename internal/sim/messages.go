@@ -123,7 +123,8 @@ type sentMessage struct {
 	sender   *device
 	receiver *device // nil if no device has the address
 	class    messageClass
-	job      *trackedJob // nil if the message is about no job
+	job      *trackedJob   // nil if the message is about no job
+	record   *model.Record // of an Accept
 	// isFirstConfirmation marks the message that first shows a write as confirmed.
 	isFirstConfirmation bool
 	// isRelayed marks a round's message from a member other than the round's origin.
@@ -136,6 +137,9 @@ func (s *simulation) observeMessage(sender *process, receiver *device, message w
 	sent := sentMessage{sender: sender.device, receiver: receiver, class: class}
 	if class&(classAccept|classConfirm) != 0 || s.onSend != nil {
 		sent.job = s.jobsByKey[key]
+	}
+	if accept, isAccept := message.(*wire.Accept); isAccept {
+		sent.record = accept.Record
 	}
 	switch typed := message.(type) {
 	case *wire.RoundRequest:

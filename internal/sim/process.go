@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/core"
@@ -28,7 +30,8 @@ type process struct {
 	core         *core.Core
 	peer         *model.Peer // the sender of its messages
 	learnedPeers map[model.DeviceID]*model.Peer
-	contacts     []*device // given to the core by its operator
+	contacts     []model.Peer // given to the core by its operator
+	lastSender   *model.Peer  // of a message from a later view, after the faults have stopped
 	isLeaving    bool
 	isStopped    bool
 	firstEpoch   model.Epoch // of the first view that lists this process, or 0
@@ -49,7 +52,8 @@ type process struct {
 	executorPausedUntil  time.Duration
 	isCollectorScheduled bool
 	blobTransfers        map[model.Digest]*blobTransfer
-	requests             []*request // unanswered
+	unverifiedBlobs      map[model.Digest]time.Duration // the files of earlier processes that are not opened yet
+	requests             []*request                     // unanswered
 }
 
 // startDevice starts a process on d unless one is running.
@@ -59,7 +63,7 @@ func (s *simulation) startDevice(d *device) {
 	}
 	s.assignAddress(d)
 	p := &process{
-		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobTransfers: map[model.Digest]*blobTransfer{},
+		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobTransfers: map[model.Digest]*blobTransfer{}, unverifiedBlobs: maps.Clone(d.blobs),
 		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
 		clockStart: d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
@@ -81,16 +85,18 @@ func (s *simulation) startDevice(d *device) {
 	for range contactCount {
 		if contact := s.drawProcess(isJoined); contact != nil {
 			config.Contacts = append(config.Contacts, model.Peer{Address: contact.peer.Address})
-			p.contacts = append(p.contacts, contact.device)
 		}
 	}
-	d.process = p
+	d.process, p.contacts = p, slices.Clone(config.Contacts)
 	var err error
 	if p.core, err = core.New(config, p, p); err != nil {
 		panic(err)
 	}
 	p.endStep()
 	p.scheduleCallback(s.random.drawDuration(discoveryInterval/2, discoveryInterval), p.discoverPeer)
+	if len(d.blobs) > 0 {
+		p.scheduleCallback(blobVerificationDelay, p.core.RestoreBlobs)
+	}
 }
 
 func isJoined(p *process) bool { return p.core.GetView() != nil }
@@ -112,7 +118,7 @@ func (p *process) discoverPeer() {
 		if other := p.drawProcess(isAudible); other != nil {
 			p.core.AddContact(model.Peer{Device: other.device.id, Key: other.device.key, Address: other.device.address})
 			if !s.hasDiscovery {
-				p.contacts = append(p.contacts, other.device)
+				p.contacts = append(p.contacts, *other.peer)
 			}
 		}
 	}

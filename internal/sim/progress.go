@@ -45,7 +45,7 @@ func (s *simulation) watchDeadline(job *trackedJob) {
 	s.schedule(history.CommitTimeout, func() {
 		switch {
 		case job.isCommitted || s.hasCommittedCopy(job):
-		case s.now-s.stableTime < history.CommitTimeout || s.isMajorityLost() || s.isShardLost(job.key.GetShard()):
+		case s.now-s.stableTime < history.CommitTimeout || s.isMajorityLost() || s.isShardLost(job.key.GetShard()) || s.isPayloadLost(job):
 			s.watchDeadline(job)
 		default:
 			s.fail("no-progress", "saved job %s of shard %d has not committed in %v", job.id, job.key.GetShard(), history.CommitTimeout)
@@ -73,7 +73,7 @@ func (s *simulation) stopFaults() {
 // verifyProgress demands, from now on and among the reachable devices, that
 // every saved job commits within 60 s although nobody asks for it; and then that
 // reads resolve, new jobs commit, every device is ready and every committed job
-// is on its whole group. Only a lost majority or a lost shard excuses a stall.
+// is on its whole group. Only a lost majority, shard or payload excuses a stall.
 func (s *simulation) verifyProgress() {
 	s.tracef("VERIFYING PROGRESS")
 	var pending []*trackedJob
@@ -87,7 +87,7 @@ func (s *simulation) verifyProgress() {
 		pending = slices.DeleteFunc(append(pending[:0], s.jobs...), func(job *trackedJob) bool {
 			return !job.isSaved || job.isCommitted || s.hasCommittedCopy(job)
 		})
-		stall = findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
+		stall = s.findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
 		return stall == "" && answeredCount == requestCount
 	})
 	if answeredCount < requestCount {
@@ -127,10 +127,10 @@ func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 	}
 }
 
-// findStalledJob describes the first of jobs whose shard is not excused, or returns "".
-func findStalledJob(jobs []*trackedJob, isExcused func(model.Shard) bool, format string) string {
+// findStalledJob describes the first of jobs whose shard is not excused and whose payload is not lost, or returns "".
+func (s *simulation) findStalledJob(jobs []*trackedJob, isExcused func(model.Shard) bool, format string) string {
 	for _, job := range jobs {
-		if shard := job.key.GetShard(); !isExcused(shard) {
+		if shard := job.key.GetShard(); !isExcused(shard) && !s.isPayloadLost(job) {
 			return fmt.Sprintf(format, job.id, shard)
 		}
 	}
@@ -170,14 +170,14 @@ func (s *simulation) verifyService() string {
 				unresolved = append(unresolved, job)
 			}
 		}
-		if stall := findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
+		if stall := s.findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
 			return stall
 		}
 		if stall := s.findUnreadyDevice(isExcused); stall != "" {
 			return stall
 		}
 		unreplicated = slices.DeleteFunc(unreplicated, func(job *trackedJob) bool { return isResolved[job] && (!job.isCommitted || s.isReplicated(job)) })
-		return findStalledJob(unreplicated, isExcused, "committed job %s of shard %d is missing on a member of its group")
+		return s.findStalledJob(unreplicated, isExcused, "committed job %s of shard %d is missing on a member of its group")
 	}
 	s.runUntil(endTime-s.now, func() bool { return findStall() == "" })
 	endTime = s.now
@@ -228,7 +228,11 @@ func (s *simulation) resolveJob(job *trackedJob, payload *model.Job, endTime *ti
 // isOutputAvailable reports whether reader can obtain the output of a committed answer.
 func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool {
 	ref := answer.Outcome.OutputRef
-	return ref.IsInline() || reader.hasBlob(ref) || reader.process != nil && reader.process.findBlobSource(ref, answer.Holders) != nil
+	if ref.IsInline() || reader.process == nil || reader.process.openBlob(ref) {
+		return ref.IsInline() || reader.hasIntactBlob(ref)
+	}
+	source := reader.process.findBlobSource(ref, answer.Holders)
+	return source != nil && source.process.openBlob(ref)
 }
 
 // isOutputLost reports whether no reachable device holds job with its blob output ref.
@@ -259,15 +263,20 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 	return ""
 }
 
-// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone,
-// and can reach neither the founder nor any contact. It then has no address to join through.
+// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone, and
+// knows no address at which any device is reachable. It then has no way to join.
 func (s *simulation) knowsNoReachablePeer(p *process) bool {
-	if s.hasDiscovery || !isJoined(p) {
+	if s.hasDiscovery || !isJoined(p) || len(p.core.GetView().Members) > 1 {
 		return false
 	}
-	members := p.core.GetView().Members
-	return len(members) == 1 && s.findReachableProcess(members[0].Device) == nil &&
-		!slices.ContainsFunc(p.contacts, func(d *device) bool { return isReachable(d.process) })
+	if p.lastSender != nil && isReachable(s.findProcess(p.lastSender)) {
+		return false
+	}
+	founder := p.core.GetView().Members[0]
+	return s.findReachableProcess(founder.Device) == nil && !slices.ContainsFunc(append(slices.Clone(p.contacts), founder.Peer), func(known model.Peer) bool {
+		other := s.findDestination(&model.Peer{Address: known.Address})
+		return other != nil && other != p.device && isReachable(other.process)
+	})
 }
 
 func (s *simulation) isVoter(p *process, shard model.Shard) bool {
@@ -283,7 +292,7 @@ func (s *simulation) isReplicated(job *trackedJob) bool {
 			if !record.IsDone() {
 				return false
 			}
-			if ref := record.Outcome.OutputRef; !ref.IsInline() && !p.HasBlob(ref) && !s.isOutputLost(job, ref) {
+			if ref := record.Outcome.OutputRef; !ref.IsInline() && !p.HasBlobFile(ref) && !s.isOutputLost(job, ref) {
 				return false
 			}
 		}
@@ -300,7 +309,7 @@ func (s *simulation) checkHistory() *history.Report {
 	}
 	report := history.Check(&s.history, history.Options{MaxGroupSize: s.groupSize, AllowsBlockedJobs: s.statistics.StalledShardCount > 0})
 	for _, violation := range report.ListViolations() {
-		if violation.Rule != history.RuleNeverCommitted || !s.statistics.IsMajorityLost {
+		if violation.Rule != history.RuleNeverCommitted || !s.statistics.IsMajorityLost && !s.isPayloadLost(s.jobsByKey[model.HashJobID(violation.JobID)]) {
 			s.fail(string(violation.Rule), "job %s: %s", violation.JobID, violation.Message)
 		}
 	}

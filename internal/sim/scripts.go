@@ -27,6 +27,7 @@ var scripts = []script{
 	{configureLongRuns, (*swarm).rebindSpecDuringRun},
 	{configureSmallPages, (*swarm).rollBackTransferSource},
 	{configureFastLinks, (*swarm).delayAcceptsPastInterval},
+	{configureBlobOutputs, (*swarm).damageNewOutput},
 }
 
 // longScripts cost about ten ordinary runs each, so few seeds select them.
@@ -244,6 +245,17 @@ func (w *swarm) returnAfterDrop() {
 func (w *swarm) rollBackTransferSource() {
 	w.startJoinStorm(2, 0)
 	w.awaitMessage(classSyncReply, func(cause sentMessage) { w.scheduleFault(0, func() { w.rollBack(cause.sender) }) })
+}
+
+// damageNewOutput corrupts a worker's output, which may be the only copy, as it is first offered to the group.
+func (w *swarm) damageNewOutput() {
+	w.submitNewJob(w.drawDevice())
+	w.awaitMessage(classAcceptDone, func(cause sentMessage) {
+		if output := cause.record.Outcome.OutputRef; cause.sender.hasBlob(output) {
+			w.damageBlob(cause.sender, output.Digest)
+		}
+		w.scheduleFault(4*w.tick, w.damageNewOutput)
+	})
 }
 
 // shrinkFleet stops a share of the running devices in every few ticks.

@@ -190,3 +190,39 @@ func TestRunRejectsInvalidOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinerIsExcusedOnlyWithoutAnyReachableAddress(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare   func(s *simulation, joiner *process, founder, other *device)
+		isExcused bool
+	}{
+		"no address": {func(*simulation, *process, *device, *device) {}, true},
+		"another device at the founder's address": {func(s *simulation, _ *process, founder, _ *device) { s.startNewDevice(founder.slot) }, false},
+		"another device at a contact's address": {func(s *simulation, joiner *process, _, other *device) {
+			joiner.contacts = append(joiner.contacts, model.Peer{Address: other.address})
+			s.startNewDevice(other.slot)
+		}, false},
+		"a message from a later view": {func(s *simulation, joiner *process, _, other *device) {
+			s.hasFaultsStopped = true
+			joiner.deliverMessage(&event{sender: other.process.peer, receiver: joiner.device, envelope: wire.Envelope{Epoch: 2, Message: &wire.ViewHint{}}})
+		}, false},
+	} {
+		scenario := Scenario{run: func(s *simulation) {
+			s.tuning.ShardCount, s.hasDiscovery = 1, false
+			s.createMesh(1, 0)
+			founder := s.slots[0].device
+			s.addLinkFault(&linkFault{senders: allSlots, receivers: allSlots, classes: classRound | classJoin, endTime: time.Hour})
+			joiner := s.startNewDevice(s.addSlot()).process
+			joiner.Send(founder.process.peer, wire.Envelope{Message: &wire.ViewRequest{}})
+			s.runFor(time.Second)
+			s.crashDevice(founder)
+			test.prepare(s, joiner, founder, s.startNewDevice(s.addSlot()))
+			if isExcused := s.knowsNoReachablePeer(joiner); isExcused != test.isExcused {
+				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
+			}
+		}}
+		if failure := scenario.simulate(Options{}).Failure; failure != nil {
+			t.Errorf("%s: %v", name, failure)
+		}
+	}
+}

@@ -81,9 +81,9 @@ type simulation struct {
 	executor                 executorProfile
 	syncTime                 time.Duration // mean
 	maxClockSkew             float64
-	blobOutageUntil          time.Duration          // until then no input or output is transferred
-	isBlobDestroyed          map[model.BlobRef]bool // on all disks at once
-	blobGracePeriod          time.Duration          // 0 disables collection
+	blobOutageUntil          time.Duration        // until then no input or output is transferred
+	damageCounts             map[model.Digest]int // of the copies of each blob that faults have damaged
+	blobGracePeriod          time.Duration        // 0 disables collection
 	hasDiscovery             bool
 	addressChangeProbability float64 // at each process start
 
@@ -128,7 +128,7 @@ func (scenario *Scenario) simulate(options Options) *Result {
 	s := &simulation{
 		options: scenario.applyDefaults(options), viewCache: placement.NewCache(),
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
-		jobsByKey: map[model.JobKey]*trackedJob{},
+		jobsByKey: map[model.JobKey]*trackedJob{}, damageCounts: map[model.Digest]int{},
 	}
 	s.lane = s.newLane(options.Seed)
 	s.useFieldEnvironment()

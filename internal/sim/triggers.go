@@ -30,6 +30,12 @@ var reactions = []reaction{
 	func(w *swarm, cause sentMessage) { w.react(func() { w.rollBack(cause.sender) }) },
 	func(w *swarm, cause sentMessage) { w.react(func() { w.restartDevice(cause.receiver) }) },
 	func(w *swarm, cause sentMessage) { w.react(func() { w.rollBack(cause.receiver) }) },
+	func(w *swarm, cause sentMessage) {
+		// The receiver forgets just the steps that this message causes.
+		w.scheduleFault(0, func() { w.backUpDevice(cause.receiver) })
+		w.scheduleFault(w.link.roundTripTime+w.link.jitter+2*w.syncTime, func() { w.rollBack(cause.receiver) })
+	},
+	func(w *swarm, cause sentMessage) { w.react(func() { w.damageRandomBlob(cause.sender) }) },
 	func(w *swarm, cause sentMessage) { w.slowDownDisk(cause.receiver) },
 	func(w *swarm, cause sentMessage) { w.react(func() { w.restartTogether(w.drawAffected(cause)) }) },
 	func(w *swarm, _ sentMessage) { w.react(w.cutPower) },
