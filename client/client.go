@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	fastjson "github.com/segmentio/encoding/json"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -42,6 +43,7 @@ type Client struct {
 	baseURL       string
 	authorization string
 	httpClient    *http.Client
+	pool          *connectionPool // nil if httpClient sends all requests
 	uploads       singleflight.Group
 }
 
@@ -50,9 +52,11 @@ func New(address, token string) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
+	baseURL, authorization := strings.TrimRight(address, "/"), "Bearer "+token
 	return &Client{
-		baseURL:       strings.TrimRight(address, "/"),
-		authorization: "Bearer " + token,
+		baseURL:       baseURL,
+		authorization: authorization,
+		pool:          newConnectionPool(baseURL, authorization),
 		httpClient: &http.Client{Transport: &http.Transport{
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     idleConnectionTimeout,
@@ -88,32 +92,59 @@ func ReadToken(dataDirectory string) (string, error) {
 func (c *Client) GetBaseURL() string { return c.baseURL }
 
 // Close closes the idle connections. The client remains usable.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+	if c.pool != nil {
+		c.pool.closeIdleConnections(0)
+	}
+}
 
 // sendRequest returns the status code and body of a 2xx response, or an error.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (int, []byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	send := c.sendThroughTransport
+	if c.pool != nil && (method == http.MethodGet || method == http.MethodPut) && len(body) <= maxPooledBodySize {
+		send = c.pool.sendRequest
+	}
+	response, content, err := send(ctx, method, path, body) //nolint:bodyclose // send has consumed the body.
 	if err != nil {
 		return 0, nil, err
+	}
+	if response.StatusCode < http.StatusOK || response.StatusCode >= http.StatusMultipleChoices {
+		return 0, nil, decodeError(c.baseURL, response, content)
+	}
+	return response.StatusCode, content, nil
+}
+
+func (c *Client) sendThroughTransport(ctx context.Context, method, path string, body []byte) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
 	}
 	request.Header["Authorization"] = []string{c.authorization}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return 0, nil, &ConnectionError{Err: err}
+		return nil, nil, &ConnectionError{Err: err}
 	}
 	defer response.Body.Close()
-	var content bytes.Buffer
-	content.Grow(int(min(max(response.ContentLength, 0), maxResponseSize)) + bytes.MinRead)
-	if _, err := content.ReadFrom(io.LimitReader(response.Body, maxResponseSize+1)); err != nil {
-		return 0, nil, &ConnectionError{Err: err}
+	content, err := readBody(response)
+	return response, content, err
+}
+
+// readBody reads the body of response to its end, or fails.
+func readBody(response *http.Response) (content []byte, err error) {
+	if size := response.ContentLength; size >= 0 && size <= maxResponseSize {
+		content = make([]byte, size)
+		_, err = io.ReadFull(response.Body, content)
+	} else {
+		content, err = io.ReadAll(io.LimitReader(response.Body, maxResponseSize+1))
 	}
-	if content.Len() > maxResponseSize {
-		return 0, nil, fmt.Errorf("response to %s %s exceeds %d bytes", method, path, maxResponseSize)
+	if err != nil {
+		return nil, &ConnectionError{Err: err}
 	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return 0, nil, decodeError(response, content.Bytes())
+	if len(content) > maxResponseSize {
+		return nil, fmt.Errorf("response body exceeds %d bytes", maxResponseSize)
 	}
-	return response.StatusCode, content.Bytes(), nil
+	return content, nil
 }
 
 // requestJSON sends a request and decodes the response as a T.
@@ -123,7 +154,8 @@ func requestJSON[T any](ctx context.Context, c *Client, method, path string, bod
 		return nil, err
 	}
 	value := new(T)
-	if err := json.Unmarshal(content, value); err != nil {
+	// encoding/json takes five times as long; see journal/throughput.md.
+	if err := fastjson.Unmarshal(content, value); err != nil {
 		return nil, fmt.Errorf("decode response to %s %s: %w", method, path, err)
 	}
 	return value, nil

@@ -89,12 +89,12 @@ func IsRetryable(err error) bool {
 	return isConnectionError
 }
 
-func decodeError(response *http.Response, content []byte) *Error {
+func decodeError(baseURL string, response *http.Response, content []byte) *Error {
 	var body ErrorResponse
 	if json.Unmarshal(content, &body) != nil || body.Error == nil {
 		body.Error = &Error{
 			Code:    CodeInternal,
-			Message: fmt.Sprintf("%s answered HTTP %d without a Ceres error body", response.Request.URL.Host, response.StatusCode),
+			Message: fmt.Sprintf("%s answered HTTP %d without a Ceres error body", baseURL, response.StatusCode),
 		}
 	}
 	body.Error.StatusCode = response.StatusCode
