@@ -33,6 +33,9 @@ const (
 	prefixVote       = 'a'
 )
 
+// IndexPrefix starts the key that is looked up for every new job, and is then absent.
+const IndexPrefix = prefixIndex
+
 // Ledger reads and writes typed values. It panics with machine.CorruptionError if one does not decode.
 type Ledger struct {
 	storage   machine.Storage

@@ -16,6 +16,7 @@ import (
 	"cepheid.example/ceres/internal/core"
 	"cepheid.example/ceres/internal/discovery"
 	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
@@ -141,6 +142,8 @@ func (d *driver) openReplica(isCloned bool) (err error) {
 		OnCommit:  func() { d.loop.post(finishCommit) },
 		OnFailure: func(failure *store.FatalError) { d.cancel(failure) },
 		Logger:    n.logger,
+
+		FilteredPrefix: ledger.IndexPrefix,
 	})
 	if err != nil {
 		return err

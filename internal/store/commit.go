@@ -1,8 +1,6 @@
 package store
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +22,7 @@ func (s *Store) Sync(done func()) { s.pending.callbacks = append(s.pending.callb
 // FinishStep marks a point between steps, and starts a commit if one is due.
 // It is to be called again by the deadline, on the clock of now.
 func (s *Store) FinishStep(now time.Duration) (deadline time.Duration, hasDeadline bool) {
+	s.startFilterIfBusy(now)
 	if s.pending.size > 0 && s.commitDeadline == 0 {
 		s.commitDeadline = now + maxUnsyncedAge
 	}
@@ -127,12 +126,13 @@ func (s *Store) commitBuffer() (err error) {
 	// Set, Delete and Merge can fail on an indexed batch only.
 	batch := s.db.NewBatch()
 	// Sorted, because the memtable resumes its search at the previous key.
-	for _, key := range slices.Sorted(maps.Keys(s.committing.values)) {
-		if value := s.committing.values[key]; value == nil {
-			_ = batch.Delete([]byte(key), nil)
+	// The buffer's own order belongs to Scan, which runs concurrently.
+	for _, ref := range s.committing.extendOrder(nil) {
+		if write := s.committing.writes[ref.index]; write.value == nil {
+			_ = batch.Delete([]byte(write.key), nil)
 			s.deletedCount.Add(1)
 		} else {
-			_ = batch.Set([]byte(key), value, nil)
+			_ = batch.Set([]byte(write.key), write.value, nil)
 		}
 	}
 	s.commitCount++

@@ -26,10 +26,14 @@ const (
 	// maxMemTables includes the mutable one. Writes stall while all others wait for a flush.
 	maxMemTables = 3
 	// cacheSize includes the memtables, which pebble charges to the block cache. It fills on demand.
-	cacheSize       = maxMemTables*memTableSize + 20<<20
+	// Two memtables stay allocated, which leaves 8 MiB: the bloom filters of about 6 million job keys.
+	cacheSize       = maxMemTables*memTableSize + 4<<20
 	bloomBitsPerKey = 10
 	maxOpenFiles    = 256
 	maxManifestSize = 4 << 20
+	// tableSize applies to all levels. It keeps a table's bloom filter, which is
+	// one block, far smaller than a shard of the cache; see journal/history-memory.md.
+	tableSize = 4 << 20
 
 	// Keys are hashes, so every flush overlaps the whole base level, and each
 	// compaction of level 0 rewrites it. These values make that rarer and smaller;
@@ -37,7 +41,6 @@ const (
 	level0CompactionThreshold = 16
 	level0StallThreshold      = 40
 	maxBaseLevelSize          = 16 << 20
-	level0TableSize           = 4 << 20
 	blockSize                 = 16 << 10
 )
 
@@ -49,6 +52,8 @@ type Options struct {
 	// OnFailure reports the first failure of a commit, flush or compaction.
 	OnFailure func(*FatalError)
 	Logger    *slog.Logger
+	// FilteredPrefix, unless it is 0, is the first byte of the keys whose lookups usually miss; see keyFilter.
+	FilteredPrefix byte
 	// FileSystem replaces the operating system's in tests.
 	FileSystem vfs.FS
 }
@@ -150,7 +155,10 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = failure.report(info.Details) },
 		},
 	}
-	options.TargetFileSizes[0], options.Levels[0].BlockSize = level0TableSize, blockSize
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = tableSize
+	}
+	options.Levels[0].BlockSize = blockSize
 	// Only the last level, which holds most of a large store, is compressed.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }

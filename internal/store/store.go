@@ -31,6 +31,11 @@ type Store struct {
 	// because opening an iterator costs more than a lookup.
 	reader *pebble.Iterator
 
+	filter *keyFilter // nil until lookups are frequent
+	// lookupCount counts the lookups of filtered keys since lookupCountStart.
+	lookupCount      int
+	lookupCountStart time.Duration
+
 	pending    *writeBuffer // receives writes
 	committing *writeBuffer // read-only while isCommitting, otherwise empty
 	// commitDeadline is when pending is committed without a Sync; 0 if it is empty.
@@ -48,10 +53,17 @@ type Store struct {
 
 // Get returns the value of key, or nil.
 func (s *Store) Get(key []byte) []byte {
-	if value, isFound := s.pending.values[string(key)]; isFound {
+	if s.isFiltered(key) {
+		if s.filter == nil {
+			s.lookupCount++
+		} else if s.filter.excludesKey(key) {
+			return nil
+		}
+	}
+	if value, isFound := s.pending.get(key); isFound {
 		return value
 	}
-	if value, isFound := s.committing.values[string(key)]; isFound {
+	if value, isFound := s.committing.get(key); isFound {
 		return value
 	}
 	if s.reader == nil {
@@ -68,7 +80,12 @@ func (s *Store) Get(key []byte) []byte {
 }
 
 // Set stores a nonempty value.
-func (s *Store) Set(key, value []byte) { s.pending.put(key, bytes.Clone(value)) }
+func (s *Store) Set(key, value []byte) {
+	if s.filter != nil && s.isFiltered(key) {
+		s.filter.addKey(key)
+	}
+	s.pending.put(key, value)
+}
 
 // Delete removes key.
 func (s *Store) Delete(key []byte) { s.pending.put(key, nil) }
@@ -85,8 +102,8 @@ func (s *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	defer func() { _ = iterator.Close() }() // Close repeats the error that checkRead has seen.
 
 	buffered := bufferCursor{
-		newer: s.pending, newerKeys: s.pending.listKeys(start, end),
-		older: s.committing, olderKeys: s.committing.listKeys(start, end),
+		newer: s.pending, newerRefs: s.pending.listWrites(start, end),
+		older: s.committing, olderRefs: s.committing.listWrites(start, end),
 	}
 	bufferedKey, bufferedValue, hasBuffered := buffered.next()
 	hasStored := iterator.First()
@@ -128,6 +145,7 @@ func (s *Store) Close() error {
 	if s.failure.hasAbortedPebble() {
 		return nil // Pebble may hold its mutexes forever; only the end of the process releases it.
 	}
+	s.filter.stopLoading()
 	if err := errors.Join(s.db.Close(), s.lock.Close()); err != nil {
 		return fmt.Errorf("close store: %w", err)
 	}

@@ -19,7 +19,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-const testDirectory = "/store"
+const (
+	testDirectory      = "/store"
+	testFilteredPrefix = 2
+)
 
 type failer interface {
 	Helper()
@@ -36,6 +39,7 @@ func tryOpen(fileSystem vfs.FS, directory string) (*testStore, error) {
 	commits := make(chan struct{}, 1)
 	opened, err := Open(directory, Options{
 		OnCommit: func() { commits <- struct{}{} }, FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler),
+		FilteredPrefix: testFilteredPrefix,
 	})
 	return &testStore{opened, commits}, err
 }
@@ -142,6 +146,11 @@ func TestStoreMatchesModel(t *testing.T) {
 				if err := s.db.Flush(); err != nil {
 					t.Fatalf("Flush: %v", err)
 				}
+			},
+			"startFilter": func(*rapid.T) {
+				s.lookupCount = filterLookupCount
+				s.startFilterIfBusy(0)
+				<-s.filter.loaded
 			},
 			"get": func(t *rapid.T) {
 				key := keys.Draw(t, "key")
