@@ -5,3 +5,6 @@ import "cepheid.example/ceres/internal/model"
 // GetCoverage returns the closed epochs for which this device claims to hold
 // every confirmed write of shard. The simulator checks that claim.
 func (c *Core) GetCoverage(shard model.Shard) model.EpochSet { return c.repair.GetCoverage(shard) }
+
+// GetPendingCount returns the number of uncommitted records on this device.
+func (c *Core) GetPendingCount() int { return c.register.GetPendingCount() }

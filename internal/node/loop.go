@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
@@ -15,6 +16,8 @@ const (
 	maxQueuedSize   = 16 << 20
 	// maxBatchSize bounds the steps whose output waits for one flush.
 	maxBatchSize = 1024
+	// pacingInterval is the least time between the starts of two batches of a paced loop.
+	pacingInterval = 500 * time.Microsecond
 )
 
 // event is the input of one step: a function, or else a received envelope.
@@ -34,6 +37,9 @@ type eventLoop struct {
 	// runsInline is false with a single thread, where a hand-off wakes nobody and makes batches larger.
 	runsInline bool
 	wakeups    signal
+	// isPaced belongs to the running batch, which sets it to space out the later ones.
+	// Larger batches need fewer datagrams and wake-ups; see journal/throughput.md.
+	isPaced bool
 
 	mutex      sync.Mutex
 	queue      []event
@@ -41,6 +47,8 @@ type eventLoop struct {
 	queuedSize int
 	isRunning  bool // some goroutine has the duty to run the queue
 	isStopped  bool
+	// resumeTime is the earliest start of the next batch, or zero.
+	resumeTime time.Time
 	idleSignal chan struct{} // closed when a batch ends after stop
 }
 
@@ -50,11 +58,24 @@ func startEventLoop(runBatch func(events []event) bool, runsInline bool) *eventL
 		for range l.wakeups {
 			for hasMore := true; hasMore; {
 				l.mutex.Lock()
+				if delay := l.getPacingDelay(); delay > 0 {
+					l.mutex.Unlock()
+					time.Sleep(delay)
+					l.mutex.Lock()
+				}
 				hasMore = l.runQueueAndUnlock()
 			}
 		}
 	}()
 	return l
+}
+
+// getPacingDelay requires the mutex.
+func (l *eventLoop) getPacingDelay() time.Duration {
+	if l.resumeTime.IsZero() {
+		return 0
+	}
+	return time.Until(l.resumeTime)
 }
 
 // post queues a function regardless of the queue's bounds.
@@ -83,7 +104,7 @@ func (l *eventLoop) enqueueAndUnlock(events ...event) {
 	l.queue = append(l.queue, events...)
 	wasRunning := l.isRunning
 	l.isRunning = true
-	if wasRunning || !l.runsInline {
+	if wasRunning || !l.runsInline || l.getPacingDelay() > 0 {
 		l.mutex.Unlock()
 		if !wasRunning {
 			l.wakeups.notify()
@@ -103,6 +124,10 @@ func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 	l.queue, l.queuedSize = l.spareQueue, 0
 	l.mutex.Unlock()
 
+	var resumeTime time.Time
+	if l.isPaced {
+		resumeTime = time.Now().Add(pacingInterval)
+	}
 	for start := 0; start < len(events) && isHealthy; start += maxBatchSize {
 		isHealthy = l.runBatch(events[start:min(start+maxBatchSize, len(events))])
 	}
@@ -110,7 +135,7 @@ func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.spareQueue = events[:0]
+	l.spareQueue, l.resumeTime = events[:0], resumeTime
 	l.isStopped = l.isStopped || !isHealthy
 	l.isRunning = len(l.queue) > 0 && !l.isStopped
 	if l.idleSignal != nil {

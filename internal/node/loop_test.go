@@ -1,8 +1,11 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func runFunctions(events []event) bool {
@@ -59,4 +62,28 @@ func TestFullLoopRefusesRequestsButNotCompletions(t *testing.T) {
 			t.Errorf("%s: accepted %d events; expected %d", name, acceptedCount, test.expectedCount)
 		}
 	}
+}
+
+func TestPacedLoopBatchesEventsUntilPacingEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batchSizes []int
+		loop := startEventLoop(func(events []event) bool {
+			batchSizes = append(batchSizes, len(events))
+			return runFunctions(events)
+		}, true)
+		defer loop.stop()
+		postEvents := func(isPaced bool, count int) {
+			for range count {
+				loop.post(func() { loop.isPaced = isPaced })
+			}
+			time.Sleep(pacingInterval * 3 / 2)
+		}
+		postEvents(true, 5) // The second batch is the first that delays its successor.
+		postEvents(false, 4)
+		time.Sleep(pacingInterval)
+		postEvents(false, 3)
+		if expected := []int{1, 1, 3, 4, 1, 1, 1}; !slices.Equal(batchSizes, expected) {
+			t.Errorf("batch sizes are %v; expected %v", batchSizes, expected)
+		}
+	})
 }

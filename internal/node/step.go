@@ -13,6 +13,10 @@ import (
 
 const noDeadline = time.Duration(math.MaxInt64)
 
+// minPacedRecords is the number of uncommitted records from which the loop is paced.
+// With fewer jobs in progress, the added latency would lower the rate of a closed loop.
+const minPacedRecords = 128
+
 // errQueueFull is the refusal of a request by the full event queue.
 var errQueueFull = errors.New("event queue is full")
 
@@ -46,6 +50,7 @@ func (d *driver) runSteps(events []event) (err error) {
 	if d.core == nil {
 		return nil // see restoreBlobs
 	}
+	d.loop.isPaced = d.core.GetPendingCount() >= minPacedRecords
 	deadline := noDeadline
 	if coreDeadline, hasDeadline := d.core.FinishStep(); hasDeadline {
 		deadline = coreDeadline
