@@ -29,7 +29,7 @@ func (s *Server) putJob(writer http.ResponseWriter, request request) error {
 }
 
 func (s *Server) submitJob(request request) (*client.Job, error) {
-	query := request.URL.Query()
+	query := request.query
 	program, err := parseProgramDigest(query)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func newSpecMismatch(existing *client.Job, submitted client.Spec) error {
 
 // readJob returns an answer that is saved or committed.
 func (s *Server) readJob(request request) (*model.Answer, error) {
-	wait, err := parseWait(request.URL.Query())
+	wait, err := parseWait(request.query)
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func TestParseJobID(t *testing.T) {
 		parsed, err := url.ParseRequestURI(target)
 		requireNoError(t, err)
 		_, escapedID := splitPath(getEscapedPath(parsed))
-		if id, err := parseJobID(parsed, escapedID); id != expected || (err != nil) != (expected == "") {
+		if id, err := parseJobID(parsed.Query(), escapedID); id != expected || (err != nil) != (expected == "") {
 			t.Errorf("%s has the job ID %q, error %v; expected %q", target, id, err, expected)
 		}
 	}

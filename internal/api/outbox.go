@@ -22,7 +22,7 @@ func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
 }
 
 func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) error {
-	program, err := parseProgramDigest(request.URL.Query())
+	program, err := parseProgramDigest(request.query)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func serveAsset(name, contentType string) handler {
 }
 
 func (s *Server) postSignIn(writer http.ResponseWriter, request request) error {
-	lifetime, err := parseDuration(request.URL.Query(), "lifetime", defaultSignInLifetime)
+	lifetime, err := parseDuration(request.query, "lifetime", defaultSignInLifetime)
 	if err != nil {
 		return err
 	}

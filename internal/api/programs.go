@@ -22,7 +22,7 @@ func (s *Server) postProgram(writer http.ResponseWriter, request request) error 
 		return err
 	}
 	var module io.Reader = request.Body
-	if query := request.URL.Query(); query.Has("builtin") {
+	if query := request.query; query.Has("builtin") {
 		builtin, err := programs.Load(query.Get("builtin"))
 		if err != nil {
 			return newError(client.CodeInvalidProgram, "%v", err)

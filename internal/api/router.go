@@ -16,6 +16,7 @@ import (
 // request is an authenticated request that matched a route.
 type request struct {
 	*http.Request
+	query      url.Values
 	jobID      string // set if the path pattern has {id}
 	credential credential
 }
@@ -107,9 +108,10 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request request) er
 	case request.credential.role < route.role:
 		return newError(client.CodeForbidden, "%s %s needs the node's own token, not a guest token", request.Method, pattern)
 	}
+	request.query = request.URL.Query()
 	if hasID {
 		var err error
-		if request.jobID, err = parseJobID(request.URL, escapedID); err != nil {
+		if request.jobID, err = parseJobID(request.query, escapedID); err != nil {
 			return newError(client.CodeInvalidRequest, "%v", err)
 		}
 	}
@@ -118,12 +120,12 @@ func (s *Server) dispatchRequest(writer http.ResponseWriter, request request) er
 
 // parseJobID takes the ID from the query if its path segment is empty. Browsers
 // need that, because they resolve the segments "." and ".." even when escaped.
-func parseJobID(target *url.URL, escapedID string) (string, error) {
+func parseJobID(query url.Values, escapedID string) (string, error) {
 	id, err := url.PathUnescape(escapedID)
 	if err != nil {
 		return "", err
 	}
-	if query := target.Query(); query.Has("id") {
+	if query.Has("id") {
 		if id != "" {
 			return "", fmt.Errorf("the path has the job ID %.256q and the query has the parameter id; expected only one", id)
 		}
