@@ -5,21 +5,30 @@ import (
 	"time"
 )
 
-func TestChooseGCPercent(t *testing.T) {
+func TestIsAllocatingFast(t *testing.T) {
 	previous := heapSample{time: time.Now(), allocatedSize: 1 << 30}
+	for allocatedMiB, expected := range map[uint64]bool{60: false, 200: true} {
+		current := heapSample{time: previous.time.Add(2 * time.Second), allocatedSize: previous.allocatedSize + allocatedMiB<<20}
+		if isFast := isAllocatingFast(previous, current); isFast != expected {
+			t.Errorf("%d MiB in 2 s: isAllocatingFast = %t; expected %t", allocatedMiB, isFast, expected)
+		}
+	}
+}
+
+func TestChooseGCPercent(t *testing.T) {
 	for _, test := range []struct {
-		name                  string
-		allocatedMiB, liveMiB uint64
-		expectedPercent       int
+		name                        string
+		liveMiB, scannableMiB       uint64
+		expectedQuiet, expectedBusy int
 	}{
-		{"below the allocation rate", 60, 32, 100},
-		{"busy", 200, 32, 200},
-		{"busy with a small heap", 200, 1, 400},
-		{"busy with a large heap", 200, 120, 100},
+		{"small heap", 1, 1, 100, 400},
+		{"full block cache", 32, 2, 25, 62},
+		{"saturated", 32, 8, 25, 200},
+		{"many jobs in progress", 160, 80, 50, 50},
 	} {
-		current := heapSample{previous.time.Add(2 * time.Second), previous.allocatedSize + test.allocatedMiB<<20, test.liveMiB << 20}
-		if percent := chooseGCPercent(previous, current); percent != test.expectedPercent {
-			t.Errorf("%s: percent is %d; expected %d", test.name, percent, test.expectedPercent)
+		sample := heapSample{liveSize: test.liveMiB << 20, scannableSize: test.scannableMiB << 20}
+		if quiet, busy := chooseGCPercent(sample, false), chooseGCPercent(sample, true); quiet != test.expectedQuiet || busy != test.expectedBusy {
+			t.Errorf("%s: percent is %d when quiet and %d when busy; expected %d and %d", test.name, quiet, busy, test.expectedQuiet, test.expectedBusy)
 		}
 	}
 }
