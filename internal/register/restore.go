@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// A further fetch starts while fewer than maxActiveRestores, of fewer than maxActiveRestoreSize
-	// bytes in all, are in progress. The blobs of running jobs queue behind those at each source.
+	// restoreQueueCount bounds the sources that are asked first at the same time.
+	restoreQueueCount = 8
+	// A queue starts a further fetch while fewer than maxActiveRestores, of at most maxActiveRestoreSize
+	// bytes in all, are in progress. The blobs of running jobs wait behind those at the source.
 	maxActiveRestores    = 16
 	maxActiveRestoreSize = 1 << 20
 	// maxRestoreSources bounds the devices that one shard remembers as sources, besides its group.
@@ -27,7 +29,12 @@ const (
 type restorer struct {
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
 	shards map[model.Shard]*shardRestore
-	// scanning holds those whose pass has records left.
+	queues [restoreQueueCount]restoreQueue
+}
+
+// restoreQueue paces the passes that begin with the same source.
+type restoreQueue struct {
+	// scanning holds the shards whose pass has records left.
 	scanning                []*shardRestore
 	activeCount, activeSize int
 }
@@ -178,22 +185,25 @@ func (r *Register) requestPass(s *shardRestore) {
 func (r *Register) startPass(s *shardRestore) {
 	s.pass, s.hasUntriedBlobs = &restorePass{hasUntriedBlobs: s.hasUntriedBlobs}, false
 	s.intervalStart, s.wasMember = r.env.View.GetGroup(s.shard).IntervalStart, r.env.IsMember && r.isInGroup(s.shard)
-	r.restorer.scanning = append(r.restorer.scanning, s)
-	r.startRestores()
+	q := &r.restorer.queues[0]
+	if len(s.sources) > 0 {
+		q = &r.restorer.queues[s.sources[0].Device[0]%restoreQueueCount]
+	}
+	q.scanning = append(q.scanning, s)
+	r.startRestores(q)
 }
 
 func (r *Register) isInGroup(shard model.Shard) bool {
 	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device) >= 0
 }
 
-func (r *Register) startRestores() {
-	q := &r.restorer
-	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize < maxActiveRestoreSize {
+func (r *Register) startRestores(q *restoreQueue) {
+	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize {
 		s := q.scanning[0]
 		if refs := r.findNextRestore(s); len(refs) == 0 {
 			q.scanning, s.pass.isScanOver = q.scanning[1:], true
 			r.finishPass(s)
-		} else if r.fetchForRestore(s, refs); s.isFailing {
+		} else if r.fetchForRestore(q, s, refs); s.isFailing {
 			// Each lost blob takes seconds to fail, so the other shards go first.
 			q.scanning = append(q.scanning[1:], s)
 		}
@@ -212,8 +222,8 @@ func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	return refs
 }
 
-func (r *Register) fetchForRestore(s *shardRestore, refs []model.BlobRef) {
-	q, size := &r.restorer, 0
+func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
+	size := 0
 	for _, ref := range refs {
 		size += int(ref.Size)
 	}
@@ -230,7 +240,7 @@ func (r *Register) fetchForRestore(s *shardRestore, refs []model.BlobRef) {
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil
 		r.finishPass(s)
-		r.startRestores()
+		r.startRestores(q)
 	})
 }
 

@@ -59,7 +59,7 @@ func TestMemberVotesBeforeOutputsArriveAndFormerHolderWaitsForThem(t *testing.T)
 }
 
 func TestOutputFetchesStayWithinTheirWindow(t *testing.T) {
-	for outputSize, expectedCount := range map[int]int{40 << 10: 16, 512 << 10: 2, 2 << 20: 1} {
+	for outputSize, expectedCount := range map[int]int{40 << 10: 16, 512 << 10: 3, 2 << 20: 1} {
 		m, _, newcomer, _, _ := startHandoverOfOutputs(t, 20, outputSize)
 		if m.runFor(10 * time.Second); len(newcomer.fetches) != expectedCount {
 			t.Errorf("%d outputs of %d bytes are being fetched; expected %d", len(newcomer.fetches), outputSize, expectedCount)
