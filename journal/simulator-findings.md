@@ -109,13 +109,17 @@ These failures were faults of the simulator.
 
 One check was too weak: the verification could pass before a destroyed group had been evicted. A test that destroys a whole group and expects one blocked shard showed it.
 
+The excuse for a joiner that knows only an unreachable founder was too wide. It asked whether the founder and the contacts were reachable as *devices*, but a joiner sends to *addresses*. It therefore excused a stall although a replacement answered at one of them, or although a reachable device had sent the joiner a message from a later view. Neither is excused now. I found this by reading, and no searched seed has hit it.
+
 ## Biasing the schedules
 
 With timed faults and single triggers, 27 of 37 removed rules were caught within 1,500 seeds, and one more at seed 1,608. The two V5 rules and `F2-skip-needs-unsealed` survived 7,500 seeds. Seven scripts, each the shortest fault sequence in which its rule matters, and the `lost-write` invariant caught eight more within 1,703 seeds.
 
 `J6-result-needs-same-spec` was caught at seed 665 by luck and, after later protocol changes, survived 6,000 seeds. An eighth script catches it within 100.
 
-`J3-accept-checks-interval` is not caught, and by reasoning cannot be: the `Accepted` reply carries the acceptor's epoch, so the proposer installs that view and abandons the ballot before it counts the reply. The check stays, as a redundant one.
+`J3-accept-checks-interval` cannot be caught alone. Without it, a member stores a record of an ended interval and replies. Storing it is safe: it is a real proposal, which a repair could have brought at any time, and J2 takes the highest version. The reply is never counted: it carries the member's epoch, so the proposer installs that view and abandons the ballot first. A reply from a restarted process fails the incarnation check instead.
+
+To test that argument, the proposer's wait became a rule of its own, `J6-accepted-waits-for-view`. Even without both, a full barrier fails, because the epoch is closed. Only an early barrier is left, so the view change and the newcomer's transfer must fit in its 100 ms. A script on 1 ms links does that. Without both rules, seed 158 ends in `false-coverage`; without either one, that seed and 5,000 others pass.
 
 Statement coverage of the core under 1,500 seeds then showed what no seed reached: absent members, view checkpoints, slow workers and queued uploads. Each got a script or a random setting.
 
@@ -123,4 +127,4 @@ Statement coverage of the core under 1,500 seeds then showed what no seed reache
 
 Searching for job IDs that hash into the one to eight managed shards cost up to 4,096 hashes per job, so all runs share one list. Ending the verification 20 s after only excused shards remain, instead of after 60 s, cut the events per seed from 16,200 to 13,800.
 
-At 4,000 devices the profile is flat and bound by cache misses: the event heap takes 6%, and no other function more than 5%. The cost is the protocol's 170,000 messages per simulated second, nearly all of them barrier rounds, at about 5 µs each. A run is therefore about as fast as real time, and only a parallel simulator would change that.
+At 4,000 devices the profile is flat and bound by cache misses: the event heap takes 6%, and no other function more than 5%. The cost is the protocol's 170,000 messages per simulated second, nearly all of them barrier rounds, at about 5 µs each. A run on one core is therefore about as fast as real time; see [parallel-simulation.md](parallel-simulation.md).

@@ -1,0 +1,32 @@
+# Flipped bits in the simulator
+
+The simulator treated a damaged disk as an empty one. I compared that with what the node does.
+
+| Damage | The node | The simulator before | Now |
+| --- | --- | --- | --- |
+| A store checksum fails, at start or in a step | Sets the store and blobs aside, and restarts with a new device ID and its old key | A new ID and a new key | Keeps the key |
+| The tail of the newest log | Starts at an earlier commit, with the *current* blobs | An old image of both store and blobs | Both kinds; one trigger loses just the steps that one message caused |
+| A blob | `HasBlob` stays true until a peer, the executor or a client opens the file. The file is then deleted and `RestoreBlobs` runs. | Not modelled | Modelled |
+| Any blob after a restart | `HasBlob` is false until the file is verified | Present at once | Modelled |
+
+A store that fails in the middle of a step needs no model of its own. Its disk is discarded, and the messages that the step did not send are lost messages.
+
+Two differences remain. A renewed device gets three running contacts, where a real one has its remembered addresses. And the fault has a bound, described below.
+
+## One flipped bit stalled a saved job
+
+The first 10,000 seeds found it. A worker's output was damaged before any group member had fetched it. The members answered every `Accept` with "fetching", and the worker renewed its lease for ever, although the input was intact on the whole group.
+
+The fix has three parts, and `TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged` fails without any one:
+
+1. A task whose output file is gone discards its outcome and releases the lease.
+2. A worker in the group has stored its own `Done`, and J2 would repeat it. So a member whose `Done` lacks its output does not promise. Withholding a promise is always safe: a confirmed `Done` is in every other majority too.
+3. A proposer that took that `Done` from the member's promise, before the damage was known, starts a new ballot.
+
+My first excuse for lost payloads covered any lost output, and would have hidden the second case. It now applies only if no `Saved` record is left, or no majority of the group is without the `Done`.
+
+## The bound
+
+Without a bound, one seed in 20,000 damaged all five copies of a committed output in a group. A former member still had the file, but a kept shard is not offered again, so the group never got it back. That is unfixed. A run now damages fewer copies of each blob than a majority of a group.
+
+Nothing reads a blob that nobody asks for while its process keeps running. A damaged copy can therefore count as intact when a former member drops its own (C6).
