@@ -73,7 +73,6 @@ type driver struct {
 	// sendBuffer is the encoding of sentEnvelope, which usually goes to a whole group.
 	sendBuffer    []byte
 	sentEnvelope  wire.Envelope
-	flushesPaidAt time.Duration
 	needsFlush    bool
 	isStepAborted bool
 	// unsavedRecord is saved once a view lists the device; see loadDevice.

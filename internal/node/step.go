@@ -30,6 +30,10 @@ func (d *driver) runBatch(events []event) (isHealthy bool) {
 		d.cancel(err)
 		return false
 	}
+	if d.needsFlush {
+		d.needsFlush = false
+		d.transport.Flush()
+	}
 	return true
 }
 
@@ -55,27 +59,10 @@ func (d *driver) runSteps(events []event) (err error) {
 	if storeDeadline, hasDeadline := d.storage.FinishStep(now); hasDeadline {
 		deadline = min(deadline, storeDeadline)
 	}
-	if d.needsFlush {
-		deadline = min(deadline, d.flushOrPostpone(now))
-	}
 	d.setTimer(deadline, now)
 	d.updateDiscovery(now)
 	d.followAddressChange(now)
 	return nil
-}
-
-// flushCost limits the partly filled datagrams to 5,000 a second, after a burst of 128.
-const flushCost = 200 * time.Microsecond
-
-// flushOrPostpone returns the time of a postponed flush, or noDeadline.
-func (d *driver) flushOrPostpone(now time.Duration) time.Duration {
-	if dueAt := d.flushesPaidAt - 128*flushCost; now < dueAt {
-		return dueAt
-	}
-	d.needsFlush = false
-	d.flushesPaidAt = max(d.flushesPaidAt, now) + time.Duration(d.transport.CountUnflushedPeers())*flushCost
-	d.transport.Flush()
-	return noDeadline
 }
 
 func (d *driver) openTimer() (err error) {

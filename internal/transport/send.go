@@ -56,13 +56,6 @@ func (t *Transport) Flush() {
 	}
 }
 
-// CountUnflushedPeers returns the number of peers that the next Flush sends a partly filled datagram to.
-func (t *Transport) CountUnflushedPeers() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.unflushed)
-}
-
 // selectSession returns nil if the message must wait for a handshake or a name lookup.
 func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
 	process := processID{to.Device, to.Incarnation}
