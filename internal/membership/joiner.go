@@ -174,7 +174,9 @@ func (j *joiner) poll() {
 				env.Send(&member.Peer, message)
 			}
 		}
-		if address := env.View.GetMemberByRank(first).Address; j.joinCount > maxNamedJoins && address != env.Self.Address {
+		// A joiner that gets answers is probably just queued, and each further request loads the leader.
+		isStalled := j.joinCount > maxNamedJoins && (fanOut == pollFanOut || j.joinCount%maxNamedJoins == 0)
+		if address := env.View.GetMemberByRank(first).Address; isStalled && address != env.Self.Address {
 			// The address may have passed to another device of the mesh, which cannot read a message for the listed one.
 			env.Send(&model.Peer{Address: address}, message)
 		}
