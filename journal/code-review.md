@@ -38,7 +38,7 @@ All of these were found by reading, and none was reproduced.
 - **A job that has moved once keeps its lease on a starved device.** If both devices are starved, the move also costs it 25 s.
 - **An executor can read the node's files** if a guest exploits a bug in wazero. Landlock could confine it on Linux, but binds to directory inodes, and the compilation cache may be deleted at any time.
 - **The outbox is outside `--disk-budget`.** Counting it would let a full outbox refuse its own submissions.
-- **A committed output that is lost on every holder blocks the catch-up of its whole shard,** because a page merges only with its blobs. In a mesh of one, a single damaged file does that. Skipping the record would claim coverage without the bytes.
+- **A committed output that is lost on every holder blocks the catch-up of its whole shard,** because a page merges only with its blobs. In a mesh of one, a single damaged file does that. Skipping the record would claim coverage without the bytes. Fixed later by C6 ([blob-restore.md](blob-restore.md)).
 - **The node exits when another program fills the disk.** Acknowledged data is safe. Pebble can hold its locks after a failed write, so only a new process can reopen the store.
 - **Lease length follows each device's own round trip estimate,** which a device that proposes nothing does not refresh. After an overload a voter may grant up to 20 s, or a holder renew too rarely for its voters. That costs time or a second execution.
 - **Revoking one of two members leaves a view of one,** below V2's minimum.

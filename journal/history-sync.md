@@ -43,3 +43,15 @@ In virtual time a full shard takes 27 round trips instead of 58. On 100 processe
 ## Slow sources
 
 With 900,000 outcomes on 20 nodes and a busy machine, a returning device received up to 2.55 times what it had missed and took up to 18 s to be ready. The suspect was a fixed timeout that asked a slow source for the same page again. With a timeout that follows the reply times, a run on 16 nodes gave at most 1.51 times and 4.1 s.
+
+## Small meshes
+
+With 7 nodes a device holds all 4,096 shards, and a returning one asks about each. An empty page took 14 bytes, mostly a coverage equal to the previous page's and an unused cursor. A page now starts with a byte of flags and its distance from the previous shard, and omits the rest.
+
+| Nodes, time away | Received ÷ missed, before | After |
+| --- | --- | --- |
+| 16, 30 s | 1.26–1.29 | 1.05–1.07 |
+| 16, 10 s | 1.82–1.90 | 1.11–1.24 |
+| 7, 10 s | 1.72–1.82 | 1.11–1.12 |
+
+One fingerprint over many shards would remove the remaining bytes, but each shard's coverage would still have to be read and sent.

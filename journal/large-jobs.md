@@ -18,3 +18,13 @@ Figures are from `go test -run '^$' -bench . ./test` on field links, on a machin
 | A queue of their own for large jobs in front of the sandbox | Small jobs' p99 during that burst: 2.9 s before, 1.3 and 3.1 s after, so no gain is established. |
 
 A fixed number of upload slots in the API was rejected: a few slow phones would have held them all.
+
+## A new program in a burst
+
+`BenchmarkNewProgram` (30 nodes on 4 cores) took 16 to 19 s, with temporary counters of each node's messages per second.
+
+- Each device received one copy. With a compilation cache per node, each of the 17 workers compiled once and the other nodes never.
+- For the first 6 to 8 s the submitter sent less than half a copy. Its uplink carried up to 2.8 MB/s of `Accept`s, by their count about half of them `Saved` writes that nobody could accept without the program, then 4,600 `Dispatch`es in a second, then up to 14,000 `ReadRequest`s a second for clients that polled their jobs. Blobs yield to all of that.
+- Up to 13 workers then queued at the submitter, which took up to 7 s.
+
+I guessed that the last was the cause, and let a queued receiver move to any holder with a free slot. The submitter then sent 4 to 5 copies instead of 4 to 13, but the burst took 14, 17 and 27 s, so the change was dropped. The bottleneck is the order on the submitter's uplink: jobs of a program should wait until one of them is saved. That was not built.

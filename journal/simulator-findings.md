@@ -93,9 +93,14 @@ Seeds from 1,000,000 at commit f98ffcb. None broke a safety check. Each passes w
 
 In `partitions --devices 4000` the majority side committed nothing during a one-way 60/40 cut. No promise check failed, because nothing was saved either; the latency line showed it. The change that removed the minority was 26 KB, each hop of the round sends it 63 times, and so its phases took longer than their timeouts. In four traced seeds the first view after that change took 15 s or more. A change now removes at most four times as many members as it may admit (about 500 at this size), and the same seeds finish the eviction in three views, 10 to 11 s after the cut.
 
-## Open: catch-up behind slow blob transfers
+## Catch-up behind slow blob transfers
 
-Seed 3097237 at commit 04a3d5c. Three of a group's four members were not voters 60 s after the faults had stopped. The links carry 4 Mbit/s, and one member sent no repair request for 35 s while it waited for the blobs of one page. My guess is that those transfers queue behind many others at the only source that covers the shard; I have not confirmed it. If so, a member should become a voter before the outputs of *committed* records arrive, which needs a rule of its own.
+Seed 3097237 at commit 04a3d5c, and seeds 4255268 and 4611506 at 4de840b. All have 4 Mbit/s links and 512 KiB blobs, and most of a group was still no voter 60 s after the faults. My guess was that the pages' blobs queued at the only source. They did, for two different reasons.
+
+1. **The model.** Every fetch reserved the source's uplink at once and for good. In 3097237 five devices restarted every few seconds and asked d0 for the same two outputs each time, until 58 s of transfers were queued, nearly all for dead processes. A real sender drops a silent receiver after 2 s. Dropping the dead transfers when the faults stop makes 3097237 and 4611506 pass at their commits. The model now skips them.
+2. **The protocol.** 4255268 still fails with that patch. After a fleet of 76 had shrunk and returned, two devices were the sources of nearly all shards. d8 got its page of shard 4 at 23.6 s and the last blob of it at 57 s, among 25 transfers from that source; the page held both committed and uncommitted outputs. A member now votes before committed outputs arrive ([blob-restore.md](blob-restore.md)). That change alters the schedule from the first catch-up on, so the seed cannot confirm it; `TestShardTakesJobsWhileItsOutputsAreCopied` does.
+
+With every seed forced to those links and blobs, 10,000 seeds pass both before and after, so that search shows no difference. The outputs of uncommitted records still arrive before a member votes, and many of them on a slow link can still delay it.
 
 ## False alarms
 
