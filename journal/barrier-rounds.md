@@ -51,3 +51,16 @@ Not waiting is the slowest, not the fastest. Every write then has marks, which r
 | 9 | 205 | 426 | 72.7 | 0, 0, 0 |
 
 Five misses T8 (1.1% blocked against 0.5%). Nine blocks nothing here but costs 18% more messages and 29% more disk and repair. Seven is the default, and `ceres init` takes the others.
+
+## Small meshes on fast networks
+
+From 17 devices on, a job waits for a shared round. With a round trip of 0.5 ms the round takes about 1 ms, so the 50 ms pause and the client's 12.5 ms between requests were the latency. The pause is now 0.2 ms per member, at least the round trip and at most 50 ms. That keeps the runner's datagram rate the same at every size up to 256, and changes nothing on field links or at 1,000 devices.
+
+| Run | p50 before | after | p99 before | after |
+| --- | --- | --- | --- | --- |
+| Simulated, 0.5 ms round trip, 5,000 jobs/s, 12 devices (no barrier) | 4 ms | 4 | 6 | 6 |
+| The same, 24 devices | 34 | 5 | 61 | 7 |
+| The same, 48 devices | 33 | 7 | 60 | 12 |
+| `ceres bench --nodes 24 --rate 100 --duration 5s` on one core, three runs | 33, 32, 30 | 10, 9, 9 | 93, 62, 60 | 127, 29, 40 |
+
+The cost is more rounds: 37 messages per job in place of 34 in the simulated runs, and 4.8 ms of CPU time per job in place of 3.7 ms at 100 jobs/s, where most jobs now get a round of their own. The two real binaries differ in other commits too. The simulator charges no CPU time, so it cannot show whether the runner limits the saturated rate.
