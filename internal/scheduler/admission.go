@@ -95,8 +95,7 @@ func (a *admission) finishJob() {
 // admitJob chooses a worker for a new job, or reports that the job must be refused. Other
 // devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
 func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
-	// A job that remote workers decline joins the local queue, so that queue must have room too.
-	ownWait := s.executor.estimateDrainTime(s.executor.ownBacklog)
+	ownWait := s.executor.estimateOwnWait()
 	isQueueLong := ownWait > maxOverloadedWait
 	if len(s.tasks) >= maxTasks || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
 		return choice, false
@@ -111,6 +110,21 @@ func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bo
 		}
 	}
 	return choice, s.canSaveInTime(job, choice)
+}
+
+// refuseDeclinedJob refuses a new job that the other workers have declined, if the local queue
+// is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
+func (t *task) refuseDeclinedJob() bool {
+	isNew := t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner
+	if !isNew || len(t.excluded) == 0 || t.executor.estimateOwnWait() <= maxOverloadedWait {
+		return false
+	}
+	t.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
+	if t.isAwaited() {
+		return false
+	}
+	t.end()
+	return true
 }
 
 // canSaveInTime reports whether a large input can be uploaded within maxUploadBacklog, or needs

@@ -114,6 +114,12 @@ func (e *executor) estimateWait() time.Duration {
 	return max(e.estimateDrainTime(e.backlog), e.getBusyTime())
 }
 
+// estimateOwnWait returns the time until the waiting jobs that this device admitted have run.
+// The other jobs get at most as much time meanwhile.
+func (e *executor) estimateOwnWait() time.Duration {
+	return e.estimateDrainTime(min(2*e.ownBacklog, e.backlog))
+}
+
 // estimateDrainTime returns how long the workers need for jobs that take cpuTime in all.
 func (e *executor) estimateDrainTime(cpuTime time.Duration) time.Duration {
 	return cpuTime * time.Duration(e.estimateSlowdown()) / time.Duration(max(1, e.env.Self.Workers))

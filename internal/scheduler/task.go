@@ -114,7 +114,9 @@ func (t *task) reassignWorker() {
 
 func (t *task) assign(choice workerChoice) {
 	if choice.remote == nil {
-		t.propose()
+		if t.proposal != nil || !t.refuseDeclinedJob() {
+			t.propose()
+		}
 	} else if t.acquireInputUpload(t.retry) {
 		t.dispatchTo(choice)
 	}
