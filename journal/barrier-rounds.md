@@ -38,7 +38,7 @@ The wait is in retransmission timeouts. Blocked shards are from `ceres-sim run p
 | 1 | 210 | 319 | 418 | 14.9 | |
 | **2.2** | 204 | 267 | 405 | 8.9 | 3, 6, 6 |
 | 4 | 204 | 267 | 401 | 8.6 | |
-| unlimited (write to all; `awaitsStragglers` always true) | 204 | 260 | 3,822 | 5.7, with 60% polling | |
+| unlimited (write to all, commit `857fa5d`) | 204 | 242 | 3,606 | 5.4, with 60% polling | |
 
 Not waiting is the slowest, not the fastest. Every write then has marks, which rules out the early barrier, and the marks themselves saturate the runner's link. Beyond one retransmission the wait hardly matters, because a member that ignored both the `Prepare` and the `Accept` is not waited for at all. Waiting for everyone stalls the 4% of jobs that have a dead member until its eviction.
 

@@ -83,6 +83,17 @@ The second row admits 8 s of work in its first two seconds. It also cut the floo
 
 Part of the missing goodput was a fault of the figure. It counted the 20 tiny probe jobs a second, which ran at the peak and were refused under overload. It also started with the load, so the jobs still running at the end were lost to it; with 1,000 workers on 32 cores that is a sixth of all jobs. The scenario now subtracts the probes (as the table does), and starts to count after a third of the phase.
 
+## Slow workers at five times their capacity
+
+960 processes on 48 machines of 4 cores, so that a job of 100 ms takes about 0.9 s; single runs. The peak was 1,146 jobs/s.
+
+| Version | Executions on one machine, per s (24 at the peak) | Outcomes within 4 s in the mesh, per s |
+| --- | --- | --- |
+| As above | 20 | 47 |
+| A job that three workers have declined is refused if the local queue is long | 22 | 157 |
+
+Each device admitted one job a second to see whether a worker had become free. That job was declined and joined the local queue, and a device could run only 1.1 a second. The outcomes still arrive late: with such workers, three jobs ahead use up a client's 4 s.
+
 ## One device's flood
 
 `ceres chaos flood --nodes 7 --workers 1` on 8 cores, with jobs of up to 4 s, three alternating runs each.
