@@ -23,6 +23,8 @@ The fix has three parts, and `TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged` fai
 2. A worker in the group has stored its own `Done`, and J2 would repeat it. So a member whose `Done` lacks its output does not promise. Withholding a promise is always safe: a confirmed `Done` is in every other majority too.
 3. A proposer that took that `Done` from the member's promise, before the damage was known, starts a new ballot.
 
+One seed in the next 100,000 (7038515 at commit `2db6b8e`) still stalled. The member with the useless `Done` kept starting ballots, only to release them, and each `Prepare` restarted the takeover timers of the members that had the input. It now sends a read instead, which finds a commit just as well.
+
 My first excuse for lost payloads covered any lost output, and would have hidden the second case. It now applies only if no `Saved` record is left, or no majority of the group is without the `Done`.
 
 ## The bound
