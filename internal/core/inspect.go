@@ -8,3 +8,6 @@ func (c *Core) GetCoverage(shard model.Shard) model.EpochSet { return c.repair.G
 
 // GetPendingCount returns the number of uncommitted records on this device.
 func (c *Core) GetPendingCount() int { return c.register.GetPendingCount() }
+
+// CheckAccounting returns an error if the scheduler has leaked a save permit, a slot or backlog.
+func (c *Core) CheckAccounting() error { return c.scheduler.CheckAccounting() }

@@ -198,10 +198,23 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 	}
 }
 
+// checkAccounting checks that no running device has leaked a save permit, a slot or backlog.
+func (s *simulation) checkAccounting() {
+	for _, d := range s.listDevices() {
+		if d.process == nil {
+			continue
+		}
+		if err := d.process.core.CheckAccounting(); err != nil {
+			s.fail("scheduler-leak", "%s: %v", d.name, err)
+		}
+	}
+}
+
 // checkDisks checks every running device's coverage of every job, and that no
 // confirmed job has vanished from all disks although none of them was lost.
 func (s *simulation) checkDisks() {
 	devices := s.listDevices()
+	s.checkAccounting()
 	for _, job := range s.jobs {
 		if !slices.ContainsFunc(job.writes, func(w write) bool { return w.isConfirmed }) {
 			continue

@@ -76,6 +76,7 @@ func (s *simulation) stopFaults() {
 // is on its whole group. Only a lost majority, shard or payload excuses a stall.
 func (s *simulation) verifyProgress() {
 	s.tracef("VERIFYING PROGRESS")
+	s.checkAccounting()
 	var pending []*trackedJob
 	answeredCount, requestCount := 0, len(s.history.Operations)
 	var stall string

@@ -1,0 +1,60 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// accounts holds the totals that the scheduler maintains incrementally.
+type accounts struct {
+	PermitCount, SlotCount, UnsavedCount, RecoveryCount int
+	Backlog, OwnBacklog                                 time.Duration
+}
+
+// CheckAccounting recomputes the scheduler's totals from its tasks, and returns an error if one
+// differs or if a task waits for a save permit that it would never get. The simulator calls it between steps.
+func (s *Scheduler) CheckAccounting() error {
+	e := &s.executor
+	tasks := make(map[*task]struct{}, len(s.tasks))
+	for _, t := range s.tasks {
+		tasks[t] = struct{}{}
+	}
+	for _, b := range e.running {
+		for _, t := range b.tasks {
+			tasks[t] = struct{}{} // An ended task keeps its slot until its run finishes.
+		}
+	}
+	var expected accounts
+	stalledCount := 0
+	for t := range tasks {
+		if t.hasSavePermit {
+			expected.PermitCount++
+		}
+		if t.isAdmitted {
+			expected.UnsavedCount++
+		}
+		if t.isRecovery && !t.isEnded {
+			expected.RecoveryCount++
+		}
+		if t.slot.state == slotNone {
+			continue
+		}
+		expected.SlotCount++
+		expected.Backlog += t.slot.expectedTime
+		if t.slot.isInOwnBacklog {
+			expected.OwnBacklog += t.slot.expectedTime
+		}
+		if t.isSaveDeferred && (e.hasFreeSavePermit() || !slices.Contains(e.permits.deferred, t)) {
+			stalledCount++
+		}
+	}
+	actual := accounts{e.permits.count, e.slotCount, s.admission.unsavedCount, s.recoveryCount, e.backlog, e.ownBacklog}
+	if actual != expected {
+		return fmt.Errorf("the totals are %+v; expected %+v", actual, expected)
+	}
+	if stalledCount > 0 {
+		return fmt.Errorf("%d deferred tasks are not queued for a save permit, or one is free (%d in use)", stalledCount, e.permits.count)
+	}
+	return nil
+}
