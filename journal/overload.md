@@ -69,6 +69,8 @@ The same run then had no violation: 218 jobs committed and the others were refus
 
 My first version tied the permit to the position in the queue, and failed at 60 and 200 devices. A saved job that moved to another worker freed a permit, the next job was saved and moved too, and the receivers took them all, because their estimates were as wrong. Now a task keeps its permit until a worker has accepted it, and a worker without a free permit declines a job that may be saved.
 
+A review found that the permits could starve a saved job. A worker gives each released permit to its own next job, so under a lasting flood it has none free, and its queue stays above 2 s too. A holder without workers could then never pass on a job that it had taken over. With two workers among seven simulated devices, a saved job missed the 60 s in 3 of 3 seeds after a worker's crash (jobs of 5 s), and in 6 of 6 after a pause of all workers (2 and 5 s). Such a holder now sends the job every 2 s whatever the queue, and each worker reserves one more permit for it. `TestSavedJobsCommitDuringAFlood` then passed with 12 seeds per case.
+
 ## Workers at five times their capacity
 
 `ceres chaos retry-storm --nodes 7 --workers 1 --rate 200` on 8 cores, three alternating runs each.

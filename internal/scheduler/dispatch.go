@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 	maxDispatchers = 16
 	// maxRemoteWait is the longest queue that a worker lets other devices' jobs join, so that no flood starves its own.
 	maxRemoteWait = 2 * time.Second
+	// urgentDispatchInterval is how often a saved job that this device cannot run is sent to a worker whatever
+	// its queue. New jobs could otherwise keep every queue too long and every save permit in use, past the 60 s of P4.
+	urgentDispatchInterval = 2 * time.Second
+	// urgentWaitMillis in Dispatch.MaxWaitMillis marks such a job.
+	urgentWaitMillis = math.MaxUint32
 )
 
 // dispatch is a job that this device has sent to a worker.
@@ -45,6 +51,9 @@ func (t *task) dispatchTo(choice workerChoice) {
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
 	}}
+	if choice.isUrgent {
+		t.remote.message.MaxWaitMillis = urgentWaitMillis
+	}
 	t.pollWorker()
 }
 
@@ -132,8 +141,12 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 }
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
+	hasPermit := s.executor.hasFreeSavePermit()
+	if message.MaxWaitMillis == urgentWaitMillis {
+		hasPermit = s.executor.hasFreeUrgentPermit()
+	}
 	// A job whose lease another device has held may be saved.
-	if message.Predecessor.Epoch != 0 && !s.executor.hasFreeSavePermit() {
+	if message.Predecessor.Epoch != 0 && !hasPermit {
 		return false
 	}
 	load := s.executor.getLoad()

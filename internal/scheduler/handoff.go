@@ -31,7 +31,7 @@ func (t *task) handOffStarvedRun() bool {
 		!t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() {
 		return false
 	}
-	worker, _ := t.workers.findBestRemote(t.job, nil)
+	worker, _ := t.workers.findBestRemote(t.job, nil, maxRemoteWait)
 	if worker == nil {
 		return false
 	}

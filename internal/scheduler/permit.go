@@ -7,6 +7,9 @@ import "slices"
 // so no estimate can keep that promise. Further jobs wait unsaved, and only while a client waits too.
 const savePermitsPerWorker = 4
 
+// urgentPermitsPerWorker further permits are only for urgent dispatches, because deferred tasks take every other one that is released.
+const urgentPermitsPerWorker = 1
+
 // savePermits counts the tasks whose jobs may be saved and have not run. A task that moves keeps
 // its permit until another worker has given it one, so that moving jobs makes no room for more.
 type savePermits struct {
@@ -17,6 +20,10 @@ type savePermits struct {
 
 func (e *executor) hasFreeSavePermit() bool {
 	return e.permits.count < savePermitsPerWorker*int(e.env.Self.Workers)
+}
+
+func (e *executor) hasFreeUrgentPermit() bool {
+	return e.permits.count < (savePermitsPerWorker+urgentPermitsPerWorker)*int(e.env.Self.Workers)
 }
 
 // grantSavePermit counts t whatever the limit.

@@ -50,12 +50,13 @@ type task struct {
 	outcomeSpec               model.Spec
 	isOutcomeProvisional      bool // a faster device might reach another outcome
 	leaseSeenAt               time.Duration
+	urgentAt                  time.Duration // the earliest time of the next urgent dispatch
 	isEnded                   bool
 	timer, saveTimer          machine.Timer
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
-	t := &task{Scheduler: s, key: key, job: job, leaseSeenAt: s.env.Now()}
+	t := &task{Scheduler: s, key: key, job: job, leaseSeenAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
 	s.tasks[key] = t
 	return t
 }

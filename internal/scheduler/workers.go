@@ -52,6 +52,8 @@ type workerChoice struct {
 	remote *model.Member // nil for this device
 	// maxWait is the queue at the remote worker beyond which the choice was wrong.
 	maxWait time.Duration
+	// isUrgent replaces maxWait for a saved job that this device cannot run.
+	isUrgent bool
 }
 
 func (w *workerTable) onViewInstalled() {
@@ -156,13 +158,13 @@ func (w *workerTable) probeWorkers() {
 	}
 }
 
-// findBestRemote returns the remote worker with the earliest expected start, or nil.
-func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID) (best *model.Member, bestCost time.Duration) {
+// findBestRemote returns the remote worker with the earliest expected start within maxWait, or nil.
+func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, maxWait time.Duration) (best *model.Member, bestCost time.Duration) {
 	w.probeWorkers()
 	now := w.env.Now()
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
-		if now < c.skippedUntil || wait > maxRemoteWait || slices.Contains(excluded, c.member.Device) {
+		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) {
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*byteTransferTime
@@ -193,6 +195,12 @@ func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID) work
 }
 
 func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
+	if now := s.env.Now(); t.mayBeSaved() && !t.canRunHere() && now >= t.urgentAt {
+		if remote, _ := s.workers.findBestRemote(t.job, t.excluded, unusableWait); remote != nil {
+			t.urgentAt = now + urgentDispatchInterval
+			return workerChoice{remote: remote, isUrgent: true}
+		}
+	}
 	return s.compareWorkers(t.job, t.excluded, s.executor.estimateWaitOf(t), 0)
 }
 
@@ -207,7 +215,7 @@ func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, lo
 	if localCost <= minRemoteGain || len(excluded) >= maxExclusions {
 		return local
 	}
-	remote, remoteCost := s.workers.findBestRemote(job, excluded)
+	remote, remoteCost := s.workers.findBestRemote(job, excluded, maxRemoteWait)
 	if remote == nil || localCost <= 2*remoteCost+uploadWait+minRemoteGain {
 		return local
 	}
