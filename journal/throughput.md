@@ -8,7 +8,7 @@ All rates are from `taskset -c 0-15 ceres bench --nodes 5 --concurrency 1024 --i
 
 The first wrong guess was a stall: the same code gave 3,000 to 7,000 jobs/s with idle cores. That was the load of other work on the machine. Alone, it gave 15,000.
 
-## Result
+## First result
 
 | 10 s runs | Jobs/s | p99 ms | CPU ms per job, mesh + driver | Peak node RSS |
 | --- | --- | --- | --- | --- |
@@ -16,7 +16,7 @@ The first wrong guess was a stall: the same code gave 3,000 to 7,000 jobs/s with
 | 8c14134, four minutes later | 27,232, 24,922, 24,409 | 70 to 76 | 0.52 to 0.56 | 137 MiB |
 | 8c14134, 30 s runs | 25,700, 23,552, 25,132 | 72 to 77 | 0.54 to 0.59 | 152 MiB |
 
-T2 is missed. Alternating runs of `bench/` at 8c14134 gave 24,812, 27,687 and 30,572 jobs/s, against etcd's 14,356, 16,881 and 17,713: 1.64 to 1.73 times. The `etcd-queue` design was not run.
+T2 was still missed. Alternating runs of `bench/` at 8c14134 gave 24,812, 27,687 and 30,572 jobs/s, against etcd's 14,356, 16,881 and 17,713: 1.64 to 1.73 times. The `etcd-queue` design was not run.
 
 ## Changes
 
@@ -53,7 +53,7 @@ That program hid the largest cost. The real node spent four times as much on com
 
 **The pause** halves the datagrams, and looked free while compactions used every spare core. But a job passes about ten batches in sequence, so with a fixed number of clients it leaves cores idle.
 
-## What remains
+## What remained at 1.5 times etcd
 
 Shares of all CPU time in a profile on 8 busy cores:
 
@@ -70,3 +70,47 @@ Shares of all CPU time in a profile on 8 busy cores:
 The two ends of HTTP are the largest part, and a batch endpoint would remove most of them. Next is the memtable's skip list, where half of the inserts are uncommitted records and their tombstones.
 
 With 10,000 clients on 8 busy cores, admission control refused most requests, and the peak RSS was 201 MiB. A soft memory limit of 200 MiB did not lower it.
+
+## From 1.5 to 2.2 times etcd
+
+`pprof` sees one process and no kernel. `perf record -g` over the whole benchmark showed a flat profile, with no function above 5%, so the gain had to come in parts. Single changes were measured on 12 cores of a shared machine, in alternating runs of 4 s. CPU time is in ms per job.
+
+| Change | Before | After | Kept |
+| --- | --- | --- | --- |
+| The client's own connection pool | driver 0.148 | 0.091, 0.093 | Yes |
+| A bloom filter of job keys, and one allocation per buffered write (not separated) | mesh 0.519 | 0.439, 0.458 | Yes |
+| Batches at least 500 µs apart, 1,024 clients | mesh 0.444, 0.459; 3.5 datagrams | 0.405, 0.410; 2.0 datagrams | |
+| The same only from 128 uncommitted records: 1,024, 600 and 200 clients | 19,622, 17,334, 13,229 jobs/s | 19,779, 19,193, 13,762 | Yes |
+| `segmentio/encoding` for the client's responses | 10.2 µs per job; driver 0.094 | 1.8 µs; 0.077 | Yes |
+| `go-json-experiment/json` for the same | 10.2 µs | 3.6 µs | No: slower, and its API is not stable |
+| Never running a batch inline | mesh 0.444, 0.459 | 0.485, 0.445 | No |
+| That, and `runtime.Gosched` before each batch | the same | 0.438, 0.442; 2.2 datagrams | No |
+| Profile-guided optimisation | mesh 0.438, 0.420, 0.430 | 0.417, 0.411, 0.428 | No: 2%, and a build with a new profile takes 3.5 CPU minutes |
+| Transparent huge pages for the heap | mesh 0.499, 0.495 | 0.512, 0.508 | No |
+| A timer slack of 300 µs with several threads | the same | 0.498, 0.507 | No |
+| Level 0 threshold 32 | compaction and flush 10.5% of samples | 7.6% | No: each scan of a repair would read twice as many tables |
+| A base level of 64 MiB | the same | 10.0% | No |
+| 2,500 clients | 19,624, 18,326 jobs/s | 16,094, 15,109 | No: jobs then outlast `SaveDelay` |
+
+**The client.** `http.Transport` hands each request to a writing goroutine and takes the response from a reading one. The pool writes and reads on the caller's goroutine, and still parses with `http.ReadResponse`. It takes only `GET` and `PUT` with at most 32 KiB over plain HTTP: those are safe to repeat when an idle connection turns out closed, and need no early refusal. `fasthttp`'s client was not tried, because its calls take no context.
+
+**The filter.** Every replica looks up every new job, on the event loop, and the lookup searched each memtable and each level's filter: 5.5% of all samples and a fifth of the loop. The filter answers with one memory access. It is built only under load, so a device in the field pays neither its 4 MiB nor the scan.
+
+**Pacing.** The earlier pause of 1 ms lost because it applied at any load. With 128 records in progress, a job already waits far longer in queues than in the pauses.
+
+The wrong guesses were huge pages, since most of the hot functions wait for memory, and the profile-guided build.
+
+`cd bench && taskset -c 0-15 go run . --cases T2`, on otherwise idle 32-core virtual machines, one machine per series. Each etcd run directly followed its Ceres run.
+
+| Series | Version | Ceres, jobs/s | etcd | Ratio |
+| --- | --- | --- | --- | --- |
+| 1 | 4de840b | 25,499, 28,284, 27,285 | 14,992, 16,335, 16,054 | 1.70, 1.73, 1.70 |
+| 1 | With the kept changes | 36,758, 36,819, 36,771 | 15,962, 15,555, 16,201 | 2.30, 2.37, 2.27 |
+| 2, busy host | 8ab394b | 25,264, 23,685, 26,277 | 13,705, 15,742, 15,816 | 1.84, 1.50, 1.66 |
+| 2, busy host | e8cef55, also with history-memory.md | 26,494, 35,821, 30,343 | 14,862, 16,348, 14,737 | 1.78, 2.19, 2.06 |
+| 3 | e8cef55 | 32,229, 36,061, 35,894 | 15,101, 16,243, 16,572 | 2.13, 2.22, 2.17 |
+| 3 | 3f6bf6d | 36,972, 35,427, 37,359 | 16,500, 15,947, 16,976 | 2.24, 2.22, 2.20 |
+
+During the pair with 1.78, the virtual cores waited 43 s for the host's; in series 1 and 3 at most 0.2 s. NATS gave 34,484 to 41,327 jobs/s beside e8cef55 in series 2.
+
+Now the protocol's steps take 23% of all samples, the store 19%, the HTTP server 16%, the driver 13%, the executors and their pipes 10%, and the Go scheduler, monitor thread and collector 10%. Not built: sequential keys for uncommitted records, which would make half of the skip list's inserts cheap (about 4%, with a new disk format), and a server without `net/http` (about 4%).

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// filterWordCount makes the filter 4 MiB. It passes 0.1% of the absent keys
-	// at 1 million stored keys, 3% at 4 million and 18% at 8 million.
+	// filterWordCount makes the filter 4 MiB. It passes about 0.1% of the absent keys
+	// at 1 million stored keys, 3% at 4 million and 15% at 8 million.
 	filterWordCount = 1 << 19
 	// The filter is built once filterLookupCount lookups fall within one
 	// filterLookupInterval. At lower rates it would not repay its memory.
