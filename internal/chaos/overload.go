@@ -2,7 +2,11 @@ package chaos
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
@@ -21,6 +25,8 @@ const (
 	overloadJobTimeout = 4 * time.Second
 	// clientsPerSlot keeps every worker slot busy while other jobs wait for round trips.
 	clientsPerSlot = 10
+
+	maxParallelCounterReads = 32
 
 	probeRate       = 20
 	recoveryWindow  = 10 * time.Second
@@ -94,15 +100,43 @@ func (r *run) measurePhase(ctx context.Context, config load.Config) (phaseResult
 	loadEnd := r.now() + r.Duration
 	running := r.driver.Start(ctx, config, loadEnd)
 	_ = harness.Sleep(ctx, r.Duration/3) // WaitForStatuses checks ctx.
-	initialExecutionCount, start := r.cluster.CountExecutions(ctx), r.now()
-	_ = harness.Sleep(ctx, loadEnd-start)
-	executionCount, end := r.cluster.CountExecutions(ctx)-initialExecutionCount, r.now()
-	result := phaseResult{samples: running.Wait(), start: start, end: end, executionRate: float64(executionCount) / (end - start).Seconds()}
+	nodes, start := r.cluster.ListRunningNodes(), r.now()
+	initial, initialErr := r.readExecutionCounts(ctx, nodes)
+	_ = harness.Sleep(ctx, loadEnd-r.now())
+	final, finalErr := r.readExecutionCounts(ctx, nodes)
+	result := phaseResult{samples: running.Wait(), start: start, end: loadEnd}
+	if err := errors.Join(initialErr, finalErr); err != nil {
+		return result, fmt.Errorf("reading the execution counters: %w", err)
+	}
+	for index := range nodes {
+		result.executionRate += (final[index].count - initial[index].count) / (final[index].readAt - initial[index].readAt).Seconds()
+	}
 	result.outcomeRate = result.getOutcomeRate(result.samples)
 	// The probe jobs keep a few records pending at all times.
 	err := r.cluster.WaitForStatuses(ctx, maxDrainingTime, func(_ *harness.Node, status *client.Status) bool { return status.PendingRecords <= probeRate })
-	result.drainTime = r.now() - end
+	result.drainTime = r.now() - loadEnd
 	return result, err
+}
+
+type executionCount struct {
+	count  float64
+	readAt time.Duration
+}
+
+// readExecutionCounts returns each node's counter with its own time. Under overload the
+// reads take seconds in all, so one time for all nodes would distort the rate.
+func (r *run) readExecutionCounts(ctx context.Context, nodes []*harness.Node) ([]executionCount, error) {
+	counts := make([]executionCount, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(maxParallelCounterReads)
+	for index, node := range nodes {
+		group.Go(func() error {
+			counters, err := node.ReadCounters(ctx)
+			counts[index] = executionCount{counters[harness.CounterExecutions], r.now()}
+			return err
+		})
+	}
+	return counts, group.Wait()
 }
 
 // watchEvictions polls the views. The returned function stops it, and returns the
