@@ -23,7 +23,7 @@ type handover struct {
 	approvals  model.GroupMask // in the current interval
 	dueAt      time.Duration
 	queryCount int
-	// isKept means that the group is complete, and the copy stays only in case this device re-enters it.
+	// isKept means that the group is complete, and the copy stays only in case the group changes.
 	isKept bool
 }
 

@@ -148,6 +148,9 @@ func (r *Repair) applyNewGroup(id model.Shard, previous *placement.View) {
 		}
 	case s.isHeld():
 		r.leaveGroup(s, view.Epoch)
+	case s.handover != nil && s.handover.isKept:
+		// The members that approved the handover may have left before the new ones had their blobs (C6).
+		s.handover.restart(r.env.Now() + r.env.Tuning.HandoverDelay)
 	case s.handover != nil:
 		s.handover.approvals = 0
 	}
