@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxActiveDownloads bounds the downloads of one size class that have a
-	// subscription. The others wait in order of arrival.
+	// subscription. The others wait in order of priority and arrival.
 	maxActiveDownloads = 64
 	// maxAckDelay is the longest that a received chunk stays unacknowledged.
 	maxAckDelay = 10 * time.Millisecond
@@ -34,6 +34,7 @@ const (
 type download struct {
 	ref          model.BlobRef
 	phase        downloadPhase
+	priority     Priority // Foreground once any waiter or subscriber has had it
 	waiters      []waiter
 	selector     sourceSelector
 	corruptCount int
@@ -55,17 +56,20 @@ type waiter struct {
 	firstPoll int
 }
 
-func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, added waiter) {
+func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, priority Priority, added waiter) {
 	if e.store.Has(ref) {
 		added.finish(nil)
 		return
 	}
 	d := e.downloads[ref]
 	if d == nil {
-		d = &download{ref: ref}
+		d = &download{ref: ref, priority: priority}
 		e.downloads[ref] = d
 		class := getSizeClass(ref)
 		e.queuedDownloads[class] = append(e.queuedDownloads[class], d)
+	}
+	if priority == Foreground {
+		d.priority = Foreground
 	}
 	d.selector.addSources(sources)
 	added.firstPoll = d.selector.pollCount
@@ -103,8 +107,11 @@ func (e *Exchange) serviceDownloads() time.Duration {
 	}
 	for class := range e.queuedDownloads {
 		for len(e.queuedDownloads[class]) > 0 && e.downloadCounts[class] < maxActiveDownloads {
-			d := e.queuedDownloads[class][0]
-			e.queuedDownloads[class] = e.queuedDownloads[class][1:]
+			queue := e.queuedDownloads[class]
+			index := max(0, slices.IndexFunc(queue, func(d *download) bool { return d.priority == Foreground }))
+			d := queue[index]
+			copy(queue[1:], queue[:index])
+			e.queuedDownloads[class] = queue[1:]
 			e.downloadCounts[class]++
 			e.startDownload(d)
 		}
@@ -169,6 +176,9 @@ func (e *Exchange) unsubscribe(d *download) {
 
 func (e *Exchange) sendAck(d *download, flags requestFlags) {
 	message := request{id: d.id, flags: flags | flagSubscribe, ref: d.ref}
+	if d.priority == Background {
+		message.flags |= flagBackground
+	}
 	if d.target != nil {
 		message.stream, message.received = d.target.stream.id, d.target.stream.present
 	}

@@ -37,6 +37,16 @@ const (
 	noDeadline = time.Duration(math.MaxInt64)
 )
 
+// Priority orders the transfers that compete for slots.
+type Priority uint8
+
+const (
+	// Foreground is for a blob that a job or a client waits for.
+	Foreground Priority = iota
+	// Background is for an additional copy of a blob.
+	Background
+)
+
 // Link sends authenticated datagrams without any delivery guarantee.
 type Link interface {
 	// SendBlobDatagram queues payload, which it does not retain, and never blocks.
@@ -159,12 +169,12 @@ func (e *Exchange) HandleDatagram(from *model.Peer, payload []byte) {
 // which may themselves still be fetching. It never blocks, retains sources, and
 // calls done exactly once, on another goroutine. The blobs are pinned until done returns.
 // Calling cancel fails the fetch with ErrCanceled, and ends the transfers that no other fetch waits for.
-func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, priority Priority, done func(error)) (cancel func()) {
 	results := make(chan error, len(refs))
 	unpins := make([]func(), len(refs))
 	for i, ref := range refs {
 		unpins[i] = e.store.Pin(ref)
-		e.fetchBlob(ref, sources, results)
+		e.fetchBlob(ref, sources, priority, results)
 	}
 	go func() {
 		var err error
@@ -183,7 +193,7 @@ func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, done func(e
 	}
 }
 
-func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, results chan<- error) {
+func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, priority Priority, results chan<- error) {
 	if e.store.Has(ref) {
 		results <- nil
 		return
@@ -200,7 +210,7 @@ func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, results ch
 		finish(ErrOverloaded)
 	case ref.Size > MaxSize:
 		finish(fmt.Errorf("%w: %d bytes, the limit is %d", ErrTooLarge, ref.Size, MaxSize))
-	case !e.postTask(func() { e.addWaiter(ref, sources, waiter{finish: finish, results: results}) }):
+	case !e.postTask(func() { e.addWaiter(ref, sources, priority, waiter{finish: finish, results: results}) }):
 		finish(ErrClosed)
 	}
 }

@@ -59,7 +59,8 @@ const (
 	flagSubscribe   requestFlags = 1 << iota // send the missing chunks
 	flagPoll                                 // reply with a status
 	flagSample                               // echo and minDelay are set
-	allRequestFlags = flagSubscribe | flagPoll | flagSample
+	flagBackground                           // the download has Background priority
+	allRequestFlags = flagSubscribe | flagPoll | flagSample | flagBackground
 )
 
 // request carries the whole state of a receiver. The same idempotent message

@@ -146,7 +146,7 @@ type fetchResult struct {
 
 func startFetch(exchange *Exchange, ref model.BlobRef, sources []model.Peer) <-chan fetchResult {
 	start, results := time.Now(), make(chan fetchResult, 1)
-	exchange.Fetch([]model.BlobRef{ref}, sources, func(err error) { results <- fetchResult{err, time.Since(start)} })
+	exchange.Fetch([]model.BlobRef{ref}, sources, Foreground, func(err error) { results <- fetchResult{err, time.Since(start)} })
 	return results
 }
 

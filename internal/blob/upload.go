@@ -15,6 +15,9 @@ const (
 	// maxSendingSmall those of small blobs. The others wait in order of arrival.
 	maxSendingLarge = 4
 	maxSendingSmall = 64
+	// While a size class has a foreground upload, its background uploads occupy at most
+	// one slot in backgroundSlotDivisor. They keep that share, so that they do not starve.
+	backgroundSlotDivisor = 4
 	// maxSendingLargePerReceiver keeps one slow receiver from occupying every slot.
 	maxSendingLargePerReceiver = 2
 	// maxSmallInFlight bounds the chunks in flight of all small blobs, whose
@@ -46,10 +49,11 @@ type uploadKey struct {
 // upload is the sender's state of one subscription. It is soft state: the
 // receiver's next request recreates it.
 type upload struct {
-	key       uploadKey
-	peer      *model.Peer
-	ref       model.BlobRef
-	expiresAt time.Duration
+	key          uploadKey
+	peer         *model.Peer
+	ref          model.BlobRef
+	expiresAt    time.Duration
+	isBackground bool
 
 	source   *sharedStream // nil until the upload has had a slot and there is a stream
 	streamID streamID      // the stream that acked and covered refer to
@@ -117,6 +121,10 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		return
 	}
 	u.peer, u.expiresAt = from, e.now+uploadTimeout
+	u.isBackground = message.flags&flagBackground != 0
+	if d := e.downloads[u.ref]; d != nil && !u.isBackground {
+		d.priority = Foreground // A forwarder inherits the priority of its receiver.
+	}
 	if u.source == nil {
 		u.setStreamID(message.stream)
 	}
@@ -206,6 +214,7 @@ func (e *Exchange) serviceUploads() time.Duration {
 	deadline := noDeadline
 	var smallCount, smallInFlight int
 	largeReceivers := make([]model.DeviceID, 0, maxSendingLarge)
+	backgroundSlots := e.countBackgroundSlots()
 	for i := 0; i < len(e.uploadQueue); i++ {
 		u := e.uploadQueue[i]
 		if e.now >= u.getRetransmitDeadline() {
@@ -213,8 +222,10 @@ func (e *Exchange) serviceUploads() time.Duration {
 		}
 		var err error
 		u.isPaced = false
-		isSmall := getSizeClass(u.ref) == 0
+		class := getSizeClass(u.ref)
+		isSmall, isPreempted := class == 0, u.isBackground && backgroundSlots[class] == 0
 		switch {
+		case isPreempted:
 		case isSmall && smallCount < maxSendingSmall:
 			err = e.sendChunks(u, maxSmallInFlight-smallInFlight)
 		case !isSmall && hasLargeSlot(largeReceivers, u.key.device):
@@ -233,17 +244,33 @@ func (e *Exchange) serviceUploads() time.Duration {
 		}
 		deadline = min(deadline, u.expiresAt, u.getRetransmitDeadline())
 		isOpening := u.source != nil && u.source.stream == nil
-		switch {
-		case u.timeoutCount > 1 || len(u.inFlight) == 0 && !isOpening && !u.isPaced:
-		case isSmall:
+		if isPreempted || u.timeoutCount > 1 || len(u.inFlight) == 0 && !isOpening && !u.isPaced {
+			continue
+		}
+		if u.isBackground {
+			backgroundSlots[class]--
+		}
+		if isSmall {
 			smallCount++
 			smallInFlight += len(u.inFlight)
-		default:
+		} else {
 			largeReceivers = append(largeReceivers, u.key.device)
 		}
 	}
 	e.sendingCount = smallCount + len(largeReceivers)
 	return deadline
+}
+
+// countBackgroundSlots returns, by size class, the number of background uploads that may send at once.
+func (e *Exchange) countBackgroundSlots() [2]int {
+	slotCounts := [2]int{maxSendingSmall, maxSendingLarge}
+	available := slotCounts
+	for _, u := range e.uploadQueue {
+		if class := getSizeClass(u.ref); !u.isBackground {
+			available[class] = slotCounts[class] / backgroundSlotDivisor
+		}
+	}
+	return available
 }
 
 // hasLargeSlot reports whether receiver may get a slot, given the receivers of the occupied ones.

@@ -54,6 +54,8 @@ type Host interface {
 	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
 	// Calling cancel may make it fail early; done is called in any case.
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
+	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first.
+	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
 	// HasDiskSpace reports whether the device can store new jobs.
 	HasDiskSpace() bool
 	// IsDiskLow reports whether HasDiskSpace is false or about to be, so that optional data must go.

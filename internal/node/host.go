@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/blob"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/transport"
@@ -39,7 +40,11 @@ func (h host) HasBlobFile(ref model.BlobRef) bool {
 }
 
 func (h host) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
-	return h.fetchBlobs(refs, sources, func(err error) { h.loop.post(func() { done(err) }) })
+	return h.fetchBlobs(refs, sources, blob.Foreground, func(err error) { h.loop.post(func() { done(err) }) })
+}
+
+func (h host) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	return h.fetchBlobs(refs, sources, blob.Background, func(err error) { h.loop.post(func() { done(err) }) })
 }
 
 func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
@@ -73,7 +78,7 @@ func (h host) OnIncarnationChanged(incarnation model.Incarnation) {
 func (h host) OnDeviceCloned() { h.cancel(errDeviceCloned) }
 
 // fetchBlobs calls done once, on another goroutine.
-func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, priority blob.Priority, done func(error)) (cancel func()) {
 	var missingSize int64
 	for _, ref := range refs {
 		if _, isStored := d.blobs.Lookup(ref.Digest); !isStored {
@@ -85,7 +90,7 @@ func (d *driver) fetchBlobs(refs []model.BlobRef, sources []model.Peer, done fun
 		return func() {}
 	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(peer model.Peer) bool { return peer.Device == d.device.ID })
-	return d.exchange.Fetch(refs, sources, func(err error) {
+	return d.exchange.Fetch(refs, sources, priority, func(err error) {
 		d.blobAdded.notify()
 		done(err)
 	})

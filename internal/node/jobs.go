@@ -71,7 +71,7 @@ func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadClo
 		return file, nil
 	}
 	results := make(chan error, 1)
-	cancel := d.fetchBlobs([]model.BlobRef{output}, answer.Holders, func(err error) { results <- err })
+	cancel := d.fetchBlobs([]model.BlobRef{output}, answer.Holders, blob.Foreground, func(err error) { results <- err })
 	defer cancel()
 	fetchErr, err := waitForResult(ctx, d, results)
 	switch {

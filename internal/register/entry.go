@@ -160,8 +160,13 @@ func (r *Register) learnCommitted(key model.JobKey, record *model.Record, source
 		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) == 0 {
 			r.MergeRecord(key, record)
 			return
+		} else if !r.isInGroup(key.GetShard()) {
+			// A former holder needs the output only if it re-enters the group (C6).
+			r.MergeRecord(key, record)
+			r.RestoreShardBlobs(key.GetShard(), source)
+			return
 		} else if r.env.Host.HasDiskSpace() {
-			r.env.Host.FetchBlobs(missing, r.ListSources(key, source), func(err error) {
+			r.env.Host.FetchBlobsInBackground(missing, r.ListSources(key, source), func(err error) {
 				if err == nil {
 					r.MergeRecord(key, record)
 				} else if r.holdsJob(key) {

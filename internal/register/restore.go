@@ -14,7 +14,7 @@ const (
 	// restoreQueueCount bounds the sources that are asked first at the same time.
 	restoreQueueCount = 8
 	// A queue starts a further fetch while fewer than maxActiveRestores, of at most maxActiveRestoreSize
-	// bytes in all, are in progress. The blobs of running jobs wait behind those at the source.
+	// bytes in all, are in progress.
 	maxActiveRestores    = 16
 	maxActiveRestoreSize = 1 << 20
 	// maxRestoreSources bounds the devices that one shard remembers as sources, besides its group.
@@ -235,7 +235,7 @@ func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []mode
 			sources = append(sources, member)
 		}
 	}
-	r.env.Host.FetchBlobs(refs, sources, func(err error) {
+	r.env.Host.FetchBlobsInBackground(refs, sources, func(err error) {
 		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil

@@ -209,6 +209,10 @@ func (d *testDevice) IsDiskLow() bool                                    { retur
 func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
 func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
 
+func (d *testDevice) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	return d.FetchBlobs(refs, sources, done)
+}
+
 func (d *testDevice) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	fetch := &testFetch{refs, sources, done}
 	d.fetches = append(d.fetches, fetch)

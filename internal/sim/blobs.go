@@ -9,8 +9,15 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-// blobFetchTimeout is the time after which a fetch without a usable source fails.
-const blobFetchTimeout = 2 * time.Second
+// These constants follow package blob.
+const (
+	// blobFetchTimeout is the time after which a fetch without a usable source fails.
+	blobFetchTimeout = 2 * time.Second
+	// sourceTrialDelay is the time without data after which a receiver looks for another source.
+	sourceTrialDelay = time.Second
+	// maxForegroundRunLength leaves background transfers a quarter of a contended uplink.
+	maxForegroundRunLength = 3
+)
 
 var errBlobUnavailable = errors.New("no reachable source holds the blob")
 
@@ -58,10 +65,11 @@ func (p *process) collectBlobs() {
 
 // blobFetch is one call of FetchBlobs.
 type blobFetch struct {
-	refs       []model.BlobRef
-	sources    []model.Peer
-	done       func(error)
-	isCanceled bool
+	refs         []model.BlobRef
+	sources      []model.Peer
+	done         func(error)
+	isCanceled   bool
+	isBackground bool
 }
 
 // blobTransfer copies one blob. Concurrent fetches of that blob share it.
@@ -74,11 +82,18 @@ type blobTransfer struct {
 
 // FetchBlobs fails a canceled fetch when its transfer ends or is skipped.
 func (p *process) FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
-	fetch := &blobFetch{refs: refs, sources: sources, done: done}
-	if slices.ContainsFunc(refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
+	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done})
+}
+
+func (p *process) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
+	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done, isBackground: true})
+}
+
+func (p *process) startFetch(fetch *blobFetch) (cancel func()) {
+	if slices.ContainsFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
 		p.runExclusively(func() { p.continueFetch(fetch) })
 	} else {
-		p.scheduleCallback(0, func() { done(nil) })
+		p.scheduleCallback(0, func() { fetch.done(nil) })
 	}
 	return func() { fetch.isCanceled = true }
 }
@@ -106,9 +121,53 @@ func (p *process) continueFetch(fetch *blobFetch) {
 	}
 	transfer := &blobTransfer{source, p, ref, []*blobFetch{fetch}}
 	p.blobTransfers[ref.Digest] = transfer
-	if source.slot.blobQueue = append(source.slot.blobQueue, transfer); len(source.slot.blobQueue) == 1 {
-		s.sendNextBlob(source.slot)
+	if transfer.enqueue(); s.link.bitsPerSecond > 0 {
+		transfer.scheduleSourceTrial(sourceTrialDelay)
 	}
+}
+
+func (t *blobTransfer) enqueue() {
+	sender := t.source.slot
+	if sender.blobQueue = append(sender.blobQueue, t); len(sender.blobQueue) == 1 {
+		t.receiver.simulation.sendNextBlob(sender)
+	}
+}
+
+// scheduleSourceTrial moves t, if it is still queued after delay, to a source that serves at most one receiver.
+// Like a real receiver, it doubles the delay while there is none.
+func (t *blobTransfer) scheduleSourceTrial(delay time.Duration) {
+	p := t.receiver
+	p.scheduleExclusiveCallback(delay, func() {
+		previous := t.source.slot
+		index := slices.Index(previous.blobQueue, t)
+		if index <= 0 {
+			return
+		}
+		for _, fetch := range t.fetches {
+			for sourceIndex := range fetch.sources {
+				if source := p.findBlobSource(t.ref, fetch.sources[sourceIndex:sourceIndex+1]); source != nil && len(source.slot.blobQueue) <= 1 {
+					previous.blobQueue, t.source = slices.Delete(previous.blobQueue, index, index+1), source
+					t.enqueue()
+					return
+				}
+			}
+		}
+		t.scheduleSourceTrial(2 * delay)
+	})
+}
+
+func (t *blobTransfer) isBackground() bool {
+	return !slices.ContainsFunc(t.fetches, func(fetch *blobFetch) bool { return !fetch.isBackground })
+}
+
+// selectNextTransfer moves the transfer that sender serves next to the front of its queue, and returns it.
+func (sender *slot) selectNextTransfer() *blobTransfer {
+	queue, isBackgroundDue := sender.blobQueue, sender.foregroundRunLength >= maxForegroundRunLength
+	index := max(0, slices.IndexFunc(queue, func(t *blobTransfer) bool { return t.isBackground() == isBackgroundDue }))
+	selected := queue[index]
+	copy(queue[1:], queue[:index])
+	queue[0] = selected
+	return selected
 }
 
 // isViable reports whether the receiver still awaits the blob and can fetch it from the source.
@@ -116,16 +175,19 @@ func (t *blobTransfer) isViable() bool {
 	return t.receiver.canFetchFrom(t.source, t.ref) && slices.ContainsFunc(t.fetches, func(fetch *blobFetch) bool { return !fetch.isCanceled })
 }
 
-// sendNextBlob starts the first viable transfer of sender. Like a real sender, it spends no time on the others.
+// sendNextBlob starts the next viable transfer of sender. Like a real sender, it spends no time on the others.
 func (s *simulation) sendNextBlob(sender *slot) {
 	for ; len(sender.blobQueue) > 0; sender.blobQueue = sender.blobQueue[1:] {
-		t := sender.blobQueue[0]
+		t := sender.selectNextTransfer()
 		if t.receiver.device.process != t.receiver {
 			continue
 		}
 		if !t.isViable() || !t.source.process.openBlob(t.ref) {
 			t.receiver.scheduleExclusiveCallback(0, func() { t.finish(false) })
 			continue
+		}
+		if sender.foregroundRunLength++; t.isBackground() {
+			sender.foregroundRunLength = 0
 		}
 		s.statistics.BlobBytes += int64(t.ref.Size)
 		duration := s.reserveBlobTime(sender, int(t.ref.Size)) - s.now

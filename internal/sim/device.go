@@ -19,6 +19,8 @@ type slot struct {
 	egressFreeTime, bulkFreeTime, blobFreeTime, ingressFreeTime time.Duration
 	// blobQueue holds the transfers from this slot. The first is in progress.
 	blobQueue []*blobTransfer
+	// foregroundRunLength counts the foreground transfers since the last background one.
+	foregroundRunLength int
 	// impairedUntil is the end of the latest fault that may justify an eviction.
 	impairedUntil time.Duration
 }
