@@ -57,13 +57,7 @@ func runOnSeeds(t *testing.T, run func(*simulation)) {
 
 func TestShardTakesJobsWhileItsOutputsAreCopied(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
-		s.tuning.ShardCount, s.groupSize, s.link.bitsPerSecond = 1, 3, 4e6
-		s.executor.blobOutputThreshold, s.executor.blobSize = 255, 512<<10
-		s.formMesh(7)
-		for range 60 {
-			s.commitNewJob(history.CommitTimeout)
-		}
-		s.runFor(10 * time.Second)
+		s.commitJobsWithOutputs(7, 60)
 		// Two new members now need 63 s each of the last holder's uplink.
 		for _, d := range s.listGroupDevices(s.latestView.GetGroup(0))[:2] {
 			s.destroyDevice(d)
@@ -148,6 +142,59 @@ func TestFullGroupRefusesWithinASecond(t *testing.T) {
 		full[0].diskFullUntil = 0
 		if answer := s.requestAnswer(full[0].process, s.jobs[0], s.createPayload(s.jobs[0], sharedProgram, 8), time.Second); answer.State != model.StateCommitted {
 			s.fail("no-progress", "with a majority that has space, the answer is %+v", answer)
+		}
+	})
+}
+
+// commitJobsWithOutputs commits jobCount jobs with outputs of 512 KiB, in one shard with a group of three, on 4 Mbit/s links.
+func (s *simulation) commitJobsWithOutputs(deviceCount, jobCount int) {
+	s.tuning.ShardCount, s.groupSize, s.link.bitsPerSecond = 1, 3, 4e6
+	s.executor.blobOutputThreshold, s.executor.blobSize = 255, 512<<10
+	s.formMesh(deviceCount)
+	for range jobCount {
+		s.commitNewJob(history.CommitTimeout)
+	}
+	s.runFor(10 * time.Second)
+}
+
+func TestWriteOvertakesQueuedRestores(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.commitJobsWithOutputs(7, 60)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		for _, d := range group[:2] {
+			s.destroyDevice(d)
+		}
+		s.runFor(10 * time.Second)
+		// The last holder has six restores of 1 s queued, and a majority needs the new output from it.
+		job := s.createJob()
+		if answer := s.requestAnswer(group[2].process, job, s.createPayload(job, sharedProgram, 8), 5*time.Second); answer.State != model.StateCommitted {
+			s.fail("no-progress", "job %s has state %d after 5 s; expected it to be committed", job.id, answer.State)
+		}
+	})
+}
+
+func TestKeptShardSuppliesOutputToChangedGroup(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.commitJobsWithOutputs(3, 1)
+		job, founders := s.jobs[0], s.listDevices()
+		ref := founders[0].readRecord(job.key).Outcome.OutputRef
+		listGroup := func() []*device { return s.listGroupDevices(s.latestView.GetGroup(0)) }
+		for len(removeDevices(slices.Clone(founders), listGroup()...)) == 0 && s.failure == nil {
+			s.startNewDevice(s.addSlot())
+			s.runFor(5 * time.Second)
+		}
+		s.runFor(30 * time.Second) // The handover completes.
+		for _, d := range listGroup() {
+			delete(d.blobs, ref.Digest)
+			d.process.scheduleCallback(0, d.process.core.RestoreBlobs)
+		}
+		// Only a founder outside the group has the output now. A restart starts an interval that it stays out of.
+		s.restartDevice(listGroup()[0])
+		s.runFor(30 * time.Second)
+		for _, d := range listGroup() {
+			if !d.hasBlob(ref) {
+				s.fail("no-progress", "%s lacks the output of %s 30 s after the group changed", d.name, job.id)
+			}
 		}
 	})
 }
