@@ -75,11 +75,6 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		// The proposer has the blobs if a client has submitted the job again.
 		e.addFetch(r.env.Host.FetchBlobs(r.ListMissingBlobs(e.record.ListBlobs()), []model.Peer{*from}, func(error) {}))
 	}
-	if e.record.IsDone() && r.isPayloadLost(e) {
-		// J2 would repeat an outcome that nobody may be able to store. If it is confirmed, every other majority returns it too.
-		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedOutputLost})
-		return
-	}
 	remaining := e.leaseUntil - r.env.Now()
 	switch {
 	case remaining > 0 && !e.promised.HasSameProposer(ballot) && !e.promised.HasSameProposer(prepare.Predecessor):
@@ -93,7 +88,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
 		r.extendLease(e, r.getLeaseDuration())
-		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard)}
+		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard), IsOutputLost: r.isOutputLost(e)}
 		if !prepare.IsRenewal {
 			promise.Record = e.record
 		}

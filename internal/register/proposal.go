@@ -186,7 +186,14 @@ func (p *Proposal) renewLease() {
 
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	env := p.env
-	if p.promised.Contains(position) {
+	if promise.IsOutputLost && p.highestSource.Contains(position) && p.highest.IsDone() {
+		// The member returned the outcome before it found the damage.
+		p.Restart()
+		return
+	}
+	// J2 may use any majority, so a promise is ignored if it would select an outcome that nobody may be able
+	// to store. A confirmed Done is returned by every other majority too. The member is asked again.
+	if p.promised.Contains(position) || p.job == nil && promise.IsOutputLost && promise.Record.Supersedes(p.highest) {
 		return
 	}
 	// A reply to a retransmission is a sample only if the majority needed it; otherwise losses would count as latency.
@@ -260,11 +267,6 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 		fallthrough
 	case wire.RefusedTableFull:
 		p.register.suspects[p.group.Members[position].Device] = struct{}{}
-	case wire.RefusedOutputLost:
-		if bit == p.highestSource {
-			p.Restart()
-		}
-		return
 	case wire.RefusedInterval, wire.RefusedFetching:
 		// The envelope of the first brings the new view; the second only shows that the member is alive.
 		return

@@ -24,6 +24,8 @@ type Promise struct {
 	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
+	// IsOutputLost means that the member's record is a Done whose output it cannot obtain.
+	IsOutputLost bool
 }
 
 func (m *Promise) code(c *coder) {
@@ -31,6 +33,7 @@ func (m *Promise) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
+	codeBool(c, &m.IsOutputLost)
 }
 
 // Accept asks a group member to store a record (J3).
@@ -75,7 +78,6 @@ const (
 	RefusedTableFull                       // the member's job table is full
 	RefusedFetching                        // the member is still fetching the record's blobs
 	RefusedDiskFull                        // the member has no disk space for a new job
-	RefusedOutputLost                      // the member's uncommitted Done lacks its output
 )
 
 // Refusal answers the Prepare or Accept whose ballot has this Tag.
