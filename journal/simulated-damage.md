@@ -20,12 +20,36 @@ The first 10,000 seeds found it. A worker's output was damaged before any group 
 The fix has three parts, and `TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged` fails without any one:
 
 1. A task whose output file is gone discards its outcome and releases the lease.
-2. A worker in the group has stored its own `Done`, and J2 would repeat it. So a member whose `Done` lacks its output does not promise. Withholding a promise is always safe: a confirmed `Done` is in every other majority too.
+2. A worker in the group has stored its own `Done`, and J2 would repeat it. So the promise of a member whose `Done` lacks its output does not count. That is always safe: a confirmed `Done` is in every other majority too.
 3. A proposer that took that `Done` from the member's promise, before the damage was known, starts a new ballot.
 
 One seed in the next 100,000 (7038515 at commit `2db6b8e`) still stalled. The member with the useless `Done` kept starting ballots, only to release them, and each `Prepare` restarted the takeover timers of the members that had the input. It now sends a read instead, which finds a commit just as well.
 
-My first excuse for lost payloads covered any lost output, and would have hidden the second case. It now applies only if no `Saved` record is left, or no majority of the group is without the `Done`.
+My first excuse for lost payloads covered any lost output, and would have hidden the second case. The second applied only if no `Saved` record was left, or no majority of the group was without the `Done`.
+
+## Three seeds in a million
+
+Seeds 5651499, 5674372 and 5912452 stalled at commit `86b7f62`, all from the useless ballots above. The member with the lost output started one every two lease durations, which should leave time for a takeover. It did not:
+
+| Seed | Period of the useless ballots | The members with `Saved` |
+| --- | --- | --- |
+| 5651499 | 6.2 s | Took over after 6.8 s or more, because earlier long round trips had stretched their leases |
+| 5912452 | 1.6 s | The same, 2.1 s |
+| 5674372 | 6.0 s | Took over at the same time, split the group and released. The next useless ballot synchronized their timers again. |
+
+With the read in place of the ballot, all three pass, but their schedules diverge before the damage, which proves nothing. So I enabled the fix only from `FAULTS STOP`. Each job then committed within 9 s of the mesh having a majority. `TestMemberWithLostOutputStartsNoBallot` fails without the fix.
+
+## The excuse hid a stall
+
+The second excuse had three gaps. Any `Saved` record with a lost blob was enough, even a superseded one on a former member. It ignored intact copies that group members held for other jobs. And it ignored versions: catch-up can copy a `Done` without its output to a majority while one member has a *higher*, complete record, which J2 would select.
+
+`isPayloadLost` now applies only if, for each complete record, no majority of the group is free of incomplete records above it.
+
+I then biased the schedules temporarily: mostly groups of 3, mostly blob outputs, and damage to a blob of up to half of all `Accept`s, often with another fault. Ten of about 40,000 seeds stalled with the higher record described above. The members with the lost output refused every `Prepare`, so it never got a majority.
+
+They now promise and set `IsOutputLost`. The proposer ignores such a promise while its record would be the highest, and asks again. J2 is unchanged, since the value is still the highest version in the promises of a majority. `TestMemberWithLostOutputVotesForHigherRecord` fails with the refusal. The ten seeds and the next 25,376 biased ones passed. One other biased seed missed the replication deadline while a member was still copying one output a second.
+
+A job stays uncommitted if a `Done` without its output is the highest version in every majority. The `Done` may be confirmed, so J2 forbids another.
 
 ## The bound
 

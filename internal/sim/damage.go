@@ -74,36 +74,46 @@ func (p *process) openBlob(ref model.BlobRef) bool {
 	return d.hasBlob(ref)
 }
 
-// isPayloadLost reports whether damage keeps job from committing. A blob is lost if a copy of it
-// was damaged and no reachable device holds it intact for a record of job. A lost output is an
-// excuse only if no Saved record is left, or if no majority of the group is without that output's record.
+// isPayloadLost reports whether damage keeps job from committing. That is so if a record lacks a lost blob, and
+// every majority of the group has such a record above each complete one, so that J2 can only select the former.
 func (s *simulation) isPayloadLost(job *trackedJob) bool {
-	if len(s.damageCounts) == 0 {
+	if len(s.damageCounts) == 0 || s.hasCommittedCopy(job) {
 		return false
 	}
-	records, isHeld := map[model.DeviceID]*model.Record{}, map[model.BlobRef]bool{}
+	group := s.latestView.GetGroup(job.key.GetShard())
+	records := map[*device]*model.Record{}
 	for _, p := range s.listReachableProcesses() {
-		if record := p.device.readRecord(job.key); record != nil && !record.IsCommitted {
-			records[p.device.id] = record
-			for _, ref := range record.ListBlobs() {
-				isHeld[ref] = isHeld[ref] || s.damageCounts[ref.Digest] == 0 || p.device.hasIntactBlob(ref)
+		if record := p.device.readRecord(job.key); record != nil && !record.IsCommitted || group.FindDevice(p.device.id) >= 0 {
+			records[p.device] = record
+		}
+	}
+	// A blob is lost if a copy was damaged, and neither a group member nor a device whose record lists it has an intact one.
+	isBlobLost := func(ref model.BlobRef) bool {
+		for d, record := range records {
+			if d.hasIntactBlob(ref) && (group.FindDevice(d.id) >= 0 || slices.Contains(record.ListBlobs(), ref)) {
+				return false
 			}
 		}
+		return s.damageCounts[ref.Digest] > 0
 	}
-	group := s.latestView.GetGroup(job.key.GetShard())
-	usable, hasSaved, hasLostOutput := group.GetFullMask(), false, false
-	for id, record := range records {
-		hasSaved = hasSaved || !record.IsDone()
-		if !slices.ContainsFunc(record.ListBlobs(), func(ref model.BlobRef) bool { return !isHeld[ref] }) {
-			continue
-		}
-		if !record.IsDone() {
-			return true
-		}
-		hasLostOutput = true
-		if position := group.FindDevice(id); position >= 0 {
-			usable &^= 1 << position
+	var complete []*model.Record
+	incomplete := map[model.DeviceID]*model.Record{}
+	for d, record := range records {
+		switch {
+		case record == nil:
+		case slices.ContainsFunc(record.ListBlobs(), isBlobLost):
+			incomplete[d.id] = record
+		default:
+			complete = append(complete, record)
 		}
 	}
-	return hasLostOutput && (!hasSaved || !group.IsMajority(usable))
+	return len(incomplete) > 0 && !slices.ContainsFunc(complete, func(record *model.Record) bool {
+		usable := group.GetFullMask()
+		for position, member := range group.Members {
+			if incomplete[member.Device].Supersedes(record) {
+				usable &^= 1 << position
+			}
+		}
+		return group.IsMajority(usable)
+	})
 }
