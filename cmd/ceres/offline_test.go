@@ -97,6 +97,39 @@ func TestTimeoutEndsARequestThatWaitsForAMajority(t *testing.T) {
 	requireEqual(t, decodeJSON[client.ErrorResponse](t, u.runCeres(6, "get", "a", "--json").stdout).Error.Code, client.CodeNoMajority)
 }
 
+func TestBatchRetriesARefusedJobWhileOthersAreSaved(t *testing.T) {
+	t.Parallel()
+	// With --timeout 0s a job gets one attempt, and another only if the batch has progressed meanwhile.
+	var refusalCount atomic.Int32
+	firstJobArrived, thirdJobArrived := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch name := filepath.Base(request.URL.Path); {
+		case name == "status":
+			writer.Write([]byte(`{"member": true, "has_majority": true}`))
+		case strings.HasPrefix(name, "a-0,"):
+			if refusalCount.Add(1) == 1 {
+				close(firstJobArrived)
+			}
+			<-thirdJobArrived
+			writer.WriteHeader(http.StatusTooManyRequests)
+			writer.Write([]byte(`{"error": {"code": "overloaded", "message": "all workers are busy"}}`))
+		case strings.HasPrefix(name, "a-2,"):
+			close(thirdJobArrived)
+			fallthrough
+		default:
+			<-firstJobArrived
+			writer.Write([]byte(`{"state": "committed"}`))
+		}
+	}))
+	defer server.Close()
+	u := user{t: t, environment: []string{"CERES_API=" + server.URL, "CERES_TOKEN=token", "CERES_TIMEOUT=0s"}}
+	output := u.runCeres(6, append([]string{"submit", "tally", "--prefix", "a-", "--concurrency", "2"}, writeTallyFiles(t, 3)...)...)
+	requireContains(t, output.stdout, "all workers are busy")
+	if count := refusalCount.Load(); count < 2 || count > 3 {
+		t.Errorf("the refused job was sent %d times; expected once, and once more for at least one of the two saved jobs", count)
+	}
+}
+
 func TestCheck(t *testing.T) {
 	t.Parallel()
 	u := user{t: t, dataDirectory: t.TempDir()}

@@ -116,7 +116,8 @@ type batch struct {
 	session *session
 	program client.Program
 	// commonErr is a failure that every further submission would repeat, each after its own timeout.
-	commonErr atomic.Pointer[error]
+	commonErr  atomic.Pointer[error]
+	savedCount atomic.Int64
 }
 
 // submitItem returns a job that is saved, committed or queued.
@@ -153,10 +154,26 @@ func (b *batch) saveJob(ctx context.Context, submission client.Submission) (*cli
 	if b.command.Queue {
 		timeout = min(timeout, queueRetryTimeout)
 	}
-	job, err := b.session.submitJob(ctx, submission, timeout)
+	job, err := b.submitWhileOthersProgress(ctx, submission, timeout)
 	_, isUnreachable := errors.AsType[*client.ConnectionError](err)
 	if isUnreachable || errors.Is(err, client.CodeNoMajority) || errors.Is(err, client.CodeNotMember) || errors.Is(err, client.CodeInvalidProgram) {
 		b.commonErr.Store(&err)
 	}
 	return job, err
+}
+
+// submitWhileOthersProgress repeats a submission that busy workers have refused throughout timeout,
+// as long as other jobs of the batch were saved meanwhile: the job has only lost its turn to them.
+func (b *batch) submitWhileOthersProgress(ctx context.Context, submission client.Submission, timeout time.Duration) (*client.Job, error) {
+	for {
+		initialCount := b.savedCount.Load()
+		job, err := b.session.submitJob(ctx, submission, timeout)
+		if err == nil {
+			b.savedCount.Add(1)
+		}
+		isBusy := errors.Is(err, client.CodeOverloaded) || errors.Is(err, client.CodeTimeout)
+		if !isBusy || b.command.Queue || b.savedCount.Load() == initialCount {
+			return job, err
+		}
+	}
 }
