@@ -15,6 +15,18 @@ The first version of policy changes was written with the protocol and had never 
 
 The severe step then kept every surviving record in 1,000 simulated seeds (groups of 3 to 7; at least half of the devices destroyed, and about half of the others restarted).
 
+## A shard that stayed blocked after the severe step
+
+`TestRecoveryOfBlockedShards` failed twice on a loaded machine, with shards that waited only for live devices. The first guess was a timeout on a busy source, and `recover` was changed to wait 30 s. The shards were in fact blocked permanently:
+
+1. A device enters a group and leaves it before its catch-up ends, so it keeps the previous group as a gap (C5).
+2. That group's members drop their copies (C4). The next group is lost before the device completes its own handover.
+3. The gap has too few copies for C3, and no abandoned member for the severe step. Its existence also disabled the rule for epochs with an unknown group.
+
+Load mattered because it delayed the test's kill until the handovers, 2 s after the last join. 48 runs, three at once on each pair of cores, all passed; with the kill moved to 1.2 to 2.0 s after readiness, 3 of 60 failed.
+
+A gap now counts as unknown once each member's copy is merged, dropped or abandoned, and a device that dropped its copy is no longer reported as awaited. Covering such a gap at once was rejected: it would skip the wait for former holders and the merge of the current group.
+
 ## Finding the missing devices
 
 The first survey was an ordinary round. With most devices dead, most relays are too, so live members looked missing and `--abandon-missing` would have named them: 83 of 500 seeds with up to 200 devices gave a wrong list. With four direct requests to each silent member, none did.

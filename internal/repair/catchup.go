@@ -131,8 +131,12 @@ func (r *Repair) advanceCatchUp(s *shard) {
 		c.startedAt = r.env.Now()
 	}
 	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
-		c.awaited = r.listUnmergedDevices(s)
-		if r.abandonUnknownEpochs(s); len(r.findUncovered(s)) == 0 {
+		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 {
+			// The zero ID stands for the unknown holders, so that the shard still counts as blocked.
+			c.awaited = []model.DeviceID{{}}
+			r.abandonUnknownEpochs(s)
+		}
+		if len(r.findUncovered(s)) == 0 {
 			r.stopCatchUp(s)
 			return
 		}
@@ -279,34 +283,34 @@ func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs mode
 // member's copy is merged or dropped. So only the writes that no surviving device holds are given up.
 func (r *Repair) hasMergedSurvivors(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
 	return slices.ContainsFunc(group, r.env.View.Policy.IsAbandoned) &&
-		!slices.ContainsFunc(group, func(device model.DeviceID) bool {
-			source, isMerged := r.findSource(s, device, epochs)
-			return !isMerged && source.droppedBefore <= epochs.From && !r.env.View.Policy.IsAbandoned(device)
-		})
+		!slices.ContainsFunc(group, func(device model.DeviceID) bool { return r.isCopyAwaited(s, device, epochs) })
 }
 
-// listUnmergedDevices returns the members of uncovered intervals whose copies are missing. If no source
-// remembers those members, the zero ID stands for them, so that the shard still counts as blocked.
+// isCopyAwaited reports whether device may still supply a copy that counts for epochs: none is merged, dropped or abandoned.
+func (r *Repair) isCopyAwaited(s *shard, device model.DeviceID, epochs model.EpochRange) bool {
+	source, isMerged := r.findSource(s, device, epochs)
+	return !isMerged && source.droppedBefore <= epochs.From && !r.env.View.Policy.IsAbandoned(device)
+}
+
+// listUnmergedDevices returns the members of uncovered intervals whose copies are awaited.
 func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 	var devices []model.DeviceID
 	for _, gap := range s.state.Gaps {
 		for _, device := range gap.Devices {
-			if _, isMerged := r.findSource(s, device, gap.EpochRange); !isMerged && !slices.Contains(devices, device) && !r.env.View.Policy.IsAbandoned(device) {
+			if r.isCopyAwaited(s, device, gap.EpochRange) && !slices.Contains(devices, device) {
 				devices = append(devices, device)
 			}
 		}
 	}
-	if len(s.state.Gaps) == 0 {
-		return []model.DeviceID{{}}
-	}
 	return devices
 }
 
-// abandonUnknownEpochs completes the severe recovery step for epochs whose group no surviving device remembers.
-// It requires that all epochs with a known group are covered, and that the whole current group has been merged since the recovery.
+// abandonUnknownEpochs completes the severe recovery step for epochs whose holders no surviving device knows: their
+// group is forgotten, or has dropped its copies after a handover. The caller ensures that no known group has an
+// awaited copy. It also requires that the whole current group has been merged since the recovery.
 func (r *Repair) abandonUnknownEpochs(s *shard) {
 	policy := &r.env.View.Policy
-	if policy.AbandonedBefore == 0 || len(s.state.Gaps) > 0 {
+	if policy.AbandonedBefore == 0 {
 		return
 	}
 	for _, member := range r.env.View.GetGroup(s.id).Members {
