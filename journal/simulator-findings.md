@@ -102,6 +102,43 @@ Seed 3097237 at commit 04a3d5c, and seeds 4255268 and 4611506 at 4de840b. All ha
 
 With every seed forced to those links and blobs, 10,000 seeds pass both before and after, so that search shows no difference. The outputs of uncommitted records still arrive before a member votes, and many of them on a slow link can still delay it.
 
+## Two stalls on slow links in a million seeds
+
+Both are at commit 86b7f62, with 4 Mbit/s links and 512 KiB blobs. To confirm a fix without renumbering the seed, I enabled it on that commit only from the end of the faults.
+
+**Seed 5791625: an output stayed missing although two reachable devices had it.** The link rate was incidental.
+
+1. d6 and d7 hold the output as former holders. Their handover is complete, so they keep the copy and send no more queries.
+2. d9 and d13 enter the group. Before they have the output, a partition cuts off d1 and d4, which have it.
+3. The copy on d5, their only other source, is damaged. The group retries its known sources indefinitely.
+
+Fix: a kept copy is offered again when the group changes. Members that become unreachable are evicted, so that covers them. The seed then passes, with the output fetched from d6.
+
+**Seed 5374486: a saved job did not commit in 60 s.** The mesh regrows from 2 to 77 members.
+
+1. The new group needs the outputs of uncommitted records before it votes. Eight devices queue at d16, long after other members have those blobs. That takes until 27 s after the faults.
+2. The jobs commit. Ten former holders still have uncommitted records of them, learn of each commit from the proposer d69, and fetch the output from it.
+3. d69 then writes the outcome of j163901. The group's fetches of that output wait 20 s behind those copies, which nobody needs.
+
+Step 1 was partly the model: a real receiver that gets no data for 1 s moves to an idle source. Steps 2 and 3 were real. In `internal/blob`, a fetch behind 18 MiB of other copies took 7.5 s on field links, and takes under 2 s with priorities.
+
+| Change | The run ends at (the faults stop at 22 s) |
+| --- | --- |
+| None | fails at 82 s |
+| Former holders fetch no committed outputs | 75 s |
+| Copies of committed outputs have background priority | 73 s |
+| The model changes the source of a queued transfer | 62 s |
+| All, with the fix for 5791625 | 51 s |
+
+Forcing those links and blobs and the highest job rate on every seed produced no failure even before the changes, so I measured the margin: the longest time from the end of the faults until all saved jobs had committed, in seeds without damage or a blocked shard. The limit is 60 s.
+
+| Schedule | Before | After |
+| --- | --- | --- |
+| The fleet shrinks and regrows | 48 s in 328 seeds | 36 s in 1,967 seeds |
+| The usual mix | not measured | 34 s in 16,677 seeds |
+
+Uncommitted outputs still arrive before a member votes. The model also still sends each copy whole, where real members forward chunks along a chain.
+
 ## False alarms
 
 These failures were faults of the simulator.
