@@ -12,6 +12,9 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
+// maxRequestInputSize bounds Node.requestInputSize; further submissions are refused as overloaded.
+const maxRequestInputSize = 24 << 20
+
 // Submission is the argument of Submit.
 type Submission struct {
 	ID        string
@@ -33,6 +36,11 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		return model.Answer{}, model.Spec{}, err
 	}
 	defer d.blobs.Pin(program)()
+	bufferSize := getPrefixSize(submission.InputSize)
+	defer n.requestInputSize.Add(-bufferSize)
+	if n.requestInputSize.Add(bufferSize) > maxRequestInputSize {
+		return model.Answer{Cause: model.CauseOverloaded}, model.Spec{}, nil
+	}
 	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program}}
 	if err := d.readInput(job, submission.Input, submission.InputSize); err != nil {
 		return model.Answer{}, model.Spec{}, err
@@ -108,10 +116,7 @@ func (d *driver) readInput(job *model.Job, reader io.Reader, declaredSize int64)
 		reader = bytes.NewReader(nil)
 	}
 	// One byte more than an inline input can have tells whether the input ends there.
-	prefixSize := int64(model.MaxInlineSize)
-	if declaredSize >= 0 {
-		prefixSize = min(prefixSize, declaredSize)
-	}
+	prefixSize := getPrefixSize(declaredSize)
 	prefix, err := readPrefix(reader, prefixSize+1)
 	if err != nil {
 		return fmt.Errorf("read input: %w", err)
@@ -155,4 +160,12 @@ func makeInputSizeError(job *model.Job) error {
 	programSize := job.Spec.Program.Size
 	return fmt.Errorf("%w: program plus input may have %d bytes, and the program has %d, so the input may have %d",
 		ErrTooLarge, model.MaxPayloadSize, programSize, model.MaxPayloadSize-programSize)
+}
+
+// getPrefixSize returns how many bytes of an input are buffered in memory. declaredSize is -1 if unknown.
+func getPrefixSize(declaredSize int64) int64 {
+	if declaredSize < 0 {
+		return model.MaxInlineSize
+	}
+	return min(model.MaxInlineSize, declaredSize)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -138,4 +139,20 @@ func TestFullDiskRefusesJobsUntilGarbageIsCollected(t *testing.T) {
 		return ""
 	})
 	commitJobs(t, node, "after", 1)
+}
+
+func TestBufferedInputsAreBounded(t *testing.T) {
+	t.Parallel()
+	node := startMesh(t, 1).nodes[0]
+	program := putProgram(t, node, "checksum")
+	const freeSize = 100
+	node.requestInputSize.Add(maxRequestInputSize - freeSize)
+	for index, inputSize := range []int{freeSize + 1, freeSize, freeSize} {
+		submission := Submission{ID: strconv.Itoa(index), Program: program, Input: bytes.NewReader(make([]byte, inputSize)), InputSize: int64(inputSize)}
+		answer, _, err := node.Submit(t.Context(), submission)
+		requireNoError(t, err)
+		if isRefused := answer.Cause == model.CauseOverloaded; isRefused != (inputSize > freeSize) {
+			t.Errorf("submission %d of %d bytes has cause %v, with %d bytes free", index, inputSize, answer.Cause, freeSize)
+		}
+	}
 }

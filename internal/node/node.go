@@ -36,7 +36,9 @@ type Node struct {
 	counters  counters
 	// programSlots has one entry for each module that PutProgram holds in memory.
 	programSlots chan struct{}
-	profile      *os.File
+	// requestInputSize is the number of input bytes that calls of Submit hold in memory.
+	requestInputSize atomic.Int64
+	profile          *os.File
 
 	driver          atomic.Pointer[driver]
 	dropFilter      atomic.Pointer[map[netip.AddrPort]bool]

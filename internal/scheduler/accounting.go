@@ -8,8 +8,8 @@ import (
 
 // accounts holds the totals that the scheduler maintains incrementally.
 type accounts struct {
-	PermitCount, SlotCount, UnsavedCount, RecoveryCount int
-	Backlog, OwnBacklog                                 time.Duration
+	PermitCount, SlotCount, UnsavedCount, RecoveryCount, InputSize int
+	Backlog, OwnBacklog                                            time.Duration
 }
 
 // CheckAccounting recomputes the scheduler's totals from its tasks, and returns an error if one
@@ -34,6 +34,9 @@ func (s *Scheduler) CheckAccounting() error {
 		if t.isAdmitted {
 			expected.UnsavedCount++
 		}
+		if !t.isEnded {
+			expected.InputSize += t.inputSize
+		}
 		if t.isRecovery && !t.isEnded {
 			expected.RecoveryCount++
 		}
@@ -49,7 +52,7 @@ func (s *Scheduler) CheckAccounting() error {
 			stalledCount++
 		}
 	}
-	actual := accounts{e.permits.count, e.slotCount, s.admission.unsavedCount, s.recoveryCount, e.backlog, e.ownBacklog}
+	actual := accounts{e.permits.count, e.slotCount, s.admission.unsavedCount, s.recoveryCount, s.taskInputSize, e.backlog, e.ownBacklog}
 	if actual != expected {
 		return fmt.Errorf("the totals are %+v; expected %+v", actual, expected)
 	}

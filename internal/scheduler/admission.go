@@ -97,7 +97,7 @@ func (a *admission) finishJob() {
 func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
 	ownWait := s.executor.estimateOwnWait()
 	isQueueLong := ownWait > maxOverloadedWait
-	if len(s.tasks) >= maxTasks || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
+	if !s.hasTaskCapacity() || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
 		return choice, false
 	}
 	if choice = s.chooseWorker(job, nil); choice.remote == nil {

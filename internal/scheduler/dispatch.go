@@ -150,7 +150,7 @@ func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 		return false
 	}
 	load := s.executor.getLoad()
-	return load.IsAccepting && load.WaitMillis+uint32(s.estimateOutputWait(message.Job).Milliseconds()) <= message.MaxWaitMillis && len(s.tasks) < maxTasks
+	return load.IsAccepting && load.WaitMillis+uint32(s.estimateOutputWait(message.Job).Milliseconds()) <= message.MaxWaitMillis && s.hasTaskCapacity()
 }
 
 func (t *task) findDispatcher(id uint64) *dispatcher {

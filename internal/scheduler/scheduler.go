@@ -22,6 +22,8 @@ const (
 	// maxTasks bounds the jobs that one device drives, and maxRecoveryTasks those of them that it took over.
 	maxTasks         = 8192
 	maxRecoveryTasks = 256
+	// maxTaskInputSize is the total of the tasks' inline inputs, in bytes, from which no new job is accepted.
+	maxTaskInputSize = 24 << 20
 	// minorityTimeout is how long a device without a majority looks for a committed record before it refuses.
 	minorityTimeout = 500 * time.Millisecond
 	// minUploadRate, in bytes a second, extends the request timeout for large payloads.
@@ -37,6 +39,7 @@ type Scheduler struct {
 	clientCount   int
 	tasks         map[model.JobKey]*task
 	recoveryCount int
+	taskInputSize int
 
 	executor  executor
 	workers   workerTable
@@ -184,6 +187,10 @@ func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
 
 // SetAcceptingJobs stops or resumes starting jobs on this device.
 func (s *Scheduler) SetAcceptingJobs(isAccepting bool) { s.executor.isPaused = !isAccepting }
+
+func (s *Scheduler) hasTaskCapacity() bool {
+	return len(s.tasks) < maxTasks && s.taskInputSize < maxTaskInputSize
+}
 
 // GetTaskCount returns the number of jobs that this device drives.
 func (s *Scheduler) GetTaskCount() int { return len(s.tasks) }

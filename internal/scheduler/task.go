@@ -33,6 +33,7 @@ type task struct {
 	isSuccessor  bool // the origin held the lease before
 	isAdmitted   bool // counted by admission control
 	admittedSize uint32
+	inputSize    int // its share of taskInputSize
 
 	proposal    *register.Proposal
 	predecessor model.Ballot
@@ -56,8 +57,9 @@ type task struct {
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
-	t := &task{Scheduler: s, key: key, job: job, leaseSeenAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
+	t := &task{Scheduler: s, key: key, job: job, inputSize: len(job.Input), leaseSeenAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
 	s.tasks[key] = t
+	s.taskInputSize += t.inputSize
 	return t
 }
 
@@ -73,7 +75,8 @@ func (t *task) end() {
 	if t.isRecovery {
 		t.recoveryCount--
 	}
-	t.isEnded = true
+	t.taskInputSize -= t.inputSize
+	t.isEnded, t.inputSize = true, 0
 	delete(t.tasks, t.key)
 }
 

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -61,6 +62,22 @@ func TestDeclinedJobWaitsForTheUplinkWithoutPolling(t *testing.T) {
 	s.env.RunPending(func(*model.Peer, wire.Envelope) {})
 	if declined.remote == nil {
 		t.Fatal("the declined job was not dispatched after the uplink became free")
+	}
+}
+
+func TestInputsOfTasksAreBounded(t *testing.T) {
+	s, _ := makeScheduler(model.Member{})
+	input := make([]byte, model.MaxInlineSize)
+	var last *task
+	for index := range maxTaskInputSize / len(input) {
+		last = s.addTask(model.HashJobID(strconv.Itoa(index)), &model.Job{Input: input})
+	}
+	if _, isAdmitted := s.admitJob(&model.Job{}); isAdmitted {
+		t.Errorf("a job was admitted with %d bytes of inputs in memory", s.taskInputSize)
+	}
+	last.end()
+	if _, isAdmitted := s.admitJob(&model.Job{}); !isAdmitted {
+		t.Errorf("a job was refused with %d bytes of inputs in memory", s.taskInputSize)
 	}
 }
 
