@@ -37,3 +37,18 @@ The same profiles showed that thousands of clients take a node above T13's 256 M
 | 10,000 on one | 383, 393; 1,404, 2,326 | 259 to 299; 411 to 894 | 300; 572 |
 
 The limit costs rate in these overloads, and none with 1,024 clients, which stay far below it. With 10,000 clients on one node, most of the time goes to refusals and reconnections, and the live data alone is near the target. Closing every connection above 4,096 after its response lowered that peak to 240 MiB, at 804 jobs/s. It was not kept, because it makes every client of such a node reconnect for each request.
+
+## Bounding connections and inputs
+
+The soft limit cannot help once the live data is near it, so the live data is now bounded. Single runs of `ceres bench --nodes 5 --submitters 1 --concurrency 10000` for 5 to 8 s on 8 cores; peak RSS in MiB, and jobs/s. The middle rows ran on a busy machine, so their rates do not compare.
+
+| Version | 1 KiB inputs | 32 KiB inputs |
+| --- | --- | --- |
+| 10,000 connections, 4,096 job requests | 320; 1,345 | |
+| 4,352 connections with eviction | 249; 9,873 | 349; 143 |
+| 2,304 connections, 2,048 job requests | 209; 6,122 | 313; 235 |
+| **That, and 24 MiB of inputs in requests and in tasks** | 197, 209; 15,660, 14,710 | 231; 415 |
+
+A heap profile of the third row showed 176 MiB of inline inputs, more than the open requests could hold: a task keeps its input after its client has left, and only the number of tasks was bounded.
+
+Refusing every connection beyond the limit with 429 was not built, because busy or idle clients would then lock out `ceres status`. With eviction, a client beyond the limit still reaches a handler, which refuses only job requests. With 1,024 clients on five nodes the rate is unchanged: 38,106 to 39,298 jobs/s before, 38,393 to 39,187 after, in three alternating pairs.

@@ -26,7 +26,7 @@ const (
 	certificateLifetime = 800 * 24 * time.Hour
 	// clockTolerance backdates the certificate for a phone whose clock is behind.
 	clockTolerance = 7 * 24 * time.Hour
-	// maxWebConnections bounds the open HTTPS connections; further ones wait in the listen backlog.
+	// maxWebConnections bounds the HTTPS share of maxConnections; further ones wait in the listen backlog.
 	maxWebConnections = 1024
 )
 

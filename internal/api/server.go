@@ -15,8 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/identity"
@@ -27,10 +25,11 @@ import (
 )
 
 const (
-	// maxConnections bounds open connections; further ones wait in the listen backlog.
-	maxConnections = 10_000
+	// maxConnections bounds the open connections. Job requests cannot occupy its
+	// excess over maxJobRequests, so a new client gets an answer during an overload.
+	maxConnections = maxJobRequests + 256
 	// maxJobRequests bounds concurrent submissions and reads; further ones get 429.
-	maxJobRequests = 4096
+	maxJobRequests = 2048
 	maxHeaderSize  = 16 << 10
 	// maxWait caps the wait parameter.
 	maxWait = 5 * time.Minute
@@ -109,7 +108,9 @@ func Start(config Config) (*Server, error) {
 	}
 	baseContext, cancelRequests := context.WithCancel(context.Background())
 	s.cancelRequests = cancelRequests
+	connections := newConnectionTable(maxConnections)
 	s.httpServer = &http.Server{
+		ConnState:         connections.recordState,
 		BaseContext:       func(net.Listener) context.Context { return baseContext },
 		Handler:           s,
 		MaxHeaderBytes:    maxHeaderSize,
@@ -124,12 +125,12 @@ func Start(config Config) (*Server, error) {
 		if s.web, err = listenForWeb(config.WebAddress, config.DataDirectory, time.Now()); err != nil {
 			return nil, errors.Join(err, listener.Close(), s.Close())
 		}
-		go s.serveConnections(s.web)
+		go s.serveConnections(&boundedListener{s.web, connections, baseContext.Done()})
 	}
 	if !s.address.IP.IsLoopback() {
 		config.Logger.Warn("the API is plain HTTP, so this network can read its tokens and jobs; --web serves HTTPS", "address", s.address)
 	}
-	go s.serveConnections(netutil.LimitListener(listener, maxConnections))
+	go s.serveConnections(&boundedListener{listener, connections, baseContext.Done()})
 	return s, nil
 }
 
