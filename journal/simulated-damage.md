@@ -47,7 +47,9 @@ The second excuse had three gaps. Any `Saved` record with a lost blob was enough
 
 I then biased the schedules temporarily: mostly groups of 3, mostly blob outputs, and damage to a blob of up to half of all `Accept`s, often with another fault. Ten of about 40,000 seeds stalled with the higher record described above. The members with the lost output refused every `Prepare`, so it never got a majority.
 
-They now promise and set `IsOutputLost`. The proposer ignores such a promise while its record would be the highest, and asks again. J2 is unchanged, since the value is still the highest version in the promises of a majority. `TestMemberWithLostOutputVotesForHigherRecord` fails with the refusal. The ten seeds and the next 25,376 biased ones passed. One other biased seed missed the replication deadline while a member was still copying one output a second.
+They now promise and set `IsPayloadLost`. The proposer ignores such a promise while its record would be the highest, and asks again. J2 is unchanged, since the value is still the highest version in the promises of a majority. `TestMemberWithLostOutputVotesForHigherRecord` fails with the refusal. The ten seeds and the next 25,376 biased ones passed. One other biased seed missed the replication deadline while a member was still copying one output a second.
+
+One of 60,770 further biased seeds showed the same for an input. An unconfirmed `Saved` had lost its only copy, and its holder always promised first, so a complete `Saved` of another spec never ran. The proposer ignores that promise too. It counts one with its own spec, because it may have the blobs.
 
 A job stays uncommitted if a `Done` without its output is the highest version in every majority. The `Done` may be confirmed, so J2 forbids another.
 

@@ -88,7 +88,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
 		r.extendLease(e, r.getLeaseDuration())
-		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard), IsOutputLost: r.isOutputLost(e)}
+		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard), IsPayloadLost: r.isPayloadLost(e)}
 		if !prepare.IsRenewal {
 			promise.Record = e.record
 		}

@@ -139,7 +139,7 @@ func (r *Register) handleLapse(e *entry) {
 	}
 	e.lapseCount++
 	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)
-	if r.isOutputLost(e) {
+	if e.record.IsDone() && r.isPayloadLost(e) {
 		// A ballot could not write this record, and would postpone the holders that can run the job again. A read finds a commit too.
 		group := r.env.View.GetGroup(e.key.GetShard())
 		r.env.SendToGroup(group, group.GetFullMask(), &wire.ReadRequest{Key: e.key})

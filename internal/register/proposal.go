@@ -186,14 +186,12 @@ func (p *Proposal) renewLease() {
 
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	env := p.env
-	if promise.IsOutputLost && p.highestSource.Contains(position) && p.highest.IsDone() {
+	if promise.IsPayloadLost && p.highestSource.Contains(position) && p.highest.IsDone() {
 		// The member returned the outcome before it found the damage.
 		p.Restart()
 		return
 	}
-	// J2 may use any majority, so a promise is ignored if it would select an outcome that nobody may be able
-	// to store. A confirmed Done is returned by every other majority too. The member is asked again.
-	if p.promised.Contains(position) || p.job == nil && promise.IsOutputLost && promise.Record.Supersedes(p.highest) {
+	if p.promised.Contains(position) || p.job == nil && p.selectsLostPayload(promise) {
 		return
 	}
 	// A reply to a retransmission is a sample only if the majority needed it; otherwise losses would count as latency.
@@ -217,6 +215,13 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	if p.job == nil {
 		p.chooseValue()
 	}
+}
+
+// selectsLostPayload reports whether J2 would select a record from promise that this proposer may be unable to write.
+// Such a promise is ignored, and its member asked again. That is safe, because every other majority returns a confirmed record too.
+func (p *Proposal) selectsLostPayload(promise *wire.Promise) bool {
+	record := promise.Record
+	return promise.IsPayloadLost && record.Supersedes(p.highest) && (record.IsDone() || record.Receipt == nil && record.Spec != p.submitted.Spec)
 }
 
 // chooseValue implements J2.

@@ -121,8 +121,6 @@ func (r *Register) isPayloadLost(e *entry) bool {
 	return s != nil && s.isFailing && e.record != nil && slices.ContainsFunc(e.record.ListBlobs(), r.lacksBlobFile)
 }
 
-func (r *Register) isOutputLost(e *entry) bool { return e.record.IsDone() && r.isPayloadLost(e) }
-
 func (r *Register) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
 // RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.

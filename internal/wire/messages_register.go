@@ -24,8 +24,8 @@ type Promise struct {
 	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
-	// IsOutputLost means that the member's record is a Done whose output it cannot obtain.
-	IsOutputLost bool
+	// IsPayloadLost means that the member cannot obtain a blob of its record.
+	IsPayloadLost bool
 }
 
 func (m *Promise) code(c *coder) {
@@ -33,7 +33,7 @@ func (m *Promise) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
-	codeBool(c, &m.IsOutputLost)
+	codeBool(c, &m.IsPayloadLost)
 }
 
 // Accept asks a group member to store a record (J3).
