@@ -51,6 +51,8 @@ They now promise and set `IsPayloadLost`. The proposer ignores such a promise wh
 
 One of 60,770 further biased seeds showed the same for an input. An unconfirmed `Saved` had lost its only copy, and its holder always promised first, so a complete `Saved` of another spec never ran. The proposer ignores that promise too. It counts one with its own spec, because it may have the blobs.
 
+In one of 12,589 more, two members had a `Saved` without its input, and the third a complete `Done`. The first two always formed the majority, and their ballots restarted the third's timer. After a report of a lost blob, a proposer now takes its outcome from a late promise with a complete `Done` of the same spec.
+
 A job stays uncommitted if a `Done` without its output is the highest version in every majority. The `Done` may be confirmed, so J2 forbids another.
 
 ## The bound

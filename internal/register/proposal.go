@@ -57,6 +57,7 @@ type attempt struct {
 	hasSeveralHolders bool
 	highest           *model.Record
 	highestSource     model.GroupMask
+	hasLostPayload    bool // a promise has reported a lost blob
 	nextSequence      uint64
 
 	job        *model.Job // the value by J2; nil until the lease is held
@@ -202,6 +203,12 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	p.refused &^= 1 << position
 	p.leased &^= 1 << position
 	p.full &^= 1 << position
+	p.hasLostPayload = p.hasLostPayload || promise.IsPayloadLost
+	if record := promise.Record; p.hasLostPayload && p.job != nil && p.done == nil && !promise.IsPayloadLost && record.IsDone() && record.Spec == p.job.Spec {
+		// The majority returned no Done, so any outcome of the spec may be written. Without its input, the job has no other.
+		p.highest, p.highestSource = record, 1<<position
+		p.Commit(record.Spec, *record.Outcome)
+	}
 	if p.job == nil {
 		p.nextSequence = max(p.nextSequence, promise.NextSequence)
 		if promise.Record.Supersedes(p.highest) {
