@@ -139,6 +139,19 @@ Forcing those links and blobs and the highest job rate on every seed produced no
 
 Uncommitted outputs still arrive before a member votes. The model also still sends each copy whole, where real members forward chunks along a chain.
 
+## A device vouched for its clone's epoch (safety)
+
+Seeds 6012523 and 6121961 at commit `274eca9`, as `false-coverage`: 2 in a million, and none in the two million before.
+
+1. A copy of d0's disk starts under the same device ID, and is admitted as d0 while the original is evicted or replaced.
+2. A write is confirmed by the proposer and the clone. The third member, d2, is marked.
+3. The original, which never stopped, answers d2's catch-up. It reports that it has been a member since epoch 1, so it does not count as restarted.
+4. d2 and the original make a majority under C3. d2 covers the epoch without the write.
+
+No client got a wrong answer in either seed, but one more failure could have lost the job or committed it twice. The mistake was to read "not restarted" as "this process is old enough". It has to mean that this process was the one listed. Now a process forgets its first epoch when it installs a view that lists another incarnation of its device, and when it skips a view, which might have. The simulator's judgement of which shards C3 can restore follows the same definition.
+
+The rule is the mutation `C3-cloned-counts-as-restarted`. A new script for this sequence catches it in about one seed in 270.
+
 ## False alarms
 
 These failures were faults of the simulator.

@@ -30,7 +30,7 @@ type Env struct {
 	SelfIndex   int             // index of this device in View, whichever incarnation is listed, or -1
 	IsMember    bool            // View lists the current incarnation
 	IsSealed    bool            // this device has accepted a successor of View (V3)
-	MemberSince model.Epoch     // the first epoch in which this process was a member, or 0
+	MemberSince model.Epoch     // the epoch from which every view has listed this device only as this process, or 0
 	QuorumUntil time.Duration   // until then a majority is assumed to be reachable
 
 	// RoundTrip estimates the round trip to an arbitrary member.

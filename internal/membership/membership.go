@@ -7,6 +7,7 @@ import (
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/tree"
 	"cepheid.example/ceres/internal/wire"
@@ -128,6 +129,10 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 	index, listed := view.FindMember(env.Self.Device)
 	isListed := listed != nil && listed.Incarnation == env.Self.Incarnation
 	env.View, env.SelfIndex, env.IsMember, env.IsSealed = view, index, isListed && !listed.IsAbsent, false
+	// If a clone was listed, or may have been in a skipped view, it has accepted writes that this disk lacks (C3).
+	if isCloneListed := listed != nil && !isListed && !listed.IsAbsent; (isCloneListed || decision == nil) && !mutation.IsRemoved(mutation.MergeDistrustsCloned) {
+		env.MemberSince = 0
+	}
 	if env.IsMember && env.MemberSince == 0 {
 		env.MemberSince = view.Epoch
 	}

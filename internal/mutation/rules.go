@@ -54,6 +54,7 @@ var (
 	TransferChecksSession  = defineRule("C2-transfer-checks-session")
 	MergeNeedsMajority     = defineRule("C3-merge-needs-majority")
 	MergeNeedsExtraSource  = defineRule("C3-restarted-needs-extra-source")
+	MergeDistrustsCloned   = defineRule("C3-cloned-counts-as-restarted")
 	MergeSkipsDropped      = defineRule("C3-skips-dropped-copy")
 	MergeCountsOnlyMembers = defineRule("C3-counts-only-group-members")
 	DropNeedsAllVoters     = defineRule("C4-drop-needs-all-voters")

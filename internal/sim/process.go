@@ -34,7 +34,8 @@ type process struct {
 	lastSender   *model.Peer  // of a message from a later view, after the faults have stopped
 	isLeaving    bool
 	isStopped    bool
-	firstEpoch   model.Epoch // of the first view that lists this process, or 0
+	firstEpoch   model.Epoch // of the first view that lists this process, since it last skipped a view or saw a clone listed; or 0
+	lastEpoch    model.Epoch // of the installed view
 
 	// Now is clockOffset plus the simulated time since clockStart, scaled by clockRate.
 	clockStart, clockOffset time.Duration
@@ -265,7 +266,10 @@ func (p *process) Now() time.Duration {
 func (p *process) HasDiskSpace() bool { return p.now >= p.device.diskFullUntil }
 
 func (p *process) OnViewInstalled(view *placement.View) {
-	if p.firstEpoch == 0 && view.ListsProcess(p.peer) {
+	if _, listed := view.FindMember(p.device.id); view.Epoch != p.lastEpoch+1 || listed != nil && !listed.IsAbsent && !view.ListsProcess(p.peer) {
+		p.firstEpoch = 0
+	}
+	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch
 	}
 	s := p.simulation

@@ -28,6 +28,7 @@ var scripts = []script{
 	{configureSmallPages, (*swarm).rollBackTransferSource},
 	{configureFastLinks, (*swarm).delayAcceptsPastInterval},
 	{configureBlobOutputs, (*swarm).damageNewOutput},
+	{func(w *swarm) int { configureFastLinks(w); return 3 }, (*swarm).writeThroughClone},
 }
 
 // longScripts cost about ten ordinary runs each, so few seeds select them.
@@ -117,6 +118,32 @@ func (w *swarm) restartMarkHolders() {
 			w.restartTogether(removeDevices(w.listDevices(), absent))
 			w.healPartition(cut)
 		})
+	})
+}
+
+// writeThroughClone lets a clone take a member's position and accept a write that another member misses.
+// The original then returns, and is the only source that the marked member reaches.
+func (w *swarm) writeThroughClone() {
+	devices := w.listMemberDevices(w.latestView.Members)
+	if shuffleSlice(w.random, devices); len(devices) < 3 || len(w.partitions) > 0 || !w.mayRollBack(devices[0]) || len(w.devicesByID[devices[0].id]) > 1 {
+		return
+	}
+	original, proposer, marked := devices[0], devices[1], devices[2]
+	w.rolledBackID = original.id
+	cloneTime := w.now + w.tuning.EvictionTimeout + 3*w.tick
+	w.addLinkFault(&linkFault{senders: w.selectDevices(original), receivers: allSlots, classes: classEnd - 1, endTime: cloneTime + 3*w.tick})
+	w.addLinkFault(&linkFault{
+		senders: w.selectDevices(proposer), receivers: w.selectDevices(marked),
+		classes: classAccept | classConfirm | classSyncReply | classReadReply | classOther, endTime: cloneTime + 8*w.tick,
+	})
+	w.scheduleFault(cloneTime-w.now, func() {
+		if original.isDestroyed || len(w.partitions) > 0 {
+			return
+		}
+		w.cloneDevice(original, false)
+		clone := w.devicesByID[original.id][1]
+		w.addLinkFault(&linkFault{senders: w.selectDevices(clone), receivers: allSlots, classes: classSyncReply, endTime: cloneTime + 8*w.tick})
+		w.scheduleFault(3*w.tick/2, func() { w.submitNewJob(proposer) })
 	})
 }
 

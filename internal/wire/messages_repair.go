@@ -84,7 +84,7 @@ type ShardPage struct {
 // SyncReply answers a prefix of the request's queries.
 type SyncReply struct {
 	ID uint64
-	// MemberSince is the first epoch in which the source process was a member, or 0.
+	// MemberSince is the epoch from which every view has listed the source only as its current process, or 0.
 	// For earlier epochs it counts as restarted (C3).
 	MemberSince model.Epoch
 	Pages       []ShardPage
