@@ -152,6 +152,16 @@ No client got a wrong answer in either seed, but one more failure could have los
 
 The rule is the mutation `C3-cloned-counts-as-restarted`. A new script for this sequence catches it in about one seed in 270.
 
+## A device that could not rejoin
+
+Seeds 6861391 and 6899853 at commit `274eca9` ended with a reachable device that was no member. Without discovery, an evicted device polled only its contacts and the members of its own old view. If all of those were cut off, it never asked anyone else. Three changes:
+
+- It remembers up to 16 peers that sent it a message from a later view, and polls those too. Before, it gave up on the latest one after four requests.
+- The simulator models the peers file, which a real node reads at each start. It did not.
+- The excuse for a device with no reachable address applied only to a view of the founder alone. It now applies to any view, provided that the latest view does not list the device and no known address answers. No protocol can do anything there.
+
+A related stall: the groups of two successive intervals can both skip the end of the first by a snapshot, so that nobody records that group (C5). A blocked member now replays its stored views once to find it. `rejoin_test.go` has a schedule for each case.
+
 ## False alarms
 
 These failures were faults of the simulator.

@@ -13,6 +13,8 @@ import (
 const (
 	// maxDeferredEnvelopes bounds the messages that wait for their view; senders retransmit the rest.
 	maxDeferredEnvelopes = 256
+	// maxSources bounds the peers that are remembered as being ahead; the least recently heard one is forgotten.
+	maxSources = 16
 	// maxDecisionsSize bounds the decisions in one reply, in bytes.
 	maxDecisionsSize = 32 << 10
 	// recentHashCount is the number of past views against which envelopes are checked for a fork.
@@ -28,6 +30,12 @@ type deferredEnvelope struct {
 	envelope wire.Envelope
 }
 
+// viewSource is a peer that sent a message of epoch.
+type viewSource struct {
+	peer  *model.Peer
+	epoch model.Epoch
+}
+
 type viewHash struct {
 	epoch model.Epoch
 	hash  uint64
@@ -41,10 +49,9 @@ type history struct {
 	installedAt  time.Duration
 	hasFork      bool
 
-	source      *model.Peer // the latest peer that was seen ahead
-	sourceEpoch model.Epoch
-	fetchCount  int // unanswered requests
-	fetchTimer  machine.Timer
+	sources    []viewSource // the peers that are ahead of the installed view, the latest last
+	fetchCount int          // unanswered requests
+	fetchTimer machine.Timer
 }
 
 func (h *history) getEpoch() model.Epoch {
@@ -57,6 +64,7 @@ func (h *history) getEpoch() model.Epoch {
 func (h *history) recordView() {
 	view := h.env.View
 	h.recentHashes[view.Epoch%recentHashCount], h.installedAt = viewHash{view.Epoch, view.GetShortHash()}, h.env.Now()
+	h.sources = slices.DeleteFunc(h.sources, func(source viewSource) bool { return source.epoch <= view.Epoch })
 }
 
 func (h *history) reportFork(epoch model.Epoch) {
@@ -162,7 +170,11 @@ func (h *history) releaseDeferred() {
 }
 
 func (h *history) scheduleFetch(source *model.Peer, epoch model.Epoch) {
-	h.source, h.sourceEpoch = source, epoch
+	h.sources = slices.DeleteFunc(h.sources, func(known viewSource) bool { return known.peer.Device == source.Device })
+	if len(h.sources) == maxSources {
+		h.sources = slices.Delete(h.sources, 0, 1)
+	}
+	h.sources = append(h.sources, viewSource{source, epoch})
 	if h.fetchTimer.IsRunning() {
 		return
 	}
@@ -176,16 +188,16 @@ func (h *history) scheduleFetch(source *model.Peer, epoch model.Epoch) {
 
 func (h *history) fetchViews() {
 	const maxFetchAttempts = 4
-	if h.sourceEpoch <= h.getEpoch() || h.fetchCount == maxFetchAttempts {
+	if len(h.sources) == 0 || h.fetchCount == maxFetchAttempts {
 		h.fetchCount, h.deferred = 0, nil
 		return
 	}
-	timeout := h.env.RoundTrip.GetBackoff(h.fetchCount)
-	if h.env.View == nil || h.sourceEpoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
+	source, timeout := h.sources[len(h.sources)-1], h.env.RoundTrip.GetBackoff(h.fetchCount)
+	if h.env.View == nil || source.epoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
 		timeout = max(timeout, snapshotTimeout<<h.fetchCount)
 	}
 	h.fetchCount++
-	h.env.Send(h.source, &wire.ViewRequest{})
+	h.env.Send(source.peer, &wire.ViewRequest{})
 	h.env.StartTimer(&h.fetchTimer, timeout, h.fetchViews)
 }
 

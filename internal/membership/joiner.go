@@ -167,6 +167,10 @@ func (j *joiner) poll() {
 		contact := j.contacts[index]
 		env.Send(&contact, message)
 	}
+	if sources := j.history.sources; env.View != nil && len(sources) > 0 && !j.history.fetchTimer.IsRunning() {
+		// The fetch has failed. These peers may be the only reachable ones, and the installed view may not list them.
+		env.Send(sources[env.Random.IntN(len(sources))].peer, &wire.ViewRequest{})
+	}
 	if env.View != nil {
 		first := env.Random.IntN(len(env.View.Members))
 		for rank := range min(fanOut, len(env.View.Members)) {

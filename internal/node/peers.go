@@ -7,16 +7,16 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 
 	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 )
 
 const (
-	maxRememberedPeers = 16
+	maxRememberedPeers = membership.MaxRememberedPeers
 	peersHeaderFormat  = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
 )
 
@@ -70,23 +70,10 @@ func (f *peerFile) listAddresses() []string {
 // update remembers the members that follow self in ID order. It rewrites the
 // file, in the background, only when more than a quarter of them are missing from it.
 func (f *peerFile) update(members []*model.Member, self model.DeviceID) {
-	selfIndex, _ := slices.BinarySearchFunc(members, self, func(member *model.Member, id model.DeviceID) int { return member.Device.Compare(id) })
-	var addresses []string
-	for offset := 0; offset < len(members) && len(addresses) < maxRememberedPeers; offset++ {
-		if member := members[(selfIndex+offset)%len(members)]; member.Device != self && member.Address != "" {
-			addresses = append(addresses, member.Address)
-		}
-	}
-
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	missingCount := 0
-	for _, address := range addresses {
-		if !slices.Contains(f.addresses, address) {
-			missingCount++
-		}
-	}
-	if f.isValid && missingCount <= len(addresses)/4 {
+	addresses, isStale := membership.SelectRememberedPeers(members, self, f.addresses)
+	if f.isValid && !isStale {
 		return
 	}
 	f.addresses, f.isValid, f.isDirty = addresses, true, true

@@ -43,6 +43,8 @@ type catchUp struct {
 	timer     machine.Timer
 	// isHedged means that one source was already skipped after a single timeout.
 	isHedged bool
+	// hasReplayedViews means that the stored views were searched for the groups of unknown epochs.
+	hasReplayedViews bool
 }
 
 func (r *Repair) findUncovered(s *shard) model.EpochSet {
@@ -129,6 +131,9 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	}
 	if r.IsVoter(s.id) {
 		c.startedAt = r.env.Now()
+	}
+	if r.needsReplay(s) {
+		r.restoreGaps()
 	}
 	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
 		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 {

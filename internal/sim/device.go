@@ -49,14 +49,16 @@ type image struct {
 	// blobs holds the time of each blob's last use.
 	blobs        map[model.Digest]time.Duration
 	damagedBlobs map[model.Digest]bool
+	// rememberedPeers holds the addresses in the peers file. It is replaced, never modified.
+	rememberedPeers []string
 }
 
 func newImage() image {
-	return image{newDisk(), map[model.Digest]time.Duration{}, map[model.Digest]bool{}}
+	return image{newDisk(), map[model.Digest]time.Duration{}, map[model.Digest]bool{}, nil}
 }
 
 func (i image) clone() image {
-	return image{i.disk.clone(), maps.Clone(i.blobs), maps.Clone(i.damagedBlobs)}
+	return image{i.disk.clone(), maps.Clone(i.blobs), maps.Clone(i.damagedBlobs), i.rememberedPeers}
 }
 
 func (s *simulation) addSlot() *slot {

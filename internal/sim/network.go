@@ -282,8 +282,8 @@ func (p *process) deliverMessage(e *event) {
 	if s := p.simulation; s.options.Trace != nil {
 		p.tracef("%s <- %s e%d %s", e.receiver.name, s.getDeviceName(e.sender.Device), e.envelope.Epoch, s.formatValue(e.envelope.Message))
 	}
-	if p.simulation.hasFaultsStopped && isJoined(p) && e.envelope.Epoch > p.core.GetView().Epoch {
-		p.lastSender = e.sender
+	if !p.simulation.hasDiscovery && isJoined(p) && e.envelope.Epoch > p.core.GetView().Epoch {
+		p.senderEpochs[*e.sender] = e.envelope.Epoch
 	}
 	p.learnAddress(e.sender)
 	p.core.HandleEnvelope(e.sender, e.envelope)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/core"
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 )
@@ -30,8 +31,8 @@ type process struct {
 	core         *core.Core
 	peer         *model.Peer // the sender of its messages
 	learnedPeers map[model.DeviceID]*model.Peer
-	contacts     []model.Peer // given to the core by its operator
-	lastSender   *model.Peer  // of a message from a later view, after the faults have stopped
+	contacts     []model.Peer               // configured or remembered
+	senderEpochs map[model.Peer]model.Epoch // of the latest message of each peer that was ahead; empty with discovery
 	isLeaving    bool
 	isStopped    bool
 	firstEpoch   model.Epoch // of the first view that lists this process, since it last skipped a view or saw a clone listed; or 0
@@ -65,8 +66,9 @@ func (s *simulation) startDevice(d *device) {
 	s.assignAddress(d)
 	p := &process{
 		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobTransfers: map[model.Digest]*blobTransfer{}, unverifiedBlobs: maps.Clone(d.blobs),
-		peer:       &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
-		clockStart: d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
+		senderEpochs: map[model.Peer]model.Epoch{},
+		peer:         &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
+		clockStart:   d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
 	}
 	s.tracef("%s starts as incarnation %s at %s", d.name, formatIncarnation(p.peer.Incarnation), d.address)
@@ -87,6 +89,9 @@ func (s *simulation) startDevice(d *device) {
 		if contact := s.drawProcess(isJoined); contact != nil {
 			config.Contacts = append(config.Contacts, model.Peer{Address: contact.peer.Address})
 		}
+	}
+	for _, address := range d.rememberedPeers {
+		config.Contacts = append(config.Contacts, model.Peer{Address: address})
 	}
 	d.process, p.contacts = p, slices.Clone(config.Contacts)
 	var err error
@@ -271,6 +276,9 @@ func (p *process) OnViewInstalled(view *placement.View) {
 	}
 	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch
+	}
+	if addresses, isStale := membership.SelectRememberedPeers(view.Members, p.device.id, p.device.rememberedPeers); isStale {
+		p.device.rememberedPeers = addresses
 	}
 	s := p.simulation
 	if s.options.Trace != nil {

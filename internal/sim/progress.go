@@ -264,17 +264,26 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 	return ""
 }
 
-// knowsNoReachablePeer reports whether p has no discovery, has a view of the founder alone, and
-// knows no address at which any device is reachable. It then has no way to join.
+// knowsNoReachablePeer reports whether p has no way to find the mesh. It has no discovery, the latest
+// view does not list its device, and nothing is reachable of its contacts, its remembered peers, its
+// view's members and their addresses, and the peers that sent it a message from a later view.
 func (s *simulation) knowsNoReachablePeer(p *process) bool {
-	if s.hasDiscovery || !isJoined(p) || len(p.core.GetView().Members) > 1 {
+	if _, listed := s.latestView.FindMember(p.device.id); s.hasDiscovery || !isJoined(p) || listed != nil {
 		return false
 	}
-	if p.lastSender != nil && isReachable(s.findProcess(p.lastSender)) {
-		return false
+	view, knownPeers := p.core.GetView(), slices.Clone(p.contacts)
+	for _, member := range view.Members {
+		knownPeers = append(knownPeers, member.Peer)
 	}
-	founder := p.core.GetView().Members[0]
-	return s.findReachableProcess(founder.Device) == nil && !slices.ContainsFunc(append(slices.Clone(p.contacts), founder.Peer), func(known model.Peer) bool {
+	for sender, epoch := range p.senderEpochs {
+		if epoch > view.Epoch {
+			knownPeers = append(knownPeers, sender)
+		}
+	}
+	return !slices.ContainsFunc(knownPeers, func(known model.Peer) bool {
+		if other := s.findReachableProcess(known.Device); other != nil && other != p {
+			return true
+		}
 		other := s.findDestination(&model.Peer{Address: known.Address})
 		return other != nil && other != p.device && isReachable(other.process)
 	})

@@ -203,7 +203,6 @@ func TestJoinerIsExcusedOnlyWithoutAnyReachableAddress(t *testing.T) {
 			s.startNewDevice(other.slot)
 		}, false},
 		"a message from a later view": {func(s *simulation, joiner *process, _, other *device) {
-			s.hasFaultsStopped = true
 			joiner.deliverMessage(&event{sender: other.process.peer, receiver: joiner.device, envelope: wire.Envelope{Epoch: 2, Message: &wire.ViewHint{}}})
 		}, false},
 	} {

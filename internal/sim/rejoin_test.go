@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// isolateLaggingDevice returns an evicted device that keeps a view of three, and the five members that this view does not list.
+// The other two devices of its view are cut off. If hearsNewcomers, it has had messages from the five, but no view.
+func (s *simulation) isolateLaggingDevice(hearsNewcomers bool) (*process, []*device) {
+	s.tuning.ShardCount, s.hasDiscovery = 1, false
+	s.formMesh(3)
+	lagging, classes := s.listDevices()[2], classAll
+	if hearsNewcomers {
+		classes = classViewTransfer | classRound
+	}
+	s.dropMessages(allSlots, s.selectDevices(lagging), classes)
+	s.startJoinStorm(5, time.Second)
+	s.runFor(20 * time.Second)
+	newcomers := s.listDevices()[3:]
+	if hearsNewcomers {
+		newcomers[0].process.sendViewHint(lagging.process)
+	}
+	s.runFor(20 * time.Second)
+	fault := s.linkFaults[0]
+	fault.classes = classAll
+	s.startPartition(s.selectDevices(s.listDevices()[:2]...), false, time.Hour)
+	s.runFor(20 * time.Second) // Members poll their contacts while they have no leader.
+	s.removeLinkFault(fault)
+	return lagging.process, newcomers
+}
+
+func (p *process) sendViewHint(receiver *process) {
+	view := p.core.GetView()
+	p.Send(receiver.peer, wire.Envelope{Epoch: view.Epoch, ViewHash: view.GetShortHash(), Message: &wire.ViewHint{}})
+}
+
+func TestLaggingDeviceJoinsThroughEarlierSender(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		p, _ := s.isolateLaggingDevice(true)
+		if s.knowsNoReachablePeer(p) {
+			t.Error("the device is excused although a reachable member sent it a later epoch")
+		}
+		if !s.runUntil(20*time.Second, p.isMember) {
+			t.Errorf("the device has view %d and is not a member of view %d", p.core.GetView().Epoch, s.latestView.Epoch)
+		}
+	})
+}
+
+func TestLaggingDeviceIsExcusedUntilItKnowsLiveAddress(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		p, newcomers := s.isolateLaggingDevice(false)
+		if s.runFor(20 * time.Second); p.isMember() || !s.knowsNoReachablePeer(p) {
+			t.Error("a device that knows only unreachable addresses is a member or is not excused")
+		}
+		contacts := p.contacts
+		if p.contacts = append(slices.Clone(contacts), model.Peer{Address: newcomers[0].address}); s.knowsNoReachablePeer(p) {
+			t.Error("the device is excused although a contact is reachable")
+		}
+		p.contacts = nil
+		if s.healAllPartitions(); s.knowsNoReachablePeer(p) {
+			t.Error("the device is excused although the members of its view are reachable")
+		}
+	})
+}
+
+func TestRestartedDeviceUsesRememberedPeers(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(8)
+		devices := s.listDevices()
+		s.restartDevice(devices[0])
+		for _, other := range devices[1:] {
+			if address := other.address; slices.Contains(devices[0].rememberedPeers, address) && !slices.Contains(devices[0].process.contacts, model.Peer{Address: address}) {
+				t.Errorf("remembered address %s is no contact", address)
+			}
+		}
+		if count := len(devices[0].rememberedPeers); count < 6 {
+			t.Errorf("%d remembered peers; expected at least 6 of 7", count)
+		}
+	})
+}
+
+// TestShardRecoversAfterTwoGroupsSkipViews cuts off a group together with its next member. The
+// majority closes an epoch, replaces one member and evicts the rest, which return by a snapshot.
+func TestShardRecoversAfterTwoGroupsSkipViews(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize, s.tuning.ViewHistoryLength = 1, 3, 2
+		s.formMesh(12)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		withoutFirst := s.latestView.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{group[0].id}})
+		nextGroup := s.listGroupDevices(withoutFirst.GetGroup(0))
+		s.dropMessages(allSlots, s.selectDevices(append(nextGroup, group[0])...), classAll)
+		others := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d == group[0] || slices.Contains(nextGroup, d) })
+		for _, change := range []*model.ViewChange{{}, {Removed: []model.DeviceID{group[0].id}}} {
+			decision := &model.Decision{ParentHash: s.latestView.GetShortHash(), Change: change}
+			message := &wire.ViewDecisions{From: s.latestView.Epoch, Decisions: []*model.Decision{decision}}
+			for _, d := range others {
+				d.process.handleEvent(&event{kind: eventMessage, sender: group[0].process.peer, receiver: d, envelope: wire.Envelope{Message: message}})
+			}
+		}
+		s.runFor(20 * time.Second)
+		snapshot := &wire.ViewSnapshot{Snapshot: s.latestView.MakeSnapshot()}
+		for _, d := range append(nextGroup, group[0]) {
+			d.process.handleEvent(&event{kind: eventMessage, sender: others[0].process.peer, receiver: d, envelope: wire.Envelope{Message: snapshot}})
+		}
+		s.linkFaults = nil
+		s.runFor(10 * time.Second)
+		s.finishScenario()
+	})
+}
