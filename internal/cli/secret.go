@@ -15,7 +15,8 @@ func (c *Console) protectStdout() {
 	if !isFile {
 		return
 	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+	// Chmod fails on another user's file, which is no cause for a warning if that file is private already.
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() && info.Mode().Perm()&0o077 != 0 {
 		if err := file.Chmod(0o600); err != nil {
 			c.printNotice("Other users may be able to read the output file: %v", err)
 		}
@@ -23,7 +24,7 @@ func (c *Console) protectStdout() {
 }
 
 // printSecret writes a line to stdout, or value as JSON if isJSON.
-func printSecret[T any](console *Console, line string, value T, isJSON bool) error {
+func printSecret(console *Console, line string, value any, isJSON bool) error {
 	console.protectStdout()
 	if isJSON {
 		return console.PrintJSON(value)

@@ -12,17 +12,20 @@ func TestRedirectedInviteIsPrivate(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		t.Skip("Windows has no permission bits")
 	}
-	file, err := os.Create(filepath.Join(t.TempDir(), "invite.txt"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer file.Close()
-	if err := file.Chmod(0o644); err != nil {
-		t.Fatal(err)
-	}
-	exitCode := Run(t.Context(), []string{"init", "--data-dir", t.TempDir()}, &Console{Stdout: file, Stderr: io.Discard})
-	if info, err := file.Stat(); exitCode != exitSuccess || err != nil || info.Mode().Perm() != 0o600 || info.Size() == 0 {
-		t.Errorf("exit code is %d and the file is %v, error %v; expected 0 and an invite with mode 0600", exitCode, info, err)
+	// A private file keeps its mode.
+	for initialMode, expectedMode := range map[os.FileMode]os.FileMode{0o644: 0o600, 0o400: 0o400} {
+		file, err := os.Create(filepath.Join(t.TempDir(), "invite.txt"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		if err := file.Chmod(initialMode); err != nil {
+			t.Fatal(err)
+		}
+		exitCode := Run(t.Context(), []string{"init", "--data-dir", t.TempDir()}, &Console{Stdout: file, Stderr: io.Discard})
+		if info, err := file.Stat(); exitCode != exitSuccess || err != nil || info.Mode().Perm() != expectedMode || info.Size() == 0 {
+			t.Errorf("exit code is %d and the file is %v, error %v; expected 0 and an invite with mode %v", exitCode, info, err, expectedMode)
+		}
 	}
 }
 
