@@ -139,3 +139,10 @@ func TestWebPage(t *testing.T) {
 	cluster.ListNodes()[0].Kill()
 	page.waitForText("#problems", "does not answer")
 }
+
+func TestWebPrintsTheFingerprintOfALoopbackLink(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, NodeArguments: []string{"--web", "127.0.0.1:0"}})
+	fingerprint := decodeJSON[client.SignIn](t, users[0].runCeres(0, "web", "--json").stdout).CertificateSHA256
+	requireContains(t, users[0].runCeres(0, "web").stderr, "fingerprint is "+fingerprint+".")
+}

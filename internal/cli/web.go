@@ -41,9 +41,10 @@ func (c *webCommand) Run(ctx context.Context, console *Console) error {
 		console.printNotice("%sScan the code on the same network. It is valid for %v.", renderQRCode(code), c.Lifetime)
 		if signIn.CertificateSHA256 == "" {
 			console.printNotice("This link is plain HTTP, so the network can read its token and jobs. Start the node with --web in place of --api.")
-		} else {
-			console.printNotice("The browser warns of a self-signed certificate. Go on if its SHA-256 fingerprint is %s.", escapeLine(signIn.CertificateSHA256))
 		}
+	}
+	if signIn.CertificateSHA256 != "" && !c.JSON {
+		console.printNotice("The browser warns of a self-signed certificate. Go on if its SHA-256 fingerprint is %s.", escapeLine(signIn.CertificateSHA256))
 	}
 	return printSecret(console, signIn.URL, signIn, c.JSON)
 }
