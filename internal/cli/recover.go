@@ -20,7 +20,8 @@ after that copy may be lost, and a job that runs again may get a second outcome.
 Every job that a remaining device stores is kept. Jobs that only the abandoned devices store are lost:
 they read as not found, and submitting one again may give it a second outcome. It also counts the disks
 of restarted devices as current.
-If the devices are only cut off and still running, the mesh splits in two and never merges again.`
+If the devices are only cut off and still running, the mesh splits in two and never merges again.
+Each of them stops saving jobs as soon as it reaches this side.`
 	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
 	planAttemptTimeout = 15 * time.Second
 	// catchUpTimeout is how long the check after a recovery waits for shards that are being copied.
