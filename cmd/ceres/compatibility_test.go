@@ -5,12 +5,14 @@ package main
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,6 +41,14 @@ type fixtureManifest struct {
 	Committed []client.Job
 	// Unfinished maps the IDs of saved and queued jobs to the outputs that they must get.
 	Unfinished map[string]string
+	// Administration is nil in an archive of a mesh that had no recovery or revocation.
+	Administration *fixtureAdministration
+}
+
+type fixtureAdministration struct {
+	Policy client.Policy
+	// AbandonedDeviceID names the data directory of a device that has learned of its abandonment.
+	AbandonedDeviceID string
 }
 
 func TestDataDirectoriesOfEarlierVersions(t *testing.T) {
@@ -46,22 +56,50 @@ func TestDataDirectoriesOfEarlierVersions(t *testing.T) {
 	paths, _ := filepath.Glob(fixturePattern)
 	requireEqual(t, len(paths) > 0, true)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			manifest, users := startFixtureMesh(t, path)
-			for index, u := range users {
-				requireEqual(t, u.getStatus().DeviceID, manifest.DeviceIDs[index])
-				u.checkCommittedJobs(manifest.Committed)
-				u.runCeres(0, "resume")
-			}
-			for _, u := range users {
-				waitUntil(t, "the outbox is empty", func() bool { return u.getStatus().QueuedJobs == 0 })
-			}
-			for id, expectedOutput := range manifest.Unfinished {
-				requireEqual(t, users[0].runCeres(0, "get", id, "--wait").stdout, expectedOutput)
-			}
-			requireEqual(t, strings.Count(users[0].runCeres(0, "list").stdout, "\n"), len(manifest.Committed)+len(manifest.Unfinished))
-		})
+		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
 	}
+}
+
+func checkFixture(t *testing.T, path string) {
+	manifest, users := startFixtureMesh(t, path)
+	for index, u := range users {
+		requireEqual(t, u.getStatus().DeviceID, manifest.DeviceIDs[index])
+		u.checkCommittedJobs(manifest.Committed)
+		u.runCeres(0, "resume")
+	}
+	for _, u := range users {
+		waitUntil(t, "the outbox is empty", func() bool { return u.getStatus().QueuedJobs == 0 })
+	}
+	for id, expectedOutput := range manifest.Unfinished {
+		requireEqual(t, users[0].runCeres(0, "get", id, "--wait").stdout, expectedOutput)
+	}
+	requireEqual(t, strings.Count(users[0].runCeres(0, "list").stdout, "\n"), len(manifest.Committed)+len(manifest.Unfinished))
+	if expected := manifest.Administration; expected != nil {
+		if policy := users[0].getPolicy(); !reflect.DeepEqual(policy, expected.Policy) {
+			t.Fatalf("the policy is %+v; expected %+v", policy, expected.Policy)
+		}
+		// This device knows no running peer, so only its data directory can tell it of the abandonment.
+		abandoned := user{t: t, dataDirectory: filepath.Join(filepath.Dir(users[0].dataDirectory), expected.AbandonedDeviceID)}
+		abandoned.spawnNode("--moved", "--workers", "0")
+		abandoned.waitUntilAbandoned()
+	}
+}
+
+// getPolicy omits the challenge, which is not stored.
+func (u user) getPolicy() client.Policy {
+	nodeClient, err := client.Open(u.dataDirectory)
+	requireNoError(u.t, err)
+	defer nodeClient.Close()
+	policy, err := nodeClient.GetPolicy(u.t.Context())
+	requireNoError(u.t, err)
+	policy.Challenge = ""
+	return *policy
+}
+
+func (u user) waitUntilAbandoned() {
+	waitUntil(u.t, "the node reports its abandonment", func() bool {
+		return strings.Contains(u.runProgram(executable, "status", "--json").stdout, `"code":"abandoned"`)
+	})
 }
 
 // startFixtureMesh runs a copy of the archive's devices, on new addresses.
@@ -102,13 +140,35 @@ func (u user) checkCommittedJobs(expectedJobs []client.Job) {
 	}
 }
 
-func TestWriteFixture(t *testing.T) {
-	if *newFixturePath == "" {
-		t.Skip("needs -write-fixture")
+func TestDataDirectoriesOfThisVersion(t *testing.T) {
+	t.Parallel()
+	path := cmp.Or(*newFixturePath, filepath.Join(t.TempDir(), "mesh.zip"))
+	createFixture(t, path)
+	checkFixture(t, path)
+}
+
+// excludeNodes kills and abandons lost, revokes its last node and replaces the invite.
+func excludeNodes(t *testing.T, cluster *harness.Cluster, founder user, lost []*harness.Node) *fixtureAdministration {
+	abandonedID, revokedID := lost[0].GetDeviceID(), lost[len(lost)-1].GetDeviceID()
+	harness.KillNodes(lost)
+	founder.runCeres(0, "recover", "--abandon-missing", "--yes")
+	requireNoError(t, cluster.StartNode(t.Context(), lost[0]))
+	user{t: t, dataDirectory: lost[0].DataDirectory}.waitUntilAbandoned()
+	lost[0].Kill()
+	founder.runCeres(0, "revoke", revokedID)
+	founder.runCeres(0, "invite", "--replace")
+	return &fixtureAdministration{Policy: founder.getPolicy(), AbandonedDeviceID: abandonedID}
+}
+
+func createFixture(t *testing.T, path string) {
+	const memberCount = 3
+	cluster, users := startMesh(t, harness.Config{NodeCount: 2 * memberCount, Workers: 1})
+	nodes, lost := cluster.ListNodes()[:memberCount], cluster.ListNodes()[memberCount:]
+	users = users[:memberCount]
+	manifest := fixtureManifest{
+		Unfinished:     map[string]string{"pending": "pending output", "queued": "queued output"},
+		Administration: excludeNodes(t, cluster, users[0], lost),
 	}
-	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
-	nodes := cluster.ListNodes()
-	manifest := fixtureManifest{Unfinished: map[string]string{"pending": "pending output", "queued": "queued output"}}
 	commitJob := func(expectedExitCode int, id, program, input string) {
 		u := users[len(manifest.Committed)%len(users)].withStdin(input)
 		manifest.Committed = append(manifest.Committed, decodeJSON[client.Job](t, u.runCeres(expectedExitCode, "run", program, "-", "--id", id, "--json").stdout))
@@ -134,15 +194,15 @@ func TestWriteFixture(t *testing.T) {
 	waitUntil(t, "the last node reports no majority", func() bool { return !users[2].getStatus().HasMajority })
 	users[2].withStdin(copyToStdout+manifest.Unfinished["queued"]).runCeres(9, "submit", behaviorsProgram, "-", "--id", "queued", "--queue")
 	nodes[2].Kill()
-	writeFixture(t, manifest, users)
+	writeFixture(t, path, manifest, slices.Concat(nodes, lost[:1]))
 }
 
-func writeFixture(t *testing.T, manifest fixtureManifest, users []user) {
+func writeFixture(t *testing.T, path string, manifest fixtureManifest, nodes []*harness.Node) {
 	root := t.TempDir()
-	for index, u := range users {
+	for _, node := range nodes {
 		// Without its address file, no command contacts the address of the killed node.
-		requireNoError(t, os.Remove(filepath.Join(u.dataDirectory, client.AddressFileName)))
-		requireNoError(t, os.CopyFS(filepath.Join(root, manifest.DeviceIDs[index]), os.DirFS(u.dataDirectory)))
+		requireNoError(t, os.Remove(filepath.Join(node.DataDirectory, client.AddressFileName)))
+		requireNoError(t, os.CopyFS(filepath.Join(root, node.GetDeviceID()), os.DirFS(node.DataDirectory)))
 	}
 	content, err := json.Marshal(manifest)
 	requireNoError(t, err)
@@ -151,5 +211,5 @@ func writeFixture(t *testing.T, manifest fixtureManifest, users []user) {
 	writer := zip.NewWriter(&archive)
 	requireNoError(t, writer.AddFS(os.DirFS(root)))
 	requireNoError(t, writer.Close())
-	requireNoError(t, os.WriteFile(*newFixturePath, archive.Bytes(), 0o644))
+	requireNoError(t, os.WriteFile(path, archive.Bytes(), 0o644))
 }
