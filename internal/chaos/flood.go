@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"time"
 
 	"cepheid.example/ceres/internal/load"
@@ -52,9 +51,4 @@ func runFlood(ctx context.Context, r *run) error {
 		return errors.New("the flood starved the other devices: at least half of their jobs had no outcome within the client timeout")
 	}
 	return r.requireProgress(ctx)
-}
-
-// countWorkerSlots returns the number of jobs that the mesh can run at full speed.
-func (r *run) countWorkerSlots() int {
-	return min(r.Cluster.NodeCount*r.cluster.GetWorkersPerNode(), runtime.GOMAXPROCS(0))
 }

@@ -129,7 +129,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 		t = s.addTask(key, message.Job)
 		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
 		t.isSuccessor = message.Predecessor.Epoch != 0
-		if message.Predecessor.Epoch != 0 {
+		if t.isSuccessor {
 			s.executor.grantSavePermit(t)
 		}
 		t.propose()

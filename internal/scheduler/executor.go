@@ -49,6 +49,14 @@ type batch struct {
 	unfinishedCount int
 }
 
+// Indexes of executor.queues.
+const (
+	queueOwnJobs = iota
+	queueDispatchedJobs
+	queueOwnLargeJobs // whose inputs must be uploaded
+	queueCount
+)
+
 type runQueue struct {
 	tasks    []*task
 	usedTime time.Duration
@@ -62,9 +70,8 @@ type executor struct {
 	// outputSizes holds the size of each known program's last output.
 	outputSizes map[model.Digest]uint32
 
-	// queues holds this device's own jobs, those of others, and its own with large inputs.
-	// They share the workers' time equally, so that long jobs in one do not starve short ones in another.
-	queues [3]runQueue
+	// queues share the workers' time equally, so that long jobs in one do not starve short ones in another.
+	queues [queueCount]runQueue
 	// virtualTime is the usedTime of the queue that was served last.
 	virtualTime time.Duration
 	permits     savePermits
@@ -135,7 +142,7 @@ func (e *executor) estimateWaitOf(t *task) time.Duration {
 
 func (e *executor) reserve(t *task) {
 	if t.slot.state == slotNone && t.outcome == nil {
-		t.isSaveDeferred = false // Without a slot it was not in the line for a permit.
+		t.isSaveDeferred = false // Without a slot it was not queued for a permit.
 		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
 		e.slotCount++
 		e.backlog += t.slot.expectedTime
@@ -171,14 +178,14 @@ func (e *executor) enqueue(t *task) {
 	if t.slot.state != slotReserved {
 		return
 	}
-	queue := &e.queues[0]
+	queue := &e.queues[queueOwnJobs]
 	if t.hasOrigin {
-		queue = &e.queues[1]
+		queue = &e.queues[queueDispatchedJobs]
 	} else if t.getUploadSize(t.job) > 0 {
-		queue = &e.queues[2]
+		queue = &e.queues[queueOwnLargeJobs]
 	}
 	if len(queue.tasks) == 0 {
-		queue.usedTime = max(queue.usedTime, e.virtualTime) // An idle queue earns no credit.
+		queue.usedTime = max(queue.usedTime, e.virtualTime) // Idle time gives a queue no priority.
 	}
 	index := len(queue.tasks)
 	if t.hasSavePermit {
