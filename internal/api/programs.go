@@ -22,8 +22,8 @@ func (s *Server) postProgram(writer http.ResponseWriter, request request) error 
 		return err
 	}
 	var module io.Reader = request.Body
-	if query := request.query; query.Has("builtin") {
-		builtin, err := programs.Load(query.Get("builtin"))
+	if request.query.Has("builtin") {
+		builtin, err := programs.Load(request.query.Get("builtin"))
 		if err != nil {
 			return newError(client.CodeInvalidProgram, "%v", err)
 		}

@@ -163,7 +163,7 @@ func (b *batch) saveJob(ctx context.Context, submission client.Submission) (*cli
 }
 
 // submitWhileOthersProgress repeats a submission that busy workers have refused throughout timeout,
-// as long as other jobs of the batch were saved meanwhile: the job has only lost its turn to them.
+// as long as other jobs of the batch were saved meanwhile: they took the free capacity, so the mesh is making progress.
 func (b *batch) submitWhileOthersProgress(ctx context.Context, submission client.Submission, timeout time.Duration) (*client.Job, error) {
 	for {
 		initialCount := b.savedCount.Load()

@@ -58,7 +58,7 @@ func startEventLoop(runBatch func(events []event) bool, runsInline bool) *eventL
 		for range l.wakeups {
 			for hasMore := true; hasMore; {
 				l.mutex.Lock()
-				if delay := l.getPacingDelay(); delay > 0 {
+				if delay := l.getPacingDelayLocked(); delay > 0 {
 					l.mutex.Unlock()
 					time.Sleep(delay)
 					l.mutex.Lock()
@@ -70,8 +70,7 @@ func startEventLoop(runBatch func(events []event) bool, runsInline bool) *eventL
 	return l
 }
 
-// getPacingDelay requires the mutex.
-func (l *eventLoop) getPacingDelay() time.Duration {
+func (l *eventLoop) getPacingDelayLocked() time.Duration {
 	if l.resumeTime.IsZero() {
 		return 0
 	}
@@ -104,7 +103,7 @@ func (l *eventLoop) enqueueAndUnlock(events ...event) {
 	l.queue = append(l.queue, events...)
 	wasRunning := l.isRunning
 	l.isRunning = true
-	if wasRunning || !l.runsInline || l.getPacingDelay() > 0 {
+	if wasRunning || !l.runsInline || l.getPacingDelayLocked() > 0 {
 		l.mutex.Unlock()
 		if !wasRunning {
 			l.wakeups.notify()

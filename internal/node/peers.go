@@ -15,10 +15,7 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-const (
-	maxRememberedPeers = membership.MaxRememberedPeers
-	peersHeaderFormat  = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
-)
+const peersHeaderFormat = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines
 
 func encodePeers(addresses []string) []byte {
 	body := strings.Join(addresses, "\n") + "\n"
@@ -31,7 +28,7 @@ func decodePeers(content []byte) ([]string, error) {
 		return nil, fmt.Errorf("header is %.40q; expected %q", header, expected)
 	}
 	addresses := strings.Fields(body)
-	return addresses[:min(len(addresses), maxRememberedPeers)], nil
+	return addresses[:min(len(addresses), membership.MaxRememberedPeers)], nil
 }
 
 // peerFile keeps some members' addresses outside the store, so that a device

@@ -13,7 +13,7 @@ const (
 	// at 1 million stored keys, 3% at 4 million and 15% at 8 million.
 	filterWordCount = 1 << 19
 	// The filter is built once filterLookupCount lookups fall within one
-	// filterLookupInterval. At lower rates it would not repay its memory.
+	// filterLookupInterval. At lower rates its gain would not justify its memory.
 	filterLookupCount    = 1024
 	filterLookupInterval = time.Second
 )

@@ -12,6 +12,7 @@ import (
 
 // ErrAbandonmentProven is the only authenticated rejection: it comes from a
 // device that the local policy admits, and answers a challenge of this process.
+// It wraps identity.ErrDeviceAbandoned, which alone stands for an unauthenticated notice.
 var ErrAbandonmentProven = fmt.Errorf("%w", identity.ErrDeviceAbandoned)
 
 // refuseHandshake proves an abandonment, because its receiver must stop voting.
