@@ -18,3 +18,9 @@ Takeover is the lease plus a round trip. Executions per job were 1.005 to 1.006 
 With real processes, IDs that three devices submitted within 30 ms took 3.2 or 6.4 s with no fault at all. Each proposer won a few voters and was refused by a majority. Each released its share, as intended, and then waited for the *remaining lease time* in the refusals, which by then nobody held.
 
 A refusal now names the holder's ballot. A proposer waits only if one ballot holds a majority, and otherwise retries within three timeouts. p99 of `ceres chaos discovery-storm` went from 3,283 ms (5 nodes) to 431 ms (10 nodes). The simulator had not shown it, because it judges promises and 3 s breaks none.
+
+## Takeovers that collide forever
+
+Seed 7162600 at commit `ce198eb`, one in a million, left a saved job uncommitted. Two holders needed each other's promise, and sent their Prepares within one network delay of each other 17 times in a row. The stagger by rank assumes that holders agree on the round trip and on the clock rate. Here the difference cancelled it, and the jitter of a quarter stagger was too small to escape.
+
+The jitter now grows four times with each lapse on a holder, up to half a lease. A first takeover is as fast as before. `TestCollidingTakeoversSeparate` builds the collision: 9 of 10 seeds had no commit after 30 s before, and all commit within 18 s now.

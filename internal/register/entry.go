@@ -34,9 +34,10 @@ type entry struct {
 	// fetching is the latest record whose blobs are being fetched.
 	fetching     *model.Record
 	fetchCancels []func()
-	lapseCount   int
-	isDropped    bool
-	timer        machine.Timer
+	// lapseCount counts the lapses since the latest lease began, and totalLapseCount all of them.
+	lapseCount, totalLapseCount int
+	isDropped                   bool
+	timer                       machine.Timer
 }
 
 func (r *Register) addEntry(key model.JobKey) *entry {
@@ -123,7 +124,9 @@ func (r *Register) scheduleLapse(e *entry, delay time.Duration) {
 			}
 		}
 		stagger := max(minRecoveryStagger, min(time.Second, r.env.RoundTrip.GetMean()*3/2))
-		delay += time.Duration(rank)*stagger + r.env.DrawDuration(stagger/4)
+		// Unequal clocks and round trips can cancel the stagger, so that two holders split the group in every attempt.
+		maxJitter := min(stagger/4<<(2*min(e.totalLapseCount, 3)), r.getLeaseDuration()/2)
+		delay += time.Duration(rank)*stagger + r.env.DrawDuration(maxJitter)
 	}
 	r.env.StartTimer(&e.timer, delay, func() { r.handleLapse(e) })
 }
@@ -138,6 +141,7 @@ func (r *Register) handleLapse(e *entry) {
 		return
 	}
 	e.lapseCount++
+	e.totalLapseCount++
 	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)
 	if e.record.IsDone() && r.isPayloadLost(e) {
 		// A ballot could not write this record, and would postpone the holders that can run the job again. A read finds a commit too.
