@@ -133,7 +133,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 		c.startedAt = r.env.Now()
 	}
 	if r.needsReplay(s) {
-		r.restoreGaps()
+		r.startReplay()
 	}
 	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
 		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 {
@@ -312,10 +312,10 @@ func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 
 // abandonUnknownEpochs completes the severe recovery step for epochs whose holders no surviving device knows: their
 // group is forgotten, or has dropped its copies after a handover. The caller ensures that no known group has an
-// awaited copy. It also requires that the whole current group has been merged since the recovery.
+// awaited copy. It also waits for the replay, and until the whole current group has been merged since the recovery.
 func (r *Repair) abandonUnknownEpochs(s *shard) {
 	policy := &r.env.View.Policy
-	if policy.AbandonedBefore == 0 {
+	if policy.AbandonedBefore == 0 || r.needsReplay(s) {
 		return
 	}
 	for _, member := range r.env.View.GetGroup(s.id).Members {

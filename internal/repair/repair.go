@@ -51,6 +51,7 @@ type Repair struct {
 	shards       []*shard // by ID; nil for a shard that this device never held
 	heldCount    int
 	catchUpCount int // lets a heartbeat skip the scan of shards
+	replayTimer  machine.Timer
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight

@@ -2,10 +2,27 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 )
+
+const (
+	// replayStepDelay separates the views of a replay, so that no step costs more than installing one view.
+	replayStepDelay = time.Millisecond
+	// maxRestoredGaps bounds the intervals that one replay restores per shard; it keeps the latest.
+	// A new member knows no earlier epoch, and every gap adds to each later pass and reply.
+	maxRestoredGaps = 8
+)
+
+// shardReplay is one shard's state during a replay of the stored views.
+type shardReplay struct {
+	shard         *shard
+	catchUp       *catchUp
+	unknownEpochs model.EpochSet
+	gaps          []model.PastInterval
+}
 
 // needsReplay reports whether s, after a failed pass, may lack a group that no other device has recorded.
 // A replay costs as much as loading the view at start, so s must be blocked or know a group that is wholly evicted.
@@ -21,26 +38,66 @@ func (r *Repair) needsReplay(s *shard) bool {
 		slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return !slices.ContainsFunc(gap.Devices, isListed) })
 }
 
-// restoreGaps records, for every shard that is catching up, the groups of its unknown epochs that the stored
-// views show (C5). The groups of two successive intervals may both have skipped the end of the first by a snapshot.
-func (r *Repair) restoreGaps() {
-	var shards []*shard
-	for _, s := range r.shards {
-		if s != nil && s.catchUp != nil && !s.catchUp.hasReplayedViews {
-			s.catchUp.hasReplayedViews, shards = true, append(shards, s)
-		}
-	}
-	checkpoint := r.ledger.GetCheckpoint()
-	if checkpoint == nil {
+// startReplay searches the views since the checkpoint for the groups of the unknown epochs of every shard that is
+// catching up (C5). The groups of two successive intervals may both have skipped the end of the first by a snapshot.
+func (r *Repair) startReplay() {
+	if r.replayTimer.IsRunning() {
 		return
 	}
-	var uncached *placement.Cache
-	for view := range uncached.ReplayViews(checkpoint, len(r.shards), r.ledger.GetDecision) {
-		for _, s := range shards {
-			if slices.ContainsFunc(r.findUnknownEpochs(s), func(epochs model.EpochRange) bool { return epochs.From <= view.Epoch && view.Epoch < epochs.To }) {
-				r.addPastInterval(s, view)
-				r.storeShard(s)
+	var replays []*shardReplay
+	for _, s := range r.shards {
+		if s != nil && s.catchUp != nil && !s.catchUp.hasReplayedViews {
+			replays = append(replays, &shardReplay{shard: s, catchUp: s.catchUp, unknownEpochs: r.findUnknownEpochs(s)})
+		}
+	}
+	if checkpoint := r.ledger.GetCheckpoint(); checkpoint != nil {
+		r.replayView(replays, placement.BuildView(checkpoint, len(r.shards)))
+	} else {
+		r.finishReplay(replays)
+	}
+}
+
+// replayView collects the groups of view, and schedules its successor or finishes the replay.
+func (r *Repair) replayView(replays []*shardReplay, view *placement.View) {
+	for _, replay := range replays {
+		replay.collectGroup(view)
+	}
+	decision := r.ledger.GetDecision(view.Epoch)
+	if decision == nil {
+		r.finishReplay(replays)
+		return
+	}
+	r.env.StartTimer(&r.replayTimer, replayStepDelay, func() { r.replayView(replays, view.ApplyChange(decision.Change)) })
+}
+
+func (replay *shardReplay) collectGroup(view *placement.View) {
+	if !slices.ContainsFunc(replay.unknownEpochs, func(epochs model.EpochRange) bool { return epochs.From <= view.Epoch && view.Epoch < epochs.To }) {
+		return
+	}
+	id, gaps := replay.shard.id, replay.gaps
+	if last := len(gaps) - 1; last >= 0 && gaps[last].From == view.GetGroup(id).IntervalStart {
+		gaps[last].To = view.Epoch + 1
+		return
+	}
+	if len(gaps) == maxRestoredGaps {
+		gaps = slices.Delete(gaps, 0, 1)
+	}
+	replay.gaps = append(gaps, makePastInterval(id, view))
+}
+
+func (r *Repair) finishReplay(replays []*shardReplay) {
+	for _, replay := range replays {
+		s := replay.shard
+		replay.catchUp.hasReplayedViews = true
+		gaps := slices.DeleteFunc(replay.gaps, func(gap model.PastInterval) bool {
+			return len(r.GetCoverage(s.id).FindMissing(gap.EpochRange)) == 0
+		})
+		// A device that has left the group meanwhile still offers the gaps with its copy.
+		if len(gaps) > 0 && (s.catchUp != nil || s.handover != nil) {
+			for _, gap := range gaps {
+				addGap(s, gap)
 			}
+			r.storeShard(s)
 		}
 	}
 }

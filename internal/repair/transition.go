@@ -168,8 +168,13 @@ func (r *Repair) leaveGroup(s *shard, end model.Epoch) {
 
 // addPastInterval records the shard's group in view, for as long as its epochs are not covered (C5).
 func (r *Repair) addPastInterval(s *shard, view *placement.View) {
-	group := view.GetGroup(s.id)
-	addGap(s, model.PastInterval{EpochRange: model.EpochRange{From: group.IntervalStart, To: view.Epoch + 1}, Devices: group.ListDevices()})
+	addGap(s, makePastInterval(s.id, view))
+}
+
+// makePastInterval returns the shard's interval in view, up to the end of that epoch.
+func makePastInterval(id model.Shard, view *placement.View) model.PastInterval {
+	group := view.GetGroup(id)
+	return model.PastInterval{EpochRange: model.EpochRange{From: group.IntervalStart, To: view.Epoch + 1}, Devices: group.ListDevices()}
 }
 
 // addGap keeps Gaps sorted, with one entry per interval. It copies the list, because replies share it.
