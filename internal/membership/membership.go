@@ -55,6 +55,8 @@ type Membership struct {
 
 	// blockedShards is what all members reported to the leader's latest heartbeat.
 	blockedShards []model.Shard
+	// nextCheckpoint is stored half a checkpointInterval after it was installed, so that repair can replay recent views (C5).
+	nextCheckpoint *placement.View
 }
 
 // New returns a membership that does nothing until Start.
@@ -95,8 +97,8 @@ func (m *Membership) applyDecision(decision *model.Decision) {
 	next := m.views.ApplyChange(current, decision.Change)
 	m.ledger.PutDecision(current.Epoch, decision)
 	if next.Epoch%checkpointInterval == 0 {
-		m.ledger.PutCheckpoint(next.MakeSnapshot())
-		m.ledger.DeleteDecisionsBefore(next.Epoch - min(next.Epoch, model.Epoch(m.env.Tuning.ViewHistoryLength)))
+		m.ledger.PutCheckpoint(m.nextCheckpoint.MakeSnapshot())
+		m.ledger.DeleteDecisionsBefore(min(m.nextCheckpoint.Epoch, next.Epoch-min(next.Epoch, model.Epoch(m.env.Tuning.ViewHistoryLength))))
 	}
 	if _, listed := next.FindMember(m.env.Self.Device); m.env.IsMember && listed != nil && listed.Incarnation != m.env.Self.Incarnation {
 		// A join must name the incarnation that it replaces, so its sender ran at the same time as this process.
@@ -129,6 +131,9 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 	index, listed := view.FindMember(env.Self.Device)
 	isListed := listed != nil && listed.Incarnation == env.Self.Incarnation
 	env.View, env.SelfIndex, env.IsMember, env.IsSealed = view, index, isListed && !listed.IsAbsent, false
+	if decision == nil || view.Epoch%checkpointInterval == checkpointInterval/2 {
+		m.nextCheckpoint = view
+	}
 	// If a clone was listed, or may have been in a skipped view, it has accepted writes that this disk lacks (C3).
 	if isCloneListed := listed != nil && !isListed && !listed.IsAbsent; (isCloneListed || decision == nil) && !mutation.IsRemoved(mutation.MergeDistrustsCloned) {
 		env.MemberSince = 0
