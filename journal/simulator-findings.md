@@ -148,19 +148,43 @@ Seeds 6012523 and 6121961 at commit `274eca9`, as `false-coverage`: 2 in a milli
 3. The original, which never stopped, answers d2's catch-up. It reports that it has been a member since epoch 1, so it does not count as restarted.
 4. d2 and the original make a majority under C3. d2 covers the epoch without the write.
 
-No client got a wrong answer in either seed, but one more failure could have lost the job or committed it twice. The mistake was to read "not restarted" as "this process is old enough". It has to mean that this process was the one listed. Now a process forgets its first epoch when it installs a view that lists another incarnation of its device, and when it skips a view, which might have. The simulator's judgement of which shards C3 can restore follows the same definition.
+No client got a wrong answer in either seed, but one more failure could have lost the job or committed it twice. The mistake was to read "not restarted" as "this process is old enough". It has to mean that this process was the one listed. Now a process forgets its first epoch when it installs a view that lists another incarnation of its device, and when it skips a view, which might have. The simulator's judgement of which shards C3 can restore follows the same definition. That alone [blocked shards needlessly](#a-group-that-nobody-recorded).
 
 The rule is the mutation `C3-cloned-counts-as-restarted`. A new script for this sequence catches it in about one seed in 270.
 
 ## A device that could not rejoin
 
-Seeds 6861391 and 6899853 at commit `274eca9` ended with a reachable device that was no member. Without discovery, an evicted device polled only its contacts and the members of its own old view. If all of those were cut off, it never asked anyone else. Three changes:
+Seeds 6861391 and 6899853 at commit `274eca9` ended with a reachable device that was no member. Without discovery, an evicted device polled only its contacts and the members of its own old view. If all of those were cut off, it never asked anyone else. In the first, the device had view 2 and had heard from later members. In the second, it restarted with a view whose other members were cut off. Three changes:
 
 - It remembers up to 16 peers that sent it a message from a later view, and polls those too. Before, it gave up on the latest one after four requests.
 - The simulator models the peers file, which a real node reads at each start. It did not.
-- The excuse for a device with no reachable address applied only to a view of the founder alone. It now applies to any view, provided that the latest view does not list the device and no known address answers. No protocol can do anything there.
+- The excuse for a device with no reachable address applied only to a view of the founder alone. It now applies to any view, provided that the latest view does not list the device and no known address answers.
 
-A related stall: the groups of two successive intervals can both skip the end of the first by a snapshot, so that nobody records that group (C5). A blocked member now replays its stored views once to find it. `rejoin_test.go` has a schedule for each case.
+Enabled only from `FAULTS STOP` on, the first change alone fixes 6861391, and the second alone fixes 6899853, so that one was a fault of the simulator. Neither needs the wider excuse. It covers two stalls that another design could avoid: members do not poll the devices that they evicted, and a device reads its peers file only at start.
+
+## A group that nobody recorded
+
+Seed 6676933 at commit `274eca9`: a saved job never committed.
+
+1. The group d7, d1, d0 holds the shard in epochs 10 and 11. d1 is destroyed, and d7 and d0 are cut off in epoch 10, with d11.
+2. View 12 replaces d1 by d11, and view 13 evicts all three. The new members record only the group of epoch 12.
+3. After the heal, the three get a snapshot that stems from a recent joiner. Nobody knows the group of epoch 11 (C5), so C3 never applies.
+
+A member now replays its stored views once if it is blocked, or if a group that it knows is wholly evicted. The first version had three defects:
+
+- **The job still did not commit, and the simulator excused it.** By the rule for clones, d7 and d0 counted as restarted after the snapshot, so C3 needed d1 too. But an interval lists one incarnation of each device, so a process that was a member in one of its epochs is the original in all of them. A source now also reports the last epoch in which it was a member before the skip, in the page's otherwise unused `InSyncSince`. The simulator demands the same. With the changes taking effect at `FAULTS STOP`, the seed's job commits 0.7 s later.
+- **A checkpoint hid the views.** The replay starts at the checkpoint, which was the newest view at every 64th epoch. The checkpoint now lags by 32 epochs.
+- **It paused the event loop**, again for each newly blocked shard. It now takes one view per step, and restores at most 8 intervals per shard.
+
+`rejoin_test.go` has a schedule for the stall and for the first two defects. `BenchmarkReplay` gives the longest step of a member that reaches no source, after 59 views of churn and the eviction of 40% (three runs, loaded AMD EPYC):
+
+| Devices | Whole replay in one step | One view per step |
+| --- | --- | --- |
+| 20 | 1,069 to 1,215 ms | 61 to 68 ms |
+| 1,000 | 44 to 65 ms | 13 to 14 ms |
+| 4,000 | 163 to 201 ms | 29 to 39 ms |
+
+One excuse remains wider than necessary. After a snapshot, a process counts as restarted for every other earlier interval, including those that it skipped whole, so C3 needs one more source there. Removing that needs incarnations in the stored groups. The mild recovery step resolves it.
 
 ## False alarms
 

@@ -24,10 +24,17 @@ const (
 
 // mergedSource describes a device whose copy was merged whole, as it was before the first record was read.
 type mergedSource struct {
-	device        model.DeviceID
-	epoch         model.Epoch // its installed view
-	memberSince   model.Epoch
-	droppedBefore model.Epoch
+	device            model.DeviceID
+	epoch             model.Epoch // its installed view
+	memberSince       model.Epoch
+	droppedBefore     model.Epoch
+	formerMemberEpoch model.Epoch
+}
+
+// isOriginal reports whether the source process is the one that was listed in epochs, a part of gap (C3).
+// An interval lists one incarnation of each device, so any one of its epochs shows that.
+func (source mergedSource) isOriginal(gap, epochs model.EpochRange) bool {
+	return source.memberSince != 0 && source.memberSince <= epochs.From || gap.From <= source.formerMemberEpoch && source.formerMemberEpoch < gap.To
 }
 
 // catchUp merges a shard from one source after another until all closed epochs are covered.
@@ -220,7 +227,7 @@ func (r *Repair) addCoverage(s *shard, added model.EpochSet) {
 
 // findSource returns the merged copy of device that counts for epochs under C3, if there is one.
 func (r *Repair) findSource(s *shard, device model.DeviceID, epochs model.EpochRange) (mergedSource, bool) {
-	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore}
+	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore, r.formerMemberEpoch}
 	if device != r.env.Self.Device {
 		index := slices.IndexFunc(s.catchUp.merged, func(known mergedSource) bool { return known.device == device })
 		if index < 0 {
@@ -238,9 +245,9 @@ func (r *Repair) applyMajorityRule(s *shard) {
 		gap.To = min(gap.To, r.env.View.Epoch)
 		for _, epochs := range r.GetCoverage(s.id).FindMissing(gap.EpochRange) {
 			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, r.env.View.Policy.TrustedBefore)}
-			if r.hasMergedMajority(s, gap.Devices, epochs) {
+			if r.hasMergedMajority(s, gap, epochs) {
 				covered = covered.Add(epochs)
-			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap.Devices, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
+			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
 				covered = covered.Add(trusted)
 			}
 		}
@@ -250,8 +257,8 @@ func (r *Repair) applyMajorityRule(s *shard) {
 	}
 }
 
-func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
-	isTrusted := epochs.To <= r.env.View.Policy.TrustedBefore
+func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs model.EpochRange) bool {
+	group, isTrusted := gap.Devices, epochs.To <= r.env.View.Policy.TrustedBefore
 	sourceCount, originalCount, isAnyMemberUnread := 0, 0, false
 	for _, device := range group {
 		source, isMerged := r.findSource(s, device, epochs)
@@ -259,7 +266,7 @@ func (r *Repair) hasMergedMajority(s *shard, group []model.DeviceID, epochs mode
 		switch {
 		case isMerged:
 			sourceCount++
-			if source.memberSince != 0 && source.memberSince <= epochs.From {
+			if source.isOriginal(gap.EpochRange, epochs) {
 				originalCount++
 			}
 		case member != nil && !member.IsAbsent && source.droppedBefore <= epochs.From:

@@ -53,6 +53,10 @@ type Repair struct {
 	catchUpCount int // lets a heartbeat skip the scan of shards
 	replayTimer  machine.Timer
 
+	// lastMemberEpoch is the last epoch in which this process was a member. formerMemberEpoch is its value at the
+	// last reset of Env.MemberSince: the process does not count as restarted for the interval of that epoch (C3).
+	lastMemberEpoch, formerMemberEpoch model.Epoch
+
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
 	windowUsage   int     // bytes of the pages that are requested or wait for blobs

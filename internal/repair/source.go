@@ -25,7 +25,8 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		}
 		page := wire.ShardPage{Shard: query.Shard, Cursor: query.Cursor}
 		if s := r.shards[query.Shard]; s != nil {
-			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore}
+			// Coverage is complete in a reply, so InSyncSince carries formerMemberEpoch.
+			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), InSyncSince: r.formerMemberEpoch, DroppedBefore: s.state.DroppedBefore}
 			if query.NeedsGaps {
 				page.State.Gaps = s.state.Gaps
 			}

@@ -255,7 +255,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 		page := &reply.Pages[index]
 		isFull = isFull || !page.IsLast && !page.PrefixDiffers
 		if t := transfers[index]; t.isCurrent() {
-			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore}})
+			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore, page.State.InSyncSince}})
 		}
 	}
 	if l.pageSize = r.getMinPageSize(); isFull {

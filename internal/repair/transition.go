@@ -13,6 +13,11 @@ import (
 // process, and decision is nil unless the view directly follows previous.
 func (r *Repair) StoreTransition(previous *placement.View, decision *model.Decision, wasMember bool) {
 	view := r.env.View
+	if r.env.IsMember {
+		r.lastMemberEpoch = view.Epoch
+	} else if r.env.MemberSince == 0 {
+		r.formerMemberEpoch = r.lastMemberEpoch
+	}
 	if decision == nil {
 		r.restartCoverage(previous)
 	} else {

@@ -37,6 +37,8 @@ type process struct {
 	isStopped    bool
 	firstEpoch   model.Epoch // of the first view that lists this process, since it last skipped a view or saw a clone listed; or 0
 	lastEpoch    model.Epoch // of the installed view
+	// lastMemberEpoch is of the last installed view that listed this process, and formerMemberEpoch is its value at the last reset of firstEpoch.
+	lastMemberEpoch, formerMemberEpoch model.Epoch
 
 	// Now is clockOffset plus the simulated time since clockStart, scaled by clockRate.
 	clockStart, clockOffset time.Duration
@@ -272,7 +274,9 @@ func (p *process) HasDiskSpace() bool { return p.now >= p.device.diskFullUntil }
 
 func (p *process) OnViewInstalled(view *placement.View) {
 	if _, listed := view.FindMember(p.device.id); view.Epoch != p.lastEpoch+1 || listed != nil && !listed.IsAbsent && !view.ListsProcess(p.peer) {
-		p.firstEpoch = 0
+		p.firstEpoch, p.formerMemberEpoch = 0, p.lastMemberEpoch
+	} else if listed != nil && !listed.IsAbsent {
+		p.lastMemberEpoch = view.Epoch
 	}
 	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch

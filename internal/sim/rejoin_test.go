@@ -85,31 +85,56 @@ func TestRestartedDeviceUsesRememberedPeers(t *testing.T) {
 	})
 }
 
+// decideView installs the successor of the latest view on devices, as if sender had announced it.
+func (s *simulation) decideView(change *model.ViewChange, sender *device, devices []*device) {
+	decision := &model.Decision{ParentHash: s.latestView.GetShortHash(), Change: change}
+	injectMessage(&wire.ViewDecisions{From: s.latestView.Epoch, Decisions: []*model.Decision{decision}}, sender, devices)
+}
+
+func injectMessage(message wire.Message, sender *device, receivers []*device) {
+	for _, d := range receivers {
+		d.process.handleEvent(&event{kind: eventMessage, sender: sender.process.peer, receiver: d, envelope: wire.Envelope{Message: message}})
+	}
+}
+
 // TestShardRecoversAfterTwoGroupsSkipViews cuts off a group together with its next member. The
 // majority closes an epoch, replaces one member and evicts the rest, which return by a snapshot.
 func TestShardRecoversAfterTwoGroupsSkipViews(t *testing.T) {
-	requireNoFailure(t, func(s *simulation) {
-		s.tuning.ShardCount, s.groupSize, s.tuning.ViewHistoryLength = 1, 3, 2
-		s.formMesh(12)
-		group := s.listGroupDevices(s.latestView.GetGroup(0))
-		withoutFirst := s.latestView.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{group[0].id}})
-		nextGroup := s.listGroupDevices(withoutFirst.GetGroup(0))
-		s.dropMessages(allSlots, s.selectDevices(append(nextGroup, group[0])...), classAll)
-		others := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d == group[0] || slices.Contains(nextGroup, d) })
-		for _, change := range []*model.ViewChange{{}, {Removed: []model.DeviceID{group[0].id}}} {
-			decision := &model.Decision{ParentHash: s.latestView.GetShortHash(), Change: change}
-			message := &wire.ViewDecisions{From: s.latestView.Epoch, Decisions: []*model.Decision{decision}}
-			for _, d := range others {
-				d.process.handleEvent(&event{kind: eventMessage, sender: group[0].process.peer, receiver: d, envelope: wire.Envelope{Message: message}})
-			}
-		}
-		s.runFor(20 * time.Second)
-		snapshot := &wire.ViewSnapshot{Snapshot: s.latestView.MakeSnapshot()}
-		for _, d := range append(nextGroup, group[0]) {
-			d.process.handleEvent(&event{kind: eventMessage, sender: others[0].process.peer, receiver: d, envelope: wire.Envelope{Message: snapshot}})
-		}
-		s.linkFaults = nil
-		s.runFor(10 * time.Second)
-		s.finishScenario()
-	})
+	for name, test := range map[string]struct {
+		cutEpoch            model.Epoch
+		isReplacedDestroyed bool
+	}{
+		"all members return":                {},
+		"the replaced member is destroyed":  {isReplacedDestroyed: true},
+		"a checkpoint follows the interval": {cutEpoch: 62},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireNoFailure(t, func(s *simulation) {
+				s.tuning.ShardCount, s.groupSize, s.tuning.ViewHistoryLength = 1, 3, 2
+				s.formMesh(12)
+				group := s.listGroupDevices(s.latestView.GetGroup(0))
+				replaced := group[0]
+				for s.latestView.Epoch < test.cutEpoch {
+					s.decideView(&model.ViewChange{}, replaced, s.listDevices())
+				}
+				nextView := s.latestView.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{replaced.id}})
+				isolated := append(s.listGroupDevices(nextView.GetGroup(0)), replaced)
+				s.dropMessages(allSlots, s.selectDevices(isolated...), classAll)
+				others := removeDevices(s.listDevices(), isolated...)
+				s.decideView(&model.ViewChange{}, replaced, others)
+				s.decideView(&model.ViewChange{Removed: []model.DeviceID{replaced.id}}, replaced, others)
+				s.runFor(20 * time.Second)
+				injectMessage(&wire.ViewSnapshot{Snapshot: s.latestView.MakeSnapshot()}, others[0], isolated)
+				if test.isReplacedDestroyed {
+					s.destroyDevice(replaced)
+				}
+				s.linkFaults = nil
+				s.runFor(10 * time.Second)
+				s.finishScenario()
+				if stall := s.findUnreadyDevice(func(model.Shard) bool { return false }); stall != "" {
+					t.Errorf("a stall was excused: %s", stall)
+				}
+			})
+		})
+	}
 }

@@ -96,10 +96,19 @@ func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool
 		if reachableCount++; p.device.readDropEpoch(shard) > epoch {
 			continue
 		}
-		if copyCount++; p.firstEpoch != 0 && p.firstEpoch <= epoch {
+		if copyCount++; p.firstEpoch != 0 && p.firstEpoch <= epoch || s.isInSameInterval(shard, p.formerMemberEpoch, group) {
 			originalCount++
 		}
 	}
 	size := len(group.Members)
 	return reachableCount == size || originalCount > size/2 || copyCount >= min(size, size/2+2)
+}
+
+// isInSameInterval reports whether epoch, which may be 0, lies in the interval of group.
+func (s *simulation) isInSameInterval(shard model.Shard, epoch model.Epoch, group *placement.Group) bool {
+	if epoch == 0 {
+		return false
+	}
+	other, _ := s.findInterval(shard, epoch)
+	return other.IntervalStart == group.IntervalStart
 }
