@@ -15,6 +15,9 @@ const (
 	quorumHeartbeats = 6
 	// maxFailedHeartbeats is the number of intervals without a quorum after which a leader steps down.
 	maxFailedHeartbeats = 4
+	// postponementHeartbeats is the least number of intervals between two postponements of an election by rounds
+	// without a quorum. It exceeds the shortest backoff, so candidates that cannot receive never silence all others.
+	postponementHeartbeats = 3
 	// founderSearchHeartbeats is how long a restarted lone founder looks for a newer view before it goes on alone.
 	founderSearchHeartbeats = 3
 )
@@ -30,6 +33,8 @@ type leader struct {
 	isLeading   bool
 	knownLeader *model.Member // another member whose rounds were seen last
 	timer       machine.Timer
+	// nextPostponementAt is the time from which a round without a quorum restarts timer.
+	nextPostponementAt time.Duration
 
 	round *tree.Round
 	// quorumTime is how long the heartbeat round took to reach a quorum, or 0.
@@ -63,6 +68,7 @@ func (l *leader) startElectionTimer(base time.Duration) {
 		l.timer.Stop()
 		return
 	}
+	l.nextPostponementAt = 0
 	step := l.env.Tuning.HeartbeatInterval * 3 / 10
 	rank := l.env.View.GetRank(l.env.SelfIndex)
 	l.env.StartTimer(&l.timer, base+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.startLeading)
@@ -86,8 +92,7 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 		l.recordQuorum()
 	}
 	if l.isLeading {
-		hasBetterRank := env.View.GetRank(origin) < env.View.GetRank(env.SelfIndex)
-		if l.amendment != nil || (call.HasQuorum == l.hasQuorum && !hasBetterRank) || (l.hasQuorum && !call.HasQuorum) {
+		if !l.yieldsTo(origin, call) {
 			return
 		}
 		l.stopLeading()
@@ -95,9 +100,27 @@ func (l *leader) observeRound(origin int, call *wire.Call) {
 	if call.HasQuorum {
 		l.knownLeader = env.View.Members[origin]
 		l.startElectionTimer(l.getLeaderTimeout() + l.getRetryAllowance(call.Ballot))
-	} else {
+	} else if env.Now() >= l.nextPostponementAt || !l.timer.IsRunning() {
+		l.nextPostponementAt = env.Now() + postponementHeartbeats*env.Tuning.HeartbeatInterval
 		l.backOff()
 	}
+}
+
+// yieldsTo reports whether this leader steps down for the origin of call. A rival without a quorum may be
+// unable to receive, so a candidate waits for its first replies, and continues if they are a quarter of the view.
+func (l *leader) yieldsTo(origin int, call *wire.Call) bool {
+	view := l.env.View
+	switch {
+	case l.amendment != nil:
+		return false
+	case call.HasQuorum != l.hasQuorum:
+		return call.HasQuorum
+	case !l.hasQuorum && l.round != nil:
+		if l.env.Now()-l.round.StartedAt < l.env.Tuning.HeartbeatInterval/2 || 4*(l.round.Tally.Present-1) >= len(view.Members) {
+			return false
+		}
+	}
+	return view.GetRank(origin) < view.GetRank(l.env.SelfIndex)
 }
 
 func (l *leader) onViewInstalled(transition Transition) {

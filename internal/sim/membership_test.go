@@ -61,3 +61,26 @@ func TestShortRoundTripsShortenTheBarrier(t *testing.T) {
 		}
 	})
 }
+
+// Devices that send but receive nothing become candidates one after another, and never step down for a better one.
+func TestMajorityElectsLeaderAmongCandidatesThatCannotReceive(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		const deviceCount, minorityCount, timeout = 200, 80, 30 * time.Second
+		s.tuning.ShardCount = 4
+		s.formMesh(deviceCount)
+		var minority []*device
+		s.onSend = func(sent sentMessage) {
+			if sent.class == classHeartbeat && !sent.isRelayed {
+				minority, s.onSend = []*device{sent.sender}, nil
+			}
+		}
+		s.runFor(2 * time.Second)
+		minority = append(minority, s.listDevices()[deviceCount-minorityCount:]...)
+		s.dropMessages(allSlots, s.selectDevices(minority...), classAll)
+		start := s.now
+		if !s.runUntil(timeout, func() bool { return len(s.latestView.Members) <= deviceCount-minorityCount }) {
+			s.fail("no-progress", "the view has %d members after %v; expected at most %d", len(s.latestView.Members), timeout, deviceCount-minorityCount)
+		}
+		t.Logf("evicted after %v", s.now-start)
+	})
+}
