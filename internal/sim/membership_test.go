@@ -34,13 +34,15 @@ func TestRevocationKeepsTwoMembers(t *testing.T) {
 	}
 }
 
+// The join requests arrive together, so that the number of views depends only on how fast a view may grow.
 func TestEvictedSideReturnsWithinTwoViews(t *testing.T) {
-	requireNoFailure(t, func(s *simulation) {
+	runOnSeeds(t, func(s *simulation) {
 		const deviceCount, cutTime = 100, 20 * time.Second
 		s.tuning.ShardCount = 16
 		s.formMesh(deviceCount)
 		s.startPartition(s.selectDevices(s.listDevices()[:deviceCount*45/100]...), false, cutTime)
 		s.runFor(cutTime)
+		s.addLinkFault(&linkFault{senders: allSlots, receivers: allSlots, classes: classJoin, isDelay: true, endTime: s.now + 2*time.Second})
 		healEpoch := s.latestView.Epoch
 		if !s.runUntil(cutTime, func() bool { return len(s.latestView.Members) == deviceCount }) || s.latestView.Epoch > healEpoch+2 {
 			t.Errorf("%d members after %d views; expected %d after at most 2", len(s.latestView.Members), s.latestView.Epoch-healEpoch, deviceCount)
@@ -77,10 +79,8 @@ func TestMajorityElectsLeaderAmongCandidatesThatCannotReceive(t *testing.T) {
 		s.runFor(2 * time.Second)
 		minority = append(minority, s.listDevices()[deviceCount-minorityCount:]...)
 		s.dropMessages(allSlots, s.selectDevices(minority...), classAll)
-		start := s.now
 		if !s.runUntil(timeout, func() bool { return len(s.latestView.Members) <= deviceCount-minorityCount }) {
 			s.fail("no-progress", "the view has %d members after %v; expected at most %d", len(s.latestView.Members), timeout, deviceCount-minorityCount)
 		}
-		t.Logf("evicted after %v", s.now-start)
 	})
 }
