@@ -172,7 +172,7 @@ Seed 6676933 at commit `274eca9`: a saved job never committed.
 
 A member now replays its stored views once if it is blocked, or if a group that it knows is wholly evicted. The first version had three defects:
 
-- **The job still did not commit, and the simulator excused it.** By the rule for clones, d7 and d0 counted as restarted after the snapshot, so C3 needed d1 too. But an interval lists one incarnation of each device, so a process that was a member in one of its epochs is the original in all of them. A source now also reports the last epoch in which it was a member before the skip, in the page's otherwise unused `InSyncSince`. The simulator demands the same. With the changes taking effect at `FAULTS STOP`, the seed's job commits 0.7 s later.
+- **The job still did not commit, and the simulator excused it.** By the rule for clones, d7 and d0 counted as restarted after the snapshot, so C3 needed d1 too. But an interval lists one incarnation of each device, so a process that was a member in one of its epochs is the original in all of them. A source now also reports the last epoch in which it was a member before the skip. The simulator demands the same. With the changes taking effect at `FAULTS STOP`, the seed's job commits 0.7 s later.
 - **A checkpoint hid the views.** The replay starts at the checkpoint, which was the newest view at every 64th epoch. The checkpoint now lags by 32 epochs.
 - **It paused the event loop**, again for each newly blocked shard. It now takes one view per step, and restores at most 8 intervals per shard.
 
@@ -184,7 +184,23 @@ A member now replays its stored views once if it is blocked, or if a group that 
 | 1,000 | 44 to 65 ms | 13 to 14 ms |
 | 4,000 | 163 to 201 ms | 29 to 39 ms |
 
+Seed 9659348 at commit `ce198eb` (one in 672,000) showed that a member's own views are not enough. After a total power loss the whole group took its snapshot from a recent joiner, and stayed the group. No holder had ever stored the view in question. A member that has no device left to wait for now asks random members to replay theirs (`IntervalQuery`).
+
 One excuse remains wider than necessary. After a snapshot, a process counts as restarted for every other earlier interval, including those that it skipped whole, so C3 needs one more source there. Removing that needs incarnations in the stored groups. The mild recovery step resolves it.
+
+## Candidates that cannot receive
+
+Real processes found this one. In `ceres chaos partition-one-way --nodes 1000`, with 30% of the nodes unable to receive, the majority side took 73 s to return to normal latency, and 1.6% of the shards were blocked by the churn in that time. The run passed, and I first suspected a busy machine. The simulator's scenario had only the other direction, and random seeds have too few devices.
+
+A round without a quorum made every other member postpone its own candidacy by at least 2 s. Devices that hear nothing become candidates one after another, 300 ms per rank, so they postponed the election for as long as they lasted. Time until the minority is evicted, with 80 of 200 devices and the leader unable to receive, ten seeds:
+
+| Version | Time |
+| --- | --- |
+| Before | No seed within 30 s |
+| At most one postponement in 3 s; a candidate that a quarter has answered does not step down | 10.8 to 27 s |
+| Nor does one in the first half second of its round | 10.5 to 17.3 s |
+
+The change moved the schedule of `TestEvictedSideReturnsWithinTwoViews`, which then failed: one device asked to join after the second view. That happens in 3 of 30 seeds, and in 1 of 30 before the change. The test is about the growth limit, so it now releases the join requests together, and runs ten seeds in place of one.
 
 ## False alarms
 

@@ -147,6 +147,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 			// The zero ID stands for the unknown holders, so that the shard still counts as blocked.
 			c.awaited = []model.DeviceID{{}}
 			r.abandonUnknownEpochs(s)
+			r.sendIntervalQuery(s)
 		}
 		if len(r.findUncovered(s)) == 0 {
 			r.stopCatchUp(s)

@@ -167,6 +167,10 @@ func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, messag
 		r.handleHandoverQuery(from, message)
 	case *wire.HandoverReply:
 		r.handleHandoverReply(from, senderEpoch, message)
+	case *wire.IntervalQuery:
+		r.handleIntervalQuery(from, message)
+	case *wire.IntervalReply:
+		r.restoreGaps(message.Shard, message.Intervals)
 	default:
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/wire"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 
 // shardReplay is one shard's state during a replay of the stored views.
 type shardReplay struct {
-	shard         *shard
-	catchUp       *catchUp
+	shard         model.Shard
+	onFinished    func(gaps []model.PastInterval)
 	unknownEpochs model.EpochSet
 	gaps          []model.PastInterval
 }
@@ -47,13 +48,21 @@ func (r *Repair) startReplay() {
 	var replays []*shardReplay
 	for _, s := range r.shards {
 		if s != nil && s.catchUp != nil && !s.catchUp.hasReplayedViews {
-			replays = append(replays, &shardReplay{shard: s, catchUp: s.catchUp, unknownEpochs: r.findUnknownEpochs(s)})
+			c := s.catchUp
+			replays = append(replays, &shardReplay{shard: s.id, unknownEpochs: r.findUnknownEpochs(s), onFinished: func(gaps []model.PastInterval) {
+				c.hasReplayedViews = true
+				r.restoreGaps(s.id, gaps)
+			}})
 		}
 	}
+	r.replayStoredViews(replays)
+}
+
+func (r *Repair) replayStoredViews(replays []*shardReplay) {
 	if checkpoint := r.ledger.GetCheckpoint(); checkpoint != nil {
 		r.replayView(replays, placement.BuildView(checkpoint, len(r.shards)))
 	} else {
-		r.finishReplay(replays)
+		finishReplay(replays)
 	}
 }
 
@@ -64,7 +73,7 @@ func (r *Repair) replayView(replays []*shardReplay, view *placement.View) {
 	}
 	decision := r.ledger.GetDecision(view.Epoch)
 	if decision == nil {
-		r.finishReplay(replays)
+		finishReplay(replays)
 		return
 	}
 	r.env.StartTimer(&r.replayTimer, replayStepDelay, func() { r.replayView(replays, view.ApplyChange(decision.Change)) })
@@ -74,7 +83,7 @@ func (replay *shardReplay) collectGroup(view *placement.View) {
 	if !slices.ContainsFunc(replay.unknownEpochs, func(epochs model.EpochRange) bool { return epochs.From <= view.Epoch && view.Epoch < epochs.To }) {
 		return
 	}
-	id, gaps := replay.shard.id, replay.gaps
+	id, gaps := replay.shard, replay.gaps
 	if last := len(gaps) - 1; last >= 0 && gaps[last].From == view.GetGroup(id).IntervalStart {
 		gaps[last].To = view.Epoch + 1
 		return
@@ -85,19 +94,44 @@ func (replay *shardReplay) collectGroup(view *placement.View) {
 	replay.gaps = append(gaps, makePastInterval(id, view))
 }
 
-func (r *Repair) finishReplay(replays []*shardReplay) {
+func finishReplay(replays []*shardReplay) {
 	for _, replay := range replays {
-		s := replay.shard
-		replay.catchUp.hasReplayedViews = true
-		gaps := slices.DeleteFunc(replay.gaps, func(gap model.PastInterval) bool {
-			return len(r.GetCoverage(s.id).FindMissing(gap.EpochRange)) == 0
-		})
-		// A device that has left the group meanwhile still offers the gaps with its copy.
-		if len(gaps) > 0 && (s.catchUp != nil || s.handover != nil) {
-			for _, gap := range gaps {
-				addGap(s, gap)
-			}
+		replay.onFinished(replay.gaps)
+	}
+}
+
+// restoreGaps stores the uncovered ones of intervals. A device that has left the group meanwhile still offers them with its copy.
+func (r *Repair) restoreGaps(id model.Shard, intervals []model.PastInterval) {
+	if int(id) >= len(r.shards) {
+		return
+	}
+	s := r.shards[id]
+	if s == nil || s.catchUp == nil && s.handover == nil {
+		return
+	}
+	for _, interval := range intervals {
+		if len(r.GetCoverage(id).FindMissing(interval.EpochRange)) > 0 {
+			addGap(s, interval)
 			r.storeShard(s)
 		}
 	}
+}
+
+// sendIntervalQuery asks a random member for the groups of the unknown epochs of s. All holders of s may have skipped those views.
+func (r *Repair) sendIntervalQuery(s *shard) {
+	if epochs, members := r.findUnknownEpochs(s), r.env.View.Members; len(epochs) > 0 {
+		r.env.Send(&members[r.env.Random.IntN(len(members))].Peer, &wire.IntervalQuery{Shard: s.id, Epochs: epochs})
+	}
+}
+
+// handleIntervalQuery ignores query during another replay. The sender repeats it after each pass.
+func (r *Repair) handleIntervalQuery(from *model.Peer, query *wire.IntervalQuery) {
+	if r.replayTimer.IsRunning() || int(query.Shard) >= len(r.shards) {
+		return
+	}
+	r.replayStoredViews([]*shardReplay{{shard: query.Shard, unknownEpochs: query.Epochs, onFinished: func(intervals []model.PastInterval) {
+		if len(intervals) > 0 {
+			r.env.Send(from, &wire.IntervalReply{Shard: query.Shard, Intervals: intervals})
+		}
+	}}})
 }

@@ -16,7 +16,7 @@ const (
 
 // serveRequest answers as many queries as fit in one reply, and always the first.
 func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
-	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince}
+	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch}
 	budget := int(max(1, min(request.PageSize, uint32(r.env.Tuning.RepairPageSize))))
 	for index := 0; index < len(request.Queries) && budget > 0; index++ {
 		query := &request.Queries[index]
@@ -25,8 +25,7 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		}
 		page := wire.ShardPage{Shard: query.Shard, Cursor: query.Cursor}
 		if s := r.shards[query.Shard]; s != nil {
-			// Coverage is complete in a reply, so InSyncSince carries formerMemberEpoch.
-			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), InSyncSince: r.formerMemberEpoch, DroppedBefore: s.state.DroppedBefore}
+			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore}
 			if query.NeedsGaps {
 				page.State.Gaps = s.state.Gaps
 			}

@@ -255,7 +255,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 		page := &reply.Pages[index]
 		isFull = isFull || !page.IsLast && !page.PrefixDiffers
 		if t := transfers[index]; t.isCurrent() {
-			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore, page.State.InSyncSince}})
+			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore, reply.FormerMemberEpoch}})
 		}
 	}
 	if l.pageSize = r.getMinPageSize(); isFull {

@@ -138,3 +138,24 @@ func TestShardRecoversAfterTwoGroupsSkipViews(t *testing.T) {
 		})
 	}
 }
+
+// The group skips the end of its interval and remains the group, so only devices that never held the shard store that view.
+func TestShardRecoversAfterItsOnlyGroupSkipsViews(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize, s.tuning.ViewHistoryLength = 1, 3, 2
+		s.formMesh(9)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		others := removeDevices(s.listDevices(), group...)
+		readmitted := *s.latestView.GetGroup(0).Members[0]
+		readmitted.Incarnation += 2
+		for _, change := range []*model.ViewChange{{}, {Admitted: []*model.Member{&readmitted}}, {}} {
+			s.decideView(change, group[0], others)
+		}
+		injectMessage(&wire.ViewSnapshot{Snapshot: s.latestView.MakeSnapshot()}, others[0], group)
+		s.runFor(10 * time.Second)
+		s.finishScenario()
+		if stall := s.findUnreadyDevice(func(model.Shard) bool { return false }); stall != "" {
+			t.Errorf("a stall was excused: %s", stall)
+		}
+	})
+}

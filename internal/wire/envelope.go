@@ -33,6 +33,7 @@ var messagePrototypes = []Message{
 	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
+	&IntervalQuery{}, &IntervalReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {

@@ -87,12 +87,16 @@ type SyncReply struct {
 	// MemberSince is the epoch from which every view has listed the source only as its current process, or 0.
 	// For earlier epochs it counts as restarted (C3).
 	MemberSince model.Epoch
-	Pages       []ShardPage
+	// FormerMemberEpoch is the last epoch before MemberSince in which that process was a member, or 0.
+	// It does not count as restarted in the interval of that epoch either.
+	FormerMemberEpoch model.Epoch
+	Pages             []ShardPage
 }
 
 func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.MemberSince)
+	codeUint(c, &m.FormerMemberEpoch)
 	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
 		codeShardPage(c, page, &previous)
@@ -174,4 +178,26 @@ func (m *HandoverReply) code(c *coder) {
 		codeShard(c, &held.Shard)
 		codeList(c, &held.MissingBlobs, codeBlobRef)
 	})
+}
+
+// IntervalQuery asks any member to search its stored views for the groups of Shard in Epochs (C5).
+type IntervalQuery struct {
+	Shard  model.Shard
+	Epochs model.EpochSet
+}
+
+func (m *IntervalQuery) code(c *coder) {
+	codeShard(c, &m.Shard)
+	codeList(c, &m.Epochs, codeEpochRange)
+}
+
+// IntervalReply lists the intervals that the search found.
+type IntervalReply struct {
+	Shard     model.Shard
+	Intervals []model.PastInterval
+}
+
+func (m *IntervalReply) code(c *coder) {
+	codeShard(c, &m.Shard)
+	codeList(c, &m.Intervals, codePastInterval)
 }
