@@ -11,7 +11,7 @@ import (
 // partition is a cut between side and all other slots. Several may overlap.
 type partition struct {
 	side      slotFilter
-	isOneWay  bool // only the messages that side sends are lost
+	isOneWay  bool // messages are lost in one direction only, by default from side
 	startTime time.Duration
 	faults    []*linkFault
 	// These are set once the side, or the rest, has held a majority of a view during the cut.

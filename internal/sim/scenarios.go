@@ -229,11 +229,18 @@ func runPartitions(s *simulation) {
 	s.formMesh(s.options.DeviceCount)
 	duration := s.options.Duration
 	cuts := []struct {
-		name          string
-		minorityShare float64
-		isOneWay      bool
-		flapCount     time.Duration
-	}{{"70/30", 0.3, false, 0}, {"60/40", 0.4, false, 0}, {"50/50", 0.5, false, 0}, {"one-way 60/40", 0.4, true, 0}, {"flapping 60/40", 0.4, false, 9}}
+		name                string
+		minorityShare       float64
+		canSend, canReceive bool // of the minority, across the cut
+		flapCount           time.Duration
+	}{
+		{name: "70/30", minorityShare: 0.3},
+		{name: "60/40", minorityShare: 0.4},
+		{name: "50/50", minorityShare: 0.5},
+		{name: "receive-only 60/40", minorityShare: 0.4, canReceive: true},
+		{name: "send-only 60/40", minorityShare: 0.4, canSend: true},
+		{name: "flapping 60/40", minorityShare: 0.4, flapCount: 9},
+	}
 	for _, cut := range cuts {
 		s.startLoad(s.getMixedLoad(), recoveryTime+duration)
 		s.startChurn(recoveryTime+duration, 0.5)
@@ -251,7 +258,10 @@ func runPartitions(s *simulation) {
 		periodCount := max(1, 2*cut.flapCount)
 		for period := range periodCount {
 			if period%2 == 0 {
-				s.startPartition(side, cut.isOneWay, duration/periodCount)
+				started := s.startPartition(side, cut.canSend || cut.canReceive, duration/periodCount)
+				if fault := started.faults[0]; cut.canSend {
+					fault.senders, fault.receivers = fault.receivers, fault.senders
+				}
 			}
 			s.runFor(duration/periodCount - time.Millisecond)
 			if period == periodCount-1 {
