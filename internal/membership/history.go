@@ -13,8 +13,8 @@ import (
 const (
 	// maxDeferredEnvelopes bounds the messages that wait for their view; senders retransmit the rest.
 	maxDeferredEnvelopes = 256
-	// maxSources bounds the peers that are remembered as being ahead; the least recently heard one is forgotten.
-	maxSources = 16
+	// maxViewSources bounds the peers that are remembered as being ahead; the least recently heard one is forgotten.
+	maxViewSources = 16
 	// maxDecisionsSize bounds the decisions in one reply, in bytes.
 	maxDecisionsSize = 32 << 10
 	// recentHashCount is the number of past views against which envelopes are checked for a fork.
@@ -171,7 +171,7 @@ func (h *history) releaseDeferred() {
 
 func (h *history) scheduleFetch(source *model.Peer, epoch model.Epoch) {
 	h.sources = slices.DeleteFunc(h.sources, func(known viewSource) bool { return known.peer.Device == source.Device })
-	if len(h.sources) == maxSources {
+	if len(h.sources) == maxViewSources {
 		h.sources = slices.Delete(h.sources, 0, 1)
 	}
 	h.sources = append(h.sources, viewSource{source, epoch})

@@ -14,7 +14,7 @@ import (
 
 const maxCachedProgramPaths = 256
 
-// programPathCache spares each job the hashing of its program by
+// programPathCache avoids hashing each job's program in
 // blob.Store.GetPath. The sandbox verifies the file whenever it reads it.
 type programPathCache struct {
 	mutex sync.Mutex

@@ -15,7 +15,7 @@ type Cache struct {
 	mutex sync.Mutex
 	views map[model.Digest]*View
 	order []model.Digest
-	// latest spares the devices that receive one decision from encoding and hashing it.
+	// latest avoids encoding and hashing one decision on every device that receives it.
 	latest atomic.Pointer[transition]
 }
 

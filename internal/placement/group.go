@@ -16,7 +16,7 @@ type Group struct {
 	// minScore is the score that a device needs to enter the group.
 	minScore uint64
 	// firstBytes holds the first byte of each member's device ID. Every device looks for
-	// itself in every changed group, and this spares it a cache miss for each member.
+	// itself in every changed group, and this avoids a cache miss for each member.
 	firstBytes [model.MaxGroupSize]byte
 }
 

@@ -199,3 +199,7 @@ func (r *Register) findProposal(from *model.Peer, key model.JobKey, tag uint64) 
 	p.responded |= 1 << position
 	return p, position
 }
+
+func (r *Register) isInGroup(shard model.Shard) bool {
+	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device) >= 0
+}

@@ -193,10 +193,6 @@ func (r *Register) startPass(s *shardRestore) {
 	r.startRestores(q)
 }
 
-func (r *Register) isInGroup(shard model.Shard) bool {
-	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device) >= 0
-}
-
 func (r *Register) startRestores(q *restoreQueue) {
 	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize {
 		s := q.scanning[0]

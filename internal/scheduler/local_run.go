@@ -45,7 +45,7 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 	sources := t.register.ListSources(t.key, nil)
 	switch {
 	case t.hasOrigin && t.predecessor.Epoch != 0 && t.getUploadSize(t.job) > 0:
-		// The origin held the lease, so it has saved the input, and the group spares its uplink.
+		// The origin held the lease, so it has saved the input, and a fetch from the group does not use its uplink.
 		sources = append(sources, *t.dispatchers[0].peer)
 	case t.hasOrigin:
 		sources = slices.Insert(sources, 0, *t.dispatchers[0].peer)
