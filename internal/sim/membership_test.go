@@ -34,18 +34,62 @@ func TestRevocationKeepsTwoMembers(t *testing.T) {
 	}
 }
 
+const rejoinDeviceCount, rejoinEvictedCount, rejoinPartitionDuration = 100, 45, 20 * time.Second
+
+// evictMinority forms a mesh, partitions it until rejoinEvictedCount devices are evicted, and returns when it heals.
+func (s *simulation) evictMinority() {
+	s.tuning.ShardCount = 16
+	s.formMesh(rejoinDeviceCount)
+	s.startPartition(s.selectDevices(s.listDevices()[:rejoinEvictedCount]...), false, rejoinPartitionDuration)
+	s.runFor(rejoinPartitionDuration)
+	if expected := rejoinDeviceCount - rejoinEvictedCount; len(s.latestView.Members) != expected {
+		s.fail("no-progress", "%d members at the end of the partition; expected %d", len(s.latestView.Members), expected)
+	}
+}
+
+func (s *simulation) requireFullView(timeout time.Duration) {
+	if !s.runUntil(timeout, func() bool { return len(s.latestView.Members) == rejoinDeviceCount }) {
+		s.fail("no-progress", "%d members after %v; expected %d", len(s.latestView.Members), timeout, rejoinDeviceCount)
+	}
+}
+
 // The join requests arrive together, so that the number of views depends only on how fast a view may grow.
 func TestEvictedSideReturnsWithinTwoViews(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
-		const deviceCount, cutTime = 100, 20 * time.Second
-		s.tuning.ShardCount = 16
-		s.formMesh(deviceCount)
-		s.startPartition(s.selectDevices(s.listDevices()[:deviceCount*45/100]...), false, cutTime)
-		s.runFor(cutTime)
+		s.evictMinority()
 		s.addLinkFault(&linkFault{senders: allSlots, receivers: allSlots, classes: classJoin, isDelay: true, endTime: s.now + 2*time.Second})
 		healEpoch := s.latestView.Epoch
-		if !s.runUntil(cutTime, func() bool { return len(s.latestView.Members) == deviceCount }) || s.latestView.Epoch > healEpoch+2 {
-			t.Errorf("%d members after %d views; expected %d after at most 2", len(s.latestView.Members), s.latestView.Epoch-healEpoch, deviceCount)
+		s.requireFullView(rejoinPartitionDuration)
+		if viewCount := s.latestView.Epoch - healEpoch; viewCount > 2 {
+			s.fail("no-progress", "all devices are members after %d views; expected at most 2", viewCount)
+		}
+	})
+}
+
+func TestEvictedSideReturnsWithinTimeout(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		// One poll interval of 2 s, one view interval of 1 s, and 0.5 s for round trips.
+		const timeout = 3500 * time.Millisecond
+		s.evictMinority()
+		s.requireFullView(timeout)
+	})
+}
+
+func TestEvictedDevicesRepeatJoinRequestsEverySecond(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		const maxInterval = 1100 * time.Millisecond
+		s.evictMinority()
+		s.dropMessages(allSlots, allSlots, classJoin)
+		s.runFor(3 * time.Second)
+		senders := make(map[*device]bool)
+		s.onSend = func(sent sentMessage) {
+			if sent.class == classJoin {
+				senders[sent.sender] = true
+			}
+		}
+		s.runFor(maxInterval)
+		if len(senders) != rejoinEvictedCount {
+			s.fail("no-progress", "%d devices sent a join request in %v; expected %d", len(senders), maxInterval, rejoinEvictedCount)
 		}
 	})
 }
