@@ -19,6 +19,8 @@ ERROR_CODES = {
     429: {"overloaded"},
     503: {"no_majority", "shard_blocked", "not_member", "timeout", "disk_full", "output_unavailable", "payload_lost", "shutting_down"},
 }
+# A job's state never moves to a lower rank.
+STATE_RANKS = {"not_found": 0, "saved": 1, "committed": 2}
 # A check yields one item per case: None if the promise held, or a description of the violation.
 Cases = Iterator[str | None]
 
@@ -38,6 +40,12 @@ class JobHistory:
 
 def describe_call(call: Call) -> str:
     return f"{call.operation} {call.job_id!r} at {call.endpoint} [{call.start:.3f}, {call.end:.3f}] gave {call.status}"
+
+
+def get_state_rank(call: Call) -> int | None:
+    """Return the rank of the state that call reported, or None if it reported no state."""
+    state = "committed" if call.result else "saved" if call.spec else "not_found" if call.status == 404 else ""
+    return STATE_RANKS.get(call.described_state or state)
 
 
 class Checker:
@@ -70,6 +78,15 @@ class Checker:
             for call in job.calls:
                 if call.start > job.save_time and call.status:
                     yield f"{describe_call(call)} after {describe_call(job.acknowledgements[0])}" if call.status == 404 else None
+
+    def check_no_lost_payload(self) -> Cases:
+        """Check each answer, because a resubmission can restore a lost payload before the final reads."""
+        disconnections = [fault for fault in self.faults if fault.kind == "outage" or fault.kind.endswith("partition")]
+        for job in self.saved_jobs:
+            for call in job.calls:
+                is_connected = not any(fault.start < call.end and call.start < fault.end for fault in disconnections)
+                if call.start > job.save_time and call.status and is_connected:
+                    yield f"{describe_call(call)} {call.error_message}" if call.error_code == "payload_lost" else None
 
     def check_no_false_pending(self) -> Cases:
         for job in self.saved_jobs:
@@ -158,7 +175,7 @@ class Checker:
                     else:
                         is_case = is_isolated or (call.endpoint in minority and is_after_cut)
                     if is_case:
-                        yield f"{describe_call(call)} after the cut at {fault.start:.3f}" if call.spec or call.result else None
+                        yield f"{describe_call(call)} after the cut at {fault.start:.3f}" if get_state_rank(call) else None
 
     def check_execution_count(self) -> Cases:
         for entry in self.entries:
@@ -173,6 +190,21 @@ class Checker:
                 for job_id in sorted(counts.keys() | saved_ids):
                     is_valid = counts[job_id] == job_id.startswith(entry.prefix)
                     yield None if is_valid else f"the listing at {entry.start:.3f} has {job_id!r} {counts[job_id]} times"
+
+    def check_descriptions(self) -> Cases:
+        for job in self.jobs:
+            reports = [(call, rank) for call in job.calls if (rank := get_state_rank(call)) is not None]
+            for call, rank in reports:
+                if call.operation != "description":
+                    continue
+                conflicts = [
+                    describe_call(other)
+                    for other, other_rank in reports
+                    if (other.end < call.start and other_rank > rank) or (call.end < other.start and other_rank < rank)
+                ]
+                if rank and call.end < job.submit_time:
+                    conflicts.append("the job was not yet submitted")
+                yield f"{describe_call(call)} with state {call.described_state}, but {conflicts[0]}" if conflicts else None
 
     def check_format(self) -> Cases:
         for call in self.calls:
@@ -213,6 +245,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "P1 receipt": Checker.check_receipts,
     "P1 durability": Checker.check_durability,
     "P1 not-found": Checker.check_no_false_not_found,
+    "P1 payload": Checker.check_no_lost_payload,
     "P2 outcome": Checker.check_single_outcome,
     "P2 pending": Checker.check_no_false_pending,
     "P2 result": Checker.check_results,
@@ -224,6 +257,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "P5 executions": Checker.check_execution_count,
     "origin": Checker.check_no_invented_jobs,
     "listing": Checker.check_listings,
+    "description": Checker.check_descriptions,
     "format": Checker.check_format,
     "health": Checker.check_health,
 }

@@ -16,7 +16,7 @@ def get_time() -> float:
 
 @dataclass
 class Call:
-    """One request about a job. operation is put, get, output, or list for one entry of a listing."""
+    """One request about a job. operation is put, get, output, description, or list for one entry of a listing."""
 
     operation: str
     job_id: str
@@ -36,6 +36,7 @@ class Call:
     outcome_sha256: str = ""
     execution_id: str = ""
     cpu_ms: int = 0
+    described_state: str = ""
     group: list[str] = field(default_factory=list)
     stored_by: list[str] = field(default_factory=list)
 

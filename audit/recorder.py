@@ -73,7 +73,7 @@ class Recorder:
         return await send_request(endpoint, self.tokens[endpoint], method, path, body, timeout_s)
 
     async def record_call(self, call: Call, method: str, suffix: str, body: bytes, wait_s: int) -> Call:
-        path = f"/v1/jobs/{quote(call.job_id, safe='')}{suffix}wait={wait_s}s"
+        path = f"/v1/jobs/{quote(call.job_id, safe='')}{suffix}"
         response = await self.send(call.endpoint, method, path, body, wait_s + 10)
         call.end = get_time()
         decode_response(call, response)
@@ -89,7 +89,7 @@ class Recorder:
             self.large_output_ids.add(job_id)
         for _ in range(2):
             call = Call("put", job_id, endpoint, get_time(), submitted_spec=job.spec, expected_result=job.expected_result)
-            await self.record_call(call, "PUT", f"?program={job.program_digest}&", job.input, wait_s)
+            await self.record_call(call, "PUT", f"?program={job.program_digest}&wait={wait_s}s", job.input, wait_s)
             if call.status != 422:
                 break
             await self.send(endpoint, "POST", "/v1/programs", job.module)
@@ -100,7 +100,8 @@ class Recorder:
     ) -> Call:
         call = Call(operation, job_id, endpoint or self.choose_endpoint(), get_time(), is_poll=is_poll)
         call.is_final = self.is_stopping
-        return await self.record_call(call, "GET", "/output?" if operation == "output" else "?", b"", wait_s)
+        suffix = {"get": f"?wait={wait_s}s", "output": f"/output?wait={wait_s}s", "description": "/description"}[operation]
+        return await self.record_call(call, "GET", suffix, b"", wait_s)
 
     async def poll_until_committed(self, job_id: str) -> None:
         delay_s = 0.1
@@ -138,11 +139,13 @@ class Recorder:
         await asyncio.gather(*submissions)
 
     async def read_during_submission(self, job_id: str) -> None:
-        async def read_repeatedly() -> None:
+        async def read_repeatedly(operation: str) -> None:
             for _ in range(4):
-                await self.read_job(job_id)
+                await self.read_job(job_id, operation=operation)
 
-        await asyncio.gather(self.submit_with_retries(job_id, self.choose_job(), 0), read_repeatedly())
+        submission = self.submit_with_retries(job_id, self.choose_job(), 0)
+        await asyncio.gather(submission, read_repeatedly("get"), read_repeatedly("description"))
+        await self.read_job(job_id, operation="description")
 
     async def resubmit(self, _: str) -> None:
         if self.recent_jobs:
@@ -151,7 +154,9 @@ class Recorder:
 
     async def read_old_job(self, _: str) -> None:
         if self.recent_jobs:
-            await self.read_job(self.generator.choice(self.recent_jobs)[0])
+            job_id = self.generator.choice(self.recent_jobs)[0]
+            await self.read_job(job_id)
+            await self.read_job(job_id, operation="description")
 
     async def read_unknown_id(self, job_id: str) -> None:
         await self.read_job(job_id)

@@ -9,6 +9,7 @@ from .history import Call
 from .transport import Response
 
 MAX_INLINE_OUTPUT_SIZE = 64 * 1024
+DESCRIBED_STATES = ("unknown", "not_found", "saved", "committed")
 JSONObject = dict[str, Any]
 
 
@@ -40,7 +41,14 @@ def decode_body(call: Call, response: Response) -> None:
         call.error_code, call.error_message = document["error"]["code"], document["error"]["message"]
     if response.status == 429 and "retry-after" not in headers:
         raise ValueError("status 429 has no Retry-After")
+    if call.error_code == "shard_blocked" and not document["error"]["awaited_devices"]:
+        raise ValueError("shard_blocked has empty awaited_devices")
     if response.status not in (200, 202, 409):
+        return
+    if call.operation == "description":
+        if document["id"] != call.job_id or document["state"] not in DESCRIBED_STATES:
+            raise ValueError(f"id is {document['id']!r}, and state is {document['state']!r}")
+        call.described_state = document["state"]
         return
     outcome = document.get("outcome")
     decode_summary(call, document, outcome)

@@ -20,6 +20,8 @@ NOT_FOUND = Call("get", "job", "c", 10.5, 14, 404, error_code="not_found")
 MISMATCH = replace(COMMIT, operation="put", start=14, end=15, status=409, error_code="spec_mismatch", submitted_spec="other")
 LATE_POLL = replace(COMMIT, start=70, end=72, is_poll=True)
 BLOCKED = Call("get", "job", "b", 20, 21, 503, error_code="shard_blocked")
+PAYLOAD_LOST = replace(BLOCKED, start=11.5, end=11.8, error_code="payload_lost")
+DESCRIPTION = Call("description", "job", "c", 11.05, 11.1, 200, described_state="saved")
 COMMITTED_JOB: list[Entry] = [SAVE, COMMIT, FINAL_READ]
 SLOW_JOB: list[Entry] = [SAVE, LATE_POLL, FINAL_READ]
 
@@ -33,6 +35,9 @@ VALID_HISTORIES: dict[str, list[Entry]] = {
     "commit under way at the cut": [*COMMITTED_JOB, Fault("partition", 10.5, 30, ["a", "b"])],
     "one-way cut": [*COMMITTED_JOB, Fault("one-way-partition", 5, 30, ["b"])],
     "listings": [*COMMITTED_JOB, Listing("j", 10.5, 20, []), Listing("j", 20, 21, ["job"])],
+    "lost payload of an unsaved job": [SUBMISSION, PAYLOAD_LOST],
+    "unreachable payload": [*COMMITTED_JOB, PAYLOAD_LOST, Fault("partition", 11.2, 11.9, ["b"])],
+    "descriptions": [*COMMITTED_JOB, DESCRIPTION, PENDING, replace(DESCRIPTION, start=14, end=15, described_state="unknown")],
     "executions at the limit": [ExecutionCount(105, 100), HealthCheck(1, "node")],
 }
 INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
@@ -41,6 +46,7 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("P1 receipt", [replace(SAVE, group=[], stored_by=[]), FINAL_READ]),
     ("P1 durability", [SAVE, COMMIT, replace(BLOCKED, is_final=True)]),
     ("P1 not-found", [*COMMITTED_JOB, replace(NOT_FOUND, start=11.1)]),
+    ("P1 payload", [*COMMITTED_JOB, PAYLOAD_LOST]),
     ("P2 outcome", [SAVE, COMMIT, replace(FINAL_READ, outcome_sha256="second outcome")]),
     ("P2 pending", [*COMMITTED_JOB, replace(PENDING, start=14, end=15)]),
     ("P2 pending", [*COMMITTED_JOB, replace(MISMATCH, result="", outcome_sha256="")]),
@@ -56,11 +62,17 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("P4 minority", [SAVE, FINAL_READ, Fault("partition", 9, 30, ["a"])]),
     ("P4 minority", [SAVE, FINAL_READ, Fault("one-way-partition", 9, 30, ["a"])]),
     ("P4 minority", [SAVE, replace(COMMIT, cpu_ms=2000), FINAL_READ, Fault("partition", 11.5, 30, ["b"])]),
+    ("P4 minority", [SUBMISSION, DESCRIPTION, FINAL_READ, Fault("partition", 9, 30, ["a", "c"])]),
     ("P5 executions", [ExecutionCount(106, 100)]),
     ("origin", [replace(SUBMISSION, start=300, end=301), FINAL_READ]),
     ("listing", [*COMMITTED_JOB, Listing("j", 20, 21, [])]),
     ("listing", [*COMMITTED_JOB, Listing("j", 20, 21, ["job", "job"])]),
     ("listing", [*COMMITTED_JOB, Listing("other", 20, 21, ["job"])]),
+    ("description", [*COMMITTED_JOB, replace(DESCRIPTION, described_state="not_found")]),
+    ("description", [*COMMITTED_JOB, replace(DESCRIPTION, start=14, end=15)]),
+    ("description", [*COMMITTED_JOB, replace(DESCRIPTION, described_state="committed"), PENDING]),
+    ("description", [SUBMISSION, DESCRIPTION, replace(NOT_FOUND, start=12)]),
+    ("description", [DESCRIPTION]),
     ("format", [replace(BLOCKED, status=500, error_code="internal")]),
     ("format", [SAVE, replace(FINAL_READ, format_error="no id")]),
     ("health", [HealthCheck(1, "node", "exited")]),
@@ -100,6 +112,13 @@ class CheckerTest(unittest.TestCase):
     def test_outcome_digest_covers_unchecked_fields(self) -> None:
         self.assertEqual(decode_job().outcome_sha256, decode_job().outcome_sha256)
         self.assertNotEqual(decode_job().outcome_sha256, decode_job(stderr="text").outcome_sha256)
+
+    def test_shard_blocked_requires_awaited_devices(self) -> None:
+        for fields, is_valid in (({"awaited_devices": ["x"]}, True), ({"awaited_devices": []}, False), ({}, False)):
+            call = Call("get", "job", "a", 0)
+            body = json.dumps({"error": {"code": "shard_blocked", "message": "blocked", **fields}})
+            decode_response(call, Response(503, {}, body.encode()))
+            self.assertEqual(call.format_error == "", is_valid, fields)
 
     def test_inconsistent_responses_are_format_errors(self) -> None:
         self.assertEqual(decode_job().format_error, "")
