@@ -172,6 +172,9 @@ class Checker:
                     is_isolated = sides == {True} and job.submit_time > fault.start
                     if fault.kind == "one-way-partition":
                         is_case = is_isolated
+                    elif fault.kind == "send-only-partition":
+                        # The majority receives the minority's jobs, and may commit them.
+                        is_case = call.endpoint in minority and is_after_cut
                     else:
                         is_case = is_isolated or (call.endpoint in minority and is_after_cut)
                     if is_case:

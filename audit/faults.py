@@ -19,7 +19,7 @@ MIN_CHURN_PER_SECOND = 0.2
 PAUSE_DURATION_S = 8
 CHURN_ONLY_DURATION_S = 12
 DEFAULT_FAULTS = ("churn", "partition", "one-way", "pause", "kill-leader", "kill-holders", "disks", "kill-all")
-OTHER_FAULTS = ("flap", "kill-majority", "shutdown-all", "turnover", "old-disks")
+OTHER_FAULTS = ("send-only", "flap", "kill-majority", "shutdown-all", "turnover", "old-disks")
 
 
 class FaultInjector:
@@ -133,8 +133,8 @@ class FaultInjector:
         statuses = await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in self.mesh.nodes))
         return [node for node, status in zip(self.mesh.nodes, statuses) if status.get("leader") and not node.is_reserved]
 
-    async def split_mesh(self, duration_s: float, is_one_way: bool = False) -> None:
-        """Cut off 40% of the nodes, the leader among them. In a one-way cut they still receive."""
+    async def split_mesh(self, duration_s: float, kind: str = "partition") -> None:
+        """Cut off 40% of the nodes, the leader among them. They still receive in a one-way cut, and send in a send-only cut."""
         async with self.suspend_churn():
             # With 90% of the nodes in the view, 40% of them are a minority of it.
             if not await self.mesh.wait_until_ready("before a partition", self.mesh.nodes, share=0.9):
@@ -147,13 +147,14 @@ class FaultInjector:
             # A restart clears the drop filter, so stopped nodes stay down until the partition ends.
             self.may_restart.clear()
             await asyncio.gather(
-                self.set_drop_filter(minority, majority), self.set_drop_filter([] if is_one_way else majority, minority)
+                self.set_drop_filter([] if kind == "send-only-partition" else minority, majority),
+                self.set_drop_filter([] if kind == "one-way-partition" else majority, minority),
             )
             start = get_time()
             # Churn on the majority side must not end its majority.
             self.churn_candidates = majority if len(majority) >= 30 else minority
         await asyncio.sleep(duration_s)
-        self.record_fault("one-way-partition" if is_one_way else "partition", start, minority)
+        self.record_fault(kind, start, minority)
         await self.set_drop_filter(self.mesh.nodes, [])
         self.churn_candidates = self.mesh.nodes
         self.may_restart.set()
@@ -239,7 +240,8 @@ class FaultInjector:
         injectors: dict[str, Callable[[], Awaitable[None]]] = {
             "churn": lambda: asyncio.sleep(CHURN_ONLY_DURATION_S),
             "partition": lambda: self.split_mesh(self.partition_duration_s),
-            "one-way": lambda: self.split_mesh(self.partition_duration_s / 2, is_one_way=True),
+            "one-way": lambda: self.split_mesh(self.partition_duration_s / 2, "one-way-partition"),
+            "send-only": lambda: self.split_mesh(self.partition_duration_s, "send-only-partition"),
             "flap": self.flap_partitions,
             "pause": self.pause_nodes,
             "kill-leader": self.kill_leader,
