@@ -190,7 +190,7 @@ One excuse remains wider than necessary. After a snapshot, a process counts as r
 
 ## Candidates that cannot receive
 
-Real processes found this one. In `ceres chaos partition-one-way --nodes 1000`, with 30% of the nodes unable to receive, the majority side took 73 s to return to normal latency, and 1.6% of the shards were blocked by the churn in that time. The run passed, and I first suspected a busy machine. The simulator's scenario had only the other direction, and random seeds have too few devices.
+Real processes found this one. In `ceres chaos partition-one-way --nodes 1000`, with 30% of the nodes unable to receive, the majority side took 73 s to return to normal latency, and 1.6% of the shards were blocked. The run passed, and I first suspected a busy machine. The simulator's scenario had only the other direction, and random seeds have too few devices.
 
 A round without a quorum made every other member postpone its own candidacy by at least 2 s. Devices that hear nothing become candidates one after another, 300 ms per rank, so they postponed the election for as long as they lasted. Time until the minority is evicted, with 80 of 200 devices and the leader unable to receive, ten seeds:
 
@@ -200,7 +200,15 @@ A round without a quorum made every other member postpone its own candidacy by a
 | At most one postponement in 3 s; a candidate that a quarter has answered does not step down | 10.8 to 27 s |
 | Nor does one in the first half second of its round | 10.5 to 17.3 s |
 
-The change moved the schedule of `TestEvictedSideReturnsWithinTwoViews`, which then failed: one device asked to join after the second view. That happens in 3 of 30 seeds, and in 1 of 30 before the change. The test is about the growth limit, so it now releases the join requests together, and runs ten seeds in place of one.
+I blamed the blocked shards on the churn during that time, which was wrong: with the election fixed, the same seed still blocked 1.4%, and the audit's new `send-only` fault 1.3%. A proposer on the minority side gets four acceptances there, hears nothing from the other three members, and sends a barrier request that marks them. The request crosses the cut, and the majority cannot know that the result was lost. Now marks wait for the proposal's early barrier, which shows that the proposer can receive. Simulated, seeds 1 to 3:
+
+| Marks that wait | Shards blocked (`partitions --devices 500 --rate 100 --duration 30s`) | p99 of `headline --duration 20s` |
+| --- | --- | --- |
+| None | 102, 6, 87 | 426, 421, 425 ms |
+| All | 10, 2, 11 | 466, 424, 470 ms |
+| **Those that name several members** | 5, 9, 8 | 459, 423, 439 ms |
+
+The change to elections moved the schedule of `TestEvictedSideReturnsWithinTwoViews`, which then failed: one device asked to join after the second view. That happens in 3 of 30 seeds, and in 1 of 30 before the change. The test is about the growth limit, so it now releases the join requests together, and runs ten seeds in place of one.
 
 ## False alarms
 

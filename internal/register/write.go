@@ -121,15 +121,14 @@ func (w *write) checkProgress() {
 			w.confirm()
 			return
 		}
-		if w.early.isPending() {
-			return
-		}
 	}
 	if mutation.IsRemoved(mutation.WriteNeedsBarrier) {
 		w.confirm()
 		return
 	}
-	if w.ticket != nil || w.awaitsStragglers(missing) {
+	// Several marks wait for the early barrier too: a proposer on a side that can only send would mark all
+	// members on the other side, and block the shard. A single mark is the usual case under churn.
+	if w.ticket != nil || w.awaitsStragglers(missing) || w.early.isPending() && missing.Count() != 1 {
 		return
 	}
 	for position, member := range w.group.Members {

@@ -33,6 +33,12 @@ func (s *simulation) startPartition(side slotFilter, isOneWay bool, duration tim
 	return cut
 }
 
+// reverse makes a one-way cut lose the messages to its side instead.
+func (cut *partition) reverse() {
+	fault := cut.faults[0]
+	fault.senders, fault.receivers = fault.receivers, fault.senders
+}
+
 // countSides notes which sides of cut hold a majority of view.
 func (s *simulation) countSides(cut *partition, view *placement.View) {
 	sideCount, restCount := 0, 0

@@ -259,8 +259,8 @@ func runPartitions(s *simulation) {
 		for period := range periodCount {
 			if period%2 == 0 {
 				started := s.startPartition(side, cut.canSend || cut.canReceive, duration/periodCount)
-				if fault := started.faults[0]; cut.canSend {
-					fault.senders, fault.receivers = fault.receivers, fault.senders
+				if cut.canSend {
+					started.reverse()
 				}
 			}
 			s.runFor(duration/periodCount - time.Millisecond)
