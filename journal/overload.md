@@ -107,6 +107,17 @@ Each device admitted one job a second to see whether a worker had become free. T
 
 The p99 is one running job of the flood, which nothing preempts. One run of the old version failed the checker with a time limit: the machine needed more than 5 s for a nominal 4 s. The scenario's longest job is now 3 s.
 
+## One busy submitter below capacity
+
+The queue of 1.5 s was tuned on jobs of 100 ms. With jobs of 50 ms to 4 s it is less than two jobs, and those queue by chance. Five single-worker nodes on five cores, all jobs through one of them, three runs of 70 s each (not alternated):
+
+| Version | Equal workers, 3.6 jobs/s: missed | Two interpreters, 2.2 jobs/s: missed | Their executions per job |
+| --- | --- | --- | --- |
+| A fixed 1.5 s; a slow worker costs a fixed 1 s | 14, 11, 11% | 4.8, 0.7, 5.0% | 1.14, 1.05, 1.11 |
+| **At least six run times; a slow worker costs its expected run time** | 5.6, 0.8, 0.4% | 1.3, 2.6, 8.1% | 1.02, 1.06, 1.07 |
+
+The first column shows the queue alone, since no worker is slow there. In the simulator, at 70% utilization, it cut the refusals from 14% to 3.6%. The penalty halved the interpreters' wasted runs (48 to 25), and did not reduce the misses. The flood now reaches 90 to 97% of the capacity against 71 to 89%, and the others' p50 rises from 0.2–0.3 s to 0.4–0.5 s (on another machine).
+
 ## What remains
 
 Goodput at five times the load is 89% of the peak. A burst that arrives within one round trip is admitted whole, up to 4,096 jobs per device, because there is no signal yet. After an overload the limit needs a few seconds to open again.

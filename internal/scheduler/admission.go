@@ -15,6 +15,8 @@ const (
 	// worker is known. A longer queue would then add only latency and lease renewals.
 	maxOverloadedWait = 1500 * time.Millisecond
 	declineMemory     = time.Second
+	// minOverloadedQueueLength raises maxOverloadedWait for long jobs, of which a few queue by chance far below the capacity.
+	minOverloadedQueueLength = 6
 
 	maxAdmissionLimit = 4096
 	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
@@ -96,7 +98,7 @@ func (a *admission) finishJob() {
 // devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
 func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
 	ownWait := s.executor.estimateOwnWait()
-	isQueueLong := ownWait > maxOverloadedWait
+	isQueueLong := s.isQueueLong(job)
 	if !s.hasTaskCapacity() || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
 		return choice, false
 	}
@@ -112,11 +114,15 @@ func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bo
 	return choice, s.canSaveInTime(job, choice)
 }
 
+func (s *Scheduler) isQueueLong(job *model.Job) bool {
+	return s.executor.estimateOwnWait() > max(maxOverloadedWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job)))
+}
+
 // refuseDeclinedJob refuses a new job that the other workers have declined, if the local queue
 // is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
 func (t *task) refuseDeclinedJob() bool {
 	isNew := t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner
-	if !isNew || len(t.excluded) == 0 || t.executor.estimateOwnWait() <= maxOverloadedWait {
+	if !isNew || len(t.excluded) == 0 || !t.isQueueLong(t.job) {
 		return false
 	}
 	t.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})

@@ -49,13 +49,14 @@ type Scheduler struct {
 
 // New returns an idle scheduler.
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
-	return &Scheduler{
+	s := &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
 		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
-		workers:   workerTable{env: env},
 		admission: admission{env: env, register: jobs, limit: maxAdmissionLimit},
 		uploads:   uploadQueue{env: env, byteTime: byteTransferTime},
 	}
+	s.workers = workerTable{env: env, executor: &s.executor}
+	return s
 }
 
 // Submit calls done once: when the job is committed, when it is saved and wait has

@@ -22,8 +22,8 @@ const (
 	minRemoteGain = 50 * time.Millisecond
 	// unknownWorkerPenalty makes an untried worker a worse choice than a known free one.
 	unknownWorkerPenalty = 100 * time.Millisecond
-	// slowWorkerPenalty keeps jobs off a slow device while a faster one is about to be free.
-	slowWorkerPenalty = time.Second
+	// minSlowWorkerPenalty keeps jobs off a slow device while a faster one is about to be free.
+	minSlowWorkerPenalty = time.Second
 	// byteTransferTime is the time that one byte takes on a 20 Mbit/s link.
 	byteTransferTime = 400 * time.Nanosecond
 	unusableWait     = time.Hour
@@ -41,6 +41,7 @@ type candidate struct {
 // workerTable holds the nearest workers that this device has heard from.
 type workerTable struct {
 	env         *machine.Env
+	executor    *executor
 	candidates  []*candidate
 	nextProbeAt time.Duration
 	medianSpeed uint32
@@ -81,6 +82,15 @@ func (w *workerTable) isSlow(member *model.Member) bool {
 		}
 	}
 	return member.Speed < w.medianSpeed/2
+}
+
+// estimateSpeedPenalty returns the time that job would take on member if that is slow, and otherwise 0.
+func (w *workerTable) estimateSpeedPenalty(member *model.Member, job *model.Job) time.Duration {
+	if !w.isSlow(member) {
+		return 0
+	}
+	runTime := float64(w.executor.estimateRunTime(job)) * float64(w.env.Self.Speed) / float64(max(1, member.Speed))
+	return max(minSlowWorkerPenalty, time.Duration(min(runTime, float64(model.MaxCPUTime))))
 }
 
 func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
@@ -172,9 +182,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 			// The worker may have the program already, so count a part of its transfer.
 			cost += time.Duration(job.Spec.Program.Size) * byteTransferTime / 8
 		}
-		if w.isSlow(c.member) {
-			cost += slowWorkerPenalty
-		}
+		cost += w.estimateSpeedPenalty(c.member, job)
 		if best == nil || cost < bestCost {
 			best, bestCost = c.member, cost
 		}
@@ -209,8 +217,8 @@ func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, lo
 	localCost := localWait + s.estimateOutputWait(job)
 	if !s.executor.isAccepting() || slices.Contains(excluded, s.env.Self.Device) {
 		localCost = unusableWait
-	} else if s.workers.isSlow(s.env.Self) {
-		localCost += slowWorkerPenalty
+	} else {
+		localCost += s.workers.estimateSpeedPenalty(s.env.Self, job)
 	}
 	if localCost <= minRemoteGain || len(excluded) >= maxExclusions {
 		return local

@@ -76,3 +76,27 @@ func TestSavedJobsCommitDuringAFlood(t *testing.T) {
 		}
 	}
 }
+
+func TestBusySubmitterIsRarelyRefusedBelowCapacity(t *testing.T) {
+	var jobCount, refusedCount int
+	runOnSeeds(t, func(s *simulation) {
+		const deviceCount, utilization = 5, 0.7
+		s.tuning.ShardCount = 4
+		s.executor = executorProfile{workerCount: 1, minRunTime: 50 * time.Millisecond, maxRunTime: 3950 * time.Millisecond}
+		s.formMesh(deviceCount)
+		submitter := s.listDevices()[0].process
+		s.scheduleRepeatedly(utilization*deviceCount/2, 2*time.Minute, func() {
+			job := s.createJob()
+			s.sendRequest(submitter, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+				if jobCount++; answer.Cause == model.CauseOverloaded {
+					refusedCount++
+				}
+			})
+		})
+		s.runFor(2 * time.Minute)
+		s.verifyProgress()
+	})
+	if refusedCount*20 > jobCount {
+		t.Errorf("%d of %d jobs were refused; expected at most 5%%", refusedCount, jobCount)
+	}
+}
