@@ -218,6 +218,8 @@ These failures were faults of the simulator.
 - A disk cloned during a partition started on the other side and carried a committed record across the cut.
 - A listing reported a job saved after the verification had read it as not found, and nobody read it again.
 - A device that was leaving when the faults stopped exited during the verification.
+- A device without discovery knew only addresses that were cut off, and no member had ever heard of it. Its copy still counted as reachable (seed 16132343 at commit `a0f913d`).
+- The only address that an evicted clone could reach was that of its original, with which the transport has no session (seed 16918380, same commit).
 - Blob transfers shared a queue with repair messages, and concurrent fetches of one blob were not merged.
 
 One check was too weak: the verification could pass before a destroyed group had been evicted. A test that destroys a whole group and expects one blocked shard showed it.

@@ -265,11 +265,17 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 }
 
 // knowsNoReachablePeer reports whether p has no way to find the mesh. It has no discovery, the latest
-// view does not list its device, and nothing is reachable of its contacts, its remembered peers, its
+// view lists its device at most as a running clone, and nothing is reachable of its contacts, its remembered peers, its
 // view's members and their addresses, and the peers that sent it a message from a later view.
+// Devices with one ID cannot exchange messages.
 func (s *simulation) knowsNoReachablePeer(p *process) bool {
-	if _, listed := s.latestView.FindMember(p.device.id); s.hasDiscovery || !isJoined(p) || listed != nil {
+	if s.hasDiscovery || !isJoined(p) {
 		return false
+	}
+	if _, listed := s.latestView.FindMember(p.device.id); listed != nil {
+		if clone := s.findProcess(&listed.Peer); clone == nil || clone == p {
+			return false
+		}
 	}
 	view, knownPeers := p.core.GetView(), slices.Clone(p.contacts)
 	for _, member := range view.Members {
@@ -281,11 +287,11 @@ func (s *simulation) knowsNoReachablePeer(p *process) bool {
 		}
 	}
 	return !slices.ContainsFunc(knownPeers, func(known model.Peer) bool {
-		if other := s.findReachableProcess(known.Device); other != nil && other != p {
+		if other := s.findReachableProcess(known.Device); other != nil && known.Device != p.device.id {
 			return true
 		}
 		other := s.findDestination(&model.Peer{Address: known.Address})
-		return other != nil && other != p.device && isReachable(other.process)
+		return other != nil && other.id != p.device.id && isReachable(other.process)
 	})
 }
 

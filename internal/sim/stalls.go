@@ -68,7 +68,7 @@ func (s *simulation) isMajorityLost() bool {
 // covers (C2), and of whose group too few copies are reachable (C3).
 func (s *simulation) isShardLost(shard model.Shard) bool {
 	var coverage model.EpochSet
-	for _, p := range s.listReachableProcesses() {
+	for _, p := range slices.DeleteFunc(s.listReachableProcesses(), s.knowsNoReachablePeer) {
 		for _, covered := range p.core.GetCoverage(shard) {
 			coverage = coverage.Add(covered)
 		}
@@ -90,7 +90,7 @@ func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool
 	reachableCount, copyCount, originalCount := 0, 0, 0
 	for _, member := range group.Members {
 		p := s.findReachableProcess(member.Device)
-		if p == nil {
+		if p == nil || s.knowsNoReachablePeer(p) {
 			continue
 		}
 		if reachableCount++; p.device.readDropEpoch(shard) > epoch {
