@@ -218,9 +218,14 @@ These failures were faults of the simulator.
 - A disk cloned during a partition started on the other side and carried a committed record across the cut.
 - A listing reported a job saved after the verification had read it as not found, and nobody read it again.
 - A device that was leaving when the faults stopped exited during the verification.
-- A device without discovery knew only addresses that were cut off, and no member had ever heard of it. Its copy still counted as reachable (seed 16132343 at commit `a0f913d`).
-- The only address that an evicted clone could reach was that of its original, with which the transport has no session (seed 16918380, same commit).
 - Blob transfers shared a queue with repair messages, and concurrent fetches of one blob were not merged.
+
+Two seeds failed at commit `a0f913d`, both without discovery and while a minority was cut off. Both recover after the heal. Commit `e518e81` excused both as false alarms, on the wrong assumption that neither side knew an address of the other.
+
+- Seed 16132343 is a liveness defect and is not excused. Device d0 left, restarted, and held a copy that a blocked shard needed. Its contacts and its view's members were cut off. But the leader d3 had d0's address as a contact, and a member polls its contacts only while it has no leader. A copy now counts as unreachable only if no reachable member has its device as a contact.
+- Seed 16918380 stays excused. Of a replaced clone's contacts and view, only its original was reachable, and devices with one ID have no session. Member d2 had the clone as a contact and had sent it messages, but none from a later view, so the clone did not keep d2's address. The mesh needed nothing from the clone.
+
+Neither of these two excuses applies after the last partition heals.
 
 One check was too weak: the verification could pass before a destroyed group had been evicted. A test that destroys a whole group and expects one blocked shard showed it.
 

@@ -272,10 +272,8 @@ func (s *simulation) knowsNoReachablePeer(p *process) bool {
 	if s.hasDiscovery || !isJoined(p) {
 		return false
 	}
-	if _, listed := s.latestView.FindMember(p.device.id); listed != nil {
-		if clone := s.findProcess(&listed.Peer); clone == nil || clone == p {
-			return false
-		}
+	if _, listed := s.latestView.FindMember(p.device.id); listed != nil && !s.isRoutedToClone(p, listed) {
+		return false
 	}
 	view, knownPeers := p.core.GetView(), slices.Clone(p.contacts)
 	for _, member := range view.Members {
@@ -292,6 +290,18 @@ func (s *simulation) knowsNoReachablePeer(p *process) bool {
 		}
 		other := s.findDestination(&model.Peer{Address: known.Address})
 		return other != nil && other.id != p.device.id && isReachable(other.process)
+	})
+}
+
+// isRoutedToClone reports whether, during a partition, all messages for the device ID of p go to
+// listed, which is another reachable process.
+func (s *simulation) isRoutedToClone(p *process, listed *model.Member) bool {
+	if clone := s.findProcess(&listed.Peer); len(s.partitions) == 0 || clone == p || !isReachable(clone) {
+		return false
+	}
+	return !slices.ContainsFunc(s.listReachableProcesses(), func(other *process) bool {
+		learned := other.learnedPeers[p.device.id]
+		return other.isMember() && learned != nil && learned.Address == p.device.address
 	})
 }
 

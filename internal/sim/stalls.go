@@ -64,11 +64,33 @@ func (s *simulation) isMajorityLost() bool {
 	})
 }
 
+// isCopyIsolated reports whether a partition leaves repair no address by which to reach the copies
+// on p: p knows no reachable peer, and no reachable member with another ID has p as a contact.
+func (s *simulation) isCopyIsolated(p *process) bool {
+	if len(s.partitions) == 0 || !s.knowsNoReachablePeer(p) {
+		return false
+	}
+	hasSameAddress := func(contact model.Peer) bool { return contact.Address == p.device.address }
+	return !slices.ContainsFunc(s.listReachableProcesses(), func(other *process) bool {
+		return other.isMember() && other.device.id != p.device.id && slices.ContainsFunc(other.contacts, hasSameAddress)
+	})
+}
+
+// findConnectedProcess returns a reachable process of a device ID whose copies are not isolated, or nil.
+func (s *simulation) findConnectedProcess(id model.DeviceID) *process {
+	for _, d := range s.devicesByID[id] {
+		if isReachable(d.process) && !s.isCopyIsolated(d.process) {
+			return d.process
+		}
+	}
+	return nil
+}
+
 // isShardLost reports whether shard has a closed epoch that no reachable device
 // covers (C2), and of whose group too few copies are reachable (C3).
 func (s *simulation) isShardLost(shard model.Shard) bool {
 	var coverage model.EpochSet
-	for _, p := range slices.DeleteFunc(s.listReachableProcesses(), s.knowsNoReachablePeer) {
+	for _, p := range slices.DeleteFunc(s.listReachableProcesses(), s.isCopyIsolated) {
 		for _, covered := range p.core.GetCoverage(shard) {
 			coverage = coverage.Add(covered)
 		}
@@ -89,8 +111,8 @@ func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool
 	group, _ := s.findInterval(shard, epoch)
 	reachableCount, copyCount, originalCount := 0, 0, 0
 	for _, member := range group.Members {
-		p := s.findReachableProcess(member.Device)
-		if p == nil || s.knowsNoReachablePeer(p) {
+		p := s.findConnectedProcess(member.Device)
+		if p == nil {
 			continue
 		}
 		if reachableCount++; p.device.readDropEpoch(shard) > epoch {
