@@ -83,6 +83,18 @@ func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
 	}
 }
 
+// hintUnlistedContact sends the epoch to a random contact, unless the view lists its address.
+// A blocked shard may wait for that device, which may know no address of a current member.
+func (j *joiner) hintUnlistedContact() {
+	if len(j.contacts) == 0 {
+		return
+	}
+	contact := j.contacts[j.env.Random.IntN(len(j.contacts))]
+	if !slices.ContainsFunc(j.env.View.Members, func(member *model.Member) bool { return member.Address == contact.Address }) {
+		j.env.Send(&contact, &wire.ViewHint{})
+	}
+}
+
 // hasMoved reports whether the view lists peer's device under another address.
 func (j *joiner) hasMoved(peer *model.Peer) bool {
 	if j.env.View == nil {

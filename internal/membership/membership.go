@@ -169,6 +169,9 @@ func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wir
 	votes, findings := m.voter.castVote(request, bit)
 	if call := request.Call; call.Kind == wire.CallHeartbeat && call.HasQuorum {
 		m.blockedShards, findings.BlockedShards = call.BlockedShards, m.listener.ListBlockedShards(wire.MaxReportedShards)
+		if len(call.BlockedShards) > 0 {
+			m.joiner.hintUnlistedContact()
+		}
 	}
 	return votes, findings
 }

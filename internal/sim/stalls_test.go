@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
 )
 
 // isolateFounder returns the founder's process and a member, neither of which knows the address of the other.
@@ -90,4 +91,23 @@ func TestReplacedProcessIsExcusedOnlyIfItReachesOnlyItsClone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBlockedMeshReachesAnEvictedContact(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		founder, member := s.isolateFounder(false)
+		member.core.AddContact(model.Peer{Address: founder.device.address})
+		if s.runFor(20 * time.Second); founder.isMember() {
+			t.Fatal("the founder has joined before any shard was blocked")
+		}
+		for range 50 {
+			heartbeat := &wire.RoundRequest{Call: &wire.Call{Kind: wire.CallHeartbeat, HasQuorum: true, BlockedShards: []model.Shard{0}}}
+			view := member.core.GetView()
+			sender := s.drawProcess(func(p *process) bool { return p != member && isReachable(p) && p.isMember() })
+			sender.Send(member.peer, wire.Envelope{Epoch: view.Epoch, ViewHash: view.GetShortHash(), Message: heartbeat})
+		}
+		if !s.runUntil(20*time.Second, founder.isMember) {
+			t.Error("the founder has not joined although a member has it as a contact")
+		}
+	})
 }
