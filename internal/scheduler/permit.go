@@ -92,5 +92,5 @@ func (t *task) reviewDeferredTask() {
 // hasBusyWorker reports whether a known worker accepts jobs but has no free slot.
 func (w *workerTable) hasBusyWorker() bool {
 	now := w.env.Now()
-	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return now >= c.skippedUntil && now < c.freeAt })
+	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.isBusyAt(now) })
 }

@@ -125,9 +125,7 @@ func (t *task) assign(choice workerChoice) {
 	}
 }
 
-func (t *task) canRunHere() bool {
-	return t.executor.isAccepting() && !slices.Contains(t.excluded, t.env.Self.Device)
-}
+func (t *task) canRunHere() bool { return t.canRunJob(t.job, t.excluded) }
 
 func (t *task) propose() {
 	t.remote = nil

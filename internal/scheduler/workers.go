@@ -38,6 +38,9 @@ type candidate struct {
 	lastProgram  model.Digest
 }
 
+// isBusyAt reports whether the worker accepts jobs but has no free slot.
+func (c *candidate) isBusyAt(now time.Duration) bool { return now >= c.skippedUntil && now < c.freeAt }
+
 // workerTable holds the nearest workers that this device has heard from.
 type workerTable struct {
 	env         *machine.Env
@@ -91,6 +94,16 @@ func (w *workerTable) estimateSpeedPenalty(member *model.Member, job *model.Job)
 	}
 	runTime := float64(w.executor.estimateRunTime(job)) * float64(w.env.Self.Speed) / float64(max(1, member.Speed))
 	return max(minSlowWorkerPenalty, time.Duration(min(runTime, float64(model.MaxCPUTime))))
+}
+
+// isTooSlowFor reports whether job should wait for a busy faster worker rather than start on member.
+// It might reach the time limit there, and would then run a second time (P5).
+func (w *workerTable) isTooSlowFor(member *model.Member, job *model.Job) bool {
+	if !w.isSlow(member) || member.Speed >= w.medianSpeed/fasterWorkerFactor && w.estimateSpeedPenalty(member, job) < model.MaxCPUTime/2 {
+		return false
+	}
+	now := w.env.Now()
+	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.isBusyAt(now) && !w.isSlow(c.member) })
 }
 
 func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
@@ -174,7 +187,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	now := w.env.Now()
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
-		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) {
+		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || w.isTooSlowFor(c.member, job) {
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*byteTransferTime
@@ -198,6 +211,10 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	return best, bestCost
 }
 
+func (s *Scheduler) canRunJob(job *model.Job, excluded []model.DeviceID) bool {
+	return s.executor.isAccepting() && !slices.Contains(excluded, s.env.Self.Device) && !s.workers.isTooSlowFor(s.env.Self, job)
+}
+
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID) workerChoice {
 	return s.compareWorkers(job, excluded, s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
 }
@@ -215,7 +232,7 @@ func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
 func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, localWait, uploadWait time.Duration) workerChoice {
 	var local workerChoice
 	localCost := localWait + s.estimateOutputWait(job)
-	if !s.executor.isAccepting() || slices.Contains(excluded, s.env.Self.Device) {
+	if !s.canRunJob(job, excluded) {
 		localCost = unusableWait
 	} else {
 		localCost += s.workers.estimateSpeedPenalty(s.env.Self, job)
