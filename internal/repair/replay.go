@@ -89,9 +89,9 @@ func (replay *shardReplay) collectGroup(view *placement.View) {
 		return
 	}
 	if len(gaps) == maxRestoredGaps {
-		gaps = slices.Delete(gaps, 0, 1)
+		replay.gaps = slices.Delete(gaps, 0, 1)
 	}
-	replay.gaps = append(gaps, makePastInterval(id, view))
+	replay.gaps = append(replay.gaps, makePastInterval(id, view))
 }
 
 func finishReplay(replays []*shardReplay) {
