@@ -118,6 +118,8 @@ The queue of 1.5 s was tuned on jobs of 100 ms. With jobs of 50 ms to 4 s it is 
 
 The first column shows the queue alone, since no worker is slow there. In the simulator, at 70% utilization, it cut the refusals from 14% to 3.6%. The penalty halved the interpreters' wasted runs (48 to 25), and did not reduce the misses. The flood now reaches 90 to 97% of the capacity against 71 to 89%, and the others' p50 rises from 0.2–0.3 s to 0.4–0.5 s (on another machine).
 
+The audit pointed out what I had read past: 1.06 and 1.07 executions without a fault break P5. When every fast worker had over 2 s queued, an interpreter still took the job, ran into the time limit and passed it on. Now it leaves the job queued while a faster worker is known to be busy rather than paused. The same load, on 8-core machines: 1.000, 1.000 and 1.007 executions, and 0, 1.2 and 0% missed.
+
 ## What remains
 
 Goodput at five times the load is 89% of the peak. A burst that arrives within one round trip is admitted whole, up to 4,096 jobs per device, because there is no signal yet. After an overload the limit needs a few seconds to open again.

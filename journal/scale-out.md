@@ -28,3 +28,5 @@ It gains a tenth at 48 devices, which does not reach the target. It would also p
 ## What is left
 
 The rate per device falls in two steps: from 6 to 12 devices, where a group grows to its seven members and batches thin out, and from 12 to 24, where each job starts to need a barrier. docs/performance.md has the curve.
+
+I expected the ratio to recover above both steps. It did not: from 24 to 95 devices the rate grew 3.0 times, and the datagrams per job rose further, from 5.3 to 8.7.

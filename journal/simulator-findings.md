@@ -222,7 +222,7 @@ These failures were faults of the simulator.
 
 Two seeds failed at commit `a0f913d`, both without discovery and while a minority was cut off. Both recover after the heal. Commit `e518e81` excused both as false alarms, on the wrong assumption that neither side knew an address of the other.
 
-- Seed 16132343 is a liveness defect and is not excused. Device d0 left, restarted, and held a copy that a blocked shard needed. Its contacts and its view's members were cut off. But the leader d3 had d0's address as a contact, and a member polls its contacts only while it has no leader. A copy now counts as unreachable only if no reachable member has its device as a contact.
+- Seed 16132343, which I had taken for a false alarm, was a liveness defect. Device d0 left, restarted, and held a copy that a blocked shard needed. Its contacts and its view's members were cut off. But the leader d3 had d0's address as a contact, and a member polled its contacts only while it had no leader. Members now send their epoch to unlisted contacts while a shard is blocked, and in this seed d0 rejoins 7 s after the cut. A copy now counts as unreachable only if no reachable member has its device as a contact.
 - Seed 16918380 stays excused. Of a replaced clone's contacts and view, only its original was reachable, and devices with one ID have no session. Member d2 had the clone as a contact and had sent it messages, but none from a later view, so the clone did not keep d2's address. The mesh needed nothing from the clone.
 
 Neither of these two excuses applies after the last partition heals.
