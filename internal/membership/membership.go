@@ -75,9 +75,9 @@ func (m *Membership) Start(contacts []model.Peer) {
 		m.AddContact(contact)
 	}
 	if checkpoint := m.ledger.GetCheckpoint(); checkpoint != nil {
-		var view *placement.View
-		for replayed := range m.views.ReplayViews(checkpoint, m.env.Tuning.ShardCount, m.ledger.GetDecision) {
-			view = replayed
+		view := m.views.BuildView(checkpoint, m.env.Tuning.ShardCount)
+		for decision := m.ledger.GetDecision(view.Epoch); decision != nil; decision = m.ledger.GetDecision(view.Epoch) {
+			view = m.views.ApplyChange(view, decision.Change)
 		}
 		m.installView(view, nil)
 		if vote := m.ledger.GetVote(); vote != nil && vote.Promised.Epoch == view.Epoch {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -43,19 +42,6 @@ func (c *Cache) ApplyChange(view *View, change *model.ViewChange) *View {
 	next := c.getView(view.hashSuccessor(change), func() *View { return view.ApplyChange(change) })
 	c.latest.Store(&transition{view, next, change})
 	return next
-}
-
-// ReplayViews yields the view of checkpoint and its successors, until getDecision returns nil for an epoch.
-func (c *Cache) ReplayViews(checkpoint *model.Snapshot, shardCount int, getDecision func(model.Epoch) *model.Decision) iter.Seq[*View] {
-	return func(yield func(*View) bool) {
-		for view := c.BuildView(checkpoint, shardCount); yield(view); {
-			decision := getDecision(view.Epoch)
-			if decision == nil {
-				return
-			}
-			view = c.ApplyChange(view, decision.Change)
-		}
-	}
 }
 
 func (c *Cache) getView(hash model.Digest, compute func() *View) *View {
