@@ -82,3 +82,6 @@ func DefaultTuning() Tuning {
 		MaxFormerShards:     64,
 	}
 }
+
+// ByteTransferTime is the time that one byte takes on a 20 Mbit/s link.
+const ByteTransferTime = 400 * time.Nanosecond

@@ -53,7 +53,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
 		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		admission: admission{env: env, register: jobs, limit: maxAdmissionLimit},
-		uploads:   uploadQueue{env: env, byteTime: byteTransferTime},
+		uploads:   uploadQueue{env: env, byteTime: machine.ByteTransferTime},
 	}
 	s.workers = workerTable{env: env, executor: &s.executor}
 	return s

@@ -145,7 +145,7 @@ func (t *task) scheduleSave() {
 	size, delay := t.getUploadSize(t.job), t.env.Tuning.SaveDelay
 	saveTime := delay
 	if t.isInputLocal() {
-		uploadTime := min(t.uploads.estimateTime(int64(size)), time.Duration(size)*byteTransferTime)
+		uploadTime := min(t.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
 		saveTime, delay = saveTime+uploadTime, delay+uploadTime/saveDelayDivisor
 	}
 	switch {

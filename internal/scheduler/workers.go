@@ -24,9 +24,7 @@ const (
 	unknownWorkerPenalty = 100 * time.Millisecond
 	// minSlowWorkerPenalty keeps jobs off a slow device while a faster one is about to be free.
 	minSlowWorkerPenalty = time.Second
-	// byteTransferTime is the time that one byte takes on a 20 Mbit/s link.
-	byteTransferTime = 400 * time.Nanosecond
-	unusableWait     = time.Hour
+	unusableWait         = time.Hour
 )
 
 type candidate struct {
@@ -190,10 +188,10 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || w.isTooSlowFor(c.member, job) {
 			return
 		}
-		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*byteTransferTime
+		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*machine.ByteTransferTime
 		if c.lastProgram != job.Spec.Program.Digest {
 			// The worker may have the program already, so count a part of its transfer.
-			cost += time.Duration(job.Spec.Program.Size) * byteTransferTime / 8
+			cost += time.Duration(job.Spec.Program.Size) * machine.ByteTransferTime / 8
 		}
 		cost += w.estimateSpeedPenalty(c.member, job)
 		if best == nil || cost < bestCost {

@@ -20,11 +20,7 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-const (
-	maxSubtreeSize = 64
-	// byteTransferTime is the time that one byte takes on a 20 Mbit/s link.
-	byteTransferTime = 400 * time.Nanosecond
-)
+const maxSubtreeSize = 64
 
 // Responder returns this device's reply to a request, with its votes in the given bit.
 type Responder func(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings)
@@ -94,7 +90,7 @@ func (t *Tree) estimateTransferTime(change *model.ViewChange) time.Duration {
 		return 0
 	}
 	copyCount := t.getSubtreeCount() + min(t.subtreeSize, len(t.env.View.Members))
-	return time.Duration(size*copyCount) * byteTransferTime
+	return time.Duration(size*copyCount) * machine.ByteTransferTime
 }
 
 // IsFlat reports whether the view is small enough for rounds to skip the relays.
