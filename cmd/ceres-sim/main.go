@@ -25,6 +25,9 @@ const gcPercent = 300
 // progressInterval is the wall time between two progress lines of a run.
 const progressInterval = 30 * time.Second
 
+// exampleSeedCount is the number of seeds that a search prints for each exemption.
+const exampleSeedCount = 3
+
 var errCheckFailed = errors.New("a check failed")
 
 type commandLine struct {
@@ -138,24 +141,22 @@ type searchCommand struct {
 }
 
 func (c *searchCommand) Run() error {
-	var seedCount, failureCount, blockedCount, lostMajorityCount, viewCount, commitCount, eventCount int64
-	failureCounts := map[string]int{}
+	var seedCount, failureCount, viewCount, commitCount, eventCount int64
+	failureCounts, exemptedSeeds := map[string]int{}, map[sim.Exemption][]uint64{}
 	startTime := time.Now()
 	err := sim.Search(c.makeOptions(), c.Seeds, c.Workers, func(seed uint64, result *sim.Result) bool {
 		seedCount, viewCount, eventCount = seedCount+1, viewCount+int64(result.ViewCount), eventCount+result.EventCount
 		if result.History != nil {
 			commitCount += int64(result.History.CommittedJobCount)
 		}
-		switch {
-		case result.Failure != nil:
+		for exemption := range result.AppliedExemptions {
+			exemptedSeeds[exemption] = append(exemptedSeeds[exemption], seed)
+		}
+		if result.Failure != nil {
 			failureCount++
 			failureCounts[result.Failure.Kind]++
 			summary, _, _ := strings.Cut(result.Failure.String(), "\n")
 			fmt.Printf("seed %d: %s\n    replay: %s\n", seed, summary, c.formatReplay(seed))
-		case result.IsMajorityLost:
-			lostMajorityCount++
-		case result.StalledShardCount > 0:
-			blockedCount++
 		}
 		return failureCount < int64(c.MaxFailures) && (c.TimeLimit == 0 || time.Since(startTime) < c.TimeLimit)
 	})
@@ -163,7 +164,11 @@ func (c *searchCommand) Run() error {
 		return err
 	}
 	fmt.Printf("%d seeds in %v: %d events, %d views, %d committed jobs\n", seedCount, time.Since(startTime).Round(time.Millisecond), eventCount, viewCount, commitCount)
-	fmt.Printf("stalls that destroyed devices explain: %d seeds with a blocked shard, %d with a lost majority\n", blockedCount, lostMajorityCount)
+	fmt.Println("seeds that needed an exemption:")
+	for _, exemption := range sim.Exemptions {
+		seeds := slices.Sorted(slices.Values(exemptedSeeds[exemption]))
+		fmt.Printf("    %s: %d (%.2f%%), first %v\n", exemption, len(seeds), 100*float64(len(seeds))/float64(seedCount), seeds[:min(len(seeds), exampleSeedCount)])
+	}
 	fmt.Printf("failures: %d\n", failureCount)
 	for _, kind := range slices.Sorted(maps.Keys(failureCounts)) {
 		fmt.Printf("    %s: %d\n", kind, failureCounts[kind])

@@ -15,6 +15,8 @@ import (
 // blobVerificationDelay is the time from a node's start to its first check of the blobs that its records need.
 const blobVerificationDelay = 20 * time.Second
 
+var exemptionPayloadLost = defineExemption("payload-lost")
+
 var errBlobDamaged = errors.New("the program or input is damaged")
 
 // damageStore makes a checksum fail. The node discards its store and blobs, and
@@ -107,7 +109,7 @@ func (s *simulation) isPayloadLost(job *trackedJob) bool {
 			complete = append(complete, record)
 		}
 	}
-	return len(incomplete) > 0 && !slices.ContainsFunc(complete, func(record *model.Record) bool {
+	isLost := len(incomplete) > 0 && !slices.ContainsFunc(complete, func(record *model.Record) bool {
 		usable := group.GetFullMask()
 		for position, member := range group.Members {
 			if incomplete[member.Device].Supersedes(record) {
@@ -116,4 +118,5 @@ func (s *simulation) isPayloadLost(job *trackedJob) bool {
 		}
 		return group.IsMajority(usable)
 	})
+	return s.applyExemption(exemptionPayloadLost, isLost)
 }

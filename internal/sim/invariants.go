@@ -224,7 +224,7 @@ func (s *simulation) checkDisks() {
 				s.checkCoverage(d.process, job)
 			}
 		}
-		if !s.hasLostDisk && !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) {
+		if !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) && !s.applyExemption(exemptionDiskLost, s.hasLostDisk) {
 			s.fail("lost-write", "no device holds job %s, which had a confirmed write", job.id)
 		}
 		s.checkOutput(job, devices)

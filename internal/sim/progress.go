@@ -45,7 +45,8 @@ func (s *simulation) watchDeadline(job *trackedJob) {
 	s.schedule(history.CommitTimeout, func() {
 		switch {
 		case job.isCommitted || s.hasCommittedCopy(job):
-		case s.now-s.stableTime < history.CommitTimeout || s.isMajorityLost() || s.isShardLost(job.key.GetShard()) || s.isPayloadLost(job):
+		case s.now-s.stableTime < history.CommitTimeout, s.applyExemption(exemptionMajorityLost, s.isMajorityLost()),
+			s.applyExemption(exemptionShardBlocked, s.isShardLost(job.key.GetShard())), s.isPayloadLost(job):
 			s.watchDeadline(job)
 		default:
 			s.fail("no-progress", "saved job %s of shard %d has not committed in %v", job.id, job.key.GetShard(), history.CommitTimeout)
@@ -97,7 +98,7 @@ func (s *simulation) verifyProgress() {
 	if stall == "" {
 		stall = s.verifyService()
 	}
-	if s.statistics.IsMajorityLost = stall != "" && s.isMajorityLost(); s.statistics.IsMajorityLost {
+	if s.statistics.IsMajorityLost = stall != "" && s.applyExemption(exemptionMajorityLost, s.isMajorityLost()); s.statistics.IsMajorityLost {
 		s.tracef("the reachable devices have no quorum: %s", stall)
 		return
 	}
@@ -120,7 +121,7 @@ func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 			clear(isLost)
 		}
 		if _, isKnown := isLost[shard]; !isKnown {
-			if isLost[shard] = s.isShardLost(shard); isLost[shard] {
+			if isLost[shard] = s.applyExemption(exemptionShardBlocked, s.isShardLost(shard)); isLost[shard] {
 				s.statistics.StalledShardCount++
 			}
 		}
@@ -236,16 +237,19 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 	return source != nil && source.process.openBlob(ref)
 }
 
+var exemptionOutputLost = defineExemption("output-lost")
+
 // isOutputLost reports whether no reachable device holds job with its blob output ref.
 func (s *simulation) isOutputLost(job *trackedJob, ref model.BlobRef) bool {
-	return !slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return p.device.holdsOutput(job, ref) })
+	isHeld := slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return p.device.holdsOutput(job, ref) })
+	return s.applyExemption(exemptionOutputLost, !isHeld)
 }
 
 // findUnreadyDevice describes a reachable device that is no member, or a group
 // member that is unreachable or no voter. It returns "" if there is none.
 func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
 	for _, p := range s.listReachableProcesses() {
-		if (!p.isMember() || !isJoined(p)) && !s.knowsNoReachablePeer(p) {
+		if (!p.isMember() || !isJoined(p)) && !s.applyExemption(exemptionNoAddress, s.knowsNoReachablePeer(p)) {
 			return p.device.name + " is not a member"
 		}
 	}

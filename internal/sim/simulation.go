@@ -130,7 +130,7 @@ func (scenario *Scenario) simulate(options Options) *Result {
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
 		jobsByKey: map[model.JobKey]*trackedJob{}, damageCounts: map[model.Digest]int{},
 	}
-	s.lane = s.newLane(options.Seed)
+	s.lane, s.statistics.AppliedExemptions = s.newLane(options.Seed), map[Exemption]bool{}
 	s.useFieldEnvironment()
 	result := &Result{}
 	s.runGuarded(func() {

@@ -27,6 +27,8 @@ type Statistics struct {
 	MaxBlockedShardCount int
 	RefusalCounts        [model.CauseCount]int
 	BlobBytes            int64
+	// AppliedExemptions holds the exemptions without which a check would have failed.
+	AppliedExemptions map[Exemption]bool
 	// Notes are the scenario's own figures, one a line.
 	Notes []string
 
@@ -153,9 +155,7 @@ func (r *Result) String() string {
 			refusals[model.CauseTimeout], refusals[model.CauseOverloaded], refusals[model.CauseDiskFull]+refusals[model.CauseGroupFull]),
 		fmt.Sprintf("blocked shards: at most %d at once, %d at the end; evictions of healthy devices: %d", r.MaxBlockedShardCount, r.StalledShardCount, r.HealthyEvictionCount),
 		fmt.Sprintf("simulated %v: %d events, %d views, trace hash %016x", r.SimulatedTime.Round(time.Millisecond), r.EventCount, r.ViewCount, r.TraceHash))
-	if r.IsMajorityLost {
-		lines = append(lines, "destroyed devices left the last view without a quorum")
-	}
+	lines = append(lines, fmt.Sprint("exemptions applied: ", slices.Sorted(maps.Keys(r.AppliedExemptions))))
 	if r.History != nil {
 		lines = append(lines, strings.TrimSpace(r.History.String()))
 	}
