@@ -1,67 +1,64 @@
 //go:build ignore
 
 // This program rebuilds embedded/ from examples/. Its arguments, if any, name
-// the programs to rebuild. The same toolchain versions give the same bytes.
+// the programs to rebuild:
+//
+//	go run -C internal/programs generate.go tally
 package main
 
 import (
 	"bytes"
 	"compress/gzip"
 	"errors"
-	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/programs/toolchain"
 )
 
 func main() {
+	names := os.Args[1:]
+	for _, name := range names {
+		if !slices.ContainsFunc(programs.List(), func(program programs.Program) bool { return program.Name == name }) {
+			log.Fatalf("no built-in program is named %q", name)
+		}
+	}
+	goVersion, err := toolchain.GetPinnedGoVersion()
+	if err != nil {
+		log.Fatal(err)
+	}
 	for _, program := range programs.List() {
-		if len(os.Args) > 1 && !slices.Contains(os.Args[1:], program.Name) {
+		if len(names) > 0 && !slices.Contains(names, program.Name) {
 			continue
 		}
-		if err := embedProgram(program); err != nil {
+		if err := embedProgram(program, goVersion); err != nil {
 			log.Fatalf("embed %s: %v", program.Name, err)
 		}
 	}
 }
 
-func embedProgram(program programs.Program) error {
+func embedProgram(program programs.Program, goVersion string) error {
 	sourceDirectory := "../../examples/" + program.Name
-	modulePath := filepath.Join("embedded", program.Name+".wasm")
-	defer os.Remove(modulePath)
-	if output, err := makeBuildCommand(sourceDirectory, modulePath).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w\n%s", err, output)
-	}
-	return errors.Join(
-		compressFile(modulePath, modulePath+".gz"),
-		compressFile(filepath.Join(sourceDirectory, program.SampleName), filepath.Join("embedded", program.Name+".sample.gz")),
-	)
-}
-
-func makeBuildCommand(sourceDirectory, modulePath string) *exec.Cmd {
-	if sources, _ := filepath.Glob(sourceDirectory + "/*.c"); len(sources) > 0 {
-		return exec.Command("clang", append(sources, "--target=wasm32", "-O2", "-ffreestanding", "-nostdlib",
-			"-Wall", "-Werror", "-Wl,--strip-all,-z,stack-size=4096", "-o", modulePath)...)
-	}
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid=", "-o", modulePath, sourceDirectory)
-	command.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm")
-	return command
-}
-
-func compressFile(sourcePath, targetPath string) error {
-	content, err := os.ReadFile(sourcePath)
+	module, err := toolchain.CompileModule(sourceDirectory, goVersion)
 	if err != nil {
 		return err
 	}
+	sample, err := os.ReadFile(filepath.Join(sourceDirectory, program.SampleName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeEmbeddedFile(program.Name+".wasm.gz", module), writeEmbeddedFile(program.Name+".sample.gz", sample))
+}
+
+func writeEmbeddedFile(name string, content []byte) error {
 	var compressed bytes.Buffer
 	writer, err := gzip.NewWriterLevel(&compressed, gzip.BestCompression)
 	if err != nil {
 		return err
 	}
 	_, err = writer.Write(content)
-	return errors.Join(err, writer.Close(), os.WriteFile(targetPath, compressed.Bytes(), 0o644))
+	return errors.Join(err, writer.Close(), os.WriteFile(filepath.Join("embedded", name), compressed.Bytes(), 0o644))
 }

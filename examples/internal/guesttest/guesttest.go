@@ -1,17 +1,19 @@
-// Package guesttest runs the embedded build of an example in the real sandbox.
-// A test that fails only here means that the build is stale: run
-// go generate ./internal/programs.
+// Package guesttest compiles an example's source and runs it in the real sandbox.
 package guesttest
 
 import (
+	"bytes"
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/programs/toolchain"
 	"cepheid.example/ceres/internal/sandbox"
 )
 
@@ -20,11 +22,35 @@ var (
 	template sandbox.Request
 )
 
-// RunTests is the body of TestMain for the built-in guest name.
+// RunTests is the body of TestMain for the built-in guest name, whose source is
+// in the working directory. After the tests it fails if the embedded module is
+// not the build of that source.
 func RunTests(m *testing.M, name string) {
 	sandbox.RunExecutorIfRequested()
-	module, err := programs.Load(name)
+	module, err := toolchain.CompileModule(".", "local")
 	exitOnError(err)
+	runTestsOnModule(m, name, module)
+	exitOnError(checkEmbeddedModule(name, module))
+}
+
+func checkEmbeddedModule(name string, module []byte) error {
+	pinnedVersion, err := toolchain.GetPinnedGoVersion()
+	if err != nil {
+		return err
+	}
+	if runtime.Version() != pinnedVersion {
+		// .ci/run compares the modules with the pinned version, whichever is installed.
+		log.Printf("the embedded %s module is not compared with its source: that needs %s, not %s", name, pinnedVersion, runtime.Version())
+		return nil
+	}
+	embeddedModule, err := programs.Load(name)
+	if err == nil && !bytes.Equal(embeddedModule, module) {
+		return fmt.Errorf("the embedded %s module differs from the build of its source; run: go run -C internal/programs generate.go %[1]s", name)
+	}
+	return err
+}
+
+func runTestsOnModule(m *testing.M, name string, module []byte) {
 	directory, err := os.MkdirTemp("", "guesttest")
 	exitOnError(err)
 	defer os.RemoveAll(directory)
