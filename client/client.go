@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -48,7 +49,12 @@ type Client struct {
 }
 
 // New returns a client of the node at address, which is HOST:PORT or a base URL.
+// It sends token to any server there, which may be a tunnel or a proxy.
 func New(address, token string) *Client {
+	return newClient(address, token, new(net.Dialer).DialContext)
+}
+
+func newClient(address, token string, dial dialFunc) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
@@ -56,8 +62,9 @@ func New(address, token string) *Client {
 	return &Client{
 		baseURL:       baseURL,
 		authorization: authorization,
-		pool:          newConnectionPool(baseURL, authorization),
+		pool:          newConnectionPool(baseURL, authorization, dial),
 		httpClient: &http.Client{Transport: &http.Transport{
+			DialContext:         dial,
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     idleConnectionTimeout,
 			DisableCompression:  true,
@@ -66,7 +73,8 @@ func New(address, token string) *Client {
 }
 
 // Open returns a client of the node that runs on dataDirectory. The error
-// matches [os.ErrNotExist] if no node listens there.
+// matches [os.ErrNotExist] if no node listens there. The address file outlives a
+// crash, so the server must prove on each connection that it has the token already.
 func Open(dataDirectory string) (*Client, error) {
 	address, err := os.ReadFile(filepath.Join(dataDirectory, AddressFileName))
 	if err != nil {
@@ -76,7 +84,7 @@ func Open(dataDirectory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(strings.TrimSpace(string(address)), token), nil
+	return newClient(strings.TrimSpace(string(address)), token, makeVerifyingDialer(token)), nil
 }
 
 // ReadToken returns the API token of the node that uses dataDirectory.

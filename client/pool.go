@@ -35,6 +35,7 @@ var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // goroutines, which doubles its CPU time; see journal/throughput.md.
 type connectionPool struct {
 	address string
+	dial    dialFunc
 	// headers is the part of every request between the path and the content length.
 	headers string
 
@@ -51,8 +52,8 @@ type connection struct {
 	idleSince time.Time
 }
 
-// newConnectionPool returns nil unless baseURL is http://HOST:PORT and both arguments are valid in a header.
-func newConnectionPool(baseURL, authorization string) *connectionPool {
+// newConnectionPool returns nil unless baseURL is http://HOST:PORT and it and authorization are valid in a header.
+func newConnectionPool(baseURL, authorization string, dial dialFunc) *connectionPool {
 	target, err := url.Parse(baseURL)
 	if err != nil || baseURL != "http://"+target.Host || target.Port() == "" ||
 		!httpguts.ValidHostHeader(target.Host) || !httpguts.ValidHeaderFieldValue(authorization) {
@@ -60,6 +61,7 @@ func newConnectionPool(baseURL, authorization string) *connectionPool {
 	}
 	return &connectionPool{
 		address: target.Host,
+		dial:    dial,
 		headers: " HTTP/1.1\r\nHost: " + target.Host + "\r\nAuthorization: " + authorization + "\r\nContent-Length: ",
 	}
 }
@@ -76,7 +78,7 @@ func (p *connectionPool) sendRequest(ctx context.Context, method, path string, b
 			return response, content, err
 		}
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", p.address)
+	socket, err := p.dial(ctx, "tcp", p.address)
 	if err != nil {
 		return nil, nil, &ConnectionError{Err: err}
 	}

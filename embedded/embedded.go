@@ -120,11 +120,14 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, device.Close())
 	}
+	apiClient, err := client.Open(config.DataDirectory)
+	if err != nil {
+		return nil, errors.Join(err, server.Close(), device.Close())
+	}
 	outboxContext, cancelOutbox := context.WithCancel(context.Background())
 	var outboxGroup sync.WaitGroup
 	outboxGroup.Go(func() { jobOutbox.Run(outboxContext) })
 
-	apiClient := client.New(server.GetAddress(), server.GetToken())
 	return &Node{device: device, client: apiClient, close: sync.OnceValue(func() error {
 		apiClient.Close()
 		err := server.Close()

@@ -62,6 +62,10 @@ func TestTokenSources(t *testing.T) {
 	t.Parallel()
 	var authorization atomic.Value
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/proof" {
+			writer.Write([]byte(client.ComputeProof("from-directory", request.Host, request.URL.Query().Get("nonce"))))
+			return
+		}
 		authorization.Store(request.Header.Get("Authorization"))
 		writer.Write([]byte("{}"))
 	}))
@@ -73,6 +77,12 @@ func TestTokenSources(t *testing.T) {
 	requireContains(t, u.runCeres(2, "status", "--api", server.URL).stderr, "CERES_TOKEN")
 	requireEqual(t, authorization.Load(), nil)
 	writeFile(t, u.dataDirectory, client.AddressFileName, server.Listener.Addr().String())
+	stalePath := writeFile(t, u.dataDirectory, client.TokenFileName, "of-a-crashed-node")
+	for _, flags := range [][]string{nil, {"--api", server.URL}, {"--api", server.URL, "--token-file", stalePath}} {
+		requireContains(t, u.runCeres(6, append([]string{"status"}, flags...)...).stderr, "the token was not sent")
+	}
+	requireEqual(t, authorization.Load(), nil)
+	writeFile(t, u.dataDirectory, client.TokenFileName, "from-directory")
 	u.runCeres(0, "status", "--api", server.URL)
 	requireEqual(t, authorization.Load(), "Bearer from-directory")
 	u.runCeres(0, "status", "--api", server.URL, "--token-file", writeFile(t, t.TempDir(), "token", "from-file\n"))

@@ -12,9 +12,11 @@ from __future__ import annotations
 
 import argparse
 import hashlib
+import hmac
 import http.client
 import json
 import random
+import secrets
 import sys
 import time
 from contextlib import closing
@@ -54,11 +56,13 @@ class Client:
     address: str
     token: str
     retry_timeout_seconds: float = 60.0
+    verifies_node: bool = False
 
     @classmethod
     def from_data_directory(cls, data_directory: Path) -> Client:
+        """The address file outlives a crash, so this client verifies the node on each connection."""
         address, token = ((data_directory / name).read_text().strip() for name in ("api-address", "api-token"))
-        return cls(address, token)
+        return cls(address, token, verifies_node=True)
 
     def upload_program(self, module: bytes) -> str:
         """Store a module on the node and return its digest."""
@@ -98,8 +102,19 @@ class Client:
             time.sleep(random.uniform(delay_seconds / 2, delay_seconds))
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
+    def _verify_node(self, connection: http.client.HTTPConnection) -> None:
+        """Require a proof that the server has the token already, and keep `connection` from reconnecting."""
+        nonce = secrets.token_hex(16)
+        connection.request("GET", f"/v1/proof?nonce={nonce}")
+        connection.auto_open = 0
+        expected = hmac.new(self.token.encode(), f"proof {self.address} {nonce}".encode(), "sha256").hexdigest().encode()
+        if not hmac.compare_digest(connection.getresponse().read(len(expected)), expected):
+            raise ConnectionError(f"the server at {self.address} is not the node of this data directory")
+
     def _send_request(self, method: str, path: str, body: bytes | None) -> bytes:
         with closing(http.client.HTTPConnection(self.address, timeout=SOCKET_TIMEOUT_SECONDS)) as connection:
+            if self.verifies_node:
+                self._verify_node(connection)
             connection.request(method, path, body, {"Authorization": f"Bearer {self.token}"})
             response = connection.getresponse()
             content = response.read()

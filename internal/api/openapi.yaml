@@ -227,6 +227,18 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         "401": *error
 
+  /v1/proof:
+    get:
+      operationId: getProof
+      summary: Verify the node before sending the token on the same connection.
+      security: []
+      parameters:
+        - {name: nonce, in: query, required: true, description: A new random string., schema: {type: string}}
+      responses:
+        "200":
+          description: The HMAC-SHA256, in hex and keyed with api-token, of "proof ADDRESS NONCE". ADDRESS is the content of api-address.
+          content: {text/plain: {schema: {type: string}}}
+
   /v1/peers:
     get:
       operationId: getView

@@ -106,6 +106,7 @@ func TestDescriptionMatchesServer(t *testing.T) {
 		{"GET", "/v1/outbox", "", 200},
 		{"GET", "/v1/status", "", 200},
 		{"DELETE", "/v1/outbox/b", "", 204},
+		{"GET", "/v1/proof?nonce=a", "", 200},
 		{"GET", "/v1/peers", "", 200},
 		{"GET", "/v1/activity", "", 200},
 		{"PUT", "/v1/execution", `{"paused":true}`, 200},
@@ -114,9 +115,13 @@ func TestDescriptionMatchesServer(t *testing.T) {
 		{"GET", "/v1/openapi.yaml", "", 200},
 		{"GET", "/metrics", "", 200},
 	} {
+		statusWithoutToken := http.StatusUnauthorized
+		if strings.HasPrefix(step.target, "/v1/proof") {
+			statusWithoutToken = http.StatusOK
+		}
 		for _, token := range []string{"", "wrong", f.server.GetToken() + "x"} {
 			f.token = token
-			f.sendRequest(step.method, step.target, step.body, http.StatusUnauthorized)
+			f.sendRequest(step.method, step.target, step.body, statusWithoutToken)
 		}
 		f.token = f.server.GetToken()
 		f.sendRequest(step.method, step.target, step.body, step.expectedStatus)

@@ -42,6 +42,7 @@ func (s *Server) buildRoutes() map[string]map[string]route {
 		"/v1/outbox":                {"GET": {roleGuest, s.getOutbox}},
 		"/v1/outbox/{id}":           {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
 		"/v1/status":                {"GET": {roleGuest, s.getStatus}},
+		"/v1/proof":                 {"GET": {roleAnonymous, s.getProof}},
 		"/v1/peers":                 {"GET": {roleGuest, s.getPeers}},
 		"/v1/activity":              {"GET": {roleGuest, s.getActivity}},
 		"/v1/sign-ins":              {"POST": {roleGuest, s.postSignIn}},

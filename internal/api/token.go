@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -61,6 +62,13 @@ func signGuestToken(ownerToken string, expiresAt time.Time) string {
 	mac := hmac.New(sha256.New, []byte(ownerToken))
 	mac.Write([]byte(claim))
 	return claim + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:guestMACSize])
+}
+
+// getProof lets a client verify this node before it sends the token.
+func (s *Server) getProof(writer http.ResponseWriter, request request) error {
+	writer.Header().Set("Content-Type", "text/plain")
+	_, _ = io.WriteString(writer, client.ComputeProof(s.token, s.GetAddress(), request.query.Get("nonce"))) // fails only if the client has left
+	return nil
 }
 
 func (s *Server) authenticate(request *http.Request) credential {

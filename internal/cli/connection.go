@@ -53,12 +53,14 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 		token = strings.TrimSpace(content)
 	}
 	selected := client.New(f.API, token)
+	// The data directory's token goes only to its own node, also if it is given as a flag.
+	localToken, _ := client.ReadToken(f.DataDirectory)
+	local, err := client.Open(f.DataDirectory)
+	if err == nil && local.GetBaseURL() == selected.GetBaseURL() && (token == "" || token == localToken) {
+		return local, nil
+	}
 	if token != "" {
 		return selected, nil
-	}
-	// The data directory's token goes only to the address that its node published.
-	if local, err := client.Open(f.DataDirectory); err == nil && local.GetBaseURL() == selected.GetBaseURL() {
-		return local, nil
 	}
 	return nil, newUsageError("--api needs that node's token in CERES_TOKEN, --token-file or --token")
 }
