@@ -125,7 +125,7 @@ func (e *Exchange) serviceDownloads() time.Duration {
 
 func (e *Exchange) startDownload(d *download) {
 	d.phase = phaseVerifying
-	if _, isFound := e.store.Lookup(d.ref.Digest); !isFound && d.ref.Size > 0 {
+	if found, _ := e.store.useEntry(d.ref.Digest); found == nil && d.ref.Size > 0 {
 		e.startReceiving(d)
 		return
 	}

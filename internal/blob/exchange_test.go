@@ -231,7 +231,7 @@ func TestFetchFailsWhenChunksNeverArrive(t *testing.T) {
 		}
 		result := <-devices[1].startFetch(devices[0].put(makeRandomBytes(100*chunkSize, 1)), devices[0])
 		requireErrorIs(t, result.err, ErrUnavailable)
-		requireAtMost(t, "duration", result.duration, (stalledPolls+1)*pollInterval)
+		requireAtMost(t, "duration", result.duration, 6*time.Second)
 	})
 }
 

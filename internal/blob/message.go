@@ -28,6 +28,8 @@ const (
 	maxMessageSize    = chunkHeaderSize + chunkSize
 	// maxPathLength bounds the chain of devices between a receiver and a complete copy.
 	maxPathLength = 32
+	// stalledBit is status.isStalled, in the byte of the state.
+	stalledBit = 0x80
 )
 
 var errMalformedMessage = errors.New("malformed blob message")
@@ -79,7 +81,7 @@ type request struct {
 type sourceState uint8
 
 const (
-	stateAbsent    sourceState = iota // is not fetching the blob, or depends on the requester for it
+	stateAbsent    sourceState = iota // is not fetching the blob, receives no chunks, or depends on the requester for it
 	stateSearching                    // is fetching the blob, with no known path to a complete copy
 	stateSupplied                     // is fetching the blob through a path to a complete copy
 	stateComplete
@@ -99,6 +101,8 @@ type status struct {
 	id    transferID
 	state sourceState
 	rate  receiveRate
+	// isStalled means that the source has sent the requester chunks, or is opening the blob for it, without result.
+	isStalled bool
 	// uploadCount is the source's number of subscriptions, saturated at 255.
 	uploadCount uint8
 	// path identifies the source's source, that device's source, and so on.
@@ -152,7 +156,11 @@ func (r *request) appendTo(buffer []byte) []byte {
 }
 
 func (s *status) appendTo(buffer []byte) []byte {
-	buffer = append(appendHeader(buffer, kindStatus, s.id), byte(s.state), s.uploadCount, byte(s.rate))
+	state := byte(s.state)
+	if s.isStalled {
+		state |= stalledBit
+	}
+	buffer = append(appendHeader(buffer, kindStatus, s.id), state, s.uploadCount, byte(s.rate))
 	for _, device := range s.path {
 		buffer = byteOrder.AppendUint32(buffer, device)
 	}
@@ -238,10 +246,10 @@ func decodeRequest(id transferID, data []byte) (message *request, isValid bool) 
 
 func decodeStatus(id transferID, data []byte) (message status, isValid bool) {
 	pathSize := len(data) - statusHeaderSize
-	if pathSize < 0 || pathSize%4 != 0 || pathSize/4 > maxPathLength || sourceState(data[5]) > stateComplete || receiveRate(data[7]) > rateFast {
+	if pathSize < 0 || pathSize%4 != 0 || pathSize/4 > maxPathLength || sourceState(data[5]&^stalledBit) > stateComplete || receiveRate(data[7]) > rateFast {
 		return status{}, false
 	}
-	message = status{id: id, state: sourceState(data[5]), uploadCount: data[6], rate: receiveRate(data[7])}
+	message = status{id: id, state: sourceState(data[5] &^ stalledBit), isStalled: data[5]&stalledBit != 0, uploadCount: data[6], rate: receiveRate(data[7])}
 	for offset := statusHeaderSize; offset < len(data); offset += 4 {
 		message.path = append(message.path, byteOrder.Uint32(data[offset:]))
 	}

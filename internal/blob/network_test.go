@@ -54,11 +54,13 @@ type testDevice struct {
 	exchange  *Exchange
 
 	// network.mutex guards the remaining fields.
-	uplink    *bottleneck
-	downlink  *bottleneck // nil is unlimited
-	isDown    bool
-	modify    func(payload []byte) // applied to each sent datagram
-	sentBytes int
+	uplink   *bottleneck
+	downlink *bottleneck // nil is unlimited
+	isDown   bool
+	// dropsSentChunks and dropsReceivedChunks model a path MTU below the size of a chunk.
+	dropsSentChunks, dropsReceivedChunks bool
+	modify                               func(payload []byte) // applied to each sent datagram
+	sentBytes                            int
 }
 
 // newTestNetwork returns deviceCount devices whose uplinks have profile.
@@ -103,7 +105,7 @@ func (d *testDevice) SendBlobDatagram(to *model.Peer, payload []byte) {
 	if isDelivered && receiver.downlink != nil {
 		arrival, isDelivered = receiver.downlink.transmit(arrival, size, d.network.random)
 	}
-	if !isDelivered || d.isDown || receiver.isDown {
+	if !isDelivered || d.isDown || receiver.isDown || len(payload) > chunkSize && (d.dropsSentChunks || receiver.dropsReceivedChunks) {
 		return
 	}
 	payload = slices.Clone(payload)

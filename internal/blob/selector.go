@@ -21,8 +21,12 @@ const (
 	searchPolls = 15
 	// unavailablePolls without supply fail a fetch.
 	unavailablePolls = 30
-	// stalledPolls without a new chunk fail a fetch even if a source has the blob.
-	stalledPolls = 1200
+	// A source that reports for stalledPolls that its chunks go unacknowledged counts as absent for avoidedPolls:
+	// small datagrams may pass where chunks do not.
+	stalledPolls = 20
+	avoidedPolls = 200
+	// queuedPolls without a new chunk fail a fetch even if a source has the blob.
+	queuedPolls = 1200
 	// After backlogPolls in a source's upload queue, a download sends only every
 	// backlogStride-th poll, so that a long queue costs that source little bandwidth.
 	backlogPolls  = 10
@@ -45,10 +49,11 @@ const (
 )
 
 type source struct {
-	peer       *model.Peer
-	status     status
-	validUntil int // the poll count at which status becomes stale
-	wasTried   bool
+	peer         *model.Peer
+	status       status
+	validUntil   int // the poll count at which status becomes stale
+	avoidedUntil int
+	wasTried     bool
 }
 
 // sourceSelector chooses the one source that a download subscribes to. It takes
@@ -62,6 +67,10 @@ type sourceSelector struct {
 	selectedPoll int // when current was selected
 	suppliedPoll int // when current last had a path to a complete copy
 	chunkPoll    int // when the last new chunk arrived
+	// stalledPollCount counts the polls since the last chunk at which current was stalled.
+	stalledPollCount int
+	// hasStalled means that no chunk has arrived since a source was given up as stalled, perhaps because this device receives none.
+	hasStalled bool
 
 	periodChunkCount int
 	rate             receiveRate // in the last period
@@ -135,12 +144,13 @@ func (s *sourceSelector) shouldPollCurrent() bool {
 func (s *sourceSelector) recordChunk() {
 	s.periodChunkCount++
 	s.chunkPoll, s.suppliedPoll = s.pollCount, s.pollCount
+	s.stalledPollCount, s.hasStalled, s.current.status.isStalled, s.current.avoidedUntil = 0, false, false, 0
 	s.current.validUntil = s.pollCount + silencePolls
 	s.current.status.state = max(s.current.status.state, stateSupplied)
 }
 
 func (s *sourceSelector) getState(candidate *source) sourceState {
-	if s.pollCount >= candidate.validUntil {
+	if s.pollCount >= candidate.validUntil || s.pollCount < candidate.avoidedUntil {
 		return stateAbsent
 	}
 	return candidate.status.state
@@ -154,6 +164,12 @@ func (s *sourceSelector) isUsable(candidate *source) bool {
 // advance runs once per poll and may change the current source.
 func (s *sourceSelector) advance(missingCount int) {
 	s.pollCount++
+	if s.current.status.isStalled && s.getState(s.current) != stateAbsent {
+		s.stalledPollCount++
+	}
+	if s.stalledPollCount == stalledPolls {
+		s.current.avoidedUntil, s.stalledPollCount, s.hasStalled = s.pollCount+avoidedPolls, 0, true
+	}
 	if s.getState(s.current) >= stateSupplied {
 		s.suppliedPoll = s.pollCount
 	}
@@ -171,7 +187,7 @@ func (s *sourceSelector) advance(missingCount int) {
 
 func (s *sourceSelector) selectSource(selected *source) {
 	s.current, s.selectedPoll = selected, s.pollCount
-	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
+	s.periodChunkCount, s.slowPeriodCount, s.stalledPollCount, s.trial = 0, 0, 0, nil
 }
 
 // selectNext moves on from a source that delivered corrupt data.
@@ -245,8 +261,8 @@ func (s *sourceSelector) checkAvailability(firstPoll int) error {
 	if s.pollCount-max(s.suppliedPoll, firstPoll) >= unavailablePolls {
 		return fmt.Errorf("%w: none of %d sources had or was receiving it for %v", ErrUnavailable, len(s.sources), unavailablePolls*pollInterval)
 	}
-	if s.pollCount-max(s.chunkPoll, firstPoll) >= stalledPolls {
-		return fmt.Errorf("%w: no data from device %s for %v", ErrUnavailable, s.current.peer.Device, stalledPolls*pollInterval)
+	if s.pollCount-max(s.chunkPoll, firstPoll) >= queuedPolls {
+		return fmt.Errorf("%w: no data from device %s for %v", ErrUnavailable, s.current.peer.Device, queuedPolls*pollInterval)
 	}
 	return nil
 }
@@ -263,7 +279,7 @@ func (s *sourceSelector) describeUpstream(reply *status, requester model.DeviceI
 		reply.rate = s.rate // successors wait for the first trial only
 	}
 	switch {
-	case slices.Contains(reply.path, abbreviateDevice(requester)) || len(reply.path) > maxPathLength:
+	case s.hasStalled || slices.Contains(reply.path, abbreviateDevice(requester)) || len(reply.path) > maxPathLength:
 		reply.state, reply.path = stateAbsent, nil
 	case upstreamState >= stateSupplied:
 		reply.state = stateSupplied

@@ -1,6 +1,10 @@
 package blob
 
-import "cepheid.example/ceres/internal/model"
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
 
 // sharedStream counts the users of a stream. The last one closes it, so a stored
 // blob is verified again for each upload that does not overlap an earlier one.
@@ -9,12 +13,13 @@ type sharedStream struct {
 	stream    *stream // nil while a worker opens it, and after err
 	err       error
 	userCount int
+	createdAt time.Duration
 }
 
 // publishStream makes source the stream that uploads of ref use, in place of any
 // other. The caller is its first user.
 func (e *Exchange) publishStream(ref model.BlobRef, source *stream) *sharedStream {
-	shared := &sharedStream{ref: ref, stream: source, userCount: 1}
+	shared := &sharedStream{ref: ref, stream: source, userCount: 1, createdAt: e.now}
 	e.streams[ref] = shared
 	return shared
 }

@@ -43,7 +43,7 @@ type StoreOptions struct {
 	GracePeriod time.Duration
 	// ProgramCacheSize bounds the total bytes of unreferenced programs. Default: 256 MiB.
 	ProgramCacheSize int64
-	// OnLoss is called, without a lock, after a blob has turned out to be corrupt or missing.
+	// OnLoss is called, without a lock, after a blob has turned out to be corrupt, unreadable or missing.
 	OnLoss func()
 }
 
@@ -73,7 +73,9 @@ type entry struct {
 	// isSynced is false for a file that was found at start-up or has just been
 	// renamed, until it is known to be intact and durable.
 	isSynced bool
-	lastUse  time.Time
+	// isUnreadable is true from an I/O error until the next successful verification.
+	isUnreadable bool
+	lastUse      time.Time
 }
 
 // OpenStore creates or opens the store in directory and deletes the temporary
@@ -175,10 +177,12 @@ func (s *Store) Has(ref model.BlobRef) bool {
 }
 
 // Lookup returns the reference of the stored blob with this digest, and counts
-// as a use. Unlike Has it also finds unverified files of earlier processes.
+// as a use. Unlike Has it also finds unverified files of earlier processes, unless one has failed to open.
 func (s *Store) Lookup(digest model.Digest) (model.BlobRef, bool) {
 	found, _ := s.useEntry(digest)
-	if found == nil {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found == nil || found.isUnreadable {
 		return model.BlobRef{}, false
 	}
 	return model.BlobRef{Digest: digest, Size: found.size}, true
@@ -314,7 +318,7 @@ func (s *Store) syncEntry(e *entry) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	e.isSynced = true
+	e.isSynced, e.isUnreadable = true, false
 	return nil
 }
 
@@ -334,14 +338,12 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 		return nil, fmt.Errorf("%w: %s", ErrNotFound, ref.Digest)
 	}
 	if err != nil {
-		return nil, wrapDiskError("open blob", err)
+		return nil, s.markUnreadable(found, err)
 	}
 	actual, err := computeRef(io.NewSectionReader(file, 0, MaxSize+1), MaxSize)
 	switch {
 	case err != nil && !errors.Is(err, ErrTooLarge):
-		// The error may be transient and this copy the last, so the file stays until a download replaces it.
-		s.markUnverified(found)
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		err = s.markUnreadable(found, err)
 	case err != nil || actual.Digest != ref.Digest:
 		_ = file.Close()
 		s.discardLostEntry(ref.Digest, found)
@@ -352,6 +354,9 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 		if err = syncFile(path); err == nil {
 			err = s.syncEntry(found)
 		}
+		if err != nil {
+			err = s.markUnreadable(found, err)
+		}
 	}
 	if err != nil {
 		_ = file.Close()
@@ -360,14 +365,17 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 	return file, nil
 }
 
-func (s *Store) markUnverified(e *entry) {
+// markUnreadable hides e after the I/O error cause, and returns that as ErrCorrupt. The error
+// may be transient and this copy the last, so the file stays until a download replaces it.
+func (s *Store) markUnreadable(e *entry, cause error) error {
 	s.mutex.Lock()
-	wasSynced := e.isSynced
-	e.isSynced = false
+	wasReadable := !e.isUnreadable
+	e.isSynced, e.isUnreadable = false, true
 	s.mutex.Unlock()
-	if wasSynced && s.options.OnLoss != nil {
+	if wasReadable && s.options.OnLoss != nil {
 		s.options.OnLoss()
 	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, cause)
 }
 
 func (s *Store) discardLostEntry(digest model.Digest, lost *entry) {

@@ -28,6 +28,8 @@ const (
 	canceledHistoryLength = 64
 	// uploadTimeout ends a subscription whose receiver is silent.
 	uploadTimeout = 2 * time.Second
+	// maxOpeningTime is how long verifying and compressing a blob may take before the disk counts as hung.
+	maxOpeningTime = 8 * time.Second
 	// maxDrainTime bounds the pause in which the bottleneck's queue empties.
 	maxDrainTime = 100 * time.Millisecond
 	// pacingQuantum is the sending time that one burst stands for. It bounds the timer wake-ups.
@@ -87,6 +89,9 @@ func (e *Exchange) handleRequest(from *model.Peer, message *request) {
 
 func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
 	reply := status{id: message.id, uploadCount: uint8(min(len(e.uploads), math.MaxUint8))}
+	if u := e.uploads[uploadKey{requester.Device, message.id}]; u != nil && u.source != nil {
+		reply.isStalled = u.timeoutCount > 0 || u.source.stream == nil && e.now-u.source.createdAt > maxOpeningTime
+	}
 	d := e.downloads[message.ref]
 	switch {
 	case e.isStored(message.ref), d != nil && d.phase == phaseStoring:
