@@ -128,6 +128,7 @@ func (r *runner) measure(ctx context.Context) (*Report, error) {
 	r.recording.Defects = r.driver.Recorder.GetDefects()
 	r.recording.History = history.History{
 		Operations:     r.driver.Recorder.ListOperations(),
+		Processes:      r.listProcesses(ctx),
 		ExecutionCount: uint64(r.measureUsage(ctx).Subtract(initialUsage).Counters[harness.CounterExecutions]),
 		// Other clients may use a given mesh, so its executions are not this run's alone.
 		HasFaults: r.cluster == nil || config.Churn.RatePerMinute > 0 || config.Fault != FaultNone,
@@ -162,6 +163,13 @@ func (r *runner) measureUsage(ctx context.Context) *harness.Usage {
 		return r.endpoints.MeasureUsage(ctx)
 	}
 	return r.cluster.MeasureUsage(ctx)
+}
+
+func (r *runner) listProcesses(ctx context.Context) []history.Process {
+	if r.cluster == nil {
+		return r.endpoints.ListProcesses(ctx, r.driver.Recorder.GetOrigin())
+	}
+	return r.cluster.ListProcesses(r.driver.Recorder.GetOrigin())
 }
 
 // runLoad runs the warm-up and the measurement, with their faults.

@@ -94,6 +94,10 @@ func MergeRecordings(recordings []*Recording) (*Recording, error) {
 			operation := &part.History.Operations[operationIndex]
 			operation.Node = GetMergedNodeIndex(index, operation.Node)
 		}
+		for processIndex := range part.History.Processes {
+			process := &part.History.Processes[processIndex]
+			process.Node = GetMergedNodeIndex(index, process.Node)
+		}
 		merged.History.Merge(&part.History)
 		merged.Samples = append(merged.Samples, part.Samples...)
 		merged.Defects.Count += part.Defects.Count

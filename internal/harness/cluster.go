@@ -86,6 +86,7 @@ type Cluster struct {
 	nodes        []*Node // by index
 	retiredUsage Usage   // of the processes that have exited
 	crashes      []error
+	lifetimes    []*processLifetime
 }
 
 // Start creates a cluster and starts its nodes. It does not wait for them to join.

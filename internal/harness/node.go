@@ -49,6 +49,7 @@ type Node struct {
 // process is one run of "ceres node".
 type process struct {
 	command    *exec.Cmd
+	startTime  time.Time
 	lifetime   context.Context // ends once the process has been reaped
 	endpoint   atomic.Pointer[Endpoint]
 	isStopping atomic.Bool
@@ -153,7 +154,7 @@ func (c *Cluster) spawnProcess(node *Node) (*process, error) {
 		return nil, err
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	started := &process{command: command, lifetime: lifetime}
+	started := &process{command: command, startTime: time.Now(), lifetime: lifetime}
 	node.process.Store(started)
 	c.watchers.Go(func() {
 		defer endLifetime()
@@ -223,8 +224,13 @@ func describeCrash(node *Node, exited *process) error {
 func (c *Cluster) publishWhileReady(node *Node, running *process) {
 	endpoint := running.endpoint.Load()
 	defer endpoint.Client.Close()
+	recordedID := ""
 	err := pollUntil(running.lifetime, func() bool {
 		status, err := endpoint.Client.GetStatus(running.lifetime)
+		if err == nil && status.DeviceID != recordedID {
+			recordedID = status.DeviceID
+			c.recordLifetime(node, running, recordedID)
+		}
 		if err != nil || !status.Ready {
 			return false
 		}

@@ -41,9 +41,8 @@ type Options struct {
 	// ClockUncertainty is the largest offset between the clocks of two recorders.
 	// One operation precedes another only if it does so by more than this.
 	ClockUncertainty time.Duration
-	// AllowsBlockedJobs is set if devices may be gone for good, so that a shard may
-	// stay blocked. Otherwise every saved job must be seen committed.
-	AllowsBlockedJobs bool
+	// Blockages holds, by job ID, the periods in which a recorder that inspects the devices has found the job's shard blocked.
+	Blockages map[string][]Interval
 }
 
 // Check judges history. Before calling it, the recorder reads every saved job
@@ -51,10 +50,11 @@ type Options struct {
 // never seen committed violates P4.
 func Check(history *History, options Options) *Report {
 	c := checker{
-		options: options,
-		report:  &Report{OperationCount: len(history.Operations)},
-		cuts:    indexPartitions(history.Partitions),
-		outages: slices.SortedFunc(slices.Values(history.Outages), func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) }),
+		options:   options,
+		report:    &Report{OperationCount: len(history.Operations)},
+		cuts:      indexPartitions(history.Partitions),
+		outages:   sortIntervals(history.Outages),
+		processes: indexProcesses(history.Processes),
 	}
 	for operations := range groupByJob(history.Operations) {
 		job := summarizeJob(operations)
@@ -79,10 +79,11 @@ func Check(history *History, options Options) *Report {
 }
 
 type checker struct {
-	options Options
-	report  *Report
-	cuts    []cut
-	outages []Interval // sorted by Start
+	options   Options
+	report    *Report
+	cuts      []cut
+	outages   []Interval // sorted by Start
+	processes map[DeviceID][]Process
 }
 
 // precedes reports whether first certainly ended before second began.

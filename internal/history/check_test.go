@@ -61,6 +61,17 @@ func (o Operation) withRunTime(seconds int) Operation {
 	return o
 }
 
+// makeProcesses runs device i+1 on node i+1, and stops it from 2 s to returnSeconds[i], unless that is 0.
+func makeProcesses(returnSeconds ...int) []Process {
+	var processes []Process
+	for index, seconds := range returnSeconds {
+		for _, interval := range []Interval{{0, 2 * time.Second}, {time.Duration(seconds) * time.Second, Forever}} {
+			processes = append(processes, Process{Interval: interval, Node: index + 1, Device: DeviceID{byte(index + 1)}})
+		}
+	}
+	return processes
+}
+
 func listRules(report *Report) []Rule {
 	var rules []Rule
 	for _, violation := range report.ListViolations() {
@@ -75,6 +86,8 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 	saved, committed, finalRead := makeSubmit(0, 1, specA, StatusSaved), makeSubmit(0, 1, specA, StatusCommitted), makeRead(50, 51, StatusCommitted)
 	cut := []Partition{{Interval: Interval{10 * time.Second, 200 * time.Second}, Minority: []int{1}}}
 	oneWayCut := []Partition{{Interval: cut[0].Interval, Minority: []int{1}, IsOneWay: true}}
+	groupCut := []Partition{{Interval: cut[0].Interval, Minority: []int{1, 2}}}
+	blockedThenPending := operations{saved, makeRead(70, 71, StatusBlocked), makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}
 	testCases := []struct {
 		name       string
 		operations operations
@@ -121,10 +134,16 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 		{name: "a partition does not suspend the deadline", operations: operations{saved, makeRead(62, 63, StatusSaved), makeRead(64, 65, StatusCommitted)}, history: History{Partitions: cut}, expected: []Rule{RuleLateCommit}},
 		{name: "an outage restarts the deadline", operations: operations{saved, makeRead(89, 90, StatusSaved), makeRead(91, 92, StatusCommitted)}, history: History{Outages: []Interval{{20 * time.Second, 30 * time.Second}}}},
 		{name: "an outage after the deadline is no excuse", operations: operations{saved, makeRead(89, 90, StatusSaved), makeRead(91, 92, StatusCommitted)}, history: History{Outages: []Interval{{70 * time.Second, 80 * time.Second}}}, expected: []Rule{RuleLateCommit}},
-		{name: "a blocked shard restarts the deadline", operations: operations{saved, makeRead(70, 71, StatusBlocked), makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}},
-		{name: "blocked on the minority is no excuse", operations: operations{saved, makeRead(70, 71, StatusBlocked).withNode(1), makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}, history: History{Partitions: cut}, expected: []Rule{RuleLateCommit}},
+		{name: "a blocked answer alone restarts nothing", operations: blockedThenPending, expected: []Rule{RuleLateCommit}},
+		{name: "blocked after the deadline with the group present", operations: operations{saved, makeRead(70, 71, StatusBlocked), makeRead(72, 73, StatusCommitted)}, history: History{Processes: makeProcesses(0, 0, 0)}, expected: []Rule{RuleLateCommit}},
+		{name: "blocked with a minority of the group stopped", operations: blockedThenPending, history: History{Processes: makeProcesses(80, 0, 0)}, expected: []Rule{RuleLateCommit}},
+		{name: "blocked with most of the group stopped", operations: blockedThenPending, history: History{Processes: makeProcesses(80, 80, 0)}},
+		{name: "the deadline counts from the group's return", operations: blockedThenPending, history: History{Processes: makeProcesses(30, 80, 0)}, expected: []Rule{RuleLateCommit}},
+		{name: "blocked with most of the group cut off", operations: blockedThenPending, history: History{Processes: makeProcesses(0, 0, 0), Partitions: groupCut}},
+		{name: "a cut-off group needs a blocked answer", operations: operations{saved, makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}, history: History{Processes: makeProcesses(0, 0, 0), Partitions: groupCut}, expected: []Rule{RuleLateCommit}},
 		{name: "blocked at the end", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, expected: []Rule{RuleNeverCommitted}},
-		{name: "blocked at the end is allowed", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, options: Options{AllowsBlockedJobs: true}},
+		{name: "blocked at the end after the group's return", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, history: History{Processes: makeProcesses(30, 30, 0)}, expected: []Rule{RuleNeverCommitted}},
+		{name: "blocked for good by inspection", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, options: Options{Blockages: map[string][]Interval{"job": {{time.Second, Forever}}}}},
 
 		{name: "two executions without faults", operations: operations{committed}, history: History{ExecutionCount: 2}, expected: []Rule{RuleTooManyExecutions}},
 		{name: "two executions with faults", operations: operations{committed}, history: History{ExecutionCount: 2, HasFaults: true}},
@@ -143,7 +162,7 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 func TestCheckCountsJobsThatItCannotTime(t *testing.T) {
 	report := Check(&History{Operations: []Operation{
 		makeSubmit(0, 1, specA, StatusSaved), makeRead(5, 6, StatusBlocked), makeRead(500, 501, StatusCommitted),
-	}}, Options{})
+	}, Processes: makeProcesses(10, 10, 0)}, Options{})
 	if report.BlockedJobCount != 1 || report.UntimedJobCount != 1 || report.Promises[P4].Verdict != VerdictNotChecked || report.Promises[P2].Verdict != VerdictHeld {
 		t.Errorf("expected one blocked, untimed job, P2 held and P4 not checked:\n%v", report)
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 	"time"
 )
 
@@ -106,11 +107,21 @@ type Operation struct {
 // Interval is a closed range of time.
 type Interval struct{ Start, End time.Duration }
 
+// Forever is the End of an interval that outlasts the run. A deadline can be added to it without overflow.
+const Forever = time.Duration(math.MaxInt64 / 2)
+
+// Process is the period in which the recorder knows that a device ran on a node.
+type Process struct {
+	Interval
+	Node   int
+	Device DeviceID
+}
+
 // Partition is a cut that was fully in effect from Start to End.
 type Partition struct {
 	Interval
 	// Minority lists the nodes that cannot exchange messages with a majority of the
-	// view, those started during the cut included. In an even split it lists all.
+	// devices, those started during the cut included. In an even split it lists all.
 	Minority []int
 	// IsOneWay is set if messages still cross the cut in one direction. The minority
 	// may then learn of jobs that the majority committed, so only jobs submitted
@@ -125,6 +136,8 @@ type History struct {
 	// Outages are the periods with no stable majority-connected region. The
 	// deadline of P4 restarts after each.
 	Outages []Interval
+	// Processes let the checker confirm a "shard blocked" answer. A device without any counts as present.
+	Processes []Process
 	// ExecutionCount is the number of sandbox runs started on all devices.
 	ExecutionCount uint64
 	// HasFaults is set if any fault was injected. P5 is then reported but not judged.
@@ -136,6 +149,7 @@ func (h *History) Merge(other *History) {
 	h.Operations = append(h.Operations, other.Operations...)
 	h.Partitions = append(h.Partitions, other.Partitions...)
 	h.Outages = append(h.Outages, other.Outages...)
+	h.Processes = append(h.Processes, other.Processes...)
 	h.ExecutionCount += other.ExecutionCount
 	h.HasFaults = h.HasFaults || other.HasFaults
 }

@@ -2,12 +2,13 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
-// getDeadline returns the end of the first CommitTimeout without an outage that begins at or after start.
-func (c *checker) getDeadline(start time.Duration) time.Duration {
-	for _, outage := range c.outages {
+// getDeadline returns the end of the first CommitTimeout that begins at or after start and overlaps no outage. outages is sorted by Start.
+func (c *checker) getDeadline(start time.Duration, outages []Interval) time.Duration {
+	for _, outage := range outages {
 		if outage.Start < start+CommitTimeout {
 			start = max(start, outage.End)
 		}
@@ -15,48 +16,43 @@ func (c *checker) getDeadline(start time.Duration) time.Duration {
 	return start + CommitTimeout + c.options.ClockUncertainty
 }
 
-// checkDeadline requires a saved job to commit within CommitTimeout of stability.
-// Each "shard blocked" answer from the majority side restarts the timeout.
+// checkDeadline requires a saved job to commit within CommitTimeout of stability. A blocked
+// shard restarts the timeout only if a client was told of it and the recorder's own knowledge confirms it.
 func (c *checker) checkDeadline(job *jobHistory) {
 	committed := job.firstCommitted
-	deadline := c.getDeadline(job.firstSaved.End)
-	var lastAnswer, lateAnswer *Operation
-	wasBlocked := false
-	for _, operation := range job.operations {
-		if committed != nil && operation.Start > committed.End || operation.End < job.firstSaved.End || c.isIsolated(operation) {
-			continue
-		}
-		switch operation.Status {
-		case StatusBlocked:
-			wasBlocked = true
-			deadline = max(deadline, c.getDeadline(operation.End))
-			lastAnswer, lateAnswer = operation, nil
-		case StatusSaved:
-			lastAnswer = operation
-			if operation.Start > deadline {
-				lateAnswer = operation
-			}
+	answers := slices.DeleteFunc(slices.Clone(job.operations), func(operation *Operation) bool {
+		return operation.Status != StatusSaved && operation.Status != StatusBlocked ||
+			committed != nil && operation.Start > committed.End || operation.End < job.firstSaved.End || c.isIsolated(operation)
+	})
+	outages, blockages := c.outages, c.options.Blockages[job.id]
+	if slices.ContainsFunc(answers, func(answer *Operation) bool { return answer.Status == StatusBlocked }) {
+		blockages = append(c.findGroupAbsences(job), blockages...)
+		if len(blockages) == 0 {
+			c.report.UnconfirmedBlockedJobCount++
 		}
 	}
-	if wasBlocked {
+	if len(blockages) > 0 {
 		c.report.BlockedJobCount++
+		outages = sortIntervals(slices.Concat(outages, blockages))
 	}
+	deadline, last := c.getDeadline(job.firstSaved.End, outages), job.operations[len(job.operations)-1]
 	if committed == nil {
-		isStillBlocked := lastAnswer != nil && lastAnswer.Status == StatusBlocked
-		if isStillBlocked {
+		isExempt := deadline >= Forever
+		if isExempt && len(blockages) > 0 {
 			c.report.StillBlockedJobCount++
 		}
-		c.report.assert(P4, RuleNeverCommitted, job.id, isStillBlocked && c.options.AllowsBlockedJobs, func() string {
-			return fmt.Sprintf("%v; deadline %v; last operation: %v", job.firstSaved, deadline, job.operations[len(job.operations)-1])
+		c.report.assert(P4, RuleNeverCommitted, job.id, isExempt, func() string {
+			return fmt.Sprintf("%v; deadline %v; last operation: %v", job.firstSaved, deadline, last)
 		})
 		return
 	}
 	c.report.MaxCommitDelay = max(c.report.MaxCommitDelay, committed.End-job.firstSaved.End)
-	if committed.End > deadline && lateAnswer == nil {
+	lateIndex := slices.IndexFunc(answers, func(answer *Operation) bool { return answer.Start > deadline })
+	if committed.End > deadline && lateIndex < 0 {
 		c.report.UntimedJobCount++
 		return
 	}
-	c.report.assert(P4, RuleLateCommit, job.id, lateAnswer == nil, func() string {
-		return fmt.Sprintf("%v, after the deadline %v of %v", lateAnswer, deadline, job.firstSaved)
+	c.report.assert(P4, RuleLateCommit, job.id, lateIndex < 0, func() string {
+		return fmt.Sprintf("%v, after the deadline %v of %v", answers[lateIndex], deadline, job.firstSaved)
 	})
 }

@@ -70,11 +70,13 @@ type Report struct {
 	JobCount          int `json:"jobs"`
 	SavedJobCount     int `json:"saved_jobs"` // committed jobs included
 	CommittedJobCount int `json:"committed_jobs"`
-	// BlockedJobCount counts saved jobs that had a "shard blocked" answer before
-	// their commit was seen: the exception to P4. StillBlockedJobCount of them
-	// were never seen committed.
+	// BlockedJobCount counts saved jobs whose shard was blocked before their commit was
+	// seen: the exception to P4. StillBlockedJobCount of them were never seen committed.
 	BlockedJobCount      int `json:"blocked_jobs"`
 	StillBlockedJobCount int `json:"still_blocked_jobs"`
+	// UnconfirmedBlockedJobCount counts saved jobs with a "shard blocked" answer that no
+	// known absence of devices explains. Their deadline does not restart.
+	UnconfirmedBlockedJobCount int `json:"unconfirmed_blocked_jobs"`
 	// UntimedJobCount counts saved jobs first seen committed after their deadline,
 	// with no answer that proves the commit late.
 	UntimedJobCount int `json:"untimed_jobs"`
@@ -121,6 +123,9 @@ func (r *Report) String() string {
 	}
 	if r.BlockedJobCount > 0 {
 		fmt.Fprintf(&text, "%d saved jobs waited for a blocked shard; %d of them still do\n", r.BlockedJobCount, r.StillBlockedJobCount)
+	}
+	if r.UnconfirmedBlockedJobCount > 0 {
+		fmt.Fprintf(&text, "%d saved jobs were reported blocked with most of their group present, and kept their deadline\n", r.UnconfirmedBlockedJobCount)
 	}
 	if r.UntimedJobCount > 0 {
 		fmt.Fprintf(&text, "%d saved jobs were first seen committed after their deadline, so their commit time is unknown\n", r.UntimedJobCount)

@@ -47,6 +47,9 @@ func NewRecorder(origin time.Time) *Recorder {
 // Now returns the time on the recorder's monotonic clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.origin) }
 
+// GetOrigin returns the time at which the recorder's clock is 0.
+func (r *Recorder) GetOrigin() time.Time { return r.origin }
+
 // GenerateJobID returns an ID that no recorder has used.
 func (r *Recorder) GenerateJobID() string {
 	return r.idPrefix + strconv.FormatUint(r.idCounter.Add(1), 10)

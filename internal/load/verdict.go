@@ -20,10 +20,11 @@ type Verdict struct {
 }
 
 // Judge reads every job back for at most readBackTimeout, completes record with the
-// driver's operations and the cluster's executions, and checks it.
+// driver's operations and the cluster's executions and processes, and checks it.
 func (d *Driver) Judge(ctx context.Context, record *history.History, cluster *harness.Cluster, readBackTimeout time.Duration) Verdict {
 	readBack := d.ReadBack(ctx, math.MaxInt, readBackTimeout)
 	record.Operations, record.ExecutionCount = d.Recorder.ListOperations(), cluster.CountExecutions(ctx)
+	record.Processes = cluster.ListProcesses(d.Recorder.GetOrigin())
 	return Verdict{
 		History: history.Check(record, history.Options{MaxGroupSize: cluster.GetGroupSize()}),
 		Defects: d.Recorder.GetDefects(), ReadBack: readBack,
