@@ -95,7 +95,6 @@ func TestJobWithLostInputReportsItUntilItIsSubmittedAgain(t *testing.T) {
 		s.formMesh(6)
 		job := s.createJob()
 		payload := s.createPayload(job, sharedProgram, 64<<10)
-		s.beginOutage()
 		s.executor.failureProbability = 1
 		if answer := s.requestAnswer(s.drawProcess(isReachable), job, payload, 0); answer.State != model.StateSaved {
 			s.fail("no-progress", "the submission has the answer %+v; expected it to be saved", answer)
@@ -119,7 +118,6 @@ func TestJobWithLostInputReportsItUntilItIsSubmittedAgain(t *testing.T) {
 		if answer := s.requestAnswer(s.drawProcess(isReachable), job, payload, 20*time.Second); answer.State != model.StateCommitted || answer.Spec != payload.Spec {
 			s.fail("no-progress", "the repeated submission has the answer %+v; expected it to commit", answer)
 		}
-		s.endOutage()
 	})
 }
 

@@ -38,7 +38,7 @@ func (s *simulation) damageLogTail(d *device) {
 			s.damageCounts[digest]++
 		}
 	}
-	d.disk, s.hasLostDisk = d.backup.disk.clone(), true
+	d.disk, s.hasLostDisk, s.hasOldDisk[d.id] = d.backup.disk.clone(), true, true
 	s.startDevice(d)
 }
 

@@ -40,6 +40,7 @@ type device struct {
 	diskFullUntil   time.Duration
 	diskSlowUntil   time.Duration
 	isDestroyed     bool
+	isRevoked       bool // an operator has asked for that
 	hasAskedToLeave bool // has called Core.Leave
 }
 
@@ -132,7 +133,7 @@ func (s *simulation) backUpDevice(d *device) {
 func (s *simulation) rollBackDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is restored from its backup", d.name)
-	d.image, s.hasLostDisk = d.backup.clone(), true
+	d.image, s.hasLostDisk, s.hasOldDisk[d.id] = d.backup.clone(), true, true
 	s.startDevice(d)
 }
 
@@ -147,7 +148,7 @@ func (s *simulation) cloneDevice(original *device, isDetected bool) {
 		return
 	}
 	copied := &device{name: original.name + "'", id: original.id, key: original.key, slot: s.addSlot(), image: original.clone()}
-	copied.slot.device, s.hasMovedDevice = copied, true
+	copied.slot.device, s.hasMovedDevice, s.hasOldDisk[copied.id] = copied, true, true
 	s.devicesByID[copied.id] = append(s.devicesByID[copied.id], copied)
 	s.startDevice(copied)
 }

@@ -12,10 +12,14 @@ func defineExemption(name string) Exemption {
 }
 
 var (
-	exemptionMajorityLost = defineExemption("majority-lost")
-	exemptionShardBlocked = defineExemption("shard-blocked")
-	exemptionNoAddress    = defineExemption("no-address")
-	exemptionDiskLost     = defineExemption("disk-lost")
+	exemptionNoMajority        = defineExemption("no-majority")
+	exemptionBareMajority      = defineExemption("bare-majority")
+	exemptionNoWorker          = defineExemption("no-worker")
+	exemptionShardBlocked      = defineExemption("shard-blocked")
+	exemptionBareGroupMajority = defineExemption("bare-group-majority")
+	exemptionNoAddress         = defineExemption("no-address")
+	exemptionGroupFailed       = defineExemption("group-failed")
+	exemptionGivenUp           = defineExemption("given-up")
 )
 
 // applyExemption returns isApplicable, and records exemption if that is true.

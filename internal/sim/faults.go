@@ -27,6 +27,9 @@ var faultKinds = []func(*swarm){
 	func(w *swarm) { w.damageRandomBlob(w.drawDevice()) },
 	(*swarm).addDevices,
 	func(w *swarm) { w.leaveBriefly(w.drawDevice()) },
+	(*swarm).pauseRandomWorkers,
+	func(w *swarm) { w.revokeDevice(w.drawDevice()) },
+	(*swarm).trustRestartedDisks,
 }
 
 // faultClasses lists the sets of messages that a link fault may select.
@@ -60,7 +63,9 @@ func (w *swarm) startFaults(duration time.Duration) {
 	w.startTriggers()
 }
 
-func (w *swarm) drawFaultLength() time.Duration { return w.random.drawDuration(0, w.maxFaultLength) }
+func (w *swarm) drawFaultLength() time.Duration {
+	return min(w.random.drawDuration(0, w.maxFaultLength), w.faultEndTime-w.now)
+}
 
 // drawGroup returns the current group of a random shard.
 func (w *swarm) drawGroup() *placement.Group {
@@ -125,7 +130,7 @@ func (w *swarm) drawClasses() messageClass { return drawChoice(w.random, faultCl
 // scheduleFault runs inject after delay, unless faults have stopped by then.
 func (w *swarm) scheduleFault(delay time.Duration, inject func()) {
 	w.schedule(delay, func() {
-		if !w.hasFaultsStopped {
+		if !w.hasPhaseEnded() {
 			inject()
 		}
 	})
@@ -155,6 +160,20 @@ func (w *swarm) cutOff(side slotFilter) {
 		side = side.invert()
 	}
 	w.startPartition(side, isOneWay, w.drawFaultLength())
+}
+
+// cutOffMinority cuts side off for duration, in both directions or either one.
+func (w *swarm) cutOffMinority(side slotFilter, duration time.Duration) {
+	cut := w.startPartition(side, w.random.drawChance(0.5), duration)
+	if cut.isOneWay && w.random.drawChance(0.5) {
+		cut.reverse()
+	}
+}
+
+func (w *swarm) pauseRandomWorkers() {
+	for _, d := range w.drawSubset(w.listDevices()) {
+		w.pauseWorkers(d, w.drawFaultLength())
+	}
 }
 
 func (w *swarm) impairLinks(senders, receivers slotFilter, classes messageClass) {
@@ -194,12 +213,11 @@ func (w *swarm) restartTogether(devices []*device) {
 // mayRollBack enforces the fault assumption of V5 and C3 in its strictest
 // form: in a whole run, only one device ID ever runs from an old disk.
 func (w *swarm) mayRollBack(d *device) bool {
-	return !d.isDestroyed && (w.rolledBackID == model.DeviceID{} || w.rolledBackID == d.id)
+	return !d.isDestroyed && !w.hasTrustedDisks && (len(w.hasOldDisk) == 0 || w.hasOldDisk[d.id])
 }
 
 func (w *swarm) rollBack(d *device) {
 	if d.backup != nil && w.mayRollBack(d) {
-		w.rolledBackID = d.id
 		drawChoice(w.random, w.rollBackDevice, w.rollBackDevice, w.damageLogTail)(d)
 	}
 }
@@ -211,21 +229,23 @@ func (w *swarm) cloneRandomDevice() {
 		return
 	}
 	isDetected := !w.mayRollBack(d) || len(w.devicesByID[d.id]) > 1 || w.random.drawChance(0.5)
-	if !isDetected {
-		w.rolledBackID = d.id
-	}
 	w.cloneDevice(d, isDetected)
 }
 
-// replaceDevice swaps d for a device with an empty disk. It rarely does so if the view would lose its quorum for good.
-func (w *swarm) replaceDevice(d *device) {
+// mayRemove reports whether d may be destroyed or revoked. It rarely may if the view would lose its quorum for good.
+func (w *swarm) mayRemove(d *device) bool {
 	survivorCount := 0
 	for _, member := range w.latestView.Members {
-		if slices.ContainsFunc(w.devicesByID[member.Device], func(other *device) bool { return other != d && !other.isDestroyed }) {
+		if slices.ContainsFunc(w.devicesByID[member.Device], func(other *device) bool { return other != d && !other.isDestroyed && !other.isRevoked }) {
 			survivorCount++
 		}
 	}
-	if !d.isDestroyed && (survivorCount >= getRestartedQuorumSize(w.latestView) || w.random.drawChance(0.02)) {
+	return !d.isDestroyed && (survivorCount >= getClearMajoritySize(len(w.latestView.Members)) || w.random.drawChance(0.02))
+}
+
+// replaceDevice swaps d for a device with an empty disk.
+func (w *swarm) replaceDevice(d *device) {
+	if w.mayRemove(d) {
 		if w.random.drawChance(0.5) {
 			w.damageStore(d)
 		} else {

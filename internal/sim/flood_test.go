@@ -21,11 +21,7 @@ func TestSavedJobsCommitDuringAFlood(t *testing.T) {
 	submitJob := func(s *simulation, origin *slot) {
 		if p := origin.device.process; p != nil {
 			job := s.createJob()
-			s.sendRequest(p, job, s.createPayload(job, sharedProgram, 64), 0, func(answer model.Answer) {
-				if answer.State == model.StateSaved {
-					s.watchDeadline(job)
-				}
-			})
+			s.sendRequest(p, job, s.createPayload(job, sharedProgram, 64), 0, func(model.Answer) {})
 		}
 	}
 	startFlood := func(s *simulation, origins ...*slot) {

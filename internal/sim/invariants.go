@@ -52,11 +52,21 @@ func (s *simulation) observeView(p *process, view *placement.View) {
 	}
 }
 
+// forgetViewsAfter lets the mesh decide the views after epoch again.
+func (s *simulation) forgetViewsAfter(epoch model.Epoch) {
+	s.viewHashes = s.viewHashes[:epoch]
+	s.recentViews = slices.DeleteFunc(s.recentViews, func(view *placement.View) bool { return view.Epoch > epoch })
+	for shard, groups := range s.groupHistory {
+		s.groupHistory[shard] = slices.DeleteFunc(groups, func(group *placement.Group) bool { return group.IntervalStart > epoch })
+	}
+}
+
 func (s *simulation) checkEvictions(previous, next *placement.View) {
 	keptCount := 0
 	for _, member := range previous.Members {
 		_, successor := next.FindMember(member.Device)
-		if successor != nil || slices.ContainsFunc(s.devicesByID[member.Device], func(d *device) bool { return d.hasAskedToLeave }) {
+		if successor != nil || next.Policy.IsRevoked(member.Device) || next.Policy.IsAbandoned(member.Device) ||
+			slices.ContainsFunc(s.devicesByID[member.Device], func(d *device) bool { return d.hasAskedToLeave }) {
 			keptCount++
 		}
 		if member.IsAbsent || successor != nil && !successor.IsAbsent {
@@ -211,12 +221,13 @@ func (s *simulation) checkAccounting() {
 }
 
 // checkDisks checks every running device's coverage of every job, and that no
-// confirmed job has vanished from all disks although none of them was lost.
+// confirmed job has vanished from all disks although most of each of its groups survives (P1).
 func (s *simulation) checkDisks() {
 	devices := s.listDevices()
 	s.checkAccounting()
 	for _, job := range s.jobs {
-		if !slices.ContainsFunc(job.writes, func(w write) bool { return w.isConfirmed }) {
+		confirmedIndex := slices.IndexFunc(job.writes, func(w write) bool { return w.isConfirmed })
+		if confirmedIndex < 0 {
 			continue
 		}
 		for _, d := range devices {
@@ -224,7 +235,8 @@ func (s *simulation) checkDisks() {
 				s.checkCoverage(d.process, job)
 			}
 		}
-		if !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) && !s.applyExemption(exemptionDiskLost, s.hasLostDisk) {
+		if !slices.ContainsFunc(devices, func(d *device) bool { return d.readRecord(job.key) != nil }) &&
+			!s.applyExemption(exemptionGroupFailed, s.hasHalfOfGroupFailed(job.key.GetShard(), job.writes[confirmedIndex].ballot.Epoch, s.isDestroyed)) {
 			s.fail("lost-write", "no device holds job %s, which had a confirmed write", job.id)
 		}
 		s.checkOutput(job, devices)

@@ -36,7 +36,7 @@ func findJobID(shardCount, index int) string {
 
 // createJob returns an unused ID.
 func (s *simulation) createJob() *trackedJob {
-	id := findJobID(s.tuning.ShardCount, len(s.jobs))
+	id := findJobID(s.tuning.ShardCount, len(s.jobsByKey))
 	job := &trackedJob{id: id, key: model.HashJobID(id)}
 	s.jobs, s.jobsByKey[job.key] = append(s.jobs, job), job
 	return job

@@ -77,7 +77,8 @@ func (l *listing) recordPage(p *process, from model.JobKey, startTime time.Durat
 		}
 		operation := history.Operation{JobID: job.id, Kind: history.KindRead, Node: p.device.slot.index, Start: startTime, End: l.now, Status: history.StatusNotFound}
 		if entry := listed[job.id]; entry != nil {
-			operation.Status, operation.ReportedSpec, job.isSaved = history.StatusSaved, fingerprintSpec(entry.Spec), true
+			operation.Status, operation.ReportedSpec = history.StatusSaved, fingerprintSpec(entry.Spec)
+			l.markSaved(job)
 			if entry.Outcome != nil {
 				// A listing omits stderr, which the fingerprint covers.
 				outcome := *entry.Outcome

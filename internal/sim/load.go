@@ -129,7 +129,6 @@ func (c *client) handleAnswer(answer model.Answer) {
 		measured.latency = s.now - c.startTime
 	case answer.State == model.StateSaved && !c.hasSaved:
 		c.hasSaved = true
-		s.watchDeadline(c.job)
 		c.sendRequest()
 	case answer.State == model.StateUnavailable && answer.Cause == model.CauseNone:
 		c.sendRequest() // The process has stopped, so the client moves to another at once.

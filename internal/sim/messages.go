@@ -161,6 +161,9 @@ func (s *simulation) observeMessage(sender *process, receiver *device, message w
 
 // observeJobMessage tracks the writes of job, and reports whether message is the first to show one as confirmed.
 func (s *simulation) observeJobMessage(job *trackedJob, message wire.Message) bool {
+	if job != nil && job.isGivenUp {
+		return false
+	}
 	switch typed := message.(type) {
 	case *wire.Accept:
 		s.observeWrite(job, typed.Record)

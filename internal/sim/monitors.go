@@ -72,7 +72,7 @@ func (s *simulation) awaitReadiness(label string, timeout time.Duration) {
 	findUnready := func() string { return s.findUnreadyDevice(func(model.Shard) bool { return false }) }
 	if s.runUntil(timeout, func() bool { return findUnready() == "" }) {
 		s.addNote("all %d devices ready %v after %s", len(s.listReachableProcesses()), s.now-startTime, label)
-	} else if unready := s.findUnreadyDevice(s.isShardLost); unready != "" {
+	} else if unready := s.findUnreadyDevice(s.isShardExempt); unready != "" {
 		s.fail("no-progress", "%s %v after %s", unready, timeout, label)
 	} else {
 		s.addNote("%d shards still blocked by destroyed devices %v after %s", s.countBlockedShards(), timeout, label)

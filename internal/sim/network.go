@@ -164,6 +164,10 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 		p.traceLoss(to, envelope, "wrong address")
 		return
 	}
+	if p.refuses(receiver.id) {
+		p.traceLoss(to, envelope, "revoked")
+		return
+	}
 	if fault := s.findLinkFault(sender, receiver.slot, class); fault != nil {
 		if !fault.isDelay {
 			p.traceLoss(to, envelope, "link fault")
@@ -284,6 +288,9 @@ func (p *process) deliverMessage(e *event) {
 	}
 	if !p.simulation.hasDiscovery && isJoined(p) && e.envelope.Epoch > p.core.GetView().Epoch {
 		p.senderEpochs[*e.sender] = e.envelope.Epoch
+	}
+	if p.refuses(e.sender.Device) {
+		return
 	}
 	p.learnAddress(e.sender)
 	p.core.HandleEnvelope(e.sender, e.envelope)

@@ -77,11 +77,12 @@ func (s *simulation) healPartition(cut *partition) {
 	for _, candidate := range s.slots {
 		if cut.isMinority(candidate) {
 			record.Minority = append(record.Minority, candidate.index)
+		}
+		if cut.isMinority(candidate) || cut.side.matches(candidate) {
 			s.markImpaired(candidate, s.now)
 		}
 	}
 	s.history.Partitions = append(s.history.Partitions, record)
-	s.stableTime = max(s.stableTime, s.now)
 }
 
 func (s *simulation) healAllPartitions() {
@@ -95,9 +96,10 @@ func (s *simulation) isCutOff(candidate *slot) bool {
 	return slices.ContainsFunc(s.partitions, func(cut *partition) bool { return cut.side.matches(candidate) })
 }
 
-// isReachable reports whether p runs and is not cut off.
+// isReachable reports whether p runs, and is neither cut off nor revoked.
 func isReachable(p *process) bool {
-	return p != nil && !p.isStopped && !p.simulation.isCutOff(p.device.slot)
+	return p != nil && !p.isStopped && !p.simulation.isCutOff(p.device.slot) &&
+		(p.simulation.latestView == nil || !p.simulation.latestView.Policy.IsRevoked(p.device.id))
 }
 
 func (s *simulation) markImpaired(impaired *slot, until time.Duration) {

@@ -54,6 +54,7 @@ type process struct {
 
 	executionCount       int
 	executorPausedUntil  time.Duration
+	workersPausedUntil   time.Duration // by the operator
 	isCollectorScheduled bool
 	blobTransfers        map[model.Digest]*blobTransfer
 	unverifiedBlobs      map[model.Digest]time.Duration // the files of earlier processes that are not opened yet
@@ -151,6 +152,7 @@ func (s *simulation) crashDevice(d *device) {
 // leaveMesh stops p gracefully.
 func (s *simulation) leaveMesh(p *process) {
 	p.isLeaving, p.device.hasAskedToLeave = true, true
+	s.markImpaired(p.device.slot, s.now)
 	p.scheduleCallback(0, func() {
 		p.tracef("%s asks to leave", p.device.name)
 		p.core.Leave(func() { p.scheduleExit(s.crashDevice) })

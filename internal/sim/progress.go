@@ -19,55 +19,28 @@ const (
 	minExcuseDelay       = 20 * time.Second
 )
 
-// beginOutage suspends the deadline of P4 until endOutage.
-func (s *simulation) beginOutage() {
-	s.history.Outages, s.stableTime = append(s.history.Outages, history.Interval{Start: s.now, End: never - history.CommitTimeout}), never
-}
-
-func (s *simulation) endOutage() {
-	s.history.Outages[len(s.history.Outages)-1].End, s.stableTime = s.now, s.now
-}
-
-// hasCommittedCopy reports whether a reachable member of job's group holds its committed record.
-func (s *simulation) hasCommittedCopy(job *trackedJob) bool {
-	return slices.ContainsFunc(s.latestView.GetGroup(job.key.GetShard()).Members, func(member *model.Member) bool {
-		p := s.findReachableProcess(member.Device)
-		if p == nil {
-			return false
-		}
-		record := p.device.readRecord(job.key)
-		return record != nil && record.IsCommitted
-	})
-}
-
-// watchDeadline checks, without sending a request, that a job which is saved now commits in time (P4).
-func (s *simulation) watchDeadline(job *trackedJob) {
-	s.schedule(history.CommitTimeout, func() {
-		switch {
-		case job.isCommitted || s.hasCommittedCopy(job):
-		case s.now-s.stableTime < history.CommitTimeout, s.applyExemption(exemptionMajorityLost, s.isMajorityLost()),
-			s.applyExemption(exemptionShardBlocked, s.isShardLost(job.key.GetShard())), s.isPayloadLost(job):
-			s.watchDeadline(job)
-		default:
-			s.fail("no-progress", "saved job %s of shard %d has not committed in %v", job.id, job.key.GetShard(), history.CommitTimeout)
-		}
-	})
-}
-
 // stopFaults makes the environment stable, and lets pauses and leaves finish. Stopped devices stay off.
 func (s *simulation) stopFaults() {
 	s.tracef("FAULTS STOP")
 	s.onSend, s.onExecution, s.hasFaultsStopped = nil, nil, true
+	s.faultPhase++
 	s.healAllPartitions()
 	s.linkFaults = nil
 	s.link.lossProbability, s.link.longDelayProbability = min(s.link.lossProbability, fieldLink.lossProbability), 0
 	s.executor.failureProbability = 0
 	for _, d := range s.listDevices() {
-		d.diskFullUntil, d.diskSlowUntil = 0, 0
+		d.diskFullUntil, d.diskSlowUntil = min(d.diskFullUntil, s.now), 0
+		if p := d.process; p != nil && p.workersPausedUntil > s.now {
+			p.workersPausedUntil = s.now
+			p.scheduleCallback(0, p.resumeWorkers)
+		}
 	}
 	isBusy := func(p *process) bool { return p.isPaused() || p.isLeaving }
 	if !s.runUntil(history.CommitTimeout, func() bool { return !slices.ContainsFunc(s.listReachableProcesses(), isBusy) }) {
 		s.fail("no-progress", "Core.Leave has not finished in %v", history.CommitTimeout)
+	}
+	for _, impaired := range s.slots {
+		impaired.impairedUntil = min(impaired.impairedUntil, s.now)
 	}
 }
 
@@ -98,17 +71,21 @@ func (s *simulation) verifyProgress() {
 	if stall == "" {
 		stall = s.verifyService()
 	}
-	if s.statistics.IsMajorityLost = stall != "" && s.applyExemption(exemptionMajorityLost, s.isMajorityLost()); s.statistics.IsMajorityLost {
-		s.tracef("the reachable devices have no quorum: %s", stall)
-		return
-	}
-	if stall != "" {
+	exemption := s.getReachableRegion().findMeshExemption()
+	s.statistics.IsMajorityLost = stall != "" && s.applyExemption(exemption, exemption == exemptionNoWorker || exemption != "" && !s.hasRecovered)
+	if stall != "" && !s.statistics.IsMajorityLost {
 		s.fail("no-progress", "%s after %v without faults; the latest view is %d", stall, history.CommitTimeout, s.latestView.Epoch)
 	}
 	s.runFor(0)
 }
 
-// makeExcuseCache returns isShardLost, memoized for each instant. It excuses nothing
+// isShardExempt reports whether unreachable devices exempt shard from progress. After a recovery they do not.
+func (s *simulation) isShardExempt(shard model.Shard) bool {
+	exemption := s.getReachableRegion().findShardExemption(shard)
+	return s.applyExemption(exemption, exemption != "" && !s.hasRecovered)
+}
+
+// makeExcuseCache returns isShardExempt, memoized for each instant. It excuses nothing
 // for the first minExcuseDelay, so that a blocked shard has been reported as such.
 func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 	startTime, cacheTime, isLost := s.now, never, map[model.Shard]bool{}
@@ -121,7 +98,7 @@ func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 			clear(isLost)
 		}
 		if _, isKnown := isLost[shard]; !isKnown {
-			if isLost[shard] = s.applyExemption(exemptionShardBlocked, s.isShardLost(shard)); isLost[shard] {
+			if isLost[shard] = s.isShardExempt(shard); isLost[shard] {
 				s.statistics.StalledShardCount++
 			}
 		}
@@ -328,20 +305,4 @@ func (s *simulation) isReplicated(job *trackedJob) bool {
 		}
 	}
 	return true
-}
-
-// checkHistory judges what the clients sent and got back.
-func (s *simulation) checkHistory() *history.Report {
-	s.healAllPartitions()
-	for index := range s.history.Operations {
-		operation := &s.history.Operations[index]
-		operation.End = min(operation.End, s.now)
-	}
-	report := history.Check(&s.history, history.Options{MaxGroupSize: s.groupSize, AllowsBlockedJobs: s.statistics.StalledShardCount > 0})
-	for _, violation := range report.ListViolations() {
-		if violation.Rule != history.RuleNeverCommitted || !s.statistics.IsMajorityLost && !s.isPayloadLost(s.jobsByKey[model.HashJobID(violation.JobID)]) {
-			s.fail(string(violation.Rule), "job %s: %s", violation.JobID, violation.Message)
-		}
-	}
-	return report
 }

@@ -30,7 +30,6 @@ func runSevereRecovery(s *simulation) {
 		return !slices.ContainsFunc(survivors, func(d *device) bool { return d.readRecord(job.key).GetStage() == model.StageCommitted })
 	})
 	for _, d := range devices[len(survivors):] {
-		d.hasAskedToLeave = true // exempts the recovery from the check that a view keeps a majority
 		s.destroyDevice(d)
 	}
 	for _, d := range survivors {

@@ -16,8 +16,10 @@ type trackedJob struct {
 	key model.JobKey
 	// These are set once a client has been told so.
 	isSaved, isCommitted bool
-	firstSlot            *slot   // of the first request
-	writes               []write // seen on the network
+	// isGivenUp is set once a recovery may have lost the job. Nothing more is checked of it.
+	isGivenUp bool
+	firstSlot *slot   // of the first request
+	writes    []write // seen on the network
 }
 
 // request is a submission or a read that a process has not answered yet.
@@ -82,7 +84,7 @@ func (s *simulation) recordAnswer(p *process, r *request, answer model.Answer) {
 	operation := &s.history.Operations[r.operationIndex]
 	operation.End, operation.Status = s.now, convertStatus(answer)
 	if operation.Status >= history.StatusSaved {
-		r.job.isSaved = true
+		s.markSaved(r.job)
 		operation.ReportedSpec = fingerprintSpec(answer.Spec)
 		operation.IsMismatch = operation.Kind == history.KindSubmit && operation.ReportedSpec != operation.Spec
 	}

@@ -251,10 +251,7 @@ func runPartitions(s *simulation) {
 		for _, member := range members[:int(cut.minorityShare*float64(len(members)))] {
 			side.set[s.devicesByID[member.Device][0].slot.index] = true
 		}
-		startTime, hasMajority := s.now, cut.minorityShare < 0.5 && cut.flapCount == 0
-		if !hasMajority {
-			s.beginOutage()
-		}
+		startTime := s.now
 		periodCount := max(1, 2*cut.flapCount)
 		for period := range periodCount {
 			if period%2 == 0 {
@@ -268,9 +265,6 @@ func runPartitions(s *simulation) {
 				s.addNote("%s: %d shards blocked before the heal", cut.name, s.countBlockedShards())
 			}
 			s.runFor(time.Millisecond)
-		}
-		if !hasMajority {
-			s.endOutage()
 		}
 		s.awaitReadiness("the "+cut.name+" heal", history.CommitTimeout)
 		s.runFor(clientTimeout)
@@ -297,8 +291,7 @@ func runMidStepCrashes(s *simulation) {
 		s.sendRequest(p, job, s.createPayload(job, sharedProgram, 64), 0, func(answer model.Answer) {
 			if answer.State == model.StateSaved {
 				submitterCount++
-				crash(p.device)
-				s.watchDeadline(job) // Nobody polls.
+				crash(p.device) // Nobody polls.
 			}
 		})
 	})
@@ -361,7 +354,6 @@ func runRestarts(s *simulation) {
 	}{{"a total power loss", 0}, {"a shutdown one by one", 4 * duration}} {
 		s.startLoad(s.getMixedLoad(), duration)
 		s.runFor(duration / 2)
-		s.beginOutage()
 		for _, d := range s.listDevices() {
 			s.schedule(s.random.drawDuration(0, shutdown.duration), func() { s.crashDevice(d) })
 		}
@@ -371,7 +363,6 @@ func runRestarts(s *simulation) {
 			s.schedule(s.random.drawDuration(0, duration), func() { s.startDevice(d) })
 		}
 		s.runFor(duration)
-		s.endOutage()
 		s.awaitReadiness("the last start after "+shutdown.name, 2*history.CommitTimeout)
 	}
 	s.finishScenario()

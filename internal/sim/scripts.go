@@ -129,7 +129,6 @@ func (w *swarm) writeThroughClone() {
 		return
 	}
 	original, proposer, marked := devices[0], devices[1], devices[2]
-	w.rolledBackID = original.id
 	cloneTime := w.now + w.tuning.EvictionTimeout + 3*w.tick
 	w.addLinkFault(&linkFault{senders: w.selectDevices(original), receivers: allSlots, classes: classEnd - 1, endTime: cloneTime + 3*w.tick})
 	w.addLinkFault(&linkFault{
@@ -137,7 +136,7 @@ func (w *swarm) writeThroughClone() {
 		classes: classAccept | classConfirm | classSyncReply | classReadReply | classOther, endTime: cloneTime + 8*w.tick,
 	})
 	w.scheduleFault(cloneTime-w.now, func() {
-		if original.isDestroyed || len(w.partitions) > 0 {
+		if !w.mayRollBack(original) || len(w.partitions) > 0 {
 			return
 		}
 		w.cloneDevice(original, false)

@@ -90,8 +90,10 @@ type simulation struct {
 	slots            []*slot
 	devicesByID      map[model.DeviceID][]*device // more than one after an undetected clone
 	devicesByAddress map[string]*device
-	hasMovedDevice   bool // some device ID has had two addresses
-	hasLostDisk      bool // some disk was destroyed or rolled back
+	hasMovedDevice   bool                    // some device ID has had two addresses
+	hasLostDisk      bool                    // some disk was destroyed or rolled back
+	hasOldDisk       map[model.DeviceID]bool // has run from a restored or cloned disk that the driver did not detect
+	hasTrustedDisks  bool                    // the mild recovery step was requested
 	linkFaults       []*linkFault
 	partitions       []*partition
 
@@ -102,12 +104,14 @@ type simulation struct {
 	// groupHistory holds the group of every interval of every shard, oldest first.
 	groupHistory [][]*placement.Group
 
-	jobs      []*trackedJob
-	jobsByKey map[model.JobKey]*trackedJob
-	history   history.History
-	// stableTime is the start of the period in which P4 applies, or never during an outage.
-	stableTime       time.Duration
+	jobs             []*trackedJob
+	jobsByKey        map[model.JobKey]*trackedJob
+	history          history.History
+	deadlines        []deadline                    // of the saved jobs that no client has seen committed, oldest first
+	blockages        map[string][]history.Interval // see history.Options
 	hasFaultsStopped bool
+	faultPhase       int  // the number of calls of stopFaults
+	hasRecovered     bool // the operator has run `ceres recover` until the mesh awaited nothing
 	statistics       Statistics
 
 	// Optional hooks for faults that follow protocol events. They run inside a step.
@@ -129,9 +133,11 @@ func (scenario *Scenario) simulate(options Options) *Result {
 		options: scenario.applyDefaults(options), viewCache: placement.NewCache(),
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
 		jobsByKey: map[model.JobKey]*trackedJob{}, damageCounts: map[model.Digest]int{},
+		hasOldDisk: map[model.DeviceID]bool{}, blockages: map[string][]history.Interval{},
 	}
 	s.lane, s.statistics.AppliedExemptions = s.newLane(options.Seed), map[Exemption]bool{}
 	s.useFieldEnvironment()
+	s.watchDeadlines()
 	result := &Result{}
 	s.runGuarded(func() {
 		scenario.run(s)

@@ -1,67 +1,108 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 )
 
-// The functions of this file decide whether destroyed or unreachable devices
-// make progress impossible. They restate V5, C2 and C3 from the simulator's own
-// knowledge of the devices, and never ask a core whether it is blocked.
+// The functions of this file decide whether missing devices exempt a stall. They use
+// the simulator's own knowledge of the devices, and never ask a core whether it is blocked.
 
-// findReachableProcess returns the reachable process of a device ID, or nil.
-func (s *simulation) findReachableProcess(id model.DeviceID) *process {
-	for _, d := range s.devicesByID[id] {
-		if isReachable(d.process) {
+// region is the set of reachable processes that no fault has touched after stableSince.
+type region struct {
+	*simulation
+	stableSince time.Duration
+}
+
+// getReachableRegion returns the region of all reachable processes.
+func (s *simulation) getReachableRegion() region { return region{s, never} }
+
+func (r region) contains(p *process) bool {
+	return isReachable(p) && max(p.clockStart, p.device.slot.impairedUntil, p.device.diskFullUntil) <= r.stableSince
+}
+
+// findDevice returns the process of a device ID in r, or nil.
+func (r region) findDevice(id model.DeviceID) *process {
+	for _, d := range r.devicesByID[id] {
+		if r.contains(d.process) {
 			return d.process
 		}
 	}
 	return nil
 }
 
-func (s *simulation) listReachableProcesses() []*process {
+func (r region) listProcesses() []*process {
 	var processes []*process
-	for _, d := range s.listDevices() {
-		if isReachable(d.process) {
+	for _, d := range r.listDevices() {
+		if r.contains(d.process) {
 			processes = append(processes, d.process)
 		}
 	}
 	return processes
 }
 
-// getRestartedQuorumSize returns the votes that a view change needs if it counts restarted devices (V5).
-func getRestartedQuorumSize(view *placement.View) int {
-	return min(len(view.Members), view.GetMajoritySize()+max(1, len(view.Members)/20))
+// findReachableProcess returns the reachable process of a device ID, or nil.
+func (s *simulation) findReachableProcess(id model.DeviceID) *process {
+	return s.getReachableRegion().findDevice(id)
 }
 
-func (s *simulation) hasViewQuorum(view *placement.View) bool {
-	reachableCount, originalCount := 0, 0
+func (s *simulation) listReachableProcesses() []*process {
+	return s.getReachableRegion().listProcesses()
+}
+
+// getClearMajoritySize returns how many of deviceCount restarted devices resume without a command (V5).
+func getClearMajoritySize(deviceCount int) int {
+	return min(deviceCount, deviceCount/2+1+max(1, deviceCount/20))
+}
+
+// findQuorumExemption returns why r cannot change view, or "".
+func (r region) findQuorumExemption(view *placement.View) Exemption {
+	presentCount, originalCount := 0, 0
 	for _, member := range view.Members {
-		if p := s.findReachableProcess(member.Device); p != nil {
-			reachableCount++
+		if p := r.findDevice(member.Device); p != nil {
+			presentCount++
 			if p.peer.Incarnation == member.Incarnation {
 				originalCount++
 			}
 		}
 	}
-	return originalCount >= view.GetMajoritySize() || reachableCount >= getRestartedQuorumSize(view)
+	switch size := len(view.Members); {
+	case 2*originalCount > size || presentCount >= getClearMajoritySize(size):
+		return ""
+	case 2*presentCount > size:
+		return exemptionBareMajority
+	}
+	return exemptionNoMajority
 }
 
-// isMajorityLost reports whether the reachable devices lack a worker, a quorum of the
-// newest view that they have installed, or one of a later view that they must decide again.
-func (s *simulation) isMajorityLost() bool {
+// findMeshExemption returns why r can commit nothing, or "". It needs a worker, and a quorum both
+// of the newest view that it has installed and of each later one, which it must decide again.
+func (r region) findMeshExemption() Exemption {
 	installedEpoch, hasWorker := model.Epoch(0), false
-	for _, p := range s.listReachableProcesses() {
-		workerCount, _ := s.executor.getCapacity(p.device.slot)
-		if hasWorker = hasWorker || workerCount > 0; isJoined(p) {
+	for _, p := range r.listProcesses() {
+		workerCount, _ := r.executor.getCapacity(p.device.slot)
+		hasWorker = hasWorker || workerCount > 0 && p.workersPausedUntil <= min(r.now, r.stableSince)
+		if isJoined(p) {
 			installedEpoch = max(installedEpoch, p.core.GetView().Epoch)
 		}
 	}
-	return !hasWorker || installedEpoch == 0 || slices.ContainsFunc(s.recentViews, func(view *placement.View) bool {
-		return view.Epoch >= installedEpoch && !s.hasViewQuorum(view)
-	})
+	if installedEpoch == 0 {
+		return exemptionNoMajority
+	}
+	var exemption Exemption
+	for _, view := range r.recentViews {
+		if view.Epoch >= installedEpoch && exemption != exemptionNoMajority {
+			exemption = cmp.Or(r.findQuorumExemption(view), exemption)
+		}
+	}
+	if exemption == "" && !hasWorker {
+		return exemptionNoWorker
+	}
+	return exemption
 }
 
 // isCopyIsolated reports whether a partition leaves repair no address by which to reach the copies
@@ -76,54 +117,89 @@ func (s *simulation) isCopyIsolated(p *process) bool {
 	})
 }
 
-// findConnectedProcess returns a reachable process of a device ID whose copies are not isolated, or nil.
-func (s *simulation) findConnectedProcess(id model.DeviceID) *process {
-	for _, d := range s.devicesByID[id] {
-		if isReachable(d.process) && !s.isCopyIsolated(d.process) {
+// findConnectedProcess returns a process of a device ID in r whose copies are not isolated, or nil.
+func (r region) findConnectedProcess(id model.DeviceID) *process {
+	for _, d := range r.devicesByID[id] {
+		if r.contains(d.process) && !r.isCopyIsolated(d.process) {
 			return d.process
 		}
 	}
 	return nil
 }
 
-// isShardLost reports whether shard has a closed epoch that no reachable device
-// covers (C2), and of whose group too few copies are reachable (C3).
-func (s *simulation) isShardLost(shard model.Shard) bool {
+// findShardExemption returns why r cannot restore a closed epoch of shard that none of its devices covers, or "".
+func (r region) findShardExemption(shard model.Shard) Exemption {
 	var coverage model.EpochSet
-	for _, p := range slices.DeleteFunc(s.listReachableProcesses(), s.isCopyIsolated) {
+	for _, p := range slices.DeleteFunc(r.listProcesses(), r.isCopyIsolated) {
 		for _, covered := range p.core.GetCoverage(shard) {
 			coverage = coverage.Add(covered)
 		}
 	}
-	for _, missing := range coverage.FindMissing(model.EpochRange{From: 1, To: s.latestView.GetGroup(shard).IntervalStart}) {
-		for epoch := missing.From; epoch < missing.To; epoch++ {
-			if !s.canMergeMajority(shard, epoch) {
-				return true
+	var exemption Exemption
+	for _, missing := range coverage.FindMissing(model.EpochRange{From: 1, To: r.latestView.GetGroup(shard).IntervalStart}) {
+		for epoch := missing.From; epoch < missing.To && exemption != exemptionShardBlocked; epoch++ {
+			exemption = cmp.Or(r.findEpochExemption(shard, epoch), exemption)
+		}
+	}
+	return exemption
+}
+
+// findEpochExemption returns why the copies in r of the group of epoch do not restore that epoch, or "".
+func (r region) findEpochExemption(shard model.Shard, epoch model.Epoch) Exemption {
+	group, _ := r.findInterval(shard, epoch)
+	presentCount, copyCount, currentCount, originalCount := 0, 0, 0, 0
+	for _, member := range group.Members {
+		p := r.findConnectedProcess(member.Device)
+		if p == nil {
+			continue
+		}
+		presentCount++
+		if p.device.readDropEpoch(shard) > epoch {
+			continue
+		}
+		copyCount++
+		if !r.hasOldDisk[member.Device] {
+			currentCount++
+		}
+		if p.firstEpoch != 0 && p.firstEpoch <= epoch || r.isInSameInterval(shard, p.formerMemberEpoch, group) {
+			originalCount++
+		}
+	}
+	isMissing := func(id model.DeviceID) bool { return r.findConnectedProcess(id) == nil }
+	switch size := len(group.Members); {
+	case presentCount == size || 2*originalCount > size || copyCount >= min(size, size/2+2):
+		return ""
+	case 2*currentCount > size:
+		return exemptionBareGroupMajority
+	case r.hasHalfOfGroupFailed(shard, epoch, isMissing):
+		return exemptionShardBlocked
+	}
+	return ""
+}
+
+// hasHalfOfGroupFailed reports whether the premise of P1 is broken: at least half of a group that
+// shard has had since epoch is missing or has run from an old disk.
+func (s *simulation) hasHalfOfGroupFailed(shard model.Shard, epoch model.Epoch, isMissing func(model.DeviceID) bool) bool {
+	for _, group := range slices.Backward(s.groupHistory[shard]) {
+		failedCount := 0
+		for _, member := range group.Members {
+			if isMissing(member.Device) || s.hasOldDisk[member.Device] {
+				failedCount++
 			}
+		}
+		if 2*failedCount >= len(group.Members) {
+			return true
+		}
+		if group.IntervalStart <= epoch {
+			break
 		}
 	}
 	return false
 }
 
-// canMergeMajority reports whether C3 can be met for epoch. It is true whenever
-// the whole group is reachable, so that a dropped copy alone excuses nothing.
-func (s *simulation) canMergeMajority(shard model.Shard, epoch model.Epoch) bool {
-	group, _ := s.findInterval(shard, epoch)
-	reachableCount, copyCount, originalCount := 0, 0, 0
-	for _, member := range group.Members {
-		p := s.findConnectedProcess(member.Device)
-		if p == nil {
-			continue
-		}
-		if reachableCount++; p.device.readDropEpoch(shard) > epoch {
-			continue
-		}
-		if copyCount++; p.firstEpoch != 0 && p.firstEpoch <= epoch || s.isInSameInterval(shard, p.formerMemberEpoch, group) {
-			originalCount++
-		}
-	}
-	size := len(group.Members)
-	return reachableCount == size || originalCount > size/2 || copyCount >= min(size, size/2+2)
+// isDestroyed reports whether no disk is left of a device ID.
+func (s *simulation) isDestroyed(id model.DeviceID) bool {
+	return !slices.ContainsFunc(s.devicesByID[id], func(d *device) bool { return !d.isDestroyed })
 }
 
 // isInSameInterval reports whether epoch, which may be 0, lies in the interval of group.

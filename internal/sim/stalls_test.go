@@ -49,7 +49,7 @@ func TestCopyIsExcusedOnlyIfNeitherSideKnowsAnAddress(t *testing.T) {
 			founder, member := s.isolateFounder(false)
 			test.prepare(s, founder, member)
 			// The founder is the whole group of epoch 1.
-			if isExcused := !s.canMergeMajority(0, 1); isExcused != test.isExcused {
+			if isExcused := s.getReachableRegion().findEpochExemption(0, 1) != ""; isExcused != test.isExcused {
 				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
 			}
 		})
@@ -86,7 +86,7 @@ func TestReplacedProcessIsExcusedOnlyIfItReachesOnlyItsClone(t *testing.T) {
 			if isExcused := s.knowsNoReachablePeer(founder); isExcused != test.isExcused {
 				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
 			}
-			if !s.canMergeMajority(0, 1) {
+			if s.getReachableRegion().findEpochExemption(0, 1) != "" {
 				t.Errorf("%s: epoch 1 is excused although a process with the founder's ID is connected", name)
 			}
 		})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"cepheid.example/ceres/internal/history"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -12,21 +11,22 @@ import (
 // kinds of fault, because a deep schedule needs a mesh that still makes progress.
 type swarm struct {
 	*simulation
+	phase int // the value of faultPhase while the faults and clients run
 	// tick is the heartbeat interval, the unit of all fault timings.
 	tick           time.Duration
 	duration       time.Duration // of the faults
 	maxFaultLength time.Duration
+	faultEndTime   time.Duration // no fault lasts longer
 	maxSlotCount   int
 	faults         []func(*swarm)
 	triggers       []trigger
 	// A script waits for one message at a time.
 	awaitedClasses   messageClass
 	onAwaitedMessage func(sentMessage)
-	rolledBackID     model.DeviceID // zero until a device has run from an old disk
 }
 
 func runSwarm(s *simulation) {
-	w := &swarm{simulation: s}
+	w := &swarm{simulation: s, faultEndTime: never}
 	deviceCount := w.drawEnvironment()
 	var selected *script
 	switch {
@@ -45,7 +45,6 @@ func runSwarm(s *simulation) {
 		s.runUntil(20*w.tick, func() bool { return len(s.latestView.Members) == deviceCount })
 	}
 	duration := cmp.Or(s.options.Duration, w.duration)
-	s.beginOutage()
 	w.startClients(duration)
 	for _, d := range s.listDevices() {
 		s.backUpDevice(d)
@@ -61,38 +60,16 @@ func runSwarm(s *simulation) {
 	s.scheduleRepeatedly(1.5/w.tick.Seconds(), duration, s.checkDisks)
 	s.runFor(duration)
 	s.stopFaults()
-	if s.random.drawChance(0.3) {
-		w.verifyWithoutMinority()
-	}
+	w.runEpisode()
 	s.startStoppedDevices()
-	s.endOutage()
 	s.verifyProgress()
 	s.checkDisks()
-	if s.statistics.IsMajorityLost {
-		s.history.Outages[len(s.history.Outages)-1].End = s.now
-	}
+	s.verifyRecovery()
+	s.checkDisks()
 }
 
-// verifyWithoutMinority demands progress while a minority of the latest view stays cut off or stopped.
-func (w *swarm) verifyWithoutMinority() {
-	s := w.simulation
-	budget := (len(s.latestView.Members) - 1) / 2
-	side := s.selectSlots(func(candidate *slot) bool {
-		if budget == 0 || candidate.device == nil || !s.random.drawChance(0.4) {
-			return false
-		}
-		budget--
-		return true
-	})
-	cut := s.startPartition(side, false, 10*history.CommitTimeout)
-	for _, d := range s.listDevices() {
-		if !side.matches(d.slot) {
-			s.startDevice(d)
-		}
-	}
-	s.verifyProgress()
-	s.healPartition(cut)
-}
+// hasPhaseEnded reports whether the faults and clients of w must stop.
+func (w *swarm) hasPhaseEnded() bool { return w.phase != w.faultPhase }
 
 // drawEnvironment sets the tuning, network, disks and executors, and returns the number of devices.
 func (w *swarm) drawEnvironment() int {
@@ -198,7 +175,7 @@ func (w *swarm) startClients(duration time.Duration) {
 // sendRacingRequest sends one request, and with retryProbability follows it by a resubmission or a read.
 func (w *swarm) sendRacingRequest(job *trackedJob, payload *model.Job, retryProbability float64) {
 	p := w.drawProcess(isAnyProcess)
-	if p == nil || w.hasFaultsStopped {
+	if p == nil || w.hasPhaseEnded() {
 		return
 	}
 	w.sendRequest(p, job, payload, drawChoice(w.random, 0, 0, w.tick, 6*w.tick), func(model.Answer) {

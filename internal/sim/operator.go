@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/membership"
+	"cepheid.example/ceres/internal/model"
+)
+
+// The functions of this file model an operator's commands.
+
+// maxRecoveryCount allows one recovery for the majority, and two for the shards that then turn out blocked.
+const maxRecoveryCount = 3
+
+// pauseWorkers runs `ceres pause` on d, and `ceres resume` after duration or when the faults stop.
+func (s *simulation) pauseWorkers(d *device, duration time.Duration) {
+	p := d.process
+	if p == nil || p.isLeaving || p.workersPausedUntil > s.now {
+		return
+	}
+	s.tracef("%s pauses its workers for %v", d.name, duration)
+	p.workersPausedUntil = s.now + duration
+	p.scheduleCallback(0, func() { p.core.SetAcceptingJobs(false) })
+	p.scheduleCallback(duration, p.resumeWorkers)
+}
+
+func (p *process) resumeWorkers() {
+	if p.workersPausedUntil <= p.now && !p.isLeaving {
+		p.core.SetAcceptingJobs(true)
+	}
+}
+
+// amend asks p for a policy change, and ignores the result.
+func (p *process) amend(amendment membership.Amendment) {
+	p.scheduleCallback(0, func() {
+		p.tracef("%s is asked for the amendment %s", p.device.name, p.simulation.formatValue(amendment))
+		p.core.Amend(amendment, func(error) {})
+	})
+}
+
+// revokeDevice revokes d, which keeps running, through another device.
+func (w *swarm) revokeDevice(d *device) {
+	if p := w.drawProcess(isJoined); p != nil && w.mayRemove(d) {
+		d.isRevoked = true
+		p.amend(membership.Amendment{Revoked: []model.DeviceID{d.id}})
+	}
+}
+
+// trustRestartedDisks applies the mild recovery step, whether it is needed or not, if its premise holds: no disk is old.
+func (w *swarm) trustRestartedDisks() {
+	if p := w.drawProcess(isJoined); p != nil && len(w.hasOldDisk) == 0 {
+		w.hasTrustedDisks = true
+		p.amend(membership.Amendment{TrustsRestarted: true})
+	}
+}
+
+// refuses reports whether the transport of p rejects the key of id.
+func (p *process) refuses(id model.DeviceID) bool {
+	return isJoined(p) && p.core.GetView().Policy.IsRevoked(id)
+}
+
+// findRecoverableExemption returns the exemption that only a recovery can end, the most severe first, or "".
+func (s *simulation) findRecoverableExemption() Exemption {
+	reachable := s.getReachableRegion()
+	exemption := reachable.findMeshExemption()
+	if exemption == exemptionNoWorker || !slices.ContainsFunc(reachable.listProcesses(), s.isListed) {
+		return ""
+	}
+	for index := 0; exemption != exemptionNoMajority && exemption != exemptionShardBlocked && index < s.tuning.ShardCount; index++ {
+		if found := reachable.findShardExemption(model.Shard(index)); found == exemptionShardBlocked || exemption == "" {
+			exemption = found
+		}
+	}
+	return exemption
+}
+
+// isListed reports whether the newest view that a reachable device has installed lists the device of p.
+func (s *simulation) isListed(p *process) bool {
+	if !isJoined(p) {
+		return false
+	}
+	_, member := p.core.GetView().FindMember(p.device.id)
+	return member != nil && !slices.ContainsFunc(s.listReachableProcesses(), func(other *process) bool {
+		return isJoined(other) && other.core.GetView().Epoch > p.core.GetView().Epoch
+	})
+}
+
+// verifyRecovery runs `ceres recover` if destroyed devices have left an exemption, and then demands progress without any.
+// The mild step must suffice wherever a plain majority is there, and then must keep every promise unless a disk is old.
+func (s *simulation) verifyRecovery() {
+	recoveryCount := 0
+	for ; recoveryCount < maxRecoveryCount; recoveryCount++ {
+		exemption := s.findRecoverableExemption()
+		isSevere := exemption == exemptionNoMajority || exemption == exemptionShardBlocked
+		if exemption == "" {
+			break
+		}
+		s.tracef("RECOVERING from %s", exemption)
+		s.applyExemption(exemption, true)
+		s.runUntil(history.CommitTimeout, func() bool {
+			return !slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return len(p.requests) > 0 })
+		})
+		if isSevere || len(s.hasOldDisk) > 0 {
+			s.giveUpLostState()
+		}
+		s.recoverMesh(isSevere)
+	}
+	if recoveryCount > 0 {
+		s.hasRecovered = true
+		s.verifyProgress()
+	}
+}
+
+// giveUpLostState forgets what a recovery may lose: the views and the jobs of which no reachable device has the final value.
+func (s *simulation) giveUpLostState() {
+	survivors, epoch := s.listReachableProcesses(), model.Epoch(0)
+	s.jobs = slices.DeleteFunc(s.jobs, func(job *trackedJob) bool {
+		job.isGivenUp = !slices.ContainsFunc(survivors, func(p *process) bool {
+			return p.device.readRecord(job.key).GetStage() == model.StageCommitted
+		})
+		if job.isGivenUp {
+			s.applyExemption(exemptionGivenUp, job.isSaved)
+			s.exemptForever(job)
+		}
+		return job.isGivenUp
+	})
+	for _, p := range survivors {
+		if isJoined(p) && p.core.GetView().Epoch > epoch {
+			s.latestView, epoch = p.core.GetView(), p.core.GetView().Epoch
+		}
+	}
+	s.forgetViewsAfter(epoch)
+}
+
+// recoverMesh applies one recovery step through a listed device. If isSevere, it abandons the devices that
+// the mesh itself names as missing.
+func (s *simulation) recoverMesh(isSevere bool) {
+	var p *process
+	s.runUntil(history.CommitTimeout, func() bool {
+		p = s.drawProcess(func(p *process) bool { return isReachable(p) && s.isListed(p) })
+		return p != nil
+	})
+	if p == nil {
+		s.fail("no-progress", "no reachable device can run a recovery")
+		return
+	}
+	amendment := membership.Amendment{TrustsRestarted: true}
+	if isSevere {
+		amendment.Abandoned = s.listMissingDevices(p)
+	}
+	s.tracef("%s runs the recovery %s", p.device.name, s.formatValue(amendment))
+	err := errors.New("no answer")
+	s.callCore(p, func(done func()) {
+		p.core.Amend(amendment, func(result error) { err = result; done() })
+	})
+	// The first view of a recovery may be one that was accepted earlier, and that omits the device.
+	if err != nil && !p.isStopped && s.isListed(p) {
+		s.fail("no-progress", "the recovery on %s has failed: %v", p.device.name, err)
+	}
+	s.runFor(minExcuseDelay)
+}
+
+// listMissingDevices returns the unreachable devices that p reports as silent or as awaited by a shard.
+func (s *simulation) listMissingDevices(p *process) []model.DeviceID {
+	var named []model.DeviceID
+	hasQuorum := false
+	s.callCore(p, func(done func()) {
+		p.core.SurveyMembers(func(survey membership.Survey) {
+			hasQuorum = survey.HasQuorum
+			for _, member := range survey.Silent {
+				named = append(named, member.Device)
+			}
+			done()
+		})
+	})
+	if hasQuorum {
+		named = nil
+		s.callCore(p, func(done func()) {
+			p.core.ListPage(model.ListFilter{IsProbe: true}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+				for _, failure := range page.Failures {
+					named = append(named, failure.AwaitedDevices...)
+				}
+				done()
+			})
+		})
+	}
+	slices.SortFunc(named, model.DeviceID.Compare)
+	return slices.DeleteFunc(slices.Compact(named), func(id model.DeviceID) bool { return s.findReachableProcess(id) != nil })
+}
+
+// callCore runs call as a step of p, and advances time until it is done or p has stopped.
+func (s *simulation) callCore(p *process, call func(done func())) {
+	isDone := false
+	p.scheduleCallback(0, func() { call(func() { isDone = true }) })
+	if !s.runUntil(history.CommitTimeout, func() bool { return isDone || p.isStopped }) {
+		s.fail("no-progress", "%s has not answered an operator's command in %v", p.device.name, history.CommitTimeout)
+	}
+}
