@@ -187,7 +187,7 @@ func (s *sourceSelector) advance(missingCount int) {
 
 func (s *sourceSelector) selectSource(selected *source) {
 	s.current, s.selectedPoll = selected, s.pollCount
-	s.periodChunkCount, s.slowPeriodCount, s.stalledPollCount, s.trial = 0, 0, 0, nil
+	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
 }
 
 // selectNext moves on from a source that delivered corrupt data.
