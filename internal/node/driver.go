@@ -54,11 +54,12 @@ type driver struct {
 	// isAbandoned is set before the core exists; see abandonment.go.
 	isAbandoned bool
 
-	programPaths  programPathCache
-	validPrograms validProgramSet
-	runningCount  atomic.Int64
-	blobAdded     signal
-	diskPressure  signal
+	programPaths     programPathCache
+	validPrograms    validProgramSet
+	executorFailures executorFailureLog
+	runningCount     atomic.Int64
+	blobAdded        signal
+	diskPressure     signal
 
 	// receivedEvents belongs to the transport's receive goroutine.
 	receivedEvents []event
@@ -183,9 +184,7 @@ func (d *driver) openSandbox() (speed uint32, err error) {
 	}
 	d.closers = append(d.closers, d.sandbox.Close)
 	if config.Workers > 0 {
-		if speed, err = d.sandbox.MeasureSpeed(d.context); err != nil {
-			d.node.logger.Warn("cannot measure the speed of the sandbox", "error", err)
-		}
+		speed = d.measureSpeed()
 	}
 	return speed, nil
 }

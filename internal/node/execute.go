@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -42,19 +43,19 @@ func (c *programPathCache) getPath(blobs *blob.Store, program model.BlobRef) (st
 }
 
 // executeJobs implements machine.Host.Execute, and returns when the worker is free.
-func (d *driver) executeJobs(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
+func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
 	d.runningCount.Add(1)
 	defer d.runningCount.Add(-1)
 	requests, err := d.makeRequests(jobs)
 	if err != nil {
-		d.reportExecutionFailure(jobs[0], err)
+		d.reportExecutionFailure(ctx, jobs[0], err)
 		for index := range jobs {
 			done(index, nil, err)
 		}
 		return
 	}
 	d.node.counters.executions.Add(1)
-	d.sandbox.RunBatch(d.context, requests, func(index int, result sandbox.Result, err error) {
+	d.sandbox.RunBatch(ctx, requests, func(index int, result sandbox.Result, err error) {
 		if errors.Is(err, sandbox.ErrDeferred) {
 			done(index, nil, machine.ErrDeferred)
 			return
@@ -66,7 +67,7 @@ func (d *driver) executeJobs(jobs []*model.Job, done func(index int, outcome *mo
 			err = d.storeOutput(&result)
 		}
 		if err != nil {
-			d.reportExecutionFailure(jobs[index], err)
+			d.reportExecutionFailure(ctx, jobs[index], err)
 			done(index, nil, err)
 			return
 		}
@@ -75,7 +76,15 @@ func (d *driver) executeJobs(jobs []*model.Job, done func(index int, outcome *mo
 			Stderr: result.Stderr, CPUMillis: uint32(result.CPUTime.Milliseconds()),
 		}
 		_, _ = rand.Read(outcome.ExecutionID[:]) // never fails
-		done(index, outcome, nil)
+		if result.Doubt == sandbox.DoubtNone {
+			done(index, outcome, nil)
+			return
+		}
+		doubt := &machine.DoubtfulOutcomeError{Outcome: outcome, NeedsWitness: result.Doubt == sandbox.DoubtDevice}
+		if doubt.NeedsWitness {
+			d.reportExecutionFailure(ctx, jobs[index], doubt)
+		}
+		done(index, nil, doubt)
 	})
 }
 
@@ -105,8 +114,9 @@ func (d *driver) storeOutput(result *sandbox.Result) error {
 	return err
 }
 
-func (d *driver) reportExecutionFailure(job *model.Job, err error) {
-	if d.context.Err() == nil {
+func (d *driver) reportExecutionFailure(ctx context.Context, job *model.Job, err error) {
+	if ctx.Err() == nil {
+		d.executorFailures.addFailure(d.getTime(), err)
 		d.node.counters.executionFailures.Add(1)
 		d.node.logger.Warn("execution failed on this device", "job", job.ID, "error", err)
 		// This deletes a corrupt program, so that the next attempt fetches it again.

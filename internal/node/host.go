@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -51,12 +52,15 @@ func (h host) HasDiskSpace() bool { return h.disk.getFreeSize() > 0 }
 
 func (h host) IsDiskLow() bool { return h.disk.isLow() }
 
-func (h host) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
+func (h host) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
+	ctx, cancel := context.WithCancel(h.context)
 	h.goroutines.Go(func() {
-		h.executeJobs(jobs, func(index int, outcome *model.Outcome, err error) {
+		defer cancel()
+		h.executeJobs(ctx, jobs, func(index int, outcome *model.Outcome, err error) {
 			h.loop.post(func() { done(index, outcome, err) })
 		})
 	})
+	return cancel
 }
 
 func (h host) OnViewInstalled(view *placement.View) {

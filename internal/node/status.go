@@ -57,6 +57,8 @@ type Status struct {
 	JoinError string
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion error
+	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
+	ExecutorFailure error
 }
 
 // GetStatus returns the device's health.
@@ -92,6 +94,7 @@ func (n *Node) GetStatus() Status {
 		DatagramDrops:       traffic.Drops,
 	}
 	status.Exclusion = d.join.getExclusion()
+	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()

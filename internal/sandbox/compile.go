@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 )
@@ -16,13 +17,20 @@ const (
 	maxPendingCompilations = 256
 	// maxRejectedPrograms bounds the remembered rejections; an arbitrary one is dropped.
 	maxRejectedPrograms = 1024
-	maxCompilerThreads  = 4
+	// rejectionLifetime ends a rejection that a passing fault of this device has caused.
+	rejectionLifetime  = time.Minute
+	maxCompilerThreads = 4
 )
 
 // compilation is shared by all callers that need one program. err is set before done is closed.
 type compilation struct {
 	done chan struct{}
 	err  error
+}
+
+type rejection struct {
+	err       *InvalidModuleError
+	expiresAt time.Time
 }
 
 // Prepare compiles the program at path into the cache, unless it is there. It
@@ -50,8 +58,8 @@ func (p *Pool) joinCompilation(program model.BlobRef, path string) (*compilation
 	switch {
 	case p.ctx.Err() != nil:
 		return nil, ErrClosed
-	case p.rejections[program] != nil:
-		return nil, p.rejections[program]
+	case time.Now().Before(p.rejections[program].expiresAt):
+		return nil, p.rejections[program].err
 	case len(p.compilations) >= maxPendingCompilations:
 		return nil, fmt.Errorf("%d programs are already waiting for the compiler", len(p.compilations))
 	}
@@ -77,7 +85,7 @@ func (p *Pool) finishCompilation(program model.BlobRef, pending *compilation) {
 			}
 			delete(p.rejections, other)
 		}
-		p.rejections[program] = invalid
+		p.rejections[program] = rejection{invalid, time.Now().Add(rejectionLifetime)}
 	}
 	close(pending.done)
 }
@@ -91,7 +99,7 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 		// Each thread needs its own stack and heap. The verdict must not depend on the core count.
 		err = p.runCompiler(program, path, 1)
 	}
-	switch {
+	switch err = p.attributeCrash(err); {
 	case errors.Is(err, errCPUTimeExceeded):
 		return &InvalidModuleError{fmt.Sprintf("compiling it takes more than %v of CPU time", p.compileBudget.cpuTime), model.LimitTime}
 	case errors.Is(err, errOutOfMemory):

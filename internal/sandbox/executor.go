@@ -61,6 +61,9 @@ func serveRequests(version string, arguments []string) error {
 	}
 	state := executor{cache: diskCache{cacheDirectory}, programs: map[model.Digest]*loadedProgram{}, guest: guest}
 	stream := frameStream{reader: bufio.NewReaderSize(os.Stdin, maxRetainedFrameSize), writer: os.Stdout}
+	if err := stream.writeResponse(&executorResponse{}); err != nil {
+		return err
+	}
 	for {
 		if err := state.serveBatch(&stream); err != nil {
 			return err
@@ -109,6 +112,8 @@ func (e *executor) handleRequest(request *executorRequest) (response executorRes
 	case operationUnload:
 		err = e.programs[digest].close()
 		delete(e.programs, digest)
+	case operationMeasure:
+		response.Speed, err = measureSpinSpeed(e.guest)
 	case operationRun:
 		return e.guest.run(e.programs[digest], request)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/tetratelabs/wazero"
@@ -86,7 +87,7 @@ func (g *guest) run(program *loadedProgram, request *executorRequest) (response 
 	if exit, ok := errors.AsType[*sys.ExitError](runErr); ok {
 		response.ExitCode = exit.ExitCode()
 	} else if runErr != nil {
-		response.ExitCode = ExitCodeTrap
+		response.ExitCode, response.Doubt = ExitCodeTrap, classifyTrap(runErr)
 		fmt.Fprintf(&g.stderr, "%.2000s\n", runErr)
 	}
 	switch {
@@ -99,6 +100,17 @@ func (g *guest) run(program *loadedProgram, request *executorRequest) (response 
 	response.message = g.stderr.data
 	response.OutputRef, response.output = g.stdout.finish()
 	return response, errors.Join(g.stdin.err, g.stdout.err)
+}
+
+// classifyTrap reads the first line of wazero's message, because the types of its errors are internal.
+func classifyTrap(err error) Doubt {
+	switch summary, _, _ := strings.Cut(err.Error(), "\n"); {
+	case strings.HasSuffix(summary, "(recovered by wazero)"):
+		return DoubtDevice // a panic of the runtime
+	case strings.HasSuffix(summary, "stack overflow"):
+		return DoubtEngine
+	}
+	return DoubtNone
 }
 
 // maxResidentMemory is how much linear memory stays resident between jobs.

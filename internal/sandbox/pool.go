@@ -19,7 +19,7 @@ const (
 	defaultMaxCacheSize = 256 << 20
 	defaultIdleTimeout  = 20 * time.Second
 
-	// maxCompileTime is the CPU time allowed for compiling or loading one program.
+	// maxCompileTime is the reference core's CPU time allowed for compiling or loading one program.
 	maxCompileTime = 20 * time.Second
 	stallTimeout   = 1750 * time.Millisecond
 	// compileStallTimeout is longer because the compiler syncs its output to disk.
@@ -64,6 +64,10 @@ type Pool struct {
 	cancel         context.CancelCauseFunc
 	calls          sync.WaitGroup
 
+	// measureSpeed is runSpeedExecutor, except in tests.
+	measureSpeed func(context.Context) (uint32, error)
+	latestSpeed  atomic.Uint32
+
 	compilationCount, executorStartCount atomic.Uint64
 
 	mutex         sync.Mutex
@@ -71,7 +75,7 @@ type Pool struct {
 	idleExecutors []*executorProcess // longest idle first
 	reaper        *time.Timer        // set while it is scheduled
 	compilations  map[model.BlobRef]*compilation
-	rejections    map[model.BlobRef]*InvalidModuleError
+	rejections    map[model.BlobRef]rejection
 }
 
 // NewPool creates the directories of config. It starts no process.
@@ -95,14 +99,15 @@ func NewPool(config Config) (*Pool, error) {
 		config:         config,
 		cache:          cache,
 		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory},
-		runBudget:      budget{model.MaxCPUTime, stallTimeout},
-		compileBudget:  budget{maxCompileTime, compileStallTimeout},
 		workerSlots:    make(chan struct{}, config.Workers),
 		compilerSlots:  make(chan struct{}, maxRunningCompilations),
 		executors:      map[*executorProcess]struct{}{},
 		compilations:   map[model.BlobRef]*compilation{},
-		rejections:     map[model.BlobRef]*InvalidModuleError{},
+		rejections:     map[model.BlobRef]rejection{},
 	}
+	p.measureSpeed = p.runSpeedExecutor
+	p.runBudget = budget{model.MaxCPUTime, stallTimeout, p.scaleCPUTime}
+	p.compileBudget = budget{maxCompileTime, compileStallTimeout, p.scaleCPUTime}
 	if isRaceDetectorEnabled {
 		p.compileBudget.cpuTime *= 10
 	}

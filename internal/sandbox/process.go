@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,15 +35,17 @@ var (
 	errRuntimeCrash = errors.New("WebAssembly runtime crashed")
 	// errExited reports any other death during a request.
 	errExited = errors.New("executor exited")
-	// errNotDelivered reports an executor that was dead before it got the request.
+	// errNotDelivered reports an executor that could not start, or was dead before it got the request.
 	errNotDelivered = errors.New("executor exited before the request")
 )
 
 // budget limits one request.
 type budget struct {
-	cpuTime time.Duration
+	cpuTime time.Duration // on the reference core
 	// stallTimeout is how long the executor's CPU clock may stand still.
 	stallTimeout time.Duration
+	// scale converts cpuTime to this device's, once that much has been used. If it is nil, cpuTime is final.
+	scale func(time.Duration) (time.Duration, error)
 }
 
 // batchListener receives the events of a call with several requests.
@@ -63,15 +66,18 @@ type executorProcess struct {
 	outputPath string
 	watchdog   *time.Timer
 	// programs lists the loaded programs, least recently used first.
-	programs  []model.BlobRef
-	idleSince time.Time
-	hasExited bool
+	programs   []model.BlobRef
+	idleSince  time.Time
+	hasStarted bool
+	hasExited  bool
 
 	mutex         sync.Mutex
 	killReason    error
 	isBusy        bool
 	onSlowRequest func() // nil once called
 	budget        budget
+	callCount     int
+	allowedTime   time.Duration // budget.cpuTime, or its latest conversion
 	startTime     time.Duration // the executor's CPU clock at its last response
 	polledTime    time.Duration // its CPU clock at the last poll
 	// stalledTime sums the nominal delays of the polls that saw no progress. A
@@ -131,13 +137,14 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	stopWatchingContext := context.AfterFunc(ctx, func() { p.kill(context.Cause(ctx)) })
 	p.mutex.Lock()
 	p.isBusy, p.budget, p.polledTime, p.stalledTime = true, limits, p.startTime, 0
-	p.onSlowRequest = listener.onSlowRequest
+	p.onSlowRequest, p.allowedTime = listener.onSlowRequest, limits.cpuTime
+	p.callCount++
 	p.schedulePollLocked(pollInterval)
 	p.mutex.Unlock()
 
 	var response executorResponse
 	err := errNotDelivered
-	for isStarted := p.stream.writeRequests(requests) == nil; isStarted; {
+	for isStarted := p.waitForStart() && p.stream.writeRequests(requests) == nil; isStarted; {
 		if requests[0].Operation == operationRun {
 			p.config.executionCount.Add(1)
 		}
@@ -153,16 +160,25 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	p.mutex.Lock()
 	p.isBusy, p.startTime, p.onSlowRequest = false, response.ProcessTime, nil
 	p.watchdog.Stop()
-	killReason := p.killReason
+	killReason, allowedTime := p.killReason, p.allowedTime
 	p.mutex.Unlock()
 	if err == nil && killReason == nil {
 		return response, decodeError(&response)
 	}
 	p.stop()
 	if killReason != nil {
-		return executorResponse{}, killReason
+		return executorResponse{responseHeader: responseHeader{GuestTime: allowedTime + cpuTimeMargin}}, killReason
 	}
 	return executorResponse{}, p.explainExit(err)
+}
+
+// waitForStart reports whether the executor has announced its start.
+func (p *executorProcess) waitForStart() bool {
+	if !p.hasStarted {
+		_, err := p.stream.readResponse()
+		p.hasStarted = err == nil
+	}
+	return p.hasStarted
 }
 
 func (p *executorProcess) schedulePollLocked(delay time.Duration) {
@@ -188,8 +204,10 @@ func (p *executorProcess) checkProgress() {
 		go p.onSlowRequest()
 		p.onSlowRequest = nil
 	}
-	remainingTime := p.startTime + p.budget.cpuTime + cpuTimeMargin - p.polledTime
+	remainingTime := p.getRemainingTimeLocked()
 	switch {
+	case remainingTime < 0 && p.budget.scale != nil:
+		go p.extendBudget(p.budget, p.callCount)
 	case remainingTime < 0:
 		p.killLocked(errCPUTimeExceeded)
 	case p.stalledTime >= p.budget.stallTimeout:
@@ -198,6 +216,26 @@ func (p *executorProcess) checkProgress() {
 		p.killLocked(errOutOfMemory)
 	default:
 		p.schedulePollLocked(min(pollInterval, remainingTime+10*time.Millisecond))
+	}
+}
+
+func (p *executorProcess) getRemainingTimeLocked() time.Duration {
+	return p.startTime + p.allowedTime + cpuTimeMargin - p.polledTime
+}
+
+// extendBudget resumes the watchdog if this device is too slow to have used up limits, and otherwise kills the executor.
+func (p *executorProcess) extendBudget(limits budget, callCount int) {
+	allowedTime, err := limits.scale(limits.cpuTime)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isBusy || p.callCount != callCount {
+		return
+	}
+	p.allowedTime = max(p.allowedTime, allowedTime)
+	if err != nil || p.getRemainingTimeLocked() < 0 {
+		p.killLocked(cmp.Or(err, errCPUTimeExceeded))
+	} else {
+		p.schedulePollLocked(pollInterval)
 	}
 }
 
@@ -242,6 +280,8 @@ func (p *executorProcess) explainExit(pipeErr error) error {
 	switch {
 	case errors.Is(pipeErr, errNotDelivered):
 		return fmt.Errorf("%w (%v): %s", pipeErr, p.command.ProcessState, message)
+	case containsAny("SIGBUS"):
+		return fmt.Errorf("%w because a page of its binary is unreadable: %s", errExited, message)
 	case containsAny("out of memory", "cannot allocate memory", "sigcode=1 addr=0x0\n"):
 		// The garbage collector uses some of its own allocations unchecked, and
 		// then faults at address 0. Guest code is bounds-checked and cannot.

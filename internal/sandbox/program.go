@@ -17,6 +17,9 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
+// engineProbeSize allows for one growth of the Go heap before wazero chooses its engine.
+const engineProbeSize = 8 << 20
+
 var errCacheMiss = errors.New("program is not in the compilation cache")
 
 // loadedProgram is machine code in an executor. It has its own runtime because
@@ -34,7 +37,7 @@ func compileProgram(cache diskCache, ref model.BlobRef, path string) error {
 		return err
 	}
 	return cache.addEntry(ref.Digest, func(directory string) error {
-		program, err := openProgram(directory, module)
+		program, err := openCachedProgram(directory, module)
 		if err != nil {
 			return err
 		}
@@ -51,7 +54,7 @@ func loadProgram(cache diskCache, ref model.BlobRef, path string) (*loadedProgra
 	if err != nil {
 		return nil, err
 	}
-	program, err := openProgram(cache.getEntryPath(ref.Digest), module)
+	program, err := openCachedProgram(cache.getEntryPath(ref.Digest), module)
 	if err != nil {
 		// The module compiled before, so the entry changed after its verification.
 		cache.removeEntry(ref.Digest)
@@ -71,19 +74,29 @@ func readModule(ref model.BlobRef, path string) ([]byte, error) {
 	return rewriteModule(module)
 }
 
-// openProgram reads the machine code of module from directory, or compiles it
+// openCachedProgram reads the machine code of module from directory, or compiles it
 // and writes it there.
-func openProgram(directory string, module []byte) (*loadedProgram, error) {
-	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
+func openCachedProgram(directory string, module []byte) (*loadedProgram, error) {
 	cache, err := wazero.NewCompilationCacheWithDir(directory)
 	if err != nil {
 		return nil, err
 	}
+	return openProgram(cache, module)
+}
+
+// openProgram takes over cache.
+func openProgram(cache wazero.CompilationCache, module []byte) (*loadedProgram, error) {
+	// If wazero cannot map a page, it silently interprets, and the job would not run at the measured speed.
+	if err := probeMemory(engineProbeSize); err != nil {
+		panic(err) // die as at any other allocation over the cap
+	}
+	ctx := experimental.WithCompilationWorkers(context.Background(), runtime.GOMAXPROCS(0))
 	config := wazero.NewRuntimeConfig().WithCompilationCache(cache).WithDebugInfoEnabled(false)
 	program := &loadedProgram{cache: cache, runtime: wazero.NewRuntimeWithConfig(ctx, config)}
 	if _, err := wasi_snapshot_preview1.Instantiate(ctx, program.runtime); err != nil {
 		return nil, errors.Join(err, program.close())
 	}
+	var err error
 	if program.module, err = program.runtime.CompileModule(ctx, module); err != nil {
 		if strings.HasPrefix(err.Error(), "compilationcache:") && strings.HasSuffix(err.Error(), syscall.ENOMEM.Error()) {
 			panic(err) // the cached code does not fit: die as at any other allocation over the cap

@@ -11,13 +11,14 @@ import (
 
 // The pool writes a batch of frames to an executor's stdin and reads one frame
 // per started request from its stdout. A frame is a fixed-size header followed by
-// byte strings whose sizes the header gives.
+// byte strings whose sizes the header gives. An executor announces with an empty
+// response that it has started and has its memory.
 
 // executorVariable marks a process as an executor. Its value is protocolVersion,
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "2"
+	protocolVersion  = "3"
 )
 
 type operation uint8
@@ -27,6 +28,7 @@ const (
 	operationLoad                     // load Program from Path and the cache
 	operationUnload                   // release Program
 	operationRun                      // run the loaded Program on Input, or on the file at Path
+	operationMeasure                  // measure Speed
 )
 
 type requestHeader struct {
@@ -59,6 +61,8 @@ type responseHeader struct {
 	ExitCode    uint32
 	OutputRef   model.BlobRef
 	PeakMemory  uint32
+	Doubt       Doubt
+	Speed       uint32
 	GuestTime   time.Duration // CPU time of this run
 	ProcessTime time.Duration // the executor's CPU clock when it replied
 	InlineSize  uint32

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,7 @@ func (p *Pool) runUntilLastResult(ctx context.Context, b *batch) (Result, error)
 		}
 	}
 	if invalid, ok := errors.AsType[*InvalidModuleError](err); ok {
-		return makeFailedResult(invalid.Limit, ExitCodeInvalidModule, invalid.Error()), nil
+		return makeDoubtfulResult(invalid.Limit, ExitCodeInvalidModule, invalid.Error()), nil
 	}
 	return result, err
 }
@@ -63,17 +64,26 @@ func (p *Pool) runOnWorker(ctx context.Context, b *batch) (Result, error) {
 	result, err := p.runOnExecutor(ctx, p.takeIdleExecutor(b.requests[0].Program), b)
 	if isCrash(err) || errors.Is(err, errNotDelivered) {
 		// Earlier jobs or a damaged process can be the cause. Only a crash that
-		// repeats in a new executor is attributed to the job.
+		// repeats in a new executor can be the job's.
 		b.deferWaitingRequests()
 		result, err = p.runOnExecutor(ctx, nil, b)
 	}
-	switch {
+	switch err = p.attributeCrash(err); {
 	case errors.Is(err, errOutOfMemory):
-		return makeFailedResult(model.LimitMemory, 0, fmt.Sprintf("the program's code and call stack need more than %d MiB", p.executorConfig.memoryCap>>20)), nil
+		return makeDoubtfulResult(model.LimitMemory, 0, fmt.Sprintf("the program's code and call stack need more than %d MiB", p.executorConfig.memoryCap>>20)), nil
 	case errors.Is(err, errRuntimeCrash):
-		return makeFailedResult(model.LimitNone, ExitCodeTrap, err.Error()), nil
+		return makeDoubtfulResult(model.LimitNone, ExitCodeTrap, err.Error()), nil
 	}
 	return result, err
+}
+
+// attributeCrash returns err, or the failure of the self-test if err is a crash and the device explains it.
+func (p *Pool) attributeCrash(err error) error {
+	if !isCrash(err) {
+		return err
+	}
+	_, selfTestErr := p.MeasureSpeed(p.ctx)
+	return cmp.Or(selfTestErr, err)
 }
 
 // runOnExecutor runs b on process, or on a new executor if that is nil, and releases it.
@@ -101,7 +111,7 @@ func (p *Pool) runOnExecutor(ctx context.Context, process *executorProcess, b *b
 		onSlowRequest:     b.deferWaitingRequests,
 	})
 	if errors.Is(err, errCPUTimeExceeded) {
-		response.GuestTime = p.runBudget.cpuTime + cpuTimeMargin
+		response.Limit = model.LimitTime
 	} else if err != nil {
 		_ = os.Remove(process.outputPath) // exists only after a large output
 		return Result{}, err
@@ -118,7 +128,7 @@ func (p *Pool) loadProgram(ctx context.Context, process *executorProcess, reques
 	if !p.cache.hasEntry(request.Program.Digest) {
 		return errCacheMiss
 	}
-	limits := budget{p.compileBudget.cpuTime, p.runBudget.stallTimeout}
+	limits := budget{p.compileBudget.cpuTime, p.runBudget.stallTimeout, p.scaleCPUTime}
 	for !hasRoomFor(process.programs, request.Program) {
 		unload := executorRequest{requestHeader: requestHeader{Operation: operationUnload, Program: process.programs[0]}}
 		process.programs = slices.Delete(process.programs, 0, 1)
@@ -147,9 +157,16 @@ func hasRoomFor(loaded []model.BlobRef, program model.BlobRef) bool {
 
 // makeResult applies the time limit and takes over the executor's output file.
 func (p *Pool) makeResult(response *executorResponse, outputPath string) (Result, error) {
-	result := Result{Limit: response.Limit, Stderr: response.message, CPUTime: response.GuestTime, PeakMemory: response.PeakMemory}
-	if result.CPUTime > p.runBudget.cpuTime {
-		result.Limit = model.LimitTime
+	result := Result{Doubt: response.Doubt, Limit: response.Limit, Stderr: response.message, CPUTime: response.GuestTime, PeakMemory: response.PeakMemory}
+	if result.Limit != model.LimitTime && result.CPUTime > p.runBudget.cpuTime {
+		allowedTime, err := p.scaleCPUTime(p.runBudget.cpuTime)
+		if err != nil {
+			_ = os.Remove(outputPath)
+			return Result{}, err
+		}
+		if result.CPUTime > allowedTime {
+			result.Limit = model.LimitTime
+		}
 	}
 	if result.Limit != model.LimitNone {
 		result.OutputRef = model.MakeBlobRef(nil)
@@ -166,8 +183,8 @@ func (p *Pool) makeResult(response *executorResponse, outputPath string) (Result
 	return result, nil
 }
 
-func makeFailedResult(limit model.Limit, exitCode uint32, message string) Result {
-	result := Result{Limit: limit, OutputRef: model.MakeBlobRef(nil), Stderr: []byte(message + "\n")}
+func makeDoubtfulResult(limit model.Limit, exitCode uint32, message string) Result {
+	result := Result{Doubt: DoubtDevice, Limit: limit, OutputRef: model.MakeBlobRef(nil), Stderr: []byte(message + "\n")}
 	if limit == model.LimitNone {
 		result.ExitCode = exitCode
 	}

@@ -289,17 +289,3 @@ func TestIdleExecutorIsReaped(t *testing.T) {
 		waitUntil(t, "no executor runs", func() bool { return len(listExecutors(pool)) == 0 })
 	}
 }
-
-func TestSpeedIsMeasuredOncePerCacheDirectory(t *testing.T) {
-	t.Parallel()
-	pool := newTestPool(t, Config{})
-	measured, err := pool.MeasureSpeed(t.Context())
-	requireNoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // a second measurement would fail
-	cached, err := newTestPool(t, pool.config).MeasureSpeed(ctx)
-	if err != nil || measured == 0 || cached != measured || pool.GetStats().Executions != 0 {
-		t.Errorf("measured %d, then read %d, %v; stats %+v", measured, cached, err, pool.GetStats())
-	}
-	t.Logf("speed score: %d", measured)
-}

@@ -6,8 +6,8 @@
 // supervises their CPU clocks. The main function of that binary, and TestMain of
 // any test that uses a Pool, must call RunExecutorIfRequested first.
 //
-// A Result is a property of the job and may be committed. An error is a property
-// of this device: the job should run again, preferably elsewhere.
+// A Result without a Doubt is a property of the job and may be committed. An error
+// is a property of this device: the job should run again, preferably elsewhere.
 package sandbox
 
 import (
@@ -60,9 +60,22 @@ type Request struct {
 	InputRef  model.BlobRef
 }
 
+// Doubt says why a failed execution may not be the job's own failure.
+type Doubt uint8
+
+// The values of Doubt.
+const (
+	DoubtNone Doubt = iota
+	// DoubtEngine is an overflow of the call stack, which is far smaller in the interpreter.
+	DoubtEngine
+	// DoubtDevice is a failure of the compiler or the runtime, which a module and a damaged device can both cause.
+	DoubtDevice
+)
+
 // Result is the product of one execution. After an exceeded limit the output is
 // empty and the exit code is zero.
 type Result struct {
+	Doubt     Doubt
 	Limit     model.Limit
 	ExitCode  uint32
 	OutputRef model.BlobRef

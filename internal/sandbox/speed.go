@@ -2,85 +2,84 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"hash/crc32"
-	"os"
-	"path/filepath"
 	"time"
+
+	"github.com/tetratelabs/wazero"
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
 )
 
 const (
-	speedFileName       = "speed"
-	speedIterationCount = 1_000_000
-	// The fastest of at least minSpeedRunCount runs counts.
-	minSpeedRunCount = 3
+	// initialSpeedIterations doubles until a run takes minSpeedRunTime.
+	initialSpeedIterations = 1 << 15
+	// speedRunCount runs of that length are timed, and the fastest counts.
+	speedRunCount = 3
 )
 
-// MeasureSpeed returns the speed score of this device: millions of iterations of
-// the spin guest per second of CPU time, and at least 1. The first call for a
-// cache directory measures it; later ones read it from there.
+// MeasureSpeed returns the current speed score of this device: millions of iterations
+// of the spin guest per second of CPU time, and at least 1. It is also a self-test,
+// because a new executor must reserve its memory, compile the guest and get its output right.
 func (p *Pool) MeasureSpeed(ctx context.Context) (uint32, error) {
-	path := filepath.Join(p.cache.directory, speedFileName)
-	var score uint32
-	if content, err := os.ReadFile(path); err == nil {
-		if _, err := fmt.Sscan(string(content), &score); err == nil && bytes.Equal(content, encodeSpeed(score)) {
-			return score, nil
-		}
+	speed, err := p.measureSpeed(ctx)
+	if err == nil {
+		p.latestSpeed.Store(speed)
 	}
-	score, err := measureSpinSpeed(ctx, p.config)
-	if err != nil {
-		return 0, fmt.Errorf("measure the sandbox speed: %w", err)
-	}
-	// A failed or torn write only costs another measurement.
-	_ = os.WriteFile(path, encodeSpeed(score), 0o600)
-	return score, nil
+	return speed, err
 }
 
-func encodeSpeed(score uint32) []byte {
-	return fmt.Appendf(nil, "%d %08x\n", score, crc32.ChecksumIEEE(fmt.Append(nil, score)))
-}
-
-// measureSpinSpeed uses a pool of its own, whose runs are not counted as executions.
-func measureSpinSpeed(ctx context.Context, config Config) (uint32, error) {
-	config.Workers = 1
-	pool, err := NewPool(config)
+func (p *Pool) runSpeedExecutor(ctx context.Context) (uint32, error) {
+	process, err := p.startExecutor(1)
 	if err != nil {
 		return 0, err
 	}
-	defer pool.Close()
+	defer p.stopExecutor(process)
+	request := executorRequest{requestHeader: requestHeader{Operation: operationMeasure}}
+	response, err := process.call(ctx, &request, budget{cpuTime: maxCompileTime, stallTimeout: compileStallTimeout})
+	if err != nil {
+		// Not wrapped: the death of this executor is no verdict on any job.
+		return 0, cmp.Or(context.Cause(ctx), context.Cause(p.ctx), errors.New("self-test of the sandbox: "+err.Error()))
+	}
+	return response.Speed, nil
+}
+
+// scaleCPUTime converts a limit on the reference core to one on this device. It measures the speed
+// each time, and uses the lower of the last two scores, because a device throttles as it heats up.
+func (p *Pool) scaleCPUTime(referenceTime time.Duration) (time.Duration, error) {
+	previous := p.latestSpeed.Load()
+	speed, err := p.MeasureSpeed(p.ctx)
+	return model.ScaleCPUTime(referenceTime, min(cmp.Or(previous, speed), speed)), err
+}
+
+// measureSpinSpeed runs in an executor. It uses no file, so a full or damaged disk does not affect it.
+func measureSpinSpeed(g *guest) (uint32, error) {
 	module, err := programs.Load("spin")
 	if err != nil {
 		return 0, err
 	}
-	request := Request{
-		Program:     model.MakeBlobRef(module),
-		ProgramPath: makeTemporaryPath(pool.cache.directory),
-		Input:       programs.BuildSpinInput(speedIterationCount, 1),
-	}
-	defer os.Remove(request.ProgramPath)
-	if err := os.WriteFile(request.ProgramPath, module, 0o600); err != nil {
+	program, err := openProgram(wazero.NewCompilationCache(), module)
+	if err != nil {
 		return 0, err
 	}
-	// Windows counts CPU time in ticks of 15.6 ms, so a short run can take "no" time.
-	var totalTime time.Duration
-	fastestTime := model.MaxCPUTime
-	runCount := 0
-	for ; runCount < minSpeedRunCount || fastestTime == 0 && totalTime < 100*time.Millisecond; runCount++ {
-		result, err := pool.Run(ctx, request)
-		if err != nil {
+	iterationCount, fastestTime := uint64(initialSpeedIterations), time.Duration(0)
+	for runCount := 0; runCount < speedRunCount; g.reset() {
+		response, err := g.run(program, &executorRequest{input: programs.BuildSpinInput(iterationCount, 1)})
+		if expected := programs.ComputeSpinOutput(iterationCount, 1); err == nil && !bytes.Equal(response.output, expected) {
+			err = fmt.Errorf("the spin guest printed %q; expected %q", response.output, expected)
+		}
+		switch {
+		case err != nil:
 			return 0, err
+		case response.GuestTime < minSpeedRunTime:
+			iterationCount, fastestTime, runCount = 2*iterationCount, 0, 0
+		default:
+			fastestTime = min(cmp.Or(fastestTime, response.GuestTime), response.GuestTime)
+			runCount++
 		}
-		if expected := programs.ComputeSpinOutput(speedIterationCount, 1); !bytes.Equal(result.Output, expected) {
-			return 0, fmt.Errorf("the spin guest printed %q; expected %q", result.Output, expected)
-		}
-		totalTime, fastestTime = totalTime+result.CPUTime, min(fastestTime, result.CPUTime)
 	}
-	if fastestTime == 0 {
-		fastestTime = totalTime / time.Duration(runCount)
-	}
-	return uint32(max(1, speedIterationCount*time.Microsecond/fastestTime)), nil
+	return uint32(max(1, time.Duration(iterationCount)*time.Microsecond/fastestTime)), program.close()
 }

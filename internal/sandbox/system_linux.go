@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// minSpeedRunTime is long against the cost of instantiating a guest.
+const minSpeedRunTime = time.Millisecond
+
 // makeExecutorCommand runs this very binary, even if an upgrade has replaced its file.
 func makeExecutorCommand() (*exec.Cmd, error) {
 	return &exec.Cmd{Path: "/proc/self/exe", SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
@@ -41,11 +44,7 @@ func confineProcess(memoryCap int) error {
 	}
 	// If the device cannot map this much, a later allocation failure would not
 	// prove that the job exceeded the cap.
-	probe, err := reserveMemory(memoryCap)
-	if err != nil {
-		return err
-	}
-	if err := unix.Munmap(probe); err != nil {
+	if err := probeMemory(memoryCap); err != nil {
 		return err
 	}
 	// The mappings at start-up depend on the binary, and are mostly untouched.
@@ -59,6 +58,15 @@ func confineProcess(memoryCap int) error {
 	}
 	limit := dataPageCount*uint64(os.Getpagesize()) + uint64(memoryCap)
 	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit})
+}
+
+// probeMemory returns an error unless the caller can map another size bytes.
+func probeMemory(size int) error {
+	probe, err := reserveMemory(size)
+	if err != nil {
+		return err
+	}
+	return unix.Munmap(probe)
 }
 
 // exceedsMemoryCap is false because the kernel enforces the cap.

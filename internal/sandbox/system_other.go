@@ -11,7 +11,11 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 )
 
-const parentPollInterval = 2 * time.Second
+const (
+	parentPollInterval = 2 * time.Second
+	// minSpeedRunTime is long against a tick of the CPU clock, which is 15.6 ms on Windows.
+	minSpeedRunTime = 100 * time.Millisecond
+)
 
 func makeExecutorCommand() (*exec.Cmd, error) {
 	path, err := os.Executable()
@@ -34,6 +38,9 @@ func confineProcess(int) error {
 	}()
 	return nil
 }
+
+// probeMemory succeeds because no kernel cap is set.
+func probeMemory(int) error { return nil }
 
 func exceedsMemoryCap(pid, memoryCap int) bool {
 	memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo()

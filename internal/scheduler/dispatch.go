@@ -50,6 +50,7 @@ func (t *task) dispatchTo(choice workerChoice) {
 	t.workers.recordDispatch(choice.remote, t.job, t.executor.estimateRunTime(t.job))
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
+		Witness: t.executor.failures.jobs[t.key].witness,
 	}}
 	if choice.isUrgent {
 		t.remote.message.MaxWaitMillis = urgentWaitMillis
@@ -95,6 +96,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	}
 	t.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.State == wire.DispatchDeclined {
+		t.executor.failures.recordWitness(t.key, status.Witness)
 		t.admission.workersBusyUntil = t.env.Now() + declineMemory
 		t.replaceWorker()
 		return
@@ -114,6 +116,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 	key := model.HashJobID(message.Job.ID)
 	t := s.tasks[key]
+	s.executor.failures.recordWitness(key, message.Witness)
 	switch {
 	case t != nil && t.remote != nil:
 		// Two devices that dispatch one job to each other must not wait for each other.
@@ -129,7 +132,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 		t = s.addTask(key, message.Job)
 		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
 		t.isSuccessor = message.Predecessor.Epoch != 0
-		if t.isSuccessor {
+		if t.isSuccessor && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
 		}
 		t.propose()
@@ -142,11 +145,11 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 	hasPermit := s.executor.hasFreeSavePermit()
-	if message.MaxWaitMillis == urgentWaitMillis {
+	if message.MaxWaitMillis == urgentWaitMillis || isSlow(s.env.Self) {
 		hasPermit = s.executor.hasFreeUrgentPermit()
 	}
 	// A job whose lease another device has held may be saved.
-	if message.Predecessor.Epoch != 0 && !hasPermit {
+	if message.Predecessor.Epoch != 0 && !hasPermit || !s.executor.failures.canRetry(message.Job) {
 		return false
 	}
 	load := s.executor.getLoad()
@@ -169,7 +172,10 @@ func (s *Scheduler) answerDispatcher(to *model.Peer, key model.JobKey, id uint64
 	} else if record := s.register.GetCommitted(key); record != nil {
 		s.env.Send(to, &wire.Committed{Record: record})
 	} else {
-		s.env.Send(to, &wire.DispatchStatus{Key: key, ID: id, State: wire.DispatchDeclined, Load: s.executor.getLoad()})
+		load, failure := s.executor.getLoad(), s.executor.failures.jobs[key]
+		// Otherwise the dispatcher would wait for this device as for a busy one.
+		load.IsAccepting = load.IsAccepting && failure.isRetryDue(s.env.Now())
+		s.env.Send(to, &wire.DispatchStatus{Key: key, ID: id, State: wire.DispatchDeclined, Load: load, Witness: failure.witness})
 	}
 }
 

@@ -38,6 +38,7 @@ type slot struct {
 	startsAt time.Duration
 	// isInOwnBacklog means that expectedTime counts in executor.ownBacklog.
 	isInOwnBacklog bool
+	batch          *batch // set while running
 }
 
 // batch is the jobs that occupy one worker.
@@ -47,6 +48,7 @@ type batch struct {
 	tasks           []*task
 	startedAt       time.Duration
 	unfinishedCount int
+	cancel          func()
 }
 
 // Indexes of executor.queues.
@@ -66,6 +68,7 @@ type runQueue struct {
 type executor struct {
 	env      *machine.Env
 	isPaused bool
+	failures failureTable
 	runTimes map[model.Digest]time.Duration
 	// outputSizes holds the size of each known program's last output.
 	outputSizes map[model.Digest]uint32
@@ -87,7 +90,9 @@ type executor struct {
 	slowdownAt time.Duration
 }
 
-func (e *executor) isAccepting() bool { return e.env.Self.Workers > 0 && !e.isPaused }
+func (e *executor) isAccepting() bool {
+	return e.env.Self.Workers > 0 && !e.isPaused && !e.failures.isSuspended()
+}
 
 func (e *executor) getLoad() wire.Load {
 	return wire.Load{
@@ -252,11 +257,11 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 	b := &batch{tasks: tasks, startedAt: e.env.Now(), unfinishedCount: len(tasks)}
 	jobs := make([]*model.Job, len(tasks))
 	for index, t := range tasks {
-		jobs[index] = t.job
+		jobs[index], t.slot.batch = t.job, b
 	}
 	_, b.isProgramKnown = e.runTimes[jobs[0].Spec.Program.Digest]
 	e.running = append(e.running, b)
-	e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
+	b.cancel = e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
 		if b.unfinishedCount--; b.unfinishedCount == 0 {
 			queue.usedTime += e.env.Now() - b.startedAt + runOverhead
 			e.running = slices.DeleteFunc(e.running, func(other *batch) bool { return other == b })
@@ -271,6 +276,13 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		tasks[index].finishRun(jobs[index].Spec, outcome, err)
 		e.startRuns()
 	})
+}
+
+// cancelRun stops the run of t, which on a slow device could occupy a worker for minutes, unless other jobs share its batch.
+func (e *executor) cancelRun(t *task) {
+	if b := t.slot.batch; b != nil && b.unfinishedCount == 1 {
+		b.cancel()
+	}
 }
 
 func (e *executor) recordRunTime(job *model.Job, runTime time.Duration) {

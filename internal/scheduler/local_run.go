@@ -65,12 +65,6 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 	})
 }
 
-// mayDependOnEngine reports whether a faster device might reach another outcome. An interpreter
-// is slower than compiled code, needs more memory for a module and has a smaller call stack.
-func mayDependOnEngine(outcome *model.Outcome) bool {
-	return outcome.Limit == model.LimitTime || outcome.Limit == model.LimitMemory || outcome.ExitCode == model.ExitCodeTrap
-}
-
 // finishRun receives the result of an execution of spec.
 func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	if t.isEnded {
@@ -82,8 +76,14 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		}
 		return
 	}
-	if err != nil || mayDependOnEngine(outcome) && t.workers.isSlow(t.env.Self) {
-		// The device failed, not the job.
+	failures := &t.executor.failures
+	if doubt, isDoubtful := errors.AsType[*machine.DoubtfulOutcomeError](err); isDoubtful {
+		outcome = failures.judgeFailure(t.key, spec, doubt)
+	} else if err != nil {
+		failures.recordFailure(t.key, nil)
+	}
+	if outcome == nil {
+		delete(t.workers.credits, spec.Program.Digest)
 		t.env.Logger.Warn("execution did not finish; the job runs elsewhere", "job_id", t.job.ID, "error", err)
 		t.excluded = append(t.excluded, t.env.Self.Device)
 		if t.proposal != nil {
@@ -91,11 +91,10 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		}
 		return
 	}
+	failures.streak = 0
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
-	t.outcome, t.outcomeSpec, t.isOutcomeProvisional = &finished, spec, mayDependOnEngine(outcome)
+	t.outcome, t.outcomeSpec = &finished, spec
 	t.saveTimer.Stop()
-	if t.proposal == nil || t.proposal.IsWritingOutcome() || !t.handOffProvisionalOutcome() {
-		t.resumeCommit()
-	}
+	t.resumeCommit()
 }

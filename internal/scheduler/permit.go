@@ -1,11 +1,15 @@
 package scheduler
 
-import "slices"
+import (
+	"slices"
 
-// savePermitsPerWorker bounds the saved jobs that run on or wait for one worker. A saved job must
-// commit within 60 s (P4), and any job may take model.MaxCPUTime whatever its program took before,
+	"cepheid.example/ceres/internal/model"
+)
+
+// maxSavedWorkTime bounds the saved jobs that run on or wait for one worker. A saved job must
+// commit within 60 s (P4), and any job may reach the time limit whatever its program took before,
 // so no estimate can keep that promise. Further jobs wait unsaved, and only while a client waits too.
-const savePermitsPerWorker = 4
+const maxSavedWorkTime = 4 * model.MaxCPUTime
 
 // urgentPermitsPerWorker further permits are only for urgent dispatches, because deferred tasks take every other one that is released.
 const urgentPermitsPerWorker = 1
@@ -18,12 +22,17 @@ type savePermits struct {
 	deferred []*task
 }
 
+// getSavePermitsPerWorker returns 4 at the reference speed, and 0 on a slow device, whose jobs run unsaved.
+func (e *executor) getSavePermitsPerWorker() int {
+	return int(maxSavedWorkTime / model.ScaleCPUTime(model.MaxCPUTime, e.env.Self.Speed))
+}
+
 func (e *executor) hasFreeSavePermit() bool {
-	return e.permits.count < savePermitsPerWorker*int(e.env.Self.Workers)
+	return e.permits.count < e.getSavePermitsPerWorker()*int(e.env.Self.Workers)
 }
 
 func (e *executor) hasFreeUrgentPermit() bool {
-	return e.permits.count < (savePermitsPerWorker+urgentPermitsPerWorker)*int(e.env.Self.Workers)
+	return e.permits.count < (e.getSavePermitsPerWorker()+urgentPermitsPerWorker)*int(e.env.Self.Workers)
 }
 
 // grantSavePermit counts t whatever the limit.
@@ -62,7 +71,7 @@ func (t *task) acquireSavePermit() bool {
 	case t.outcome != nil:
 		return true
 	case t.hasSavePermit, t.mayBeSaved(), hasSlot && t.executor.hasFreeSavePermit():
-	case !hasSlot && !t.workers.hasBusyWorker():
+	case !hasSlot && !t.workers.hasBusyWorker() && !t.executor.failures.needsFastWorker(t.job):
 		// No device runs jobs at all. The job is kept until one does.
 	default:
 		if hasSlot && !t.isSaveDeferred {

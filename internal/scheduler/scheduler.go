@@ -51,7 +51,7 @@ type Scheduler struct {
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	s := &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
-		executor:  executor{env: env, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
+		executor:  executor{env: env, failures: failureTable{env: env}, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		admission: admission{env: env, register: jobs, limit: maxAdmissionLimit},
 		uploads:   uploadQueue{env: env, byteTime: machine.ByteTransferTime},
 	}
@@ -159,7 +159,9 @@ func (s *Scheduler) makeCommittedAnswer(key model.JobKey, record *model.Record, 
 
 // OnCommitted ends the job's task and answers its clients.
 func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
+	delete(s.executor.failures.jobs, key)
 	if t := s.tasks[key]; t != nil {
+		s.workers.recordCommit(record)
 		for _, dispatcher := range t.dispatchers {
 			s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
 		}

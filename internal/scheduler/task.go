@@ -48,7 +48,6 @@ type task struct {
 	slot                      slot
 	outcome                   *model.Outcome // kept across ballots (J6)
 	outcomeSpec               model.Spec
-	isOutcomeProvisional      bool // a faster device might reach another outcome
 	leaseSeenAt               time.Duration
 	urgentAt                  time.Duration // the earliest time of the next urgent dispatch
 	isEnded                   bool
@@ -64,6 +63,7 @@ func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
 
 func (t *task) end() {
 	t.stopLocalWork()
+	t.executor.cancelRun(t)
 	t.timer.Stop()
 	t.releaseUploads()
 	if t.isFetching {
@@ -105,9 +105,6 @@ func (t *task) isAwaited() bool {
 
 // reassignWorker chooses a worker again. A task that was dispatched to this device stays here.
 func (t *task) reassignWorker() {
-	if t.handOffProvisionalOutcome() {
-		return
-	}
 	if t.hasOrigin || t.outcome != nil || t.slot.state == slotRunning {
 		t.propose()
 	} else {
@@ -124,8 +121,6 @@ func (t *task) assign(choice workerChoice) {
 		t.dispatchTo(choice)
 	}
 }
-
-func (t *task) canRunHere() bool { return t.canRunJob(t.job, t.excluded) }
 
 func (t *task) propose() {
 	t.remote = nil
@@ -150,7 +145,7 @@ func (t *task) checkAssignment() {
 		t.end()
 		return
 	}
-	if t.discardLostOutcome() || t.handOffStarvedRun() {
+	if t.discardLostOutcome() || t.handOffLongRun() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)

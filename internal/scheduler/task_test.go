@@ -28,11 +28,11 @@ func (*fakeDriver) Send(*model.Peer, wire.Envelope) {}
 func (*fakeDriver) HasDiskSpace() bool              { return true }
 func (*fakeDriver) Get([]byte) []byte               { return nil }
 
-// makeScheduler returns the scheduler of self, in a view with three other workers of speed 100.
+// makeScheduler returns the scheduler of self, in a view with three other workers of the reference speed.
 func makeScheduler(self model.Member) (*Scheduler, *fakeDriver) {
 	snapshot := &model.Snapshot{Epoch: 1, GroupSize: 3, Members: []*model.Member{&self}}
 	for index := range byte(3) {
-		snapshot.Members = append(snapshot.Members, &model.Member{Peer: model.Peer{Device: model.DeviceID{index + 1}}, Workers: 1, Speed: 100})
+		snapshot.Members = append(snapshot.Members, &model.Member{Peer: model.Peer{Device: model.DeviceID{index + 1}}, Workers: 1, Speed: model.ReferenceSpeed})
 	}
 	driver := &fakeDriver{}
 	env := &machine.Env{
@@ -78,29 +78,6 @@ func TestInputsOfTasksAreBounded(t *testing.T) {
 	last.end()
 	if _, isAdmitted := s.admitJob(&model.Job{}); !isAdmitted {
 		t.Errorf("a job was refused with %d bytes of inputs in memory", s.taskInputSize)
-	}
-}
-
-func TestSlowDeviceKeepsNoOutcomeThatItsEngineMayHaveCaused(t *testing.T) {
-	for name, test := range map[string]struct {
-		outcome            model.Outcome
-		isKeptBySlowDevice bool
-	}{
-		"success":      {model.Outcome{}, true},
-		"nonzero exit": {model.Outcome{ExitCode: 1}, true},
-		"output limit": {model.Outcome{Limit: model.LimitOutput}, true},
-		"time limit":   {model.Outcome{Limit: model.LimitTime}, false},
-		"memory limit": {model.Outcome{Limit: model.LimitMemory}, false},
-		"trap":         {model.Outcome{ExitCode: model.ExitCodeTrap}, false},
-	} {
-		for speed, expected := range map[uint32]bool{2: test.isKeptBySlowDevice, 100: true} {
-			s, _ := makeScheduler(model.Member{Workers: 1, Speed: speed})
-			finished := s.addTask(model.JobKey{}, &model.Job{})
-			finished.finishRun(model.Spec{}, &test.outcome, nil)
-			if isKept := finished.outcome != nil; isKept != expected {
-				t.Errorf("%s at speed %d: isKept is %t; expected %t", name, speed, isKept, expected)
-			}
-		}
 	}
 }
 

@@ -22,8 +22,6 @@ const (
 	minRemoteGain = 50 * time.Millisecond
 	// unknownWorkerPenalty makes an untried worker a worse choice than a known free one.
 	unknownWorkerPenalty = 100 * time.Millisecond
-	// minSlowWorkerPenalty keeps jobs off a slow device while a faster one is about to be free.
-	minSlowWorkerPenalty = time.Second
 	unusableWait         = time.Hour
 )
 
@@ -33,6 +31,7 @@ type candidate struct {
 	// freeAt is when the worker is expected to have a free slot.
 	freeAt       time.Duration
 	skippedUntil time.Duration
+	isAccepting  bool // as last reported
 	lastProgram  model.Digest
 }
 
@@ -45,8 +44,9 @@ type workerTable struct {
 	executor    *executor
 	candidates  []*candidate
 	nextProbeAt time.Duration
-	medianSpeed uint32
-	hasMedian   bool
+	speeds      speedIndex
+	// credits counts, on a slow device, the short jobs of each program since its last long one.
+	credits map[model.Digest]int
 }
 
 // workerChoice is where a job is expected to start first.
@@ -59,7 +59,7 @@ type workerChoice struct {
 }
 
 func (w *workerTable) onViewInstalled() {
-	w.hasMedian = false
+	w.speeds.isCurrent = false
 	for _, c := range w.candidates {
 		_, c.member = w.env.View.FindMember(c.member.Device)
 	}
@@ -67,42 +67,6 @@ func (w *workerTable) onViewInstalled() {
 }
 
 func isWorker(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent }
-
-// isSlow reports whether member's speed score is below half of the workers' median.
-func (w *workerTable) isSlow(member *model.Member) bool {
-	if !w.hasMedian {
-		var speeds []uint32
-		for _, other := range w.env.View.Members {
-			if isWorker(other) {
-				speeds = append(speeds, other.Speed)
-			}
-		}
-		slices.Sort(speeds)
-		if w.medianSpeed, w.hasMedian = 0, true; len(speeds) > 0 {
-			w.medianSpeed = speeds[len(speeds)/2]
-		}
-	}
-	return member.Speed < w.medianSpeed/2
-}
-
-// estimateSpeedPenalty returns the time that job would take on member if that is slow, and otherwise 0.
-func (w *workerTable) estimateSpeedPenalty(member *model.Member, job *model.Job) time.Duration {
-	if !w.isSlow(member) {
-		return 0
-	}
-	runTime := float64(w.executor.estimateRunTime(job)) * float64(w.env.Self.Speed) / float64(max(1, member.Speed))
-	return max(minSlowWorkerPenalty, time.Duration(min(runTime, float64(model.MaxCPUTime))))
-}
-
-// isTooSlowFor reports whether job should wait for a busy faster worker rather than start on member.
-// It might reach the time limit there, and would then run a second time (P5).
-func (w *workerTable) isTooSlowFor(member *model.Member, job *model.Job) bool {
-	if !w.isSlow(member) || member.Speed >= w.medianSpeed/fasterWorkerFactor && w.estimateSpeedPenalty(member, job) < model.MaxCPUTime/2 {
-		return false
-	}
-	now := w.env.Now()
-	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.isBusyAt(now) && !w.isSlow(c.member) })
-}
 
 func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
 	for _, c := range w.candidates {
@@ -140,6 +104,7 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	}
 	c, now := w.obtainCandidate(member), w.env.Now()
 	c.freeAt, c.skippedUntil = now+time.Duration(load.WaitMillis)*time.Millisecond, 0
+	c.isAccepting = load.IsAccepting
 	if !load.IsAccepting {
 		c.skippedUntil = now + refusalPeriod
 	}
@@ -156,11 +121,14 @@ func (w *workerTable) recordDispatch(member *model.Member, job *model.Job, runTi
 }
 
 // drawUnknownWorker returns a random worker that is not in the table, or nil.
-func (w *workerTable) drawUnknownWorker() *model.Member {
-	view := w.env.View
-	first := w.env.Random.IntN(len(view.Members))
-	for offset := range view.Members {
-		member := view.GetMemberByRank(first + offset)
+func (w *workerTable) drawUnknownWorker(isFastOnly bool) *model.Member {
+	members := w.env.View.Members
+	if isFastOnly {
+		members = w.getSpeedIndex().fastWorkers
+	}
+	first := w.env.Random.IntN(max(1, len(members)))
+	for offset := range members {
+		member := members[(first+offset)%len(members)]
 		if isWorker(member) && member.Device != w.env.Self.Device && w.findCandidate(member.Device) == nil {
 			return member
 		}
@@ -168,11 +136,11 @@ func (w *workerTable) drawUnknownWorker() *model.Member {
 	return nil
 }
 
-func (w *workerTable) probeWorkers() {
+func (w *workerTable) probeWorkers(isFastOnly bool) {
 	if now := w.env.Now(); now >= w.nextProbeAt {
 		w.nextProbeAt = now + probeInterval
 		for range probeFanOut {
-			if member := w.drawUnknownWorker(); member != nil {
+			if member := w.drawUnknownWorker(isFastOnly); member != nil {
 				w.env.Send(&member.Peer, &wire.LoadQuery{SentAt: uint64(now)})
 			}
 		}
@@ -181,11 +149,12 @@ func (w *workerTable) probeWorkers() {
 
 // findBestRemote returns the remote worker with the earliest expected start within maxWait, or nil.
 func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, maxWait time.Duration) (best *model.Member, bestCost time.Duration) {
-	w.probeWorkers()
+	isFastOnly := w.requiresFastRemote(job)
+	w.probeWorkers(isFastOnly)
 	now := w.env.Now()
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
-		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || w.isTooSlowFor(c.member, job) {
+		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) {
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*machine.ByteTransferTime
@@ -202,19 +171,15 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		consider(c)
 	}
 	if unknownCost := w.env.RoundTrip.GetTimeout() + unknownWorkerPenalty; best == nil || bestCost > unknownCost {
-		if member := w.drawUnknownWorker(); member != nil {
+		if member := w.drawUnknownWorker(isFastOnly); member != nil {
 			consider(&candidate{member: member, roundTrip: unknownCost})
 		}
 	}
 	return best, bestCost
 }
 
-func (s *Scheduler) canRunJob(job *model.Job, excluded []model.DeviceID) bool {
-	return s.executor.isAccepting() && !slices.Contains(excluded, s.env.Self.Device) && !s.workers.isTooSlowFor(s.env.Self, job)
-}
-
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID) workerChoice {
-	return s.compareWorkers(job, excluded, s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
+	return s.compareWorkers(job, excluded, s.canRunJob(job, excluded, s.executor.slotCount), s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 
 func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
@@ -224,13 +189,13 @@ func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
 			return workerChoice{remote: remote, isUrgent: true}
 		}
 	}
-	return s.compareWorkers(t.job, t.excluded, s.executor.estimateWaitOf(t), 0)
+	return s.compareWorkers(t.job, t.excluded, t.canRunHere(), s.executor.estimateWaitOf(t), 0)
 }
 
-func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, localWait, uploadWait time.Duration) workerChoice {
+func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, canRunHere bool, localWait, uploadWait time.Duration) workerChoice {
 	var local workerChoice
 	localCost := localWait + s.estimateOutputWait(job)
-	if !s.canRunJob(job, excluded) {
+	if !canRunHere {
 		localCost = unusableWait
 	} else {
 		localCost += s.workers.estimateSpeedPenalty(s.env.Self, job)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -20,41 +19,39 @@ type executorProfile struct {
 	blobOutputThreshold byte
 	// blobSize is the size of an input or output that is a blob.
 	blobSize uint32
-	// hasUnequalDevices makes every fourth slot slow, and leaves another fourth without workers.
-	hasUnequalDevices bool
+	// speeds repeats over the slots, and 0 is a device without workers. By default all have model.ReferenceSpeed.
+	speeds []uint32
+	// kinds holds the equally likely kinds of a spec. By default all are kindPlain.
+	kinds []jobKind
+	// damageProbability is that of a crash of the runtime on damagedDevice.
+	damageProbability float64
+	damagedDevice     model.DeviceID
 }
 
-var errExecutorFailed = errors.New("simulated executor failure")
+var (
+	errExecutorFailed = errors.New("simulated executor failure")
+	errRunCancelled   = errors.New("simulated run was cancelled")
+)
 
 // getCapacity returns the Workers and Speed of the devices in target.
 func (e *executorProfile) getCapacity(target *slot) (workerCount, speed uint32) {
-	switch {
-	case e.hasUnequalDevices && target.index%4 == 2:
-		return uint32(e.workerCount), 10
-	case e.hasUnequalDevices && target.index%4 == 3:
-		return 0, 0
+	speed = model.ReferenceSpeed
+	if len(e.speeds) > 0 {
+		speed = e.speeds[target.index%len(e.speeds)]
 	}
-	return uint32(e.workerCount), 100
+	return uint32(e.workerCount) * min(speed, 1), speed
 }
 
-// computeResult returns the fields of an outcome that spec determines.
-func (s *simulation) computeResult(spec model.Spec) model.Outcome {
-	output := sha256.Sum256(slices.Concat(spec.Program.Digest[:], spec.Input.Digest[:]))
-	if output[0] < s.executor.blobOutputThreshold {
-		return model.Outcome{OutputRef: model.BlobRef{Digest: output, Size: s.executor.blobSize}}
-	}
-	return model.Outcome{OutputRef: model.MakeBlobRef(output[:]), Output: output[:]}
-}
-
-func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
+func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
 	s := p.simulation
 	p.executionCount++
 	if workerCount, _ := s.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
 		p.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
 	}
+	var cancelRun func()
 	var runFrom func(index int)
 	runFrom = func(index int) {
-		p.runJob(jobs[index], func(outcome *model.Outcome, err error) {
+		cancelRun = p.runJob(jobs[index], func(outcome *model.Outcome, err error) {
 			if index+1 < len(jobs) && err == nil && outcome.CPUMillis <= maxBatchedRunMillis {
 				runFrom(index + 1)
 			} else {
@@ -67,12 +64,13 @@ func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model
 		})
 	}
 	runFrom(0)
+	return func() { cancelRun() }
 }
 
 // maxBatchedRunMillis is the longest run after which a batch goes on.
 const maxBatchedRunMillis = 20
 
-func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) {
+func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (cancel func()) {
 	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	missing := slices.DeleteFunc(job.ListBlobs(), p.openBlob)
@@ -81,35 +79,47 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) {
 	}
 	if len(missing) > 0 {
 		p.scheduleCallback(0, func() { done(nil, errBlobDamaged) })
-		return
+		return func() {}
 	}
 	p.runExclusively(func() { s.history.ExecutionCount++ })
-	runTime := p.random.drawDuration(s.executor.minRunTime, s.executor.maxRunTime)
-	if p.random.drawChance(s.executor.longRunProbability) {
-		runTime = p.random.drawDuration(0, model.MaxCPUTime)
-	}
-	p.tracef("%s executes %s for %v", p.device.name, job.ID, runTime)
+	r := p.drawRun(job.Spec)
+	p.tracef("%s executes %s for %v", p.device.name, job.ID, r.duration)
+	isCancelled, isFinished := false, false
 	var finish func()
 	finish = func() {
-		if remaining := p.executorPausedUntil - p.now; remaining > 0 {
+		if remaining := p.executorPausedUntil - p.now; remaining > 0 && !isCancelled {
 			p.scheduleCallback(remaining, finish)
-			return
+		} else if !isFinished {
+			isFinished = true
+			done(p.finishRun(job, &r, isCancelled))
 		}
-		if p.random.drawChance(s.executor.failureProbability) {
-			p.tracef("%s fails to execute %s", p.device.name, job.ID)
-			done(nil, errExecutorFailed)
-			return
-		}
-		outcome := s.computeResult(job.Spec)
-		outcome.CPUMillis = uint32(runTime.Milliseconds())
-		p.random.fillBytes(outcome.ExecutionID[:])
-		if !outcome.OutputRef.IsInline() {
-			p.storeBlob(outcome.OutputRef)
-		}
-		done(&outcome, nil)
 	}
-	p.scheduleCallback(runTime, finish)
+	p.scheduleCallback(r.duration, finish)
 	if s.onExecution != nil {
 		s.onExecution(p, job)
 	}
+	return func() {
+		isCancelled = true
+		p.scheduleCallback(0, finish)
+	}
+}
+
+func (p *process) finishRun(job *model.Job, r *run, isCancelled bool) (*model.Outcome, error) {
+	if isCancelled {
+		return nil, errRunCancelled
+	}
+	if p.random.drawChance(p.simulation.executor.failureProbability) {
+		p.tracef("%s fails to execute %s", p.device.name, job.ID)
+		return nil, errExecutorFailed
+	}
+	r.outcome.CPUMillis = uint32(r.duration.Milliseconds())
+	p.random.fillBytes(r.outcome.ExecutionID[:])
+	if r.doubt != nil {
+		r.doubt.Outcome = &r.outcome
+		return nil, r.doubt
+	}
+	if !r.outcome.OutputRef.IsInline() {
+		p.storeBlob(r.outcome.OutputRef)
+	}
+	return &r.outcome, nil
 }

@@ -82,10 +82,13 @@ func (r region) findQuorumExemption(view *placement.View) Exemption {
 // findMeshExemption returns why r can commit nothing, or "". It needs a worker, and a quorum both
 // of the newest view that it has installed and of each later one, which it must decide again.
 func (r region) findMeshExemption() Exemption {
-	installedEpoch, hasWorker := model.Epoch(0), false
+	installedEpoch := model.Epoch(0)
+	var workers []*process
 	for _, p := range r.listProcesses() {
 		workerCount, _ := r.executor.getCapacity(p.device.slot)
-		hasWorker = hasWorker || workerCount > 0 && p.workersPausedUntil <= min(r.now, r.stableSince)
+		if workerCount > 0 && p.workersPausedUntil <= min(r.now, r.stableSince) {
+			workers = append(workers, p)
+		}
 		if isJoined(p) {
 			installedEpoch = max(installedEpoch, p.core.GetView().Epoch)
 		}
@@ -99,7 +102,7 @@ func (r region) findMeshExemption() Exemption {
 			exemption = cmp.Or(r.findQuorumExemption(view), exemption)
 		}
 	}
-	if exemption == "" && !hasWorker {
+	if exemption == "" && !r.hasCapableWorkers(workers) {
 		return exemptionNoWorker
 	}
 	return exemption

@@ -95,8 +95,8 @@ func (w *swarm) drawEnvironment() int {
 		workerCount: drawChoice(random, 1, 2, 4), maxRunTime: drawChoice(random, time.Millisecond, w.tick/10, w.tick),
 		longRunProbability: drawChoice(random, 0, 0, 0.1), failureProbability: drawChoice(random, 0, 0, 0.1),
 		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64), blobSize: drawChoice[uint32](random, 64<<10, 64<<10, 512<<10),
-		hasUnequalDevices: random.drawChance(0.15),
 	}
+	w.drawOutcomeFaults()
 	if s.link.bitsPerSecond == 0 && random.drawChance(0.2) {
 		s.executor.blobSize = 6 << 20
 	}

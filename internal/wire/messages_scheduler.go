@@ -13,12 +13,30 @@ func codeLoad(c *coder, load *Load) {
 	codeUint(c, &load.WaitMillis)
 }
 
+// Witness reports that a job failed on Device in a way that the job and the device can both cause.
+type Witness struct {
+	Device   model.DeviceID
+	Spec     model.Spec
+	Limit    model.Limit
+	ExitCode uint32
+	IsSlow   bool // the device may interpret, so its failure confirms nothing
+}
+
+func codeWitness(c *coder, witness *Witness) {
+	codeDevice(c, &witness.Device)
+	codeSpec(c, &witness.Spec)
+	codeUint(c, &witness.Limit)
+	codeUint(c, &witness.ExitCode)
+	codeBool(c, &witness.IsSlow)
+}
+
 // Dispatch asks a worker to take a job's lease, run it and commit it.
 type Dispatch struct {
 	ID            uint64
 	Job           *model.Job
 	Predecessor   model.Ballot // the sender's lease, which it gives up
 	MaxWaitMillis uint32       // the worker declines if the job would wait longer
+	Witness       *Witness
 }
 
 func (m *Dispatch) code(c *coder) {
@@ -26,6 +44,7 @@ func (m *Dispatch) code(c *coder) {
 	codeRequired(c, &m.Job, codeJob)
 	codeBallot(c, &m.Predecessor)
 	codeUint(c, &m.MaxWaitMillis)
+	codeOptional(c, &m.Witness, codeWitness)
 }
 
 // DispatchPoll asks whether the worker still drives a dispatched job.
@@ -57,6 +76,7 @@ type DispatchStatus struct {
 	Load    Load
 	Receipt *model.Receipt // of a write that began after the dispatch
 	Spec    model.Spec     // the spec that Receipt is for
+	Witness *Witness       // only with DispatchDeclined
 }
 
 func (m *DispatchStatus) code(c *coder) {
@@ -64,6 +84,7 @@ func (m *DispatchStatus) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.State)
 	codeLoad(c, &m.Load)
+	codeOptional(c, &m.Witness, codeWitness)
 	if codeOptional(c, &m.Receipt, codeReceipt); m.Receipt != nil {
 		codeSpec(c, &m.Spec)
 	}

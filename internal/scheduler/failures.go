@@ -1,0 +1,117 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// A job that has failed here runs here again after minFailureBackoff, which doubles up to maxJobBackoff.
+	minFailureBackoff = 250 * time.Millisecond
+	maxJobBackoff     = 16 * time.Second
+	// A device on which maxFailureStreak different jobs fail in a row takes none for minFailureBackoff, which doubles up to maxDeviceBackoff.
+	maxFailureStreak = 3
+	maxDeviceBackoff = 8 * time.Second
+	// maxFailedJobs bounds a failureTable; it is cleared when full.
+	maxFailedJobs = 4096
+)
+
+// jobFailure is what a device knows of the runs of one job that gave no outcome.
+type jobFailure struct {
+	count   int // of runs on this device
+	retryAt time.Duration
+	witness *wire.Witness
+}
+
+func (f jobFailure) isRetryDue(now time.Duration) bool { return f.count == 0 || now >= f.retryAt }
+
+// failureTable outlives tasks, because a job that fails everywhere returns as a new task.
+type failureTable struct {
+	env  *machine.Env
+	jobs map[model.JobKey]jobFailure
+	// streak counts the jobs that this device has failed since its last outcome.
+	streak         int
+	suspendedUntil time.Duration
+}
+
+func computeBackoff(doublingCount int, limit time.Duration) time.Duration {
+	return min(limit, minFailureBackoff<<min(doublingCount, 16))
+}
+
+func (f *failureTable) getFailure(job *model.Job) jobFailure {
+	if len(f.jobs) == 0 {
+		return jobFailure{}
+	}
+	return f.jobs[model.HashJobID(job.ID)]
+}
+
+func (f *failureTable) setFailure(key model.JobKey, failure jobFailure) {
+	if f.jobs == nil || len(f.jobs) >= maxFailedJobs {
+		f.jobs = make(map[model.JobKey]jobFailure)
+	}
+	f.jobs[key] = failure
+}
+
+// recordFailure notes a run without an outcome. If witness is nil, the device itself has failed.
+func (f *failureTable) recordFailure(key model.JobKey, witness *wire.Witness) {
+	now, failure := f.env.Now(), f.jobs[key]
+	if witness != nil {
+		failure.witness = witness
+	} else if failure.count == 0 {
+		// Repetitions do not count, so one job that kills executors does not keep others out.
+		f.streak++
+		if f.streak >= maxFailureStreak {
+			f.suspendedUntil = now + computeBackoff(f.streak-maxFailureStreak, maxDeviceBackoff)
+		}
+	}
+	failure.retryAt = now + computeBackoff(failure.count, maxJobBackoff)
+	failure.count++
+	f.setFailure(key, failure)
+}
+
+// recordWitness stores the report of another device. witness may be nil.
+func (f *failureTable) recordWitness(key model.JobKey, witness *wire.Witness) {
+	if witness != nil && witness.Device != f.env.Self.Device {
+		failure := f.jobs[key]
+		failure.witness = witness
+		f.setFailure(key, failure)
+	}
+}
+
+func (f *failureTable) isSuspended() bool {
+	return f.streak >= maxFailureStreak && f.env.Now() < f.suspendedUntil
+}
+
+// needsFastWorker reports whether the job has failed in a way that says nothing if the worker is slow (O3).
+func (f *failureTable) needsFastWorker(job *model.Job) bool {
+	witness := f.getFailure(job).witness
+	return witness != nil && witness.IsSlow && witness.Spec == job.Spec
+}
+
+// canRetry reports whether earlier failures allow a run of job on this device now.
+func (f *failureTable) canRetry(job *model.Job) bool {
+	return f.getFailure(job).isRetryDue(f.env.Now()) && (!isSlow(f.env.Self) || !f.needsFastWorker(job))
+}
+
+// judgeFailure returns the outcome of doubt if it is the job's own, and otherwise records it and returns nil.
+func (f *failureTable) judgeFailure(key model.JobKey, spec model.Spec, doubt *machine.DoubtfulOutcomeError) *model.Outcome {
+	own := wire.Witness{
+		Device: f.env.Self.Device, Spec: spec, Limit: doubt.Outcome.Limit, ExitCode: doubt.Outcome.ExitCode,
+		IsSlow: isSlow(f.env.Self) && !mutation.IsRemoved(mutation.SlowWorkerDefers),
+	}
+	isConfirmed := !doubt.NeedsWitness || mutation.IsRemoved(mutation.CrashNeedsWitness)
+	if known := f.jobs[key].witness; known != nil && (known.Device != own.Device || mutation.IsRemoved(mutation.WitnessIsOtherDevice)) {
+		other := *known
+		other.Device = own.Device
+		isConfirmed = isConfirmed || other == own
+	}
+	if isConfirmed && !own.IsSlow {
+		return doubt.Outcome
+	}
+	f.recordFailure(key, &own)
+	return nil
+}
