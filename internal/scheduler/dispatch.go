@@ -42,6 +42,7 @@ type dispatcher struct {
 	id         uint64
 	heardAt    time.Duration
 	isObserver bool
+	isHedging  bool
 	evidence   *model.Answer
 }
 
@@ -50,7 +51,7 @@ func (t *task) dispatchTo(choice workerChoice) {
 	t.workers.recordDispatch(choice.remote, t.job, t.executor.estimateRunTime(t.job))
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
-		Witness: t.executor.failures.jobs[t.key].witness,
+		IsHedging: t.isHedging(), Witness: t.executor.failures.jobs[t.key].witness,
 	}}
 	if choice.isUrgent {
 		t.remote.message.MaxWaitMillis = urgentWaitMillis
@@ -61,7 +62,9 @@ func (t *task) dispatchTo(choice workerChoice) {
 func (t *task) pollWorker() {
 	d := t.remote
 	switch {
-	case d.isAccepted && !t.isAwaited():
+	case t.replaceStarvedWorker():
+		return
+	case d.isAccepted && !t.isAwaited() && !t.isHedging():
 		t.end()
 		return
 	case d.unansweredCount == maxUnansweredSends:
@@ -69,7 +72,7 @@ func (t *task) pollWorker() {
 		t.replaceWorker()
 		return
 	case d.isAccepted:
-		t.env.Send(&d.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: d.message.ID})
+		t.env.Send(&d.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: d.message.ID, IsHedging: t.isHedging()})
 	default:
 		t.env.Send(&d.worker.Peer, d.message)
 	}
@@ -131,8 +134,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 	case s.canAcceptDispatch(message) && s.register.GetCommitted(key) == nil:
 		t = s.addTask(key, message.Job)
 		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
-		t.isSuccessor = message.Predecessor.Epoch != 0
-		if t.isSuccessor && !isSlow(s.env.Self) {
+		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
 		}
 		t.propose()
@@ -140,7 +142,14 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 			t.fetchBlobs(missing)
 		}
 	}
-	s.answerDispatcher(from, key, message.ID)
+	s.handleDispatchPoll(from, &wire.DispatchPoll{Key: key, ID: message.ID, IsHedging: message.IsHedging})
+}
+
+func (s *Scheduler) handleDispatchPoll(from *model.Peer, poll *wire.DispatchPoll) {
+	if d := s.tasks[poll.Key].findDispatcher(poll.ID); d != nil {
+		d.isHedging = poll.IsHedging
+	}
+	s.answerDispatcher(from, poll.Key, poll.ID)
 }
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {

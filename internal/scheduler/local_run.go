@@ -96,5 +96,10 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	finished.Worker = t.env.Self.Device
 	t.outcome, t.outcomeSpec = &finished, spec
 	t.saveTimer.Stop()
-	t.resumeCommit()
+	if t.remote == nil {
+		t.resumeCommit()
+		return
+	}
+	t.claimRemoteLease()
+	t.propose()
 }

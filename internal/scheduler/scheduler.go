@@ -220,7 +220,7 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 	case *wire.Dispatch:
 		s.handleDispatch(from, message)
 	case *wire.DispatchPoll:
-		s.answerDispatcher(from, message.Key, message.ID)
+		s.handleDispatchPoll(from, message)
 	case *wire.DispatchStatus:
 		if t := s.tasks[message.Key]; t != nil && t.remote != nil && t.remote.message.ID == message.ID {
 			t.handleDispatchStatus(message)

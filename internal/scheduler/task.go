@@ -29,7 +29,6 @@ type task struct {
 	dispatchers  []dispatcher // the first is the origin if it started the task
 	hasOrigin    bool
 	isRecovery   bool
-	isSuccessor  bool // the origin held the lease before
 	isAdmitted   bool // counted by admission control
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize

@@ -163,6 +163,9 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 			cost += time.Duration(job.Spec.Program.Size) * machine.ByteTransferTime / 8
 		}
 		cost += w.estimateSpeedPenalty(c.member, job)
+		if c.skippedUntil != 0 && maxWait > maxRemoteWait {
+			cost += maxWait // A rare urgent dispatch is not spent on a worker that refused last time.
+		}
 		if best == nil || cost < bestCost {
 			best, bestCost = c.member, cost
 		}

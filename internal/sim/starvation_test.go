@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,6 +15,16 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 				worker.executorPausedUntil, s.onExecution = s.now+time.Hour, nil
 			}
 		},
+		"two devices in a row": func(s *simulation) {
+			var first *model.Job
+			starvedCount := 0
+			s.onExecution = func(worker *process, job *model.Job) {
+				if first = cmp.Or(first, job); job.ID == first.ID && starvedCount < 2 {
+					worker.executorPausedUntil, starvedCount = s.now+time.Hour, starvedCount+1
+				}
+			}
+		},
+		"every device, for twice the run timeout": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 50*time.Second, 50*time.Second },
 		"every device": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 28*time.Second, 28*time.Second },
 	} {
 		scenario := &Scenario{JobRate: 1, run: func(s *simulation) {

@@ -36,6 +36,7 @@ type Dispatch struct {
 	Job           *model.Job
 	Predecessor   model.Ballot // the sender's lease, which it gives up
 	MaxWaitMillis uint32       // the worker declines if the job would wait longer
+	IsHedging     bool         // the sender's own run goes on, and it moves the job if the worker is overdue
 	Witness       *Witness
 }
 
@@ -44,18 +45,21 @@ func (m *Dispatch) code(c *coder) {
 	codeRequired(c, &m.Job, codeJob)
 	codeBallot(c, &m.Predecessor)
 	codeUint(c, &m.MaxWaitMillis)
+	codeBool(c, &m.IsHedging)
 	codeOptional(c, &m.Witness, codeWitness)
 }
 
 // DispatchPoll asks whether the worker still drives a dispatched job.
 type DispatchPoll struct {
-	Key model.JobKey
-	ID  uint64
+	Key       model.JobKey
+	ID        uint64
+	IsHedging bool // as in Dispatch
 }
 
 func (m *DispatchPoll) code(c *coder) {
 	codeJobKey(c, &m.Key)
 	codeUint(c, &m.ID)
+	codeBool(c, &m.IsHedging)
 }
 
 // DispatchState is a worker's relation to a dispatched job.
