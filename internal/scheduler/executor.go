@@ -17,6 +17,8 @@ const (
 	// maxBatchTime bounds the expected time of the queued jobs that one worker takes at once.
 	// One at a time, a worker would wait for a step of a busy device between any two.
 	maxBatchTime = 4 * time.Millisecond
+	// maxOvertakenTime is how long a saved job lets later jobs of other queues go first, which would otherwise double its wait (P4).
+	maxOvertakenTime = 2 * model.MaxCPUTime
 	// maxKnownPrograms bounds the table of run times; it is cleared when full.
 	maxKnownPrograms = 1024
 )
@@ -36,6 +38,7 @@ type slot struct {
 	expectedTime time.Duration
 	// startsAt is the expected start while waiting, and the actual one while running.
 	startsAt time.Duration
+	queuedAt time.Duration
 	// isInOwnBacklog means that expectedTime counts in executor.ownBacklog.
 	isInOwnBacklog bool
 	batch          *batch // set while running
@@ -62,6 +65,20 @@ const (
 type runQueue struct {
 	tasks    []*task
 	usedTime time.Duration
+}
+
+// precedes reports whether q is served before other. Neither is empty.
+func (q *runQueue) precedes(other *runQueue, now time.Duration) bool {
+	first, second := q.tasks[0].getOverdueTime(now), other.tasks[0].getOverdueTime(now)
+	return first > second || first == second && q.usedTime < other.usedTime
+}
+
+// getOverdueTime returns for how long a job that may be saved has been queued beyond maxOvertakenTime.
+func (t *task) getOverdueTime(now time.Duration) time.Duration {
+	if !t.hasSavePermit || t.slot.state != slotQueued {
+		return 0
+	}
+	return max(0, now-t.slot.queuedAt-maxOvertakenTime)
 }
 
 // executor is the queue in front of this device's sandbox.
@@ -198,6 +215,7 @@ func (e *executor) enqueue(t *task) {
 			index = first
 		}
 	}
+	t.slot.queuedAt = e.env.Now()
 	t.slot.state, queue.tasks = slotQueued, slices.Insert(queue.tasks, index, t)
 	e.startRuns()
 }
@@ -206,7 +224,7 @@ func (e *executor) startRuns() {
 	for len(e.running) < int(e.env.Self.Workers) {
 		var next *runQueue
 		for index := range e.queues {
-			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.usedTime < next.usedTime) {
+			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.precedes(next, e.env.Now())) {
 				next = queue
 			}
 		}
