@@ -22,6 +22,13 @@ func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejected
 			Remedy: "free disk space outside the data directory, or raise --disk-budget",
 		})
 	}
+	if status.ExecutorFailure != nil {
+		problems = append(problems, client.Problem{
+			Code: "executions_failing", Severity: client.SeverityError,
+			Cause:  "this device backs off and leaves jobs to other workers, because " + status.ExecutorFailure.Error(),
+			Remedy: "free memory, or lower --workers; if that does not help, check the disk and install the binary again",
+		})
+	}
 	if rejectedCount > 0 {
 		problems = append(problems, client.Problem{
 			Code: "outbox_rejected", Severity: client.SeverityError,

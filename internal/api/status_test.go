@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -30,6 +31,7 @@ func TestDiagnosisNamesRootCausesOnly(t *testing.T) {
 		{func(s *node.Status, _ *model.Member) { s.HasMajority, s.BlockedShards = false, []model.Shard{1} }, "no_majority", "3 members"},
 		{func(s *node.Status, _ *model.Member) { s.BlockedShards, s.AwaitedDevices = []model.Shard{1}, awaited }, "shard_blocked", awaitedLabels},
 		{func(_ *node.Status, member *model.Member) { member.Workers = 0 }, "no_workers", "never run"},
+		{func(s *node.Status, _ *model.Member) { s.ExecutorFailure = errors.New("signal: killed") }, "executions_failing", "killed"},
 		{func(s *node.Status, _ *model.Member) { s.MemberCount = 2 }, "no_redundancy", "fewer than 3"},
 		{func(s *node.Status, _ *model.Member) {
 			s.IsReady, s.HasDiskSpace, s.IsAcceptingJobs = false, false, false

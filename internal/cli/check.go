@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
@@ -90,7 +91,8 @@ func (r *checkReport) printUsage(console *Console) error {
 	})
 }
 
-// runLocally runs module once in a private sandbox. The result's Output is set for any size.
+// runLocally runs module once in a private sandbox. The result's Output is set for any size,
+// and its CPUTime is that of the reference core if this device is slower.
 func runLocally(ctx context.Context, module, input []byte) (result sandbox.Result, err error) {
 	directory, err := os.MkdirTemp("", "ceres-check-")
 	if err != nil {
@@ -109,8 +111,13 @@ func runLocally(ctx context.Context, module, input []byte) (result sandbox.Resul
 	if err := pool.Prepare(ctx, request.Program, request.ProgramPath); err != nil {
 		return result, err
 	}
+	speed, err := pool.MeasureSpeed(ctx)
+	if err != nil {
+		return result, err
+	}
 	if result, err = pool.Run(ctx, request); err == nil && result.OutputPath != "" {
 		result.Output, err = os.ReadFile(result.OutputPath)
 	}
+	result.CPUTime = result.CPUTime * time.Duration(min(speed, model.ReferenceSpeed)) / model.ReferenceSpeed
 	return result, err
 }

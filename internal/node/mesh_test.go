@@ -20,7 +20,7 @@ import (
 
 const testTimeout = 60 * time.Second
 
-// sharedCompileCache avoids a compilation and a speed measurement per test device.
+// sharedCompileCache avoids a compilation per test device.
 var sharedCompileCache string
 
 func TestMain(m *testing.M) {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -74,6 +76,10 @@ func (g *guest) reset() {
 func (g *guest) run(program *loadedProgram, request *executorRequest) (response executorResponse, err error) {
 	if err := g.stdin.open(request); err != nil {
 		return response, err
+	}
+	if runtime.GOMAXPROCS(0) > 1 {
+		// The collector would occupy the idle processor, at the guest's expense. The memory limit still starts it.
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	}
 	startTime := readOwnCPUClock()
 	instance, runErr := program.runtime.InstantiateModule(g.ctx, program.module, g.config)

@@ -100,6 +100,7 @@ func makeCompileBomb(localCount, loopCount, functionCount int) []byte {
 func TestCompileTimeCap(t *testing.T) {
 	t.Parallel()
 	pool := newTestPool(t, Config{})
+	setSpeed(pool, model.ReferenceSpeed)
 	pool.compileBudget.cpuTime = 100 * time.Millisecond
 	requireRejection(t, pool, invalidModule{"slow module", makeCompileBomb(100, 100, 2000), "of CPU time", model.LimitTime})
 }

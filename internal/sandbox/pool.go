@@ -98,7 +98,7 @@ func NewPool(config Config) (*Pool, error) {
 	p := &Pool{
 		config:         config,
 		cache:          cache,
-		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory},
+		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory, makeCommand: makeExecutorCommand},
 		workerSlots:    make(chan struct{}, config.Workers),
 		compilerSlots:  make(chan struct{}, maxRunningCompilations),
 		executors:      map[*executorProcess]struct{}{},

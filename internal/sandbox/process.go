@@ -91,6 +91,8 @@ type executorConfig struct {
 	cacheDirectory  string
 	outputDirectory string
 	memoryCap       int
+	// makeCommand is makeExecutorCommand, except in tests.
+	makeCommand func(arguments []string) (*exec.Cmd, error)
 	// executionCount counts the run requests that were delivered.
 	executionCount atomic.Uint64
 }
@@ -98,10 +100,10 @@ type executorConfig struct {
 func startExecutor(config *executorConfig, threadCount int) (*executorProcess, error) {
 	p := &executorProcess{config: config, outputPath: makeTemporaryPath(config.outputDirectory)}
 	var err error
-	if p.command, err = makeExecutorCommand(); err != nil {
+	arguments := []string{"ceres-executor", config.cacheDirectory, p.outputPath, strconv.Itoa(config.memoryCap)}
+	if p.command, err = config.makeCommand(arguments); err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
-	p.command.Args = []string{"ceres-executor", config.cacheDirectory, p.outputPath, strconv.Itoa(config.memoryCap)}
 	// The parent's environment can hold secrets, and is not passed on.
 	p.command.Env = []string{
 		executorVariable + "=" + protocolVersion,

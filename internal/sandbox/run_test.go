@@ -80,6 +80,9 @@ func TestOutcomes(t *testing.T) {
 			t.Errorf("%s: limit %q, exit code %d, stderr %q; expected %q, %d, %q",
 				test.name, result.Limit, result.ExitCode, result.Stderr, test.limit, test.exitCode, test.stderr)
 		}
+		if expected := map[byte]Doubt{behaviorRecurse: DoubtEngine}[test.behavior]; result.Doubt != expected {
+			t.Errorf("%s: doubt is %d; expected %d", test.name, result.Doubt, expected)
+		}
 		if result.OutputRef != model.MakeBlobRef(nil) || result.Output != nil || result.OutputPath != "" {
 			t.Errorf("%s: output has %d bytes; expected none", test.name, result.OutputRef.Size)
 		}
@@ -90,6 +93,7 @@ func TestOutcomes(t *testing.T) {
 func TestTimeLimit(t *testing.T) {
 	t.Parallel()
 	pool := newTestPool(t, Config{})
+	setSpeed(pool, model.ReferenceSpeed)
 	pool.runBudget.cpuTime = 100 * time.Millisecond
 	for _, behavior := range []byte{behaviorLoop, behaviorCallTree, behaviorHostLoop} {
 		if result := runRequest(t, pool, makeBehaviorRequest(t, behavior, 0)); result.Limit != model.LimitTime {

@@ -15,8 +15,8 @@ import (
 const minSpeedRunTime = time.Millisecond
 
 // makeExecutorCommand runs this very binary, even if an upgrade has replaced its file.
-func makeExecutorCommand() (*exec.Cmd, error) {
-	return &exec.Cmd{Path: "/proc/self/exe", SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
+func makeExecutorCommand(arguments []string) (*exec.Cmd, error) {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: arguments, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
 }
 
 // startProcess starts an executor. A single-threaded one inherits a large timer

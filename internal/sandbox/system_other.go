@@ -17,9 +17,9 @@ const (
 	minSpeedRunTime = 100 * time.Millisecond
 )
 
-func makeExecutorCommand() (*exec.Cmd, error) {
+func makeExecutorCommand(arguments []string) (*exec.Cmd, error) {
 	path, err := os.Executable()
-	return &exec.Cmd{Path: path}, err
+	return &exec.Cmd{Path: path, Args: arguments}, err
 }
 
 func startProcess(command *exec.Cmd, _ int) error { return command.Start() }
