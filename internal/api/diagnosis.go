@@ -29,6 +29,13 @@ func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejected
 			Remedy: "free memory, or lower --workers; if that does not help, check the disk and install the binary again",
 		})
 	}
+	if status.HasDiskSpace && status.ShardsAwaitingSpace > 0 {
+		problems = append(problems, client.Problem{
+			Code: "disk_low", Severity: client.SeverityWarning,
+			Cause:  fmt.Sprintf("%d shards are not copied to this device, so that its last %d MiB stay free for new jobs", status.ShardsAwaitingSpace, status.FreeDiskBytes>>20),
+			Remedy: "start more devices, free disk space outside the data directory, or raise --disk-budget",
+		})
+	}
 	if rejectedCount > 0 {
 		problems = append(problems, client.Problem{
 			Code: "outbox_rejected", Severity: client.SeverityError,

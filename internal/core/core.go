@@ -91,8 +91,8 @@ func (l viewListener) ListBlockedShards(limit int) []model.Shard {
 // HandleEnvelope processes a message from an authenticated peer. Both arguments are retained.
 func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 	if c.membership.HandleEnvelope(from, envelope) &&
-		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) &&
+		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.listing.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.describer.HandleMessage(from, envelope.Message) {
 		c.scheduler.HandleMessage(from, envelope.Message)

@@ -72,6 +72,9 @@ type Host interface {
 	HasDiskSpace() bool
 	// IsDiskLow reports whether HasDiskSpace is false or about to be, so that optional data must go.
 	IsDiskLow() bool
+	// ClaimRepairSpace reports whether repair may store further records, and then accounts for size bytes.
+	// It becomes false after IsDiskLow becomes true, and before HasDiskSpace becomes false unless canUseReserve.
+	ClaimRepairSpace(size int, canUseReserve bool) bool
 
 	// Execute runs jobs, whose blobs are local, one after another on one worker, and
 	// calls done once for each, in any order. They have the same program, and inline

@@ -57,6 +57,8 @@ type Status struct {
 	HeldShards     int
 	UnsyncedShards int
 	BlockedShards  []Shard
+	// ShardsAwaitingSpace counts the unsynced shards whose records do not fit on the disk.
+	ShardsAwaitingSpace int
 	// MeshBlockedShards holds those of all members, as of the latest heartbeats.
 	MeshBlockedShards []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.

@@ -54,10 +54,10 @@ func (d *driver) runCollector() {
 		case <-d.diskPressure:
 			d.loop.post(func() { d.core.ReleaseFormerShards() })
 			d.collectBlobs(blob.CollectAll)
-			if d.storage.ReclaimSpace(d.context) {
+			d.storage.ReclaimSpace(d.context, func() {
 				d.loop.post(d.storage.ReleaseTables)
 				d.disk.expire()
-			}
+			})
 			select {
 			case <-d.context.Done():
 			case <-time.After(pressureCollectInterval):

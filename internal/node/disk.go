@@ -67,6 +67,23 @@ func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
 	return nil
 }
 
+// ClaimRepairSpace leaves a quarter of a reserve to new jobs. Copied outputs stop earlier, at isLow, because a device votes without them.
+func (h host) ClaimRepairSpace(size int, canUseReserve bool) bool {
+	m := h.disk
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refresh()
+	minFreeSize := m.reserve / 4
+	if canUseReserve {
+		minFreeSize = -m.reserve / 2
+	}
+	if m.freeSize <= minFreeSize {
+		return false
+	}
+	m.freeSize -= int64(size)
+	return true
+}
+
 // expire makes the next call measure again.
 func (m *diskMonitor) expire() {
 	m.mutex.Lock()

@@ -140,6 +140,11 @@ func (r *Register) handleLapse(e *entry) {
 		r.removeEntry(e)
 		return
 	}
+	if r.coverage.IsCatchingUp(e.key.GetShard()) {
+		// Any voter takes over. If there is none, ballots would only delay the transfers that they wait for.
+		r.scheduleLapse(e, r.getLeaseDuration()/2)
+		return
+	}
 	e.lapseCount++
 	e.totalLapseCount++
 	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)

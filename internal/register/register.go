@@ -17,6 +17,8 @@ import (
 // Coverage tells the acceptor in which shards it may vote.
 type Coverage interface {
 	IsVoter(shard model.Shard) bool
+	// IsCatchingUp reports whether this group member needs only its sources to become a voter.
+	IsCatchingUp(shard model.Shard) bool
 	// ListAwaitedDevices returns the devices that a blocked shard waits for, or nil.
 	ListAwaitedDevices(shard model.Shard) []model.DeviceID
 }

@@ -208,8 +208,9 @@ func (r *Register) startRestores(q *restoreQueue) {
 
 // findNextRestore returns the next record's blobs to fetch. Without space, or outside the group, files are only verified.
 func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
-	canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace()
 	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
+		// Committed outputs must leave the remaining space to jobs.
+		canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow())
 		if refs = missing; !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
 		}

@@ -42,16 +42,25 @@ func (source mergedSource) isOriginal(gap, epochs model.EpochRange) bool {
 type catchUp struct {
 	startedAt time.Duration
 	tried     []model.DeviceID // in this pass
+	differing []model.DeviceID // from this device's copy, as compared in this pass
 	passCount int
 	offers    []*model.Peer
 	merged    []mergedSource
 	transfer  *transfer
 	awaited   []model.DeviceID
 	timer     machine.Timer
+	// isRequested means that a job or a read waits for the shard, and hasStalledJob that a saved job may.
+	isRequested, hasStalledJob bool
+	// lacksSpace means that the latest page, or the prospect of one, did not fit on the disk.
+	lacksSpace bool
 	// isHedged means that one source was already skipped after a single timeout.
 	isHedged bool
 	// hasReplayedViews means that the stored views were searched for the groups of unknown epochs.
 	hasReplayedViews bool
+}
+
+func (s *shard) isInGapGroup(device model.DeviceID) bool {
+	return slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return slices.Contains(gap.Devices, device) })
 }
 
 func (r *Repair) findUncovered(s *shard) model.EpochSet {
@@ -81,11 +90,24 @@ func (r *Repair) startCatchUp(s *shard) {
 // retryCatchUp begins a new pass, because the sources or the missing epochs have changed.
 func (r *Repair) retryCatchUp(s *shard) {
 	c := s.catchUp
-	c.tried, c.passCount = nil, 0
+	c.tried, c.differing, c.passCount = nil, nil, 0
 	if c.transfer == nil {
 		r.env.StartTimer(&c.timer, 0, func() { r.advanceCatchUp(s) })
 	} else {
 		c.transfer.urgency = r.computeUrgency(s)
+	}
+}
+
+// prioritizeShard moves the shard's transfers ahead of those that no job waits for.
+func (r *Repair) prioritizeShard(id model.Shard) {
+	if r.catchUpCount == 0 || int(id) >= len(r.shards) || r.shards[id] == nil {
+		return
+	}
+	if s := r.shards[id]; s.catchUp != nil && !s.catchUp.isRequested {
+		s.catchUp.isRequested = true
+		if t := s.catchUp.transfer; t != nil {
+			t.urgency = r.computeUrgency(s)
+		}
 	}
 }
 
@@ -131,12 +153,12 @@ func (r *Repair) advanceCatchUp(s *shard) {
 		r.stopCatchUp(s)
 		return
 	}
-	if source := r.chooseSource(s); source != nil && r.env.Host.HasDiskSpace() {
+	if source := r.chooseSource(s); source != nil {
 		c.tried = append(c.tried, source.Device)
 		r.startTransfer(s, source)
 		return
 	}
-	if r.IsVoter(s.id) {
+	if r.IsVoter(s.id) || c.lacksSpace {
 		c.startedAt = r.env.Now()
 	}
 	if r.needsReplay(s) {
@@ -155,7 +177,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 		}
 	}
 	delay := min(maxPassDelay, firstPassDelay<<min(c.passCount, 8))
-	c.tried, c.passCount = nil, c.passCount+1
+	c.tried, c.differing, c.passCount = nil, nil, c.passCount+1
 	r.env.StartTimer(&c.timer, delay, func() { r.advanceCatchUp(s) })
 }
 
@@ -192,6 +214,7 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 // completeTransfer applies C2 after all records of source have been merged. State was read first.
 func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.ShardState) {
 	c := s.catchUp
+	source.droppedBefore = state.DroppedBefore
 	c.merged = append(slices.DeleteFunc(c.merged, func(known mergedSource) bool { return known.device == source.device }), source)
 	for _, gap := range state.Gaps {
 		addGap(s, gap)
@@ -205,8 +228,7 @@ func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.Sha
 // forgetMergedSources keeps only the copies that a rule can use. A blocked shard merges from every device that passes through its group.
 func (r *Repair) forgetMergedSources(s *shard) {
 	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known mergedSource) bool {
-		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 &&
-			!slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return slices.Contains(gap.Devices, known.device) })
+		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device)
 	})
 }
 

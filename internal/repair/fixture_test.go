@@ -56,12 +56,13 @@ type testFetch struct {
 type testDevice struct {
 	machine.Host
 	*Repair
-	mesh      *testMesh
-	storage   *ledgertest.Storage
-	register  *register.Register
-	blobs     []model.BlobRef
-	fetches   []*testFetch
-	isDiskLow bool
+	mesh     *testMesh
+	storage  *ledgertest.Storage
+	register *register.Register
+	blobs    []model.BlobRef
+	fetches  []*testFetch
+	// A full disk has its reserve, unless isReserveUsed.
+	isDiskLow, isDiskFull, isReserveUsed bool
 }
 
 func newTestMesh(t failer, deviceCount, groupSize int, tune func(*machine.Tuning)) *testMesh {
@@ -128,6 +129,23 @@ func (m *testMesh) changeView(admitted, removed, marked []*testDevice) {
 	for _, d := range m.devices {
 		d.installView(decision)
 	}
+}
+
+// fillShards stores recordCount committed records of each shard on its group, with their outputs, and returns their IDs in shard order.
+func (m *testMesh) fillShards(recordCount, outputSize int) (ids []string) {
+	for shard := range model.Shard(m.tuning.ShardCount) {
+		for sequence, id := range ledgertest.ListJobIDs(shard, recordCount) {
+			record := ledgertest.MakeCommitted(id, uint64(sequence), outputSize)
+			for _, d := range m.devices {
+				if d.isInGroup(shard) {
+					d.blobs = append(d.blobs, record.ListBlobs()...)
+					d.storeRecord(record)
+				}
+			}
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func (m *testMesh) step() {
@@ -204,10 +222,14 @@ func (d *testDevice) finishFetch(fetch *testFetch, err error) {
 func (d *testDevice) Now() time.Duration                                 { return d.mesh.now }
 func (d *testDevice) HasBlob(ref model.BlobRef) bool                     { return slices.Contains(d.blobs, ref) }
 func (d *testDevice) HasBlobFile(ref model.BlobRef) bool                 { return d.HasBlob(ref) }
-func (*testDevice) HasDiskSpace() bool                                   { return true }
-func (d *testDevice) IsDiskLow() bool                                    { return d.isDiskLow }
+func (d *testDevice) HasDiskSpace() bool                                 { return !d.isDiskFull }
+func (d *testDevice) IsDiskLow() bool                                    { return d.isDiskLow || d.isDiskFull }
 func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
 func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
+
+func (d *testDevice) ClaimRepairSpace(_ int, canUseReserve bool) bool {
+	return !d.isDiskFull || canUseReserve && !d.isReserveUsed
+}
 
 func (d *testDevice) FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func()) {
 	return d.FetchBlobs(refs, sources, done)

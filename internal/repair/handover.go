@@ -18,7 +18,7 @@ const maxDroppedRecords = 1 << 14
 // maxReportedBlobs bounds the missing blobs in one HandoverReply. A shard whose list does not fit is left out.
 const maxReportedBlobs = 256
 
-// handover offers a former shard to its group until all members are voters (C4) that lack no blob of this device (C6).
+// handover offers a former shard to its group until the members are voters (C4) that lack no blob of this device (C6).
 type handover struct {
 	approvals  model.GroupMask // in the current interval
 	dueAt      time.Duration
@@ -76,7 +76,8 @@ func (r *Repair) sendHandoverQueries() {
 		h.dueAt = now + tuning.HandoverDelay<<min(h.queryCount/2, 1)
 		h.queryCount++
 		for position, member := range r.env.View.GetGroup(s.id).Members {
-			if h.approvals.Contains(position) {
+			// On a low disk, a repeated approval completes a majority that was gathered while there was space.
+			if h.approvals.Contains(position) && !needsSpace {
 				continue
 			}
 			if queries[member.Device] == nil {
@@ -86,6 +87,8 @@ func (r *Repair) sendHandoverQueries() {
 		}
 	}
 	for _, member := range targets {
+		slices.Sort(queries[member.Device].Shards)
+		queries[member.Device].Shards = slices.Compact(queries[member.Device].Shards)
 		r.env.Send(&member.Peer, queries[member.Device])
 	}
 	r.scheduleHandovers()
@@ -104,14 +107,18 @@ func (r *Repair) handleHandoverQuery(from *model.Peer, query *wire.HandoverQuery
 		if mutation.IsRemoved(mutation.DropNeedsBlobs) {
 			missing = nil
 		}
-		if (r.IsVoter(id) || mutation.IsRemoved(mutation.DropNeedsAllVoters)) && len(missing) <= reportLimit {
-			reply.Shards, reportLimit = append(reply.Shards, wire.HeldShard{Shard: id, MissingBlobs: missing}), reportLimit-len(missing)
+		switch {
+		case !r.IsVoter(id) && !mutation.IsRemoved(mutation.DropNeedsAllVoters):
+		case len(missing) == 0:
+			reply.CompleteShards = append(reply.CompleteShards, id)
+		case len(missing) <= reportLimit:
+			reply.IncompleteShards, reportLimit = append(reply.IncompleteShards, wire.HeldShard{Shard: id, MissingBlobs: missing}), reportLimit-len(missing)
 		}
 		if s := r.shards[id]; s.catchUp != nil {
 			r.addOffer(s, from)
 		}
 	}
-	if len(reply.Shards) > 0 {
+	if len(reply.CompleteShards)+len(reply.IncompleteShards) > 0 {
 		r.env.Send(from, reply)
 	}
 }
@@ -123,9 +130,15 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 			keptCount++
 		}
 	}
-	for _, held := range reply.Shards {
-		id := held.Shard
-		if int(id) >= len(r.shards) || r.shards[id] == nil || r.shards[id].handover == nil || slices.ContainsFunc(held.MissingBlobs, r.env.Host.HasBlobFile) {
+	approved := slices.Clone(reply.CompleteShards)
+	for _, held := range reply.IncompleteShards {
+		if !slices.ContainsFunc(held.MissingBlobs, r.env.Host.HasBlobFile) {
+			approved = append(approved, held.Shard)
+		}
+	}
+	needsSpace := r.env.Host.IsDiskLow()
+	for _, id := range approved {
+		if int(id) >= len(r.shards) || r.shards[id] == nil || r.shards[id].handover == nil {
 			continue
 		}
 		s, group := r.shards[id], r.env.View.GetGroup(id)
@@ -133,10 +146,13 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 		if position < 0 || senderEpoch < group.IntervalStart || s.handover.isKept {
 			continue
 		}
-		if s.handover.approvals |= 1 << position; s.handover.approvals != group.GetFullMask() || group.FindDevice(r.env.Self.Device) >= 0 {
+		// The other members may be waiting for space themselves, so a low disk settles for a majority.
+		s.handover.approvals |= 1 << position
+		isReplicated := s.handover.approvals == group.GetFullMask() || needsSpace && group.IsMajority(s.handover.approvals)
+		if !isReplicated || group.FindDevice(r.env.Self.Device) >= 0 {
 			continue
 		}
-		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && !r.env.Host.IsDiskLow() {
+		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && !needsSpace {
 			s.handover.isKept = true
 			keptCount++
 			continue

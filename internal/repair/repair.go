@@ -106,6 +106,12 @@ func (r *Repair) IsVoter(id model.Shard) bool {
 	return s.catchUp == nil || r.GetCoverage(id).GetPrefixEnd() >= r.env.View.GetGroup(id).IntervalStart
 }
 
+// IsCatchingUp reports whether this process is in the shard's group, and needs only its sources to become a voter.
+func (r *Repair) IsCatchingUp(id model.Shard) bool {
+	s := r.shards[id]
+	return s != nil && s.catchUp != nil && !s.catchUp.lacksSpace && !r.IsVoter(id)
+}
+
 // ListAwaitedDevices returns the devices that a blocked shard waits for, or nil if it is not blocked.
 func (r *Repair) ListAwaitedDevices(id model.Shard) []model.DeviceID {
 	if s := r.shards[id]; s != nil && s.catchUp != nil && !r.IsVoter(id) {
@@ -145,6 +151,9 @@ func (r *Repair) FillStatus(status *model.Status) {
 			continue
 		}
 		status.UnsyncedShards++
+		if s.catchUp.lacksSpace {
+			status.ShardsAwaitingSpace++
+		}
 		if awaited := r.ListAwaitedDevices(s.id); len(awaited) > 0 {
 			status.BlockedShards = append(status.BlockedShards, s.id)
 			status.AwaitedDevices = append(status.AwaitedDevices, awaited...)
@@ -157,8 +166,15 @@ func (r *Repair) FillStatus(status *model.Status) {
 }
 
 // HandleMessage processes a message whose view is installed, and reports whether it belongs to repair.
+// It precedes the register, to see which shards are in demand.
 func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
 	switch message := message.(type) {
+	case *wire.Prepare:
+		r.prioritizeShard(message.Key.GetShard())
+		return false
+	case *wire.ReadRequest:
+		r.prioritizeShard(message.Key.GetShard())
+		return false
 	case *wire.SyncRequest:
 		r.serveRequest(from, message)
 	case *wire.SyncReply:

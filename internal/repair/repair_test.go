@@ -84,13 +84,7 @@ func TestSyncCostDoesNotDependOnTheSharedHistory(t *testing.T) {
 func TestRequestedBytesStayWithinTheWindow(t *testing.T) {
 	const shardCount, pageSize = 16, 2 << 10
 	m := newTestMesh(t, 8, 15, func(tuning *machine.Tuning) { tuning.ShardCount, tuning.RepairPageSize = shardCount, pageSize })
-	for shard := range model.Shard(shardCount) {
-		for sequence, id := range ledgertest.ListJobIDs(shard, 20) {
-			for _, d := range m.devices {
-				d.storeRecord(ledgertest.MakeCommitted(id, uint64(sequence), testOutputSize))
-			}
-		}
-	}
+	m.fillShards(20, testOutputSize)
 	outstanding, peak := map[uint64]int{}, 0
 	m.onSend = func(_ *testDevice, message wire.Message, _ int) {
 		switch message := message.(type) {
@@ -115,13 +109,14 @@ func TestRequestedBytesStayWithinTheWindow(t *testing.T) {
 
 func TestLeastReplicatedShardIsRequestedFirst(t *testing.T) {
 	m := newTestMesh(t, 6, 3, func(tuning *machine.Tuning) { tuning.ShardCount, tuning.RepairPageSize = 64, 1 })
+	m.fillShards(1, testOutputSize)
 	previous, observed := m.view, m.devices[5]
 	countNewMembers := func(shard model.Shard) int {
 		return len(slices.DeleteFunc(m.view.GetGroup(shard).ListDevices(), func(device model.DeviceID) bool { return previous.GetGroup(shard).FindDevice(device) >= 0 }))
 	}
 	var firstOfRequests []int
 	m.onSend = func(from *testDevice, message wire.Message, _ int) {
-		if request, isRequest := message.(*wire.SyncRequest); isRequest && from == observed {
+		if request, isRequest := message.(*wire.SyncRequest); isRequest && from == observed && len(request.Queries) > 0 {
 			firstOfRequests = append(firstOfRequests, countNewMembers(request.Queries[0].Shard))
 		}
 	}
@@ -210,15 +205,7 @@ func TestFormerShardIsDroppedOnlyWhenReplicatedAndSpaceIsNeeded(t *testing.T) {
 func TestRecordsSurviveAndStateStaysBoundedUnderTurnover(t *testing.T) {
 	const shardCount, replacementCount = 8, 500
 	m := newTestMesh(t, 6, 3, setShardCount(shardCount))
-	var ids []string
-	for shard := range model.Shard(shardCount) {
-		ids = append(ids, ledgertest.ListJobIDs(shard, 1)...)
-		for _, d := range m.devices {
-			if d.isInGroup(shard) {
-				d.storeRecord(ledgertest.MakeCommitted(ids[shard], 0, 10))
-			}
-		}
-	}
+	ids := m.fillShards(1, 10)
 	oldest := m.devices[0]
 	for range replacementCount {
 		victim := m.devices[1+m.random.IntN(len(m.devices)-1)]

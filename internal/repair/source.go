@@ -14,22 +14,31 @@ const (
 	gapSize      = 120
 )
 
-// serveRequest answers as many queries as fit in one reply, and always the first.
+// describeShard returns the state that this device reports as a source.
+func (r *Repair) describeShard(id model.Shard, includesGaps bool) (state wire.ShardState) {
+	if s := r.shards[id]; s != nil {
+		state = wire.ShardState{Coverage: r.GetCoverage(id), DroppedBefore: s.state.DroppedBefore}
+		if includesGaps {
+			state.Gaps = s.state.Gaps
+		}
+	}
+	return state
+}
+
+// serveRequest answers the comparison, and as many queries as fit in one reply, and always the first.
 func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch}
+	if slices.ContainsFunc(request.ComparedShards, func(id model.Shard) bool { return int(id) >= len(r.shards) }) {
+		return
+	}
+	r.answerComparison(request, reply)
 	budget := int(max(1, min(request.PageSize, uint32(r.env.Tuning.RepairPageSize))))
 	for index := 0; index < len(request.Queries) && budget > 0; index++ {
 		query := &request.Queries[index]
 		if int(query.Shard) >= len(r.shards) {
 			return
 		}
-		page := wire.ShardPage{Shard: query.Shard, Cursor: query.Cursor}
-		if s := r.shards[query.Shard]; s != nil {
-			page.State = wire.ShardState{Coverage: r.GetCoverage(s.id), DroppedBefore: s.state.DroppedBefore}
-			if query.NeedsGaps {
-				page.State.Gaps = s.state.Gaps
-			}
-		}
+		page := wire.ShardPage{Shard: query.Shard, State: r.describeShard(query.Shard, query.NeedsGaps), Cursor: query.Cursor}
 		if r.fillPage(&page, query, &budget); page.IsLast {
 			page.Cursor = wire.Cursor{}
 		} else {

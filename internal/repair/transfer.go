@@ -17,7 +17,14 @@ const (
 	windowPageCount = 3
 	// minPageDivisor gives the page size until a source has shown that it has more to send,
 	// so that many sources with little to send can be asked at once.
-	minPageDivisor    = 16
+	minPageDivisor = 16
+	// Pages grow by pageGrowthFactor while a full one adds less than fastPageDelay to the shortest round trip,
+	// and shrink beyond slowPageDelay. On a slow link a large page would time out, and hold up urgent shards.
+	pageGrowthFactor = 4
+	fastPageDelay    = 200 * time.Millisecond
+	slowPageDelay    = time.Second
+	// querySize is the estimated size of a query without known keys, in bytes.
+	querySize         = 32
 	minQueriesPerSend = 4
 	maxQueriesPerSend = 1024
 	// The timeout of each attempt grows by replyAllowance, and by byteAllowance (2 Mbit/s) for the page.
@@ -26,7 +33,7 @@ const (
 	maxSendAttempts = 3
 	// silentPeriod is how long a source that did not answer is skipped.
 	silentPeriod = 2 * time.Second
-	// firstLookback is how many sequences before its newest a receiver first assumes to be equal on both sides.
+	// firstLookback is how many sequences before its newest a receiver assumes to be equal on both sides, once it has found a difference.
 	firstLookback  = 8
 	lookbackFactor = 4
 )
@@ -34,10 +41,13 @@ const (
 // transfer merges one shard from one source.
 type transfer struct {
 	shard    *shard
+	device   model.DeviceID // of the source
 	cursor   wire.Cursor
 	lookback uint64
-	// urgency orders the transfers: the more members a group is missing, the sooner.
+	// urgency orders the transfers, the highest first.
 	urgency int
+	// needsComparison holds the transfer back until a comparison has shown that the source has more.
+	needsComparison bool
 	// The following describe the source at the first page.
 	state       *wire.ShardState
 	source      mergedSource
@@ -62,19 +72,25 @@ type link struct {
 	queue         []*transfer
 	inFlight      []*transfer
 	request       *wire.SyncRequest // nil unless a reply is awaited
-	sendCount     int
+	compared      []*catchUp        // of request.ComparedShards
+	attempts      []attempt
 	pageSize      int
 	answeredCount int // pages in the last reply
 	windowUsage   int
 	isWaiting     bool
-	requestedAt   time.Duration
 	silentUntil   time.Duration
 	timer         machine.Timer
 }
 
+// attempt is one transmission of a request. Each has its own ID, so that loss does not count as latency.
+type attempt struct {
+	id     uint64
+	sentAt time.Duration
+}
+
 // getMaxQueryCount keeps a request from naming many more shards than its reply can answer.
 func (l *link) getMaxQueryCount() int {
-	return min(maxQueriesPerSend, max(minQueriesPerSend, 2*l.answeredCount))
+	return min(maxQueriesPerSend, max(minQueriesPerSend, min(2*l.answeredCount, l.pageSize/querySize)))
 }
 
 func (r *Repair) isSilent(device model.DeviceID) bool {
@@ -85,8 +101,15 @@ func (r *Repair) isSilent(device model.DeviceID) bool {
 func (r *Repair) getMinPageSize() int { return max(1, r.env.Tuning.RepairPageSize/minPageDivisor) }
 
 // computeUrgency counts the members that have entered the shard's group since this device's latest gap.
+// A shard that a job or a read waits for outranks all others.
 func (r *Repair) computeUrgency(s *shard) (urgency int) {
-	if gaps := s.state.Gaps; len(gaps) > 0 && !r.IsVoter(s.id) {
+	if r.IsVoter(s.id) {
+		return 0
+	}
+	if s.catchUp.isRequested {
+		urgency = model.MaxGroupSize + 1
+	}
+	if gaps := s.state.Gaps; len(gaps) > 0 {
 		for _, member := range r.env.View.GetGroup(s.id).Members {
 			if !slices.Contains(gaps[len(gaps)-1].Devices, member.Device) {
 				urgency++
@@ -97,10 +120,7 @@ func (r *Repair) computeUrgency(s *shard) (urgency int) {
 }
 
 func (r *Repair) startTransfer(s *shard, source *model.Peer) {
-	t := &transfer{shard: s, lookback: firstLookback, urgency: r.computeUrgency(s)}
-	if len(s.catchUp.merged) > 0 {
-		t.lookback = 0 // A further source usually has nothing new, which the summaries show without a scan.
-	}
+	t := &transfer{shard: s, device: source.Device, urgency: r.computeUrgency(s), needsComparison: !slices.Contains(s.catchUp.differing, source.Device)}
 	r.rewindTransfer(t)
 	s.catchUp.transfer = t
 	r.queueTransfer(t, source)
@@ -129,7 +149,7 @@ func (r *Repair) rewindTransfer(t *transfer) {
 
 func (r *Repair) scheduleLink(l *link) {
 	switch {
-	case l.inFlight != nil || l.isWaiting:
+	case l.request != nil || l.isWaiting:
 	case len(l.queue) > 0:
 		l.timer.Stop()
 		l.isWaiting, r.waitingLinks = true, append(r.waitingLinks, l)
@@ -160,21 +180,46 @@ func (r *Repair) sendRequests() {
 	for len(r.waitingLinks) > 0 && r.windowUsage+r.waitingLinks[0].pageSize <= window {
 		l := r.waitingLinks[0]
 		l.isWaiting, r.waitingLinks = false, r.waitingLinks[1:]
-		request, keyCount := &wire.SyncRequest{ID: r.env.AllocateID(), PageSize: uint32(l.pageSize)}, 0
-		for len(l.queue) > 0 && len(request.Queries) < l.getMaxQueryCount() && keyCount < r.env.Tuning.RepairKeyCount {
-			t := l.queue[0]
-			if l.queue = l.queue[1:]; t.isCurrent() {
-				query := r.makeQuery(t)
-				l.inFlight, request.Queries, keyCount = append(l.inFlight, t), append(request.Queries, query), keyCount+len(query.KnownKeys)
-			}
+		request, skipped := r.makeRequest(l)
+		if len(request.Queries)+len(request.ComparedShards) > 0 {
+			r.windowUsage += l.pageSize
+			l.request, l.windowUsage = request, l.pageSize
+			r.transmitRequest(l)
 		}
-		if l.inFlight == nil {
-			r.scheduleLink(l)
-			continue
+		r.scheduleLink(l)
+		r.abortTransfers(skipped)
+	}
+}
+
+// makeRequest moves transfers from the queue of l into a request. It also returns those for which the disk has no space.
+func (r *Repair) makeRequest(l *link) (request *wire.SyncRequest, skipped []*transfer) {
+	request = &wire.SyncRequest{PageSize: uint32(l.pageSize)}
+	queue, keyCount, needsComparison := l.queue, 0, false
+	l.queue = queue[:0]
+	for _, t := range queue {
+		switch {
+		case !t.isCurrent():
+		case t.needsComparison || len(request.Queries) == l.getMaxQueryCount() || keyCount >= r.env.Tuning.RepairKeyCount:
+			l.queue, needsComparison = append(l.queue, t), needsComparison || t.needsComparison
+		case !r.canRequestRecords(t.shard):
+			skipped = append(skipped, t)
+		default:
+			query := r.makeQuery(t)
+			l.inFlight, request.Queries, keyCount = append(l.inFlight, t), append(request.Queries, query), keyCount+len(query.KnownKeys)
 		}
-		r.windowUsage += l.pageSize
-		l.request, l.sendCount, l.windowUsage, l.requestedAt = request, 0, l.pageSize, r.env.Now()
-		r.transmitRequest(l)
+	}
+	if needsComparison {
+		l.compared = r.addComparison(request, l.peer.Device)
+	}
+	return request, skipped
+}
+
+// abortTransfers moves the shard of each transfer on to its next source.
+func (r *Repair) abortTransfers(transfers []*transfer) {
+	for _, t := range transfers {
+		if t.parent == nil && t.isCurrent() {
+			r.advanceCatchUp(t.shard)
+		}
 	}
 }
 
@@ -195,32 +240,31 @@ func (r *Repair) makeQuery(t *transfer) wire.ShardQuery {
 }
 
 func (r *Repair) transmitRequest(l *link) {
-	if l.sendCount == maxSendAttempts {
+	if len(l.attempts) == maxSendAttempts {
 		l.silentUntil = r.env.Now() + silentPeriod
 		failed := slices.Concat(l.inFlight, l.queue)
 		l.queue = nil
 		r.finishRequest(l)
-		for _, t := range failed {
-			if t.parent == nil && t.isCurrent() {
-				r.advanceCatchUp(t.shard)
-			}
-		}
+		r.abortTransfers(failed)
 		return
 	}
-	if l.sendCount == 1 {
+	if len(l.attempts) == 1 {
 		r.hedgeTransfers(l)
 	}
-	r.env.Send(l.peer, l.request)
-	l.sendCount++
+	request := *l.request
+	request.ID = r.env.AllocateID()
+	r.env.Send(l.peer, &request)
+	l.attempts = append(l.attempts, attempt{request.ID, r.env.Now()})
 	allowance := replyAllowance + time.Duration(l.pageSize)*byteAllowance
-	r.env.StartTimer(&l.timer, max(r.env.RoundTrip.GetTimeout(), r.replyLatency.GetTimeout())+allowance*time.Duration(l.sendCount), func() { r.transmitRequest(l) })
+	timeout := max(r.env.RoundTrip.GetBackoff(len(l.attempts)), r.replyLatency.GetBackoff(len(l.attempts)))
+	r.env.StartTimer(&l.timer, timeout+allowance*time.Duration(len(l.attempts)), func() { r.transmitRequest(l) })
 }
 
 // hedgeTransfers moves the shards that have received nothing yet from l to their next source, once per catch-up.
 // The source may be dead and not yet evicted, and waiting for all attempts would take four times as long.
 func (r *Repair) hedgeTransfers(l *link) {
-	for _, t := range l.inFlight {
-		if c := t.shard.catchUp; t.parent == nil && t.state == nil && t.isCurrent() && !c.isHedged && len(c.merged) == 0 {
+	for _, t := range slices.Clone(l.queue) {
+		if c := t.shard.catchUp; t.needsComparison && t.isCurrent() && !c.isHedged && len(c.merged) == 0 {
 			c.isHedged = true
 			r.advanceCatchUp(t.shard)
 		}
@@ -235,31 +279,58 @@ func (r *Repair) releaseWindow(size int) {
 
 func (r *Repair) finishRequest(l *link) {
 	r.releaseWindow(l.windowUsage)
-	l.inFlight, l.request, l.windowUsage = nil, nil, 0
+	l.inFlight, l.request, l.compared, l.attempts, l.windowUsage = nil, nil, nil, nil, 0
 	r.scheduleLink(l)
 }
 
 func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, reply *wire.SyncReply) {
 	l := r.links[from.Device]
-	if l == nil || l.request == nil || l.request.ID != reply.ID || len(reply.Pages) > len(l.inFlight) {
+	if l == nil || len(reply.Pages) > len(l.inFlight) {
+		return
+	}
+	answered := slices.IndexFunc(l.attempts, func(sent attempt) bool { return sent.id == reply.ID })
+	if answered < 0 {
 		return
 	}
 	l.timer.Stop()
 	// A busy source must not be asked again, because it would send the page twice.
-	r.replyLatency.AddSample(r.env.Now() - l.requestedAt)
+	latency := r.env.Now() - l.attempts[answered].sentAt
+	r.replyLatency.AddSample(latency)
+	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch}
+	r.applyComparison(l, source, reply)
 	transfers := l.inFlight
-	l.answeredCount = len(reply.Pages)
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)
 	isFull := len(reply.Pages) < len(transfers)
-	for index := range reply.Pages {
-		page := &reply.Pages[index]
+	for index, page := range reply.Pages {
 		isFull = isFull || !page.IsLast && !page.PrefixDiffers
 		if t := transfers[index]; t.isCurrent() {
-			r.receivePage(t, receivedPage{page, from, mergedSource{from.Device, senderEpoch, reply.MemberSince, page.State.DroppedBefore, reply.FormerMemberEpoch}})
+			source.droppedBefore = page.State.DroppedBefore
+			r.admitPage(t, page, from, source)
 		}
 	}
-	if l.pageSize = r.getMinPageSize(); isFull {
-		l.pageSize = r.env.Tuning.RepairPageSize
+	if len(transfers) > 0 {
+		l.answeredCount = len(reply.Pages)
+		r.resizePages(l, isFull, latency-r.replyLatency.GetMinimum())
 	}
 	r.finishRequest(l)
+}
+
+// admitPage passes on the records of page that this device needs and can store, or ends the transfer.
+func (r *Repair) admitPage(t *transfer, page wire.ShardPage, peer *model.Peer, source mergedSource) {
+	if claimed := r.claimPage(t.shard, page); claimed != nil {
+		r.receivePage(t, receivedPage{claimed, peer, source})
+	} else {
+		r.abortTransfers([]*transfer{t})
+	}
+}
+
+func (r *Repair) resizePages(l *link, isFull bool, pageDelay time.Duration) {
+	switch {
+	case !isFull:
+		l.pageSize = r.getMinPageSize()
+	case pageDelay < fastPageDelay:
+		l.pageSize = min(r.env.Tuning.RepairPageSize, l.pageSize*pageGrowthFactor)
+	case pageDelay > slowPageDelay:
+		l.pageSize = max(r.getMinPageSize(), l.pageSize/2)
+	}
 }

@@ -130,7 +130,7 @@ func (s *Store) commitBuffer() (err error) {
 	for _, ref := range s.committing.extendOrder(nil) {
 		if write := s.committing.writes[ref.index]; write.value == nil {
 			_ = batch.Delete([]byte(write.key), nil)
-			s.deletedCount.Add(1)
+			s.countDeletion([]byte(write.key))
 		} else {
 			_ = batch.Set([]byte(write.key), write.value, nil)
 		}

@@ -29,10 +29,10 @@ func TestReclaimedTablesAreDeletedWithoutAnotherCommit(t *testing.T) {
 		return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
 	}
 	oldTables := listTables()
-	if s.Get([]byte("key 0")) != nil || len(oldTables) == 0 || !s.ReclaimSpace(t.Context()) {
-		t.Fatalf("expected a deleted key, some tables and a compaction; tables are %q", oldTables)
+	if s.Get([]byte("key 0")) != nil || len(oldTables) == 0 {
+		t.Fatalf("expected a deleted key and some tables; tables are %q", oldTables)
 	}
-	s.ReleaseTables()
+	s.ReclaimSpace(t.Context(), s.ReleaseTables)
 	for deadline := time.Now().Add(10 * time.Second); slices.Contains(listTables(), oldTables[0]); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("table %s still exists", oldTables[0])

@@ -43,8 +43,9 @@ type Store struct {
 	isCommitting   bool
 	commitCount    uint64 // commits in the store's lifetime; see history.go
 	syncCount      uint64
-	// deletedCount counts the keys deleted since the last ReclaimSpace.
+	// deletedCount weighs the keys deleted since ReclaimSpace last compacted, and hasReclaimed says that it has.
 	deletedCount atomic.Int64
+	hasReclaimed bool
 
 	commitRequests chan struct{}
 	commitResults  chan error

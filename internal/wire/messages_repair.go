@@ -46,12 +46,21 @@ type ShardQuery struct {
 	NeedsGaps  bool            // the receiver lacks the group of an epoch that it does not cover (C5)
 }
 
+// ComparisonBatchSize is the number of shards that share one fingerprint in a SyncRequest.
+const ComparisonBatchSize = 16
+
+// BatchFingerprint holds the XOR of the hashes of several shards' records, which is 0 without any.
+type BatchFingerprint struct{ Committed, Pending uint64 }
+
 // SyncRequest asks one source about several shards.
 type SyncRequest struct {
 	ID uint64
 	// PageSize is about how many bytes of records the reply may hold.
 	PageSize uint32
 	Queries  []ShardQuery
+	// ComparedShards asks in which shards the source has nothing to add.
+	ComparedShards ShardSet
+	Fingerprints   []BatchFingerprint // one for each ComparisonBatchSize of them
 }
 
 func (m *SyncRequest) code(c *coder) {
@@ -65,6 +74,12 @@ func (m *SyncRequest) code(c *coder) {
 		codeOptional(c, &query.KnownUntil, codePosition)
 		codeBool(c, &query.NeedsGaps)
 	})
+	codeShardSet(c, &m.ComparedShards)
+	codeList(c, &m.Fingerprints, func(c *coder, fingerprint *BatchFingerprint) {
+		codeUint(c, &fingerprint.Committed)
+		codeUint(c, &fingerprint.Pending)
+	})
+	c.require(len(m.Fingerprints) == (len(m.ComparedShards)+ComparisonBatchSize-1)/ComparisonBatchSize, "one fingerprint per batch of compared shards")
 }
 
 // ShardPage answers a ShardQuery. State was read before Records.
@@ -81,7 +96,13 @@ type ShardPage struct {
 	NextSequence uint64
 }
 
-// SyncReply answers a prefix of the request's queries.
+// ShardMatch lists compared shards in which the source has State and no record that the receiver lacks.
+type ShardMatch struct {
+	State  ShardState
+	Shards ShardSet
+}
+
+// SyncReply answers the request's comparison and a prefix of its queries.
 type SyncReply struct {
 	ID uint64
 	// MemberSince is the epoch from which every view has listed the source only as its current process, or 0.
@@ -91,6 +112,9 @@ type SyncReply struct {
 	// It does not count as restarted in the interval of that epoch either.
 	FormerMemberEpoch model.Epoch
 	Pages             []ShardPage
+	Matches           []ShardMatch
+	// StalledShards are the compared shards with an uncommitted record of an earlier interval.
+	StalledShards ShardSet
 }
 
 func (m *SyncReply) code(c *coder) {
@@ -102,6 +126,11 @@ func (m *SyncReply) code(c *coder) {
 		codeShardPage(c, page, &previous)
 		previous = *page
 	})
+	codeList(c, &m.Matches, func(c *coder, match *ShardMatch) {
+		codeShardState(c, &match.State)
+		codeShardSet(c, &match.Shards)
+	})
+	codeShardSet(c, &m.StalledShards)
 }
 
 // The bits of a page's first byte. The last four say which fields follow.
@@ -116,7 +145,7 @@ const (
 )
 
 // codeShardPage omits empty fields and a repeated State, so a shard in which the receiver has missed nothing
-// costs about two bytes. In a small mesh a returning device asks about thousands of those.
+// costs about two bytes.
 func codeShardPage(c *coder, page, previous *ShardPage) {
 	var flags uint8
 	setFlag := func(flag uint8, isSet bool) {
@@ -160,12 +189,15 @@ func (s *ShardState) canRepeat(other *ShardState) bool {
 
 // HandoverQuery comes from a former holder of the shards. It offers them as a
 // source and asks in which of them the receiver is a voter (C4).
-type HandoverQuery struct{ Shards []model.Shard }
+type HandoverQuery struct{ Shards ShardSet }
 
-func (m *HandoverQuery) code(c *coder) { codeList(c, &m.Shards, codeShard) }
+func (m *HandoverQuery) code(c *coder) { codeShardSet(c, &m.Shards) }
 
 // HandoverReply lists the queried shards in which the sender is a voter in the envelope's epoch.
-type HandoverReply struct{ Shards []HeldShard }
+type HandoverReply struct {
+	CompleteShards   ShardSet // whose records have all their blobs
+	IncompleteShards []HeldShard
+}
 
 // HeldShard is a shard of which the sender has the blobs of all its records, except MissingBlobs (C6).
 type HeldShard struct {
@@ -174,7 +206,8 @@ type HeldShard struct {
 }
 
 func (m *HandoverReply) code(c *coder) {
-	codeList(c, &m.Shards, func(c *coder, held *HeldShard) {
+	codeShardSet(c, &m.CompleteShards)
+	codeList(c, &m.IncompleteShards, func(c *coder, held *HeldShard) {
 		codeShard(c, &held.Shard)
 		codeList(c, &held.MissingBlobs, codeBlobRef)
 	})

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/model"
+)
+
+func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
+	run := func(s *simulation) {
+		s.formMesh(10)
+		for _, d := range s.listDevices() {
+			d.process.scheduleCallback(0, func() { d.process.core.SetAcceptingJobs(false) })
+		}
+		s.runFor(2 * time.Second)
+		for range 40 {
+			job := s.createJob()
+			if answer := s.requestAnswer(s.drawProcess(isReachable), job, s.createPayload(job, sharedProgram, 8), 0); answer.State != model.StateSaved {
+				s.fail("no-progress", "job %s has state %d; expected saved", job.id, answer.State)
+			}
+		}
+		s.restartOverLink(lossyLink, 10_000)
+		s.runUntil(history.CommitTimeout, func() bool {
+			return !slices.ContainsFunc(s.listDevices(), func(d *device) bool { return !d.process.core.GetStatus().HasMajority })
+		})
+		startTime := s.now
+		for _, job := range s.jobs {
+			s.runUntil(history.CommitTimeout, func() bool { return s.hasCommittedCopy(job) })
+		}
+		if s.now-startTime > history.CommitTimeout {
+			s.fail("no-progress", "the saved jobs took %v once all devices had a majority; expected at most %v", s.now-startTime, history.CommitTimeout)
+		}
+		s.link = fieldLink
+		s.verifyProgress()
+	}
+	for seed := range uint64(2) {
+		if failure := (&Scenario{run: run}).simulate(Options{Seed: seed}).Failure; failure != nil {
+			t.Errorf("seed %d: %v", seed, failure)
+		}
+	}
+}
