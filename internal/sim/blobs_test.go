@@ -47,8 +47,10 @@ func (s *simulation) replaceGroup() {
 	}
 }
 
-func runOnSeeds(t *testing.T, run func(*simulation)) {
-	for seed := range uint64(10) {
+func runOnSeeds(t *testing.T, run func(*simulation)) { runOnSeedCount(t, 10, run) }
+
+func runOnSeedCount(t *testing.T, seedCount uint64, run func(*simulation)) {
+	for seed := range seedCount {
 		if failure := (&Scenario{run: run}).simulate(Options{Seed: seed}).Failure; failure != nil {
 			t.Errorf("seed %d: %v", seed, failure)
 		}

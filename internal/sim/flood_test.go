@@ -75,7 +75,8 @@ func TestSavedJobsCommitDuringAFlood(t *testing.T) {
 
 func TestBusySubmitterIsRarelyRefusedBelowCapacity(t *testing.T) {
 	var jobCount, refusedCount int
-	runOnSeeds(t, func(s *simulation) {
+	// Refusals come in bursts, so the share of 10 seeds varies from 2.5% to 6%.
+	runOnSeedCount(t, 60, func(s *simulation) {
 		const deviceCount, utilization = 5, 0.7
 		s.tuning.ShardCount = 4
 		s.executor = executorProfile{workerCount: 1, minRunTime: 50 * time.Millisecond, maxRunTime: 3950 * time.Millisecond}
