@@ -10,7 +10,7 @@ import (
 )
 
 func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
-	run := func(s *simulation) {
+	runOnSeedCount(t, 2, func(s *simulation) {
 		s.formMesh(10)
 		for _, d := range s.listDevices() {
 			d.process.scheduleCallback(0, func() { d.process.core.SetAcceptingJobs(false) })
@@ -35,10 +35,5 @@ func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
 		}
 		s.link = fieldLink
 		s.verifyProgress()
-	}
-	for seed := range uint64(2) {
-		if failure := (&Scenario{run: run}).simulate(Options{Seed: seed}).Failure; failure != nil {
-			t.Errorf("seed %d: %v", seed, failure)
-		}
-	}
+	})
 }
