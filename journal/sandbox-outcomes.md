@@ -1,6 +1,6 @@
 # Telling the job's failure from the device's
 
-Two requirements conflict. A failure that is committed must be the job's own, and a saved job must reach an outcome. So each way in which an executor can die needs a verdict, and "retry" is wrong for any death that a module causes on every device.
+Two requirements conflict. A failure that is committed must be the job's own, and a saved job must reach an outcome. So each way in which an executor can die needs a verdict, and "retry" is wrong for any death that a module causes on every device. [device-independent-outcomes.md](device-independent-outcomes.md) has the later rules for slow and damaged devices.
 
 ## Time
 
