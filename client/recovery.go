@@ -42,6 +42,8 @@ type MissingDevice struct {
 // Recovery requests the mild step or, if Abandon names devices, the severe one.
 type Recovery struct {
 	Abandon []string `json:"abandon"`
+	// Force allows the severe step although fewer than a third of the members answer.
+	Force bool `json:"force,omitempty"`
 }
 
 // PlanRecovery surveys the members and the shards. It changes nothing, and takes a few seconds.

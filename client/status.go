@@ -9,15 +9,19 @@ import (
 type Status struct {
 	DeviceID    string `json:"device_id"`
 	Epoch       uint64 `json:"epoch"`
-	MemberCount int    `json:"member_count"`
-	Ready       bool   `json:"ready"` // a member that has caught up
+	MemberCount int    `json:"member_count"` // present members
+	Ready       bool   `json:"ready"`        // a member that has caught up
 	HasMajority bool   `json:"has_majority"`
 	// BlockedShards counts this device's shards that wait for AwaitedDevices.
 	BlockedShards int    `json:"blocked_shards"`
 	Executions    uint64 `json:"executions"` // sandbox runs started by this process
 
-	Member          bool     `json:"member"`
-	Leader          bool     `json:"leader"` // runs the heartbeat rounds of this epoch
+	Member bool `json:"member"`
+	Leader bool `json:"leader"` // runs the heartbeat rounds of this epoch
+	// AbsentCount members have left or were evicted, and still count toward the majority.
+	AbsentCount int `json:"absent_count"`
+	// ResendJobIDs are the first 100 jobs that this device answered in a history that has lost a fork.
+	ResendJobIDs    []string `json:"resend_job_ids"`
 	HasFork         bool     `json:"has_fork"`
 	BlockedShardIDs []int    `json:"blocked_shard_ids"`
 	AvoidedShardIDs []int    `json:"avoided_shard_ids"` // blocked on any member
@@ -65,7 +69,7 @@ type Peer struct {
 	Address  string `json:"address"`
 	Workers  int    `json:"workers"`
 	Speed    int    `json:"speed"`  // sandbox speed score; 0 is unknown
-	Absent   bool   `json:"absent"` // unresponsive, but still counted in the view's size
+	Absent   bool   `json:"absent"` // is in View.AbsentPeers
 	Self     bool   `json:"self"`
 }
 
@@ -75,6 +79,8 @@ type View struct {
 	Epoch     uint64 `json:"epoch"`
 	GroupSize int    `json:"group_size"`
 	Peers     []Peer `json:"peers"`
+	// AbsentPeers have left or were evicted, and still count toward the majority.
+	AbsentPeers []Peer `json:"absent_peers"`
 }
 
 // DropFilter lists the mesh addresses to which a node sends nothing.

@@ -14,7 +14,7 @@ import (
 
 // diagnoseProblems lists the errors and then the warnings of a device.
 func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejectedCount int) []client.Problem {
-	problems := diagnoseMesh(status, view)
+	problems := append(diagnoseMesh(status, view), diagnoseHistory(status)...)
 	if !status.HasDiskSpace {
 		problems = append(problems, client.Problem{
 			Code: "disk_full", Severity: client.SeverityError,
@@ -66,9 +66,8 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	awaited := describeAwaitedDevices(labelDevices(status.AwaitedDevices, view))
 	problem := client.Problem{Severity: client.SeverityError}
 	switch {
-	case errors.Is(status.Exclusion, identity.ErrDeviceAbandoned):
-		// Reported even with a majority, because the abandoned devices may have formed one among themselves.
-		problem.Code, problem.Cause = "abandoned", status.Exclusion.Error()+", so the mesh went on without this device and does not see its jobs"
+	case status.IsAbandoned:
+		problem.Code, problem.Cause = "abandoned", "the device was abandoned by a recovery, so the mesh went on without it and does not see its jobs"
 		problem.Remedy = "stop it, join it again with an empty data directory, and repeat the submissions that went through it"
 	case errors.Is(status.Exclusion, identity.ErrKeyRevoked) && !status.HasMajority:
 		problem.Code, problem.Cause = "revoked", status.Exclusion.Error()
@@ -76,23 +75,31 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	case status.Exclusion != nil && !status.HasMajority:
 		problem.Code, problem.Cause = "invite_replaced", status.Exclusion.Error()
 		problem.Remedy = "restart the node with --invite-file and the output of `ceres invite`; it keeps its data"
-	case status.HasFork:
-		problem.Code = "fork"
-		problem.Cause = "a peer has a different membership history for the same epoch, so the two refuse each other; a founder that was restored from an old backup causes this"
-		problem.Remedy = "stop the restored device, keep its data directory, and join it again with an empty one"
+	case status.HasFork && !status.HasMajority:
+		problem.Code, problem.Cause = "fork", forkCause+", and this side has no majority"+awaited
+		problem.Remedy = "start and connect the devices of this side; once the larger side has a majority, the smaller one joins it"
+	case status.IsCopy:
+		problem.Code = "restored"
+		problem.Cause = "the data directory was restored or copied from a backup, so this device waits for the running mesh: " + cmp.Or(status.JoinError, "no member has admitted it yet")
+		problem.Remedy = "bring it in range of the mesh, or start it with the --peer of a member; only if the mesh is gone for good, run `ceres recover`"
 	case !status.IsMember && awaited == "":
 		problem.Code = "not_member"
 		problem.Cause = "this device is not a member of the mesh: " + cmp.Or(status.JoinError, "no member has admitted it yet")
 		problem.Remedy = "check that a member is running and that UDP traffic to its mesh port passes; across routers, or with --no-discovery, start the node with --peer HOST:PORT"
 	case !status.IsMember || !status.HasMajority:
+		count := status.MemberCount + status.AbsentCount
 		problem.Code = "no_majority"
-		problem.Cause = fmt.Sprintf("this device cannot reach a majority of the %d members, so it saves and commits nothing%s", status.MemberCount, awaited)
+		problem.Cause = fmt.Sprintf("this device cannot reach a majority of the %d members, so it saves and commits nothing%s", count, awaited)
 		problem.Remedy = remedyNoMajority + "; until then, `ceres submit --queue` keeps jobs on this device; if they will never return, see `ceres recover`"
+		if awaitedCount := len(status.AwaitedDevices); awaitedCount > 0 && 2*awaitedCount < count {
+			problem.Cause = fmt.Sprintf("%d of the %d members answer, but after a restart that is too few to prove their disks current, so nothing is saved or committed%s", count-awaitedCount, count, awaited)
+			problem.Remedy = "start more of those devices, or run `ceres recover`, which loses nothing unless a disk was restored from a backup"
+		}
 	case len(status.BlockedShards) > 0:
 		problem.Code = "shard_blocked"
 		problem.Cause = fmt.Sprintf("%d of %d shards are blocked because the devices that hold their state are unreachable%s", len(status.BlockedShards), model.ShardCount, awaited)
 		problem.Remedy = remedyBlockedJobs + "; if they will never return, see `ceres recover`"
-	case !slices.ContainsFunc(view.Members, func(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent }):
+	case !slices.ContainsFunc(view.Members, func(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent() }):
 		problem.Code = "no_workers"
 		problem.Cause = "no member has a worker, so jobs are saved but never run"
 		problem.Remedy = "start a node with --workers 1 or more"
@@ -100,6 +107,11 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 		problem.Code, problem.Severity = "catching_up", client.SeverityWarning
 		problem.Cause = fmt.Sprintf("this device is still copying %d of its %d shards", status.UnsyncedShards, status.HeldShards)
 		problem.Remedy = "wait; submissions and reads already work"
+	case status.AbsentCount > 0 && 5*status.MemberCount < 3*(status.MemberCount+status.AbsentCount):
+		count := status.MemberCount + status.AbsentCount
+		problem.Code, problem.Severity = "thin_majority", client.SeverityWarning
+		problem.Cause = fmt.Sprintf("only %d of the %d members are present, and the mesh stops with fewer than %d", status.MemberCount, count, count/2+1)
+		problem.Remedy = "start or reconnect the devices that `ceres peers` shows as absent, or join new ones"
 	case status.MemberCount < 3:
 		problem.Code, problem.Severity = "no_redundancy", client.SeverityWarning
 		problem.Cause = "the mesh has fewer than 3 members, so the failure of one stops it"

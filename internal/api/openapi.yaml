@@ -168,10 +168,10 @@ paths:
     post:
       operationId: recover
       summary: Trust restarted disks, and abandon the named devices. It cannot be undone.
-      description: Refused if a named device answers, or if those that answer are no majority of the others.
+      description: Refused if a named device answers, or if those that answer are no majority of the others. Unless `force` is set, it is also refused if fewer than a third of the members answer.
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, properties: {abandon: {$ref: "#/components/schemas/DeviceIDs"}}}}}
+        content: {application/json: {schema: {type: object, properties: {abandon: {$ref: "#/components/schemas/DeviceIDs"}, force: {type: boolean}}}}}
       responses:
         "200": *policy
         "400": *error
@@ -571,7 +571,7 @@ components:
     Status:
       type: object
       required:
-        [device_id, epoch, member_count, ready, has_majority, blocked_shards, executions, member, leader, has_fork,
+        [device_id, epoch, member_count, ready, has_majority, blocked_shards, executions, member, leader, has_fork, absent_count, resend_job_ids,
          blocked_shard_ids, avoided_shard_ids, awaited_devices, held_shards, unsynced_shards, pending_records, active_tasks, mesh_address,
          workers, running_jobs, paused, queued_jobs, free_disk_bytes, uptime_s, problems]
       properties:
@@ -584,7 +584,9 @@ components:
         executions: {type: integer, format: int64, description: Sandbox runs started by this process.}
         member: {type: boolean}
         leader: {type: boolean, description: Runs the heartbeat rounds of this epoch.}
-        has_fork: {type: boolean, description: A peer presented a different view for a known epoch.}
+        has_fork: {type: boolean, description: This device has met another history of the mesh.}
+        absent_count: {type: integer, description: Members that are gone but still count toward the majority.}
+        resend_job_ids: {type: array, items: {type: string}, description: The first 100 jobs whose answers from this device no longer count.}
         blocked_shard_ids: {type: array, items: {type: integer}}
         avoided_shard_ids: {type: array, items: {type: integer}, description: The shards that are blocked on any member. Generated job IDs avoid them.}
         awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
@@ -612,11 +614,11 @@ components:
               remedy: {type: string}
     View:
       type: object
-      required: [epoch, group_size, peers]
+      required: [epoch, group_size, peers, absent_peers]
       properties:
         epoch: {type: integer, format: int64}
         group_size: {type: integer}
-        peers:
+        peers: &peers
           type: array
           items:
             type: object
@@ -628,6 +630,7 @@ components:
               speed: {type: integer, description: Sandbox speed score; 0 is unknown.}
               absent: {type: boolean, description: "Unresponsive, but counted in the view's size."}
               self: {type: boolean}
+        absent_peers: *peers
     Activity:
       type: object
       required: [recent, seconds]

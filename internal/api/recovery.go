@@ -98,6 +98,10 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)
 		}
 	}
+	if count := len(answering) + len(survey.Silent); membership.IsSmallRemnant(len(answering), count) && len(amendment.Abandoned) > 0 && !recovery.Force {
+		return newError(client.CodeInvalidRequest, "only %d of %d members answer, so this device is probably the one that is cut off, and the others still work. "+
+			"Reconnect it. Only if you know that the others are destroyed, add --force. Nothing was changed", len(answering), count)
+	}
 	silent := slices.DeleteFunc(survey.Silent, func(member *model.Member) bool { return slices.Contains(amendment.Abandoned, member.Device) })
 	if len(answering) <= len(silent) {
 		return newError(client.CodeInvalidRequest, "%d members answer and %d that are not abandoned do not, which is no majority; start or abandon at least %d more. Nothing was changed",

@@ -34,7 +34,9 @@ func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
 		Executions:      status.Executions,
 		Member:          status.IsMember,
 		Leader:          status.IsLeader,
-		HasFork:         status.HasFork,
+		HasFork:         status.HasFork || len(status.ForkedReplicas) > 0,
+		ResendJobIDs:    listResendIDs(&status),
+		AbsentCount:     status.AbsentCount,
 		BlockedShardIDs: blockedShards,
 		AvoidedShardIDs: formatShards(slices.Concat(status.BlockedShards, status.MeshBlockedShards)),
 		AwaitedDevices:  formatDeviceIDs(status.AwaitedDevices),
@@ -55,14 +57,19 @@ func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
 
 func (s *Server) getPeers(writer http.ResponseWriter, _ request) error {
 	view, self := s.config.Device.GetView(), s.config.Device.GetStatus().Device
-	peers := make([]client.Peer, len(view.Members))
-	for index, member := range view.Members {
-		peers[index] = client.Peer{
+	reply := client.View{Epoch: uint64(view.Epoch), GroupSize: view.GroupSize, Peers: []client.Peer{}, AbsentPeers: []client.Peer{}}
+	for _, member := range view.Members {
+		peer := client.Peer{
 			DeviceID: member.Device.String(), Address: member.Address, Workers: int(member.Workers), Speed: int(member.Speed),
-			Absent: member.IsAbsent, Self: member.Device == self,
+			Absent: member.IsAbsent(), Self: member.Device == self,
+		}
+		if peer.Absent {
+			reply.AbsentPeers = append(reply.AbsentPeers, peer)
+		} else {
+			reply.Peers = append(reply.Peers, peer)
 		}
 	}
-	return writeJSON(writer, http.StatusOK, client.View{Epoch: uint64(view.Epoch), GroupSize: view.GroupSize, Peers: peers})
+	return writeJSON(writer, http.StatusOK, reply)
 }
 
 func (s *Server) putExecution(writer http.ResponseWriter, request request) error {

@@ -110,10 +110,10 @@ func (c *Client) ObserveRound(origin *model.Member, call *wire.Call) {
 	c.runnerHeardAt = now
 }
 
-// OnViewInstalled forgets a runner that has left the view.
+// OnViewInstalled forgets a runner that has left or was evicted.
 func (c *Client) OnViewInstalled() {
 	if c.runner != nil {
-		_, c.runner = c.env.View.FindMember(c.runner.Device)
+		c.runner = c.env.View.FindPresentMember(c.runner.Device)
 	}
 }
 

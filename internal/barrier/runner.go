@@ -140,7 +140,7 @@ func (r *Runner) startRound() {
 	batch := r.MakeBatch()
 	r.batches, r.lastStartedAt = append(r.batches, batch), r.env.Now()
 	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.IsLeader, Marks: batch.Marks}
-	batch.round = r.tree.StartRound(call, func(round *tree.Round) { r.CheckBatch(batch, round) })
+	batch.round = r.tree.StartRound(call, tree.PresentMembers, func(round *tree.Round) { r.CheckBatch(batch, round) })
 	// Only the oldest round retransmits: it is the closest to a majority.
 	batch.round.IsMuted = len(r.batches) > 1
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"cepheid.example/ceres/client"
@@ -25,9 +26,9 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 	if c.JSON {
 		return console.PrintJSON(view)
 	}
-	console.printNotice("epoch %d, %d members", view.Epoch, len(view.Peers))
+	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
 	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "STATE"}}
-	for _, peer := range view.Peers {
+	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
 		state := "member"
 		switch {
 		case peer.Self:

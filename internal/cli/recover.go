@@ -20,8 +20,10 @@ after that copy may be lost, and a job that runs again may get a second outcome.
 Every job that a remaining device stores is kept. Jobs that only the abandoned devices store are lost:
 they read as not found, and submitting one again may give it a second outcome. It also counts the disks
 of restarted devices as current.
-If the devices are only cut off and still running, the mesh splits in two and never merges again.
-Each of them stops saving jobs as soon as it reaches this side.`
+If the devices are only cut off and still work, the mesh splits in two. When the sides meet again, the
+smaller one stops, and every job that it has answered since must be sent again.`
+	minorityText = `Fewer than half of the members answer, so this device is probably the one that is cut off, and the
+others probably still work. Restore the link, and meanwhile use "ceres submit --queue".`
 	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
 	planAttemptTimeout = 15 * time.Second
 	// catchUpTimeout is how long the check after a recovery waits for shards that are being copied.
@@ -32,6 +34,7 @@ Each of them stops saving jobs as soon as it reaches this side.`
 type recoverCommand struct {
 	Abandon        []string `placeholder:"DEVICE" xor:"abandon" help:"The severe step: give up this missing device. Repeatable, or comma-separated."`
 	AbandonMissing bool     `xor:"abandon" help:"The severe step: give up every missing device."`
+	Force          bool     `help:"Allow the severe step although fewer than a third of the members answer."`
 	DryRun         bool     `help:"Only show the plan."`
 	Yes            bool     `help:"Do not ask."`
 	clientFlags
@@ -106,7 +109,7 @@ func (c *recoverCommand) applyStep(ctx context.Context, console *Console, sessio
 		return nil, newExitError(exitFailure, "not confirmed; nothing was changed")
 	}
 	if _, err := callMesh(ctx, session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Policy, error) {
-		return nodeClient.Recover(ctx, client.Recovery{Abandon: abandoned})
+		return nodeClient.Recover(ctx, client.Recovery{Abandon: abandoned, Force: c.Force})
 	}); err != nil {
 		return nil, err
 	}
@@ -156,6 +159,9 @@ func (s *session) planRecovery(ctx context.Context, console *Console) (*client.R
 	console.printNotice("Epoch %d: %d of %d members answer, %d of them after a restart. %s", plan.Epoch, plan.AnsweringCount, plan.MemberCount, plan.RestartedCount, quorum)
 	for _, device := range plan.MissingDevices {
 		console.printNotice("  missing: %s", strings.TrimSpace(device.DeviceID+" "+escapeLine(device.Address)))
+	}
+	if 2*plan.AnsweringCount < plan.MemberCount {
+		console.printNotice("\n" + minorityText)
 	}
 	return plan, nil
 }

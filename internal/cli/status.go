@@ -30,7 +30,7 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 		{"device", fmt.Sprintf("%s at %s, up %v", status.DeviceID, status.MeshAddress, time.Duration(status.UptimeSeconds)*time.Second)},
 		{"ready", formatBoolean(status.Ready)},
 		{"majority", formatBoolean(status.HasMajority)},
-		{"members", fmt.Sprintf("%d in epoch %d", status.MemberCount, status.Epoch)},
+		{"members", fmt.Sprintf("%d in epoch %d, and %d absent", status.MemberCount, status.Epoch, status.AbsentCount)},
 		{"shards", fmt.Sprintf("%d held, %d copying, %d blocked", status.HeldShards, status.UnsyncedShards-status.BlockedShards, status.BlockedShards)},
 		{"workers", fmt.Sprintf("%d of %d busy, %d executions", status.RunningJobs, status.Workers, status.Executions)},
 		{"jobs", fmt.Sprintf("%d uncommitted on this device, %d in the outbox", status.PendingRecords, status.QueuedJobs)},

@@ -26,6 +26,7 @@ import (
 type Config struct {
 	Self     model.Member // with a fresh random Incarnation
 	Contacts []model.Peer
+	Origin   membership.Origin
 	Random   *rand.Rand       // the only source of randomness
 	Views    *placement.Cache // optional
 	Tuning   machine.Tuning
@@ -66,7 +67,7 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	c.scheduler = scheduler.New(env, c.register)
 	c.listing = listing.New(env, c.ledger, c.membership.Barrier, c.repair, c.scheduler)
 	c.describer = describe.New(env, c.makeJobReport)
-	c.membership.Start(config.Contacts)
+	c.membership.Start(config.Contacts, config.Origin)
 	c.register.Start(c.repair, c.scheduler)
 	return c, nil
 }

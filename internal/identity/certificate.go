@@ -14,7 +14,6 @@ import (
 var (
 	ErrInvalidCertificate = errors.New("the device certificate was not issued for this mesh")
 	ErrKeyRevoked         = errors.New("the device key has been revoked")
-	ErrDeviceAbandoned    = errors.New("the device was abandoned by a recovery of the mesh")
 	ErrInviteReplaced     = errors.New("the invite has been replaced by a newer one")
 )
 
@@ -59,8 +58,8 @@ func (a Authority) CheckAdmission(key model.PublicKey, instance uint64, certific
 	if err := a.VerifyCertificate(key, certificate); err != nil {
 		return err
 	}
-	if err := CheckExclusion(model.DeriveDeviceID(key, instance), policy); err != nil {
-		return err
+	if policy.IsRevoked(model.DeriveDeviceID(key, instance)) {
+		return ErrKeyRevoked
 	}
 	return CheckGeneration(key, certificate.Generation, policy)
 }
@@ -70,17 +69,6 @@ func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certifica
 	if !ed25519.Verify(a[:], encodeInviteStatement(certificate.Generation, certificate.inviteKey), certificate.inviteSignature[:]) ||
 		!ed25519.Verify(certificate.inviteKey[:], encodeDeviceStatement(key), certificate.deviceSignature[:]) {
 		return ErrInvalidCertificate
-	}
-	return nil
-}
-
-// CheckExclusion returns an error if policy revokes or abandons device.
-func CheckExclusion(device model.DeviceID, policy *model.Policy) error {
-	if policy.IsRevoked(device) {
-		return ErrKeyRevoked
-	}
-	if policy.IsAbandoned(device) {
-		return ErrDeviceAbandoned
 	}
 	return nil
 }

@@ -72,7 +72,6 @@ func TestCheckAdmission(t *testing.T) {
 		"replaced invite":       {device, model.Policy{InviteGeneration: 3}, ErrInviteReplaced},
 		"retained and revoked":  {device, model.Policy{RetainedKeys: keys, RevokedKeys: []model.KeyFingerprint{device.ID.GetKeyFingerprint()}}, ErrKeyRevoked},
 		"revoked, new instance": {device.WithNewInstance(), model.Policy{RevokedKeys: []model.KeyFingerprint{device.ID.GetKeyFingerprint()}}, ErrKeyRevoked},
-		"abandoned":             {device, model.Policy{AbandonedDevices: []model.DeviceID{device.ID}}, ErrDeviceAbandoned},
 		"other mesh":            {NewDevice(NewAdministrator().IssueInvite(2)), model.Policy{}, ErrInvalidCertificate},
 		"other key":             {&otherKey, model.Policy{}, ErrInvalidCertificate},
 		"other generation":      {&otherGeneration, model.Policy{}, ErrInvalidCertificate},

@@ -9,6 +9,7 @@
 //	v                     view checkpoint
 //	d EPOCH               decision that closed an epoch
 //	a                     vote on the next view
+//	m                     marks of the installed view
 //
 // Integers in keys are big-endian, so that keys sort by them.
 package ledger
@@ -31,6 +32,7 @@ const (
 	prefixCheckpoint = 'v'
 	prefixDecision   = 'd'
 	prefixVote       = 'a'
+	prefixMarks      = 'm'
 )
 
 // IndexPrefix starts the key that is looked up for every new job, and is then absent.
@@ -94,7 +96,7 @@ func (l *Ledger) deleteRange(start, end []byte) {
 
 // MeasureProtocolState returns the bytes of all keys and values that do not belong to a record.
 func (l *Ledger) MeasureProtocolState() (size int) {
-	for _, prefix := range []byte{prefixSummary, prefixShardState, prefixCheckpoint, prefixDecision, prefixVote} {
+	for _, prefix := range []byte{prefixSummary, prefixShardState, prefixCheckpoint, prefixDecision, prefixVote, prefixMarks} {
 		l.storage.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
 			size += len(key) + len(value)
 			return true

@@ -45,3 +45,13 @@ func (l *Ledger) GetVote() *wire.ViewVote {
 func (l *Ledger) PutVote(vote *wire.ViewVote) {
 	setValue(l, wire.ViewVoteFormat, []byte{prefixVote}, vote)
 }
+
+// GetMarks returns the last stored marks, which may be of an earlier epoch. It returns nil for a new founder and for disk format 1.
+func (l *Ledger) GetMarks() *wire.StoredMarks {
+	return getValue(l, wire.StoredMarksFormat, []byte{prefixMarks})
+}
+
+// PutMarks replaces the stored marks.
+func (l *Ledger) PutMarks(marks *wire.StoredMarks) {
+	setValue(l, wire.StoredMarksFormat, []byte{prefixMarks}, marks)
+}

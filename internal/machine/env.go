@@ -23,6 +23,8 @@ type Env struct {
 	Tuning  Tuning
 	Random  *rand.Rand
 	Logger  *slog.Logger
+	// IsCopy means that this process started from a directory that is known to be restored or copied.
+	IsCopy bool
 
 	// Only package membership writes the following fields.
 	Self        *model.Member   // the current incarnation
@@ -103,7 +105,7 @@ func (e *Env) Emit(output func()) {
 func (e *Env) Send(to *model.Peer, message wire.Message) {
 	envelope := wire.Envelope{Message: message}
 	if e.View != nil {
-		envelope.Epoch, envelope.ViewHash = e.View.Epoch, e.View.GetShortHash()
+		envelope.Epoch, envelope.BranchHash = e.View.Epoch, e.View.GetBranchHash()
 	}
 	if len(e.held) == 0 {
 		e.transmit(to, envelope)

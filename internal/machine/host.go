@@ -92,4 +92,9 @@ type Host interface {
 	// OnDeviceCloned reports that another live process uses this device ID. The
 	// driver restarts the state machines on the same storage as a new device.
 	OnDeviceCloned()
+	// OnHistoryLost reports that a larger mesh works on another history. The driver sets the
+	// storage aside, and restarts the state machines as a new device with fork in their configuration.
+	OnHistoryLost(fork model.Fork)
+	// OnAbandonmentChanged reports the value that the configuration of this device's next process must have.
+	OnAbandonmentChanged(isAbandoned bool)
 }

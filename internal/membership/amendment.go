@@ -12,6 +12,7 @@ import (
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/tree"
+	"cepheid.example/ceres/internal/wire"
 )
 
 // amendmentTimeout is how long this device tries to get an amendment decided.
@@ -52,7 +53,7 @@ func (m *Membership) Amend(amendment Amendment, done func(error)) {
 	l, self := &m.leader, m.env.Self
 	hasOwnKey := func(device model.DeviceID) bool { return device.GetKeyFingerprint() == self.Device.GetKeyFingerprint() }
 	switch {
-	case m.env.SelfIndex < 0:
+	case m.env.View == nil || m.env.SelfIndex < 0 && !amendment.IsRecovery():
 		done(fmt.Errorf("%w: this device is not listed in its view; use a device that is", ErrAmendmentRefused))
 		return
 	case l.amendment != nil:
@@ -69,25 +70,51 @@ func (m *Membership) Amend(amendment Amendment, done func(error)) {
 	}
 	l.amendment = pending
 	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
-	if l.isLeading {
+	switch {
+	case m.env.SelfIndex < 0:
+		l.delegateRecovery(pending)
+	case l.isLeading:
+		l.audience = tree.AllMembers
 		l.startHeartbeat()
-	} else {
+	default:
 		l.startLeading()
 	}
 }
 
-// checkViewSize refuses a revocation that would shrink view below minViewSize (V2). Only the severe recovery step may do that.
+// delegateRecovery asks the first member that answers to propose the recovery, until a view with it lists this device.
+func (l *leader) delegateRecovery(pending *pendingAmendment) {
+	l.SurveyMembers(func(survey Survey) {
+		answering := slices.Concat(survey.Running, survey.Restarted)
+		switch {
+		case l.amendment != pending:
+			return
+		case pending.isApplied(l.env.View) && l.env.IsMember:
+			l.finishAmendment(nil)
+			return
+		case !pending.isApplied(l.env.View) && len(answering) > 0:
+			l.env.Send(&answering[0].Peer, &wire.RecoveryRequest{Abandoned: pending.Abandoned})
+		}
+		l.env.StartTimer(new(machine.Timer), l.env.Tuning.HeartbeatInterval, func() { l.delegateRecovery(pending) })
+	})
+}
+
+// checkViewSize refuses a revocation that would leave fewer than minViewSize members, or no majority, present (V2).
 func (a *pendingAmendment) checkViewSize(view *placement.View) error {
-	policy, keptCount := a.makePolicy(view), 0
+	policy, size, presentCount := a.makePolicy(view), 0, 0
 	for _, member := range view.Members {
-		if !isExcluded(policy, member) {
-			keptCount++
+		if isExcluded(policy, member) {
+			continue
+		}
+		size++
+		if !member.IsAbsent() {
+			presentCount++
 		}
 	}
-	if len(a.Abandoned) > 0 || keptCount >= min(minViewSize, len(view.Members)) {
+	requiredCount := max(size/2+1, minViewSize)
+	if a.IsRecovery() || presentCount == view.PresentCount || presentCount >= requiredCount {
 		return nil
 	}
-	return fmt.Errorf("%w: it would leave %d of %d members, and a mesh keeps at least %d; join another device first", ErrAmendmentRefused, keptCount, len(view.Members), minViewSize)
+	return fmt.Errorf("%w: it would leave %d of %d members, and this mesh keeps at least %d; join another device first", ErrAmendmentRefused, presentCount, view.PresentCount, requiredCount)
 }
 
 func (l *leader) finishAmendment(err error) {
@@ -101,15 +128,15 @@ func (l *leader) finishAmendment(err error) {
 // recovery goes on through further views until a majority runs as the listed incarnations, because the
 // first may be decided before the restarted devices have asked to join, and would again have no quorum.
 func (l *leader) checkAmendment(heartbeat *tree.Round) {
-	a := l.amendment
-	if a == nil || heartbeat.Tally.Present-heartbeat.Tally.PresentRestarted < l.env.View.GetMajoritySize() {
-		return
-	}
-	current, amended := &l.env.View.Policy, a.makePolicy(l.env.View)
-	if amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
-		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch) {
+	if l.amendment != nil && l.getQuorumRule().isMetWithoutRestarted(heartbeat.Tally.Present) && l.amendment.isApplied(l.env.View) {
 		l.finishAmendment(nil)
 	}
+}
+
+func (a *pendingAmendment) isApplied(view *placement.View) bool {
+	current, amended := &view.Policy, a.makePolicy(view)
+	return amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
 
 func compareKeys(left, right model.PublicKey) int { return bytes.Compare(left[:], right[:]) }
@@ -137,7 +164,7 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	}
 	if a.InviteGeneration > policy.InviteGeneration {
 		var keys []model.PublicKey
-		for _, member := range view.Members {
+		for _, member := range view.ListPresentMembers() {
 			keys = append(keys, member.Key)
 		}
 		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, mergeSorted(keys, nil, compareKeys)
@@ -157,12 +184,4 @@ func (a *pendingAmendment) countAbandoned(view *placement.View) int {
 
 func isExcluded(policy *model.Policy, member *model.Member) bool {
 	return policy.IsRevoked(member.Device) || policy.IsAbandoned(member.Device)
-}
-
-// isOtherBranch reports whether a severe recovery step separates view from the later snapshot: the
-// snapshot lacks a step that view contains, or has one that view, although late enough, does not.
-func isOtherBranch(view *placement.View, snapshot *model.Snapshot) bool {
-	ours, theirs := view.Policy.AbandonedBefore, snapshot.Policy.AbandonedBefore
-	return theirs != ours && theirs <= view.Epoch ||
-		slices.ContainsFunc(view.Policy.AbandonedDevices, func(device model.DeviceID) bool { return !snapshot.Policy.IsAbandoned(device) })
 }

@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// minViewSize keeps a second member in the view, so that one rolled-back disk cannot decide alone (V2).
-	minViewSize = 2
-	// peakShrinkFactor bounds how far a view follows a fleet that is switched off:
-	// to a twentieth of its peak. Beyond that, removed members stay listed as absent.
-	peakShrinkFactor = 20
 	// maxAdmittedCopies bounds the member entries that one hop of a round sends, since it sends the change to about √N
 	// members. They take 0.25 s on a field link. A change that takes longer than a heartbeat is never decided.
 	maxAdmittedCopies = 8192
@@ -51,11 +46,11 @@ func (l *leader) isJoinValid(join *wire.Join) bool {
 	listedIncarnation := model.Incarnation(0)
 	if _, listed := l.env.View.FindMember(join.Member.Device); listed != nil {
 		if listed.IsSameProcess(&join.Member.Peer) {
-			return !listed.IsAbsent && listed.Address != join.Member.Address
+			return !listed.IsAbsent() && listed.Address != join.Member.Address
 		}
 		listedIncarnation = listed.Incarnation
 	}
-	return listedIncarnation == join.Replaces && !join.Member.IsAbsent && !isExcluded(&l.env.View.Policy, join.Member)
+	return listedIncarnation == join.Replaces && !join.Member.IsAbsent() && !isExcluded(&l.env.View.Policy, join.Member)
 }
 
 func (l *leader) discardStaleJoins() {
@@ -64,42 +59,22 @@ func (l *leader) discardStaleJoins() {
 	})
 }
 
-// composeChange returns the change that follows from the replies to round. It
+// composeChange returns the change that follows from the replies to round. It evicts or
 // removes no member that replied, unless that member asked to leave or is excluded (V2).
 func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 	view := l.env.View
-	change := &model.ViewChange{}
+	change := &model.ViewChange{CensusStepCount: l.getCensusStepCount()}
 	policy := &view.Policy
 	if l.amendment != nil {
 		policy = l.amendment.makePolicy(view)
-		change.Policy, change.ResetsPeak = policy, len(l.amendment.Abandoned) > 0
+		change.Policy, change.ResetsCensus = policy, len(l.amendment.Abandoned) > 0
 	}
 	// Large steps in either direction would outrun repair.
-	maxStep := max(3, len(view.Members)/4)
-	// Evicted devices return at once after a partition, and each further view would move the same shards again.
-	maxGrowth := max(maxStep, min(view.PeakSize-len(view.Members), len(view.Members)*3/4))
+	maxStep := max(3, view.PresentCount/4)
 	maxAdmitted := maxAdmittedCopies / int(math.Sqrt(float64(len(view.Members))))
-	size, activeCount := len(view.Members), 0
-	l.discardStaleJoins()
-	for _, pending := range slices.SortedFunc(maps.Values(l.joins), func(left, right pendingJoin) int {
-		return cmp.Or(cmp.Compare(left.firstAt, right.firstAt), left.Member.Device.Compare(right.Member.Device))
-	}) {
-		if len(change.Admitted) == maxAdmitted {
-			break
-		}
-		isNew := pending.Replaces == 0
-		if isNew && (size == len(view.Members)+maxGrowth || policy.InviteGeneration != view.Policy.InviteGeneration) || isExcluded(policy, pending.Member) {
-			continue
-		}
-		if isNew {
-			size++
-		}
-		change.Admitted = append(change.Admitted, pending.Member)
-		activeCount++
-	}
-
-	var departing []*model.Member
-	leaveCount := 0
+	size := len(view.Members) + l.admitJoiners(change, policy, maxStep, maxAdmitted)
+	presentCount, leaveCount := len(change.Admitted), 0
+	var departing, removable []*model.Member
 	for index, member := range view.Members {
 		votes := round.GetMemberVotes(index)
 		_, isRejoining := l.joins[member.Device]
@@ -108,28 +83,52 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 			change.Removed = append(change.Removed, member.Device)
 			size--
 		case isRejoining:
+		case member.IsAbsent():
+			if votes.Present == 0 {
+				removable = append(removable, member)
+			}
 		case votes.Leaving != 0 && leaveCount < maxStep:
 			leaveCount++
 			departing = append(departing, member)
 		case votes.Present == 0 && l.silence[member.Device] >= l.env.Tuning.EvictionTimeout:
 			departing = append(departing, member)
-		case !member.IsAbsent:
-			activeCount++
+		default:
+			presentCount++
 		}
 	}
-	minSize := max(minViewSize, view.PeakSize/peakShrinkFactor)
-	for _, member := range departing[:min(len(departing), removalsPerAdmission*maxAdmitted)] {
-		switch {
-		case activeCount < minViewSize && !member.IsAbsent:
-			activeCount++
-		case size > minSize:
-			change.Removed = append(change.Removed, member.Device)
-			size--
-		case !member.IsAbsent:
-			absent := *member
-			absent.IsAbsent = true
-			change.Admitted = append(change.Admitted, &absent)
-		}
+	removable = l.selectRemovals(removable, size, presentCount)
+	for _, member := range removable[:min(len(removable), removalsPerAdmission*maxAdmitted)] {
+		change.Removed = append(change.Removed, member.Device)
+		size--
+	}
+	// The present members stay a majority: without one no barrier succeeds, and the last devices of an evening would collect every shard.
+	spareCount := presentCount + len(departing) - (size/2 + 1)
+	for _, member := range departing[:max(0, min(len(departing), spareCount, removalsPerAdmission*maxAdmitted))] {
+		change.Evicted = append(change.Evicted, member.Device)
 	}
 	return change
+}
+
+// admitJoiners adds the oldest valid requests to change, and returns how many are of devices that the view does not list.
+func (l *leader) admitJoiners(change *model.ViewChange, policy *model.Policy, maxStep, maxAdmitted int) (newCount int) {
+	view := l.env.View
+	// Removed devices return at once after a long partition, and each further view would move the same shards again.
+	maxGrowth := max(maxStep, min(view.Census.GetDailyPeak()-len(view.Members), view.PresentCount*3/4))
+	l.discardStaleJoins()
+	for _, pending := range slices.SortedFunc(maps.Values(l.joins), func(left, right pendingJoin) int {
+		return cmp.Or(cmp.Compare(left.firstAt, right.firstAt), left.Member.Device.Compare(right.Member.Device))
+	}) {
+		if len(change.Admitted) == maxAdmitted {
+			break
+		}
+		isNew, isInviteReplaced := pending.Replaces == 0, policy.InviteGeneration != view.Policy.InviteGeneration
+		if isNew && newCount == maxGrowth || isInviteReplaced && view.FindPresentMember(pending.Member.Device) == nil || isExcluded(policy, pending.Member) {
+			continue
+		}
+		if isNew {
+			newCount++
+		}
+		change.Admitted = append(change.Admitted, pending.Member)
+	}
+	return newCount
 }

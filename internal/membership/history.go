@@ -7,6 +7,7 @@ import (
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -17,8 +18,6 @@ const (
 	maxViewSources = 16
 	// maxDecisionsSize bounds the decisions in one reply, in bytes.
 	maxDecisionsSize = 32 << 10
-	// recentHashCount is the number of past views against which envelopes are checked for a fork.
-	recentHashCount = 64
 	// snapshotTimeout replaces the retransmission timeout for a reply that may be a whole view.
 	snapshotTimeout = time.Second
 	// hintDelay is how long after a view change a lagging sender is assumed to be about to catch up by itself.
@@ -36,18 +35,11 @@ type viewSource struct {
 	epoch model.Epoch
 }
 
-type viewHash struct {
-	epoch model.Epoch
-	hash  uint64
-}
-
 // history keeps this device's view up to date with its peers', and serves views to those that lag.
 type history struct {
 	*Membership
-	deferred     []deferredEnvelope
-	recentHashes [recentHashCount]viewHash
-	installedAt  time.Duration
-	hasFork      bool
+	deferred    []deferredEnvelope
+	installedAt time.Duration
 
 	sources    []viewSource // the peers that are ahead of the installed view, the latest last
 	fetchCount int          // unanswered requests
@@ -63,35 +55,13 @@ func (h *history) getEpoch() model.Epoch {
 
 func (h *history) recordView() {
 	view := h.env.View
-	h.recentHashes[view.Epoch%recentHashCount], h.installedAt = viewHash{view.Epoch, view.GetShortHash()}, h.env.Now()
+	h.installedAt = h.env.Now()
 	h.sources = slices.DeleteFunc(h.sources, func(source viewSource) bool { return source.epoch <= view.Epoch })
-}
-
-func (h *history) reportFork(epoch model.Epoch) {
-	if !h.hasFork {
-		h.env.Logger.Error("a peer has a different view history; its messages are refused", "epoch", epoch)
-	}
-	h.hasFork = true
-}
-
-func (h *history) isForked(envelope wire.Envelope) bool {
-	if envelope.Epoch == 0 || h.env.View == nil {
-		return false
-	}
-	if ancestry := h.env.View.Ancestry; envelope.Epoch <= model.Epoch(len(ancestry)) {
-		return ancestry[envelope.Epoch-1] != envelope.ViewHash
-	}
-	known := h.recentHashes[envelope.Epoch%recentHashCount]
-	return known.epoch == envelope.Epoch && known.hash != envelope.ViewHash
 }
 
 // handleEnvelope consumes the messages that transfer views and defers those
 // from a later epoch. It reports whether the message remains to be processed.
 func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool {
-	if h.isForked(envelope) {
-		h.reportFork(envelope.Epoch)
-		return false
-	}
 	epochBefore, isConsumed := h.getEpoch(), true
 	switch message := envelope.Message.(type) {
 	case *wire.ViewHint:
@@ -101,14 +71,14 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 	case *wire.ViewDecisions:
 		for index, decision := range message.Decisions {
 			if epochBefore != 0 && message.From+model.Epoch(index) == h.getEpoch() {
-				h.applyDecision(decision)
+				h.handleDecision(from, decision)
 			}
 		}
 	case *wire.ViewSnapshot:
-		h.handleSnapshot(message.Snapshot)
+		h.handleSnapshot(from, message.Snapshot)
 	case *wire.RoundRequest:
 		if announcement := message.Call.Announcement; announcement != nil && epochBefore != 0 && envelope.Epoch == epochBefore+1 {
-			h.handleAnnouncement(announcement)
+			h.handleAnnouncement(from, announcement)
 		}
 		isConsumed = false
 	default:
@@ -120,7 +90,8 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 		h.releaseDeferred()
 	}
 	if envelope.Epoch <= h.getEpoch() {
-		return !isConsumed && h.env.View != nil
+		// The view that has just been installed may be of another branch than the envelope.
+		return !isConsumed && h.env.View != nil && (h.getEpoch() == epochBefore || h.forks.admitEnvelope(from, envelope))
 	}
 	if _, isAccepted := envelope.Message.(*wire.Accepted); isAccepted && mutation.IsRemoved(mutation.AcceptedWaitsForView) {
 		return h.env.View != nil
@@ -133,24 +104,32 @@ func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool 
 }
 
 // handleAnnouncement installs the next view if its change is known. A ballot proposes only one change.
-func (h *history) handleAnnouncement(announcement *wire.Announcement) {
+func (h *history) handleAnnouncement(from *model.Peer, announcement *wire.Announcement) {
 	decision := announcement.Decision
 	if vote := &h.voter.vote; decision.Change == nil && (vote.Accepted == announcement.Ballot || mutation.IsRemoved(mutation.DecisionNeedsBallot)) {
 		decision.Change = vote.Change
 	}
 	if decision.Change != nil {
-		h.applyDecision(&decision)
+		h.handleDecision(from, &decision)
 	}
 }
 
-func (h *history) handleSnapshot(snapshot *model.Snapshot) {
+func (h *history) handleDecision(from *model.Peer, decision *model.Decision) {
+	if decision.ParentHash == h.env.View.GetShortHash() || mutation.IsRemoved(mutation.ForkIsRefused) {
+		h.applyDecision(decision)
+	} else {
+		h.forks.refusePeer(from)
+	}
+}
+
+func (h *history) handleSnapshot(from *model.Peer, snapshot *model.Snapshot) {
 	if view := h.env.View; view != nil {
 		if snapshot.Epoch <= view.Epoch {
 			return
 		}
-		length := min(len(view.Ancestry), len(snapshot.Ancestry))
-		if !slices.Equal(view.Ancestry[:length], snapshot.Ancestry[:length]) || isOtherBranch(view, snapshot) {
-			h.reportFork(view.Epoch)
+		_, isForked := view.GetHistory().FindFork(model.History{Epoch: snapshot.Epoch, Hash: placement.ShortenHash(snapshot.Hash), Lineage: snapshot.Lineage})
+		if isForked && !mutation.IsRemoved(mutation.ForkIsRefused) {
+			h.forks.refusePeer(from)
 			return
 		}
 		if h.env.HasMajority() && snapshot.Epoch-view.Epoch <= model.Epoch(h.env.Tuning.ViewHistoryLength) {

@@ -18,6 +18,8 @@ const (
 	maxEagerJoiners = 1024
 	// maxNamedJoins is the number of requests after which a joiner also uses its view's addresses as contacts, at the cost of a handshake each.
 	maxNamedJoins = 8
+	// maxJoinDelayHeartbeats bounds the pause of a device that is evicted soon after each admission. Each costs the mesh two views.
+	maxJoinDelayHeartbeats = 16
 	// leaveTimeout is how long a leaving device waits for the view that removes it.
 	leaveTimeout = 3 * time.Second
 )
@@ -31,6 +33,12 @@ type joiner struct {
 	moved      *model.Member // the last device that asked to join from a new address
 	joinCount  int           // requests since this device was last a member
 	pollTimer  machine.Timer
+	startedAt  time.Duration
+
+	admittedAt time.Duration
+	// briefCount is the number of consecutive memberships that ended soon after they began.
+	briefCount int
+	nextJoinAt time.Duration
 
 	isLeaving  bool
 	onLeft     func()
@@ -59,7 +67,7 @@ func (m *Membership) Leave(done func()) {
 	j := &m.joiner
 	j.isLeaving, j.onLeft = true, done
 	timeout := leaveTimeout
-	if !m.env.HasMajority() || len(m.env.View.Members) <= minViewSize {
+	if !m.env.HasMajority() || m.env.View.PresentCount <= m.env.View.GetMajoritySize() {
 		timeout = 0
 	}
 	m.env.StartTimer(&j.leaveTimer, timeout, done)
@@ -80,18 +88,6 @@ func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
 	j.responsive = from
 	if hint.Moved != nil && j.hasMoved(&hint.Moved.Peer) {
 		j.AddContact(hint.Moved.Peer)
-	}
-}
-
-// hintUnlistedContact sends the epoch to a random contact, unless the view lists its address.
-// A blocked shard may wait for that device, which may know no address of a current member.
-func (j *joiner) hintUnlistedContact() {
-	if len(j.contacts) == 0 {
-		return
-	}
-	contact := j.contacts[j.env.Random.IntN(len(j.contacts))]
-	if !slices.ContainsFunc(j.env.View.Members, func(member *model.Member) bool { return member.Address == contact.Address }) {
-		j.env.Send(&contact, &wire.ViewHint{})
 	}
 }
 
@@ -120,17 +116,36 @@ func (j *joiner) onViewInstalled(transition Transition) {
 			previousIncarnation = listed.Incarnation
 		}
 	}
+	j.rememberRemoved(transition)
 	switch {
 	case j.env.IsMember:
-		j.joinCount = 0
+		if !transition.WasMember {
+			j.joinCount, j.admittedAt = 0, j.env.Now()
+			j.forks.tellFormerMembers()
+		}
 		j.postponePoll()
 	case j.isLeaving:
 		if j.leaveTimer.IsRunning() {
 			// Stay briefly, in case this device decided the view and is the only one that knows it.
 			j.env.StartTimer(&j.leaveTimer, j.Tree.Latency.GetTimeout(), j.onLeft)
 		}
+	case transition.WasMember:
+		j.delayJoin()
+		j.schedulePoll(0)
 	case transition.Decision == nil || previousIncarnation != j.getListedIncarnation():
 		j.schedulePoll(0)
+	}
+}
+
+// delayJoin backs off from the third brief membership in a row, as of a device that can send requests but not answer rounds.
+func (j *joiner) delayJoin() {
+	tuning, now := &j.env.Tuning, j.env.Now()
+	j.briefCount++
+	if now-j.admittedAt > 4*tuning.EvictionTimeout {
+		j.briefCount = 0
+	}
+	if j.briefCount > 2 {
+		j.nextJoinAt = now + tuning.HeartbeatInterval*time.Duration(min(1<<min(j.briefCount-2, 8), maxJoinDelayHeartbeats))
 	}
 }
 
@@ -158,7 +173,7 @@ func (j *joiner) poll() {
 	// Every member polls while the leader is silent, which may be because of overload, so they poll little.
 	interval, fanOut := 2*env.Tuning.HeartbeatInterval, 1
 	var message wire.Message = &wire.ViewRequest{}
-	if !j.isListedCorrectly() {
+	if !j.isListedCorrectly() && env.Now() >= j.nextJoinAt {
 		interval, fanOut = j.getJoinInterval(), pollFanOut
 		j.joinCount++
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
@@ -175,7 +190,15 @@ func (j *joiner) poll() {
 			env.Send(&leader.Peer, message)
 		}
 	}
-	for _, index := range env.Random.Perm(len(j.contacts))[:min(fanOut, len(j.contacts))] {
+	contactCount := fanOut
+	if j.getSearchTime() > 0 && env.View != nil && !j.forks.isAbandoned {
+		// The fewer members the stored view has, the fewer old disks are a quorum of it, and the more each must try.
+		contactCount = max(fanOut, maxContacts/len(env.View.Members))
+	}
+	if fork := j.forks.lostFork; fork != nil && env.View == nil {
+		env.Send(&fork.Witness, message)
+	}
+	for _, index := range env.Random.Perm(len(j.contacts))[:min(contactCount, len(j.contacts))] {
 		contact := j.contacts[index]
 		env.Send(&contact, message)
 	}
@@ -206,6 +229,10 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 	if isFromJoiner {
 		// Members that have all moved can find each other only through the devices that they each reach.
 		j.env.Send(from, &wire.ViewHint{Moved: j.moved})
+		if len(j.leader.unreachable) > 0 && join.Replaces == 0 {
+			// The view does not list the joiner, so no candidate tells it whom the mesh waits for.
+			j.env.Send(from, j.leader.makeSilentMembers())
+		}
 		if j.hasMoved(&join.Member.Peer) {
 			j.moved = join.Member
 		}

@@ -18,8 +18,6 @@ const (
 	// postponementHeartbeats is the least number of intervals between two postponements of an election by rounds
 	// without a quorum. It exceeds the shortest backoff, so candidates that cannot receive never silence all others.
 	postponementHeartbeats = 3
-	// founderSearchHeartbeats is how long a restarted lone founder looks for a newer view before it goes on alone.
-	founderSearchHeartbeats = 3
 )
 
 // leader is the role that runs heartbeat rounds and proposes views. It affects
@@ -53,25 +51,36 @@ type leader struct {
 	proposal    *proposal
 	lastRound   uint64
 	amendment   *pendingAmendment
+	count       countKeeper
+	// audience includes the absent members while the present ones are no majority.
+	audience tree.Audience
 }
 
 func (l *leader) recordQuorum() {
 	l.env.QuorumUntil = l.env.Now() + quorumHeartbeats*l.env.Tuning.HeartbeatInterval
 	l.unreachable, l.failedAttempts = nil, 0
 	l.joiner.postponePoll()
+	if l.env.IsMember {
+		l.forks.setAbandoned(false)
+	}
+}
+
+// isEligible reports whether this device may stand for election. Absent members are a minority, so every quorum has another candidate.
+func (l *leader) isEligible() bool {
+	return l.env.SelfIndex >= 0 && !l.env.View.Members[l.env.SelfIndex].IsAbsent()
 }
 
 // startElectionTimer staggers members by rank. Progress needs half of them alive, so an
 // early rank is, and a mesh that is merely slow gains only a few candidates a second.
 func (l *leader) startElectionTimer(base time.Duration) {
-	if l.env.SelfIndex < 0 {
+	if !l.isEligible() {
 		l.timer.Stop()
 		return
 	}
 	l.nextPostponementAt = 0
 	step := l.env.Tuning.HeartbeatInterval * 3 / 10
 	rank := l.env.View.GetRank(l.env.SelfIndex)
-	l.env.StartTimer(&l.timer, base+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.startLeading)
+	l.env.StartTimer(&l.timer, base+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.becomeCandidate)
 }
 
 func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.HeartbeatInterval * 7 / 4 }
@@ -80,7 +89,7 @@ func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.Heartbea
 // with this device's failed attempts, because under overload candidates hear of each other too late.
 func (l *leader) backOff() {
 	interval := l.env.Tuning.HeartbeatInterval
-	l.env.StartTimer(&l.timer, 2*interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members)<<min(l.failedAttempts, 2))/2), l.startLeading)
+	l.env.StartTimer(&l.timer, 2*interval+l.env.DrawDuration(interval*time.Duration(len(l.env.View.Members)<<min(l.failedAttempts, 2))/2), l.becomeCandidate)
 }
 
 func (l *leader) observeRound(origin int, call *wire.Call) {
@@ -116,7 +125,7 @@ func (l *leader) yieldsTo(origin int, call *wire.Call) bool {
 	case call.HasQuorum != l.hasQuorum:
 		return call.HasQuorum
 	case !l.hasQuorum && l.round != nil:
-		if l.env.Now()-l.round.StartedAt < l.env.Tuning.HeartbeatInterval/2 || 4*(l.round.Tally.Present-1) >= len(view.Members) {
+		if l.env.Now()-l.round.StartedAt < l.env.Tuning.HeartbeatInterval/2 || 4*(l.round.Tally.Present.Total-1) >= len(view.Members) {
 			return false
 		}
 	}
@@ -137,21 +146,20 @@ func (l *leader) onViewInstalled(transition Transition) {
 	if transition.Decision != nil && env.IsMember {
 		l.recordQuorum()
 	}
+	if transition.Decision != nil {
+		l.accountChange(transition.Decision.Change)
+	}
 	hadLeader := l.knownLeader != nil
 	if hadLeader {
-		_, l.knownLeader = env.View.FindMember(l.knownLeader.Device)
+		l.knownLeader = env.View.FindPresentMember(l.knownLeader.Device)
 	}
 	switch {
-	case l.isLeading && env.SelfIndex >= 0:
+	case l.isLeading && (l.isEligible() || l.amendment != nil && env.SelfIndex >= 0):
 		env.StartTimer(&l.timer, 0, l.startHeartbeat)
 	case l.isLeading:
 		l.stopLeading()
 	case len(env.View.Members) == 1 && env.SelfIndex == 0:
-		delay := time.Duration(0)
-		if !env.IsMember && len(l.joiner.contacts) > 0 {
-			delay = founderSearchHeartbeats * env.Tuning.HeartbeatInterval
-		}
-		env.StartTimer(&l.timer, delay, l.startLeading)
+		env.StartTimer(&l.timer, 0, l.becomeCandidate)
 	case hadLeader && l.knownLeader == nil:
 		l.startElectionTimer(0)
 	default:
@@ -159,7 +167,19 @@ func (l *leader) onViewInstalled(transition Transition) {
 	}
 }
 
+func (l *leader) becomeCandidate() {
+	if searchTime := l.joiner.getSearchTime(); searchTime > 0 || !l.isEligible() {
+		l.startElectionTimer(searchTime)
+	} else {
+		l.startLeading()
+	}
+}
+
 func (l *leader) startLeading() {
+	l.count, l.audience = countKeeper{removalTime: l.getMaxRemovalTime(), accountedAt: l.env.Now()}, tree.AllMembers
+	if l.env.HasMajority() {
+		l.audience = tree.PresentMembers
+	}
 	l.isLeading, l.knownLeader, l.failedCount, l.lastViewAt = true, nil, 0, l.env.Now()
 	l.silence, l.joins = make(map[model.DeviceID]time.Duration), make(map[model.DeviceID]pendingJoin)
 	if !l.env.IsMember {
@@ -180,11 +200,11 @@ func (l *leader) setQuorum(hasQuorum bool) { l.hasQuorum, l.Runner.IsLeader = ha
 func (l *leader) startRound(call wire.Call, onReply func(*tree.Round)) {
 	call.IsShared, call.HasQuorum = l.hasQuorum, l.hasQuorum
 	l.round.Stop()
-	l.round = l.Tree.StartRound(call, onReply)
+	l.round = l.Tree.StartRound(call, l.audience, onReply)
 }
 
 func (l *leader) isPresentQuorum(round *tree.Round) bool {
-	return l.isQuorum(round.Tally.Present, round.Tally.PresentRestarted)
+	return l.getQuorumRule().isMet(round.Tally.Present)
 }
 
 func (l *leader) startHeartbeat() {
@@ -227,7 +247,9 @@ func (l *leader) endHeartbeat() {
 		return
 	}
 	l.failedCount, l.blockedShards = 0, round.Findings.BlockedShards
+	l.accountQuorumTime()
 	l.recordSilence(round)
+	l.narrowAudience(round)
 	if l.isViewChangeDue(round) {
 		l.startProposal()
 	} else {
@@ -239,6 +261,7 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 	l.setQuorum(false)
 	clear(l.silence)
 	l.failedCount++
+	l.audience, round.Audience = tree.AllMembers, tree.AllMembers
 	l.recordUnreachable(round, l.failedCount == maxFailedHeartbeats)
 	switch {
 	case l.failedCount < maxFailedHeartbeats:
@@ -265,11 +288,27 @@ func (l *leader) recordSilence(round *tree.Round) {
 	duration = min(duration, l.env.Tuning.HeartbeatInterval, 3*(duration-l.quorumTime))
 	silence := make(map[model.DeviceID]time.Duration)
 	for index, member := range l.env.View.Members {
-		if round.GetMemberVotes(index).Present == 0 {
+		if !member.IsAbsent() && round.GetMemberVotes(index).Present == 0 {
 			silence[member.Device] = l.silence[member.Device] + duration
 		}
 	}
 	l.silence = silence
+}
+
+// narrowAudience stops asking the absent members once round shows a majority without them.
+func (l *leader) narrowAudience(round *tree.Round) {
+	if l.audience == tree.PresentMembers {
+		return
+	}
+	count := 0
+	for index, member := range l.env.View.Members {
+		if votes := round.GetMemberVotes(index); !member.IsAbsent() && votes.Present != 0 && votes.Restarted == 0 {
+			count++
+		}
+	}
+	if count >= l.env.View.GetMajoritySize() {
+		l.audience = tree.PresentMembers
+	}
 }
 
 func (l *leader) isViewChangeDue(round *tree.Round) bool {
@@ -285,5 +324,6 @@ func (l *leader) isViewChangeDue(round *tree.Round) bool {
 		return true
 	}
 	change := l.composeChange(round)
-	return len(change.Removed)+len(change.Admitted) > 0
+	// Removals alone are not urgent, so they wait for a census step.
+	return len(change.Admitted)+len(change.Evicted) > 0 || len(change.Removed) > 0 && change.CensusStepCount > 0
 }

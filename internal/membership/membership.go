@@ -1,8 +1,10 @@
-// Package membership agrees on the sequence of views (V1 to V5), installs them,
+// Package membership agrees on the sequence of views (V1 to V7), installs them,
 // and detects failed members.
 package membership
 
 import (
+	"cmp"
+
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
@@ -52,6 +54,12 @@ type Membership struct {
 	voter   voter
 	joiner  joiner
 	leader  leader
+	forks   forkGuard
+
+	// memberIncarnation is the last incarnation of this process that was a member, or 0.
+	memberIncarnation model.Incarnation
+	// isUnadmittedCopy is Env.IsCopy until a view admits this process.
+	isUnadmittedCopy bool
 
 	// blockedShards is what all members reported to the leader's latest heartbeat.
 	blockedShards []model.Shard
@@ -62,17 +70,32 @@ type Membership struct {
 // New returns a membership that does nothing until Start.
 func New(env *machine.Env, store *ledger.Ledger, views *placement.Cache, listener Listener) *Membership {
 	m := &Membership{env: env, ledger: store, views: views, listener: listener}
-	m.history.Membership, m.voter.Membership, m.joiner.Membership, m.leader.Membership = m, m, m, m
+	m.history.Membership, m.voter.Membership, m.joiner.Membership, m.leader.Membership, m.forks.Membership = m, m, m, m, m
 	m.Tree = tree.New(env, m.respondToRound)
 	m.Barrier, m.Runner = barrier.NewClient(env, m.Tree), barrier.NewRunner(env, m.Tree)
 	env.SelfIndex = -1
 	return m
 }
 
+// Origin is what the driver knows about the past of a process's device.
+type Origin struct {
+	// IsCopy means that the data directory was restored or copied after a view last admitted it.
+	IsCopy bool
+	// IsAbandoned is the last value that Host.OnAbandonmentChanged reported for the device.
+	IsAbandoned bool
+	// LostFork is the argument of the Host.OnHistoryLost that led to this process, or nil.
+	LostFork *model.Fork
+}
+
 // Start loads the stored view and begins to join through contacts and the view's members.
-func (m *Membership) Start(contacts []model.Peer) {
+func (m *Membership) Start(contacts []model.Peer, origin Origin) {
+	m.env.IsCopy, m.isUnadmittedCopy = origin.IsCopy, origin.IsCopy
+	m.forks.isAbandoned, m.forks.lostFork, m.joiner.startedAt = origin.IsAbandoned, origin.LostFork, m.env.Now()
 	for _, contact := range contacts {
 		m.AddContact(contact)
+	}
+	if origin.LostFork != nil {
+		m.AddContact(origin.LostFork.Witness)
 	}
 	if checkpoint := m.ledger.GetCheckpoint(); checkpoint != nil {
 		view := m.views.BuildView(checkpoint, m.env.Tuning.ShardCount)
@@ -83,17 +106,14 @@ func (m *Membership) Start(contacts []model.Peer) {
 		if vote := m.ledger.GetVote(); vote != nil && vote.Promised.Epoch == view.Epoch {
 			m.voter.vote, m.env.IsSealed = *vote, vote.Change != nil
 		}
+		m.voter.loadMarks()
 	}
 	m.joiner.schedulePoll(0)
 }
 
-// applyDecision installs the successor of the installed view.
+// applyDecision installs the successor of the installed view, which must be the decision's parent.
 func (m *Membership) applyDecision(decision *model.Decision) {
 	current := m.env.View
-	if decision.ParentHash != current.GetShortHash() {
-		m.history.reportFork(current.Epoch)
-		return
-	}
 	next := m.views.ApplyChange(current, decision.Change)
 	m.ledger.PutDecision(current.Epoch, decision)
 	if next.Epoch%checkpointInterval == 0 {
@@ -112,6 +132,7 @@ func (m *Membership) applyDecision(decision *model.Decision) {
 func (m *Membership) applySnapshot(snapshot *model.Snapshot) {
 	m.ledger.DeleteDecisionsBefore(snapshot.Epoch)
 	m.ledger.PutCheckpoint(snapshot)
+	m.ledger.PutMarks(&wire.StoredMarks{Epoch: snapshot.Epoch})
 	if m.env.View != nil {
 		m.drawIncarnation()
 	}
@@ -130,27 +151,27 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 	transition := Transition{Previous: env.View, Decision: decision, WasMember: env.IsMember}
 	index, listed := view.FindMember(env.Self.Device)
 	isListed := listed != nil && listed.Incarnation == env.Self.Incarnation
-	env.View, env.SelfIndex, env.IsMember, env.IsSealed = view, index, isListed && !listed.IsAbsent, false
+	env.View, env.SelfIndex, env.IsMember, env.IsSealed = view, index, isListed && !listed.IsAbsent(), false
 	if decision == nil || view.Epoch%checkpointInterval == checkpointInterval/2 {
 		m.nextCheckpoint = view
 	}
 	// If a clone was listed, or may have been in a skipped view, it has accepted writes that this disk lacks (C3).
-	if isCloneListed := listed != nil && !isListed && !listed.IsAbsent; (isCloneListed || decision == nil) && !mutation.IsRemoved(mutation.MergeDistrustsCloned) {
+	if isCloneListed := listed != nil && !isListed && !listed.IsAbsent(); (isCloneListed || decision == nil) && !mutation.IsRemoved(mutation.MergeDistrustsCloned) {
 		env.MemberSince = 0
 	}
-	if env.IsMember && env.MemberSince == 0 {
-		env.MemberSince = view.Epoch
-	}
-	if !env.IsMember && (isListed || transition.WasMember && decision != nil) {
+	if env.IsMember {
+		env.MemberSince, m.memberIncarnation, m.isUnadmittedCopy = cmp.Or(env.MemberSince, view.Epoch), env.Self.Incarnation, false
+	} else if isListed || transition.WasMember && decision != nil {
 		m.drawIncarnation()
 	}
 	if env.IsMember != transition.WasMember {
-		env.Logger.Info("membership changed", "is_member", env.IsMember, "epoch", view.Epoch, "member_count", len(view.Members))
+		env.Logger.Info("membership changed", "is_member", env.IsMember, "epoch", view.Epoch, "member_count", view.PresentCount)
 	}
 	m.listener.StoreTransition(transition)
 	env.Fence()
 	env.Host.OnViewInstalled(view)
 
+	m.voter.marksTimer.Stop()
 	m.voter = voter{Membership: m}
 	m.history.recordView()
 	m.Tree.OnViewInstalled(transition.Previous)
@@ -169,9 +190,7 @@ func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wir
 	votes, findings := m.voter.castVote(request, bit)
 	if call := request.Call; call.Kind == wire.CallHeartbeat && call.HasQuorum {
 		m.blockedShards, findings.BlockedShards = call.BlockedShards, m.listener.ListBlockedShards(wire.MaxReportedShards)
-		if len(call.BlockedShards) > 0 {
-			m.joiner.hintUnlistedContact()
-		}
+		m.joiner.probeUnlistedAddress(len(call.BlockedShards) > 0)
 	}
 	return votes, findings
 }
@@ -179,7 +198,11 @@ func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wir
 // HandleEnvelope processes membership's own messages. It reports whether the
 // message is for the other state machines and its view is installed.
 func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (isForListener bool) {
-	if !m.history.handleEnvelope(from, envelope) {
+	if from.Device == m.env.Self.Device && from.Incarnation != m.env.Self.Incarnation {
+		m.handleCloneMessage(from, envelope.Message)
+		return false
+	}
+	if !m.forks.admitEnvelope(from, envelope) || !m.history.handleEnvelope(from, envelope) {
 		return false
 	}
 	isCurrent := envelope.Epoch == m.env.View.Epoch
@@ -187,11 +210,16 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 	case *wire.Join:
 		m.joiner.handleJoin(from, envelope.Epoch, message)
 	case *wire.RoundRequest:
-		if isCurrent {
-			m.Tree.HandleRequest(from, message)
-		} else {
+		if !isCurrent {
 			m.history.sendViewHint(from)
+		} else if message.Call.HasQuorum || from.Device == m.env.Self.Device || m.joiner.getSearchTime() == 0 {
+			m.Tree.HandleRequest(from, message)
 		}
+	case *wire.RecoveryRequest:
+		if isCurrent && m.env.SelfIndex >= 0 {
+			m.Amend(Amendment{TrustsRestarted: true, Abandoned: message.Abandoned}, func(error) {})
+		}
+	case *wire.CloneNotice: // for the ID that this directory had before
 	case *wire.RoundReply:
 		if isCurrent {
 			m.Tree.HandleReply(from, message)
@@ -215,9 +243,9 @@ func (m *Membership) FillStatus(status *model.Status) {
 	env := m.env
 	status.Device, status.IsMember, status.HasMajority = env.Self.Device, env.IsMember, env.HasMajority()
 	status.MeshBlockedShards = m.blockedShards
-	status.IsLeader, status.HasFork = m.Runner.IsLeader, m.history.hasFork
+	status.IsLeader, status.HasFork, status.IsAbandoned, status.IsCopy = m.Runner.IsLeader, m.forks.hasFork, m.forks.isAbandoned, m.isUnadmittedCopy
 	if env.View != nil {
-		status.Epoch, status.MemberCount = env.View.Epoch, len(env.View.Members)
+		status.Epoch, status.MemberCount, status.AbsentCount = env.View.Epoch, env.View.PresentCount, len(env.View.Members)-env.View.PresentCount
 	}
 	if !status.HasMajority {
 		status.AwaitedDevices = append(status.AwaitedDevices, m.leader.unreachable...)

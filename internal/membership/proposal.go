@@ -24,29 +24,6 @@ type proposal struct {
 	graceTimer machine.Timer
 }
 
-// getQuorumSizes returns the votes that a quorum needs without restarted votes, and with them (V5).
-// The extra votes make any two quorums share a device whose disk was not rolled back.
-func (l *leader) getQuorumSizes() (withoutRestarted, withRestarted int) {
-	size := len(l.env.View.Members)
-	if l.amendment != nil && l.amendment.IsRecovery() {
-		majority := (size-l.amendment.countAbandoned(l.env.View))/2 + 1
-		return l.env.View.GetMajoritySize(), majority
-	}
-	majority := l.env.View.GetMajoritySize()
-	if mutation.IsRemoved(mutation.ViewNeedsMajority) {
-		majority = (size + 1) / 3
-	}
-	if mutation.IsRemoved(mutation.RestartedNeedsExtra) {
-		return majority, majority
-	}
-	return majority, min(size, majority+max(1, size/20))
-}
-
-func (l *leader) isQuorum(voteCount, restartedCount int) bool {
-	withoutRestarted, withRestarted := l.getQuorumSizes()
-	return voteCount-restartedCount >= withoutRestarted || voteCount >= withRestarted
-}
-
 func (l *leader) startProposal() {
 	env := l.env
 	l.lastRound = max(l.lastRound, l.voter.vote.Promised.Round) + 1
@@ -80,10 +57,10 @@ func (l *leader) checkPhase(round *tree.Round) {
 	if p.batch != nil {
 		l.Runner.CheckBatch(p.batch, round)
 	}
-	withoutRestarted, withRestarted := l.getQuorumSizes()
+	rule := l.getQuorumRule()
 	switch {
-	case tally.Granted-tally.GrantedRestarted >= withoutRestarted:
-		l.finishPhase(round, false)
+	case rule.isMetWithoutRestarted(tally.Granted):
+		l.finishPhase(round)
 	case round.Findings.Vote.Promised.Compare(p.ballot) > 0:
 		l.lastRound = max(l.lastRound, round.Findings.Vote.Promised.Round)
 		if round.Findings.Vote.Promised.Device != l.env.Self.Device {
@@ -93,33 +70,34 @@ func (l *leader) checkPhase(round *tree.Round) {
 		// The rival is a clone of this device. Neither sees the other's rounds, so neither would ever yield.
 		l.stopLeading()
 		l.backOff()
-	case tally.Granted < withRestarted:
-	case len(l.env.View.Members)-tally.PresentRestarted < withoutRestarted:
-		l.finishPhase(round, true)
+	case !rule.isMet(tally.Granted):
+	case tally.Granted.Total == len(l.env.View.Members):
+		l.finishPhase(round)
 	case !p.graceTimer.IsRunning():
-		// A quorum with restarted votes marks everyone, so wait a little for one without.
+		// A quorum with restarted votes starts a branch and may mark everyone, so wait a little for more votes.
 		// The members that have voted hear nothing meanwhile, and would elect another leader after a longer wait.
 		l.env.StartTimer(&p.graceTimer, min(2*l.Tree.Latency.GetTimeout(), l.env.Tuning.HeartbeatInterval/2), func() {
 			if l.proposal == p {
-				l.finishPhase(round, true)
+				l.finishPhase(round)
 			}
 		})
 	}
 }
 
-func (l *leader) finishPhase(round *tree.Round, usesRestartedVotes bool) {
-	p := l.proposal
+func (l *leader) finishPhase(round *tree.Round) {
+	p, rule := l.proposal, l.getQuorumRule()
 	p.graceTimer.Stop()
 	l.recordQuorum()
 	if p.change != nil {
 		l.decide(&model.Decision{
 			ParentHash: l.env.View.GetShortHash(), Change: p.change, Marks: round.Findings.Marks,
-			MarksAll: usesRestartedVotes && !mutation.IsRemoved(mutation.RestartedMarksAll),
+			MarksAll: !rule.hasExactMarks(round.Tally.Granted),
 		})
 		return
 	}
 	if p.change = round.Findings.Vote.Change; p.change == nil || mutation.IsRemoved(mutation.ViewKeepsAcceptedValue) {
 		p.change = l.composeChange(round)
+		p.change.StartsBranch = !rule.isMetWithoutRestarted(round.Tally.Granted)
 	}
 	// Faster path 3: members record the waiting requests' marks just before they seal, so the accept round is also their barrier.
 	p.batch, l.Runner.IsPaused = l.Runner.MakeBatch(), true
@@ -137,8 +115,8 @@ func (l *leader) decide(decision *model.Decision) {
 		l.startHeartbeat()
 	} else {
 		// This device has removed itself. The round ends with the next view or with the process.
-		l.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, func(round *tree.Round) {
-			if round.Tally.Present >= l.env.View.GetMajoritySize() {
+		l.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.PresentMembers, func(round *tree.Round) {
+			if round.Tally.Present.Total >= l.env.View.GetMajoritySize() {
 				round.Stop()
 			}
 		})

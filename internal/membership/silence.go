@@ -23,18 +23,21 @@ func (l *leader) recordUnreachable(round *tree.Round, isFinal bool) {
 
 // announceSilentMembers lets every device on a side without a quorum name the missing ones, although few of them ever lead.
 func (l *leader) announceSilentMembers(round *tree.Round) {
-	members := l.env.View.Members
-	message := &wire.SilentMembers{Bitmap: make([]byte, (len(members)+7)/8)}
-	for index := range members {
-		if round.GetMemberVotes(index).Present == 0 {
-			message.Bitmap[index/8] |= 1 << (index % 8)
-		}
-	}
+	members, message := l.env.View.Members, l.makeSilentMembers()
 	for index, member := range members {
 		if round.GetMemberVotes(index).Present != 0 && index != l.env.SelfIndex {
 			l.env.Send(&member.Peer, message)
 		}
 	}
+}
+
+func (l *leader) makeSilentMembers() *wire.SilentMembers {
+	message := &wire.SilentMembers{Bitmap: make([]byte, (len(l.env.View.Members)+7)/8)}
+	for _, device := range l.unreachable {
+		index, _ := l.env.View.FindMember(device)
+		message.Bitmap[index/8] |= 1 << (index % 8)
+	}
+	return message
 }
 
 func (l *leader) handleSilentMembers(message *wire.SilentMembers) {

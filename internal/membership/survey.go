@@ -8,7 +8,8 @@ import (
 )
 
 // surveyPollCount is the number of direct requests, half a heartbeat interval apart, that a silent member has ignored.
-const surveyPollCount = 4
+// They outlast the search of one that has just started.
+const surveyPollCount = 2*searchHeartbeats + 2
 
 // Survey sorts the members of one view by their reply to a round.
 type Survey struct {
@@ -38,7 +39,7 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 		// A new view has ended the round, and shows that the mesh has a quorum which evicts silent members.
 		survey := Survey{Epoch: env.View.Epoch, HasQuorum: true}
 		for _, member := range env.View.Members {
-			if member.IsAbsent {
+			if member.IsAbsent() {
 				survey.Silent = append(survey.Silent, member)
 			} else {
 				survey.Running = append(survey.Running, member)
@@ -56,8 +57,8 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 		env.StartTimer(timer, env.Tuning.HeartbeatInterval/2, func() { pollMembers(remainingCount - 1) })
 	}
 	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
-	round = m.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, func(round *tree.Round) {
-		if round.Tally.Present == len(view.Members) {
+	round = m.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, func(round *tree.Round) {
+		if round.Tally.Present.Total == len(view.Members) {
 			env.AdvanceTimer(timer, 0, finishSurvey)
 		}
 	})

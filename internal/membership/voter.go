@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/wire"
@@ -9,26 +10,45 @@ import (
 // voter answers rounds for the installed view. It is reset with each view.
 type voter struct {
 	*Membership
-	vote wire.ViewVote
-	// marks is in memory only: a restarted device reports all members as marked (V5).
+	vote  wire.ViewVote
 	marks model.Marks
+	// hasLostMarks means that an earlier process may have recorded more than marks.
+	hasLostMarks bool
+	// marksTimer runs while the disk has only the flag for marks.
+	marksTimer machine.Timer
 	// sealingRound is the accept round whose marks were recorded just before sealing.
 	sealingRound uint64
 }
 
-func (v *voter) castVote(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
-	env, call := v.env, request.Call
-	votes := wire.Votes{Present: bit}
-	if !env.IsMember {
-		votes.Restarted = bit
-	}
+// describeProcess returns the votes that do not depend on the call.
+func (v *voter) describeProcess(bit uint64) wire.Votes {
+	votes, listed := wire.Votes{Present: bit}, v.env.View.Members[v.env.SelfIndex]
 	if v.joiner.isLeaving {
 		votes.Leaving = bit
 	}
+	// An evicted process that is listed as absent has been running since before this view, like a member.
+	if listed.Incarnation == v.memberIncarnation {
+		return votes
+	}
+	votes.Restarted = bit
+	if v.isUnadmittedCopy {
+		votes.Copied = bit
+	}
+	// An absent member confirms no barrier.
+	if !listed.IsAbsent() && (v.hasLostMarks || v.isUnadmittedCopy) {
+		votes.MarksLost = bit
+	}
+	return votes
+}
+
+func (v *voter) castVote(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
+	env, call := v.env, request.Call
+	votes := v.describeProcess(bit)
 	isOpen := !env.IsSealed || mutation.IsRemoved(mutation.SealStopsBarriers) ||
 		call.Kind == wire.CallAccept && mutation.IsRemoved(mutation.CarriedNeedsUnsealed)
 	if (env.IsMember || mutation.IsRemoved(mutation.RestartedSkipsBarrier)) && (isOpen || request.ID == v.sealingRound) {
-		v.marks, votes.Confirmed = v.marks.Union(call.Marks), bit
+		v.recordMarks(call.Marks)
+		votes.Confirmed = bit
 	}
 	findings := wire.Findings{NeedsViewChange: env.IsSealed || len(v.marks) > 0}
 	if call.Kind != wire.CallPrepare && call.Kind != wire.CallAccept || call.Ballot.Epoch != env.View.Epoch {

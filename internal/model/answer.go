@@ -46,12 +46,15 @@ type Answer struct {
 type Status struct {
 	Device      DeviceID
 	Epoch       Epoch
-	MemberCount int
+	MemberCount int // present members
+	AbsentCount int // members that only count toward the majority
 	IsMember    bool
 	IsReady     bool // a member that is a voter in all its groups that are not blocked, and has copied their blobs
 	HasMajority bool
 	IsLeader    bool // runs the heartbeat rounds and proposes views
-	HasFork     bool // a peer presented a different view for a known epoch
+	HasFork     bool // a peer presented another history
+	IsCopy      bool // the data directory was restored or copied, and no view has admitted it since
+	IsAbandoned bool // a recovery gave up this device
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
 	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int

@@ -65,10 +65,12 @@ type Member struct {
 	Peer
 	Workers uint32 // jobs that the device runs at once
 	Speed   uint32 // sandbox speed score; higher is faster, 0 is unknown
-	// IsAbsent marks an unresponsive member that counts toward the view's size
-	// but belongs to no group. It bounds how far a view can shrink.
-	IsAbsent bool
+	// AbsentSince is the epoch in which the member left or was evicted, or 0.
+	AbsentSince Epoch
 }
+
+// IsAbsent reports whether the member counts toward the view's majority but belongs to no group (V6).
+func (m *Member) IsAbsent() bool { return m.AbsentSince != 0 }
 
 // Policy is the admission policy, agreed as part of each view.
 type Policy struct {

@@ -8,9 +8,15 @@ type ViewChange struct {
 	Removed []DeviceID
 	// Admitted holds new members, and new entries for devices that are already listed.
 	Admitted []*Member
-	Policy   *Policy // nil if unchanged
-	// ResetsPeak makes the new view's size the peak that bounds later shrinking.
-	ResetsPeak bool
+	// Evicted members stay listed as absent (V6).
+	Evicted []DeviceID
+	Policy  *Policy // nil if unchanged
+	// CensusStepCount is the time for which the earlier view had a quorum (V6).
+	CensusStepCount uint32
+	// ResetsCensus makes the new view forget how many members were present before it.
+	ResetsCensus bool
+	// StartsBranch adds the new view to its own lineage (V7).
+	StartsBranch bool
 }
 
 // Decision is a decided ViewChange with the closing marks of the epoch that it ends (V3).
@@ -18,7 +24,7 @@ type Decision struct {
 	ParentHash uint64 // short hash of the view that the change applies to
 	Change     *ViewChange
 	Marks      Marks
-	MarksAll   bool // the quorum included restarted votes, so every member is marked (V5)
+	MarksAll   bool // the quorum needed votes whose marks were lost, so every member is marked (V5)
 }
 
 // Snapshot is a whole view, in the form that is stored and sent.
@@ -26,12 +32,10 @@ type Snapshot struct {
 	Epoch     Epoch
 	Hash      Digest // chained over all changes since the first view
 	GroupSize uint8
-	PeakSize  uint32
 	Members   []*Member // sorted by Device
 	Policy    Policy
-	// Ancestry holds the short hashes of the first views, up to and including the
-	// first with two members. Only there can a restored disk fork the history.
-	Ancestry []uint64
+	Census    Census
+	Lineage   Lineage
 	// IntervalAges holds Epoch minus the start of each shard's interval. Missing entries are 0.
 	IntervalAges []uint64
 }

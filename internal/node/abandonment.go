@@ -4,39 +4,33 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/netip"
 	"os"
 
 	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/transport"
 )
-
-// An abandoned device sends nothing, so that enough of them cannot go on as a second mesh
-// that accepts jobs and drains their outboxes. It still serves the outcomes that it stores.
 
 // abandonedName is the file that holds the ID of an abandoned device.
 const abandonedName = "abandoned"
 
-// restartAsAbandoned replaces the closed driver d with one that sends nothing.
-func (n *Node) restartAsAbandoned(d *driver) error {
-	if err := atomicfile.Write(n.directory.getPath(abandonedName), []byte(d.device.ID.String())); err != nil {
-		return err
+func (d *driver) loadAbandonment() (isAbandoned bool, err error) {
+	content, err := os.ReadFile(d.node.directory.getPath(abandonedName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("check for an abandonment: %w", err)
 	}
-	return n.startDriver(false)
+	return string(content) == d.device.ID.String(), nil
 }
 
-func (d *driver) isolateIfAbandoned() error {
-	path := d.node.directory.getPath(abandonedName)
-	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("check for an abandonment: %w", err)
+func (h host) OnAbandonmentChanged(isAbandoned bool) {
+	path := h.node.directory.getPath(abandonedName)
+	var err error
+	if isAbandoned {
+		h.node.logger.Error("a recovery has abandoned this device; see `ceres status`", "file", path)
+		err = atomicfile.Write(path, []byte(h.device.ID.String()))
+	} else {
+		h.node.logger.Warn("this device is no longer abandoned, because it is a member of a working mesh")
+		err = os.RemoveAll(path)
 	}
-	if d.isAbandoned = string(content) == d.device.ID.String(); d.isAbandoned {
-		d.node.logger.Error("this device sends nothing to other devices; see `ceres status`", "cause", transport.ErrAbandonmentProven, "file", path)
-		d.join.mutex.Lock()
-		d.join.exclusion = transport.ErrAbandonmentProven
-		d.join.mutex.Unlock()
-		d.transport.SetDropFilter(func(netip.AddrPort) bool { return true })
+	if err != nil {
+		h.cancel(fmt.Errorf("record the abandonment: %w", err))
 	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -26,6 +25,7 @@ type deviceRecord struct {
 	Location string
 	// KeyFile is a copy of the device key file, to restore a damaged one.
 	KeyFile []byte
+	Stamp   *stamp
 }
 
 // loadDeviceRecord returns nil for a new store.
@@ -46,9 +46,27 @@ func (r *deviceRecord) save(storage *store.Store) {
 	storage.Set(deviceRecordKey, value)
 }
 
+// makeDeviceRecord returns the record of device at its present location, with a new stamp.
 func makeDeviceRecord(directory *dataDirectory, device *identity.Device) (*deviceRecord, error) {
 	keyFile, err := os.ReadFile(directory.getPath(identity.DeviceFileName))
-	return &deviceRecord{Instance: device.Instance, Location: computeLocation(directory.path), KeyFile: keyFile}, err
+	if err != nil {
+		return nil, err
+	}
+	created, err := directory.createStamp()
+	return &deviceRecord{Instance: device.Instance, Location: computeLocation(directory.path), KeyFile: keyFile, Stamp: created}, err
+}
+
+// saveDeviceRecord replaces the record and the stamp, and flushes storage.
+func saveDeviceRecord(directory *dataDirectory, storage *store.Store, device *identity.Device) error {
+	record, err := makeDeviceRecord(directory, device)
+	if err != nil {
+		return errors.Join(err, storage.Flush())
+	}
+	record.save(storage)
+	if err := storage.Flush(); err != nil {
+		return err
+	}
+	return directory.deleteOtherStamps(record.Stamp)
 }
 
 // computeLocation identifies a path on this machine. It uses only values that
@@ -86,36 +104,51 @@ type deviceLoader struct {
 	logger    *slog.Logger
 }
 
-// loadDevice returns the device's identity. For a directory that has changed
-// location it also returns the record to save once the mesh has admitted the
-// new device. Until then a restart with Config.IsMoved still gets the old ID.
-func (l deviceLoader) loadDevice(isCloned bool) (device *identity.Device, unsaved *deviceRecord, err error) {
+// loadedDevice is the identity under which a data directory runs.
+type loadedDevice struct {
+	device *identity.Device
+	// isRestored means that the directory is a restored backup, and isRelocated that it comes from another machine or path.
+	isRestored, isRelocated bool
+	// unsavedRecord is set in both cases, and belongs to the batch that is running. It is saved once a
+	// view admits this process. Until then a restart finds the same case, or with Config.IsMoved none.
+	unsavedRecord *deviceRecord
+}
+
+func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error) {
 	previous, err := loadDeviceRecord(l.storage)
 	if err != nil {
-		return nil, nil, err
+		return loaded, err
 	}
-	if device, err = l.loadKey(previous); err != nil {
-		return nil, nil, err
+	device, err := l.loadKey(previous)
+	if err != nil {
+		return loaded, err
 	}
-	isRelocated := previous != nil && previous.Location != computeLocation(l.directory.path) && !l.config.IsMoved
 	device = device.WithNewInstance()
-	if previous != nil && !isRelocated && !isCloned {
+	if previous != nil && !l.config.IsMoved && !isCloned {
+		loaded.isRelocated = previous.Location != computeLocation(l.directory.path)
+		if loaded.isRestored, err = l.directory.isRestored(previous.Stamp); err != nil {
+			return loaded, err
+		}
+	}
+	if previous != nil && !loaded.isRelocated && !isCloned {
 		device.Instance, device.ID = previous.Instance, model.DeriveDeviceID(device.Key, previous.Instance)
 	}
-	record, err := makeDeviceRecord(l.directory, device)
-	if err != nil {
-		return nil, nil, err
-	}
-	if isRelocated {
+	switch {
+	case loaded.isRelocated:
+		loaded.isRestored = false
 		l.logger.Warn("the data directory was copied from another machine or path, so it joins as a new device; "+
 			"if the original will never run again, restart with --moved to keep its ID",
 			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
-		return device, record, nil
+	case loaded.isRestored:
+		l.logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
+	default:
+		err = saveDeviceRecord(l.directory, l.storage, device)
 	}
-	if previous == nil || previous.Instance != record.Instance || previous.Location != record.Location || !bytes.Equal(previous.KeyFile, record.KeyFile) {
-		record.save(l.storage)
+	if loaded.isRelocated || loaded.isRestored {
+		loaded.unsavedRecord, err = makeDeviceRecord(l.directory, device)
 	}
-	return device, nil, l.storage.Flush()
+	loaded.device = device
+	return loaded, err
 }
 
 // loadKey returns the device's key and certificate, from the key file, its copy or the invite.

@@ -18,6 +18,7 @@ const (
 	storeName     = replicaName + "/store"
 	blobsName     = replicaName + "/blobs"
 	damagedPrefix = "damaged-"
+	forkedPrefix  = "forked-"
 	compiledName  = "compiled"
 	peersName     = "peers"
 	pausedName    = "paused"
@@ -73,10 +74,10 @@ func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
 }
 
 // setReplicaAside renames the closed store and its blobs, and returns their new path.
-func (d *dataDirectory) setReplicaAside() (string, error) {
-	path := d.getPath(damagedPrefix + time.Now().UTC().Format("20060102-150405.000000"))
+func (d *dataDirectory) setReplicaAside(prefix string) (string, error) {
+	path := d.getPath(prefix + time.Now().UTC().Format("20060102-150405.000000"))
 	if err := os.Rename(d.getPath(replicaName), path); err != nil {
-		return "", fmt.Errorf("set the damaged store aside: %w", err)
+		return "", fmt.Errorf("set the store aside: %w", err)
 	}
 	return path, atomicfile.SyncDirectory(d.path)
 }

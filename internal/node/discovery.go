@@ -12,7 +12,7 @@ const discoveryUpdateInterval = 500 * time.Millisecond
 
 // startDiscovery logs a failure and goes on, because --peer and remembered peers still work.
 func (d *driver) startDiscovery() {
-	if d.node.config.DisableDiscovery || d.isAbandoned {
+	if d.node.config.DisableDiscovery {
 		return
 	}
 	service, err := discovery.Start(discovery.Config{

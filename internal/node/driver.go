@@ -18,6 +18,7 @@ import (
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/sandbox"
@@ -41,7 +42,7 @@ type driver struct {
 	// closers release the resources, last first.
 	closers []func() error
 
-	device    *identity.Device
+	loadedDevice
 	address   atomic.Pointer[string] // advertised
 	transport *transport.Transport
 	blobs     *blob.Store
@@ -51,8 +52,6 @@ type driver struct {
 	join      joinMonitor
 	suspended suspendClock
 	view      atomic.Pointer[placement.View]
-	// isAbandoned is set before the core exists; see abandonment.go.
-	isAbandoned bool
 
 	programPaths     programPathCache
 	validPrograms    validProgramSet
@@ -72,19 +71,24 @@ type driver struct {
 	// timerDeadline is what timer is set to, or noDeadline.
 	timerDeadline time.Duration
 	// sendBuffer is the encoding of sentEnvelope, which usually goes to a whole group.
-	sendBuffer    []byte
-	sentEnvelope  wire.Envelope
-	needsFlush    bool
-	isStepAborted bool
-	// unsavedRecord is saved once a view lists the device; see loadDevice.
-	unsavedRecord       *deviceRecord
+	sendBuffer          []byte
+	sentEnvelope        wire.Envelope
+	needsFlush          bool
+	isStepAborted       bool
+	incarnation         model.Incarnation
 	discovery           *discovery.Service // nil if off
 	nextDiscoveryUpdate time.Duration
 	nextAddressCheck    time.Duration
 }
 
+// restartCause is what the previous driver of this process has learned.
+type restartCause struct {
+	isCloned bool
+	lostFork *model.Fork
+}
+
 // startDriver opens everything that a core needs and runs its first step.
-func (n *Node) startDriver(isCloned bool) (err error) {
+func (n *Node) startDriver(cause restartCause) (err error) {
 	d := &driver{node: n, blobAdded: newSignal(), diskPressure: newSignal(), timerDeadline: noDeadline}
 	d.context, d.cancel = context.WithCancelCause(n.context)
 	d.loop = startEventLoop(d.runBatch, runtime.GOMAXPROCS(0) > 1)
@@ -96,11 +100,16 @@ func (n *Node) startDriver(isCloned bool) (err error) {
 	}()
 	defer recoverFailure(&err)
 
-	if err := d.openReplica(isCloned); err != nil {
+	if err := d.openReplica(cause.isCloned); err != nil {
 		return err
 	}
+	origin := membership.Origin{IsCopy: d.isRestored, LostFork: cause.lostFork}
+	if origin.IsAbandoned, err = d.loadAbandonment(); err != nil {
+		return err
+	}
+	d.incarnation = identity.NewIncarnation()
 	self := model.Member{
-		Peer:    model.Peer{Device: d.device.ID, Key: d.device.Key, Incarnation: identity.NewIncarnation()},
+		Peer:    model.Peer{Device: d.device.ID, Key: d.device.Key, Incarnation: d.incarnation},
 		Workers: uint32(n.config.Workers),
 	}
 	if self.Speed, err = d.openSandbox(); err != nil {
@@ -114,7 +123,7 @@ func (n *Node) startDriver(isCloned bool) (err error) {
 	}
 	self.Address = d.getAddress()
 	config := core.Config{
-		Self: self, Contacts: d.listContacts(), Tuning: machine.DefaultTuning(), Logger: n.logger,
+		Self: self, Contacts: d.listContacts(), Origin: origin, Tuning: machine.DefaultTuning(), Logger: n.logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	// Nothing else posts before the core exists.
@@ -151,7 +160,7 @@ func (d *driver) openReplica(isCloned bool) (err error) {
 	}
 	d.closers = append(d.closers, d.closeStore)
 	loader := deviceLoader{directory: n.directory, storage: d.storage, config: &n.config, logger: n.logger}
-	if d.device, d.unsavedRecord, err = loader.loadDevice(isCloned); err != nil {
+	if d.loadedDevice, err = loader.loadDevice(isCloned); err != nil {
 		return err
 	}
 	d.join.hasJoined = hasJoined(n.directory, d.storage)
@@ -165,7 +174,12 @@ func (d *driver) openReplica(isCloned bool) (err error) {
 // closeStore keeps the unsynced writes only if they end with a whole step.
 func (d *driver) closeStore() (err error) {
 	cause := context.Cause(d.context)
-	if !d.isStepAborted && (errors.Is(cause, ErrClosed) || errors.Is(cause, errDeviceCloned)) {
+	_, hasLostFork := errors.AsType[*lostForkError](cause)
+	switch {
+	case d.isStepAborted:
+	case errors.Is(cause, ErrClosed) && d.device != nil && d.unsavedRecord == nil:
+		err = saveDeviceRecord(d.node.directory, d.storage, d.device)
+	case errors.Is(cause, ErrClosed) || errors.Is(cause, errDeviceCloned) || hasLostFork:
 		err = d.storage.Flush()
 	}
 	return errors.Join(err, d.storage.Close())
@@ -209,7 +223,7 @@ func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
 		address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
 	}
 	d.address.Store(&address)
-	return d.isolateIfAbandoned()
+	return nil
 }
 
 // listContacts returns the configured and the remembered peers, without this device.

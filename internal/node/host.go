@@ -66,9 +66,9 @@ func (h host) Execute(jobs []*model.Job, done func(index int, outcome *model.Out
 func (h host) OnViewInstalled(view *placement.View) {
 	h.view.Store(view)
 	h.node.counters.viewsInstalled.Add(1)
-	h.transport.SetMembers(view.Epoch, view.Members, view.Policy)
+	h.transport.SetMembers(view.Epoch, view.ListPresentMembers(), view.Policy)
 	h.node.peers.update(view.Members, h.device.ID)
-	if _, member := view.FindMember(h.device.ID); member != nil && h.unsavedRecord != nil {
+	if h.unsavedRecord != nil && view.ListsProcess(&model.Peer{Device: h.device.ID, Incarnation: h.incarnation}) {
 		h.unsavedRecord.save(h.storage)
 		h.unsavedRecord = nil
 		h.storage.Sync(func() {})
@@ -76,6 +76,7 @@ func (h host) OnViewInstalled(view *placement.View) {
 }
 
 func (h host) OnIncarnationChanged(incarnation model.Incarnation) {
+	h.incarnation = incarnation
 	h.transport.SetIncarnation(incarnation)
 }
 

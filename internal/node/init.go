@@ -46,15 +46,10 @@ func Init(path string, groupSize int) (invite string, err error) {
 	); err != nil {
 		return "", err
 	}
-	record, err := makeDeviceRecord(directory, device)
-	if err != nil {
-		return "", err
-	}
-	record.save(storage)
 	// The founder has no address yet. Its first start admits a new incarnation with one.
 	founder := model.Peer{Device: device.ID, Key: device.Key, Incarnation: identity.NewIncarnation()}
 	core.CreateMesh(storage, model.Member{Peer: founder}, groupSize)
-	if err := storage.Flush(); err != nil {
+	if err := saveDeviceRecord(directory, storage, device); err != nil {
 		return "", err
 	}
 	return firstInvite.Encode(), nil

@@ -31,13 +31,9 @@ func (m *joinMonitor) getExclusion() error {
 	return m.exclusion
 }
 
-// handleRejection records a refused handshake. A refusal that is not
-// authenticated stops only a device that no member has ever answered.
+// handleRejection records a refused handshake. A refusal is not
+// authenticated, so it stops only a device that no member has ever answered.
 func (d *driver) handleRejection(address netip.AddrPort, reason error) {
-	if errors.Is(reason, transport.ErrAbandonmentProven) {
-		d.cancel(reason)
-		return
-	}
 	refusal := fmt.Errorf("%w at %s: %w", ErrJoinRefused, address, reason)
 	if errors.Is(reason, transport.ErrOtherMesh) {
 		refusal = fmt.Errorf("%w; check the invite and the peer address", refusal)
@@ -45,7 +41,7 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	d.join.mutex.Lock()
 	isFirst := d.join.refusal == nil
 	d.join.refusal = refusal
-	if errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrDeviceAbandoned) || errors.Is(reason, identity.ErrInviteReplaced) {
+	if errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrInviteReplaced) {
 		isFirst, d.join.exclusion = d.join.exclusion == nil, refusal
 	}
 	d.join.mutex.Unlock()
@@ -71,7 +67,7 @@ func (d *driver) explainJoinFailure() string {
 		return refusal.Error()
 	}
 	view := d.view.Load()
-	if d.node.counters.messagesReceived.Load() > 0 || view != nil && d.unsavedRecord == nil {
+	if d.node.counters.messagesReceived.Load() > 0 || view != nil && !d.isRelocated {
 		return "" // The core's status names the awaited devices.
 	}
 	var reason string
@@ -87,7 +83,7 @@ func (d *driver) explainJoinFailure() string {
 	default:
 		reason = "no peer was discovered on the local network; pass --peer"
 	}
-	if d.unsavedRecord != nil {
+	if d.isRelocated {
 		reason += "; the data directory comes from another machine or path, so pass --moved if the original will never run again"
 	}
 	return reason

@@ -25,7 +25,7 @@ import (
 const maxRestartCount = 4
 
 // Node is a running device. It outlives its driver, which it replaces when the
-// store turns out to be damaged or the device to be a clone.
+// store turns out to be damaged or forked, or the device to be a clone.
 type Node struct {
 	config    Config
 	link      transport.LinkProfile
@@ -71,7 +71,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n.context, n.cancel = context.WithCancelCause(context.Background())
 	if err = n.startProfile(); err == nil {
-		if err = n.startDriver(false); errors.Is(err, store.ErrDamaged) {
+		if err = n.startDriver(restartCause{}); errors.Is(err, store.ErrDamaged) {
 			err = n.replaceDamagedReplica(err)
 		}
 	}
@@ -118,14 +118,15 @@ func (n *Node) superviseDriver() {
 		if errors.Is(cause, ErrClosed) {
 			break
 		}
+		lostFork, hasLostFork := errors.AsType[*lostForkError](cause)
 		switch canRestart := restartCount < maxRestartCount; {
 		case canRestart && errors.Is(cause, store.ErrDamaged):
 			err = n.replaceDamagedReplica(cause)
 		case canRestart && errors.Is(cause, errDeviceCloned) && err == nil:
 			n.logger.Warn("restarting as a new device", "cause", cause, "previous_device", d.device.ID)
-			err = n.startDriver(true)
-		case errors.Is(cause, transport.ErrAbandonmentProven) && err == nil:
-			err = n.restartAsAbandoned(d)
+			err = n.startDriver(restartCause{isCloned: true})
+		case canRestart && hasLostFork && err == nil:
+			err = n.replaceForkedReplica(lostFork)
 		default:
 			err = errors.Join(cause, err)
 		}
@@ -135,12 +136,12 @@ func (n *Node) superviseDriver() {
 }
 
 func (n *Node) replaceDamagedReplica(cause error) error {
-	path, err := n.directory.setReplicaAside()
+	path, err := n.directory.setReplicaAside(damagedPrefix)
 	if err != nil {
 		return errors.Join(cause, err)
 	}
 	n.logger.Error("the store is damaged; rejoining as a new device with an empty store", "cause", cause, "damaged_copy", path)
-	return n.startDriver(false)
+	return n.startDriver(restartCause{})
 }
 
 func (n *Node) startProfile() error {

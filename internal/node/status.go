@@ -59,6 +59,7 @@ type Status struct {
 	Exclusion error
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
+	ForkedReplicas  []ForkedReplica
 }
 
 // GetStatus returns the device's health.
@@ -93,8 +94,8 @@ func (n *Node) GetStatus() Status {
 		RepairBytesReceived: n.counters.repairBytesReceived.Load(),
 		DatagramDrops:       traffic.Drops,
 	}
-	status.Exclusion = d.join.getExclusion()
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
+	status.Exclusion, status.ForkedReplicas = d.join.getExclusion(), n.listForkedReplicas()
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
@@ -154,7 +155,7 @@ func (n *Node) SetDropFilter(filter DropFilter) error {
 }
 
 func (d *driver) applyDropFilter() {
-	if filter := &d.node.dropFilter; filter.Load() != nil && !d.isAbandoned {
+	if filter := &d.node.dropFilter; filter.Load() != nil {
 		d.transport.SetDropFilter(func(destination netip.AddrPort) bool { return (*filter.Load())[destination] })
 	}
 }

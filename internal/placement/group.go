@@ -84,7 +84,7 @@ type selector struct {
 func newSelector(members []*model.Member, groupSize int) *selector {
 	s := &selector{groupSize: groupSize, members: make([]*model.Member, 0, len(members)), seeds: make([]uint64, 0, len(members))}
 	for _, member := range members {
-		if !member.IsAbsent {
+		if !member.IsAbsent() {
 			s.members, s.seeds = append(s.members, member), append(s.seeds, getSeed(member.Device))
 		}
 	}

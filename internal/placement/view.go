@@ -11,18 +11,16 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-// maxAncestryLength bounds View.Ancestry, which grows by one with each restart of a lone founder.
-const maxAncestryLength = 1024
-
 // View is an agreed membership. It is immutable.
 type View struct {
-	Epoch     model.Epoch
-	Hash      model.Digest
-	Members   []*model.Member // sorted by Device
-	GroupSize int
-	PeakSize  int
-	Policy    model.Policy
-	Ancestry  []uint64
+	Epoch        model.Epoch
+	Hash         model.Digest
+	Members      []*model.Member // sorted by Device
+	PresentCount int             // members that are not absent
+	GroupSize    int
+	Policy       model.Policy
+	Census       model.Census
+	Lineage      model.Lineage
 	// ChangedShards lists the shards whose interval starts in this epoch.
 	ChangedShards []model.Shard
 	groups        []*Group
@@ -30,9 +28,8 @@ type View struct {
 
 // MakeFirstSnapshot returns view 1 of a new mesh.
 func MakeFirstSnapshot(founder model.Member, groupSize int) *model.Snapshot {
-	snapshot := &model.Snapshot{Epoch: 1, GroupSize: uint8(groupSize), PeakSize: 1, Members: []*model.Member{&founder}}
+	snapshot := &model.Snapshot{Epoch: 1, GroupSize: uint8(groupSize), Members: []*model.Member{&founder}}
 	snapshot.Hash = sha256.Sum256(wire.SnapshotFormat.Append(nil, snapshot))
-	snapshot.Ancestry = []uint64{shortenHash(snapshot.Hash)}
 	return snapshot
 }
 
@@ -40,8 +37,9 @@ func MakeFirstSnapshot(founder model.Member, groupSize int) *model.Snapshot {
 func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	view := &View{
 		Epoch: snapshot.Epoch, Hash: snapshot.Hash, Members: snapshot.Members, GroupSize: int(snapshot.GroupSize),
-		PeakSize: int(snapshot.PeakSize), Policy: snapshot.Policy, Ancestry: snapshot.Ancestry, groups: make([]*Group, shardCount),
+		Policy: snapshot.Policy, Census: snapshot.Census, Lineage: snapshot.Lineage, groups: make([]*Group, shardCount),
 	}
+	view.PresentCount = countPresent(view.Members)
 	selector := newSelector(view.Members, view.GroupSize)
 	for shard := range view.groups {
 		intervalStart := view.Epoch
@@ -63,15 +61,44 @@ func (v *View) MakeSnapshot() *model.Snapshot {
 		ages[shard] = uint64(v.Epoch - group.IntervalStart)
 	}
 	return &model.Snapshot{
-		Epoch: v.Epoch, Hash: v.Hash, GroupSize: uint8(v.GroupSize), PeakSize: uint32(v.PeakSize),
-		Members: v.Members, Policy: v.Policy, Ancestry: v.Ancestry, IntervalAges: ages,
+		Epoch: v.Epoch, Hash: v.Hash, GroupSize: uint8(v.GroupSize),
+		Members: v.Members, Policy: v.Policy, Census: v.Census, Lineage: v.Lineage, IntervalAges: ages,
 	}
 }
 
-func shortenHash(hash model.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 8 }
+func countPresent(members []*model.Member) (count int) {
+	for _, member := range members {
+		if !member.IsAbsent() {
+			count++
+		}
+	}
+	return count
+}
 
-// GetShortHash returns the 56 bits of the hash that every envelope carries.
-func (v *View) GetShortHash() uint64 { return shortenHash(v.Hash) }
+// ListPresentMembers returns the members that are not absent. The result is immutable.
+func (v *View) ListPresentMembers() []*model.Member {
+	if v.PresentCount == len(v.Members) {
+		return v.Members
+	}
+	return slices.DeleteFunc(slices.Clone(v.Members), (*model.Member).IsAbsent)
+}
+
+// ShortenHash returns the 56 bits by which messages name a view.
+func ShortenHash(hash model.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) >> 8 }
+
+// GetShortHash returns the view's shortened hash.
+func (v *View) GetShortHash() uint64 { return ShortenHash(v.Hash) }
+
+// GetBranchHash returns the hash that every envelope carries.
+func (v *View) GetBranchHash() uint64 {
+	hash, _ := v.Lineage.GetBranchHash(v.Epoch)
+	return hash
+}
+
+// GetHistory returns what tells this view's history from another.
+func (v *View) GetHistory() model.History {
+	return model.History{Epoch: v.Epoch, Hash: v.GetShortHash(), Lineage: v.Lineage}
+}
 
 // GetShardCount returns the number of shards that have a group.
 func (v *View) GetShardCount() int { return len(v.groups) }
@@ -93,9 +120,17 @@ func (v *View) FindMember(device model.DeviceID) (int, *model.Member) {
 	return index, v.Members[index]
 }
 
-// ListsProcess reports whether peer's incarnation is a member.
+// FindPresentMember returns the entry of device, or nil if it is absent or not listed.
+func (v *View) FindPresentMember(device model.DeviceID) *model.Member {
+	if _, member := v.FindMember(device); member != nil && !member.IsAbsent() {
+		return member
+	}
+	return nil
+}
+
+// ListsProcess reports whether peer's incarnation is a present member.
 func (v *View) ListsProcess(peer *model.Peer) bool {
-	_, member := v.FindMember(peer.Device)
+	member := v.FindPresentMember(peer.Device)
 	return member != nil && member.Incarnation == peer.Incarnation
 }
 
@@ -108,6 +143,12 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	entries := make(map[model.DeviceID]*model.Member, len(change.Removed)+len(change.Admitted))
 	for _, device := range change.Removed {
 		entries[device] = nil
+	}
+	for _, device := range change.Evicted {
+		if _, member := v.FindMember(device); member != nil {
+			absent := *member
+			absent.AbsentSince, entries[device] = v.Epoch+1, &absent
+		}
 	}
 	for _, member := range change.Admitted {
 		entries[member.Device] = member
@@ -129,14 +170,16 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 		}
 	}
 	next.Members = append(next.Members, remaining...)
-	if change.ResetsPeak || len(next.Members) > next.PeakSize {
-		next.PeakSize = len(next.Members)
+	next.PresentCount, next.Census = countPresent(next.Members), v.Census.Advance(change.CensusStepCount, v.PresentCount)
+	if change.ResetsCensus {
+		next.Census = model.Census{}
 	}
+	next.Census = next.Census.Advance(0, next.PresentCount)
 	if change.Policy != nil {
 		next.Policy = *change.Policy
 	}
-	if v.PeakSize == 1 && len(v.Ancestry) < maxAncestryLength && len(v.Ancestry) == int(v.Epoch) {
-		next.Ancestry = append(slices.Clip(v.Ancestry), next.GetShortHash())
+	if change.StartsBranch {
+		next.Lineage = v.Lineage.Append(model.Branch{Epoch: next.Epoch, Hash: next.GetShortHash(), ParentHash: v.GetShortHash()})
 	}
 	next.reselectGroups(changedSeeds)
 	return &next

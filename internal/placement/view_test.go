@@ -24,7 +24,7 @@ func makeView(memberCount, shardCount int) *View {
 }
 
 func selectBySorting(view *View, shard model.Shard) []*model.Member {
-	members := slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool { return member.IsAbsent })
+	members := slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool { return member.IsAbsent() })
 	slices.SortStableFunc(members, func(left, right *model.Member) int {
 		return cmp.Compare(computeScore(getSeed(right.Device), uint64(shard)), computeScore(getSeed(left.Device), uint64(shard)))
 	})
@@ -39,7 +39,7 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 			change := &model.ViewChange{}
 			for _, number := range rapid.SliceOfN(rapid.IntRange(1, 24), 0, 4).Draw(t, "numbers") {
 				member := makeMember(number, model.Incarnation(rapid.IntRange(1, 2).Draw(t, "incarnation")))
-				member.IsAbsent = rapid.IntRange(0, 5).Draw(t, "absence") == 0
+				member.AbsentSince = model.Epoch(rapid.IntRange(0, 5).Draw(t, "absence") / 5)
 				if rapid.Bool().Draw(t, "isRemoved") {
 					change.Removed = append(change.Removed, member.Device)
 				} else {
@@ -93,12 +93,36 @@ func TestScoreIsSplitMix64(t *testing.T) {
 	}
 }
 
-func TestForkedFoundersDifferInAncestry(t *testing.T) {
-	first := BuildView(MakeFirstSnapshot(*makeMember(0, 1), 7), 1)
-	grown := first.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(1, 1)}}).ApplyChange(&model.ViewChange{})
-	alone := first.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(0, 2)}})
-	if len(grown.Ancestry) != 2 || grown.Ancestry[0] != alone.Ancestry[0] || grown.Ancestry[1] == alone.Ancestry[1] {
-		t.Errorf("ancestries %x and %x; expected two hashes each, with only the first equal", grown.Ancestry, alone.Ancestry)
+func TestLineageSeparatesHistoriesAtAnyDistance(t *testing.T) {
+	advance := func(view *View, count int) *View {
+		for range count {
+			view = view.ApplyChange(&model.ViewChange{})
+		}
+		return BuildView(view.MakeSnapshot(), 1)
+	}
+	restart := func(view *View, incarnation model.Incarnation) *View {
+		return view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(0, incarnation)}, StartsBranch: true})
+	}
+	shared := advance(restart(makeView(3, 1), 2), 10)
+	accepted := shared.ApplyChange(&model.ViewChange{Admitted: []*model.Member{makeMember(7, 1)}})
+	for name, test := range map[string]struct {
+		left, right *View
+		isForked    bool
+	}{
+		"an ancestor":                       {shared, advance(shared, 1000), false},
+		"an ancestor before a restart":      {shared, advance(restart(advance(shared, 5), 3), 1000), false},
+		"the parent of a restart":           {shared, restart(shared, 3), false},
+		"old disks far behind":              {restart(shared, 3), advance(shared, 1000), true},
+		"old disks far ahead":               {advance(restart(shared, 3), 1000), advance(shared, 1), true},
+		"two restarts":                      {advance(restart(shared, 3), 400), restart(shared, 4), true},
+		"old disks with an accepted change": {advance(restart(accepted, 3), 1000), advance(shared, 1), true},
+	} {
+		for _, views := range [][2]*View{{test.left, test.right}, {test.right, test.left}} {
+			epoch, isForked := views[0].GetHistory().FindFork(views[1].GetHistory())
+			if isForked != test.isForked || isForked && (epoch > shared.Epoch || epoch+1 < shared.Epoch) {
+				t.Errorf("%s: forked is %t after epoch %d; expected %t, and epoch %d or the one before", name, isForked, epoch, test.isForked, shared.Epoch)
+			}
+		}
 	}
 }
 

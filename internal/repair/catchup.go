@@ -193,7 +193,7 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 		first := int(r.env.Self.Device[0])
 		for offset := range gap.Devices {
 			device := gap.Devices[(first+offset)%len(gap.Devices)]
-			if _, member := view.FindMember(device); member != nil && !member.IsAbsent && isUsable(device) {
+			if _, member := view.FindMember(device); member != nil && !member.IsAbsent() && isUsable(device) {
 				return &member.Peer
 			}
 		}
@@ -292,7 +292,7 @@ func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs mode
 			if source.isOriginal(gap.EpochRange, epochs) {
 				originalCount++
 			}
-		case member != nil && !member.IsAbsent && source.droppedBefore <= epochs.From:
+		case member != nil && !member.IsAbsent() && source.droppedBefore <= epochs.From:
 			isAnyMemberUnread = true
 		}
 	}

@@ -33,7 +33,7 @@ func (r *Repair) needsReplay(s *shard) bool {
 	}
 	isListed := func(device model.DeviceID) bool {
 		_, member := r.env.View.FindMember(device)
-		return member != nil && !member.IsAbsent
+		return member != nil && !member.IsAbsent()
 	}
 	return r.env.Now()-s.catchUp.startedAt >= blockedAfter ||
 		slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return !slices.ContainsFunc(gap.Devices, isListed) })

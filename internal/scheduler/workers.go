@@ -66,7 +66,7 @@ func (w *workerTable) onViewInstalled() {
 	w.candidates = slices.DeleteFunc(w.candidates, func(c *candidate) bool { return c.member == nil || !isWorker(c.member) })
 }
 
-func isWorker(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent }
+func isWorker(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent() }
 
 func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
 	for _, c := range w.candidates {

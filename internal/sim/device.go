@@ -39,6 +39,7 @@ type device struct {
 	stopTime        time.Duration
 	diskFullUntil   time.Duration
 	diskSlowUntil   time.Duration
+	isAbandoned     bool // the last value of Host.OnAbandonmentChanged
 	isDestroyed     bool
 	isRevoked       bool // an operator has asked for that
 	hasAskedToLeave bool // has called Core.Leave

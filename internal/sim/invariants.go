@@ -69,7 +69,7 @@ func (s *simulation) checkEvictions(previous, next *placement.View) {
 			slices.ContainsFunc(s.devicesByID[member.Device], func(d *device) bool { return d.hasAskedToLeave }) {
 			keptCount++
 		}
-		if member.IsAbsent || successor != nil && !successor.IsAbsent {
+		if member.IsAbsent() || successor != nil && !successor.IsAbsent() {
 			continue
 		}
 		p := s.findProcess(&member.Peer)

@@ -27,8 +27,8 @@ func TestRevocationKeepsTwoMembers(t *testing.T) {
 				p.core.Amend(membership.Amendment{Revoked: []model.DeviceID{devices[1].id}}, func(err error) { actual = err })
 			})
 			s.runFor(5 * time.Second)
-			if !errors.Is(actual, expected) || len(s.latestView.Members) != 2 {
-				t.Errorf("%d devices: error %v and %d members; expected %v and 2", deviceCount, actual, len(s.latestView.Members), expected)
+			if !errors.Is(actual, expected) || s.latestView.PresentCount != 2 {
+				t.Errorf("%d devices: error %v and %d members; expected %v and 2", deviceCount, actual, s.latestView.PresentCount, expected)
 			}
 		})
 	}
@@ -42,14 +42,14 @@ func (s *simulation) evictMinority() {
 	s.formMesh(rejoinDeviceCount)
 	s.startPartition(s.selectDevices(s.listDevices()[:rejoinEvictedCount]...), false, rejoinPartitionDuration)
 	s.runFor(rejoinPartitionDuration)
-	if expected := rejoinDeviceCount - rejoinEvictedCount; len(s.latestView.Members) != expected {
-		s.fail("no-progress", "%d members at the end of the partition; expected %d", len(s.latestView.Members), expected)
+	if expected := rejoinDeviceCount - rejoinEvictedCount; s.latestView.PresentCount != expected {
+		s.fail("no-progress", "%d members at the end of the partition; expected %d", s.latestView.PresentCount, expected)
 	}
 }
 
 func (s *simulation) requireFullView(timeout time.Duration) {
-	if !s.runUntil(timeout, func() bool { return len(s.latestView.Members) == rejoinDeviceCount }) {
-		s.fail("no-progress", "%d members after %v; expected %d", len(s.latestView.Members), timeout, rejoinDeviceCount)
+	if !s.runUntil(timeout, func() bool { return s.latestView.PresentCount == rejoinDeviceCount }) {
+		s.fail("no-progress", "%d members after %v; expected %d", s.latestView.PresentCount, timeout, rejoinDeviceCount)
 	}
 }
 
@@ -123,8 +123,8 @@ func TestMajorityElectsLeaderAmongCandidatesThatCannotReceive(t *testing.T) {
 		s.runFor(2 * time.Second)
 		minority = append(minority, s.listDevices()[deviceCount-minorityCount:]...)
 		s.dropMessages(allSlots, s.selectDevices(minority...), classAll)
-		if !s.runUntil(timeout, func() bool { return len(s.latestView.Members) <= deviceCount-minorityCount }) {
-			s.fail("no-progress", "the view has %d members after %v; expected at most %d", len(s.latestView.Members), timeout, deviceCount-minorityCount)
+		if !s.runUntil(timeout, func() bool { return s.latestView.PresentCount <= deviceCount-minorityCount }) {
+			s.fail("no-progress", "the view has %d members after %v; expected at most %d", s.latestView.PresentCount, timeout, deviceCount-minorityCount)
 		}
 	})
 }

@@ -79,6 +79,7 @@ func (s *simulation) startDevice(d *device) {
 	config := core.Config{
 		Self:   model.Member{Peer: *p.peer, Workers: workerCount, Speed: speed},
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
+		Origin: membership.Origin{IsAbandoned: d.isAbandoned},
 		Views:  s.viewCache,
 		Tuning: s.tuning,
 		Logger: s.makeLogger(d),
@@ -275,9 +276,9 @@ func (p *process) Now() time.Duration {
 func (p *process) HasDiskSpace() bool { return p.now >= p.device.diskFullUntil }
 
 func (p *process) OnViewInstalled(view *placement.View) {
-	if _, listed := view.FindMember(p.device.id); view.Epoch != p.lastEpoch+1 || listed != nil && !listed.IsAbsent && !view.ListsProcess(p.peer) {
+	if _, listed := view.FindMember(p.device.id); view.Epoch != p.lastEpoch+1 || listed != nil && !listed.IsAbsent() && !view.ListsProcess(p.peer) {
 		p.firstEpoch, p.formerMemberEpoch = 0, p.lastMemberEpoch
-	} else if listed != nil && !listed.IsAbsent {
+	} else if listed != nil && !listed.IsAbsent() {
 		p.lastMemberEpoch = view.Epoch
 	}
 	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
@@ -309,3 +310,9 @@ func (p *process) OnDeviceCloned() {
 	}
 	p.scheduleExit(s.renewIdentity)
 }
+
+func (p *process) OnHistoryLost(model.Fork) {
+	p.fail("view-fork", "%s has lost a fork", p.device.name)
+}
+
+func (p *process) OnAbandonmentChanged(isAbandoned bool) { p.device.isAbandoned = isAbandoned }

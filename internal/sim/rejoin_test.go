@@ -36,7 +36,7 @@ func (s *simulation) isolateLaggingDevice(hearsNewcomers bool) (*process, []*dev
 
 func (p *process) sendViewHint(receiver *process) {
 	view := p.core.GetView()
-	p.Send(receiver.peer, wire.Envelope{Epoch: view.Epoch, ViewHash: view.GetShortHash(), Message: &wire.ViewHint{}})
+	p.Send(receiver.peer, wire.Envelope{Epoch: view.Epoch, BranchHash: view.GetBranchHash(), Message: &wire.ViewHint{}})
 }
 
 func TestLaggingDeviceJoinsThroughEarlierSender(t *testing.T) {
@@ -51,19 +51,11 @@ func TestLaggingDeviceJoinsThroughEarlierSender(t *testing.T) {
 	})
 }
 
-func TestLaggingDeviceIsExcusedUntilItKnowsLiveAddress(t *testing.T) {
+func TestMembersFindDeviceThatKnowsOnlyUnreachableAddresses(t *testing.T) {
 	requireNoFailure(t, func(s *simulation) {
-		p, newcomers := s.isolateLaggingDevice(false)
-		if s.runFor(20 * time.Second); p.isMember() || !s.knowsNoReachablePeer(p) {
-			t.Error("a device that knows only unreachable addresses is a member or is not excused")
-		}
-		contacts := p.contacts
-		if p.contacts = append(slices.Clone(contacts), model.Peer{Address: newcomers[0].address}); s.knowsNoReachablePeer(p) {
-			t.Error("the device is excused although a contact is reachable")
-		}
-		p.contacts = nil
-		if s.healAllPartitions(); s.knowsNoReachablePeer(p) {
-			t.Error("the device is excused although the members of its view are reachable")
+		p, _ := s.isolateLaggingDevice(false)
+		if !s.runUntil(20*time.Second, p.isMember) {
+			t.Errorf("the device has view %d and is not a member of view %d", p.core.GetView().Epoch, s.latestView.Epoch)
 		}
 	})
 }

@@ -24,7 +24,7 @@ func runSnapshotFromJoiner(s *simulation) {
 	view := s.latestView
 	laggard.scheduleCallback(0, func() {
 		laggard.core.HandleEnvelope(joiner.process.peer, wire.Envelope{
-			Epoch: view.Epoch, ViewHash: view.GetShortHash(), Message: &wire.ViewSnapshot{Snapshot: view.MakeSnapshot()},
+			Epoch: view.Epoch, BranchHash: view.GetBranchHash(), Message: &wire.ViewSnapshot{Snapshot: view.MakeSnapshot()},
 		})
 	})
 	s.runFor(time.Millisecond)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/wire"
 )
 
 // isolateFounder returns the founder's process and a member, neither of which knows the address of the other.
@@ -36,7 +35,7 @@ func TestCopyIsExcusedOnlyIfNeitherSideKnowsAnAddress(t *testing.T) {
 		prepare   func(s *simulation, founder, member *process)
 		isExcused bool
 	}{
-		"no address": {func(*simulation, *process, *process) {}, true},
+		"the view lists the holder as absent": {func(*simulation, *process, *process) {}, false},
 		"a member has the holder as a contact": {func(_ *simulation, founder, member *process) {
 			member.contacts = []model.Peer{{Address: founder.device.address}}
 		}, false},
@@ -93,21 +92,11 @@ func TestReplacedProcessIsExcusedOnlyIfItReachesOnlyItsClone(t *testing.T) {
 	}
 }
 
-func TestBlockedMeshReachesAnEvictedContact(t *testing.T) {
+func TestMeshReachesAnEvictedFounder(t *testing.T) {
 	requireNoFailure(t, func(s *simulation) {
-		founder, member := s.isolateFounder(false)
-		member.core.AddContact(model.Peer{Address: founder.device.address})
-		if s.runFor(20 * time.Second); founder.isMember() {
-			t.Fatal("the founder has joined before any shard was blocked")
-		}
-		for range 50 {
-			heartbeat := &wire.RoundRequest{Call: &wire.Call{Kind: wire.CallHeartbeat, HasQuorum: true, BlockedShards: []model.Shard{0}}}
-			view := member.core.GetView()
-			sender := s.drawProcess(func(p *process) bool { return p != member && isReachable(p) && p.isMember() })
-			sender.Send(member.peer, wire.Envelope{Epoch: view.Epoch, ViewHash: view.GetShortHash(), Message: heartbeat})
-		}
+		founder, _ := s.isolateFounder(false)
 		if !s.runUntil(20*time.Second, founder.isMember) {
-			t.Error("the founder has not joined although a member has it as a contact")
+			t.Error("the founder has not joined although the members know its address")
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (s *simulation) formatValue(value any) string {
 	case model.Peer:
 		return s.getDeviceName(typed.Device) + "/" + formatIncarnation(typed.Incarnation)
 	case model.Member:
-		return s.formatValue(typed.Peer) + map[bool]string{true: "(absent)"}[typed.IsAbsent]
+		return s.formatValue(typed.Peer) + map[bool]string{true: "(absent)"}[typed.IsAbsent()]
 	case model.Ballot:
 		return fmt.Sprintf("%d.%d.%s/%s", typed.Epoch, typed.Round, s.getDeviceName(typed.Device), formatIncarnation(typed.Incarnation))
 	case model.GroupMask:

@@ -17,7 +17,7 @@ import (
 // FormatVersion covers pebble's format and the encoding of all keys and values.
 // It is stored in the name of an empty file, where a flipped bit of file
 // content cannot turn it into a newer version.
-const FormatVersion = 1
+const FormatVersion = 2
 
 const formatFilePrefix = "FORMAT-"
 
@@ -111,11 +111,12 @@ func (s *Store) openDatabase(directory string) (err error) {
 			return err
 		}
 	}
-	if s.db, err = pebble.Open(directory, s.makePebbleOptions(s.failure)); err != nil || version > 0 {
+	if s.db, err = pebble.Open(directory, s.makePebbleOptions(s.failure)); err != nil || version == FormatVersion {
 		return err
 	}
 	// Pebble creates the first log before it raises its format version, so that
 	// log lacks the sync offsets that reveal damage. Flush starts another.
+	// An older store needs only the new format file, because its values still decode.
 	if err := errors.Join(s.db.Flush(), writeFormatFile(s.options.FileSystem, directory)); err != nil {
 		return errors.Join(err, s.db.Close())
 	}

@@ -294,7 +294,7 @@ func TestSecondOpenIsRefused(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	openStore(t, fileSystem, testDirectory).close(t)
-	if err := fileSystem.Rename(testDirectory+"/FORMAT-1", testDirectory+"/FORMAT-2"); err != nil {
+	if err := fileSystem.Rename(fmt.Sprint(testDirectory, "/FORMAT-", FormatVersion), fmt.Sprint(testDirectory, "/FORMAT-", FormatVersion+1)); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := tryOpen(fileSystem, testDirectory); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrDamaged) {

@@ -56,9 +56,8 @@ type Config struct {
 	// Link shapes all sent traffic. The zero value shapes nothing.
 	Link LinkProfile
 	// OnRejected, if set, reports that the peer at address refused a handshake of
-	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrDuplicateDevice or
-	// one of the admission errors of package identity. Only ErrAbandonmentProven is
-	// authenticated. Any other may explain a failed join, but must never stop a node
-	// that has joined. It runs on the receive goroutine.
+	// this device. The reason is ErrOtherMesh, ErrWireVersion or one of the admission
+	// errors of package identity. It is not authenticated: it may explain a failed join,
+	// but must never stop a node that has joined. It runs on the receive goroutine.
 	OnRejected func(address netip.AddrPort, reason error)
 }

@@ -19,8 +19,6 @@ const (
 	kindData      = 0xC1
 	kindHandshake = 0xC2
 	kindRejection = 0xC3
-	// kindAbandonment has the layout of a handshake's confirmation.
-	kindAbandonment = 0xC4
 
 	prefixSize     = 2
 	tagSize        = chacha20poly1305.Overhead

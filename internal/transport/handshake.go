@@ -67,10 +67,6 @@ func (t *Transport) allowHandshake() bool {
 
 // sendHandshake sends the local certificate, with a proof for answered if prover is set.
 func (t *Transport) sendHandshake(destination netip.AddrPort, issued challenge, prover *session, answered challenge) {
-	t.sendCertificate(kindHandshake, destination, issued, prover, answered)
-}
-
-func (t *Transport) sendCertificate(kind byte, destination netip.AddrPort, issued challenge, prover *session, answered challenge) {
 	message := handshake{
 		challenge:   issued,
 		mesh:        t.meshID,
@@ -84,7 +80,6 @@ func (t *Transport) sendCertificate(kind byte, destination netip.AddrPort, issue
 	}
 	p := newPacket(destination, classControl, 0)
 	p.size = len(message.append(p.data[:0]))
-	p.data[0] = kind
 	if prover != nil {
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
 		p.size += tagSize
@@ -113,7 +108,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		t.refuseHandshake(d.source, device, &message, err)
+		t.sendRejection(d.source, message.challenge, err)
 		return
 	}
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
@@ -150,9 +145,6 @@ func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.
 func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteDevice, error) {
 	if message.mesh != t.meshID {
 		return nil, ErrOtherMesh
-	}
-	if id == t.device.ID {
-		return nil, ErrDuplicateDevice
 	}
 	device := t.devices[id]
 	if device == nil {

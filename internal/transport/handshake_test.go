@@ -149,10 +149,8 @@ func TestRejectionNamesCause(t *testing.T) {
 	}{
 		{identity.NewDevice(newInvite()), model.Policy{}, ErrOtherMesh},
 		{uncertified, model.Policy{}, identity.ErrInvalidCertificate},
-		{memberDevice, model.Policy{}, ErrDuplicateDevice},
 		{device, model.Policy{InviteGeneration: 2}, identity.ErrInviteReplaced},
 		{device.WithNewInstance(), model.Policy{RevokedKeys: []model.KeyFingerprint{device.ID.GetKeyFingerprint()}}, identity.ErrKeyRevoked},
-		{device, model.Policy{AbandonedDevices: []model.DeviceID{device.ID}}, identity.ErrDeviceAbandoned},
 	} {
 		member, joiner := startEndpoint(t, memberDevice, "127.0.0.1:0", ""), startEndpoint(t, test.device, "127.0.0.1:0", "")
 		member.SetMembers(1, listMembers(member), test.policy)

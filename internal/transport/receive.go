@@ -75,8 +75,6 @@ func (t *Transport) handleDatagram(d datagram, now time.Duration) {
 		t.handleHandshake(d, now)
 	case kindRejection:
 		t.handleRejection(d, now)
-	case kindAbandonment:
-		t.handleAbandonment(d, now)
 	default:
 		t.counters.countDrop(dropMalformed)
 	}

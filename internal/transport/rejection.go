@@ -11,19 +11,18 @@ import (
 
 // Reasons for a rejected handshake, in addition to the admission errors of package identity.
 var (
-	ErrOtherMesh       = errors.New("the peer belongs to another mesh")
-	ErrWireVersion     = errors.New("the peer uses another wire version")
-	ErrDuplicateDevice = errors.New("the peer has the same device ID, so one data directory is a copy of the other")
+	ErrOtherMesh   = errors.New("the peer belongs to another mesh")
+	ErrWireVersion = errors.New("the peer uses another wire version")
 )
 
-// rejectionReasons is indexed by wire code. Only append to it.
+// rejectionReasons is indexed by wire code. Only append to it. Nil stands for a code that is no longer sent.
 var rejectionReasons = []error{
 	ErrWireVersion,
 	ErrOtherMesh,
-	ErrDuplicateDevice,
+	nil,
 	identity.ErrInvalidCertificate,
 	identity.ErrKeyRevoked,
-	identity.ErrDeviceAbandoned,
+	nil,
 	identity.ErrInviteReplaced,
 }
 
@@ -46,7 +45,7 @@ func (t *Transport) sendRejection(destination netip.AddrPort, answered challenge
 
 // handleRejection changes no state, because a rejection is not authenticated.
 func (t *Transport) handleRejection(d datagram, now time.Duration) {
-	if len(d.data) != rejectionSize || int(d.data[rejectionSize-1]) >= len(rejectionReasons) {
+	if len(d.data) != rejectionSize || int(d.data[rejectionSize-1]) >= len(rejectionReasons) || rejectionReasons[d.data[rejectionSize-1]] == nil {
 		t.counters.countDrop(dropMalformed)
 		return
 	}

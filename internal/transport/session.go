@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -118,7 +117,7 @@ func (t *Transport) deriveSession(device *remoteDevice, incarnation model.Incarn
 		provenSequence: math.MaxUint64,
 	}
 	ends := [2]processID{{t.device.ID, t.incarnation}, {device.id, incarnation}}
-	if t.device.ID.Compare(device.id) > 0 {
+	if cmp.Or(t.device.ID.Compare(device.id), cmp.Compare(t.incarnation, incarnation)) > 0 {
 		ends[0], ends[1], s.direction = ends[1], ends[0], 1
 	}
 	info := []byte(sessionKeyDomain)
@@ -153,7 +152,7 @@ func (t *Transport) addSession(s *session, now time.Duration) {
 func (t *Transport) openMemberSession(process processID, now time.Duration) *session {
 	member := t.view.findMember(process.device)
 	if member == nil || member.Incarnation != process.incarnation || member.Device == t.device.ID ||
-		identity.CheckExclusion(member.Device, &t.view.policy) != nil {
+		t.view.policy.IsRevoked(member.Device) {
 		return nil
 	}
 	device := t.devices[member.Device]

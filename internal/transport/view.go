@@ -34,13 +34,16 @@ func (v *view) isMember(process processID) bool {
 // checkPolicy decides about a device whose key is already certified. The invite
 // generation does not apply to a device that the view lists.
 func (v *view) checkPolicy(device *remoteDevice) error {
-	if err := identity.CheckExclusion(device.id, &v.policy); err != nil || v.findMember(device.id) != nil {
-		return err
+	switch {
+	case v.policy.IsRevoked(device.id):
+		return identity.ErrKeyRevoked
+	case v.findMember(device.id) != nil:
+		return nil
 	}
 	return identity.CheckGeneration(device.key, device.generation, &v.policy)
 }
 
-// SetMembers installs a view. members is sorted by device; it and policy are
+// SetMembers installs a view. members, sorted by device, are the present ones; it and policy are
 // immutable. The epoch serves replay protection. Devices that policy excludes
 // are cut off before the call returns.
 func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member, policy model.Policy) {
@@ -51,9 +54,7 @@ func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member, polic
 	t.view.hasSelf = t.view.isMember(processID{t.device.ID, t.incarnation})
 
 	// RetainedKeys changes only together with InviteGeneration.
-	if policy.InviteGeneration != previous.InviteGeneration ||
-		!slices.Equal(policy.RevokedKeys, previous.RevokedKeys) ||
-		!slices.Equal(policy.AbandonedDevices, previous.AbandonedDevices) {
+	if policy.InviteGeneration != previous.InviteGeneration || !slices.Equal(policy.RevokedKeys, previous.RevokedKeys) {
 		for _, s := range t.sessions {
 			if t.view.checkPolicy(s.device) != nil {
 				t.dropSession(s)

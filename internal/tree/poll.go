@@ -4,6 +4,6 @@ package tree
 // most members are dead, so are most relays, and their subtrees would look dead too.
 func (r *Round) PollDirectly() {
 	for subtree, votes := range r.votes {
-		r.tree.sendToMembers(subtree, r.tree.getSubtreeMask(subtree)&^votes.Present, &r.request)
+		r.tree.sendToMembers(subtree, r.getAudienceMask(subtree)&^votes.Present, &r.request)
 	}
 }

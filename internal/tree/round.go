@@ -16,22 +16,34 @@ const maxDirectSends = 2
 
 // Tally counts distinct members.
 type Tally struct {
-	Present          int
-	PresentRestarted int
-	Granted          int
-	GrantedRestarted int
+	Present, Granted VoteCount
 	Confirmed        int
-	Leaving          int
+}
+
+// VoteCount counts some members, and those among them that are in each set of wire.Votes.
+type VoteCount struct{ Total, Restarted, Copied, MarksLost int }
+
+func (c *VoteCount) addVotes(members uint64, votes wire.Votes, sign int) {
+	c.Total += sign * bits.OnesCount64(members)
+	c.Restarted += sign * bits.OnesCount64(members&votes.Restarted)
+	c.Copied += sign * bits.OnesCount64(members&votes.Copied)
+	c.MarksLost += sign * bits.OnesCount64(members&votes.MarksLost)
 }
 
 func (t *Tally) addVotes(votes wire.Votes, sign int) {
-	t.Present += sign * bits.OnesCount64(votes.Present)
-	t.PresentRestarted += sign * bits.OnesCount64(votes.Restarted)
-	t.Granted += sign * bits.OnesCount64(votes.Granted)
-	t.GrantedRestarted += sign * bits.OnesCount64(votes.Granted&votes.Restarted)
+	t.Present.addVotes(votes.Present, votes, sign)
+	t.Granted.addVotes(votes.Granted, votes, sign)
 	t.Confirmed += sign * bits.OnesCount64(votes.Confirmed)
-	t.Leaving += sign * bits.OnesCount64(votes.Leaving)
 }
+
+// Audience selects the members that a round is sent to.
+type Audience uint8
+
+// The values of Audience.
+const (
+	PresentMembers Audience = iota
+	AllMembers              // the absent ones too
+)
 
 // Round is a call that this device originated. It retransmits to the members
 // that have not replied until it is stopped or the view changes.
@@ -44,6 +56,8 @@ type Round struct {
 	TransferTime time.Duration
 	// IsMuted suspends retransmission. Replies still count.
 	IsMuted bool
+	// Audience may be widened while the round runs.
+	Audience Audience
 
 	tree        *Tree
 	request     wire.RoundRequest
@@ -56,7 +70,7 @@ type Round struct {
 }
 
 // StartRound sends call to the members and calls onReply after each reply.
-func (t *Tree) StartRound(call wire.Call, onReply func(*Round)) *Round {
+func (t *Tree) StartRound(call wire.Call, audience Audience, onReply func(*Round)) *Round {
 	env := t.env
 	if env.Now() <= t.announcementUntil {
 		call.Announcement = t.announcement
@@ -64,8 +78,11 @@ func (t *Tree) StartRound(call wire.Call, onReply func(*Round)) *Round {
 	if t.heardAt == nil {
 		t.heardAt = make([]time.Duration, len(env.View.Members))
 	}
+	if t.presentMasks == nil {
+		t.presentMasks = t.makePresentMasks()
+	}
 	round := &Round{
-		tree: t, onReply: onReply, StartedAt: env.Now(), TransferTime: t.estimateTransferTime(call.Change),
+		tree: t, onReply: onReply, Audience: audience, StartedAt: env.Now(), TransferTime: t.estimateTransferTime(call.Change),
 		votes: make([]wire.Votes, t.getSubtreeCount()), triedRelays: make([]uint64, t.getSubtreeCount()),
 		request: wire.RoundRequest{ID: env.AllocateID(), Origin: uint32(env.SelfIndex + 1), Call: &call},
 	}
@@ -90,9 +107,17 @@ func (r *Round) GetMemberVotes(index int) wire.Votes {
 	subtree, bit := r.tree.locateMember(index)
 	votes := r.votes[subtree]
 	return wire.Votes{
-		Present: votes.Present & bit, Restarted: votes.Restarted & bit, Leaving: votes.Leaving & bit,
-		Confirmed: votes.Confirmed & bit, Granted: votes.Granted & bit,
+		Present: votes.Present & bit, Restarted: votes.Restarted & bit, Copied: votes.Copied & bit, MarksLost: votes.MarksLost & bit,
+		Leaving: votes.Leaving & bit, Confirmed: votes.Confirmed & bit, Granted: votes.Granted & bit,
 	}
+}
+
+// getAudienceMask returns the members of subtree that the round is sent to.
+func (r *Round) getAudienceMask(subtree int) uint64 {
+	if r.Audience == AllMembers {
+		return r.tree.getSubtreeMask(subtree)
+	}
+	return r.tree.presentMasks[subtree]
 }
 
 func (r *Round) transmit() {
@@ -105,7 +130,7 @@ func (r *Round) transmit() {
 	pollCount := subtreeCount
 	if r.attempt == 0 && r.request.Call.Kind == wire.CallBarrier {
 		// A barrier needs only a majority, and polling is its main cost.
-		pollCount = min(subtreeCount, int(math.Ceil(float64(subtreeCount)*t.env.Tuning.BarrierPollShare))+2)
+		pollCount = min(subtreeCount, int(math.Ceil(float64(subtreeCount)*t.getBarrierShare()))+2)
 	}
 	first := t.env.Random.IntN(subtreeCount)
 	for offset := range pollCount {
@@ -119,13 +144,13 @@ func (r *Round) transmit() {
 		// A copy that is sent while the first ones are still queued only delays them.
 		timeout += r.TransferTime
 	}
-	t.env.StartRetryTimer(&r.timer, timeout, func() bool { return r.Tally.Present > 1 }, r.transmit)
+	t.env.StartRetryTimer(&r.timer, timeout, func() bool { return r.Tally.Present.Total > 1 }, r.transmit)
 	r.attempt++
 }
 
 func (r *Round) transmitToSubtree(subtree int) {
 	t := r.tree
-	others := t.getSubtreeMask(subtree)
+	others := r.getAudienceMask(subtree)
 	if t.env.SelfIndex >= 0 {
 		if ownSubtree, bit := t.locateMember(t.env.SelfIndex); ownSubtree == subtree {
 			others &^= bit
@@ -177,10 +202,10 @@ func (r *Round) chooseRelay(subtree int, candidates, present uint64) uint64 {
 // The last two derive from the estimate, so with many dead members it would grow until no heartbeat finishes.
 func (r *Round) isLatencySample(reply *wire.RoundReply) bool {
 	t := r.tree
-	if r.TransferTime > 0 || r.attempt > 1 && r.hasSample || r.Tally.Present >= t.env.View.GetMajoritySize() {
+	if r.TransferTime > 0 || r.attempt > 1 && r.hasSample || r.Tally.Present.Total >= t.env.View.GetMajoritySize() {
 		return false
 	}
-	return t.IsFlat() || isMostOf(reply.Votes.Present|r.votes[reply.Subtree].Present, t.getSubtreeMask(int(reply.Subtree)))
+	return t.IsFlat() || isMostOf(reply.Votes.Present|r.votes[reply.Subtree].Present, r.getAudienceMask(int(reply.Subtree)))
 }
 
 func (r *Round) addReply(from *model.Peer, reply *wire.RoundReply) {
@@ -196,7 +221,7 @@ func (r *Round) addReply(from *model.Peer, reply *wire.RoundReply) {
 	mergeVotes(&r.votes[subtree], reply.Votes)
 	r.Tally.addVotes(r.votes[subtree], 1)
 	mergeFindings(&r.Findings, reply.Findings)
-	if r.Tally.Present == len(t.env.View.Members) {
+	if r.Tally.Present.Total == len(t.env.View.Members) {
 		r.timer.Stop()
 	}
 	r.onReply(r)

@@ -37,6 +37,8 @@ type Tree struct {
 	relays      []*relay
 	// heardAt holds, by member index, the time of the last reply. It is nil until this device starts a round.
 	heardAt []time.Duration
+	// presentMasks holds, by subtree, the members that are not absent. It is nil until this device starts a round.
+	presentMasks []uint64
 
 	announcement      *wire.Announcement
 	announcementUntil time.Duration
@@ -53,7 +55,7 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 	for _, relay := range t.relays {
 		relay.timer.Stop()
 	}
-	t.rounds, t.relays, t.announcement = nil, nil, nil
+	t.rounds, t.relays, t.announcement, t.presentMasks = nil, nil, nil, nil
 	members := t.env.View.Members
 	t.subtreeSize = maxSubtreeSize
 	if !t.IsFlat() {
@@ -112,6 +114,27 @@ func (t *Tree) getSubtreeMask(subtree int) uint64 {
 	return math.MaxUint64 >> (64 - size)
 }
 
+func (t *Tree) makePresentMasks() []uint64 {
+	masks := make([]uint64, t.getSubtreeCount())
+	for index, member := range t.env.View.Members {
+		if subtree, bit := t.locateMember(index); !member.IsAbsent() {
+			masks[subtree] |= bit
+		}
+	}
+	return masks
+}
+
+// getBarrierShare returns the share of the present members that a barrier round asks first. It may exceed 1.
+func (t *Tree) getBarrierShare() float64 {
+	view := t.env.View
+	return t.env.Tuning.BarrierPollShare * float64(len(view.Members)) / float64(view.PresentCount)
+}
+
+// isMajorityTight reports whether the relays' early replies may add up to less than a majority.
+func (t *Tree) isMajorityTight() bool {
+	return t.env.View.PresentCount*earlyReplyPercent < t.env.View.GetMajoritySize()*100
+}
+
 func (t *Tree) locateMember(index int) (subtree int, bit uint64) {
 	return index / t.subtreeSize, 1 << (index % t.subtreeSize)
 }
@@ -137,6 +160,8 @@ func (t *Tree) HandleReply(from *model.Peer, reply *wire.RoundReply) {
 func mergeVotes(into *wire.Votes, from wire.Votes) {
 	into.Present |= from.Present
 	into.Restarted |= from.Restarted
+	into.Copied |= from.Copied
+	into.MarksLost |= from.MarksLost
 	into.Leaving |= from.Leaving
 	into.Confirmed |= from.Confirmed
 	into.Granted |= from.Granted

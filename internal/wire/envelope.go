@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the first byte of every envelope.
-const Version = 2
+const Version = 3
 
 // MaxEnvelopeSize bounds an encoded envelope.
 const MaxEnvelopeSize = 1 << 20
@@ -18,9 +18,9 @@ type Message interface{ code(c *coder) }
 
 // Envelope is a message with the sender's installed view.
 type Envelope struct {
-	Epoch    model.Epoch // 0 if the sender has no view
-	ViewHash uint64
-	Message  Message
+	Epoch      model.Epoch // 0 if the sender has no view
+	BranchHash uint64      // of the last branch in the view's lineage (V7)
+	Message    Message
 }
 
 // messagePrototypes lists the message types. An index is a type's number on the
@@ -33,7 +33,7 @@ var messagePrototypes = []Message{
 	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
-	&IntervalQuery{}, &IntervalReply{},
+	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {
@@ -53,7 +53,7 @@ var envelopeFormat = Format[Envelope]{"envelope", func(c *coder, envelope *Envel
 		return
 	}
 	codeUint(c, &envelope.Epoch)
-	codeUint(c, &envelope.ViewHash)
+	codeUint(c, &envelope.BranchHash)
 	if c.isDecoding {
 		envelope.Message, _ = reflect.New(reflect.TypeOf(messagePrototypes[number]).Elem()).Interface().(Message)
 	}

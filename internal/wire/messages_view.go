@@ -10,6 +10,35 @@ type ViewHint struct {
 
 func (m *ViewHint) code(c *coder) { codeOptional(c, &m.Moved, codeMember) }
 
+// HistoryNotice answers a message from another history, or from an abandoned device (V7).
+type HistoryNotice struct {
+	History             model.History
+	MemberCount         uint32 // absent ones included
+	HasMajority         bool
+	IsReceiverAbandoned bool
+	IsReply             bool
+}
+
+func (m *HistoryNotice) code(c *coder) {
+	codeUint(c, &m.History.Epoch)
+	codeUint(c, &m.History.Hash)
+	codeList(c, &m.History.Lineage, codeBranch)
+	codeUint(c, &m.MemberCount)
+	codeBool(c, &m.HasMajority)
+	codeBool(c, &m.IsReceiverAbandoned)
+	codeBool(c, &m.IsReply)
+}
+
+// CloneNotice answers a message from another process with the sender's device ID. The one with the lower Priority becomes a new device.
+type CloneNotice struct{ Priority uint64 }
+
+func (m *CloneNotice) code(c *coder) { codeUint(c, &m.Priority) }
+
+// RecoveryRequest asks a listed member to apply a recovery step for a device that its view does not list.
+type RecoveryRequest struct{ Abandoned []model.DeviceID }
+
+func (m *RecoveryRequest) code(c *coder) { codeList(c, &m.Abandoned, codeDevice) }
+
 // ViewRequest asks for the views after the envelope's epoch.
 type ViewRequest struct{}
 
@@ -118,7 +147,9 @@ func (m *RoundRequest) code(c *coder) {
 // Votes holds sets of members of one subtree, one bit each.
 type Votes struct {
 	Present   uint64
-	Restarted uint64 // answered as a later incarnation than the view lists (V5)
+	Restarted uint64 // answered as a later process than the view lists (V5)
+	Copied    uint64 // restarted from a directory that is known to be restored or copied
+	MarksLost uint64 // restarted, and may have confirmed marks that it no longer has
 	Leaving   uint64
 	Confirmed uint64 // recorded the call's marks before sealing (B1)
 	Granted   uint64 // promised or accepted the call's ballot (V1)
@@ -151,6 +182,10 @@ func (m *RoundReply) code(c *coder) {
 	codeUint(c, &m.Subtree)
 	codeUint(c, &m.Votes.Present)
 	codeUint(c, &m.Votes.Restarted)
+	if m.Votes.Restarted != 0 {
+		codeUint(c, &m.Votes.Copied)
+		codeUint(c, &m.Votes.MarksLost)
+	}
 	codeUint(c, &m.Votes.Leaving)
 	codeUint(c, &m.Votes.Confirmed)
 	codeUint(c, &m.Votes.Granted)

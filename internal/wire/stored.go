@@ -12,6 +12,7 @@ var (
 	ViewChangeFormat   = Format[model.ViewChange]{"view change", codeViewChange}
 	DecisionFormat     = Format[model.Decision]{"view decision", codeDecision}
 	ViewVoteFormat     = Format[ViewVote]{"view vote", codeViewVote}
+	StoredMarksFormat  = Format[StoredMarks]{"marks", codeStoredMarks}
 	ShardStateFormat   = Format[ShardState]{"shard state", codeShardState}
 	ShardSummaryFormat = Format[ShardSummary]{"shard summary", codeShardSummary}
 )
@@ -27,6 +28,20 @@ func codeViewVote(c *coder, vote *ViewVote) {
 	codeBallot(c, &vote.Promised)
 	codeBallot(c, &vote.Accepted)
 	codeOptional(c, &vote.Change, codeViewChange)
+}
+
+// StoredMarks is what a member has recorded for the barriers of Epoch, so that it can report it after a restart (V5).
+type StoredMarks struct {
+	Epoch model.Epoch
+	Marks model.Marks
+	// IsIncomplete means that the member may have confirmed barriers with further marks.
+	IsIncomplete bool
+}
+
+func codeStoredMarks(c *coder, stored *StoredMarks) {
+	codeUint(c, &stored.Epoch)
+	codeMarks(c, &stored.Marks)
+	codeBool(c, &stored.IsIncomplete)
 }
 
 // ShardState is what a device knows about the completeness of its copy of a shard.

@@ -88,7 +88,7 @@ func codeMember(c *coder, member *model.Member) {
 	codeString(c, &member.Address)
 	codeUint(c, &member.Workers)
 	codeUint(c, &member.Speed)
-	codeBool(c, &member.IsAbsent)
+	codeUint(c, &member.AbsentSince)
 }
 
 func codeMemberPointer(c *coder, member **model.Member) { codeRequired(c, member, codeMember) }
@@ -106,7 +106,24 @@ func codeViewChange(c *coder, change *model.ViewChange) {
 	codeList(c, &change.Removed, codeDevice)
 	codeList(c, &change.Admitted, codeMemberPointer)
 	codeOptional(c, &change.Policy, codePolicy)
-	codeBool(c, &change.ResetsPeak)
+	// Disk format 1 has only the lowest bit. A view's hash covers this encoding, so it must not change for those values.
+	packed := uint64(change.CensusStepCount) << 3
+	if change.ResetsCensus {
+		packed |= 1
+	}
+	if change.StartsBranch {
+		packed |= 2
+	}
+	if len(change.Evicted) > 0 {
+		packed |= 4
+	}
+	codeUint(c, &packed)
+	if packed&4 != 0 {
+		codeList(c, &change.Evicted, codeDevice)
+	}
+	if c.isDecoding {
+		change.CensusStepCount, change.ResetsCensus, change.StartsBranch = uint32(packed>>3), packed&1 != 0, packed&2 != 0
+	}
 }
 
 func codeDecision(c *coder, decision *model.Decision) {
@@ -116,19 +133,60 @@ func codeDecision(c *coder, decision *model.Decision) {
 	codeBool(c, &decision.MarksAll)
 }
 
+func codeCensus(c *coder, census *model.Census) {
+	codeUint(c, &census.StepCount)
+	for _, peaks := range [...][]uint32{census.StepPeaks[:], census.HourPeaks[:]} {
+		for index := range peaks {
+			codeUint(c, &peaks[index])
+		}
+	}
+}
+
+func codeBranch(c *coder, branch *model.Branch) {
+	codeUint(c, &branch.Epoch)
+	codeUint(c, &branch.Hash)
+	codeUint(c, &branch.ParentHash)
+}
+
+// codeSnapshot starts with a zero. Disk format 1 starts with the epoch, which is never zero.
 func codeSnapshot(c *coder, snapshot *model.Snapshot) {
+	var format1Epoch model.Epoch
+	codeUint(c, &format1Epoch)
+	if format1Epoch != 0 {
+		decodeFormat1Snapshot(c, format1Epoch, snapshot)
+		return
+	}
 	codeUint(c, &snapshot.Epoch)
+	codeSnapshotHeader(c, snapshot)
+	codeCensus(c, &snapshot.Census)
+	codeSnapshotMembers(c, snapshot)
+	codeList(c, &snapshot.Lineage, codeBranch)
+	codeList(c, &snapshot.IntervalAges, codeUint)
+}
+
+// decodeFormat1Snapshot skips the peak size and the hashes of the first views. The census restarts
+// with the next view, and the restart of all devices for the upgrade starts the lineage.
+func decodeFormat1Snapshot(c *coder, epoch model.Epoch, snapshot *model.Snapshot) {
+	snapshot.Epoch = epoch
+	codeSnapshotHeader(c, snapshot)
+	codeUint(c, new(uint32))
+	codeSnapshotMembers(c, snapshot)
+	codeList(c, new([]uint64), codeUint)
+	codeList(c, &snapshot.IntervalAges, codeUint)
+}
+
+func codeSnapshotHeader(c *coder, snapshot *model.Snapshot) {
 	codeArray(c, snapshot.Hash[:])
 	codeUint(c, &snapshot.GroupSize)
 	c.require(snapshot.GroupSize >= 1 && snapshot.GroupSize <= model.MaxGroupSize, "a supported group size")
-	codeUint(c, &snapshot.PeakSize)
+}
+
+func codeSnapshotMembers(c *coder, snapshot *model.Snapshot) {
 	codeList(c, &snapshot.Members, codeMemberPointer)
 	c.require(len(snapshot.Members) > 0 && slices.IsSortedFunc(snapshot.Members, func(left, right *model.Member) int {
 		return left.Device.Compare(right.Device)
 	}), "members in device order")
 	codePolicy(c, &snapshot.Policy)
-	codeList(c, &snapshot.Ancestry, codeUint)
-	codeList(c, &snapshot.IntervalAges, codeUint)
 }
 
 func codeEpochRange(c *coder, epochs *model.EpochRange) {

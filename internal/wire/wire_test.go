@@ -47,7 +47,7 @@ func listFilledEnvelopes() []Envelope {
 	for _, prototype := range messagePrototypes {
 		message := reflect.New(reflect.TypeOf(prototype).Elem())
 		fillValue(message.Elem())
-		envelopes = append(envelopes, Envelope{Epoch: 412, ViewHash: 1 << 55, Message: message.Interface().(Message)})
+		envelopes = append(envelopes, Envelope{Epoch: 412, BranchHash: 1 << 55, Message: message.Interface().(Message)})
 	}
 	return envelopes
 }

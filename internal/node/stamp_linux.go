@@ -1,0 +1,23 @@
+//go:build !android
+
+package node
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// readFileIdentity returns the birth time, which no call can set. Unlike the change time
+// it survives chown, and unlike the inode number it is not reused and is stable on FAT.
+func readFileIdentity(path string) (uint64, error) {
+	var status unix.Statx_t
+	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); {
+	case errors.Is(err, unix.ENOSYS), errors.Is(err, unix.EPERM), err == nil && status.Mask&unix.STATX_BTIME == 0:
+		return 0, nil // an old kernel, a seccomp filter, or a file system without birth times
+	case err != nil:
+		return 0, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec), nil
+}

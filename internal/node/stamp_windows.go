@@ -1,0 +1,15 @@
+package node
+
+import (
+	"os"
+	"syscall"
+)
+
+// readFileIdentity returns the creation time, which copying a file does not keep by default.
+func readFileIdentity(path string) (uint64, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()), nil
+}
