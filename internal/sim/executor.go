@@ -15,7 +15,7 @@ type executorProfile struct {
 	minRunTime, maxRunTime time.Duration
 	longRunProbability     float64 // of a run of up to model.MaxCPUTime instead
 	failureProbability     float64
-	// blobOutputThreshold is the share of specs, out of 256, whose output is a blob.
+	// blobOutputThreshold is the share of specs, out of 255, whose output is a blob.
 	blobOutputThreshold byte
 	// blobSize is the size of an input or output that is a blob.
 	blobSize uint32

@@ -72,7 +72,7 @@ func (s *simulation) computeResult(spec model.Spec) model.Outcome {
 	case kindPlain, kindDeepRecursion:
 	}
 	output := hashSpec(spec)
-	if output[0] < s.executor.blobOutputThreshold {
+	if output[0]%255 < s.executor.blobOutputThreshold {
 		return model.Outcome{OutputRef: model.BlobRef{Digest: output, Size: s.executor.blobSize}}
 	}
 	return model.Outcome{OutputRef: model.MakeBlobRef(output[:]), Output: output[:]}
