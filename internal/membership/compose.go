@@ -79,7 +79,8 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 		votes := round.GetMemberVotes(index)
 		_, isRejoining := l.joins[member.Device]
 		switch {
-		case isExcluded(policy, member):
+		case isExcluded(policy, member), member.IsAbsent() && policy.InviteGeneration != view.Policy.InviteGeneration:
+			// A new invite shuts out the absent members, so they could not vote either.
 			change.Removed = append(change.Removed, member.Device)
 			size--
 		case isRejoining:
