@@ -123,15 +123,24 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 	return response.StatusCode, content, nil
 }
 
-func (c *Client) sendThroughTransport(ctx context.Context, method, path string, body []byte) (*http.Response, []byte, error) {
+// openResponse returns a response of any status, whose body the caller closes.
+func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	request.Header["Authorization"] = []string{c.authorization}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, nil, &ConnectionError{Err: err}
+		return nil, &ConnectionError{Err: err}
+	}
+	return response, nil
+}
+
+func (c *Client) sendThroughTransport(ctx context.Context, method, path string, body []byte) (*http.Response, []byte, error) {
+	response, err := c.openResponse(ctx, method, path, body)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	content, err := readBody(response)

@@ -14,7 +14,8 @@ type Description struct {
 	// WaitsFor says what must happen next. It is empty for "committed" and "not_found".
 	WaitsFor       string   `json:"waits_for"`
 	AwaitedDevices []string `json:"awaited_devices"`
-	Worker         string   `json:"worker,omitempty"` // whose execution was committed
+	Worker         string   `json:"worker,omitempty"`  // whose execution was committed
+	Failure        string   `json:"failure,omitempty"` // why the committed job did not succeed
 
 	Shard      int    `json:"shard"`
 	Epoch      uint64 `json:"epoch"`

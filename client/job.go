@@ -1,5 +1,10 @@
 package client
 
+import (
+	"fmt"
+	"strings"
+)
+
 // State is the progress of a job.
 type State string
 
@@ -63,6 +68,28 @@ type Outcome struct {
 	Worker       string `json:"worker"`
 	ExecutionID  string `json:"execution_id"`
 	CPUMillis    uint32 `json:"cpu_ms"`
+}
+
+// DescribeFailure returns the whole reason why a job did not succeed, or "" if it did.
+func DescribeFailure(limit string, exitCode uint32, stderr string) string {
+	var reason string
+	switch {
+	case limit != "":
+		reason = "the job exceeded its " + limit + " limit"
+	case exitCode != 0:
+		reason = fmt.Sprintf("the job exited with code %d", exitCode)
+	default:
+		return ""
+	}
+	return strings.TrimSuffix(reason+": "+strings.TrimSpace(stderr), ": ")
+}
+
+// DescribeFailure returns the whole reason why the job did not succeed. It is "" for a success, and for a nil outcome.
+func (o *Outcome) DescribeFailure() string {
+	if o == nil {
+		return ""
+	}
+	return DescribeFailure(o.Limit, o.ExitCode, o.Stderr)
 }
 
 // Headers of GET /v1/jobs/{id}/output.

@@ -16,6 +16,8 @@ type ListOptions struct {
 	IncludesOutputs bool
 	// AllowsPartial reports shards that cannot answer in [JobPage.FailedShards], in place of an error.
 	AllowsPartial bool
+	// IncludesRecords adds the jobs in which the nodes keep their index of sheets.
+	IncludesRecords bool
 }
 
 // ListedJob is a saved or committed job in a listing.
@@ -35,6 +37,8 @@ type ListedResult struct {
 	Output       []byte `json:"output,omitzero"`
 	OutputSize   int    `json:"output_size"`
 	OutputSHA256 string `json:"output_sha256"`
+	// Failure is the whole reason why the job did not succeed, and so is not counted.
+	Failure string `json:"failure,omitempty"`
 }
 
 // ShardFailure names a shard whose jobs are missing from a page.
@@ -55,7 +59,7 @@ type JobPage struct {
 // GetJobPage returns the page at cursor, which is empty for the first page.
 func (c *Client) GetJobPage(ctx context.Context, options ListOptions, cursor string) (*JobPage, error) {
 	query := url.Values{
-		"prefix": {options.Prefix}, "cursor": {cursor},
+		"prefix": {options.Prefix}, "cursor": {cursor}, "records": {strconv.FormatBool(options.IncludesRecords)},
 		"outputs": {strconv.FormatBool(options.IncludesOutputs)}, "partial": {strconv.FormatBool(options.AllowsPartial)},
 	}
 	return requestJSON[JobPage](ctx, c, http.MethodGet, "/v1/jobs?"+query.Encode(), nil)

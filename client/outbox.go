@@ -12,6 +12,8 @@ type OutboxEntry struct {
 	State  State  `json:"state"`
 	Spec   Spec   `json:"spec"`
 	Reason string `json:"reason,omitempty"` // for StateRejected
+	// Sheet is set for an entry of [Client.EnqueueSheet]. Such an entry stays until its sheet is settled.
+	Sheet *SheetOptions `json:"sheet,omitempty"`
 }
 
 // Outbox lists a device's outbox entries, sorted by ID.

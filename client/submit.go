@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"net/url"
@@ -41,11 +43,18 @@ type BuiltinProgramList struct {
 
 // Submission is a request to run a job.
 type Submission struct {
-	ID      string // 1 to 256 bytes of UTF-8; see GenerateJobID
+	ID      string // 1 to 256 bytes of UTF-8; see DeriveJobID
 	Program Program
 	Input   []byte
 	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
 	Wait time.Duration
+}
+
+// DeriveJobID returns an ID that depends only on the program and the input, so that sending them again runs nothing twice.
+func DeriveJobID(programDigest string, input []byte) string {
+	inputDigest := sha256.Sum256(input)
+	digest := sha256.Sum256(append([]byte(programDigest), inputDigest[:]...))
+	return hex.EncodeToString(digest[:12])
 }
 
 // GenerateJobID returns a random job ID outside avoidedShards, which is usually

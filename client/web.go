@@ -32,6 +32,8 @@ type RecentSubmission struct {
 	State         State   `json:"state"`
 	AgeSeconds    int64   `json:"age_s"`
 	LatencyMillis float64 `json:"latency_ms"`
+	// Failure is the whole reason why the job is not counted, if that was known at the time of the answer.
+	Failure string `json:"failure,omitempty"`
 }
 
 // ActivitySample summarizes the submissions that were answered in one second.

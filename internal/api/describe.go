@@ -10,6 +10,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 // describeReadTimeout keeps the description of a stuck job from waiting for the read's own timeout.
@@ -45,7 +46,7 @@ func (s *Server) describeJob(writer http.ResponseWriter, request request) error 
 	}
 	switch answer.State {
 	case model.StateCommitted:
-		description.Worker = answer.Outcome.Worker.String()
+		description.Worker, description.Failure = answer.Outcome.Worker.String(), sheet.DescribeFailure(answer.Outcome)
 	case model.StateSaved, model.StateUnavailable:
 		status := s.config.Device.GetStatus()
 		var awaited []model.DeviceID

@@ -15,6 +15,7 @@ import (
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 const (
@@ -72,6 +73,7 @@ var errorMappings = []struct {
 	{membership.ErrAmendmentRefused, client.CodeInvalidRequest, ""},
 	{membership.ErrAmendmentTimeout, client.CodeTimeout, ""},
 	{outbox.ErrFull, client.CodeOutboxFull, "it drains when the mesh is available"},
+	{outbox.ErrSpecMismatch, client.CodeInvalidRequest, ""},
 	{outbox.ErrNotFound, client.CodeNotFound, ""},
 	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
 	{os.ErrDeadlineExceeded, client.CodeTimeout, "the request body did not arrive in time"},
@@ -84,6 +86,11 @@ func newError(code client.Code, format string, arguments ...any) *client.Error {
 
 func convertError(err error) *client.Error {
 	if response, isResponse := errors.AsType[*client.Error](err); isResponse {
+		return response
+	}
+	if unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err); isUnavailable {
+		response := explainCause(unavailable.Answer.Cause, unavailable.Answer.AwaitedDevices)
+		response.Message += ". Repeating the request is safe"
 		return response
 	}
 	for _, mapping := range errorMappings {

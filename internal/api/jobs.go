@@ -16,16 +16,24 @@ import (
 func (s *Server) putJob(writer http.ResponseWriter, request request) error {
 	start := time.Now()
 	job, err := s.submitJob(request)
-	end := time.Now()
 	if err != nil {
-		if statusCode := statusCodes[convertError(err).Code]; statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
-			s.activity.recordRefusal(end)
-		}
+		s.recordError(err)
 		return err
 	}
-	s.activity.recordSubmission(end, job.ID, job.State, end.Sub(start))
-	s.metrics.submissionSeconds[job.State].Observe(end.Sub(start).Seconds())
+	s.recordSubmission(start, job.ID, job.State, job.Outcome.DescribeFailure())
 	return writeJob(writer, job)
+}
+
+func (s *Server) recordSubmission(start time.Time, id string, state client.State, failure string) {
+	end := time.Now()
+	s.activity.recordSubmission(end, id, state, failure, end.Sub(start))
+	s.metrics.submissionSeconds[state].Observe(end.Sub(start).Seconds())
+}
+
+func (s *Server) recordError(err error) {
+	if statusCode := statusCodes[convertError(err).Code]; statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
+		s.activity.recordRefusal(time.Now())
+	}
 }
 
 func (s *Server) submitJob(request request) (*client.Job, error) {
@@ -59,11 +67,14 @@ func (s *Server) submitJob(request request) (*client.Job, error) {
 }
 
 func newSpecMismatch(existing *client.Job, submitted client.Spec) error {
-	difference := "input"
+	difference, remedy := "input", "correct a sheet with `ceres correct`, and submit any other job under a new ID"
 	if existing.Spec.Program != submitted.Program {
 		difference = "program"
 	}
-	response := newError(client.CodeSpecMismatch, "job ID %q is already %s with a different %s, so this submission was not stored; submit a correction under a new ID", existing.ID, existing.State, difference)
+	if existing.Spec.InputSHA256 == submitted.InputSHA256 {
+		remedy = "the input is the same, so if that program is another release of this one, the job already counts"
+	}
+	response := newError(client.CodeSpecMismatch, "job ID %q is already %s with a different %s, so this submission was not stored; %s", existing.ID, existing.State, difference, remedy)
 	response.Job = existing
 	return response
 }

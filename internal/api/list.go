@@ -1,29 +1,43 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/sheet"
+)
+
+const (
+	// maxConcurrentReads bounds the reads of single jobs that complete one page of a listing.
+	maxConcurrentReads = 32
+	stderrTimeout      = time.Minute
 )
 
 func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
-	// URL.Query would drop a malformed prefix, and so list every job.
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return newError(client.CodeInvalidRequest, "query is malformed: %v", err)
-	}
+	query, err := parseStrictQuery(request)
 	filter := model.ListFilter{Prefix: query.Get("prefix")}
-	if len(filter.Prefix) > model.MaxJobIDSize {
-		return newError(client.CodeInvalidRequest, "parameter prefix has %d bytes; a job ID has at most %d", len(filter.Prefix), model.MaxJobIDSize)
+	err = cmp.Or(err, checkPrefix(filter.Prefix))
+	if err != nil {
+		return err
 	}
 	if filter.IncludesOutputs, err = parseBoolean(query, "outputs"); err != nil {
 		return err
 	}
 	allowsPartial, err := parseBoolean(query, "partial")
+	if err != nil {
+		return err
+	}
+	includesRecords, err := parseBoolean(query, "records")
 	if err != nil {
 		return err
 	}
@@ -36,9 +50,7 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 	case err != nil:
 		return err
 	case page.Cause != model.CauseNone:
-		response := explainCause(page.Cause, nil)
-		response.Message = "no shard can answer: " + response.Message
-		return response
+		return explainFailedPage(&page)
 	case len(page.Failures) > 0 && !allowsPartial:
 		first := page.Failures[0]
 		response := explainCause(first.Cause, first.AwaitedDevices)
@@ -46,7 +58,45 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 			strconv.Itoa(int(first.Shard)) + ": " + response.Message
 		return response
 	}
+	if !includesRecords {
+		page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return sheet.IsRecord(job.ID, job.Spec) })
+	}
+	s.addStderr(request.Context(), &page)
 	return writeJSON(writer, http.StatusOK, convertPage(&page, filter.IncludesOutputs))
+}
+
+func checkPrefix(prefix string) error {
+	if len(prefix) > model.MaxJobIDSize {
+		return newError(client.CodeInvalidRequest, "parameter prefix has %d bytes; a job ID has at most %d", len(prefix), model.MaxJobIDSize)
+	}
+	return nil
+}
+
+func explainFailedPage(page *model.ListPage) error {
+	response := explainCause(page.Cause, nil)
+	response.Message = "no shard can answer: " + response.Message
+	return response
+}
+
+// addStderr reads the messages of the page's failed jobs, which a listing omits. Without one, the job still shows its exit code.
+func (s *Server) addStderr(ctx context.Context, page *model.ListPage) {
+	ctx, cancel := context.WithTimeout(ctx, stderrTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for index, job := range page.Jobs {
+		if job.Outcome == nil || job.Outcome.ExitCode == 0 {
+			continue
+		}
+		group.Go(func() error {
+			answer, err := s.config.Device.Get(ctx, job.ID, 0)
+			if err == nil && answer.Outcome != nil {
+				page.Jobs[index].Outcome = answer.Outcome
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // no function above fails
 }
 
 func parseBoolean(query url.Values, name string) (bool, error) {
@@ -74,6 +124,7 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 			outcome := convertOutcome(job.Outcome, job.Outcome.Output)
 			listed.State, listed.Result = client.StateCommitted, &client.ListedResult{
 				Kind: outcome.Kind, Limit: outcome.Limit, ExitCode: outcome.ExitCode, OutputSize: outcome.OutputSize, OutputSHA256: outcome.OutputSHA256,
+				Failure: outcome.DescribeFailure(),
 			}
 			if includesOutputs {
 				listed.Result.Output = outcome.Output

@@ -108,6 +108,21 @@ paths:
         "503": *unavailable
 
   /v1/jobs:
+    post:
+      operationId: submitJobByContent
+      summary: Submit a job as PUT /v1/jobs/{id} does, under an ID that is derived from the program and the body.
+      parameters: [*program, *wait]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": *committed
+        "202": *pending
+        "400": *error
+        "401": *error
+        "409": *mismatch
+        "413": *error
+        "422": *error
+        "429": *overloaded
+        "503": *unavailable
     get:
       operationId: listJobs
       summary: Read one page of the jobs of the whole mesh.
@@ -116,11 +131,92 @@ paths:
         - {name: prefix, in: query, description: Of the job IDs., schema: {type: string}}
         - {name: cursor, in: query, description: "The previous page's next_cursor, from any node.", schema: {type: string}}
         - {name: outputs, in: query, description: Include outputs of up to 32 KiB., schema: {type: boolean, default: false}}
+        - {name: records, in: query, description: Include the jobs in which the nodes keep their index of sheets., schema: {type: boolean, default: false}}
         - {name: partial, in: query, description: Report shards that cannot answer in failed_shards instead of status 503., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The page. It may be empty although more follow.
           content: {application/json: {schema: {$ref: "#/components/schemas/JobPage"}}}
+        "400": *error
+        "401": *error
+        "403": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/sheets:
+    post:
+      operationId: sendSheet
+      summary: Count the stock sheet in the body once, with the built-in tally.
+      description: The sheet counts only if the state is counted. A request that fails halfway is completed by repeating it.
+      parameters:
+        - {name: name, in: query, description: The file's name., schema: {type: string}}
+        - &day {name: day, in: query, description: The default is today., schema: {type: string, format: date}}
+        - {name: replaces, in: query, description: "The job ID of the sheet that this one corrects, on that sheet's day.", schema: {type: string}}
+        - {name: separate, in: query, description: Answers the question known_name with a different sheet., schema: {type: boolean, default: false}}
+        - {name: again, in: query, description: Answers the question other_day by counting the sheet on both days., schema: {type: boolean, default: false}}
+        - {name: other_sites, in: query, description: Answers the question other_sites by replacing the sheet., schema: {type: boolean, default: false}}
+        - {name: queue, in: query, description: "Only write the sheet to this device's outbox.", schema: {type: boolean, default: false}}
+        - *wait
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses:
+        "200": &sheet
+          description: The sheet's state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sheet"}}}
+        "400": *error
+        "401": *error
+        "404": *error
+        "413": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/sheets/{id}:
+    parameters: [*id]
+    get:
+      operationId: getSheet
+      summary: Read whether a sheet counts. The sum can still find it to be a copy of a job with a hand-made ID.
+      responses: &sheetResponses
+        "200": *sheet
+        "400": *error
+        "401": *error
+        "404": *error
+        "429": *overloaded
+        "503": *unavailable
+
+  /v1/sheets/{id}/confirmation:
+    parameters: [*id]
+    put:
+      operationId: confirmSheet
+      summary: Count an undecided sheet as it is.
+      responses: *sheetResponses
+
+  /v1/sheets/{id}/withdrawal:
+    parameters: [*id]
+    put:
+      operationId: withdrawSheet
+      summary: Remove a sheet from every sum, until a correction restores it.
+      responses: *sheetResponses
+
+  /v1/today:
+    get:
+      operationId: getToday
+      summary: Read the default day of a sheet and of the sum.
+      responses:
+        "200":
+          description: The day. With doubt, the node's clock and the mesh disagree, and a request must name its day.
+          content: {application/json: {schema: {type: object, required: [day], properties: {day: {type: string, format: date}, doubt: {type: string}}}}}
+        "401": *error
+
+  /v1/sum:
+    get:
+      operationId: getSum
+      summary: Add up the sheets of a day, or the jobs under an ID prefix.
+      parameters:
+        - *day
+        - {name: prefix, in: query, description: In place of day., schema: {type: string}}
+      responses:
+        "200":
+          description: The sum. Use its totals only if complete is true.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sum"}}}
         "400": *error
         "401": *error
         "403": *error
@@ -181,6 +277,22 @@ paths:
         "503": *unavailable
 
   /v1/outbox:
+    post:
+      operationId: enqueueJobByContent
+      summary: Queue a job as PUT /v1/outbox/{id} does, under the ID that POST /v1/jobs gives it.
+      parameters: [*program]
+      requestBody: {$ref: "#/components/requestBodies/Bytes"}
+      responses: &enqueueResponses
+        "201":
+          description: In the outbox. The job is not saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OutboxEntry"}}}
+        "400": *error
+        "401": *error
+        "409": *mismatch
+        "413": *error
+        "422": *error
+        "429": *overloaded
+        "503": *unavailable
     get:
       operationId: getOutbox
       summary: List the jobs that only this device stores.
@@ -197,16 +309,7 @@ paths:
       summary: Write a job to this device's disk, to be submitted when the mesh is available.
       parameters: [*program]
       requestBody: {$ref: "#/components/requestBodies/Bytes"}
-      responses:
-        "201":
-          description: In the outbox. The job is not saved.
-          content: {application/json: {schema: {$ref: "#/components/schemas/OutboxEntry"}}}
-        "400": *error
-        "401": *error
-        "409": *mismatch
-        "413": *error
-        "422": *error
-        "503": *unavailable
+      responses: *enqueueResponses
     delete:
       operationId: removeOutboxEntry
       summary: Remove an entry. An earlier attempt may already have saved the job.
@@ -458,7 +561,8 @@ components:
                   output: {type: string, format: byte, description: "Present on request, up to 32 KiB."}
                   output_size: {type: integer}
                   output_sha256: {$ref: "#/components/schemas/SHA256"}
-        failed_shards:
+                  failure: &failure {type: string, description: "The whole reason why the job did not succeed, and so is not counted."}
+        failed_shards: &failedShards
           type: array
           items:
             type: object
@@ -467,6 +571,37 @@ components:
               shard: {type: integer}
               code: {type: string, description: An error code.}
               awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
+    Sheet:
+      type: object
+      required: [id, state]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [counted, pending, queued, rejected, undecided, replaced, withdrawn, duplicate]}
+        reason: {type: string, description: Why the sheet is not counted.}
+        question: {type: string, enum: [known_name, other_day, unknown_day, other_sites, already_corrected], description: What makes the sheet undecided.}
+        other_id: {type: string, description: The job that the reason or the question is about.}
+        repeated: {type: boolean, description: The mesh had this content before the request.}
+    Totals:
+      type: array
+      items:
+        type: object
+        required: [item, quantity, unit, sheet_count]
+        properties:
+          site: {type: string}
+          item: {type: string}
+          quantity: {type: string, description: An exact decimal number.}
+          unit: {type: string}
+          sheet_count: {type: integer}
+    Sum:
+      type: object
+      required: [prefix, complete, sites, items, sheets, failed_shards]
+      properties:
+        prefix: {type: string}
+        complete: {type: boolean, description: "Every shard has answered, and every sheet is counted, replaced, withdrawn or a duplicate."}
+        sites: {$ref: "#/components/schemas/Totals"}
+        items: {$ref: "#/components/schemas/Totals"}
+        sheets: {type: array, items: {$ref: "#/components/schemas/Sheet"}}
+        failed_shards: *failedShards
     Description:
       type: object
       required: [id, state, waits_for, awaited_devices, shard, epoch, group_since_epoch, devices, takeovers]
@@ -476,6 +611,7 @@ components:
         waits_for: {type: string, description: What must happen next; empty for committed and not_found.}
         awaited_devices: {$ref: "#/components/schemas/DeviceIDs"}
         worker: {$ref: "#/components/schemas/DeviceID"}
+        failure: *failure
         shard: {type: integer}
         epoch: {type: integer, format: int64}
         group_since_epoch: {type: integer, format: int64}
@@ -567,6 +703,16 @@ components:
         state: {$ref: "#/components/schemas/State"}
         spec: {$ref: "#/components/schemas/Spec"}
         reason: {type: string, description: Why the entry was rejected.}
+        sheet:
+          type: object
+          description: The parameters of a queued sheet. Its entry stays until the sheet counts, or is corrected or withdrawn.
+          properties:
+            name: {type: string}
+            day: {type: string}
+            replaces: {type: string}
+            separate: {type: boolean}
+            again: {type: boolean}
+            other_sites: {type: boolean}
 
     Status:
       type: object
@@ -646,6 +792,7 @@ components:
               state: {$ref: "#/components/schemas/State"}
               age_s: {type: integer}
               latency_ms: {type: number}
+              failure: *failure
         seconds:
           type: array
           description: Oldest first. The percentiles are at most 19% too high.

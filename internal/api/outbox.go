@@ -2,19 +2,14 @@ package api
 
 import (
 	"errors"
-	"io"
 	"net/http"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/outbox"
 )
 
-// maxOutboxRequests bounds the outbox requests that read a body at once; further ones wait.
-const maxOutboxRequests = 4
-
 func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
-	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: entry.Rejection}
+	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: entry.Rejection, Sheet: entry.Sheet}
 	if entry.Rejection != "" {
 		converted.State = client.StateRejected
 	}
@@ -26,19 +21,11 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 	if err != nil {
 		return err
 	}
-	if err := checkPayloadSize(request.ContentLength); err != nil {
-		return err
-	}
-	select {
-	case s.outboxSlots <- struct{}{}:
-		defer func() { <-s.outboxSlots }()
-	case <-request.Context().Done():
-		return request.Context().Err()
-	}
-	input, err := io.ReadAll(io.LimitReader(request.Body, model.MaxPayloadSize+1))
+	input, release, err := s.readBody(request)
 	if err != nil {
 		return err
 	}
+	defer release()
 	entry, err := s.config.Outbox.Add(request.jobID, program, input)
 	if errors.Is(err, outbox.ErrSpecMismatch) {
 		existing := convertOutboxEntry(entry)

@@ -31,25 +31,31 @@ type route struct {
 
 func (s *Server) buildRoutes() map[string]map[string]route {
 	routes := map[string]map[string]route{
-		"/v1/programs":              {"GET": {roleGuest, listPrograms}, "POST": {roleGuest, s.postProgram}},
-		"/v1/jobs/{id}":             {"GET": {roleGuest, s.limitConcurrency(s.getJob)}, "PUT": {roleGuest, s.limitConcurrency(s.putJob)}},
-		"/v1/jobs/{id}/output":      {"GET": {roleGuest, s.limitConcurrency(s.getOutput)}},
-		"/v1/jobs/{id}/description": {"GET": {roleGuest, s.limitConcurrency(s.describeJob)}},
-		"/v1/jobs":                  {"GET": {roleOwner, s.limitConcurrency(s.listJobs)}},
-		"/v1/policy":                {"GET": {roleOwner, s.getPolicy}},
-		"/v1/policy/commands":       {"POST": {roleOwner, s.postPolicyCommand}},
-		"/v1/recovery":              {"GET": {roleOwner, s.limitConcurrency(s.getRecoveryPlan)}, "POST": {roleOwner, s.limitConcurrency(s.postRecovery)}},
-		"/v1/outbox":                {"GET": {roleGuest, s.getOutbox}},
-		"/v1/outbox/{id}":           {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
-		"/v1/status":                {"GET": {roleGuest, s.getStatus}},
-		"/v1/proof":                 {"GET": {roleAnonymous, s.getProof}},
-		"/v1/peers":                 {"GET": {roleGuest, s.getPeers}},
-		"/v1/activity":              {"GET": {roleGuest, s.getActivity}},
-		"/v1/sign-ins":              {"POST": {roleGuest, s.postSignIn}},
-		"/v1/execution":             {"PUT": {roleOwner, s.putExecution}},
-		"/v1/faults/drop-filter":    {"PUT": {roleOwner, s.putDropFilter}},
-		"/v1/openapi.yaml":          {"GET": {roleGuest, serveAsset("openapi.yaml", "application/yaml")}},
-		"/metrics":                  {"GET": {roleGuest, s.getMetrics}},
+		"/v1/programs":                 {"GET": {roleGuest, listPrograms}, "POST": {roleGuest, s.postProgram}},
+		"/v1/jobs/{id}":                {"GET": {roleGuest, s.limitConcurrency(s.getJob)}, "PUT": {roleGuest, s.limitConcurrency(s.putJob)}},
+		"/v1/jobs/{id}/output":         {"GET": {roleGuest, s.limitConcurrency(s.getOutput)}},
+		"/v1/jobs/{id}/description":    {"GET": {roleGuest, s.limitConcurrency(s.describeJob)}},
+		"/v1/jobs":                     {"GET": {roleOwner, s.limitConcurrency(s.listJobs)}, "POST": {roleGuest, s.limitConcurrency(s.deriveJobID(s.putJob))}},
+		"/v1/sheets":                   {"POST": {roleGuest, s.limitConcurrency(s.postSheet)}},
+		"/v1/sheets/{id}":              {"GET": {roleGuest, s.limitConcurrency(s.getSheet)}},
+		"/v1/sheets/{id}/confirmation": {"PUT": {roleGuest, s.limitConcurrency(s.settleSheet(s.sheets.Confirm))}},
+		"/v1/sheets/{id}/withdrawal":   {"PUT": {roleGuest, s.limitConcurrency(s.settleSheet(s.sheets.Withdraw))}},
+		"/v1/today":                    {"GET": {roleGuest, s.getToday}},
+		"/v1/sum":                      {"GET": {roleOwner, s.limitConcurrency(s.getSum)}},
+		"/v1/policy":                   {"GET": {roleOwner, s.getPolicy}},
+		"/v1/policy/commands":          {"POST": {roleOwner, s.postPolicyCommand}},
+		"/v1/recovery":                 {"GET": {roleOwner, s.limitConcurrency(s.getRecoveryPlan)}, "POST": {roleOwner, s.limitConcurrency(s.postRecovery)}},
+		"/v1/outbox":                   {"GET": {roleGuest, s.getOutbox}, "POST": {roleGuest, s.deriveJobID(s.putOutboxEntry)}},
+		"/v1/outbox/{id}":              {"PUT": {roleGuest, s.putOutboxEntry}, "DELETE": {roleOwner, s.deleteOutboxEntry}},
+		"/v1/status":                   {"GET": {roleGuest, s.getStatus}},
+		"/v1/proof":                    {"GET": {roleAnonymous, s.getProof}},
+		"/v1/peers":                    {"GET": {roleGuest, s.getPeers}},
+		"/v1/activity":                 {"GET": {roleGuest, s.getActivity}},
+		"/v1/sign-ins":                 {"POST": {roleGuest, s.postSignIn}},
+		"/v1/execution":                {"PUT": {roleOwner, s.putExecution}},
+		"/v1/faults/drop-filter":       {"PUT": {roleOwner, s.putDropFilter}},
+		"/v1/openapi.yaml":             {"GET": {roleGuest, serveAsset("openapi.yaml", "application/yaml")}},
+		"/metrics":                     {"GET": {roleGuest, s.getMetrics}},
 	}
 	for path, asset := range pageAssets {
 		routes[path] = map[string]route{"GET": {roleAnonymous, asset}}
@@ -61,7 +67,7 @@ func (s *Server) buildRoutes() map[string]map[string]route {
 // It replaces http.ServeMux, which redirects the IDs "." and ".." and does not
 // match the ID "/".
 func splitPath(path string) (pattern, escapedID string) {
-	for _, collection := range [...]struct{ prefix, pattern string }{{"/v1/jobs/", "/v1/jobs/{id}"}, {"/v1/outbox/", "/v1/outbox/{id}"}} {
+	for _, collection := range [...]struct{ prefix, pattern string }{{"/v1/jobs/", "/v1/jobs/{id}"}, {"/v1/outbox/", "/v1/outbox/{id}"}, {"/v1/sheets/", "/v1/sheets/{id}"}} {
 		if rest, hasPrefix := strings.CutPrefix(path, collection.prefix); hasPrefix {
 			if index := strings.IndexByte(rest, '/'); index >= 0 {
 				return collection.pattern + rest[index:], rest[:index]

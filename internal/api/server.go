@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +21,7 @@ import (
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 const (
@@ -44,8 +44,6 @@ const (
 // Device is the part of [node.Node] that the API uses.
 type Device interface {
 	outbox.Device
-	Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error)
-	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
 	GetView() node.View
 	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
 	Describe(ctx context.Context, id string) (model.JobDescription, error)
@@ -72,19 +70,21 @@ type Config struct {
 
 // Server is a running HTTP server.
 type Server struct {
-	config          Config
-	token           string
-	address         *net.TCPAddr
-	web             *webListener                // nil without Config.WebAddress
-	routes          map[string]map[string]route // by path pattern, then method
-	httpServer      *http.Server
-	cancelRequests  context.CancelFunc
-	metrics         *metrics
-	activity        *activityLog
-	jobRequestCount atomic.Int32
-	challenge       commandChallenge
-	// outboxSlots bounds the inputs that outbox requests hold in memory.
-	outboxSlots chan struct{}
+	config           Config
+	token            string
+	address          *net.TCPAddr
+	web              *webListener                // nil without Config.WebAddress
+	routes           map[string]map[string]route // by path pattern, then method
+	httpServer       *http.Server
+	cancelRequests   context.CancelFunc
+	metrics          *metrics
+	activity         *activityLog
+	sheets           *sheet.Service
+	jobRequestCount  atomic.Int32
+	challenge        commandChallenge
+	bufferedBodySize atomic.Int64
+	// sumSlot admits one sum at a time, because each holds the rows of its batch in memory.
+	sumSlot chan struct{}
 }
 
 // Start writes the token file, listens, and writes the address file.
@@ -99,7 +99,7 @@ func Start(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, token: token, address: listener.Addr().(*net.TCPAddr),
-		activity: &activityLog{start: time.Now()}, outboxSlots: make(chan struct{}, maxOutboxRequests),
+		activity: &activityLog{start: time.Now()}, sheets: config.Outbox.GetSheetService(), sumSlot: make(chan struct{}, 1),
 	}
 	s.routes = s.buildRoutes()
 	s.metrics = newMetrics(s)

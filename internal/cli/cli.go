@@ -29,6 +29,10 @@ type rootCommand struct {
 
 	Run      runCommand      `cmd:"" group:"Jobs" help:"Submit a job, wait, and write its output to stdout."`
 	Submit   submitCommand   `cmd:"" group:"Jobs" help:"Submit one job per input, and return once they are saved."`
+	Correct  correctCommand  `cmd:"" group:"Jobs" help:"Replace a sheet with a corrected file."`
+	Confirm  confirmCommand  `cmd:"" group:"Jobs" help:"Count an undecided sheet as it is."`
+	Withdraw withdrawCommand `cmd:"" group:"Jobs" help:"Remove a sheet from every sum."`
+	Sum      sumCommand      `cmd:"" group:"Jobs" help:"Add up a day's sheets, and show what was not counted."`
 	Get      getCommand      `cmd:"" group:"Jobs" help:"Write a job's committed output to stdout."`
 	List     listCommand     `cmd:"" group:"Jobs" help:"List the jobs of the whole mesh, as text, JSON Lines or CSV."`
 	Describe describeCommand `cmd:"" group:"Jobs" help:"Show what a job waits for, who stores it, and why it ran again."`
@@ -57,7 +61,7 @@ const description = `Ceres runs WebAssembly jobs on a peer-to-peer mesh, with on
 
 Start with "ceres demo".
 
-Exit codes: 0 success, 1 other failure, 2 usage error, 3 the job exited nonzero, 4 limit exceeded, 5 not found, 6 unavailable, 7 spec mismatch, 8 pending, 9 queued but not saved.`
+Exit codes: 0 success, 1 other failure, 2 usage error, 3 the job exited nonzero, 4 limit exceeded, 5 not found, 6 unavailable, 7 spec mismatch or an undecided sheet, 8 pending, 9 queued but not saved.`
 
 func newParser(ctx context.Context, console *Console) *kong.Kong {
 	return kong.Must(&rootCommand{},

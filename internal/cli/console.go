@@ -26,7 +26,31 @@ type Console struct {
 // PrintJSON writes value to stdout as one line.
 func (c *Console) PrintJSON(value any) error {
 	c.hasPrintedJSON = true
-	return json.NewEncoder(c.Stdout).Encode(value)
+	return writeJSONLine(c.Stdout, value)
+}
+
+// writeJSONLine also escapes the control characters that encoding/json leaves
+// as they are, and that a terminal interprets. The decoded value is the same.
+func writeJSONLine(output io.Writer, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	line := make([]byte, 0, len(encoded)+1)
+	for _, character := range string(encoded) {
+		if isControl(character) {
+			line = fmt.Appendf(line, `\u%04x`, character)
+		} else {
+			line = utf8.AppendRune(line, character)
+		}
+	}
+	_, err = output.Write(append(line, '\n'))
+	return err
+}
+
+// isControl is true only for characters of the Basic Multilingual Plane.
+func isControl(character rune) bool {
+	return unicode.IsControl(character) || character >= utf8.RuneSelf && unicode.Is(unicode.Bidi_Control, character)
 }
 
 // printNotice writes a line to stderr.
@@ -74,8 +98,7 @@ func escapeControls(text, keptCharacters string) string {
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)
 		encoding := text[:size]
-		isControl := unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character)
-		if (isControl && !strings.ContainsRune(keptCharacters, character)) || !utf8.ValidString(encoding) {
+		if (isControl(character) && !strings.ContainsRune(keptCharacters, character)) || !utf8.ValidString(encoding) {
 			encoding = strings.Trim(strconv.QuoteToASCII(encoding), `"`)
 		}
 		escaped.WriteString(encoding)

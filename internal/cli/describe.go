@@ -60,6 +60,9 @@ func summarizeDescription(description *client.Description) [][]string {
 	if description.Worker != "" {
 		rows = append(rows, []string{"ran on", description.Worker})
 	}
+	if description.Failure != "" {
+		rows = append(rows, []string{"result", notCountedPrefix + description.Failure})
+	}
 	if description.WaitsFor != "" {
 		rows = append(rows, []string{"waits for", description.WaitsFor})
 	}

@@ -12,13 +12,14 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 type listCommand struct {
 	Prefix  string `placeholder:"TEXT" help:"List only the jobs whose IDs start with this."`
 	Format  string `default:"text" enum:"text,jsonl,csv,merged-csv" help:"text, jsonl, csv, or merged-csv: the rows of all jobs' CSV outputs under one header."`
 	Outputs bool   `help:"Include each job's output in jsonl or csv."`
-	Latest  *bool  `negatable:"" help:"Omit each job that a correction, named ID/revision-N, has replaced. This is the default for merged-csv."`
+	Latest  *bool  `negatable:"" help:"Omit each job that is replaced or withdrawn. This is the default for merged-csv, which then counts as 'ceres sum' does."`
 	meshFlags
 }
 
@@ -27,9 +28,9 @@ func (*listCommand) Help() string {
 
 Examples:
 
-	ceres list --prefix tally/day-3/
+	ceres list --prefix tally/2027-01-08/
 	ceres list --format csv --outputs > jobs.csv
-	ceres list --prefix tally/day-3/ --format merged-csv > day-3.csv`
+	ceres list --prefix tally/2027-01-08/ --format merged-csv > rows.csv`
 }
 
 func (c *listCommand) Validate() error {
@@ -51,36 +52,42 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		c.Format = "jsonl"
 	}
 	run := &listRun{session: session, failures: map[int]client.ShardFailure{}}
-	revisions := revisionTable{}
+	isMerged := c.Format == "merged-csv"
+	var states map[string]client.Sheet
 	// A merged table is there to be summed, and would count a corrected file twice.
-	omitsReplaced := *cmp.Or(c.Latest, new(c.Format == "merged-csv"))
+	omitsReplaced := *cmp.Or(c.Latest, &isMerged)
 	if omitsReplaced {
-		// A first pass, so that memory grows only with the number of corrections.
-		if err := run.visitJobs(ctx, client.ListOptions{Prefix: c.Prefix}, revisions.addJob); err != nil {
+		states, err = run.resolveSheets(ctx, c.Prefix, isMerged)
+		if err != nil {
 			return err
 		}
 	}
 	output := bufio.NewWriter(console.Stdout)
 	writer := newJobWriter(c.Format, c.Outputs, output, console)
-	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || c.Format == "merged-csv"}, 0
+	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || isMerged}, 0
 	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
-		if omitsReplaced && !revisions.isLatest(job.ID) {
+		state, isResolved := states[job.ID]
+		switch {
+		// A job that arrived after the first pass may be the correction of one that is listed.
+		case omitsReplaced && (!isResolved || state.State == client.SheetReplaced || state.State == client.SheetWithdrawn):
+			return nil
+		case isResolved && isMerged && state.State != client.SheetCounted:
+			writer.leaveOut(&state)
 			return nil
 		}
 		jobCount++
-		if options.IncludesOutputs && job.Result != nil {
-			if err := run.loadOutput(ctx, job); err != nil {
-				return err
-			}
+		err := run.loadOutput(ctx, options, job)
+		if err != nil {
+			return err
 		}
 		return writer.writeJob(job)
 	})
 	console.hasPrintedJSON = jobCount > 0
-	if err = errors.Join(err, output.Flush()); err != nil {
+	if err = errors.Join(err, writer.flushRows(), output.Flush()); err != nil {
 		return fmt.Errorf("the listing is incomplete after %d jobs: %w", jobCount, err)
 	}
 	console.printNotice("%d jobs", jobCount)
-	return errors.Join(run.describeFailures(), writer.checkComplete())
+	return errors.Join(describeFailures(run.failures), writer.checkComplete())
 }
 
 // listRun collects the shards that failed in any pass of one command.
@@ -111,8 +118,28 @@ func (r *listRun) visitJobs(ctx context.Context, options client.ListOptions, vis
 	return nil
 }
 
+// resolveSheets returns the state of each job under prefix. Only with outputs does it compare sheets by their content.
+func (r *listRun) resolveSheets(ctx context.Context, prefix string, includesOutputs bool) (map[string]client.Sheet, error) {
+	batch := sheet.NewBatch()
+	batch.AcceptsAnyOutput = true
+	options := client.ListOptions{Prefix: prefix, IncludesOutputs: includesOutputs, IncludesRecords: true}
+	err := r.visitJobs(ctx, options, func(job *client.ListedJob) error {
+		err := r.loadOutput(ctx, options, job)
+		batch.Add(job)
+		return err
+	})
+	states := map[string]client.Sheet{}
+	for _, state := range batch.Resolve() {
+		states[state.ID] = state
+	}
+	return states, err
+}
+
 // loadOutput verifies the job's output, and fetches one that is too large for a page.
-func (r *listRun) loadOutput(ctx context.Context, job *client.ListedJob) (err error) {
+func (r *listRun) loadOutput(ctx context.Context, options client.ListOptions, job *client.ListedJob) (err error) {
+	if !options.IncludesOutputs || job.Result == nil {
+		return nil
+	}
 	job.Result.Output, err = callMesh(ctx, r.session, r.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) ([]byte, error) {
 		return nodeClient.ReadListedOutput(ctx, job)
 	})
@@ -120,13 +147,13 @@ func (r *listRun) loadOutput(ctx context.Context, job *client.ListedJob) (err er
 }
 
 // describeFailures returns an error that names every failed shard, grouped by cause, or nil.
-func (r *listRun) describeFailures() error {
-	if len(r.failures) == 0 {
+func describeFailures(failures map[int]client.ShardFailure) error {
+	if len(failures) == 0 {
 		return nil
 	}
 	shards, devices := map[client.Code][]string{}, map[client.Code][]string{}
-	for _, shard := range slices.Sorted(maps.Keys(r.failures)) {
-		failure := r.failures[shard]
+	for _, shard := range slices.Sorted(maps.Keys(failures)) {
+		failure := failures[shard]
 		shards[failure.Code] = append(shards[failure.Code], strconv.Itoa(shard))
 		devices[failure.Code] = append(devices[failure.Code], failure.AwaitedDevices...)
 	}
@@ -138,5 +165,5 @@ func (r *listRun) describeFailures() error {
 		}
 	}
 	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s\n"+
-		"Start or reconnect those devices and list again. If they will never return, see `ceres recover`.", len(r.failures), &message)
+		"Start or reconnect those devices and repeat the command. If they will never return, see `ceres recover`.", len(failures), &message)
 }

@@ -12,7 +12,7 @@ type outboxCommand struct {
 }
 
 func (*outboxCommand) Help() string {
-	return `"ceres submit --queue" adds entries, and the node deletes each once the job is saved. A rejected entry stays until it is removed.
+	return `"ceres submit --queue" adds entries, and the node deletes each once the job is saved. A sheet stays until it counts, or is corrected or withdrawn. Any other rejected entry stays until it is removed.
 
 Examples:
 
@@ -40,7 +40,9 @@ func (c *outboxCommand) Run(ctx context.Context, console *Console) error {
 	var rows [][]string
 	for _, entry := range outbox.Entries {
 		description := "queued, not saved"
-		if entry.State == client.StateRejected {
+		if entry.State == client.StateRejected && entry.Sheet != nil {
+			description = notCountedPrefix + entry.Reason
+		} else if entry.State == client.StateRejected {
 			description = "rejected: " + entry.Reason
 		}
 		rows = append(rows, []string{entry.ID, description})

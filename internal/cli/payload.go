@@ -18,9 +18,17 @@ type programArgument struct {
 	Program string `arg:"" help:"A WASI preview 1 module, or the name of a built-in program."`
 }
 
-// loadProgram prefers a file to the built-in program of the same name.
+// getBuiltinName is empty for a file, which is preferred to the built-in program of the same name.
+func (a *programArgument) getBuiltinName() string {
+	info, err := os.Stat(a.Program)
+	if errors.Is(err, os.ErrNotExist) || (err == nil && info.IsDir()) {
+		return a.Program
+	}
+	return ""
+}
+
 func (a *programArgument) loadProgram() (client.Program, error) {
-	if info, err := os.Stat(a.Program); errors.Is(err, os.ErrNotExist) || (err == nil && info.IsDir()) {
+	if a.getBuiltinName() != "" {
 		module, err := programs.Load(a.Program)
 		if err != nil {
 			return client.Program{}, newUsageError("program %q is neither a file nor a built-in program; `ceres programs` lists those", a.Program)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -9,15 +10,17 @@ import (
 
 type runCommand struct {
 	jobArguments
-	ID jobID `placeholder:"ID" help:"The job ID. Repeating one returns the first outcome. The default is a random ID, shown on stderr."`
+	idFlags
 	meshFlags
 }
 
 func (*runCommand) Help() string {
-	return `Examples:
+	return `Repeating a command returns the first outcome. Without --id, tally's input is a sheet and counts in the day's sum; "ceres check" only reads it.
 
-	ceres run tally stock.csv --id tally/camp-7/0900
-	ceres programs --sample tally | ceres run tally -
+Examples:
+
+	ceres run tally stock.csv
+	ceres run route roads.geojson --id route/camp-7/0900
 	ceres run ./resize.wasm photo.jpg > small.jpg`
 }
 
@@ -26,27 +29,76 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	isSheet, err := c.selectsSheets(c.getBuiltinName(), false)
+	if err != nil {
+		return err
+	}
 	session, err := c.openSession(ctx)
 	if err != nil {
 		return err
 	}
+	if isSheet {
+		return c.runSheet(ctx, console, session, input)
+	}
 	id := string(c.ID)
 	if id == "" {
-		id = session.generateJobID(console, "")
+		id = c.makeJobID(session, program, input)
+		console.printNotice("job ID: %s", id)
 	}
-	job, err := session.submitJob(ctx, client.Submission{ID: id, Program: program, Input: input, Wait: pollDuration}, c.Timeout)
+	job, err := session.submitJob(ctx, client.Submission{ID: id, Program: program, Input: input, Wait: pollDuration}, c.getBuiltinName(), c.Timeout)
 	if err != nil {
 		return suggestRetry(err, id)
 	}
-	if job, err = session.waitForOutcome(ctx, console, job); err != nil {
-		return fmt.Errorf("job %q is saved, but its outcome could not be read: %w", id, err)
+	if job.Spec.Program != program.Digest {
+		console.printNotice("%s", describeOtherRelease(c.Program, job))
 	}
-	return session.printOutcome(ctx, console, job)
+	return session.printSavedJob(ctx, console, job)
+}
+
+func (s *session) printSavedJob(ctx context.Context, console *Console, saved *client.Job) error {
+	job, err := s.waitForOutcome(ctx, console, saved)
+	if err != nil {
+		return fmt.Errorf("job %q is saved, but its outcome could not be read: %w", saved.ID, err)
+	}
+	return s.printOutcome(ctx, console, job)
+}
+
+func (c *runCommand) runSheet(ctx context.Context, console *Console, session *session, content []byte) error {
+	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input), Content: content, Wait: pollDuration}
+	id, err := session.announceSheet(ctx, console, submission)
+	if err != nil {
+		return err
+	}
+	result, err := session.sendSheet(ctx, submission, c.Timeout)
+	for err == nil && result.State == client.SheetPending {
+		console.printNotice("job %q is saved; waiting for its outcome", result.ID)
+		isRepeated := result.Repeated
+		result, err = session.sendSheet(ctx, submission, c.Timeout)
+		if err == nil {
+			result.Repeated = isRepeated
+		}
+	}
+	if err != nil {
+		return suggestRetry(err, id)
+	}
+	if result.Question == client.QuestionUnknownDay {
+		return checkSheet(result, c.Input)
+	}
+	job, err := session.getJob(ctx, result.ID, 0)
+	if err != nil {
+		return err
+	}
+	err = session.printSavedJob(ctx, console, job)
+	if err != nil || !result.State.IsSettled() {
+		return cmp.Or(err, checkSheet(result, c.Input))
+	}
+	console.printNotice("%s: %s", escapeLine(result.ID), escapeLine(describeSheet(result, c.Input)))
+	return nil
 }
 
 func suggestRetry(err error, id string) error {
 	if !client.IsRetryable(err) {
 		return err
 	}
-	return fmt.Errorf("%w\nJob %q is not known to be saved: repeat the command with that --id", err, id)
+	return fmt.Errorf("%w\nJob %q is not known to be saved: repeat the command, with that --id if it is a random one", err, id)
 }

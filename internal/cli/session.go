@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -69,7 +70,7 @@ func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, req
 // callMajority is callMesh for a request that the node holds while it has no
 // majority. After timeout, that condition also ends the attempt in progress;
 // a slow transfer in a healthy mesh continues.
-func callMajority(ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (*client.Job, error)) (*client.Job, error) {
+func callMajority[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (*T, error)) (*T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -84,11 +85,11 @@ func callMajority(ctx context.Context, s *session, timeout time.Duration, reques
 			}
 		}
 	}()
-	job, err := callMesh(ctx, s, timeout, request)
+	value, err := callMesh(ctx, s, timeout, request)
 	if cause := context.Cause(ctx); client.IsRetryable(err) && client.IsRetryable(cause) {
 		return nil, cause
 	}
-	return job, err
+	return value, err
 }
 
 func makeNoMajorityError(status *client.Status) *client.Error {
@@ -99,26 +100,35 @@ func makeNoMajorityError(status *client.Status) *client.Error {
 	return &client.Error{Code: code, Message: problem.Cause + "; " + problem.Remedy, AwaitedDevices: status.AwaitedDevices, StatusCode: http.StatusServiceUnavailable}
 }
 
-// generateJobID returns a new ID and shows it, so that the user can retry under it.
-func (s *session) generateJobID(console *Console, inputPath string) string {
-	id := client.GenerateJobID(s.status.AvoidedShardIDs...)
-	if inputPath == "" {
-		console.printNotice("job ID: %s", id)
-	} else {
-		console.printNotice("job ID: %s (%s)", id, escapeLine(inputPath))
-	}
-	return id
-}
-
 func (s *session) getJob(ctx context.Context, id string, wait time.Duration) (*client.Job, error) {
 	return callMajority(ctx, s, s.flags.Timeout+wait, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
 		return nodeClient.GetJob(ctx, id, wait)
 	})
 }
 
-func (s *session) submitJob(ctx context.Context, submission client.Submission, timeout time.Duration) (*client.Job, error) {
-	return callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
+// submitJob also accepts a job that another release of the built-in program builtinName has run on the same input.
+func (s *session) submitJob(ctx context.Context, submission client.Submission, builtinName string, timeout time.Duration) (*client.Job, error) {
+	job, err := callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
 		return nodeClient.Submit(ctx, submission)
+	})
+	mismatch, isResponse := errors.AsType[*client.Error](err)
+	if !isResponse || mismatch.Job == nil || builtinName == "" || !hasInput(mismatch.Job, submission.Input) {
+		return job, err
+	}
+	existing, readErr := s.getJob(ctx, submission.ID, pollDuration)
+	if readErr != nil || existing.Outcome == nil {
+		return nil, cmp.Or(readErr, err)
+	}
+	output, readErr := s.readOutput(ctx, existing)
+	if readErr != nil || !isOutcomeOf(builtinName, output, existing.Outcome.Stderr) {
+		return nil, cmp.Or(readErr, err)
+	}
+	return existing, nil
+}
+
+func (s *session) readOutput(ctx context.Context, job *client.Job) ([]byte, error) {
+	return callMesh(ctx, s, s.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) ([]byte, error) {
+		return nodeClient.ReadOutput(ctx, job)
 	})
 }
 

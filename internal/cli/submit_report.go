@@ -18,7 +18,13 @@ type submitResult struct {
 	ID   string `json:"id"`
 	File string `json:"file,omitempty"`
 	*client.Job
+	Sheet *client.Sheet `json:"sheet,omitempty"`
 	Error *client.Error `json:"error,omitempty"`
+
+	// note says what else the sender should know of a job that is not a sheet.
+	note string
+	// verdict is set if the job is saved and does not count.
+	verdict error
 }
 
 // submitReport prints one line per job, and a progress bar below them on a terminal.
@@ -30,12 +36,13 @@ type submitReport struct {
 	bar       *mpb.Bar
 	stdout    io.Writer
 
-	mutex         sync.Mutex
-	savedCount    int
-	queuedCount   int
-	mismatchCount int
-	mismatchErr   error // the first
-	otherErr      error // the first
+	mutex           sync.Mutex
+	savedCount      int
+	queuedCount     int
+	mismatchCount   int
+	notCountedCount int
+	mismatchErr     error // the first
+	otherErr        error // the first
 }
 
 func newSubmitReport(console *Console, itemCount int, isJSON bool) *submitReport {
@@ -51,46 +58,64 @@ func newSubmitReport(console *Console, itemCount int, isJSON bool) *submitReport
 	return report
 }
 
-func (r *submitReport) addResult(item batchItem, job *client.Job, err error) error {
+func (r *submitReport) addResult(result submitResult, err error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.bar != nil {
 		defer r.bar.Increment()
 	}
-	result := submitResult{ID: item.id, File: item.path, Job: job}
 	if err != nil {
 		result.Error = describeError(err)
 		result.Job = result.Error.Job
 	}
-	var description string
+	description := r.countResult(&result, err)
+	if r.isJSON {
+		return r.console.PrintJSON(result)
+	}
+	_, err = fmt.Fprintf(r.stdout, "%s\t%s\n", escapeLine(cmp.Or(result.ID, result.File)), escapeLine(description))
+	return err
+}
+
+// countResult returns the text of a result.
+func (r *submitReport) countResult(result *submitResult, err error) string {
 	switch {
 	case err != nil && result.Error.Code == client.CodeSpecMismatch:
 		r.mismatchCount++
 		r.mismatchErr = cmp.Or(r.mismatchErr, err)
-		description = "mismatch: the ID belongs to a different program or input"
+		return "mismatch: the ID belongs to a different program or input"
 	case err != nil:
 		r.otherErr = cmp.Or(r.otherErr, err)
-		description = "failed: " + escapeLine(err.Error())
-	case job.State == client.StateQueued:
+		return "failed: " + err.Error()
+	case result.Job != nil && result.State == client.StateQueued:
 		r.queuedCount++
-		description = "queued, not saved"
-	case job.Receipt != nil:
-		r.savedCount++
+		return "queued, not saved"
+	}
+	r.savedCount++
+	if result.verdict != nil {
+		r.notCountedCount++
+		if chooseExitCode(result.verdict) == exitSpecMismatch {
+			r.mismatchErr = cmp.Or(r.mismatchErr, result.verdict)
+		}
+		r.otherErr = cmp.Or(r.otherErr, result.verdict)
+	}
+	var description string
+	switch {
+	case result.Job != nil && result.Receipt != nil:
+		receipt := result.Receipt
 		description = fmt.Sprintf("%s in epoch %d by %d of %d devices: %s",
-			job.State, job.Receipt.Epoch, len(job.Receipt.StoredBy), len(job.Receipt.Group), strings.Join(abbreviateDeviceIDs(job.Receipt.StoredBy), " "))
+			result.State, receipt.Epoch, len(receipt.StoredBy), len(receipt.Group), strings.Join(abbreviateDeviceIDs(receipt.StoredBy), " "))
+	case result.Sheet != nil:
+		description = describeSheet(result.Sheet, result.File)
+	case result.Outcome.DescribeFailure() != "":
+		description = notCountedPrefix + result.Outcome.DescribeFailure()
 	default:
-		r.savedCount++
-		description = string(job.State)
+		description = string(result.State)
 	}
-	if r.isJSON {
-		return r.console.PrintJSON(result)
-	}
-	_, err = fmt.Fprintf(r.stdout, "%s\t%s\n", escapeLine(item.id), description)
-	return err
+	return strings.TrimSuffix(description+"; "+result.note, "; ")
 }
 
-// finishReport returns the error that sets the exit code. A mismatch ranks first,
-// because repeating the command cannot resolve it.
+// finishReport returns the error that sets the exit code. A mismatch or an
+// undecided sheet ranks first, because repeating the command cannot resolve it.
 func (r *submitReport) finishReport() error {
 	if r.progress != nil {
 		r.progress.Wait()
@@ -98,6 +123,9 @@ func (r *submitReport) finishReport() error {
 	if r.itemCount > 1 {
 		r.console.printNotice("%d jobs: %d saved, %d queued, %d mismatched, %d failed",
 			r.itemCount, r.savedCount, r.queuedCount, r.mismatchCount, r.itemCount-r.savedCount-r.queuedCount-r.mismatchCount)
+		if r.notCountedCount > 0 {
+			r.console.printNotice("%d of the saved jobs are not counted", r.notCountedCount)
+		}
 	}
 	err := cmp.Or(r.mismatchErr, r.otherErr)
 	if err == nil && r.queuedCount > 0 {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -18,15 +19,24 @@ import (
 // input. The header's digests verify the input and the program file.
 const (
 	formatVersion = 1
-	maxHeaderSize = 4096
-	jobSuffix     = ".job"
-	programSuffix = ".wasm"
+	// sheetFormatVersion adds header.Sheet, without which a release that knows only version 1 would count the sheet again.
+	sheetFormatVersion = 2
+	maxHeaderSize      = 8192
+	jobSuffix          = ".job"
+	programSuffix      = ".wasm"
 )
 
 type header struct {
 	Version int
 	ID      string
 	Spec    model.Spec
+	Sheet   *queuedSheet `json:",omitempty"`
+}
+
+type queuedSheet struct {
+	client.SheetOptions
+	// Sequence orders the sheets of one outbox, because an edit must follow the sheet whose name it has.
+	Sequence uint64
 }
 
 func formatJobFileName(id string) string {
@@ -38,8 +48,12 @@ func formatProgramFileName(program model.BlobRef) string {
 	return hex.EncodeToString(program.Digest[:]) + programSuffix
 }
 
-func encodeJobFile(id string, spec model.Spec, input []byte) ([]byte, error) {
-	encoded, err := json.Marshal(header{Version: formatVersion, ID: id, Spec: spec})
+func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
+	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec}
+	if entry.Sheet != nil {
+		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence}
+	}
+	encoded, err := json.Marshal(fields)
 	return append(formatHeaderLine(encoded), input...), err
 }
 
@@ -59,8 +73,8 @@ func decodeHeader(fileName string, content io.Reader) (header, error) {
 		return header{}, errors.New("header checksum mismatch")
 	case err != nil:
 		return header{}, fmt.Errorf("decode header: %w", err)
-	case decoded.Version != formatVersion:
-		return header{}, fmt.Errorf("format version is %d; expected %d", decoded.Version, formatVersion)
+	case decoded.Version != formatVersion && decoded.Version != sheetFormatVersion:
+		return header{}, fmt.Errorf("format version is %d; expected %d or %d", decoded.Version, formatVersion, sheetFormatVersion)
 	case formatJobFileName(decoded.ID) != fileName:
 		return header{}, errors.New("job ID does not match the file name")
 	}
@@ -71,7 +85,7 @@ func decodeHeader(fileName string, content io.Reader) (header, error) {
 var errCorrupt = errors.New("outbox file is corrupt")
 
 // readBlob returns the last ref.Size bytes of path, if they match ref.
-func readBlob(path string, ref model.BlobRef) (*bytes.Reader, error) {
+func readBlob(path string, ref model.BlobRef) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -80,5 +94,5 @@ func readBlob(path string, ref model.BlobRef) (*bytes.Reader, error) {
 	if err != nil || model.MakeBlobRef(content) != ref {
 		return nil, fmt.Errorf("%w: %s is missing or does not match %s", errCorrupt, path, ref.Digest)
 	}
-	return bytes.NewReader(content), nil
+	return content, nil
 }

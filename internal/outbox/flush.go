@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"path/filepath"
@@ -19,19 +20,25 @@ const maxConcurrentSubmissions = 4
 // errMeshUnavailable ends a flush early: the remaining entries would fail too.
 var errMeshUnavailable = errors.New("mesh is unavailable")
 
-// Run submits queued entries until ctx ends. It sets no timer while none is queued.
+// Run submits queued entries until ctx ends. It sets no timer while the outbox is empty.
 func (o *Outbox) Run(ctx context.Context) {
-	for {
+	for includesUnsettled := true; ; {
 		if o.device.GetStatus().HasMajority {
 			o.flushEntries(ctx)
+			o.flushSheets(ctx, includesUnsettled)
 		}
 		var retry <-chan time.Time
-		if queuedCount, _ := o.CountEntries(); queuedCount > 0 {
+		queuedCount, rejectedCount := o.CountEntries()
+		switch includesUnsettled = queuedCount == 0; {
+		case queuedCount > 0:
 			retry = time.After(o.retryInterval)
+		case rejectedCount > 0:
+			retry = time.After(unsettledRetryInterval)
 		}
 		select {
 		case <-retry:
 		case <-o.added:
+			includesUnsettled = true
 		case <-ctx.Done():
 			return
 		}
@@ -43,7 +50,7 @@ func (o *Outbox) listQueuedEntries() []*Entry {
 	defer o.mutex.Unlock()
 	var queued []*Entry
 	for _, entry := range o.entries {
-		if entry.Rejection == "" {
+		if entry.Rejection == "" && entry.Sheet == nil {
 			queued = append(queued, entry)
 		}
 	}
@@ -72,20 +79,32 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	case err != nil:
 		return err
 	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
-		// A failure of one shard or job must not delay the other entries.
-		if !slices.Contains([]model.Cause{model.CauseShardBlocked, model.CauseTimeout, model.CauseGroupFull, model.CausePayloadLost}, answer.Cause) {
-			return errMeshUnavailable
-		}
+		return checkCause(answer.Cause)
+	case answer.Spec.Input != entry.Spec.Input:
+		o.rejectEntry(entry, "the job ID is saved with another input")
 	case answer.Spec != entry.Spec:
-		o.rejectEntry(entry, "the job ID is saved with another program or input")
+		o.rejectEntry(entry, "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing")
 	default:
-		o.logger.Info("queued job saved", "job_id", entry.ID)
-		o.diskMutex.Lock()
-		defer o.diskMutex.Unlock()
-		// The entry may have been removed, and its ID queued again, during the submission.
-		if o.entries[entry.ID] == entry {
-			return o.deleteEntry(entry)
-		}
+		return o.finishEntry(entry)
+	}
+	return nil
+}
+
+// checkCause returns nil for a failure of one shard or job, which must not delay the other entries.
+func checkCause(cause model.Cause) error {
+	if slices.Contains([]model.Cause{model.CauseShardBlocked, model.CauseTimeout, model.CauseGroupFull, model.CausePayloadLost}, cause) {
+		return nil
+	}
+	return errMeshUnavailable
+}
+
+func (o *Outbox) finishEntry(entry *Entry) error {
+	o.logger.Info("queued job saved", "job_id", entry.ID)
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	// The entry may have been removed, and its ID queued again, during the submission.
+	if o.entries[entry.ID] == entry {
+		return o.deleteEntry(entry)
 	}
 	return nil
 }
@@ -99,7 +118,7 @@ func (o *Outbox) submitEntry(ctx context.Context, entry *Entry) (model.Answer, e
 	if err != nil {
 		return model.Answer{}, err
 	}
-	if _, err := o.device.PutProgram(ctx, module); err != nil {
+	if _, err := o.device.PutProgram(ctx, bytes.NewReader(module)); err != nil {
 		return model.Answer{}, err
 	}
 	return o.submitInput(ctx, entry)
@@ -110,13 +129,15 @@ func (o *Outbox) submitInput(ctx context.Context, entry *Entry) (model.Answer, e
 	if err != nil {
 		return model.Answer{}, err
 	}
-	answer, _, err := o.device.Submit(ctx, node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, Input: input, InputSize: input.Size()})
+	answer, _, err := o.device.Submit(ctx, node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, Input: bytes.NewReader(input), InputSize: int64(len(input))})
 	return answer, err
 }
 
 func (o *Outbox) rejectEntry(entry *Entry, reason string) {
-	o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", reason)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if entry.Rejection != reason {
+		o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", reason)
+	}
 	entry.Rejection = reason
 }

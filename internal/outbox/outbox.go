@@ -6,7 +6,6 @@
 package outbox
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,9 +17,11 @@ import (
 	"sync"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 // Bounds of the outbox. Add fails with ErrFull beyond them.
@@ -38,10 +39,9 @@ var (
 
 // Device is the part of [node.Node] that an outbox uses.
 type Device interface {
+	sheet.Device
 	GetStatus() node.Status
 	OpenProgram(digest model.Digest) (io.ReadCloser, error)
-	PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error)
-	Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error)
 }
 
 // Entry is a job that is not known to be saved.
@@ -51,13 +51,18 @@ type Entry struct {
 	// Rejection is the reason why the job can never be saved. A rejected entry
 	// stays until it is removed, so that its owner learns of it.
 	Rejection string
-	fileName  string
+	// Sheet is set for a sheet, which the node's own tally reads, so Spec has no
+	// program. Its Rejection is why it does not count, and ends once that is settled.
+	Sheet    *client.SheetOptions
+	fileName string
+	sequence uint64
 }
 
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	directory     string
 	device        Device
+	sheets        *sheet.Service
 	logger        *slog.Logger
 	retryInterval time.Duration
 	added         chan struct{}
@@ -66,6 +71,7 @@ type Outbox struct {
 	diskMutex         sync.Mutex
 	programReferences map[model.BlobRef]int
 	size              int64
+	lastSequence      uint64
 
 	// mutex guards Entry.Rejection. Changing entries needs both mutexes, and reading it either.
 	mutex   sync.Mutex
@@ -75,7 +81,7 @@ type Outbox struct {
 // Open loads the outbox in directory, which it creates if necessary.
 func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error) {
 	o := &Outbox{
-		directory: directory, device: device, logger: logger, retryInterval: time.Second,
+		directory: directory, device: device, sheets: sheet.NewService(device), logger: logger, retryInterval: time.Second,
 		added:             make(chan struct{}, 1),
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
@@ -112,6 +118,10 @@ func (o *Outbox) loadEntry(fileName string) error {
 	defer file.Close()
 	decoded, err := decodeHeader(fileName, file)
 	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, fileName: fileName}
+	if decoded.Sheet != nil {
+		entry.Sheet, entry.sequence = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence
+		o.lastSequence = max(o.lastSequence, entry.sequence)
+	}
 	if err != nil {
 		entry.ID, entry.Rejection = fileName, fmt.Sprintf("%v: %s: %v", errCorrupt, file.Name(), err)
 	}
@@ -123,6 +133,9 @@ func (o *Outbox) insertEntry(entry *Entry) {
 	// A valid file has replaced the corrupt one that was listed under this name.
 	if corrupt := o.entries[entry.fileName]; corrupt != nil && corrupt.fileName == entry.fileName {
 		o.forgetEntry(corrupt)
+	}
+	if replaced := o.entries[entry.ID]; replaced != nil {
+		o.forgetEntry(replaced)
 	}
 	o.size += o.computeGrowth(entry.Spec)
 	o.programReferences[entry.Spec.Program]++
@@ -171,7 +184,12 @@ func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, erro
 		}
 		return *existing, nil
 	}
-	if len(o.entries) >= MaxEntryCount || o.size+o.computeGrowth(spec) > MaxSize {
+	return o.storeEntry(entry, module, input)
+}
+
+// storeEntry needs diskMutex.
+func (o *Outbox) storeEntry(entry *Entry, module, input []byte) (Entry, error) {
+	if len(o.entries) >= MaxEntryCount || o.size+o.computeGrowth(entry.Spec) > MaxSize {
 		return Entry{}, fmt.Errorf("%w: it holds %d of %d jobs and %d of %d bytes", ErrFull, len(o.entries), MaxEntryCount, o.size, int64(MaxSize))
 	}
 	if !o.device.GetStatus().HasDiskSpace {
@@ -182,11 +200,16 @@ func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, erro
 	}
 	snapshot := *entry
 	o.insertEntry(entry)
+	o.TriggerFlush()
+	return snapshot, nil
+}
+
+// TriggerFlush makes Run try every entry soon, including the sheets that are not settled.
+func (o *Outbox) TriggerFlush() {
 	select {
 	case o.added <- struct{}{}:
 	default:
 	}
-	return snapshot, nil
 }
 
 // findProgram also returns the module if the outbox has no copy of it yet.
@@ -207,16 +230,18 @@ func (o *Outbox) findProgram(digest model.Digest) (model.BlobRef, []byte, error)
 
 // writeFiles keeps a copy of the module, because the device deletes programs that no saved job uses.
 func (o *Outbox) writeFiles(entry *Entry, module, input []byte) error {
-	if module != nil {
+	var err error
+	if o.programReferences[entry.Spec.Program] == 0 {
 		// The parent holds the name of the outbox directory itself.
-		if err := errors.Join(
-			atomicfile.SyncDirectory(filepath.Dir(o.directory)),
-			atomicfile.Write(filepath.Join(o.directory, formatProgramFileName(entry.Spec.Program)), module),
-		); err != nil {
-			return err
-		}
+		err = atomicfile.SyncDirectory(filepath.Dir(o.directory))
 	}
-	content, err := encodeJobFile(entry.ID, entry.Spec, input)
+	if module != nil {
+		err = errors.Join(err, atomicfile.Write(filepath.Join(o.directory, formatProgramFileName(entry.Spec.Program)), module))
+	}
+	if err != nil {
+		return err
+	}
+	content, err := encodeJobFile(entry, input)
 	if err != nil {
 		return err
 	}

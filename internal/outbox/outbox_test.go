@@ -18,6 +18,7 @@ import (
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 var (
@@ -27,6 +28,7 @@ var (
 
 // fakeDevice saves a job unless causes holds its ID, or the empty ID for all jobs.
 type fakeDevice struct {
+	sheet.Device // for the reads, which only sheets need
 	mutex        sync.Mutex
 	module       []byte
 	causes       map[string]model.Cause
@@ -217,7 +219,7 @@ func TestCorruptJobIsNeverSubmittedOrDropped(t *testing.T) {
 }
 
 func FuzzDecodeHeader(f *testing.F) {
-	seed, err := encodeJobFile("a", model.Spec{Program: testProgram}, []byte("input"))
+	seed, err := encodeJobFile(&Entry{ID: "a", Spec: model.Spec{Program: testProgram}}, []byte("input"))
 	if err != nil {
 		f.Fatal(err)
 	}

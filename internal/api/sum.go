@@ -1,0 +1,145 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/sheet"
+)
+
+// largeOutputGroupSize bounds the outputs beyond the inline size that a sum holds in memory at once.
+const largeOutputGroupSize = 16
+
+func (s *Server) getSum(writer http.ResponseWriter, request request) error {
+	prefix, err := s.parseSumPrefix(request)
+	if err != nil {
+		return err
+	}
+	select {
+	case s.sumSlot <- struct{}{}:
+		defer func() { <-s.sumSlot }()
+	case <-request.Context().Done():
+		return request.Context().Err()
+	}
+	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
+	unsaved := s.listUnsavedSheets(prefix)
+	sum := client.Sum{Prefix: prefix, FailedShards: []client.ShardFailure{}}
+	batch := sheet.NewBatch()
+	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
+		from, err = s.addPage(request.Context(), batch, &sum, from)
+		if err != nil {
+			return err
+		}
+	}
+	sum.Sheets = batch.Resolve()
+	sum.Sites, sum.Items, err = batch.ComputeTotals(sum.Sheets)
+	if err != nil {
+		return err
+	}
+	sum.Sheets = append(unsaved, sum.Sheets...)
+	sum.Complete = len(sum.FailedShards) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return !listed.State.IsSettled() })
+	return writeJSON(writer, http.StatusOK, sum)
+}
+
+func (s *Server) parseSumPrefix(request request) (string, error) {
+	query, err := parseStrictQuery(request)
+	day, prefix := query.Get("day"), query.Get("prefix")
+	switch {
+	case err != nil:
+		return "", err
+	case prefix != "" && day != "":
+		return "", newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
+	case prefix != "":
+		return prefix, checkPrefix(prefix)
+	case day != "":
+		return sheet.FormatDayPrefix(day)
+	}
+	today, err := s.sheets.GetToday(request.Context())
+	switch {
+	case err != nil:
+		return "", err
+	case today.Doubt != "":
+		return "", newError(client.CodeInvalidRequest, "%s; name the day to sum", today.Doubt)
+	}
+	return sheet.FormatDayPrefix(today.Day)
+}
+
+// listUnsavedSheets returns this device's outbox entries under prefix.
+func (s *Server) listUnsavedSheets(prefix string) []client.Sheet {
+	sheets := []client.Sheet{}
+	for _, entry := range s.config.Outbox.List() {
+		if strings.HasPrefix(entry.ID, prefix) {
+			sheets = append(sheets, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
+		}
+	}
+	return sheets
+}
+
+// addPage adds the page at from to batch, and its failed shards to sum. It returns the start of the next page.
+func (s *Server) addPage(ctx context.Context, batch *sheet.Batch, sum *client.Sum, from model.JobKey) (model.JobKey, error) {
+	page, err := s.config.Device.ListPage(ctx, model.ListFilter{Prefix: sum.Prefix, IncludesOutputs: true}, from)
+	if err != nil {
+		return from, err
+	}
+	if page.Cause != model.CauseNone {
+		return from, explainFailedPage(&page)
+	}
+	s.addStderr(ctx, &page)
+	converted := convertPage(&page, true)
+	sum.FailedShards = append(sum.FailedShards, converted.FailedShards...)
+	var largeJobs []*client.ListedJob
+	for index := range converted.Jobs {
+		job := &converted.Jobs[index]
+		if job.Result != nil && job.Result.Failure == "" && len(job.Result.Output) != job.Result.OutputSize {
+			largeJobs = append(largeJobs, job)
+		} else {
+			batch.Add(job)
+		}
+	}
+	for jobs := range slices.Chunk(largeJobs, largeOutputGroupSize) {
+		var group errgroup.Group
+		for _, job := range jobs {
+			group.Go(func() error {
+				output, err := s.fetchOutput(ctx, job.ID)
+				job.Result.Output = output
+				if err != nil {
+					job.Result.Failure = "its output could not be read: " + convertError(err).Message
+				}
+				return ctx.Err()
+			})
+		}
+		err = group.Wait()
+		if err != nil {
+			return from, err
+		}
+		for _, job := range jobs {
+			batch.Add(job)
+			job.Result.Output = nil
+		}
+	}
+	return page.Next, nil
+}
+
+func (s *Server) fetchOutput(ctx context.Context, id string) ([]byte, error) {
+	answer, err := s.config.Device.Get(ctx, id, 0)
+	if err != nil {
+		return nil, err
+	}
+	if answer.State != model.StateCommitted {
+		return nil, explainUnavailable(&answer)
+	}
+	reader, err := s.config.Device.OpenOutput(ctx, &answer)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"path/filepath"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/sheet"
+)
+
+// idFlags choose the ID of a submitted job.
+type idFlags struct {
+	ID       jobID  `xor:"id" placeholder:"ID" help:"The job ID, for a single input. The default is derived from the input."`
+	RandomID bool   `xor:"id" name:"random-id" help:"Run the job anew, under a random ID that is in no day's sum."`
+	Day      string `placeholder:"YYYY-MM-DD" help:"The day in whose sum a sheet counts. The default is today."`
+	Separate bool   `help:"The sheet is a different one, although an earlier sheet of the day has its name."`
+	Again    bool   `help:"Count the sheet although an identical one counts on another day."`
+}
+
+// selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.
+func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool) (bool, error) {
+	areSheets := builtinName == sheet.ProgramName && f.ID == "" && !f.RandomID && !hasPrefix
+	if !areSheets && (f.Day != "" || f.Separate || f.Again) {
+		return false, newUsageError("--day, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
+	}
+	return areSheets, nil
+}
+
+func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
+	options := client.SheetOptions{Day: f.Day, IsSeparate: f.Separate, CountsAgain: f.Again}
+	if path != "" && path != stdinPath {
+		options.Name = filepath.Base(path)
+	}
+	return options
+}
+
+func (f *idFlags) makeJobID(session *session, program client.Program, input []byte) string {
+	if f.RandomID {
+		return client.GenerateJobID(session.status.AvoidedShardIDs...)
+	}
+	return client.DeriveJobID(program.Digest, input)
+}

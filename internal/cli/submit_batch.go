@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/sheet"
+)
+
+const (
+	// queueRetryTimeout bounds the retries before --queue falls back to the outbox.
+	queueRetryTimeout = 2 * time.Second
+	// sheetWait is how long a sheet waits for tally, so that its sender learns whether it counts.
+	sheetWait = 5 * time.Second
+)
+
+// batch is the state that the jobs of one submit or correct command share.
+type batch struct {
+	console     *Console
+	session     *session
+	program     client.Program
+	builtinName string
+	queues      bool
+	isSingle    bool
+	// makeSheetOptions is set if the inputs are sheets.
+	makeSheetOptions func(path string) client.SheetOptions
+	// commonErr is a failure that every further submission would repeat, each after its own timeout.
+	commonErr  atomic.Pointer[error]
+	savedCount atomic.Int64
+}
+
+func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency int) error {
+	report := newSubmitReport(b.console, len(items), b.session.flags.JSON)
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			result := submitResult{ID: item.id, File: item.path}
+			err := b.submitItem(ctx, &result)
+			return report.addResult(result, err)
+		})
+	}
+	return errors.Join(group.Wait(), report.finishReport())
+}
+
+// submitItem fills in result for a job that is saved, committed or queued.
+func (b *batch) submitItem(ctx context.Context, result *submitResult) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("not submitted: %w", context.Cause(ctx))
+	}
+	input, err := readInput(ctx, b.console, result.File, b.program)
+	if err != nil {
+		return err
+	}
+	if b.makeSheetOptions != nil {
+		return b.submitSheet(ctx, result, client.SheetSubmission{SheetOptions: b.makeSheetOptions(result.File), Content: input, Wait: sheetWait})
+	}
+	if result.ID == "" {
+		result.ID = client.DeriveJobID(b.program.Digest, input)
+		if b.isSingle {
+			b.console.printNotice("job ID: %s", result.ID)
+		}
+	}
+	return b.submitJob(ctx, result, client.Submission{ID: result.ID, Program: b.program, Input: input})
+}
+
+func (b *batch) submitJob(ctx context.Context, result *submitResult, submission client.Submission) error {
+	job, err := saveItem(b, func(timeout time.Duration) (*client.Job, error) {
+		return b.session.submitJob(ctx, submission, b.builtinName, timeout)
+	})
+	if b.queues && client.IsRetryable(err) {
+		job, err = b.enqueueJob(ctx, submission)
+	}
+	if err != nil {
+		return err
+	}
+	result.Job = job
+	if job.Outcome != nil && job.Spec.Program != b.program.Digest {
+		result.note = describeOtherRelease(b.builtinName, job)
+	}
+	if failure := job.Outcome.DescribeFailure(); failure != "" && b.builtinName == sheet.ProgramName {
+		result.verdict = checkSheet(&client.Sheet{ID: job.ID, State: client.SheetRejected, Reason: failure}, result.File)
+	}
+	return nil
+}
+
+func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*client.Job, error) {
+	entry, err := callMesh(ctx, b.session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
+		return nodeClient.Enqueue(ctx, submission)
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case entry.State == client.StateRejected:
+		return nil, fmt.Errorf("the outbox has rejected this job: %s", entry.Reason)
+	}
+	return &client.Job{ID: entry.ID, State: entry.State, Spec: entry.Spec}, nil
+}
+
+func (b *batch) submitSheet(ctx context.Context, result *submitResult, submission client.SheetSubmission) (err error) {
+	if b.isSingle && submission.Replaces == "" {
+		_, err = b.session.announceSheet(ctx, b.console, submission)
+		if err != nil {
+			return err
+		}
+	}
+	sent, err := saveItem(b, func(timeout time.Duration) (*client.Sheet, error) {
+		return b.session.sendSheet(ctx, submission, timeout)
+	})
+	// The sheet that a correction names may be in the outbox itself.
+	if b.queues && (client.IsRetryable(err) || errors.Is(err, client.CodeNotFound) && b.session.isQueued(ctx, submission.Replaces)) {
+		sent, err = callMesh(ctx, b.session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
+			return nodeClient.EnqueueSheet(ctx, submission)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	result.ID, result.Sheet = sent.ID, sent
+	switch {
+	case sent.State == client.SheetQueued:
+		result.Job = &client.Job{ID: sent.ID, State: client.StateQueued}
+		return nil
+	case sent.Question == client.QuestionUnknownDay:
+		return checkSheet(sent, result.File)
+	case sent.State != client.SheetPending:
+		result.verdict = checkSheet(sent, result.File)
+	}
+	if sent.State == client.SheetPending || b.session.flags.JSON {
+		result.Job, err = b.session.getJob(ctx, sent.ID, 0)
+	}
+	return err
+}
+
+// saveItem repeats a submission that busy workers have refused throughout its timeout,
+// as long as other jobs of the batch were saved meanwhile: they took the free capacity, so the mesh is making progress.
+func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (*T, error) {
+	if err := b.commonErr.Load(); err != nil {
+		return nil, *err
+	}
+	timeout := b.session.flags.Timeout
+	if b.queues {
+		timeout = min(timeout, queueRetryTimeout)
+	}
+	for {
+		initialCount := b.savedCount.Load()
+		value, err := submit(timeout)
+		_, isUnreachable := errors.AsType[*client.ConnectionError](err)
+		switch {
+		case err == nil:
+			b.savedCount.Add(1)
+		case isUnreachable || errors.Is(err, client.CodeNoMajority) || errors.Is(err, client.CodeNotMember) || errors.Is(err, client.CodeInvalidProgram):
+			b.commonErr.Store(&err)
+		}
+		isBusy := errors.Is(err, client.CodeOverloaded) || errors.Is(err, client.CodeTimeout)
+		if !isBusy || b.queues || b.savedCount.Load() == initialCount {
+			return value, err
+		}
+	}
+}

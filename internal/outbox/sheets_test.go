@@ -1,0 +1,95 @@
+package outbox
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/sheet/sheettest"
+)
+
+type meshDevice struct{ *sheettest.Mesh }
+
+func (meshDevice) GetStatus() node.Status { return node.Status{HasDiskSpace: true} }
+
+func (meshDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
+	return nil, node.ErrUnknownProgram
+}
+
+func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row string) string {
+	t.Helper()
+	id, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return id
+}
+
+func requireCountedOutputs(t *testing.T, device meshDevice, expectedRows ...string) {
+	t.Helper()
+	batch := sheet.NewBatch()
+	for _, job := range device.ListJobs("tally/") {
+		batch.Add(&job)
+	}
+	var rows []string
+	for _, listed := range batch.Resolve() {
+		if answer, _ := device.Get(context.Background(), listed.ID, 0); listed.State == client.SheetCounted {
+			rows = append(rows, strings.TrimSpace(strings.TrimPrefix(string(answer.Outcome.Output), sheettest.Header)))
+		}
+	}
+	slices.Sort(rows)
+	if !slices.Equal(rows, expectedRows) {
+		t.Fatalf("the counted rows are %q; expected %q", rows, expectedRows)
+	}
+}
+
+func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
+	directory, device := t.TempDir(), meshDevice{sheettest.NewMesh()}
+	outbox := openOutbox(t, directory, device)
+	first := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	correction := addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,80,kg")
+	addSheet(t, outbox, client.SheetOptions{Replaces: correction}, "A,Rice,70,kg")
+	second := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "B,Rice,50,kg")
+	addSheet(t, outbox, client.SheetOptions{Replaces: addSheet(t, outbox, client.SheetOptions{Replaces: second}, "B,Rice,5,kg")}, "B,Rice,50,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "c.csv"}, "C,Rice,1,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "d.csv"}, "C,Rice,1,kg")
+
+	device.Intercept = func() bool { return false }
+	outbox.flushSheets(t.Context(), true)
+	outbox = openOutbox(t, directory, device)
+	requireCounts(t, outbox, 8, 0)
+	device.Intercept = nil
+	outbox.flushSheets(t.Context(), false)
+	requireCounts(t, outbox, 0, 0)
+	requireCountedOutputs(t, device, "A,Rice,70,kg", "B,Rice,50,kg", "C,Rice,1,kg")
+}
+
+func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
+	device := meshDevice{sheettest.NewMesh()}
+	outbox := openOutbox(t, t.TempDir(), device)
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	edit := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,80,kg")
+	rejected := addSheet(t, outbox, client.SheetOptions{Name: "bad.csv"}, "B,Rice,many,kg")
+	outbox.flushSheets(t.Context(), false)
+	requireCounts(t, outbox, 0, 2)
+	if entries := outbox.List(); !strings.Contains(entries[0].Rejection, `"many"`) || !strings.Contains(entries[1].Rejection, "it has the name of") {
+		t.Fatalf("entries are %+v; expected tally's reason and the question", entries)
+	}
+
+	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit)
+	_, withdrawErr := outbox.sheets.Withdraw(t.Context(), rejected)
+	if confirmErr != nil || withdrawErr != nil {
+		t.Fatal(confirmErr, withdrawErr)
+	}
+	outbox.flushSheets(t.Context(), true)
+	requireCounts(t, outbox, 0, 0)
+	requireCountedOutputs(t, device, "A,Rice,100,kg", "A,Rice,80,kg")
+}

@@ -1,0 +1,53 @@
+package sheet
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/client"
+)
+
+func TestNodesAgreeOnTheDay(t *testing.T) {
+	f := newFixture(t)
+	f.sendFile("counted", "a.csv", campOne)
+	f.addNode("2027-01-07").sendFile("counted", "b.csv", campTwo)
+	f.requireSum(firstDay, "150")
+
+	afterMidnight := f.addNode(secondDay)
+	afterMidnight.sendFile("undecided repeated other_day", "a.csv", campOne)
+	afterMidnight.sendFile("counted", "a.csv", campOneEdit)
+	f.addNode(firstDay).sendFile("counted", "c.csv", formatSheet("Camp 3", 1))
+	f.requireSum(firstDay, "150")
+	f.requireSum(secondDay, "81")
+}
+
+func TestWrongClockMakesTheSenderNameTheDay(t *testing.T) {
+	for _, clockDay := range []string{"1970-01-01", "2027-01-06", "2027-01-10", "2099-01-01"} {
+		f := newFixture(t)
+		f.sendFile("counted", "a.csv", campOne)
+		wrong := f.addNode(clockDay)
+		wrong.sendFile("counted repeated", "a.csv", campOne)
+		wrong.sendFile("undecided unknown_day", "b.csv", campTwo)
+		f.requireSum("", "100")
+		wrong.sendWithOptions("counted", client.SheetOptions{Name: "b.csv", Day: firstDay}, campTwo)
+		f.addNode(firstDay).sendFile("counted", "c.csv", formatSheet("Camp 3", 1))
+		f.requireSum(firstDay, "151")
+	}
+}
+
+func TestNamingTheClocksDayEndsTheDoubt(t *testing.T) {
+	f := newFixture(t)
+	f.addNode("1970-01-01").sendFile("counted", "a.csv", campOneEdit)
+	f.sendFile("undecided unknown_day", "a.csv", campOne)
+	f.sendWithOptions("counted", client.SheetOptions{Name: "a.csv", Day: firstDay}, campOne)
+	f.addNode(firstDay).sendFile("counted", "b.csv", campTwo)
+	f.requireSum(firstDay, "150")
+}
+
+func TestQueuedSheetKeepsItsDay(t *testing.T) {
+	f := newFixture(t).addNode(secondDay)
+	for _, test := range [][2]string{{"1970-01-01", "undecided unknown_day"}, {"2027-02-01", "undecided unknown_day"}, {firstDay, "counted"}} {
+		sheet, err := f.service.SendQueued(t.Context(), makeSubmission(client.SheetOptions{}, campOne), "tally/"+test[0]+"/a")
+		f.requireState(test[1], sheet, err)
+	}
+	f.requireSum(firstDay, "100")
+}
