@@ -44,7 +44,7 @@ inline readHeader() {
 }
 
 inline mergeTransfer() {
-	device[receiver].record = maxOf(device[receiver].record, record);
+	mergeRecord(device[receiver].record, device[receiver].hasInput, record, hasInput);
 	if
 	:: c2Epochs != 0 -> reachStep(C2_COVERAGE); device[receiver].coverage = device[receiver].coverage | c2Epochs
 	:: else
@@ -66,20 +66,21 @@ inline mergeTransfer() {
 		:: else
 		fi
 	}
-	receiver = 0; source = 0; c2Epochs = 0; c3Epochs = 0; record = 0
+	receiver = 0; source = 0; c2Epochs = 0; c3Epochs = 0; record = 0; hasInput = false
 }
 
 #ifdef WITHOUT_HEADER_FIRST
-#define readFirst()  record = device[source].record
+#define readFirst()  record = device[source].record; hasInput = device[source].hasInput
 #define readSecond() readHeader()
 #else
 #define readFirst()  readHeader()
-#define readSecond() record = device[source].record
+#define readSecond() record = device[source].record; hasInput = device[source].hasInput
 #endif
 
 /* Other steps interleave between the two reads and the merge. */
 proctype catchUp() {
 	byte receiver, source, c2Epochs, c3Epochs, record;
+	bool hasInput;
 
 	do
 	:: atomic {

@@ -12,6 +12,7 @@
  *   READERS        number of reads
  *   STEPWISE       seals, marks and the parts of a transfer are separate steps, not merged ones
  *   DONE_ONLY      ballots write no Saved record
+ *   INPUTS         records track whether they hold the job's input
  *   PROPERTIES     the properties that are asserted; all by default
  *   WITHOUT_*      removes one rule; see check.sh
  */
@@ -20,8 +21,9 @@
 #define ONE_SPEC       2 /* P3: all confirmed writes carry the same spec. */
 #define FRESH_READ     4 /* P1, P2: a read sees each phase that was confirmed before it started. */
 #define NO_STALE_GROUP 8 /* P4: a ballot started after its interval has ended confirms nothing. */
+#define INPUT_KEPT    16 /* P4: every ballot above a confirmed Saved obtains the input. Needs INPUTS. */
 #ifndef PROPERTIES
-#define PROPERTIES (ONE_OUTCOME | ONE_SPEC | FRESH_READ | NO_STALE_GROUP)
+#define PROPERTIES (ONE_OUTCOME | ONE_SPEC | FRESH_READ | NO_STALE_GROUP | INPUT_KEPT)
 #endif
 #define checkProperty(property, condition) assert(!((PROPERTIES) & property) || (condition))
 
@@ -79,6 +81,7 @@ typedef Device {
 	byte epoch;             /* Installed view. */
 	byte promise;
 	byte record;
+	bool hasInput;
 	byte coverage;          /* Set of closed epochs. */
 	byte marks;             /* Devices marked at this one in decidedEpoch. */
 	byte c3Sources[EPOCHS]  /* Devices merged from after they closed the epoch. */
@@ -92,6 +95,7 @@ byte outcomeOf[WRITERS];
 /* What clients have been told. Only the properties read these. */
 byte confirmedSpec;
 byte confirmedOutcome;
+byte savedBallot; /* The lowest with a confirmed Saved, if INPUTS is defined. */
 
 /* Scratch variables that are dead at the end of each deterministic step. */
 hidden byte deviceIndex, epochIndex;

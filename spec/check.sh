@@ -28,6 +28,8 @@ evict-two-ballots            none  $evict $two_ballots
 join-two-ballots-done        none  $join $two_ballots -DDONE_ONLY
 span-two-ballots-done        none  $span $two_ballots -DDONE_ONLY
 static-three-ballots         none  $static $three_ballots
+static-inputs                none  $static $two_ballots -DINPUTS
+evict-inputs                 none  $evict $two_ballots -DINPUTS
 evict-read-stepwise          none  $evict $one_read -DSTEPWISE
 join-read-stepwise           none  $join $one_read -DSTEPWISE
 rejoin-read                  none  $rejoin $one_read
@@ -37,6 +39,9 @@ replace-read                 none  $replace $one_read
 without-ballot-epoch         ONE_OUTCOME     $evict $three_ballots -DDONE_ONLY -DWITHOUT_BALLOT_EPOCH
 without-voter-check          FRESH_READ      $evict $one_read -DWITHOUT_VOTER_CHECK
 without-value-rule           ONE_SPEC        $static $two_ballots -DWITHOUT_VALUE_RULE
+without-rerun-rule           ONE_OUTCOME     $static $two_ballots -DWITHOUT_RERUN_RULE
+without-kept-input           INPUT_KEPT      $static $two_ballots -DINPUTS -DWITHOUT_KEPT_INPUT
+without-late-input           INPUT_KEPT      $static $two_ballots -DINPUTS -DWITHOUT_LATE_INPUT
 without-fencing              ONE_OUTCOME     $static $two_ballots -DWITHOUT_FENCING
 without-accept-interval      ONE_OUTCOME     $evict $two_ballots -DWITHOUT_ACCEPT_INTERVAL
 without-higher-version       FRESH_READ      $static $one_read -DWITHOUT_HIGHER_VERSION

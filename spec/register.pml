@@ -53,6 +53,20 @@
 #define canPassEarlyBarrier canPassAnyBarrier(epoch)
 #endif
 
+#define hasSameSpec(left, right) ((left) > 0 && (right) > 0 && specOf[writerOf(left)] == specOf[writerOf(right)])
+
+/* J3: the higher version is kept, with the input of either record if their specs are equal. */
+inline mergeRecord(stored, storedHasInput, received, receivedHasInput) {
+#if defined(WITHOUT_KEPT_INPUT)
+	storedHasInput = (received > stored -> receivedHasInput : storedHasInput);
+#elif defined(WITHOUT_LATE_INPUT)
+	storedHasInput = (received > stored -> receivedHasInput || storedHasInput && hasSameSpec(stored, received) : storedHasInput);
+#elif defined(INPUTS)
+	storedHasInput = (hasSameSpec(stored, received) -> storedHasInput || receivedHasInput : (received > stored -> receivedHasInput : storedHasInput));
+#endif
+	stored = maxOf(stored, received)
+}
+
 /* A proposer may have installed any view decided so far. */
 inline chooseEpoch(e) {
 	e <= decidedEpoch -> epoch = e
@@ -64,12 +78,20 @@ inline handlePrepare(d) {
 		!isMajority(countOf(replies), group[epoch]) && !contains(replies, d) && canReply(d, epoch) && device[d].promise <= ballot ->
 		device[d].promise = ballot;
 		replies = replies | bitOf(d);
-		highest = maxOf(highest, device[d].record)
+		mergeRecord(highest, hasInput, device[d].record, device[d].hasInput)
 	}
 }
 
-/* J2. A record of phase Done is proposed again unchanged, with no Saved write before it. */
+/*
+ * J2. A record of phase Done is proposed again unchanged, with no Saved write before it. The rule does not
+ * ask whether the output still exists, so each schedule stands for every pattern of lost outputs.
+ */
 inline chooseValue() {
+	checkProperty(INPUT_KEPT, savedBallot == 0 || ballot < savedBallot || hasInput);
+#ifdef WITHOUT_RERUN_RULE
+	/* The output is lost, and the new run supplies the whole outcome. */
+	highest = highest - phaseOf(highest);
+#endif
 #ifdef WITHOUT_VALUE_RULE
 	highest = 0;
 #endif
@@ -81,6 +103,7 @@ inline chooseValue() {
 	firstPhase = phaseOf(highest);
 #endif
 	highest = 0;
+	hasInput = false;
 	replies = 0
 }
 
@@ -91,6 +114,9 @@ inline reportWrite(phase) {
 	checkProperty(ONE_OUTCOME, phase == SAVED || confirmedOutcome == 0 || confirmedOutcome == outcomeOf[writer]);
 	confirmedSpec = specOf[writer];
 	confirmedOutcome = (phase == DONE -> outcomeOf[writer] : confirmedOutcome);
+#ifdef INPUTS
+	savedBallot = (phase == SAVED && (savedBallot == 0 || ballot < savedBallot) -> ballot : savedBallot);
+#endif
 	isConfirmed[phase] = true;
 	voters[phase] = 0;
 	unsealed[phase] = 0
@@ -124,13 +150,16 @@ inline handleAccept(d, phase) {
 #ifdef WITHOUT_HIGHER_VERSION
 		device[d].record = versionOf(ballot, phase);
 #else
-		device[d].record = maxOf(device[d].record, versionOf(ballot, phase));
+		mergeRecord(device[d].record, device[d].hasInput, versionOf(ballot, phase), (phase == SAVED));
 #endif
 		countAcceptance(d, phase);
+#ifndef INPUTS
+		/* An inline outcome also answers the Saved of its ballot. */
 		if
 		:: phase == DONE && firstPhase == SAVED -> countAcceptance(d, SAVED)
 		:: else
 		fi;
+#endif
 		skip
 	}
 }
@@ -156,7 +185,7 @@ inline confirmWithBarrier(e, phase) {
 proctype writeJob(byte writer) {
 	byte epoch, replies, highest, firstPhase;
 	byte accepted[2], voters[2], unsealed[2];
-	bool isConfirmed[2], hasEarlyBarrier;
+	bool isConfirmed[2], hasEarlyBarrier, hasInput;
 	bool isStaleGroup; /* Read only by NO_STALE_GROUP. */
 
 	atomic {

@@ -114,6 +114,8 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	switch cause {
 	case model.CauseOverloaded:
 		response = newError(client.CodeOverloaded, "this node is overloaded; wait for the Retry-After interval")
+	case model.CauseNoWorker:
+		response = newError(client.CodeOverloaded, "no device accepts jobs at present; run `ceres resume` on a device with workers")
 	case model.CauseNotMember:
 		response = newError(client.CodeNotMember, "this device is not a member of the mesh yet; `ceres doctor` shows why")
 	case model.CauseNoMajority:
@@ -125,8 +127,8 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	case model.CauseGroupFull:
 		response = newError(client.CodeDiskFull, "too many devices of the job's group have no disk space%s; free disk space on them, or raise their --disk-budget", describeAwaitedDevices(awaited))
 	case model.CausePayloadLost:
-		response = newError(client.CodePayloadLost, "the job cannot finish, because its program, input or uncommitted output is on no reachable device; "+
-			"submit it again with the same ID, program and input, or under a new ID if this error remains")
+		response = newError(client.CodePayloadLost, "the job cannot finish, because its program or input is on no reachable device; "+
+			"submit it again with the same ID, program and input")
 	default:
 		response = newError(client.CodeTimeout, "the shard's group did not answer in time%s", describeAwaitedDevices(awaited))
 	}

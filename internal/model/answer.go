@@ -26,6 +26,7 @@ const (
 	CauseDiskFull           // refused because this device has no disk space
 	CauseGroupFull          // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
 	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
+	CauseNoWorker           // refused because no device accepts jobs, and enough saved ones wait for one
 	CauseCount              // the number of causes
 )
 

@@ -88,6 +88,11 @@ type Job struct {
 	Input []byte // set if Spec.Input.IsInline(), until the job has an outcome
 }
 
+// IsComplete reports whether the job has its input, if that is inline. A job taken from a Done record may not.
+func (j *Job) IsComplete() bool {
+	return !j.Spec.Input.IsInline() || len(j.Input) == int(j.Spec.Input.Size)
+}
+
 // ListBlobs returns the blobs that are needed to run the job.
 func (j *Job) ListBlobs() []BlobRef {
 	if j.Spec.Input.IsInline() {

@@ -57,6 +57,8 @@ type Record struct {
 	// Receipt is the saved flag: non-nil if a write with this spec is known to be confirmed.
 	Receipt     *Receipt
 	IsCommitted bool
+	// KeepsInput means that an uncommitted Done holds the program and input too, so that its blob output can be computed again.
+	KeepsInput bool
 }
 
 // IsDone reports whether the record has an outcome. The record may be nil.
@@ -75,13 +77,42 @@ func (r *Record) Supersedes(other *Record) bool {
 	return r.IsDone() && !other.IsDone()
 }
 
-// ListBlobs returns the blobs that a holder of the record must store with it.
-func (r *Record) ListBlobs() []BlobRef {
-	switch {
-	case !r.IsDone():
-		return r.Job.ListBlobs()
-	case r.Outcome.OutputRef.IsInline():
-		return nil
+// HasInput reports whether the job can run from the record.
+func (r *Record) HasInput() bool { return !r.IsDone() || r.KeepsInput }
+
+// HasBlobOutput reports whether the record has an outcome whose output is a blob. The record may be nil.
+func (r *Record) HasBlobOutput() bool { return r.IsDone() && !r.Outcome.OutputRef.IsInline() }
+
+// Merge returns the higher version of r and other, which may be nil. If that is an uncommitted Done
+// with a blob output, it keeps the input of the lower one. The result is r itself if other adds nothing.
+func (r *Record) Merge(other *Record) *Record {
+	higher, lower := r, other
+	if other.Supersedes(r) {
+		higher, lower = other, r
 	}
-	return []BlobRef{r.Outcome.OutputRef}
+	if lower == nil || higher.IsCommitted || !higher.HasBlobOutput() || higher.KeepsInput || !lower.HasInput() || lower.Spec != higher.Spec {
+		return higher
+	}
+	merged := *higher
+	merged.Input, merged.KeepsInput = lower.Input, true
+	return &merged
+}
+
+// ListRequiredBlobs returns the blobs that suffice to commit the job: its program and input if the record has them, or else its output.
+func (r *Record) ListRequiredBlobs() []BlobRef {
+	if r.HasInput() {
+		return r.Job.ListBlobs()
+	}
+	return r.ListBlobs()
+}
+
+// ListBlobs returns all blobs that a holder of the record stores with it.
+func (r *Record) ListBlobs() (refs []BlobRef) {
+	if r.HasInput() {
+		refs = r.Job.ListBlobs()
+	}
+	if r.HasBlobOutput() {
+		refs = append(refs, r.Outcome.OutputRef)
+	}
+	return refs
 }

@@ -35,6 +35,8 @@ var (
 
 	OnlyVotersPromise      = defineRule("J1-only-voters-promise")
 	ContinuesFromHighest   = defineRule("J2-continues-from-highest")
+	RerunKeepsOutcome      = defineRule("J2-rerun-keeps-outcome")
+	DoneKeepsInput         = defineRule("J3-done-keeps-input")
 	AcceptChecksInterval   = defineRule("J3-accept-checks-interval")
 	AcceptChecksPromise    = defineRule("J3-accept-checks-promise")
 	AcceptKeepsHigher      = defineRule("J3-accept-keeps-higher-version")

@@ -54,7 +54,8 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	if r.replyIfCommitted(from, key) {
 		return
 	}
-	if !r.isInOwnInterval(shard, ballot.Epoch) {
+	// An evicted proposer may be able only to send, and would keep the lease from the members.
+	if !r.isInOwnInterval(shard, ballot.Epoch) || r.entries[key] != nil && !r.env.View.ListsProcess(from) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedInterval})
 		return
 	}
@@ -73,7 +74,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	}
 	if !prepare.IsRenewal && from.Device != r.env.Self.Device && r.isPayloadLost(e) {
 		// The proposer has the blobs if a client has submitted the job again.
-		e.addFetch(r.env.Host.FetchBlobs(r.ListMissingBlobs(e.record.ListBlobs()), []model.Peer{*from}, func(error) {}))
+		e.addFetch(r.env.Host.FetchBlobs(r.ListMissingBlobs(e.record.ListRequiredBlobs()), []model.Peer{*from}, func(error) {}))
 	}
 	remaining := e.leaseUntil - r.env.Now()
 	switch {
@@ -88,7 +89,7 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
 		r.extendLease(e, r.getLeaseDuration())
-		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard), IsPayloadLost: r.isPayloadLost(e)}
+		promise := &wire.Promise{Key: key, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard)}
 		if !prepare.IsRenewal {
 			promise.Record = e.record
 		}
@@ -119,16 +120,17 @@ func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedDiskFull})
 		return
 	}
-	kept := e.record // which may lack a blob too (C6)
-	if record.Supersedes(e.record) || mutation.IsRemoved(mutation.AcceptKeepsHigher) {
+	kept := mergeRecords(e.record, record)
+	if mutation.IsRemoved(mutation.AcceptKeepsHigher) {
 		kept = record
 	}
-	if missing := r.ListMissingBlobs(kept.ListBlobs()); len(missing) > 0 {
+	// An inline outcome makes the blobs of a late Saved unnecessary.
+	if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) > 0 && (kept.HasInput() || kept.HasBlobOutput()) {
 		r.fetchForAccept(from, e, accept, missing)
 		return
 	}
 	if kept != e.record {
-		r.storeRecord(e, record)
+		r.storeRecord(e, kept)
 	}
 	e.raisePromise(ballot)
 	if e.record.IsDone() {
@@ -189,7 +191,7 @@ func (r *Register) handleConfirm(from *model.Peer, confirm *wire.Confirm) {
 		flagged.Receipt = confirm.Receipt
 		r.storeRecord(e, &flagged)
 	case confirm.Receipt == nil && flagged.IsDone():
-		flagged.Receipt, flagged.IsCommitted = nil, true
+		flagged.Input, flagged.KeepsInput, flagged.Receipt, flagged.IsCommitted = nil, false, nil, true
 		r.learnCommitted(confirm.Key, &flagged, from)
 	}
 }

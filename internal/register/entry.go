@@ -6,6 +6,7 @@ import (
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -21,6 +22,8 @@ const (
 	// minRecoveryStagger separates the holders of a record when its lease lapses. The stagger
 	// exceeds a round trip, so that each holder sees its predecessor's Prepare.
 	minRecoveryStagger = 100 * time.Millisecond
+	// maxTakeoverPenalty bounds the delay after a fault that has stalled every holder.
+	maxTakeoverPenalty = 9 * time.Second
 )
 
 // entry is the acceptor state of one uncommitted job.
@@ -36,8 +39,10 @@ type entry struct {
 	fetchCancels []func()
 	// lapseCount counts the lapses since the latest lease began, and totalLapseCount all of them.
 	lapseCount, totalLapseCount int
-	isDropped                   bool
-	timer                       machine.Timer
+	// takeoverPenalty grows with each stalled attempt of this device.
+	takeoverPenalty time.Duration
+	isDropped       bool
+	timer           machine.Timer
 }
 
 func (r *Register) addEntry(key model.JobKey) *entry {
@@ -84,6 +89,14 @@ func (e *entry) raisePromise(ballot model.Ballot) {
 	}
 }
 
+// mergeRecords returns what a holder of stored, which may be nil, keeps after it has received another record (J3).
+func mergeRecords(stored, received *model.Record) *model.Record {
+	if mutation.IsRemoved(mutation.DoneKeepsInput) && received.Supersedes(stored) {
+		return received
+	}
+	return stored.Merge(received)
+}
+
 // storeRecord replaces the entry's uncommitted record and keeps a saved flag that still applies.
 func (r *Register) storeRecord(e *entry, record *model.Record) {
 	if e.record == nil {
@@ -93,8 +106,8 @@ func (r *Register) storeRecord(e *entry, record *model.Record) {
 		flagged.Receipt = e.record.Receipt
 		record = &flagged
 	}
-	// An outcome makes the input unnecessary.
-	if record.IsDone() && !e.fetching.Supersedes(record) {
+	// An inline outcome makes the input unnecessary.
+	if record.IsDone() && !record.HasBlobOutput() && !e.fetching.Supersedes(record) {
 		e.cancelFetches()
 	}
 	e.record = record
@@ -126,7 +139,7 @@ func (r *Register) scheduleLapse(e *entry, delay time.Duration) {
 		stagger := max(minRecoveryStagger, min(time.Second, r.env.RoundTrip.GetMean()*3/2))
 		// Unequal clocks and round trips can cancel the stagger, so that two holders split the group in every attempt.
 		maxJitter := min(stagger/4<<(2*min(e.totalLapseCount, 3)), r.getLeaseDuration()/2)
-		delay += time.Duration(rank)*stagger + r.env.DrawDuration(maxJitter)
+		delay += time.Duration(rank)*stagger + e.takeoverPenalty + r.env.DrawDuration(max(maxJitter, e.takeoverPenalty/2))
 	}
 	r.env.StartTimer(&e.timer, delay, func() { r.handleLapse(e) })
 }
@@ -148,13 +161,15 @@ func (r *Register) handleLapse(e *entry) {
 	e.lapseCount++
 	e.totalLapseCount++
 	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)
-	if e.record.IsDone() && r.isPayloadLost(e) {
-		// A ballot could not write this record, and would postpone the holders that can run the job again. A read finds a commit too.
-		group := r.env.View.GetGroup(e.key.GetShard())
-		r.env.SendToGroup(group, group.GetFullMask(), &wire.ReadRequest{Key: e.key})
-		return
-	}
 	r.listener.OnLeaseLapsed(e.key, e.record)
+}
+
+// PostponeTakeover lets the other holders of a job go first, because an attempt of this device has stalled.
+func (r *Register) PostponeTakeover(key model.JobKey) {
+	if e := r.entries[key]; e != nil && e.record != nil {
+		e.takeoverPenalty = min(maxTakeoverPenalty, e.takeoverPenalty+r.getLeaseDuration())
+		r.scheduleLapse(e, r.getLeaseDuration())
+	}
 }
 
 // holdsJob reports whether this device has an uncommitted record of key, or is in its group.
@@ -196,15 +211,15 @@ func (r *Register) announceCommitted(key model.JobKey, record *model.Record, sou
 	r.listener.OnCommitted(key, record, source)
 }
 
-// NeedsRecord reports whether record supersedes this device's copy.
+// NeedsRecord reports whether record supersedes this device's copy, or adds the input to it.
 func (r *Register) NeedsRecord(key model.JobKey, record *model.Record) bool {
 	if e := r.entries[key]; e != nil {
-		return record.Supersedes(e.record)
+		return mergeRecords(e.record, record) != e.record
 	}
 	return !r.ledger.HasCommitted(key)
 }
 
-// MergeRecord keeps record if it supersedes this device's copy. If a blob of it is missing, the caller calls RestoreShardBlobs.
+// MergeRecord merges record into this device's copy. If a blob of it is missing, the caller calls RestoreShardBlobs.
 func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 	e := r.entries[key]
 	isKnownCommitted := e == nil && r.ledger.HasCommitted(key)
@@ -221,12 +236,12 @@ func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 		}
 		r.announceCommitted(key, record, nil)
 	case isKnownCommitted:
-	case e == nil || record.Supersedes(e.record):
+	case e == nil || r.NeedsRecord(key, record):
 		if e == nil {
 			e = r.addEntry(key)
 		}
 		e.raisePromise(record.Ballot)
-		r.storeRecord(e, record)
+		r.storeRecord(e, mergeRecords(e.record, record))
 		// The proposer may be alive, but a copied record gives it no lease here.
 		r.scheduleLapse(e, r.getLeaseDuration())
 	}

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
@@ -12,7 +13,7 @@ import (
 
 // Driver decides what a proposal writes.
 type Driver interface {
-	// OnLease is called each time a ballot gains the lease and the job has no outcome yet.
+	// OnLease is called each time a ballot gains the lease and the job has no outcome yet, or one whose output must be computed again.
 	// By J2, job may have another spec than the submitted one.
 	OnLease(job *model.Job)
 	// OnSaved is called when a Saved write is confirmed.
@@ -36,6 +37,9 @@ type Proposal struct {
 	driver      Driver
 	inputSource model.DeviceID
 	timer       machine.Timer
+	// irreproducible is an outcome whose output a run on this device did not reproduce, or nil.
+	irreproducible *model.Outcome
+	progress
 	attempt
 }
 
@@ -56,8 +60,6 @@ type attempt struct {
 	holderTag         uint64
 	hasSeveralHolders bool
 	highest           *model.Record
-	highestSource     model.GroupMask
-	hasLostPayload    bool // a promise has reported a lost blob
 	nextSequence      uint64
 
 	job        *model.Job // the value by J2; nil until the lease is held
@@ -65,12 +67,15 @@ type attempt struct {
 	saved      *write
 	done       *write
 	early      earlyBarrier
+	// isRecomputing means that the driver has been asked to run the job for the output of done.
+	isRecomputing bool
 }
 
 // Propose starts to take the lease on job. There must be no other proposal for its key.
 // Predecessor, if nonzero, is the ballot of a lease holder that has handed the job over.
 func (r *Register) Propose(key model.JobKey, job *model.Job, predecessor model.Ballot, driver Driver) *Proposal {
 	p := &Proposal{register: r, env: r.env, key: key, submitted: job, predecessor: predecessor, driver: driver}
+	p.answeredAt = r.env.Now()
 	r.proposals[key] = p
 	p.Restart()
 	return p
@@ -134,24 +139,34 @@ func (p *Proposal) HoldsLease() bool { return p.job != nil && p.env.Now() < p.le
 // HasRecord reports whether a promise to the current ballot has shown a record of the job.
 func (p *Proposal) HasRecord() bool { return p.highest != nil }
 
-// IsWritingOutcome reports whether the current ballot has a Done write.
-func (p *Proposal) IsWritingOutcome() bool { return p.done != nil }
+// IsWritingOutcome reports whether the current ballot has a Done write that waits for no run.
+func (p *Proposal) IsWritingOutcome() bool {
+	return p.done != nil && (!p.isRecomputing || !p.register.lacksOutput(p.done.record))
+}
+
+// IsRecomputing reports whether the driver has been asked to run the job for the output of a Done.
+func (p *Proposal) IsRecomputing() bool { return p.isRecomputing }
 
 // Save writes Saved under the current ballot, if that holds the lease and has written nothing yet.
 func (p *Proposal) Save() {
 	if p.job != nil && p.saved == nil && p.done == nil {
+		p.savedStartedAt = cmp.Or(p.savedStartedAt, p.env.Now())
 		p.saved = p.startWrite(&model.Record{Job: *p.job, Ballot: p.ballot})
 	}
 }
 
-// Commit writes Done under the current ballot, if that holds the lease. It
+// Commit writes Done under the current ballot, if that holds the lease and has no outcome yet. It
 // reports false if the outcome is for another spec than the job's (J6).
 func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome) bool {
-	if p.job == nil || p.done != nil {
+	if p.job == nil || p.done != nil && !p.isRecomputing {
 		return true
 	}
 	if spec != p.job.Spec && !mutation.IsRemoved(mutation.ResultNeedsSameSpec) {
 		return false
+	}
+	if p.isRecomputing {
+		p.finishRecomputation(outcome.OutputRef)
+		return true
 	}
 	outcome.Sequence = p.nextSequence
 	p.writeDone(&outcome)
@@ -159,7 +174,27 @@ func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome) bool {
 }
 
 func (p *Proposal) writeDone(outcome *model.Outcome) {
+	p.doneStartedAt = cmp.Or(p.doneStartedAt, p.env.Now())
 	p.done = p.startWrite(&model.Record{Job: model.Job{ID: p.job.ID, Spec: p.job.Spec}, Ballot: p.ballot, Outcome: outcome})
+}
+
+// recomputeMissingOutput asks the driver to run the job if this device lacks the output of the Done that it writes.
+// The write goes on meanwhile, because other members may have the output.
+func (p *Proposal) recomputeMissingOutput() {
+	if p.done != nil && !p.isRecomputing && p.register.lacksOutput(p.done.record) && p.job.IsComplete() {
+		p.isRecomputing, p.submitted = true, p.job
+		p.driver.OnLease(p.job)
+	}
+}
+
+// finishRecomputation discards everything of a run but its output: the Done being written may be confirmed already (J2).
+// If the output differs, a new ballot looks for a majority that does not hold that Done, which proves that it is not.
+func (p *Proposal) finishRecomputation(output model.BlobRef) {
+	p.isRecomputing, p.doneStartedAt = false, p.env.Now()
+	if chosen := p.done.record; output != chosen.Outcome.OutputRef && p.register.lacksOutput(chosen) {
+		p.irreproducible = chosen.Outcome
+		p.Restart()
+	}
 }
 
 func (p *Proposal) sendPrepare() {
@@ -183,16 +218,16 @@ func (p *Proposal) renewLease() {
 	p.preparedAt, p.promised = p.env.Now(), 0
 	p.env.SendToGroup(p.group, p.group.GetFullMask(), &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRenewal: true})
 	p.env.StartTimer(&p.timer, p.register.getLeaseDuration()/3, p.renewLease)
+	p.recomputeMissingOutput()
 }
 
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	env := p.env
-	if promise.IsPayloadLost && p.highestSource.Contains(position) && p.highest.IsDone() {
-		// The member returned the outcome before it found the damage.
-		p.Restart()
+	if record := promise.Record; record.IsDone() && p.irreproducible != nil && record.Outcome.ExecutionID == p.irreproducible.ExecutionID {
 		return
 	}
-	if p.promised.Contains(position) || p.job == nil && p.selectsLostPayload(promise) {
+	p.recordAnswer(position)
+	if p.promised.Contains(position) {
 		return
 	}
 	// A reply to a retransmission is a sample only if the majority needed it; otherwise losses would count as latency.
@@ -203,17 +238,9 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	p.refused &^= 1 << position
 	p.leased &^= 1 << position
 	p.full &^= 1 << position
-	p.hasLostPayload = p.hasLostPayload || promise.IsPayloadLost
-	if record := promise.Record; p.hasLostPayload && p.job != nil && p.done == nil && !promise.IsPayloadLost && record.IsDone() && record.Spec == p.job.Spec {
-		// The majority returned no Done, so any outcome of the spec may be written. Without its input, the job has no other.
-		p.highest, p.highestSource = record, 1<<position
-		p.Commit(record.Spec, *record.Outcome)
-	}
 	if p.job == nil {
 		p.nextSequence = max(p.nextSequence, promise.NextSequence)
-		if promise.Record.Supersedes(p.highest) {
-			p.highest, p.highestSource = promise.Record, 1<<position
-		}
+		p.highest = p.highest.Merge(promise.Record)
 	}
 	if !p.group.IsMajority(p.promised) {
 		return
@@ -224,13 +251,6 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	}
 }
 
-// selectsLostPayload reports whether J2 would select a record from promise that this proposer may be unable to write.
-// Such a promise is ignored, and its member asked again. That is safe, because every other majority returns a confirmed record too.
-func (p *Proposal) selectsLostPayload(promise *wire.Promise) bool {
-	record := promise.Record
-	return promise.IsPayloadLost && record.Supersedes(p.highest) && (record.IsDone() || record.Receipt == nil && record.Spec != p.submitted.Spec)
-}
-
 // chooseValue implements J2.
 func (p *Proposal) chooseValue() {
 	// Promises to a retransmission are younger than preparedAt, and a renewal follows soon.
@@ -238,8 +258,10 @@ func (p *Proposal) chooseValue() {
 	p.env.StartTimer(&p.timer, p.register.getLeaseDuration()/3, p.renewLease)
 	p.job = p.submitted
 	if p.highest != nil && !mutation.IsRemoved(mutation.ContinuesFromHighest) {
-		p.job = &p.highest.Job
-		if p.highest.IsDone() {
+		if p.highest.HasInput() || p.highest.Spec != p.job.Spec {
+			p.job = &p.highest.Job
+		}
+		if p.highest.IsDone() && !(mutation.IsRemoved(mutation.RerunKeepsOutcome) && p.register.lacksOutput(p.highest)) {
 			p.writeDone(p.highest.Outcome)
 			return
 		}
@@ -252,6 +274,7 @@ func (p *Proposal) chooseValue() {
 func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 	bit := model.GroupMask(1) << position
 	p.register.lastRound = max(p.register.lastRound, refusal.PromisedRound)
+	p.recordAnswer(position)
 	switch refusal.Reason {
 	case wire.RefusedNotVoter:
 		if len(refusal.AwaitedDevices) > 0 {

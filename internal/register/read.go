@@ -29,7 +29,7 @@ type readAttempt struct {
 	group                    *placement.Group
 	replied, voters, blocked model.GroupMask
 	hasRecord, hasDone       bool
-	// hasPayload means that a reply with the highest phase so far did not report a lost blob.
+	// hasPayload means that a reply with a record did not report its payload as lost.
 	hasPayload bool
 	flagged    *wire.ReadReply // a reply with the saved flag
 	ticket     *barrier.Ticket
@@ -92,11 +92,7 @@ func (d *Read) handleReply(from *model.Peer, reply *wire.ReadReply) {
 	} else if len(reply.AwaitedDevices) > 0 {
 		d.blocked |= bit
 	}
-	if reply.IsDone && !d.hasDone {
-		d.hasPayload = !reply.IsPayloadLost
-	} else if reply.Spec != nil && reply.IsDone == d.hasDone {
-		d.hasPayload = d.hasPayload || !reply.IsPayloadLost
-	}
+	d.hasPayload = d.hasPayload || reply.Spec != nil && !reply.IsPayloadLost
 	d.hasRecord = d.hasRecord || reply.Spec != nil
 	d.hasDone = d.hasDone || reply.IsDone && !mutation.IsRemoved(mutation.PendingNeedsNoDone)
 	if reply.Spec != nil && (reply.Receipt != nil || mutation.IsRemoved(mutation.PendingNeedsSavedFlag)) {

@@ -115,10 +115,15 @@ func (r *Register) ListShardsCopyingBlobs() (shards []model.Shard) {
 	return shards
 }
 
-// isPayloadLost reports whether the record of e lacks a blob, in a shard whose blobs could not all be fetched.
+// isPayloadLost reports whether this device can neither supply nor compute the output of e's job, in a shard whose blobs could not all be fetched.
 func (r *Register) isPayloadLost(e *entry) bool {
-	s := r.restorer.shards[e.key.GetShard()]
-	return s != nil && s.isFailing && e.record != nil && slices.ContainsFunc(e.record.ListBlobs(), r.lacksBlobFile)
+	s, record := r.restorer.shards[e.key.GetShard()], e.record
+	return s != nil && s.isFailing && record != nil && slices.ContainsFunc(record.ListRequiredBlobs(), r.lacksBlobFile) && (!record.IsDone() || r.lacksOutput(record))
+}
+
+// lacksOutput reports whether the output of record is a blob that this device does not have.
+func (r *Register) lacksOutput(record *model.Record) bool {
+	return record.HasBlobOutput() && r.lacksBlobFile(record.Outcome.OutputRef)
 }
 
 func (r *Register) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }

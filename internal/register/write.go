@@ -59,10 +59,7 @@ func (w *write) getLatency() *machine.Estimator {
 }
 
 func (w *write) hasBlobPayload() bool {
-	if w.record.IsDone() {
-		return !w.record.Outcome.OutputRef.IsInline()
-	}
-	return !w.record.Spec.Input.IsInline()
+	return w.record.HasBlobOutput() || !w.record.IsDone() && !w.record.Spec.Input.IsInline()
 }
 
 func (w *write) sendAccepts() {

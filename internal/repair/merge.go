@@ -22,12 +22,12 @@ type receivedPage struct {
 }
 
 // listAwaitedBlobs returns the blobs that must arrive before record, one of page, is merged (C6). An uncommitted
-// record waits for those that its source has: without them it could replace a version that can still commit.
+// record waits for the required ones that its source has: without them the job could not commit if that source failed.
 func (r *Repair) listAwaitedBlobs(page *wire.ShardPage, record *model.Record) []model.BlobRef {
 	if record.IsCommitted {
 		return nil
 	}
-	return slices.DeleteFunc(r.records.ListMissingBlobs(record.ListBlobs()), func(ref model.BlobRef) bool { return slices.Contains(page.LostBlobs, ref) })
+	return slices.DeleteFunc(r.records.ListMissingBlobs(record.ListRequiredBlobs()), func(ref model.BlobRef) bool { return slices.Contains(page.LostBlobs, ref) })
 }
 
 // listMissingBlobs returns the awaited blobs of the page's records that this device needs.

@@ -108,7 +108,7 @@ type executor struct {
 }
 
 func (e *executor) isAccepting() bool {
-	return e.env.Self.Workers > 0 && !e.isPaused && !e.failures.isSuspended()
+	return e.env.Self.Workers > 0 && !e.isPaused && !e.failures.isSuspended() && e.getBusyTime() < maxBusyTime
 }
 
 func (e *executor) getLoad() wire.Load {

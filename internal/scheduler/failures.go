@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/machine"
@@ -13,6 +14,9 @@ const (
 	// A job that has failed here runs here again after minFailureBackoff, which doubles up to maxJobBackoff.
 	minFailureBackoff = 250 * time.Millisecond
 	maxJobBackoff     = 16 * time.Second
+	// After an attempt that has stalled, the backoff is stallBackoff for each failure, up to maxStallBackoff: other devices need seconds to take over.
+	stallBackoff    = 8 * time.Second
+	maxStallBackoff = 24 * time.Second
 	// A device on which maxFailureStreak different jobs fail in a row takes none for minFailureBackoff, which doubles up to maxDeviceBackoff.
 	maxFailureStreak = 3
 	maxDeviceBackoff = 8 * time.Second
@@ -25,6 +29,8 @@ type jobFailure struct {
 	count   int // of runs on this device
 	retryAt time.Duration
 	witness *wire.Witness
+	// missingBlobs, if set, are what the latest attempt failed to fetch. Their arrival ends the backoff.
+	missingBlobs []model.BlobRef
 }
 
 func (f jobFailure) isRetryDue(now time.Duration) bool { return f.count == 0 || now >= f.retryAt }
@@ -68,8 +74,16 @@ func (f *failureTable) recordFailure(key model.JobKey, witness *wire.Witness) {
 			f.suspendedUntil = now + computeBackoff(f.streak-maxFailureStreak, maxDeviceBackoff)
 		}
 	}
-	failure.retryAt = now + computeBackoff(failure.count, maxJobBackoff)
+	failure.retryAt, failure.missingBlobs = now+computeBackoff(failure.count, maxJobBackoff), nil
 	failure.count++
+	f.setFailure(key, failure)
+}
+
+// recordStall notes an attempt that made no progress, for lack of missingBlobs unless that is nil.
+func (f *failureTable) recordStall(key model.JobKey, missingBlobs []model.BlobRef) {
+	failure := f.jobs[key]
+	failure.count++
+	failure.retryAt, failure.missingBlobs = f.env.Now()+min(maxStallBackoff, stallBackoff*time.Duration(failure.count)), missingBlobs
 	f.setFailure(key, failure)
 }
 
@@ -94,7 +108,9 @@ func (f *failureTable) needsFastWorker(job *model.Job) bool {
 
 // canRetry reports whether earlier failures allow a run of job on this device now.
 func (f *failureTable) canRetry(job *model.Job) bool {
-	return f.getFailure(job).isRetryDue(f.env.Now()) && (!isSlow(f.env.Self) || !f.needsFastWorker(job))
+	failure := f.getFailure(job)
+	hasBlobs := failure.missingBlobs != nil && !slices.ContainsFunc(failure.missingBlobs, func(ref model.BlobRef) bool { return !f.env.Host.HasBlob(ref) })
+	return (hasBlobs || failure.isRetryDue(f.env.Now())) && (!isSlow(f.env.Self) || !f.needsFastWorker(job))
 }
 
 // judgeFailure returns the outcome of doubt if it is the job's own, and otherwise records it and returns nil.

@@ -56,9 +56,7 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 		switch {
 		case t.proposal == nil || t.proposal.IsWritingOutcome():
 		case err != nil:
-			// The holders of an unconfirmed record may be gone; a new ballot will show that.
-			t.proposal.Release()
-			t.OnRefused(reassignmentInterval, nil)
+			t.abandonAttempt(missing)
 		case t.proposal.HoldsLease():
 			t.findSlot(false)
 		}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/model"
 )
@@ -13,6 +14,13 @@ const maxSavedWorkTime = 4 * model.MaxCPUTime
 
 // urgentPermitsPerWorker further permits are only for urgent dispatches, because deferred tasks take every other one that is released.
 const urgentPermitsPerWorker = 1
+
+// While no worker accepts jobs, a mesh saves about maxUnplacedJobs, so that a single worker can
+// run them within 60 s of resuming. One device saves at most half of them, because others may do so at once.
+const maxUnplacedJobs = 6
+
+// workerSearchTime is how long a job that may not be saved looks for an accepting worker before it is refused.
+const workerSearchTime = time.Second
 
 // savePermits counts the tasks whose jobs may be saved and have not run. A task that moves keeps
 // its permit until another worker has given it one, so that moving jobs makes no room for more.
@@ -71,8 +79,7 @@ func (t *task) acquireSavePermit() bool {
 	case t.outcome != nil:
 		return true
 	case t.hasSavePermit, t.mayBeSaved(), hasSlot && t.executor.hasFreeSavePermit():
-	case !hasSlot && !t.workers.hasBusyWorker() && !t.executor.failures.needsFastWorker(t.job):
-		// No device runs jobs at all. The job is kept until one does.
+	case !hasSlot && !t.workers.hasBusyWorker() && !t.executor.failures.needsFastWorker(t.job) && t.canSaveUnplacedJob():
 	default:
 		if hasSlot && !t.isSaveDeferred {
 			t.executor.permits.deferred = append(t.executor.permits.deferred, t)
@@ -84,8 +91,18 @@ func (t *task) acquireSavePermit() bool {
 	return true
 }
 
+// canSaveUnplacedJob estimates the saved jobs of the mesh from this device's share of
+// the uncommitted records. If that share is below half, it is no basis for an estimate.
+func (t *task) canSaveUnplacedJob() bool {
+	memberCount, groupSize := len(t.env.View.Members), len(t.env.View.GetGroup(t.key.GetShard()).Members)
+	return memberCount <= 2*groupSize && t.register.GetPendingCount()*memberCount < maxUnplacedJobs*groupSize && t.executor.permits.count < maxUnplacedJobs/2
+}
+
 // reviewDeferredTask ends a job that nobody waits for any more, and moves one that would wait too long.
 func (t *task) reviewDeferredTask() {
+	if q := t.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
+		q.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
+	}
 	switch {
 	case !t.isAwaited():
 		t.proposal.Release()

@@ -48,13 +48,14 @@ type task struct {
 	outcome                   *model.Outcome // kept across ballots (J6)
 	outcomeSpec               model.Spec
 	leaseSeenAt               time.Duration
+	placedAt                  time.Duration // when the task began, or last had both a slot and its blobs
 	urgentAt                  time.Duration // the earliest time of the next urgent dispatch
 	isEnded                   bool
 	timer, saveTimer          machine.Timer
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
-	t := &task{Scheduler: s, key: key, job: job, inputSize: len(job.Input), leaseSeenAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
+	t := &task{Scheduler: s, key: key, job: job, inputSize: len(job.Input), leaseSeenAt: s.env.Now(), placedAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
 	s.tasks[key] = t
 	s.taskInputSize += t.inputSize
 	return t
@@ -144,13 +145,13 @@ func (t *task) checkAssignment() {
 		t.end()
 		return
 	}
-	if t.discardLostOutcome() || t.handOffLongRun() {
+	if t.checkProgress() || t.handOffLongRun() {
 		return
 	}
 	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
 	switch {
 	case !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() || t.outcome != nil || t.slot.state == slotRunning:
-	case t.isSaved || t.isRecovery:
+	case t.isSaved || t.isRecovery || t.proposal.IsRecomputing():
 		t.excluded = nil
 		t.findSlot(true)
 	case t.isSaveDeferred:
@@ -158,25 +159,10 @@ func (t *task) checkAssignment() {
 	}
 }
 
-// discardLostOutcome releases the lease if the output file of the task's outcome has turned
-// out to be damaged, so that the job can run again. It reports whether it did.
-func (t *task) discardLostOutcome() bool {
-	if t.outcome == nil || t.outcome.OutputRef.IsInline() || t.env.Host.HasBlobFile(t.outcome.OutputRef) {
-		return false
-	}
-	t.proposal.Release()
-	if t.outcome = nil; t.isRecovery {
-		t.end() // A task that started from a Done record has no input.
-	} else {
-		t.OnRefused(reassignmentInterval, nil)
-	}
-	return true
-}
-
 // OnLease implements register.Driver.
 func (t *task) OnLease(job *model.Job) {
-	if t.discardLostOutcome() {
-		return
+	if t.outcome != nil && !t.outcome.OutputRef.IsInline() && !t.env.Host.HasBlobFile(t.outcome.OutputRef) {
+		t.outcome = nil
 	}
 	t.leaseSeenAt = t.env.Now()
 	if job.Spec != t.job.Spec {
@@ -188,6 +174,10 @@ func (t *task) OnLease(job *model.Job) {
 		return
 	}
 	t.outcome = nil
+	if !job.IsComplete() {
+		t.yieldLease() // The task began from a Done record without the input.
+		return
+	}
 	if t.needsSave {
 		t.save()
 	}

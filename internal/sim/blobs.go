@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
 )
 
 // These constants follow package blob.
@@ -31,7 +32,9 @@ func (p *process) HasBlob(ref model.BlobRef) bool {
 	return p.HasBlobFile(ref) && !isUnverified
 }
 
-func (p *process) HasBlobFile(ref model.BlobRef) bool { return p.device.hasBlob(ref) }
+func (p *process) HasBlobFile(ref model.BlobRef) bool {
+	return p.device.hasBlob(ref) && !p.unreadableBlobs[ref.Digest]
+}
 
 func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
 
@@ -41,6 +44,7 @@ func (p *process) storeBlob(ref model.BlobRef) {
 	p.device.blobs[ref.Digest] = p.now
 	delete(p.device.damagedBlobs, ref.Digest)
 	delete(p.unverifiedBlobs, ref.Digest)
+	delete(p.unreadableBlobs, ref.Digest)
 	if s.blobGracePeriod > 0 && !p.isCollectorScheduled {
 		p.isCollectorScheduled = true
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
@@ -229,11 +233,26 @@ func (p *process) findBlobSource(ref model.BlobRef, sources []model.Peer) *devic
 	return nil
 }
 
+// maxSmallMessageSize is the largest message that passes a slot with a small MTU.
+const maxSmallMessageSize = 1000
+
+// reduceMTU makes the path of d drop large datagrams silently.
+func (s *simulation) reduceMTU(d *device, duration time.Duration) {
+	s.tracef("%s loses large datagrams for %v", d.name, duration)
+	d.slot.smallMTUUntil = s.now + duration
+	s.markImpaired(d.slot, d.slot.smallMTUUntil)
+}
+
+// exceedsMTU reports whether envelope is lost between p and receiver for its size.
+func (p *process) exceedsMTU(receiver *slot, envelope wire.Envelope) bool {
+	return p.now < max(p.device.slot.smallMTUUntil, receiver.smallMTUUntil) && len(wire.AppendEnvelope(nil, envelope)) > maxSmallMessageSize
+}
+
 func (p *process) canFetchFrom(source *device, ref model.BlobRef) bool {
 	s, local := p.simulation, p.device.slot
-	if s.now < s.blobOutageUntil && !s.hasFaultsStopped && ref.Size == s.executor.blobSize {
+	if s.now < s.blobOutageUntil && !s.hasFaultsStopped && ref.Size == s.executor.blobSize || s.now < max(local.smallMTUUntil, source.slot.smallMTUUntil) {
 		return false
 	}
-	return source.process != nil && !source.process.isPaused() && source.hasBlob(ref) &&
+	return source.process != nil && !source.process.isPaused() && source.process.HasBlobFile(ref) &&
 		s.isConnected(source.slot, local) && s.isConnected(local, source.slot)
 }

@@ -30,8 +30,8 @@ func (s *simulation) commitNewJob(wait time.Duration) (*trackedJob, *model.Outco
 }
 
 func (s *simulation) destroyBlob(ref model.BlobRef) {
-	s.damageCounts[ref.Digest]++
 	for _, d := range s.listDevices() {
+		s.damagedCopies[ref.Digest] = append(s.damagedCopies[ref.Digest], d.id)
 		delete(d.blobs, ref.Digest)
 		if p := d.process; p != nil {
 			p.scheduleCallback(0, p.core.RestoreBlobs)

@@ -12,10 +12,10 @@ import (
 func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
 	runOnSeedCount(t, 2, func(s *simulation) {
 		s.formMesh(10)
-		for _, d := range s.listDevices() {
-			d.process.scheduleCallback(0, func() { d.process.core.SetAcceptingJobs(false) })
-		}
 		s.runFor(2 * time.Second)
+		for _, d := range s.listDevices() {
+			d.process.executorPausedUntil = never // No run finishes before the power cut.
+		}
 		for range 40 {
 			job := s.createJob()
 			if answer := s.requestAnswer(s.drawProcess(isReachable), job, s.createPayload(job, sharedProgram, 8), 0); answer.State != model.StateSaved {

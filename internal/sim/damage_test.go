@@ -36,13 +36,16 @@ func (s *simulation) storeLostOutcome(worker *device) (*trackedJob, *model.Job) 
 }
 
 func TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged(t *testing.T) {
-	for _, test := range []struct{ isWorkerInGroup, isTakenOver bool }{{false, false}, {true, false}, {true, true}} {
+	for _, test := range []struct {
+		isWorkerInGroup, isTakenOver bool
+		kind                         damage
+	}{{false, false, corruptFile}, {true, false, corruptFile}, {true, true, corruptFile}, {false, false, unreadableFile}, {true, true, unreadableFile}} {
 		runOnSeeds(t, func(s *simulation) {
 			members := s.formMeshWithBlobOutputs()
 			worker := s.drawProcess(func(p *process) bool { return slices.Contains(members, p.device) == test.isWorkerInGroup })
 			s.onSend = func(sent sentMessage) {
 				if sent.class == classAcceptDone {
-					s.damageBlob(sent.sender, sent.record.Outcome.OutputRef.Digest)
+					s.damageBlob(sent.sender, sent.record.Outcome.OutputRef.Digest, test.kind)
 					s.onSend = nil
 					if test.isTakenOver {
 						// Another member then learns the outcome from the worker's promise, before anyone has opened the file.
@@ -65,65 +68,113 @@ func TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged(t *testing.T) {
 	}
 }
 
-// Each Prepare restarts the takeover timers of the other members, whose leases may be longer.
-func TestMemberWithLostOutputStartsNoBallot(t *testing.T) {
+// startJobWithDamagedOutput saves a job in a group of 7, cuts the power once only its worker has stored the Done, and damages that output.
+func (s *simulation) startJobWithDamagedOutput(kind damage) (*trackedJob, *model.Outcome) {
+	s.tuning.ShardCount = 1
+	s.executor.workerCount, s.executor.minRunTime, s.executor.maxRunTime = 1, time.Second, time.Second
+	s.executor.blobOutputThreshold, s.executor.blobSize = 255, 4<<20
+	s.formMesh(20)
+	worker, job := s.listGroupDevices(s.latestView.GetGroup(0))[0], s.createJob()
+	answer := s.requestAnswer(worker.process, job, s.createPayload(job, sharedProgram, 8), 0)
+	if answer.State != model.StateSaved || !s.runUntil(time.Minute, func() bool { return worker.readRecord(job.key).IsDone() }) {
+		s.fail("no-progress", "job %s has state %d and no Done", job.id, answer.State)
+		return job, &model.Outcome{}
+	}
+	s.runFor(50 * time.Millisecond)
+	for _, d := range s.listDevices() {
+		s.crashDevice(d)
+	}
+	outcome := worker.readRecord(job.key).Outcome
+	s.damageBlob(worker, outcome.OutputRef.Digest, kind)
+	s.startStoppedDevices()
+	return job, outcome
+}
+
+// Catch-up copies the Done to the whole group, and nobody can tell that it was never confirmed.
+func TestOutputDamagedInPowerLossIsComputedAgain(t *testing.T) {
+	for _, kind := range []damage{corruptFile, unreadableFile} {
+		for _, hasTwoArchitectures := range []bool{false, true} {
+			runOnSeeds(t, func(s *simulation) {
+				s.executor.hasTwoArchitectures = hasTwoArchitectures
+				job, first := s.startJobWithDamagedOutput(kind)
+				if !s.runUntil(history.CommitTimeout, func() bool { return s.hasCommittedCopy(job) }) {
+					s.fail("no-progress", "job %s has not committed (%+v, hasTwoArchitectures %t)", job.id, kind, hasTwoArchitectures)
+					return
+				}
+				reader := s.drawProcess(isReachable)
+				answer := s.requestAnswer(reader, job, nil, 0)
+				if answer.State != model.StateCommitted || !s.isOutputAvailable(reader.device, answer) || !hasTwoArchitectures && answer.Outcome.OutputRef != first.OutputRef {
+					s.fail("lost-output", "a read has the answer %+v; expected the output %v", answer, first.OutputRef)
+				}
+				s.verifyProgress()
+			})
+		}
+	}
+}
+
+func TestConfirmedOutcomeSurvivesTheLossOfEveryCopyOfItsOutput(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		members := s.formMeshWithBlobOutputs()
-		s.dropMessages(s.selectDevices(members[1:]...), allSlots, classPrepare)
+		s.dropMessages(allSlots, allSlots, classConfirmDone)
+		worker, job := s.drawProcess(func(p *process) bool { return !slices.Contains(members, p.device) }), s.createJob()
+		first := s.requestAnswer(worker, job, s.createPayload(job, sharedProgram, 8), time.Minute).Outcome
+		s.destroyBlob(first.OutputRef)
+		s.linkFaults = nil
+		s.runFor(history.CommitTimeout)
+		answer := s.requestAnswer(members[0].process, job, nil, 0)
+		if answer.State != model.StateCommitted || answer.Outcome.ExecutionID != first.ExecutionID || !s.isOutputAvailable(members[0], answer) {
+			s.fail("lost-output", "a read has the answer %+v; expected the first outcome with its output", answer)
+		}
+	})
+}
+
+func TestIrreproducibleOutputOnOneMemberIsReplaced(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		members := s.formMeshWithBlobOutputs()
+		s.executor.hasTwoArchitectures = true
 		job, _ := s.storeLostOutcome(members[0])
-		s.runFor(20 * time.Second)
-		s.onSend = func(sent sentMessage) {
-			if sent.class == classPrepare && sent.sender == members[0] {
-				s.fail("no-progress", "%s starts a ballot for job %s, whose output it has lost", sent.sender.name, job.id)
+		for _, d := range s.listDevices() {
+			if d.slot.index%2 == members[0].slot.index%2 {
+				s.pauseWorkers(d, time.Hour)
 			}
 		}
-		s.runFor(20 * time.Second)
+		s.linkFaults = nil
+		s.requireCommits("no worker of the same architecture", history.CommitTimeout, job)
+	})
+}
+
+// No fetch of the output succeeds, although its file seems to be there.
+func TestUnobtainableOutputDoesNotBlockItsShard(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.blobOutageUntil = never
+		s.startJobWithDamagedOutput(damage{})
+		s.awaitReadiness("the power loss", 30*time.Second)
+		if answer := s.requestAnswer(s.drawProcess(isReachable), s.createJob(), nil, 0); answer.State != model.StateNotFound {
+			s.fail("no-progress", "a read of an unused ID has the answer %+v; expected not found", answer)
+		}
 		s.stopFaults()
 		s.verifyProgress()
 	})
 }
 
-func TestMemberWithLostOutputVotesForHigherRecord(t *testing.T) {
-	runOnSeeds(t, func(s *simulation) {
-		members := s.formMeshWithBlobOutputs()
-		damaged, holder, silent := members[0], members[1], members[2]
-		s.dropMessages(s.selectDevices(damaged), allSlots, classAccept)
-		job, payload := s.storeLostOutcome(damaged)
-		s.dropMessages(s.selectDevices(damaged), allSlots, classPrepare)
-		s.runFor(history.CommitTimeout)
-
-		// A second submitter stores Saved under a higher ballot on one member, and crashes.
-		submitter := s.drawProcess(func(p *process) bool { return !slices.Contains(members, p.device) })
-		s.dropMessages(allSlots, s.selectDevices(damaged, silent), classAccept)
-		s.sendRequest(submitter, job, payload, 0, func(model.Answer) {})
-		if !s.runUntil(history.CommitTimeout, func() bool { return holder.readRecord(job.key).Supersedes(damaged.readRecord(job.key)) }) {
-			s.fail("no-progress", "%s has stored no higher record of job %s", holder.name, job.id)
-		}
-		s.crashDevice(submitter.device)
-
-		s.linkFaults = nil
-		s.dropMessages(s.selectDevices(silent), allSlots, classPrepare|classPromise)
-		if s.isPayloadLost(job) || !s.runUntil(history.CommitTimeout, func() bool { return s.hasCommittedCopy(job) }) {
-			s.fail("no-progress", "job %s has not committed; isPayloadLost is %t", job.id, s.isPayloadLost(job))
-		}
-	})
-}
-
-func TestLostPayloadExcusesOnlyUnrecoverableJob(t *testing.T) {
+func TestLostPayloadExemptsOnlyWhatP1Does(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		members := s.formMeshWithBlobOutputs()
 		s.dropMessages(s.selectDevices(members[1:]...), allSlots, classPrepare)
 		job, payload := s.storeLostOutcome(members[0])
-		checkExcuse := func(state string, expected bool) {
-			if actual := s.isPayloadLost(job); actual != expected {
-				s.fail("no-progress", "isPayloadLost is %t with %s; expected %t", actual, state, expected)
+		program := payload.Spec.Program.Digest
+		checkExemption := func(state string, expected Exemption) {
+			if actual := s.findPayloadExemption(job); actual != expected {
+				s.fail("no-progress", "the exemption is %q with %s; expected %q", actual, state, expected)
 			}
 		}
-		checkExcuse("a lost output on one member and Saved on two", false)
-		s.damageCounts[payload.Spec.Program.Digest]++
-		members[1].damagedBlobs[payload.Spec.Program.Digest], members[2].damagedBlobs[payload.Spec.Program.Digest] = true, true
-		checkExcuse("an intact program only on the member with the Done", false)
-		members[0].damagedBlobs[payload.Spec.Program.Digest] = true
-		checkExcuse("no intact program or output", true)
+		checkExemption("a lost output and an intact input", "")
+		for _, d := range members {
+			delete(d.blobs, program)
+		}
+		s.damagedCopies[program] = []model.DeviceID{members[0].id}
+		checkExemption("no program left after one of three members has failed", "")
+		s.damagedCopies[program] = append(s.damagedCopies[program], members[1].id)
+		checkExemption("no program left after two of three members have failed", exemptionInputLost)
 	})
 }

@@ -100,9 +100,8 @@ func (s *simulation) checkDeadline(d *deadline, stalls ...stall) {
 	if d.isMet {
 		return
 	}
-	if s.now >= d.savedTime+history.CommitTimeout && s.isPayloadLost(d.job) {
-		d.end, d.exemption = s.now+history.CommitTimeout, exemptionPayloadLost
-		s.exemptForever(d.job)
+	if exemption := s.findPayloadExemption(d.job); exemption != "" && s.now >= d.savedTime+history.CommitTimeout {
+		d.end, d.exemption = s.now+history.CommitTimeout, exemption
 	}
 	for _, st := range stalls {
 		if end := st.stableTime + history.CommitTimeout; st.exemption != "" && end > d.end {

@@ -21,6 +21,8 @@ type slot struct {
 	blobQueue []*blobTransfer
 	// foregroundRunLength counts the foreground transfers since the last background one.
 	foregroundRunLength int
+	// smallMTUUntil is the time until which messages above maxSmallMessageSize, and blobs, are lost in both directions.
+	smallMTUUntil time.Duration
 	// impairedUntil is the end of the latest fault that may justify an eviction.
 	impairedUntil time.Duration
 }
@@ -50,13 +52,13 @@ type image struct {
 	disk *disk
 	// blobs holds the time of each blob's last use.
 	blobs        map[model.Digest]time.Duration
-	damagedBlobs map[model.Digest]bool
+	damagedBlobs map[model.Digest]damage
 	// rememberedPeers holds the addresses in the peers file. It is replaced, never modified.
 	rememberedPeers []string
 }
 
 func newImage() image {
-	return image{newDisk(), map[model.Digest]time.Duration{}, map[model.Digest]bool{}, nil}
+	return image{newDisk(), map[model.Digest]time.Duration{}, map[model.Digest]damage{}, nil}
 }
 
 func (i image) clone() image {
@@ -100,7 +102,6 @@ func (s *simulation) assignAddress(d *device) {
 func (s *simulation) destroyDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is destroyed", d.name)
-	s.hasLostDisk = true
 	delete(s.devicesByAddress, d.address)
 	d.isDestroyed, d.slot.device, d.image, d.backup = true, nil, image{}, nil
 }
@@ -134,7 +135,7 @@ func (s *simulation) backUpDevice(d *device) {
 func (s *simulation) rollBackDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is restored from its backup", d.name)
-	d.image, s.hasLostDisk, s.hasOldDisk[d.id] = d.backup.clone(), true, true
+	d.image, s.hasOldDisk[d.id] = d.backup.clone(), true
 	s.startDevice(d)
 }
 

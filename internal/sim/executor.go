@@ -19,6 +19,8 @@ type executorProfile struct {
 	blobOutputThreshold byte
 	// blobSize is the size of an input or output that is a blob.
 	blobSize uint32
+	// hasTwoArchitectures makes blob outputs differ between even and odd slots, as the bits of a NaN can.
+	hasTwoArchitectures bool
 	// speeds repeats over the slots, and 0 is a device without workers. By default all have model.ReferenceSpeed.
 	speeds []uint32
 	// kinds holds the equally likely kinds of a spec. By default all are kindPlain.
@@ -40,6 +42,14 @@ func (e *executorProfile) getCapacity(target *slot) (workerCount, speed uint32) 
 		speed = e.speeds[target.index%len(e.speeds)]
 	}
 	return uint32(e.workerCount) * min(speed, 1), speed
+}
+
+// varyOutput returns what d computes in place of the blob output ref.
+func (e *executorProfile) varyOutput(ref model.BlobRef, d *device) model.BlobRef {
+	if e.hasTwoArchitectures {
+		ref.Digest[31] = byte(d.slot.index % 2)
+	}
+	return ref
 }
 
 func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
@@ -74,7 +84,7 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (canc
 	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	missing := slices.DeleteFunc(job.ListBlobs(), p.openBlob)
-	if isInputMissing || slices.ContainsFunc(missing, func(ref model.BlobRef) bool { return s.damageCounts[ref.Digest] == 0 }) {
+	if isInputMissing || slices.ContainsFunc(missing, func(ref model.BlobRef) bool { return !s.wasDamaged(ref) }) {
 		p.fail("missing-payload", "%s executes %s without its program or input", p.device.name, job.ID)
 	}
 	if len(missing) > 0 {
@@ -119,6 +129,7 @@ func (p *process) finishRun(job *model.Job, r *run, isCancelled bool) (*model.Ou
 		return nil, r.doubt
 	}
 	if !r.outcome.OutputRef.IsInline() {
+		r.outcome.OutputRef = p.simulation.executor.varyOutput(r.outcome.OutputRef, p.device)
 		p.storeBlob(r.outcome.OutputRef)
 	}
 	return &r.outcome, nil

@@ -25,6 +25,7 @@ var faultKinds = []func(*swarm){
 	(*swarm).cloneRandomDevice,
 	func(w *swarm) { w.replaceDevice(w.drawDevice()) },
 	func(w *swarm) { w.damageRandomBlob(w.drawDevice()) },
+	func(w *swarm) { w.reduceMTU(w.drawDevice(), w.drawFaultLength()) },
 	(*swarm).addDevices,
 	func(w *swarm) { w.leaveBriefly(w.drawDevice()) },
 	(*swarm).pauseRandomWorkers,

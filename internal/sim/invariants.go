@@ -202,9 +202,7 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
-		if !record.IsCommitted && slices.ContainsFunc(record.ListBlobs(), func(ref model.BlobRef) bool { return !p.HasBlobFile(ref) && s.damageCounts[ref.Digest] == 0 }) {
-			s.fail("missing-blob", "%s covers shard %d before epoch %d, but lacks a blob of job %s", p.device.name, shard, coveredEnd, job.id)
-		}
+		s.checkPayload(p, job, confirmed, record)
 	}
 }
 
@@ -241,29 +239,4 @@ func (s *simulation) checkDisks() {
 		}
 		s.checkOutput(job, devices)
 	}
-}
-
-// checkOutput checks that a committed output is on a device with its record, unless a fault has destroyed a copy (C6).
-func (s *simulation) checkOutput(job *trackedJob, devices []*device) {
-	if s.hasLostDisk {
-		return
-	}
-	for _, d := range devices {
-		if record := d.readRecord(job.key); record != nil && record.IsCommitted {
-			ref := record.Outcome.OutputRef
-			if !ref.IsInline() && s.damageCounts[ref.Digest] == 0 && !slices.ContainsFunc(devices, func(holder *device) bool { return holder.holdsOutput(job, ref) }) {
-				s.fail("lost-output", "no device holds committed job %s with its output", job.id)
-			}
-			return
-		}
-	}
-}
-
-// holdsOutput reports whether d has the blob ref intact, and a record of job that keeps it from being collected.
-func (d *device) holdsOutput(job *trackedJob, ref model.BlobRef) bool {
-	if !d.hasIntactBlob(ref) {
-		return false
-	}
-	record := d.readRecord(job.key)
-	return record.IsDone() && record.Outcome.OutputRef == ref
 }

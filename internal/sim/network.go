@@ -168,6 +168,10 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 		p.traceLoss(to, envelope, "revoked")
 		return
 	}
+	if p.exceedsMTU(receiver.slot, envelope) {
+		p.traceLoss(to, envelope, "small MTU")
+		return
+	}
 	if fault := s.findLinkFault(sender, receiver.slot, class); fault != nil {
 		if !fault.isDelay {
 			p.traceLoss(to, envelope, "link fault")

@@ -57,6 +57,7 @@ type process struct {
 	workersPausedUntil   time.Duration // by the operator
 	isCollectorScheduled bool
 	blobTransfers        map[model.Digest]*blobTransfer
+	unreadableBlobs      map[model.Digest]bool          // the files whose latest read failed
 	unverifiedBlobs      map[model.Digest]time.Duration // the files of earlier processes that are not opened yet
 	requests             []*request                     // unanswered
 }
@@ -69,9 +70,10 @@ func (s *simulation) startDevice(d *device) {
 	s.assignAddress(d)
 	p := &process{
 		disk: d.disk, lane: d.slot.lane, device: d, timerTime: never, blobTransfers: map[model.Digest]*blobTransfer{}, unverifiedBlobs: maps.Clone(d.blobs),
-		senderEpochs: map[model.Peer]model.Epoch{},
-		peer:         &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
-		clockStart:   d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
+		unreadableBlobs: map[model.Digest]bool{},
+		senderEpochs:    map[model.Peer]model.Epoch{},
+		peer:            &model.Peer{Device: d.id, Key: d.key, Incarnation: model.Incarnation(s.random.Uint64() | 1), Address: d.address},
+		clockStart:      d.slot.lane.now, clockOffset: s.random.drawDuration(0, time.Hour),
 		clockRate: nominalClockRate + int64(s.maxClockSkew*nominalClockRate*(2*s.random.Float64()-1)),
 	}
 	s.tracef("%s starts as incarnation %s at %s", d.name, formatIncarnation(p.peer.Incarnation), d.address)

@@ -30,6 +30,7 @@ func (s *simulation) stopFaults() {
 	s.executor.failureProbability = 0
 	for _, d := range s.listDevices() {
 		d.diskFullUntil, d.diskSlowUntil = min(d.diskFullUntil, s.now), 0
+		d.slot.smallMTUUntil = 0
 		if p := d.process; p != nil && p.workersPausedUntil > s.now {
 			p.workersPausedUntil = s.now
 			p.scheduleCallback(0, p.resumeWorkers)
@@ -212,14 +213,6 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 	}
 	source := reader.process.findBlobSource(ref, answer.Holders)
 	return source != nil && source.process.openBlob(ref)
-}
-
-var exemptionOutputLost = defineExemption("output-lost")
-
-// isOutputLost reports whether no reachable device holds job with its blob output ref.
-func (s *simulation) isOutputLost(job *trackedJob, ref model.BlobRef) bool {
-	isHeld := slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return p.device.holdsOutput(job, ref) })
-	return s.applyExemption(exemptionOutputLost, !isHeld)
 }
 
 // findUnreadyDevice describes a reachable device that is no member, or a group

@@ -50,6 +50,9 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 	if payload != nil {
 		expected := s.computeResult(payload.Spec)
 		operation.Kind, operation.Spec, operation.ExpectedResult = history.KindSubmit, fingerprintSpec(payload.Spec), fingerprintResult(&expected)
+		if s.executor.hasTwoArchitectures && !expected.OutputRef.IsInline() {
+			operation.ExpectedResult = history.Fingerprint{}
+		}
 		operation.MinRunTime = s.executor.minRunTime
 	}
 	job.firstSlot = cmp.Or(job.firstSlot, p.device.slot)
@@ -123,7 +126,7 @@ func convertStatus(answer model.Answer) history.Status {
 		return history.StatusNotFound
 	case answer.Cause == model.CauseShardBlocked:
 		return history.StatusBlocked
-	case answer.Cause == model.CauseOverloaded:
+	case answer.Cause == model.CauseOverloaded, answer.Cause == model.CauseNoWorker:
 		return history.StatusOverloaded
 	}
 	return history.StatusUnavailable

@@ -273,12 +273,16 @@ func (w *swarm) rollBackTransferSource() {
 	w.awaitMessage(classSyncReply, func(cause sentMessage) { w.scheduleFault(0, func() { w.rollBack(cause.sender) }) })
 }
 
-// damageNewOutput corrupts a worker's output, which may be the only copy, as it is first offered to the group.
+// damageNewOutput damages a worker's output, which may be the only copy, as it is first offered to the group.
+// A power cut may follow, after which catch-up copies the worker's Done without it.
 func (w *swarm) damageNewOutput() {
 	w.submitNewJob(w.drawDevice())
 	w.awaitMessage(classAcceptDone, func(cause sentMessage) {
 		if output := cause.record.Outcome.OutputRef; cause.sender.hasBlob(output) {
-			w.damageBlob(cause.sender, output.Digest)
+			w.damageBlob(cause.sender, output.Digest, w.drawDamage())
+		}
+		if w.random.drawChance(0.2) {
+			w.scheduleFault(w.random.drawDuration(0, w.tick), w.cutPower)
 		}
 		w.scheduleFault(4*w.tick, w.damageNewOutput)
 	})

@@ -81,9 +81,9 @@ type simulation struct {
 	executor                 executorProfile
 	syncTime                 time.Duration // mean
 	maxClockSkew             float64
-	blobOutageUntil          time.Duration        // until then no input or output is transferred
-	damageCounts             map[model.Digest]int // of the copies of each blob that faults have damaged
-	blobGracePeriod          time.Duration        // 0 disables collection
+	blobOutageUntil          time.Duration                     // until then no input or output is transferred
+	damagedCopies            map[model.Digest][]model.DeviceID // the devices on which faults have damaged each blob
+	blobGracePeriod          time.Duration                     // 0 disables collection
 	hasDiscovery             bool
 	addressChangeProbability float64 // at each process start
 
@@ -91,7 +91,6 @@ type simulation struct {
 	devicesByID      map[model.DeviceID][]*device // more than one after an undetected clone
 	devicesByAddress map[string]*device
 	hasMovedDevice   bool                    // some device ID has had two addresses
-	hasLostDisk      bool                    // some disk was destroyed or rolled back
 	hasOldDisk       map[model.DeviceID]bool // has run from a restored or cloned disk that the driver did not detect
 	hasTrustedDisks  bool                    // the mild recovery step was requested
 	linkFaults       []*linkFault
@@ -132,7 +131,7 @@ func (scenario *Scenario) simulate(options Options) *Result {
 	s := &simulation{
 		options: scenario.applyDefaults(options), viewCache: placement.NewCache(),
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
-		jobsByKey: map[model.JobKey]*trackedJob{}, damageCounts: map[model.Digest]int{},
+		jobsByKey: map[model.JobKey]*trackedJob{}, damagedCopies: map[model.Digest][]model.DeviceID{},
 		hasOldDisk: map[model.DeviceID]bool{}, blockages: map[string][]history.Interval{},
 	}
 	s.lane, s.statistics.AppliedExemptions = s.newLane(options.Seed), map[Exemption]bool{}

@@ -97,6 +97,7 @@ func (w *swarm) drawEnvironment() int {
 		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64), blobSize: drawChoice[uint32](random, 64<<10, 64<<10, 512<<10),
 	}
 	w.drawOutcomeFaults()
+	s.executor.hasTwoArchitectures = random.drawChance(0.3)
 	if s.link.bitsPerSecond == 0 && random.drawChance(0.2) {
 		s.executor.blobSize = 6 << 20
 	}

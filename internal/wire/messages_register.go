@@ -24,8 +24,6 @@ type Promise struct {
 	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
-	// IsPayloadLost means that the member cannot obtain a blob of its record.
-	IsPayloadLost bool
 }
 
 func (m *Promise) code(c *coder) {
@@ -33,7 +31,6 @@ func (m *Promise) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
-	codeBool(c, &m.IsPayloadLost)
 }
 
 // Accept asks a group member to store a record (J3).
@@ -153,7 +150,7 @@ type ReadReply struct {
 	IsVoter        bool
 	Spec           *model.Spec // nil without a record
 	IsDone         bool
-	IsPayloadLost  bool // the member lacks a blob of the record and has failed to fetch it
+	IsPayloadLost  bool // the member has neither the output nor the program and input, and has failed to fetch them
 	Receipt        *model.Receipt
 	AwaitedDevices []model.DeviceID
 }

@@ -60,13 +60,29 @@ func codeReceipt(c *coder, receipt *model.Receipt) {
 	codeUint(c, &receipt.StoredBy)
 }
 
+// The bits of a record's last byte, which release 0.1.0 stored as the boolean IsCommitted.
+const (
+	recordIsCommitted = 1
+	recordKeepsInput  = 2
+)
+
 func codeRecord(c *coder, record *model.Record) {
 	codeJob(c, &record.Job)
 	codeBallot(c, &record.Ballot)
 	codeOptional(c, &record.Outcome, codeOutcome)
 	codeOptional(c, &record.Receipt, codeReceipt)
-	codeBool(c, &record.IsCommitted)
-	c.require(record.IsDone() || !record.IsCommitted, "an outcome in a committed record")
+	var flags uint8
+	if record.IsCommitted {
+		flags |= recordIsCommitted
+	}
+	if record.KeepsInput {
+		flags |= recordKeepsInput
+	}
+	codeUint(c, &flags)
+	c.require(flags == 0 || flags <= recordIsCommitted|recordKeepsInput && record.IsDone(), "known record flags, and an outcome with them")
+	if c.isDecoding {
+		record.IsCommitted, record.KeepsInput = flags&recordIsCommitted != 0, flags&recordKeepsInput != 0
+	}
 }
 
 func codeRecordPointer(c *coder, record **model.Record) { codeRequired(c, record, codeRecord) }

@@ -1,0 +1,51 @@
+package register
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+const (
+	// stallMargin is how long beyond one lease a proposal may wait for its group. It outlasts an eviction or a change of leader.
+	stallMargin = 6 * time.Second
+	// savedJobByteTime (2.7 Mbit/s) is the time per byte of a saved job's output. After 8 MiB it still leaves time for a takeover (P4).
+	savedJobByteTime = 3 * time.Microsecond
+	// unsavedJobByteTime (256 kbit/s) applies before the job is saved, when no other device could take it over.
+	unsavedJobByteTime = 32 * time.Microsecond
+)
+
+// progress holds the times from which a proposal's deadlines count. It spans ballots.
+type progress struct {
+	// answeredAt is when a majority had last answered, and answered holds the members that have since.
+	answeredAt time.Duration
+	answered   model.GroupMask
+	// savedStartedAt and doneStartedAt are the starts of the first write of each phase, or 0.
+	savedStartedAt, doneStartedAt time.Duration
+}
+
+func (p *Proposal) recordAnswer(position int) {
+	p.answered |= 1 << position
+	if p.group.IsMajority(p.answered) {
+		p.answeredAt, p.answered = p.env.Now(), 0
+	}
+}
+
+// IsStalled reports whether no majority answers the proposal, or whether its write is overdue.
+// Its Prepares may still arrive, so it keeps other proposers out until it is stopped.
+func (p *Proposal) IsStalled(isSaved bool) bool {
+	cutoff := p.env.Now() - p.register.getLeaseDuration() - stallMargin
+	switch {
+	case p.answeredAt < cutoff:
+		return true
+	case p.IsWritingOutcome():
+		byteTime := unsavedJobByteTime
+		if isSaved {
+			byteTime = savedJobByteTime
+		}
+		return p.doneStartedAt+time.Duration(p.done.record.Outcome.OutputRef.Size)*byteTime < cutoff
+	case p.saved != nil && !p.saved.isStopped:
+		return p.savedStartedAt+time.Duration(p.job.Spec.Program.Size+p.job.Spec.Input.Size)*unsavedJobByteTime < cutoff
+	}
+	return false
+}

@@ -1,0 +1,72 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// A task keeps its lease only while its job makes progress. This file ends the attempts that make none.
+
+const (
+	// maxBusyTime is how long all workers may be occupied by their current runs before the waiting jobs go elsewhere.
+	maxBusyTime = 12 * time.Second
+	// maxPlacementTime is how long a saved job may wait for its blobs or for a worker before another device tries.
+	maxPlacementTime = 15 * time.Second
+)
+
+// checkProgress ends or moves an attempt that makes no progress, and reports whether it did.
+func (t *task) checkProgress() bool {
+	now := t.env.Now()
+	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching || t.slot.state == slotNone)
+	switch {
+	case t.proposal.IsStalled(t.mayBeSaved()):
+		t.abandonAttempt(nil)
+		return true
+	case !isUnplaced:
+		t.placedAt = now
+		return false
+	case now-t.placedAt < maxPlacementTime || !t.mayBeSaved() || !t.proposal.HoldsLease():
+		return false
+	case t.isFetching:
+		return t.handOffToGroupMember()
+	}
+	t.yieldLease()
+	return true
+}
+
+// handOffToGroupMember offers the job to a worker that has its blobs already, and reports whether there is one.
+// Any other might need as long to fetch them.
+func (t *task) handOffToGroupMember() bool {
+	for _, member := range t.env.View.GetGroup(t.key.GetShard()).Members {
+		if isWorker(member) && !isSlow(member) && member.Device != t.env.Self.Device && !slices.Contains(t.excluded, member.Device) {
+			t.handOff(workerChoice{remote: member, isUrgent: true})
+			return true
+		}
+	}
+	return false
+}
+
+// abandonAttempt yields the lease, and leaves the job to other workers unless the cause is the lack of a majority.
+func (t *task) abandonAttempt(missingBlobs []model.BlobRef) {
+	if t.env.HasMajority() {
+		t.executor.failures.recordStall(t.key, missingBlobs)
+		t.outcome = nil
+	}
+	t.yieldLease()
+}
+
+// yieldLease releases the lease and returns the job to its origin. A task with clients of its own tries again after the other holders.
+func (t *task) yieldLease() {
+	t.proposal.Release()
+	t.register.PostponeTakeover(t.key)
+	if t.hasOrigin && !t.inquiries[t.key].hasSubmitter() {
+		t.end()
+		t.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)
+		return
+	}
+	retryAfter := t.env.Tuning.LeaseDuration * 3 / 2
+	t.OnRefused(retryAfter, nil)
+	t.hasOrigin, t.placedAt = false, t.env.Now()+retryAfter
+}
