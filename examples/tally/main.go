@@ -1,122 +1,84 @@
 // Tally sums supply quantities per site, item and unit.
 //
-// The input is CSV as a spreadsheet saves it, with a header row that names the
+// The input is a CSV file or an xlsx workbook, with a header row that names the
 // columns site, item and quantity, and optionally unit. The output is CSV with
 // the header "site,item,quantity,unit", sorted without regard to letter case.
 // Input that cannot be read with certainty gives exit code 1 and a message that
-// names the row.
+// names the row or column.
 package main
 
 import (
-	"cmp"
-	"encoding/csv"
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"runtime/debug"
-	"slices"
-	"strings"
 
-	"golang.org/x/text/unicode/norm"
+	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/supply"
 )
 
-// maxGroupCount keeps the totals well inside a job's memory.
-const maxGroupCount = 10_000
-
-// groupName identifies one total.
-type groupName struct {
-	site, item, unit string
-}
-
-type group struct {
-	name   groupName // as first spelled
-	totals quantities
-}
+const (
+	// maxPreambleSize is how far into a CSV file the header row may end.
+	maxPreambleSize = 64 << 10
+	encodingAdvice  = `save the sheet as "CSV UTF-8" or xlsx`
+)
 
 func main() {
-	// Garbage may not double the heap, or the largest sheet comes near a job's memory limit.
+	// Garbage may not double the heap, or the largest sheet exceeds a job's 16 MiB.
 	debug.SetGCPercent(50)
-	if err := tallySupplies(os.Stdin, os.Stdout); err != nil {
+	debug.SetMemoryLimit(12 << 20)
+	if err := tallySupplies(os.Stdin, os.Stdout, os.Stderr); err != nil {
 		fmt.Fprintln(os.Stderr, "tally:", err)
 		os.Exit(1)
 	}
 }
 
-func tallySupplies(input io.Reader, output io.Writer) error {
-	sheet, err := openSheet(input)
+// tallySupplies writes the totals of input to output, and what it skipped to notes.
+func tallySupplies(input io.Reader, output, notes io.Writer) error {
+	buffered := bufio.NewReader(input)
+	countInput := countCSV
+	if signature, _ := buffered.Peek(4); string(signature) == "PK\x03\x04" {
+		countInput = countWorkbook
+	}
+	result, err := countInput(buffered)
 	if err != nil {
 		return err
 	}
-	groups := map[groupName]*group{}
-	var parser quantityParser
-	for {
-		row, err := sheet.readRow()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+	for _, note := range result.notes {
+		fmt.Fprintln(notes, "tally: note:", note)
+	}
+	return supply.WriteTotals(output, result.totals)
+}
+
+// countCSV chooses the delimiter that gives the most complete header.
+func countCSV(input io.Reader) (tableResult, error) {
+	text := bufio.NewReaderSize(sheet.DecodeText(input), maxPreambleSize)
+	preamble, err := text.Peek(maxPreambleSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return tableResult{}, err
+	}
+	if bytes.IndexByte(preamble, 0) >= 0 {
+		return tableResult{}, errors.New("the input is not CSV text or an xlsx workbook without a password; " + encodingAdvice)
+	}
+	var best *header
+	var bestDelimiter rune
+	for _, delimiter := range ",;\t|" {
+		if best != nil && (best.isComplete() || !bytes.ContainsRune(preamble, delimiter)) {
+			continue
 		}
-		values, err := parser.parseQuantity(row.quantity, row.number)
-		if err == nil {
-			err = addToGroup(groups, row.name, values)
-		}
+		found, err := findHeader(sheet.NewCSVReader(bytes.NewReader(preamble), delimiter))
 		if err != nil {
-			return fmt.Errorf("row %d: %w", row.number, err)
+			return tableResult{}, err
+		}
+		if found != nil && (best == nil || found.countRequiredRoles() > best.countRequiredRoles()) {
+			best, bestDelimiter = found, delimiter
 		}
 	}
-	mark, err := parser.getDecimalMark()
-	if err != nil {
-		return err
+	if best == nil {
+		return tableResult{}, errors.New("the input is empty: no header row names the columns site, item and quantity")
 	}
-	return writeTotals(output, groups, mark)
-}
-
-func addToGroup(groups map[groupName]*group, name groupName, values quantities) error {
-	key := groupName{foldText(name.site), foldText(name.item), foldText(name.unit)}
-	target := groups[key]
-	if target == nil {
-		if len(groups) == maxGroupCount {
-			return fmt.Errorf("more than %d combinations of site, item and unit; split the file", maxGroupCount)
-		}
-		// A cell is a substring of its row, which must not stay in memory.
-		target = &group{name: name.clone()}
-		groups[key.clone()] = target
-	}
-	return target.totals.add(values)
-}
-
-func (n groupName) clone() groupName {
-	return groupName{strings.Clone(n.site), strings.Clone(n.item), strings.Clone(n.unit)}
-}
-
-// foldText maps the spellings that differ in letter case, Unicode form or final punctuation to one.
-func foldText(text string) string {
-	if !isPlainText(text) {
-		text = strings.ToUpper(norm.NFKC.String(text))
-	}
-	return strings.ToLower(strings.TrimRight(text, ".:"))
-}
-
-func writeTotals(output io.Writer, groups map[groupName]*group, mark decimalMark) error {
-	keys := slices.SortedFunc(maps.Keys(groups), func(a, b groupName) int {
-		return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.item, b.item), cmp.Compare(a.unit, b.unit))
-	})
-	writer := csv.NewWriter(output)
-	_ = writer.Write([]string{"site", "item", "quantity", "unit"}) // writer.Error reports failures
-	for _, key := range keys {
-		name, total := groups[key].name, groups[key].totals[mark]
-		_ = writer.Write([]string{escapeFormula(name.site), escapeFormula(name.item), formatQuantity(total), escapeFormula(name.unit)})
-	}
-	writer.Flush()
-	return writer.Error()
-}
-
-// escapeFormula stops a spreadsheet from evaluating text.
-func escapeFormula(text string) string {
-	if strings.IndexAny(text, "=+-@") == 0 {
-		return "'" + text
-	}
-	return text
+	return newTable(best).countRows(sheet.NewCSVReader(text, bestDelimiter))
 }

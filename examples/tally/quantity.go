@@ -4,14 +4,9 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-)
+	"unicode"
 
-// Quantities are integers in millionths, so that sums are exact.
-const (
-	fractionDigits = 6
-	quantityScale  = 1_000_000
-	integerDigits  = 12
-	maxQuantity    = 1e12 * quantityScale
+	"cepheid.example/ceres/internal/supply"
 )
 
 // decimalMark is a convention for writing numbers. The other mark groups thousands.
@@ -24,15 +19,77 @@ const (
 
 // quantities holds a value under each decimalMark, because which one a file
 // uses may be known only at its last row.
-type quantities [2]int64
+type quantities [2]supply.Quantity
 
-func (q *quantities) add(values quantities) error {
+func (q *quantities) add(values quantities) (err error) {
 	for mark, value := range values {
-		if q[mark] += value; max(q[mark], -q[mark]) >= maxQuantity {
-			return fmt.Errorf("the total has more than %d digits", integerDigits)
+		q[mark], err = q[mark].Add(value)
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// writtenQuantity is a parsed quantity cell. Its zero value is a cell that is not a number.
+type writtenQuantity struct {
+	values  quantities
+	isValid [2]bool
+	// unit is the unit that follows the number in the cell, if any.
+	unit string
+}
+
+func (w writtenQuantity) isNumber() bool { return w.isValid[decimalPoint] || w.isValid[decimalComma] }
+
+// equals reports whether the cell equals sum under a mark with which it is valid.
+func (w writtenQuantity) equals(sum quantities) bool {
+	return w.isValid[decimalPoint] && w.values[decimalPoint] == sum[decimalPoint] || w.isValid[decimalComma] && w.values[decimalComma] == sum[decimalComma]
+}
+
+// parseQuantity parses a number that a person typed, optionally followed by a known unit.
+func parseQuantity(text string) (result writtenQuantity) {
+	if !supply.IsASCII(text) {
+		text = strings.Map(convertDigit, text)
+	}
+	if last := len(text) - 1; last > 0 && (text[last] < '0' || text[last] > '9') {
+		if index := strings.IndexFunc(text, unicode.IsLetter); index > 0 && getWordKind(text[index:]).has(anyUnitName|unitWord) {
+			text, result.unit = strings.TrimSpace(text[:index]), text[index:]
+		}
+	}
+	result.values[decimalPoint], result.isValid[decimalPoint] = parseDecimal(text, ".", ",")
+	result.values[decimalComma], result.isValid[decimalComma] = parseDecimal(text, ",", ".")
+	return result
+}
+
+// parseStoredNumber parses a workbook's floating-point number, which has no ambiguous mark.
+func parseStoredNumber(text string) writtenQuantity {
+	number, err := strconv.ParseFloat(text, 64)
+	value, isValid := parseDecimal(strconv.FormatFloat(number, 'f', -1, 64), ".", ",")
+	isValid = isValid && err == nil
+	return writtenQuantity{values: quantities{value, value}, isValid: [2]bool{isValid, isValid}}
+}
+
+// convertDigit maps Arabic, Persian, Devanagari, Bengali, Myanmar and full-width digits and their marks to ASCII.
+func convertDigit(character rune) rune {
+	for _, zero := range [...]rune{0x660, 0x6f0, 0x966, 0x9e6, 0x1040, 0xff10} {
+		if character >= zero && character <= zero+9 {
+			return '0' + character - zero
+		}
+	}
+	switch character {
+	case '\u066b', '\uff0e':
+		return '.'
+	case '\u066c', '\u2019':
+		return '\''
+	case '\u2212', '\uff0d':
+		return '-'
+	}
+	return character
+}
+
+// startsWithNumber reports whether text could be a quantity, valid or not.
+func startsWithNumber(text string) bool {
+	return strings.IndexFunc(strings.TrimLeft(text, "\"+-\u2212(., "), unicode.IsDigit) == 0
 }
 
 // cellReference is the zero value if there is no such cell.
@@ -41,54 +98,49 @@ type cellReference struct {
 	rowNumber int
 }
 
-// quantityParser infers a file's decimal mark from its quantities.
-type quantityParser struct {
+// markDetector infers a file's decimal mark from its quantities.
+type markDetector struct {
 	// counterexamples holds the first quantity that is invalid under each mark.
 	counterexamples [2]cellReference
 	// ambiguous is the first quantity with a different value under each mark.
 	ambiguous cellReference
 }
 
-func (p *quantityParser) parseQuantity(text string, rowNumber int) (quantities, error) {
-	pointValue, isPointValid := parseDecimal(text, ".", ",")
-	commaValue, isCommaValid := parseDecimal(text, ",", ".")
+func (d *markDetector) addEvidence(quantity writtenQuantity, text string, rowNumber int) {
 	var evidence *cellReference
 	switch {
-	case !isPointValid && !isCommaValid:
-		return quantities{}, fmt.Errorf("the quantity %q is not an exact number of at most %d digits; a unit goes in the column \"unit\"", text, integerDigits)
-	case !isPointValid:
-		evidence = &p.counterexamples[decimalPoint]
-	case !isCommaValid:
-		evidence = &p.counterexamples[decimalComma]
-	case pointValue != commaValue:
-		evidence = &p.ambiguous
+	case !quantity.isValid[decimalPoint]:
+		evidence = &d.counterexamples[decimalPoint]
+	case !quantity.isValid[decimalComma]:
+		evidence = &d.counterexamples[decimalComma]
+	case quantity.values[decimalPoint] != quantity.values[decimalComma]:
+		evidence = &d.ambiguous
 	}
 	if evidence != nil && evidence.rowNumber == 0 {
 		*evidence = cellReference{text, rowNumber}
 	}
-	return quantities{pointValue, commaValue}, nil
 }
 
-func (p *quantityParser) getDecimalMark() (decimalMark, error) {
-	withComma, withPoint := p.counterexamples[decimalPoint], p.counterexamples[decimalComma]
+func (d *markDetector) getDecimalMark() (decimalMark, error) {
+	withComma, withPoint := d.counterexamples[decimalPoint], d.counterexamples[decimalComma]
 	switch {
 	case withComma.rowNumber != 0 && withPoint.rowNumber != 0:
 		return 0, fmt.Errorf("row %d writes %q in the decimal point format and row %d writes %q in the decimal comma format; use one",
 			withPoint.rowNumber, withPoint.text, withComma.rowNumber, withComma.text)
 	case withComma.rowNumber != 0:
 		return decimalComma, nil
-	case withPoint.rowNumber == 0 && p.ambiguous.rowNumber != 0:
+	case withPoint.rowNumber == 0 && d.ambiguous.rowNumber != 0:
 		return 0, fmt.Errorf("row %d: the quantity %q is ambiguous; remove the separator if it groups thousands, or append a 0 if it is a decimal mark",
-			p.ambiguous.rowNumber, p.ambiguous.text)
+			d.ambiguous.rowNumber, d.ambiguous.text)
 	default:
 		return decimalPoint, nil
 	}
 }
 
-// parseDecimal parses a signed number and rounds it to fractionDigits places.
-func parseDecimal(text, mark, groupSeparator string) (value int64, isValid bool) {
-	if integer, fraction, _ := strings.Cut(text, mark); areDigits(integer) && areDigits(fraction) {
-		return parseDigits(integer, fraction) // the usual case, several times faster
+// parseDecimal parses a signed number and rounds it to supply.FractionDigits places.
+func parseDecimal(text, mark, groupSeparator string) (value supply.Quantity, isValid bool) {
+	if integer, fraction, _ := strings.Cut(text, mark); supply.AreDigits(integer) && supply.AreDigits(fraction) {
+		return supply.ParseDigits(integer, fraction) // the usual case, several times faster
 	}
 	text, sign := cutSign(text)
 	mantissa, exponentText, hasExponent := strings.Cut(strings.ToUpper(text), "E")
@@ -104,39 +156,12 @@ func parseDecimal(text, mark, groupSeparator string) (value int64, isValid bool)
 		integer, fraction = digits[:pointIndex], digits[pointIndex:]
 	}
 	integer = removeGrouping(integer, groupSeparator)
-	value, isValid = parseDigits(integer, fraction)
+	value, isValid = supply.ParseDigits(integer, fraction)
 	return sign * value, isValid
 }
 
-func areDigits(text string) bool {
-	for index := range len(text) {
-		if text[index] < '0' || text[index] > '9' {
-			return false
-		}
-	}
-	return true
-}
-
-func parseDigits(integer, fraction string) (value int64, isValid bool) {
-	if len(integer)+len(fraction) == 0 || len(integer) > integerDigits || !areDigits(integer) || !areDigits(fraction) {
-		return 0, false
-	}
-	for _, digit := range integer {
-		value = value*10 + int64(digit-'0')
-	}
-	for index := range fractionDigits {
-		if value *= 10; index < len(fraction) {
-			value += int64(fraction[index] - '0')
-		}
-	}
-	if len(fraction) > fractionDigits && fraction[fractionDigits] >= '5' {
-		value++
-	}
-	return value, true
-}
-
-func cutSign(text string) (magnitude string, sign int64) {
-	for _, minus := range [...]struct{ prefix, suffix string }{{"-", ""}, {"\u2212", ""}, {"", "-"}, {"(", ")"}} {
+func cutSign(text string) (magnitude string, sign supply.Quantity) {
+	for _, minus := range [...]struct{ prefix, suffix string }{{"-", ""}, {"", "-"}, {"(", ")"}} {
 		if strings.HasPrefix(text, minus.prefix) && strings.HasSuffix(text, minus.suffix) {
 			return text[len(minus.prefix) : len(text)-len(minus.suffix)], -1
 		}
@@ -147,10 +172,10 @@ func cutSign(text string) (magnitude string, sign int64) {
 // removeGrouping removes the separators of 1,234,567 or the Indian 12,34,567.
 // It returns any other text unchanged.
 func removeGrouping(integer, groupSeparator string) string {
-	if len(integer) < len("1,000") || !areDigits(integer[len(integer)-3:]) {
+	if len(integer) < len("1,000") || !supply.AreDigits(integer[len(integer)-3:]) {
 		return integer
 	}
-	for _, separator := range [...]string{groupSeparator, " ", "'", "\u2019"} {
+	for _, separator := range [...]string{groupSeparator, " ", "'"} {
 		if !strings.Contains(integer, separator) {
 			continue
 		}
@@ -165,22 +190,4 @@ func removeGrouping(integer, groupSeparator string) string {
 		}
 	}
 	return integer
-}
-
-// formatQuantity writes a decimal point and never exactly three decimals, so
-// that the output is unambiguous as input.
-func formatQuantity(value int64) string {
-	magnitude := max(value, -value)
-	text := strconv.FormatInt(magnitude/quantityScale, 10)
-	fraction := strings.TrimRight(fmt.Sprintf("%0*d", fractionDigits, magnitude%quantityScale), "0")
-	if len(fraction) == 3 {
-		fraction += "0"
-	}
-	if fraction != "" {
-		text += "." + fraction
-	}
-	if value < 0 {
-		return "-" + text
-	}
-	return text
 }

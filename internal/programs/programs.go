@@ -29,7 +29,7 @@ type Program struct {
 // List returns the built-in guests.
 func List() []Program {
 	return []Program{
-		{"tally", "Supply totals per site and item, from CSV", "sample.csv"},
+		{"tally", "Supply totals per site and item, from CSV or xlsx", "sample.csv"},
 		{"route", "Shortest passable route on a GeoJSON road network", "sample.geojson"},
 		{"triage", "Heuristic water and blur scores and the position of a JPEG photo", "sample.jpg"},
 		{"checksum", "FNV-1a hash of the input, for load tests", "sample.txt"},

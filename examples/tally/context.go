@@ -1,0 +1,162 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/supply"
+)
+
+// contextChecker looks for what would change a quantity's meaning in the cells
+// that are not counted: the title rows, and the columns without a role.
+type contextChecker struct {
+	// titleUnit and titleScale are words of a title row, such as "tonnes" and "thousands".
+	titleUnit, titleScale cellReference
+	// tableRowCount counts the title rows that look like rows of another table.
+	tableRowCount int
+	// firstWords has the first inflow, outflow and unit of each column.
+	firstWords map[wordKey]cellReference
+}
+
+type wordKey struct {
+	columnIndex int
+	kind        wordKind
+}
+
+// checkTitleRow checks a row above the header.
+func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
+	numberCount, nameCount := 0, 0
+	isUnitExpected := false
+	for index := range row.Cells {
+		text := row.GetText(index)
+		if parseQuantity(text).isNumber() {
+			numberCount++
+		} else if text != "" && !strings.HasSuffix(text, ":") {
+			nameCount++
+		}
+		words := splitWords(text)
+		c.addTitleWords(words, row.Number, isUnitExpected || len(words) == 1 && index == h.getIndex(quantityRole))
+		isUnitExpected = len(words) > 0 && getWordKind(words[len(words)-1]).has(unitWord)
+	}
+	if numberCount > 0 && nameCount > 1 {
+		c.tableRowCount++
+	}
+	if r := readRecord(h, row); c.tableRowCount > 1 || r.name.Site != "" && r.name.Item != "" && r.quantity.isNumber() {
+		return fmt.Errorf("it looks like data, but is above the header in row %d; move or delete it", h.rowNumber)
+	}
+	return nil
+}
+
+func (c *contextChecker) addTitleWords(words []string, rowNumber int, isUnitExpected bool) {
+	for _, word := range words {
+		kind := getWordKind(word)
+		if kind.has(scaleWord) {
+			c.titleScale = cellReference{word, rowNumber}
+		} else if isUnitName(word, kind, isUnitExpected) {
+			c.titleUnit = cellReference{word, rowNumber}
+		}
+		isUnitExpected = isUnitExpected || kind.has(unitWord) || strings.EqualFold(word, "in")
+	}
+}
+
+// isUnitName reports whether a word is a unit. "L" and "kits" have other
+// meanings, so they count only where a unit is expected.
+func isUnitName(word string, kind wordKind, isUnitExpected bool) bool {
+	return isUnitExpected && kind.has(anyUnitName) || kind.has(measureWord) && utf8.RuneCountInString(word) > 1
+}
+
+// checkDataRow checks the other cells of a row that is about to be counted, and sets r.packSize.
+func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) error {
+	if c.titleScale.rowNumber != 0 {
+		return fmt.Errorf("the title in row %d says %q; write the quantities in full and delete that word", c.titleScale.rowNumber, c.titleScale.text)
+	}
+	if c.titleUnit.rowNumber != 0 && r.name.Unit == "" {
+		return fmt.Errorf("it has no unit, but the title in row %d says %q; put units in a column \"unit\"", c.titleUnit.rowNumber, c.titleUnit.text)
+	}
+	for index, cell := range row.Cells {
+		other := column{role: noRole}
+		if index < len(h.columns) {
+			other = h.columns[index]
+		}
+		if other.role < countedRoleCount && h.getIndex(other.role) == index {
+			continue
+		}
+		text := sheet.CleanText(cell)
+		if text == "" {
+			continue
+		}
+		if isPackSize(other, text) {
+			r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
+			continue
+		}
+		var err error
+		if startsWithNumber(text) {
+			err = checkOtherNumber(h, other, index, text, r)
+		} else {
+			err = c.checkOtherWord(h, other, index, text, r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOtherNumber refuses a number that may be the real quantity, item or unit.
+func checkOtherNumber(h *header, other column, index int, text string, r *record) error {
+	quantityIndex := h.getIndex(quantityRole)
+	isUntitledNeighbor := other.title == "" && index == quantityIndex+1
+	if !isUntitledNeighbor && (!h.columns[quantityIndex].mayBeMoney || other.role == metadataRole) || !parseQuantity(text).isNumber() {
+		return nil
+	}
+	return fmt.Errorf("%s has the number %q, so %s may not be the quantity %q; give each column a title, and the one to sum the title \"quantity\"",
+		h.describeColumn(index), text, h.describeColumn(quantityIndex), r.quantityText)
+}
+
+func (c *contextChecker) checkOtherWord(h *header, other column, index int, text string, r *record) error {
+	kind := getWordKind(text)
+	distance := index - h.getIndex(quantityRole)
+	switch {
+	case other.role == itemRole && other.rank == secondaryRank && len(r.name.Item) <= 3 && supply.AreDigits(r.name.Item):
+		return fmt.Errorf("the item %q may be a line number, and %s the item; delete one of the columns", r.name.Item, h.describeColumn(index))
+	case r.name.Unit == "" && isUnitName(text, kind, distance == 1 || other.role == packSizeRole || other.role == quantityRole):
+		return fmt.Errorf("it has no unit, but %s says %q; put units in a column \"unit\"", h.describeColumn(index), text)
+	case kind.has(cancelledWord):
+		return fmt.Errorf("%s says %q; delete the row, or clear that cell to count it", h.describeColumn(index), text)
+	case r.name.Unit == "" && kind.has(packagingWord):
+		if first := c.addWord(wordKey{index, packagingWord}, text, r.rowNumber); !areSameUnit(first.text, text) {
+			return fmt.Errorf("it has no unit, but %s says %q, and %q in row %d; put units in a column \"unit\"", h.describeColumn(index), text, first.text, first.rowNumber)
+		}
+	case kind.has(inflowWord|outflowWord) && max(r.quantity.values[0], r.quantity.values[1]) > 0:
+		// This is a ledger in which receipts and issues are both positive.
+		c.addWord(wordKey{index, kind & (inflowWord | outflowWord)}, text, r.rowNumber)
+		if opposite := c.firstWords[wordKey{index, ^kind & (inflowWord | outflowWord)}]; opposite.rowNumber != 0 {
+			return fmt.Errorf("%s says %q, and %q in row %d; write what leaves as a negative quantity", h.describeColumn(index), text, opposite.text, opposite.rowNumber)
+		}
+	}
+	return nil
+}
+
+// addWord returns the first cell of a column that has a word of this kind.
+func (c *contextChecker) addWord(key wordKey, text string, rowNumber int) cellReference {
+	if c.firstWords[key].rowNumber == 0 {
+		c.firstWords[key] = cellReference{strings.Clone(text), rowNumber}
+	}
+	return c.firstWords[key]
+}
+
+// isPackSize reports whether a cell tells how much one unit holds.
+func isPackSize(other column, text string) bool {
+	if other.role == packSizeRole {
+		return strings.ContainsFunc(text, unicode.IsDigit)
+	}
+	if last := text[len(text)-1]; other.role != noRole && other.role != itemRole || !startsWithNumber(text) || last >= '0' && last <= '9' {
+		return false
+	}
+	// "25 kg" or "50kg bag", as a description
+	t := newTitleWords(splitWords(strings.TrimLeft(text[:min(len(text), maxCellSize)], "0123456789., ")))
+	return t.union.has(anyUnitName) && t.hasOnly(anyUnitName)
+}

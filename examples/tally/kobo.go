@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"cepheid.example/ceres/examples/tally/sheet"
+)
+
+// submissionSites gives each row of a KoboToolbox repeat group the site of its
+// submission. The export has them in separate worksheets, in which the row's
+// _parent_index is the submission's _index.
+type submissionSites struct {
+	// tableName is the name of the worksheet of submissions, as getTableKey returns it.
+	tableName                           string
+	parentIndexColumn, parentNameColumn int
+	sites                               map[string]string
+}
+
+// joinSubmissions returns nil and all of others unless counted is a repeat group without a site.
+func joinSubmissions(counted worksheet, others []worksheet) (*submissionSites, []worksheet, error) {
+	s := &submissionSites{
+		parentIndexColumn: counted.header.findColumn("_parent_index"), parentNameColumn: counted.header.findColumn("_parent_table_name"),
+		sites: map[string]string{},
+	}
+	index := slices.IndexFunc(others, func(w worksheet) bool { return w.header.hasRole(siteRole) && w.header.findColumn("_index") >= 0 })
+	if counted.header.hasRole(siteRole) || s.parentIndexColumn < 0 || s.parentNameColumn < 0 || index < 0 {
+		return nil, others, nil
+	}
+	parent := others[index]
+	s.tableName = getTableKey(parent.Name)
+	if err := s.readSites(parent); err != nil {
+		return nil, nil, parent.wrapError(err)
+	}
+	counted.header.candidates[siteRole] = []int{s.parentIndexColumn}
+	return s, slices.Delete(others, index, index+1), nil
+}
+
+// getTableKey drops punctuation, which the export replaces in a worksheet's name.
+func getTableKey(name string) string { return strings.Join(splitWords(name), "") }
+
+func (s *submissionSites) readSites(parent worksheet) error {
+	if err := parent.header.checkRole(siteRole); err != nil {
+		return err
+	}
+	rows, err := parent.OpenFilledRows()
+	if err != nil {
+		return err
+	}
+	indexColumn := parent.header.findColumn("_index")
+	for {
+		row, err := rows.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		index := row.GetText(indexColumn)
+		if _, isRepeated := s.sites[index]; isRepeated && index != "" {
+			return fmt.Errorf("row %d: an earlier row has the same _index %.20q", row.Number, index)
+		}
+		s.sites[strings.Clone(index)] = strings.Clone(row.GetText(parent.header.getIndex(siteRole)))
+	}
+}
+
+func (s *submissionSites) findSite(row *sheet.Row) (string, error) {
+	parentName, parentIndex := row.GetText(s.parentNameColumn), row.GetText(s.parentIndexColumn)
+	site, isFound := s.sites[parentIndex]
+	// A worksheet's name is cut to 31 characters. In a nested group, the parent is another group.
+	key := getTableKey(parentName)
+	if !isFound || parentIndex == "" || key != s.tableName && (len(parentName) <= 31 || !strings.HasPrefix(key, s.tableName)) {
+		return "", fmt.Errorf("no worksheet has a site for the _parent_index %.20q of %.40q", parentIndex, parentName)
+	}
+	return site, nil
+}

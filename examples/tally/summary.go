@@ -1,0 +1,232 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/supply"
+)
+
+// maxListedRowCount limits the row numbers in a note.
+const maxListedRowCount = 20
+
+// totalLabel is a cell that marks its row as the sheet's own total.
+type totalLabel struct {
+	columnIndex int
+	text        string
+	// subject is the folded rest of the label: "rice" in "Total rice".
+	subject string
+	// isCertain is false for a label that may be a name, such as "Total station".
+	isCertain bool
+	// isPlaceName is true for a label such as "Soma", which is a total only in some languages.
+	isPlaceName bool
+}
+
+// rowKind is what a row with a totalLabel is.
+type rowKind int
+
+const (
+	dataRow rowKind = iota
+	totalRow
+	unclearRow
+	// doubtfulSiteRow is data, such as a fuel station named Total, unless another site has its item.
+	doubtfulSiteRow
+)
+
+// summaryDetector tells a sheet's own total rows from data. It skips a row
+// that has both a site and an item only if the rows above it add up to it.
+type summaryDetector struct {
+	sums *accumulator
+	// skippedRowNumbers lists the first of skippedCount total rows.
+	skippedRowNumbers []string
+	skippedCount      int
+	// doubtfulSites holds, by folded item, a counted row whose site may be a total label.
+	doubtfulSites map[string]cellReference
+}
+
+// skipIfSummary reports whether row is a total row, or returns an error if that is unclear.
+func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record) (bool, error) {
+	label, isFound := d.findLabel(h, row)
+	if !isFound {
+		return false, nil
+	}
+	key := r.name.Fold()
+	sums := d.listSums(key, label)
+	isSum := len(d.sums.groups) > 0 && slices.ContainsFunc(sums, func(sum *term) bool { return sum.hasSum(r.quantity) })
+	kind := classifyIncompleteRow(h, key, label, isSum)
+	if key.Site != "" && key.Item != "" {
+		kind = d.classifyCompleteRow(h, r, label, isSum)
+	}
+	switch kind {
+	case totalRow:
+		d.recordSkippedRow(row.Number, sums)
+	case unclearRow:
+		return false, makeUnclearTotalError(h.describeColumn(label.columnIndex), label.text)
+	case doubtfulSiteRow:
+		if _, isListed := d.doubtfulSites[key.Item]; !isListed {
+			d.doubtfulSites[d.sums.keepText(key.Item)] = cellReference{d.sums.keepText(label.text), row.Number}
+		}
+	}
+	return kind == totalRow, nil
+}
+
+// classifyIncompleteRow classifies a labelled row that lacks a site or an item, and so cannot be counted.
+func classifyIncompleteRow(h *header, key supply.Name, label totalLabel, isSum bool) rowKind {
+	isInItem := label.columnIndex == h.getIndex(itemRole)
+	isInRemark := !isInItem && label.columnIndex != h.getIndex(siteRole) && label.columnIndex != h.getIndex(quantityRole)
+	if label.isCertain && (isSum || !isInRemark || key.Site+key.Item == "") || isSum && !isInItem {
+		return totalRow
+	}
+	return dataRow // which is then refused for its empty cell
+}
+
+func (d *summaryDetector) classifyCompleteRow(h *header, r *record, label totalLabel, isSum bool) rowKind {
+	key := r.name.Fold()
+	switch {
+	case label.isPlaceName && !isSum:
+		return dataRow
+	case label.columnIndex == h.getIndex(siteRole) && !d.parseLabel(r.name.Item).isCertain:
+		item := d.sums.items.byFolded[key.Item]
+		if !isSum || d.sums.sites.byFolded[key.Site] != nil && !label.isPlaceName {
+			return doubtfulSiteRow
+		} else if label.isCertain && item != nil && item.hasSum(r.quantity) {
+			return totalRow
+		}
+	case label.isCertain && isSum && slices.Contains([]int{h.getIndex(siteRole), h.getIndex(itemRole), h.getIndex(quantityRole)}, label.columnIndex):
+		return totalRow
+	case !label.isCertain && !isSum && label.columnIndex != h.getIndex(siteRole):
+		return dataRow
+	}
+	return unclearRow
+}
+
+func makeUnclearTotalError(where, text string) error {
+	return fmt.Errorf("%q in %s may mark a total of other rows; delete the row if it is one, and otherwise change that cell", text, where)
+}
+
+// findLabel returns the most certain label of the row.
+func (d *summaryDetector) findLabel(h *header, row *sheet.Row) (best totalLabel, isFound bool) {
+	if index := h.getIndex(quantityRole); row.GetProperties(index).IsColumnSum {
+		return totalLabel{columnIndex: index, text: "=SUM", isCertain: true}, true
+	}
+	for index, cell := range row.Cells {
+		isName := index == h.getIndex(siteRole) || index == h.getIndex(itemRole)
+		if !mayHaveTotalWord(cell, isName) {
+			continue
+		}
+		label := d.parseLabel(sheet.CleanText(cell))
+		if label.text != "" && (!isFound || label.isCertain && (!best.isCertain || isName)) {
+			best, isFound = label, true
+			best.columnIndex = index
+		}
+	}
+	return best, isFound
+}
+
+// labelWordSizes has, for each first byte, a bit for the size of each word of a label.
+var labelWordSizes = func() (sizes [256]uint64) {
+	for word, kind := range wordKinds {
+		if kind.has(totalWord | allWord) {
+			sizes[word[0]] |= 1 << len(word)
+		}
+	}
+	return sizes
+}()
+
+// mayHaveTotalWord is a filter that is much faster than parseLabel.
+func mayHaveTotalWord(cell string, isName bool) bool {
+	if len(cell) > maxCellSize {
+		return false
+	}
+	start, kinds := 0, totalWord
+	if isName {
+		kinds |= allWord
+	}
+	for index := range len(cell) + 1 {
+		if index < len(cell) && (cell[index] >= 0x80 || cell[index]|0x20 >= 'a' && cell[index]|0x20 <= 'z') {
+			continue
+		}
+		if word := cell[start:index]; len(word) >= len("sum") {
+			mayBeListed := word[0] >= 0x80 || labelWordSizes[word[0]|0x20]>>len(word)&1 == 1
+			if mayBeListed && getWordKind(word).has(kinds) || len(word) > len("total") && hasTotalInside(word) {
+				return true
+			}
+		}
+		start = index + 1
+	}
+	return false
+}
+
+// hasTotalInside matches "GrandTotal", and "Total" next to a character that is not ASCII.
+func hasTotalInside(word string) bool {
+	return strings.Contains(word, "otal") || strings.Contains(word, "OTAL")
+}
+
+// parseLabel returns the zero value if text is no label.
+func (d *summaryDetector) parseLabel(text string) totalLabel {
+	const labelWord = totalWord | allWord | labelFillerWord | neutralWord
+	t := newTitleWords(splitWords(text))
+	if t.union.has(placeNameWord) {
+		return totalLabel{text: text, isPlaceName: true}
+	}
+	startsWithAll := len(t.kinds) > 0 && t.kinds[0].has(allWord)
+	if (t.union.has(totalWord) || startsWithAll) && t.hasOnly(labelWord|anySiteWord|anyItemWord|anyQuantityWord|anyUnitName|stateWord) {
+		return totalLabel{text: text, isCertain: true}
+	}
+	if !t.union.has(totalWord) {
+		return totalLabel{}
+	}
+	first := slices.IndexFunc(t.kinds, func(kind wordKind) bool { return !kind.has(labelWord) })
+	last := len(t.kinds) - 1
+	for t.kinds[last].has(totalWord | allWord | labelFillerWord) {
+		last--
+	}
+	// The subject keeps the punctuation and the neutral words of a name such as "Camp A".
+	subject := supply.FoldText(text[strings.Index(text, t.words[first]) : strings.LastIndex(text, t.words[last])+len(t.words[last])])
+	return totalLabel{text: text, subject: subject, isCertain: d.sums.sites.byFolded[subject] != nil || d.sums.items.byFolded[subject] != nil}
+}
+
+// listSums returns the sums of earlier rows that a total row could repeat.
+func (d *summaryDetector) listSums(key supply.Name, label totalLabel) []*term {
+	sums := []*term{&d.sums.all, d.sums.sites.byFolded[key.Site], d.sums.sites.byFolded[label.subject], d.sums.items.byFolded[key.Item], d.sums.items.byFolded[label.subject]}
+	return slices.DeleteFunc(sums, func(sum *term) bool { return sum == nil })
+}
+
+func (d *summaryDetector) recordSkippedRow(rowNumber int, sums []*term) {
+	for _, sum := range sums {
+		sum.subtotal = quantities{}
+	}
+	d.skippedCount++
+	if d.skippedCount <= maxListedRowCount {
+		d.skippedRowNumbers = append(d.skippedRowNumbers, strconv.Itoa(rowNumber))
+	}
+}
+
+// checkDoubtfulSites refuses a site such as "Total" if another site has the same item.
+func (d *summaryDetector) checkDoubtfulSites() error {
+	var first cellReference
+	for key := range d.sums.groups {
+		site, isDoubtful := d.doubtfulSites[key.item.folded]
+		if isDoubtful && foldName(site.text) != key.site.folded && (first.rowNumber == 0 || site.rowNumber < first.rowNumber) {
+			first = site
+		}
+	}
+	if first.rowNumber == 0 {
+		return nil
+	}
+	return fmt.Errorf("row %d: %w", first.rowNumber, makeUnclearTotalError("the site column", first.text))
+}
+
+func (d *summaryDetector) listNotes() []string {
+	if d.skippedCount == 0 {
+		return nil
+	}
+	note := "skipped the sheet's own totals in row " + strings.Join(d.skippedRowNumbers, ", ")
+	if d.skippedCount > maxListedRowCount {
+		note += fmt.Sprintf(" and %d more", d.skippedCount-maxListedRowCount)
+	}
+	return []string{note}
+}

@@ -1,0 +1,228 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// role is what a column holds.
+type role int
+
+const (
+	siteRole role = iota
+	itemRole
+	quantityRole
+	unitRole
+	packSizeRole
+	moneyRole
+	// metadataRole is a column of dates, codes or names, whose numbers are not quantities.
+	metadataRole
+	noRole
+
+	// countedRoleCount is the number of roles that appear in the output.
+	countedRoleCount = unitRole + 1
+)
+
+var roleNames = [countedRoleCount]string{"site", "item", "quantity", "unit"}
+
+// rank orders the columns of one role.
+type rank int
+
+const (
+	// codeRank is a title such as "Item code".
+	codeRank rank = iota
+	// secondaryRank is a title such as "Warehouse" or "Received".
+	secondaryRank
+	// qualifiedRank is a quantity title such as "Qty received" or "Amount", which excludes no other.
+	qualifiedRank
+	primaryRank
+)
+
+// column is the meaning of a title or an HXL hashtag.
+type column struct {
+	title string
+	role  role
+	rank  rank
+	// unit is the unit that a quantity title names.
+	unit string
+	// mayBeMoney marks "Amount" and #value.
+	mayBeMoney bool
+	// problem says why the column cannot be used, although it competes for its role.
+	problem string
+}
+
+// titleWords is a title split into words.
+type titleWords struct {
+	words []string
+	kinds []wordKind
+	union wordKind
+}
+
+func newTitleWords(words []string) titleWords {
+	t := titleWords{words: words, kinds: make([]wordKind, len(words))}
+	for index, word := range words {
+		t.kinds[index] = getWordKind(word)
+		if t.kinds[index].has(codeWord) && index+1 < len(words) && strings.EqualFold(words[index+1], "of") {
+			t.kinds[index] = countWord // "Number of bags"
+		}
+		t.union |= t.kinds[index]
+	}
+	return t
+}
+
+// findOtherWord returns the first word that is neither neutral nor of the kinds, or "".
+func (t titleWords) findOtherWord(kinds wordKind) string {
+	index := slices.IndexFunc(t.kinds, func(kind wordKind) bool { return !kind.has(kinds | neutralWord) })
+	if index < 0 {
+		return ""
+	}
+	return t.words[index]
+}
+
+func (t titleWords) hasOnly(kinds wordKind) bool { return t.findOtherWord(kinds) == "" }
+
+const (
+	anySiteWord     = siteWord | otherSiteWord
+	anyItemWord     = itemWord | otherItemWord
+	anyQuantityWord = quantityWord | countWord | amountWord
+	anyUnitName     = measureWord | packagingWord
+	// quantityTitleWord is any word that a usable quantity title may have.
+	quantityTitleWord = anyQuantityWord | stateWord | weightWord | anyUnitName | unitWord | anyItemWord
+)
+
+func classifyTitle(title string) column {
+	if title == "#" {
+		return column{role: metadataRole}
+	}
+	t := newTitleWords(splitWords(title))
+	hasSlash := strings.Contains(title, "/")
+	switch {
+	case t.union.has(moneyWord):
+		return column{role: moneyRole}
+	case t.union.has(packSizeWord) && t.union.has(unrelatedWord|anySiteWord):
+		return column{role: metadataRole} // "Qty per household"
+	case t.isPackSize(hasSlash):
+		return column{role: packSizeRole}
+	case t.isUnitOfQuantity() && !strings.ContainsAny(title, "([/"):
+		return column{role: unitRole, rank: primaryRank}
+	case t.union.has(quantityWord), t.union.has(countWord|amountWord) && t.hasOnly(quantityTitleWord):
+		return t.makeQuantityColumn()
+	case t.union.has(unrelatedWord):
+		return column{role: metadataRole}
+	case t.union.has(unitWord) && !t.union.has(stateWord):
+		return t.makeUnitColumn()
+	case t.union.has(anyItemWord) && t.hasOnly(anyItemWord|stateWord|codeWord):
+		return column{role: itemRole, rank: t.getNameRank(itemWord)}
+	case t.union.has(anySiteWord) && t.hasOnly(anySiteWord|codeWord):
+		return column{role: siteRole, rank: t.getNameRank(siteWord)}
+	case t.union.has(stateWord|weightWord|anyUnitName) && t.hasOnly(quantityTitleWord):
+		return t.makeQuantityColumn()
+	case t.union.has(codeWord):
+		return column{role: metadataRole}
+	}
+	return column{role: noRole}
+}
+
+// isPackSize matches "Pack size", "Qty per box", "kg/bag" and "Unit weight".
+func (t titleWords) isPackSize(hasSlash bool) bool {
+	isRatio := hasSlash && len(t.kinds) == 2 && t.kinds[0].has(quantityWord|anyUnitName) && t.kinds[1].has(packagingWord|unitWord)
+	return isRatio || t.union.has(packSizeWord) || len(t.kinds) > 1 && t.kinds[0].has(unitWord) && t.kinds[1].has(weightWord)
+}
+
+// isUnitOfQuantity matches "Quantity unit" and "Unit of quantity", and not "Number of units".
+func (t titleWords) isUnitOfQuantity() bool {
+	if len(t.kinds) < 2 || !t.hasOnly(anyQuantityWord|unitWord|anyItemWord) {
+		return false
+	}
+	last := len(t.kinds) - 1
+	return t.kinds[last].has(unitWord) && t.kinds[last-1].has(anyQuantityWord) || t.kinds[0].has(unitWord) && t.kinds[1].has(neutralWord)
+}
+
+func (t titleWords) getNameRank(primaryKind wordKind) rank {
+	switch {
+	case t.union.has(codeWord):
+		return codeRank
+	case t.hasOnly(primaryKind):
+		return primaryRank
+	}
+	return secondaryRank
+}
+
+func (t titleWords) makeUnitColumn() column {
+	const unitTitleWord = unitWord | anyUnitName | anyItemWord
+	result := column{role: unitRole, rank: primaryRank}
+	if !t.hasOnly(unitTitleWord) {
+		result.rank = secondaryRank
+	}
+	if word := t.findOtherWord(unitTitleWord | codeWord); word != "" && !strings.EqualFold(word, "type") {
+		result.problem = `may hold units; title it "unit" if it does, and rename it otherwise`
+	}
+	return result
+}
+
+func (t titleWords) makeQuantityColumn() column {
+	result := column{role: quantityRole, rank: secondaryRank, mayBeMoney: t.union.has(amountWord) && t.hasOnly(amountWord)}
+	if t.union.has(quantityWord) && t.hasOnly(quantityWord|anyUnitName|unitWord|itemWord) {
+		result.rank = primaryRank
+	} else if t.union.has(anyQuantityWord) {
+		result.rank = qualifiedRank
+	}
+	unclearWord := t.findOtherWord(quantityTitleWord)
+	for index, word := range t.words {
+		if !t.kinds[index].has(anyUnitName) {
+			continue
+		}
+		if result.unit != "" && !strings.EqualFold(result.unit, "metric") {
+			unclearWord = word
+		}
+		result.unit = strings.TrimSpace(result.unit + " " + word)
+	}
+	if unclearWord != "" {
+		result.problem = fmt.Sprintf(`has the word %q, which may be a unit or a scale; title it "quantity", and put units in a column "unit"`, unclearWord)
+	}
+	return result
+}
+
+// classifyHashtag reads an HXL hashtag with its attributes, such as "#item +name".
+func classifyHashtag(hashtag string) column {
+	words := strings.FieldsFunc(strings.ToLower(hashtag), func(r rune) bool { return r == '#' || r == '+' || r == ' ' })
+	// An attribute such as +i_fr gives the language, and +v_pcode the vocabulary.
+	words = slices.DeleteFunc(words, func(word string) bool { return strings.HasPrefix(word, "i_") || strings.HasPrefix(word, "v_") })
+	if len(words) == 0 {
+		return column{role: noRole}
+	}
+	tag, attributes := words[0], newTitleWords(words[1:])
+	switch {
+	case tag == "loc" && attributes.union.has(codeWord):
+		return column{role: siteRole, rank: codeRank}
+	case tag == "loc" && !slices.Contains(words, "type"):
+		return column{role: siteRole, rank: primaryRank}
+	case tag == "value" && attributes.hasOnly(quantityTitleWord):
+		// The standard defines #value as money, but sheets also use it for quantities.
+		result := attributes.makeQuantityColumn()
+		result.mayBeMoney = !attributes.union.has(quantityWord | anyUnitName)
+		return result
+	case tag == "item" && slices.Contains(words, "num"):
+		words[slices.Index(words, "num")] = "quantity"
+	case tag != "item" && !newTitleWords(words).union.has(anyQuantityWord|unitWord|moneyWord):
+		return column{role: noRole}
+	}
+	return classifyTitle(strings.Join(words, " "))
+}
+
+// isHashtag reports whether text has the syntax of an HXL hashtag.
+func isHashtag(text string) bool {
+	const letters = "abcdefghijklmnopqrstuvwxyz"
+	name, hasPrefix := strings.CutPrefix(text, "#")
+	if !hasPrefix {
+		return false
+	}
+	for part := range strings.SplitSeq(strings.ToLower(name), "+") {
+		part = strings.TrimSpace(part)
+		if strings.IndexAny(part, letters) != 0 || strings.Trim(part, letters+"0123456789_") != "" {
+			return false
+		}
+	}
+	return true
+}
