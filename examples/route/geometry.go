@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math"
-	"slices"
+	"strconv"
 )
 
 const (
@@ -11,112 +13,148 @@ const (
 	unitsPerDegree = 1e7
 	radiansPerUnit = math.Pi / 180 / unitsPerDegree
 	earthRadius    = 6371008.8 // mean, in metres
-	// chunkEdgeCount is the number of polygon edges under one bounding box.
-	chunkEdgeCount = 32
+	metresPerUnit  = earthRadius * radiansPerUnit
 )
 
 type position struct {
 	longitude, latitude int32
 }
 
+func parsePosition(longitudeText, latitudeText string) (position, error) {
+	longitude, longitudeErr := strconv.ParseFloat(longitudeText, 64)
+	latitude, latitudeErr := strconv.ParseFloat(latitudeText, 64)
+	isInRange := math.Abs(longitude) <= 180 && math.Abs(latitude) <= 90
+	if errors.Join(longitudeErr, latitudeErr) != nil || !isInRange {
+		return position{}, fmt.Errorf("the position %.60q is not [longitude, latitude] in WGS 84 degrees", "["+longitudeText+","+latitudeText+"]")
+	}
+	return position{int32(math.Round(longitude * unitsPerDegree)), int32(math.Round(latitude * unitsPerDegree))}, nil
+}
+
+// appendJSON appends [longitude,latitude].
+func (p position) appendJSON(text []byte) []byte {
+	text = strconv.AppendFloat(append(text, '['), float64(p.longitude)/unitsPerDegree, 'f', -1, 64)
+	text = strconv.AppendFloat(append(text, ','), float64(p.latitude)/unitsPerDegree, 'f', -1, 64)
+	return append(text, ']')
+}
+
 // subtract returns the offset from origin to p. It cannot overflow.
-func (p position) subtract(origin position) (x, y float64) {
-	return float64(p.longitude) - float64(origin.longitude), float64(p.latitude) - float64(origin.latitude)
+func (p position) subtract(origin position) (x, y int64) {
+	return int64(p.longitude) - int64(origin.longitude), int64(p.latitude) - int64(origin.latitude)
+}
+
+// interpolatePosition returns the position at fraction of the segment from a to b.
+func interpolatePosition(a, b position, fraction float64) position {
+	x, y := b.subtract(a)
+	return position{int32(math.Round(float64(a.longitude) + fraction*float64(x))), int32(math.Round(float64(a.latitude) + fraction*float64(y)))}
 }
 
 // measureDistance returns the great-circle distance in metres, by the haversine formula.
 func measureDistance(a, b position) float64 {
 	x, y := b.subtract(a)
-	sinX, sinY := math.Sin(x*radiansPerUnit/2), math.Sin(y*radiansPerUnit/2)
+	sinX, sinY := math.Sin(float64(x)*radiansPerUnit/2), math.Sin(float64(y)*radiansPerUnit/2)
 	cosines := math.Cos(float64(a.latitude)*radiansPerUnit) * math.Cos(float64(b.latitude)*radiansPerUnit)
 	return 2 * earthRadius * math.Asin(math.Sqrt(min(1, sinY*sinY+cosines*sinX*sinX)))
 }
 
-// projectOntoSegment returns the position between a and b that is nearest to p
-// on a local plane, where a unit of longitude has the length longitudeScale.
-func projectOntoSegment(p, a, b position, longitudeScale float64) position {
-	segmentX, segmentY := b.subtract(a)
-	pointX, pointY := p.subtract(a)
-	weight := longitudeScale * longitudeScale
-	squaredLength := weight*segmentX*segmentX + segmentY*segmentY
-	if squaredLength == 0 {
-		return a
-	}
-	fraction := min(1, max(0, (weight*pointX*segmentX+pointY*segmentY)/squaredLength))
-	return position{int32(math.Round(float64(a.longitude) + fraction*segmentX)), int32(math.Round(float64(a.latitude) + fraction*segmentY))}
+// localPlane is an equirectangular projection to metres, accurate near its origin.
+type localPlane struct {
+	origin         position
+	longitudeScale float64 // metres per unit
 }
 
-// getSide returns 1 if p is left of the line from a to b, -1 if right, and 0 if on it.
+func newLocalPlane(origin position) localPlane {
+	return localPlane{origin, metresPerUnit * math.Cos(float64(origin.latitude)*radiansPerUnit)}
+}
+
+func (l localPlane) projectPosition(p position) (x, y float64) {
+	unitsX, unitsY := p.subtract(l.origin)
+	return float64(unitsX) * l.longitudeScale, float64(unitsY) * metresPerUnit
+}
+
+// findNearest returns the fraction of the segment from a to b that is nearest to the origin, and its distance.
+func (l localPlane) findNearest(a, b position) (fraction, distance float64) {
+	x, y := l.projectPosition(a)
+	endX, endY := l.projectPosition(b)
+	stepX, stepY := endX-x, endY-y
+	if a != b {
+		fraction = min(1, max(0, -(x*stepX+y*stepY)/(stepX*stepX+stepY*stepY)))
+	}
+	x, y = x+fraction*stepX, y+fraction*stepY
+	return fraction, math.Sqrt(x*x + y*y)
+}
+
+// convertMargin returns a distance in metres as units on each axis, limited to 10 degrees to prevent overflow.
+func (l localPlane) convertMargin(metres float64) position {
+	return position{int32(min(metres/l.longitudeScale+1, 1e8)), int32(min(metres/metresPerUnit+1, 1e8))}
+}
+
+// getSide returns 1 if p is left of the line from a to b, -1 if right, and 0 if on it. It is exact.
 func getSide(p, a, b position) int {
 	segmentX, segmentY := b.subtract(a)
 	pointX, pointY := p.subtract(a)
 	return cmp.Compare(segmentX*pointY, segmentY*pointX)
 }
 
+// doSegmentsTouch reports whether the segment from a to b has a point in common with that from c to d.
+func doSegmentsTouch(a, b, c, d position) bool {
+	return computeSegmentBounds(a, b).overlaps(computeSegmentBounds(c, d)) &&
+		getSide(a, c, d)*getSide(b, c, d) <= 0 && getSide(c, a, b)*getSide(d, a, b) <= 0
+}
+
+// crossesEdge reports whether the segment from a to b, translated by (ε, ε²), crosses the
+// edge from c to d. The translation removes degenerate cases, so the parity of crossings is exact.
+func crossesEdge(a, b, c, d position) bool {
+	return isLeftOf(a, c, d, 1) != isLeftOf(b, c, d, 1) && isLeftOf(c, a, b, -1) != isLeftOf(d, a, b, -1)
+}
+
+// isLeftOf reports whether p, translated by sign times (ε, ε²), is left of the line from a to b.
+func isLeftOf(p, a, b position, sign int) bool {
+	if side := getSide(p, a, b); side != 0 {
+		return side > 0
+	}
+	return sign*cmp.Or(cmp.Compare(a.latitude, b.latitude), cmp.Compare(b.longitude, a.longitude)) > 0
+}
+
 type boundingBox struct {
 	low, high position
 }
 
-func computeBounds(points ...position) boundingBox {
+func computeSegmentBounds(a, b position) boundingBox {
+	return boundingBox{a, a}.merge(boundingBox{b, b})
+}
+
+func computeBounds(points []position) boundingBox {
 	box := boundingBox{points[0], points[0]}
 	for _, p := range points[1:] {
-		box.low = position{min(box.low.longitude, p.longitude), min(box.low.latitude, p.latitude)}
-		box.high = position{max(box.high.longitude, p.longitude), max(box.high.latitude, p.latitude)}
+		box = box.merge(boundingBox{p, p})
 	}
 	return box
 }
 
-func (b boundingBox) overlapsInLatitude(other boundingBox) bool {
-	return b.low.latitude <= other.high.latitude && other.low.latitude <= b.high.latitude
+func (b boundingBox) merge(other boundingBox) boundingBox {
+	return boundingBox{
+		position{min(b.low.longitude, other.low.longitude), min(b.low.latitude, other.low.latitude)},
+		position{max(b.high.longitude, other.high.longitude), max(b.high.latitude, other.high.latitude)},
+	}
+}
+
+func (b boundingBox) expand(margin position) boundingBox {
+	return boundingBox{
+		position{b.low.longitude - margin.longitude, b.low.latitude - margin.latitude},
+		position{b.high.longitude + margin.longitude, b.high.latitude + margin.latitude},
+	}
 }
 
 func (b boundingBox) overlaps(other boundingBox) bool {
-	return b.overlapsInLatitude(other) && b.low.longitude <= other.high.longitude && other.low.longitude <= b.high.longitude
+	return b.low.latitude <= other.high.latitude && other.low.latitude <= b.high.latitude &&
+		b.low.longitude <= other.high.longitude && other.low.longitude <= b.high.longitude
 }
 
-// floodArea is a polygon, possibly with holes.
-type floodArea struct {
-	bounds boundingBox
-	chunks []edgeChunk
-}
-
-type edgeChunk struct {
-	bounds boundingBox
-	points []position
-}
-
-func newFloodArea(rings [][]position) *floodArea {
-	area := &floodArea{bounds: computeBounds(slices.Concat(rings...)...)}
-	for _, ring := range rings {
-		for start := 0; start < len(ring)-1; start += chunkEdgeCount {
-			points := ring[start:min(len(ring), start+chunkEdgeCount+1)]
-			area.chunks = append(area.chunks, edgeChunk{computeBounds(points...), points})
-		}
+// touchesLine reports whether the unbounded line through from and to meets the box.
+func (b boundingBox) touchesLine(from, to position) bool {
+	first, second := b.low, b.high // the corners that are farthest from the line on each side
+	if (from.longitude < to.longitude) == (from.latitude < to.latitude) {
+		first.latitude, second.latitude = second.latitude, first.latitude
 	}
-	return area
-}
-
-// touchesSegment reports whether the segment from a to b meets the boundary or lies inside.
-func (f *floodArea) touchesSegment(a, b position) bool {
-	bounds := computeBounds(a, b)
-	if !f.bounds.overlaps(bounds) {
-		return false
-	}
-	isInside := false
-	for _, chunk := range f.chunks {
-		if !chunk.bounds.overlapsInLatitude(bounds) {
-			continue
-		}
-		for index, to := range chunk.points[1:] {
-			from := chunk.points[index]
-			if computeBounds(from, to).overlaps(bounds) && getSide(a, from, to)*getSide(b, from, to) <= 0 && getSide(from, a, b)*getSide(to, a, b) <= 0 {
-				return true
-			}
-			// Count the edges that cross the ray from a to the east.
-			if isRising := to.latitude > a.latitude; isRising != (from.latitude > a.latitude) && isRising == (getSide(a, from, to) > 0) {
-				isInside = !isInside
-			}
-		}
-	}
-	return isInside
+	return getSide(first, from, to)*getSide(second, from, to) <= 0
 }

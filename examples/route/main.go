@@ -1,18 +1,20 @@
 // Route finds the shortest passable route on a road network.
 //
-// The input is a GeoJSON FeatureCollection with the roads, the flooded roads or
-// areas, and two Points whose property "role" is "start" and "end". The output
-// is a FeatureCollection with the route. The exit code is 1 for input that
-// cannot be read and 3 if no passable route exists.
+// The input is a concatenation of GeoJSON, Overpass JSON and OSM XML documents
+// with the roads, the floods, and two Points whose property "role" is "start"
+// and "end". The output is a FeatureCollection with the route. The exit code is
+// 1 for input that cannot be read and 3 if no passable route exists.
 package main
 
 import (
-	"encoding/json"
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 )
@@ -32,54 +34,60 @@ func main() {
 }
 
 type routeProperties struct {
-	// Distance is along roads. The offsets are from each Point to its nearest road.
-	Distance            float64 `json:"distance_m"`
-	StartOffset         float64 `json:"start_offset_m"`
-	EndOffset           float64 `json:"end_offset_m"`
-	FloodedSegmentCount int     `json:"flooded_segment_count"`
+	profileName string
+	// distance is along roads. The offsets are from each Point to its nearest road.
+	distance, startOffset, endOffset float64
+	floodedSegmentCount              int
 }
 
 func planRoute(input io.Reader, output io.Writer) error {
-	request, err := readRequest(input)
+	r, err := readRequest(input)
 	if err != nil {
 		return err
 	}
-	roads := request.roads
-	for _, area := range request.floodAreas {
-		roads.blockArea(area)
+	var excludedFlags vertexFlags
+	if r.hasRoadClasses {
+		excludedFlags = segmentUnclassified
 	}
-	start, err := roads.snapPosition(request.endpoints["start"], "start")
+	r.network.selectProfile(r.profileIndex, excludedFlags)
+	r.snapEndpoints()
+	// Each collection lets the next phase reuse the arrays of the previous one.
+	runtime.GC()
+	junctionLinks := r.network.linkJunctions()
+	runtime.GC()
+	err = r.blockSegments(junctionLinks)
 	if err != nil {
 		return err
 	}
-	end, err := roads.snapPosition(request.endpoints["end"], "end")
+	start, end := r.endpoints[0], r.endpoints[1]
+	err = cmp.Or(r.checkEndpoint(start), r.checkEndpoint(end))
 	if err != nil {
 		return err
 	}
-	path, distance := roads.findShortestPath(start, end)
+	r.floods, r.barriers = nil, nil
+	runtime.GC()
+	path, distance := r.network.findShortestPath(start.vertex, end.vertex, junctionLinks)
+	properties := routeProperties{profiles[r.profileIndex].name, distance, start.offset, end.offset, r.network.countSegments(segmentFlooded | segmentFloodLine)}
 	if path == nil {
-		return fmt.Errorf("%w from start to end, with %d segments flooded; roads connect only where they share a position", errNoRoute, roads.countFloodedSegments())
+		return fmt.Errorf("%w from start to end for the profile %q, with %d segments flooded; roads connect only where they share a position", errNoRoute, properties.profileName, properties.floodedSegmentCount)
 	}
-	return writeRoute(output, path, routeProperties{roundDistance(distance), roundDistance(start.offset), roundDistance(end.offset), roads.countFloodedSegments()})
+	return writeRoute(output, path, properties)
 }
 
-func roundDistance(metres float64) float64 { return math.Round(metres*10) / 10 }
+func formatDistance(metres float64) string {
+	return strconv.FormatFloat(math.Round(metres*10)/10, 'f', -1, 64)
+}
 
-// writeRoute writes the positions one by one, because a long route does not fit in memory as text.
+// writeRoute writes the positions in blocks, because a long route does not fit in memory as text.
 func writeRoute(output io.Writer, path []position, properties routeProperties) error {
-	encodedProperties, err := json.Marshal(properties)
-	if err != nil {
-		return err
+	writer := bufio.NewWriter(output) // Flush reports the first error of any write.
+	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,"flooded_segment_count":%d,"profile":%q},"geometry":{"type":"LineString","coordinates":[`,
+		formatDistance(properties.distance), formatDistance(properties.startOffset), formatDistance(properties.endOffset), properties.floodedSegmentCount, properties.profileName)
+	text := path[0].appendJSON(nil)
+	for _, point := range path[1:] {
+		_, _ = writer.Write(text)
+		text = point.appendJSON(append(text[:0], ','))
 	}
-	text := fmt.Appendf(nil, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":%s,"geometry":{"type":"LineString","coordinates":[`, encodedProperties)
-	for _, point := range path {
-		if _, err := output.Write(text); err != nil {
-			return err
-		}
-		text = strconv.AppendFloat(append(text[:0], '['), float64(point.longitude)/unitsPerDegree, 'f', -1, 64)
-		text = strconv.AppendFloat(append(text, ','), float64(point.latitude)/unitsPerDegree, 'f', -1, 64)
-		text = append(text, "],"...)
-	}
-	_, err = output.Write(append(text[:len(text)-1], "]}}]}\n"...))
-	return err
+	_, _ = writer.Write(append(text, "]}}]}\n"...))
+	return writer.Flush()
 }

@@ -20,6 +20,36 @@ const metresPerStep = 111.19508
 
 type point = [2]float64
 
+// Most tests have a direct road of 4 steps from west to east, and a detour of 8.
+var west, east = point{0, 0}, point{0.004, 0}
+
+const (
+	directSteps = 4
+	detourSteps = 8
+	noRoute     = -1
+)
+
+var (
+	directRoad = encodeFeature("LineString", encodePoints(west, point{0.002, 0}, east), `"highway":"residential"`)
+	detourRoad = encodeFeature("LineString", "[[0,0],[0,0.002],[0.004,0.002],[0.004,0]]", `"highway":"primary"`)
+)
+
+// expectSteps checks the length of the route, or that there is none.
+func expectSteps(t *testing.T, name string, input []byte, expectedSteps float64) {
+	t.Helper()
+	result := guesttest.RunJob(t, input)
+	steps := float64(noRoute)
+	if result.ExitCode == 0 {
+		properties, _ := decodeRoute(t, result.Output)
+		steps = properties.Distance / metresPerStep
+	} else if result.ExitCode != 3 || !bytes.Contains(result.Stderr, []byte("no passable route")) {
+		steps = math.Inf(1)
+	}
+	if math.Abs(steps-expectedSteps) > 0.1/metresPerStep {
+		t.Errorf("%s: the route has %.3f steps; expected %v; stderr %.300q", name, steps, expectedSteps, result.Stderr)
+	}
+}
+
 func encodeFeature(geometryType, coordinates, properties string) string {
 	return fmt.Sprintf(`{"type":"Feature","properties":{%s},"geometry":{"type":%q,"coordinates":%s}}`, properties, geometryType, coordinates)
 }
@@ -29,18 +59,33 @@ func encodePoints(points ...point) string {
 	return string(encoded)
 }
 
+func encodeBox(left, bottom, right, top float64) string {
+	return encodePoints(point{left, bottom}, point{right, bottom}, point{right, top}, point{left, top}, point{left, bottom})
+}
+
+func encodeCollection(features ...string) string {
+	return `{"type":"FeatureCollection","features":[` + strings.Join(features, ",") + "]}"
+}
+
 func encodeRequest(start, end point, features ...string) []byte {
 	features = append(slices.Clone(features),
 		encodeFeature("Point", fmt.Sprintf("[%v,%v]", start[0], start[1]), `"role":"start"`),
 		encodeFeature("Point", fmt.Sprintf("[%v,%v]", end[0], end[1]), `"role":"end"`))
-	return []byte(`{"type":"FeatureCollection","features":[` + strings.Join(features, ",") + "]}")
+	return []byte(encodeCollection(features...))
 }
 
-func decodeRoute(t *testing.T, output []byte) (routeProperties, []point) {
+type outputProperties struct {
+	Distance            float64 `json:"distance_m"`
+	EndOffset           float64 `json:"end_offset_m"`
+	FloodedSegmentCount int     `json:"flooded_segment_count"`
+	Profile             string
+}
+
+func decodeRoute(t *testing.T, output []byte) (outputProperties, []point) {
 	t.Helper()
 	var collection struct {
 		Features []struct {
-			Properties routeProperties
+			Properties outputProperties
 			Geometry   struct{ Coordinates []point }
 		}
 	}
@@ -78,12 +123,7 @@ func TestSample(t *testing.T) {
 }
 
 func TestRoadProperties(t *testing.T) {
-	// A direct road of 4 steps from west to east, and a detour of 8.
-	west, east := point{0, 0}, point{0.004, 0}
 	detour := encodeFeature("MultiLineString", "[[[0,0],[0,0.002]],[[0,0.002],[0.004,0.002,17],[0.004,0]]]", "")
-	encodeBox := func(left, bottom, right, top float64) string {
-		return encodePoints(point{left, bottom}, point{right, bottom}, point{right, top}, point{left, top}, point{left, bottom})
-	}
 	surrounding, hole := encodeBox(-1, -1, 1, 1), encodeBox(-0.5, -0.5, 0.5, 0.5)
 	for _, test := range []struct {
 		name, properties, floodRings string
@@ -110,12 +150,7 @@ func TestRoadProperties(t *testing.T) {
 		if test.floodRings != "" {
 			features = append(features, encodeFeature("Polygon", "["+test.floodRings+"]", `"flooded":true`))
 		}
-		input := encodeRequest(test.start, test.end, features...)
-		if test.expectedSteps < 0 {
-			guesttest.ExpectFailure(t, input, 3, "no passable route")
-		} else if properties, _ := decodeRoute(t, guesttest.RequireOutput(t, input)); math.Abs(properties.Distance-test.expectedSteps*metresPerStep) > 0.1 {
-			t.Errorf("%s: distance is %v m; expected %v steps", test.name, properties.Distance, test.expectedSteps)
-		}
+		expectSteps(t, test.name, encodeRequest(test.start, test.end, features...), test.expectedSteps)
 	}
 }
 
@@ -131,20 +166,32 @@ func TestInvalidRequests(t *testing.T) {
 	road := encodeFeature("LineString", "[[0,0],[0,1]]", "")
 	encodeWith := func(feature string) []byte { return encodeRequest(point{0, 0}, point{0, 1}, road, feature) }
 	for message, input := range map[string][]byte{
-		"unexpected EOF":                        nil,
-		"expected a FeatureCollection":          []byte("[]"),
-		`no Point with the property "role"`:     []byte(`{"features":[` + road + "]}"),
-		"text follows":                          append(encodeWith(road), "{}"...),
-		"no LineString":                         encodeRequest(point{0, 0}, point{0, 1}),
-		"the end is 111178 m from":              encodeRequest(point{0, 0}, point{1, 1}, road),
-		`features[1]: the property "flooded"`:   encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"flooded":"partly"`)),
-		"WGS 84":                                encodeWith(encodeFeature("LineString", "[[500000,4649776],[1,1]]", "")),
-		"a line has 1 positions":                encodeWith(encodeFeature("LineString", "[[0,0]]", "")),
-		`needs the property "flooded"`:          encodeWith(encodeFeature("Polygon", "[]", "")),
-		"the last equal to the first":           encodeWith(encodeFeature("Polygon", "[[[0,0],[1,0],[1,1],[0,1]]]", `"flooded":true`)),
-		"a flooded Point":                       encodeWith(encodeFeature("Point", "[0,0.5]", `"flooded":true`)),
-		`one position must have the role "end"`: encodeWith(encodeFeature("Point", "[0,0]", `"role":"end"`)),
-		`"GeometryCollection"`:                  encodeWith(encodeFeature("GeometryCollection", "[]", "")),
+		"unexpected EOF":                              nil,
+		"expected a FeatureCollection":                []byte("[]"),
+		`no Point with the property "role"`:           []byte(`{"features":[` + road + "]}"),
+		`document 2: it has no "features"`:            append(encodeWith(road), "{}"...),
+		"no LineString":                               encodeRequest(point{0, 0}, point{0, 1}),
+		"the end is 111178 m from":                    encodeRequest(point{0, 0}, point{1, 1}, road),
+		`features[1]: the property "flooded"`:         encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"flooded":"partly"`)),
+		"WGS 84":                                      encodeWith(encodeFeature("LineString", "[[500000,4649776],[1,1]]", "")),
+		"a line has 1 positions":                      encodeWith(encodeFeature("LineString", "[[0,0]]", "")),
+		`needs the property "flooded"`:                encodeWith(encodeFeature("Polygon", "["+encodeBox(0, 0, 1, 1)+"]", "")),
+		"the last equal to the first":                 encodeWith(encodeFeature("Polygon", "[[[0,0],[1,0],[1,1],[0,1]]]", `"flooded":true`)),
+		"a flooded Point":                             encodeWith(encodeFeature("Point", "[0.001,0.5]", `"flooded":true`)),
+		`one position must have the role "end"`:       encodeWith(encodeFeature("Point", "[0,0]", `"role":"end"`)),
+		"nested more than 32 deep":                    encodeWith(encodeFeature("Point", strings.Repeat("[", 100_000), "")),
+		"nested 2 deep; expected 3":                   encodeWith(encodeFeature("Polygon", encodeBox(0, 0, 1, 1), `"flooded":true`)),
+		`the property "oneway"`:                       encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"oneway":"north"`)),
+		"has no geometry":                             encodeWith(`{"properties":{"flooded":true},"geometry":null}`),
+		`expected "truck", "car" or "foot"`:           append(encodeWith(road), `{"profile":"boat"}`...),
+		`is both "car" and "foot"`:                    append(encodeWith(road), `{"profile":"car"}{"profile":"foot"}`...),
+		"convert PBF with":                            []byte("\x00\x00\x00\x0d\x0a\x09OSMHeader"),
+		`the root element is "kml"`:                   []byte("<kml></kml>"),
+		"XML at line 1 of document 1: unexpected EOF": []byte("<osm><node id='1' lat='0' lon='0'/>"),
+		"the export is incomplete":                    append([]byte(`{"elements":[],"remark":"runtime error: Query timed out"}`), encodeWith(road)...),
+		"is truncated":                                encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"other_tags":"\"lanes\"=>\"2\",\"onew"`)),
+		"named as a flood":                            append(encodeWith(road), `{"name":"flooded_roads","features":[`+road+"]}"...),
+		`"GeometryCollection"`:                        encodeWith(encodeFeature("GeometryCollection", "[]", "")),
 	} {
 		guesttest.ExpectFailure(t, input, 1, message)
 	}
@@ -157,7 +204,7 @@ func makeGrid(seed uint64, side, positionsPerRoad int) (input []byte, distance f
 	isUsed := map[point]bool{} // a repeated position would be a junction
 	makePoint := func(x, y float64) point {
 		for {
-			p := point{math.Round(34e5+100*x+random.Float64()*30) / 1e5, math.Round(-19e5+100*y+random.Float64()*30) / 1e5}
+			p := point{math.Round(3e4+200*x+random.Float64()*3) / 1e4, math.Round(7e4+200*y+random.Float64()*3) / 1e4}
 			if !isUsed[p] {
 				isUsed[p] = true
 				return p
@@ -229,18 +276,21 @@ func TestRandomNetworks(t *testing.T) {
 }
 
 func TestLargestNetwork(t *testing.T) {
-	// 2 * 50 * 49 roads of 40 positions are just below maxRoadPositions.
-	if !checkGrid(t, 1, 50, 40) {
+	// 2 * 56 * 55 roads of 40 positions are just below maxPositionCount.
+	if !checkGrid(t, 1, 56, 40) {
 		t.Error("the network has no route, so the search ended early")
 	}
-	input, _ := makeGrid(1, 51, 40)
-	guesttest.ExpectFailure(t, input, 1, "more than 200000 positions")
+	input, _ := makeGrid(1, 57, 40)
+	guesttest.ExpectFailure(t, input, 1, "more than 250000 positions")
 }
 
 func FuzzPlanRoute(f *testing.F) {
 	f.Add(guesttest.LoadSample(f, "route"))
 	grid, _ := makeGrid(1, 2, 2)
 	f.Add(grid)
+	for _, export := range makeExports() {
+		f.Add(append([]byte(export), encodeRequest(west, east)...))
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var output bytes.Buffer
 		if planRoute(bytes.NewReader(input), &output) != nil {

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Distances in metres.
+const (
+	// roundingTolerance covers the rounding of positions to unitsPerDegree.
+	roundingTolerance = 0.05
+	// exactTolerance is the width and the trim of a line whose positions are those of the map.
+	exactTolerance = 0.5
+)
+
+// corridor is the strip around a flooded line.
+type corridor struct {
+	width float64 // on each side
+	// trim is the length left out at each end. The water ends there, so the roads that meet there stay open.
+	trim float64
+}
+
+// corridorMatch summarizes the road segments in a corridor.
+type corridorMatch struct {
+	hasSegment     bool
+	parallelLength float64 // of the segments that are open to the profile
+}
+
+// blockLine blocks the segments that cross a flooded line or run along it. The line
+// may be a road of the map, a more or less accurate copy of one, or a stroke across one.
+func (b *blocker) blockLine(vertices vertexRange) error {
+	line := b.getPositions(vertices)
+	length := 0.0
+	for index, to := range line[1:] {
+		length += measureDistance(line[index], to)
+	}
+	if length < exactTolerance && !b.isAttached[vertices.first] {
+		return b.blockPoint(line[0], 0)
+	}
+	makeCorridor := func(width, trim float64) corridor { return corridor{width, min(trim, positionTolerance, length/4)} }
+	exact, wide := makeCorridor(exactTolerance, exactTolerance), makeCorridor(positionTolerance, positionTolerance)
+	isAttached := b.isAttached[vertices.first]
+	corridors, uncertainty := []corridor{exact}, exactTolerance
+	if deviation := b.measureDeviation(line); deviation > positionTolerance {
+		// A road of the map must not close the roads that branch off it at an acute angle.
+		if !isAttached || b.matchCorridor(line, length, wide, 0).parallelLength > length/4 {
+			corridors = append(corridors, wide)
+		}
+	} else if deviation > roundingTolerance {
+		uncertainty = min(2*deviation+1, positionTolerance)
+		corridors[0] = makeCorridor(positionTolerance, uncertainty)
+	}
+	var match corridorMatch
+	for _, strip := range corridors {
+		next := b.matchCorridor(line, length, strip, segmentFlooded)
+		match = corridorMatch{match.hasSegment || next.hasSegment, match.parallelLength + next.parallelLength}
+	}
+	b.blockNearerConnectors(line, uncertainty)
+	if isAttached || match.parallelLength > 0 {
+		return nil
+	}
+	isNearRoad := func(p position) bool {
+		return b.measureRoadDistance(p, positionTolerance, segmentOpen) <= positionTolerance
+	}
+	if !match.hasSegment && slices.ContainsFunc(line, isNearRoad) ||
+		b.matchCorridor(line, length, makeCorridor(ambiguousDistance, positionTolerance), 0).parallelLength > length/4 {
+		return fmt.Errorf("a flooded line is near a road but neither crosses it nor follows it within %d m; move it onto the road, or draw a Polygon", positionTolerance)
+	}
+	return nil
+}
+
+// measureDeviation returns the largest distance from the line's vertices and midpoints to
+// an open road. It is infinite if that exceeds positionTolerance.
+func (b *blocker) measureDeviation(line []position) (deviation float64) {
+	for index := 0; index < 2*len(line)-1 && deviation <= positionTolerance; index++ {
+		sample := interpolatePosition(line[index/2], line[(index+1)/2], 0.5)
+		// The first query is cheaper, and usually shows that the sample cannot raise the maximum.
+		if math.IsInf(b.measureRoadDistance(sample, max(deviation, roundingTolerance), segmentOpen), 1) {
+			deviation = b.measureRoadDistance(sample, positionTolerance, segmentOpen)
+		}
+	}
+	return deviation
+}
+
+// blockNearerConnectors blocks the connector of an endpoint that is nearer to line than
+// to its road by more than uncertainty, because the line may be its only access.
+func (b *blocker) blockNearerConnectors(line []position, uncertainty float64) {
+	for _, e := range b.endpoints {
+		plane := newLocalPlane(e.position)
+		for index, to := range line[1:] {
+			if _, distance := plane.findNearest(line[index], to); distance <= maxSnapDistance && distance+uncertainty < e.offset {
+				b.flags[e.connector] |= segmentFlooded
+			}
+		}
+	}
+}
+
+// matchCorridor sets flags on each segment that touches the trimmed line, or that is within
+// 45 degrees of one of its segments and inside the corridor for as long as it is beside that segment.
+func (b *blocker) matchCorridor(line []position, lineLength float64, strip corridor, flags vertexFlags) (match corridorMatch) {
+	offset := 0.0 // along the line
+	for index, to := range line[1:] {
+		from := line[index]
+		plane := newLocalPlane(from)
+		x, y := plane.projectPosition(to)
+		length, arcLength := math.Sqrt(x*x+y*y), measureDistance(from, to)
+		low, high := max(0, strip.trim-offset), length-max(0, offset+arcLength+strip.trim-lineLength)
+		offset += arcLength
+		if low >= high {
+			continue
+		}
+		// rotatePosition returns the coordinates of p along and across this segment of the line.
+		rotatePosition := func(p position) (along, across float64) {
+			pointX, pointY := plane.projectPosition(p)
+			return (pointX*x + pointY*y) / length, (pointY*x - pointX*y) / length
+		}
+		margin := plane.convertMargin(strip.width)
+		bounds := computeSegmentBounds(from, to).expand(margin)
+		b.index.visitNear(from, to, margin, func(vertex int32) {
+			if !bounds.overlaps(b.getSegmentBounds(vertex)) {
+				return
+			}
+			var segment rotatedSegment
+			segment.along[0], segment.across[0] = rotatePosition(b.positions[vertex])
+			segment.along[1], segment.across[1] = rotatePosition(b.positions[vertex+1])
+			parallelLength := segment.measureParallelLength(low, high, strip.width)
+			if parallelLength > 0 || segment.touchesAxis(low, high) {
+				b.flags[vertex] |= flags
+				match.hasSegment = true
+			}
+			if b.flags[vertex]&segmentOpen != 0 {
+				match.parallelLength += parallelLength
+			}
+		})
+	}
+	return match
+}
+
+// rotatedSegment has the coordinates of its two ends relative to an axis.
+type rotatedSegment struct {
+	along, across [2]float64
+}
+
+// touchesAxis reports whether the segment meets the axis between low and high.
+func (s rotatedSegment) touchesAxis(low, high float64) bool {
+	isInRange := func(along float64) bool { return low-roundingTolerance <= along && along <= high+roundingTolerance }
+	for end := range 2 {
+		if math.Abs(s.across[end]) <= roundingTolerance && isInRange(s.along[end]) {
+			return true
+		}
+	}
+	return s.across[0]*s.across[1] < 0 && isInRange(s.along[0]+(s.along[1]-s.along[0])*s.across[0]/(s.across[0]-s.across[1]))
+}
+
+// measureParallelLength returns the length of the axis between low and high that the segment is
+// beside. It is 0 if that part of the segment is steeper than 45 degrees or not all within width.
+func (s rotatedSegment) measureParallelLength(low, high, width float64) float64 {
+	low, high = max(low, min(s.along[0], s.along[1])), min(high, max(s.along[0], s.along[1]))
+	if low >= high {
+		return 0
+	}
+	slope := (s.across[1] - s.across[0]) / (s.along[1] - s.along[0])
+	if math.Abs(slope) > 1 || math.Abs(s.across[0]+slope*(low-s.along[0])) > width || math.Abs(s.across[0]+slope*(high-s.along[0])) > width {
+		return 0
+	}
+	return high - low
+}
+
+// findAttachedVertices marks the vertices of flooded lines that are joined to a road, directly or through other flooded lines.
+func (n *network) findAttachedVertices(junctionLinks []int32) []bool {
+	isAttached := make([]bool, len(n.positions))
+	var stack []int32
+	pushVertex := func(vertex int32) {
+		if !isAttached[vertex] {
+			isAttached[vertex] = true
+			stack = append(stack, vertex)
+		}
+	}
+	for root := range n.countVertices() {
+		if (n.flags[root]|n.flags[max(0, root-1)])&segmentRoad != 0 {
+			pushVertex(root)
+		}
+		for len(stack) > 0 {
+			vertex := stack[len(stack)-1]
+			stack = stack[:len(stack)-1]
+			pushVertex(junctionLinks[vertex])
+			if n.flags[vertex]&segmentFloodLine != 0 {
+				pushVertex(vertex + 1)
+			}
+			if vertex > 0 && n.flags[vertex-1]&segmentFloodLine != 0 {
+				pushVertex(vertex - 1)
+			}
+		}
+	}
+	return isAttached
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// marking is what a feature's properties say about flooding. A higher value overrides a lower one.
+type marking uint8
+
+const (
+	markingAbsent marking = iota
+	markingDry
+	markingFlooded
+)
+
+// The words in these sets are normalized by normalizeWord.
+var (
+	floodWords = makeSet(`flood floods flooded flooding floodwater floodwaters floodarea floodedarea floodextent floodedroad
+		roadflooded inundated inundation submerged inundado inundada inundação inundación alagado alagada inondé inondée
+		inonde inondee inondation überflutet banjir`)
+	closureWords  = makeSet("closed blocked impassable unpassable notpassable roadclosed washedout underwater")
+	passableWords = makeSet("passable trafficable")
+	dryWords      = makeSet("dry notflooded nonflooded unflooded noflood noflooding")
+	// floodStems are parts of other keys and values that may be markings.
+	floodStems = []string{"flood", "flod", "inund", "inond", "submerg"}
+	// permanentStems are parts of keys and values that describe a risk or a structure, not a flood.
+	permanentStems = []string{"prone", "plain", "risk", "floodli", "gate", "wall", "floodmark", "protect", "control", "histor"}
+	// textKeys have names and addresses as values, such as "Flood Street".
+	textKeys = []string{"name", "addr", "ref", "user", "operator", "destination", "wiki", "tiger"}
+)
+
+// normalizeWord removes all but letters, so that "is_flooded", "Flooded?" and "flooded" are equal.
+func normalizeWord(text string) string {
+	return strings.TrimPrefix(strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) {
+			return character
+		}
+		return -1
+	}, text), "is")
+}
+
+func containsAny(text string, parts []string) bool {
+	return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
+}
+
+// mentionsFlood reports whether a key or value may refer to a present flood.
+func mentionsFlood(text string) bool {
+	return containsAny(text, floodStems) && !containsAny(normalizeWord(text), permanentStems)
+}
+
+// parseMarking combines the markings of all properties. A property that only
+// mentions a flood is an error unless another one is explicit.
+func parseMarking(tags tagList) (marking, error) {
+	result, isExported := markingAbsent, tags.hasOSMID()
+	var ambiguous tag
+	for _, candidate := range tags {
+		next, err := parseTagMarking(candidate, tags)
+		if err != nil {
+			return 0, err
+		}
+		result = max(result, next)
+		// The free text of an export predates the flood.
+		isValueRelevant := !isExported || isStatusKey(candidate.key)
+		if mentionsFlood(candidate.key) && !falseValues[candidate.value] || isValueRelevant && mentionsFlood(candidate.value) && !containsAny(candidate.key, textKeys) {
+			ambiguous = candidate
+		}
+	}
+	if result == markingAbsent && ambiguous.key != "" {
+		return 0, fmt.Errorf(`the property %.40q is %.60q, which may mean a flood; add "flooded": true or false`, ambiguous.key, ambiguous.value)
+	}
+	return result, nil
+}
+
+func isStatusKey(key string) bool {
+	return strings.HasSuffix(key, "status") || strings.HasSuffix(key, "condition") || key == "state"
+}
+
+func parseTagMarking(candidate tag, tags tagList) (marking, error) {
+	key, value := normalizeWord(candidate.key), candidate.value
+	// A shop that is closed, or a cable that is under water, blocks no road.
+	isClosure := func(word string) bool {
+		return closureWords[word] && (tags.getRoadClass() != "" || !tags.hasFeatureKey())
+	}
+	var isTrue, isFalse bool
+	switch {
+	case floodWords[key] || isClosure(key) || key == "water" && trueValues[value]:
+		isTrue, isFalse = trueValues[value] || floodWords[normalizeWord(value)], falseValues[value] || dryWords[normalizeWord(value)]
+	case passableWords[key]:
+		isTrue, isFalse = falseValues[value], trueValues[value]
+	case strings.HasPrefix(key, "flooddepth") || strings.HasPrefix(key, "waterdepth"):
+		depth, err := strconv.ParseFloat(strings.TrimRight(value, " cmft"), 64)
+		isTrue, isFalse = err == nil && depth > 0, err == nil && depth == 0
+	case isStatusKey(candidate.key) || containsAny(value, floodStems) && !containsAny(candidate.key, textKeys):
+		word := normalizeWord(value)
+		if floodWords[word] && !containsAny(key, permanentStems) || isClosure(word) {
+			return markingFlooded, nil
+		}
+		if dryWords[word] {
+			return markingDry, nil
+		}
+		return markingAbsent, nil
+	default:
+		return markingAbsent, nil
+	}
+	switch {
+	case isTrue:
+		return markingFlooded, nil
+	case isFalse:
+		return markingDry, nil
+	}
+	return 0, fmt.Errorf("the property %.40q is %.40q; expected true or false, or a number for a depth", candidate.key, value)
+}

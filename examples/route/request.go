@@ -1,0 +1,243 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// maxFloodCount bounds the memory of the flooded points, lines and polygons.
+const maxFloodCount = 50_000
+
+// request is the content of all documents of the input.
+type request struct {
+	network      *network
+	floods       []flood
+	barriers     []barrier
+	endpoints    [2]endpoint
+	profileIndex int
+	hasProfile   bool
+	// hasRoadClasses is set if any line has a road class. Lines of unknown kind are then not roads.
+	hasRoadClasses bool
+	// collectionHasRoadClasses is the same for the features since the start or end of the last collection.
+	collectionHasRoadClasses bool
+	// explicitCount is the number of features with a marking or a role.
+	explicitCount int
+}
+
+func newRequest() *request {
+	return &request{network: newNetwork(), endpoints: [...]endpoint{{role: "start"}, {role: "end"}}}
+}
+
+// featureLocation is the index of a document in the input, and of a feature or element in the document.
+type featureLocation struct {
+	document, index int32 // index is -1 for a document that is one feature
+}
+
+func (l featureLocation) formatPath() string {
+	switch {
+	case l.index < 0:
+		return fmt.Sprintf("document %d", l.document+1)
+	case l.document > 0:
+		return fmt.Sprintf("document %d, features[%d]", l.document+1, l.index)
+	}
+	return fmt.Sprintf("features[%d]", l.index)
+}
+
+// shape is a point, a line or a ring.
+type shape struct {
+	vertices vertexRange
+	kind     shapeKind
+	// hasSibling is set if the shape is not the first of its array. Such a ring is a hole.
+	hasSibling bool
+}
+
+// checkShape rejects an incomplete line or ring. Clipped exports have these among the features that are ignored.
+func (n *network) checkShape(s shape) error {
+	positions := n.getPositions(s.vertices)
+	switch {
+	case s.kind == shapeLine && len(positions) < 2:
+		return fmt.Errorf("a line has %d positions; expected at least 2", len(positions))
+	case s.kind == shapePolygon && !isRing(positions):
+		return errors.New("a ring needs at least 4 positions, the last equal to the first")
+	}
+	return nil
+}
+
+func isRing(positions []position) bool {
+	return len(positions) >= 4 && positions[0] == positions[len(positions)-1]
+}
+
+// feature is a GeoJSON feature or an OpenStreetMap element. Its vertices are the last of the network.
+type feature struct {
+	location       featureLocation
+	tags           tagList
+	shapes         []shape
+	firstVertex    int32
+	isMultiPolygon bool
+	typeName       string // the GeoJSON member "type"
+}
+
+// resetFeature reuses the memory of f for the next feature.
+func (r *request) resetFeature(f *feature, location featureLocation) {
+	*f = feature{location: location, tags: f.tags[:0], shapes: f.shapes[:0], firstVertex: r.network.countVertices()}
+}
+
+// wrapError adds the path of the feature to err, and its name or ID if it has one.
+func (f *feature) wrapError(err error) error {
+	if name := cmp.Or(f.tags.getValue("@id"), f.tags.getValue("osm_id"), f.tags.getValue("name"), f.tags.getValue("id")); name != "" {
+		return fmt.Errorf("%s (%.60q): %w", f.location.formatPath(), name, err)
+	}
+	return fmt.Errorf("%s: %w", f.location.formatPath(), err)
+}
+
+// addFeature keeps the vertices of a road or flood, and discards those of any other feature.
+func (r *request) addFeature(f *feature) error {
+	state, err := parseMarking(f.tags)
+	if err != nil {
+		return err
+	}
+	if state != markingAbsent {
+		r.explicitCount++
+	}
+	err = r.addEndpoint(f)
+	if err != nil {
+		return err
+	}
+	if state == markingFlooded {
+		return r.addFloods(f)
+	}
+	isUsed := false
+	for _, next := range f.shapes {
+		if next.kind == shapePoint {
+			r.addBarrier(f.tags, r.network.positions[next.vertices.first])
+			continue
+		}
+		flags, err := r.classifyShape(f, next, state)
+		if err != nil {
+			return err
+		}
+		if flags != 0 {
+			r.network.markLine(next.vertices, flags, getLayer(f.tags))
+			isUsed = true
+		}
+	}
+	if !isUsed {
+		r.network.truncateVertices(f.firstVertex)
+	}
+	return nil
+}
+
+// classifyShape returns the flags of a line or ring that is not flooded, or 0 if it is not a road.
+func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags, error) {
+	const footDirections = segmentOpen << (2 * (len(profiles) - 1))
+	tags, kind := f.tags, s.kind
+	class, relationType := tags.getRoadClass(), tags.getValue("type")
+	switch {
+	case class != "" && kind == shapePolygon: // a square is walked along its outline
+		return segmentRoad | getRoadDirections(tags, class)&footDirections, nil
+	case relationType == "route" && tags.getValue("route") != "": // it repeats roads without their restrictions
+		return 0, nil
+	case class != "":
+		r.hasRoadClasses, r.collectionHasRoadClasses = true, true
+		return segmentRoad | getRoadDirections(tags, class), nil
+	case tags.hasFeatureKey() || slices.ContainsFunc(tags, func(t tag) bool { return strings.HasSuffix(t.key, ":highway") }):
+		return 0, nil
+	case kind == shapePolygon:
+		// osmium export writes every area as a MultiPolygon, by default with no ID.
+		isExported := tags.hasOSMID() || f.isMultiPolygon && r.collectionHasRoadClasses && !tags.isPlain()
+		if state == markingAbsent && !isExported {
+			return 0, errors.New(`a Polygon needs the property "flooded", true or false, unless it has an OpenStreetMap feature tag or ID (osmium export -a id)`)
+		}
+		return 0, nil
+	}
+	flags := segmentRoad | getRoadDirections(tags, "")
+	if tags.hasOSMID() || state == markingAbsent && !tags.isPlain() {
+		flags |= segmentUnclassified
+	}
+	if tags.hasOSMID() {
+		return flags, nil
+	}
+	oneway := tags.getValue("oneway")
+	if _, isKnown := parseOneway(cmp.Or(oneway, "no")); !isKnown {
+		return 0, fmt.Errorf(`the property "oneway" is %.40q; expected true, false or -1`, oneway)
+	}
+	return flags, r.network.checkShape(s)
+}
+
+func (r *request) addBarrier(tags tagList, p position) {
+	if mask := getBlockedProfiles(tags); mask != 0 {
+		r.barriers = append(r.barriers, barrier{p, mask})
+	}
+}
+
+func (r *request) addEndpoint(f *feature) error {
+	role := f.tags.getValue("role")
+	index := slices.IndexFunc(r.endpoints[:], func(e endpoint) bool { return e.role == role })
+	if index < 0 || len(f.shapes) == 0 || f.shapes[0].kind != shapePoint {
+		return nil
+	}
+	e := &r.endpoints[index]
+	if e.isPresent || len(f.shapes) > 1 {
+		return fmt.Errorf("exactly one position must have the role %q", role)
+	}
+	e.isPresent, e.position = true, r.network.positions[f.firstVertex]
+	r.explicitCount++
+	return r.setProfile(f.tags)
+}
+
+// setProfile applies the property "profile", if present.
+func (r *request) setProfile(tags tagList) error {
+	name := tags.getValue("profile")
+	if name == "" {
+		return nil
+	}
+	index, err := findProfile(name)
+	if err != nil {
+		return err
+	}
+	if r.hasProfile && index != r.profileIndex {
+		return fmt.Errorf(`the property "profile" is both %q and %q`, profiles[r.profileIndex].name, name)
+	}
+	r.profileIndex, r.hasProfile = index, true
+	return nil
+}
+
+func (r *request) addFloods(f *feature) error {
+	if len(f.shapes) == 0 {
+		return errors.New("it is marked as flooded and has no geometry; draw the flood as a Point, LineString or Polygon")
+	}
+	for _, next := range f.shapes {
+		added := flood{vertices: next.vertices, source: f.location, kind: next.kind}
+		if err := r.network.checkShape(next); err != nil {
+			return err
+		}
+		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
+		switch {
+		case next.kind == shapePoint:
+			text := cmp.Or(f.tags.getValue("radius"), f.tags.getValue("radius_m"), "0")
+			radius, err := strconv.ParseFloat(strings.TrimRight(text, " m"), 32)
+			if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange {
+				return fmt.Errorf(`the property "radius" is %.40q; expected 0 to 100000 metres`, text)
+			}
+			added.radius = float32(radius)
+		case next.kind == shapePolygon || isOutline:
+			added.kind = shapePolygon
+			r.network.markLine(next.vertices, segmentFloodEdge, 0)
+		default:
+			r.network.markLine(next.vertices, segmentFloodLine, getLayer(f.tags))
+		}
+		if next.kind == shapePolygon && next.hasSibling {
+			r.floods[len(r.floods)-1].vertices.end = next.vertices.end
+			continue
+		}
+		if len(r.floods) == maxFloodCount {
+			return fmt.Errorf("the input has more than %d flooded points, lines and polygons; clip or merge them", maxFloodCount)
+		}
+		r.floods = append(r.floods, added)
+	}
+	return nil
+}
