@@ -62,6 +62,8 @@ Each real-process row is one run. The last row was 1.07 to 1.08 at first: only a
 
 A crash of the runtime or compiler, or an executor at its memory cap, can be the module's doing, and must then commit. The cheap local evidence comes first: a death before the executor's first frame, or by SIGBUS, is the device's, and so is any crash after which the speed measurement fails. That matters because two devices can share a fault, such as a shortage of memory. What remains needs the same failure on a second fast device. Ordinary traps and limits need nothing, so P5 holds however many jobs have them. Remembering a confirmed crash per program would save the second run, and was rejected because it lets a damaged device commit alone.
 
+The random search found that a slow worker's report replaced a fast one's, so that two fast workers never met each other's and the job did not commit (1 seed in 25,000).
+
 Reading wazero showed one more path: it chooses its engine per runtime, by mapping a page, and falls back to the interpreter without a word if that fails. An executor near its cap could thus interpret one program on a device that measures as fast. It now probes first.
 
 On macOS and Windows, executors have a second processor for the goroutine that watches the parent. With two on Linux, a deep recursion was charged 1.26 times its wall time. A heap ballast, the first guess, made it 1.78. Switching the collector off during the run, with the memory limit as a backstop, gave 1.04.

@@ -116,6 +116,8 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 		response = newError(client.CodeOverloaded, "this node is overloaded; wait for the Retry-After interval")
 	case model.CauseNoWorker:
 		response = newError(client.CodeOverloaded, "no device accepts jobs at present; run `ceres resume` on a device with workers")
+	case model.CauseSlowWorker:
+		response = newError(client.CodeTimeout, "the job is still running on a slow device, which may take minutes and saves it only with its outcome")
 	case model.CauseNotMember:
 		response = newError(client.CodeNotMember, "this device is not a member of the mesh yet; `ceres doctor` shows why")
 	case model.CauseNoMajority:

@@ -197,6 +197,7 @@ func TestUnavailableCauses(t *testing.T) {
 		expectedCode   client.Code
 		expectedText   string
 	}{
+		{model.CauseSlowWorker, 503, client.CodeTimeout, "slow device"},
 		{model.CauseOverloaded, 429, client.CodeOverloaded, "Retry-After"},
 		{model.CauseNotMember, 503, client.CodeNotMember, "ceres doctor"},
 		{model.CauseNoMajority, 503, client.CodeNoMajority, awaited.String()},

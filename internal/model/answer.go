@@ -27,6 +27,7 @@ const (
 	CauseGroupFull          // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
 	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
 	CauseNoWorker           // refused because no device accepts jobs, and enough saved ones wait for one
+	CauseSlowWorker         // the job runs unsaved on a slow worker
 	CauseCount              // the number of causes
 )
 

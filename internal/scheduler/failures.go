@@ -28,12 +28,23 @@ const (
 type jobFailure struct {
 	count   int // of runs on this device
 	retryAt time.Duration
-	witness *wire.Witness
+	witness *wire.Witness // of a fast worker, if any
+	// slowSpec is the spec, if any, that has failed on a slow worker.
+	slowSpec *model.Spec
 	// missingBlobs, if set, are what the latest attempt failed to fetch. Their arrival ends the backoff.
 	missingBlobs []model.BlobRef
 }
 
-func (f jobFailure) isRetryDue(now time.Duration) bool { return f.count == 0 || now >= f.retryAt }
+func (f *jobFailure) isRetryDue(now time.Duration) bool { return f.count == 0 || now >= f.retryAt }
+
+func (f *jobFailure) addWitness(witness *wire.Witness) {
+	if witness.IsSlow {
+		f.slowSpec = &witness.Spec
+	}
+	if !witness.IsSlow || f.witness == nil || f.witness.Spec != witness.Spec {
+		f.witness = witness
+	}
+}
 
 // failureTable outlives tasks, because a job that fails everywhere returns as a new task.
 type failureTable struct {
@@ -66,7 +77,7 @@ func (f *failureTable) setFailure(key model.JobKey, failure jobFailure) {
 func (f *failureTable) recordFailure(key model.JobKey, witness *wire.Witness) {
 	now, failure := f.env.Now(), f.jobs[key]
 	if witness != nil {
-		failure.witness = witness
+		failure.addWitness(witness)
 	} else if failure.count == 0 {
 		// Repetitions do not count, so one job that kills executors does not keep others out.
 		f.streak++
@@ -91,7 +102,7 @@ func (f *failureTable) recordStall(key model.JobKey, missingBlobs []model.BlobRe
 func (f *failureTable) recordWitness(key model.JobKey, witness *wire.Witness) {
 	if witness != nil && witness.Device != f.env.Self.Device {
 		failure := f.jobs[key]
-		failure.witness = witness
+		failure.addWitness(witness)
 		f.setFailure(key, failure)
 	}
 }
@@ -102,8 +113,8 @@ func (f *failureTable) isSuspended() bool {
 
 // needsFastWorker reports whether the job has failed in a way that says nothing if the worker is slow (O3).
 func (f *failureTable) needsFastWorker(job *model.Job) bool {
-	witness := f.getFailure(job).witness
-	return witness != nil && witness.IsSlow && witness.Spec == job.Spec
+	spec := f.getFailure(job).slowSpec
+	return spec != nil && *spec == job.Spec
 }
 
 // canRetry reports whether earlier failures allow a run of job on this device now.

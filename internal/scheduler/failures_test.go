@@ -77,3 +77,17 @@ func TestDeviceThatFailsEveryJobStopsAccepting(t *testing.T) {
 		t.Error("the device takes no jobs after a run with an outcome")
 	}
 }
+
+func TestSlowWorkersFailureDoesNotReplaceAWitness(t *testing.T) {
+	s, _ := makeScheduler(model.Member{Workers: 1, Speed: model.ReferenceSpeed})
+	job, failures := &model.Job{}, &s.executor.failures
+	key := model.HashJobID(job.ID)
+	failures.recordWitness(key, &wire.Witness{Device: model.DeviceID{1}})
+	failures.recordWitness(key, &wire.Witness{Device: model.DeviceID{2}, IsSlow: true})
+	if !failures.needsFastWorker(job) {
+		t.Error("the job may still go to a slow worker")
+	}
+	if failures.judgeFailure(key, job.Spec, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{}, NeedsWitness: true}) == nil {
+		t.Error("the crash on a second fast worker is not an outcome")
+	}
+}

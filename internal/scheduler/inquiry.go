@@ -74,8 +74,8 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 	}
 	q.env.StartTimer(&c.timer, remaining, func() {
 		cause := cmp.Or(c.timeoutCause, q.getUnavailableCause())
-		if t := q.tasks[q.key]; cause == model.CauseTimeout && t != nil && t.isSaveDeferred {
-			cause = model.CauseOverloaded
+		if t := q.tasks[q.key]; cause == model.CauseTimeout && t != nil {
+			cause = t.explainTimeout()
 		}
 		q.answer(c, model.Answer{Cause: cause})
 	})

@@ -123,3 +123,15 @@ func (t *task) canRunHere() bool {
 	}
 	return t.canRunJob(t.job, t.excluded, otherSlotCount)
 }
+
+// explainTimeout returns why a client has heard nothing of the task's job.
+func (t *task) explainTimeout() model.Cause {
+	switch {
+	case t.isSaved:
+	case t.slot.state == slotRunning && isSlow(t.env.Self), t.remote != nil && t.remote.isAccepted && isSlow(t.remote.worker):
+		return model.CauseSlowWorker
+	case t.isSaveDeferred:
+		return model.CauseOverloaded
+	}
+	return model.CauseTimeout
+}
