@@ -19,7 +19,7 @@ import (
 
 func TestJobs(t *testing.T) {
 	t.Parallel()
-	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
 	for name, test := range map[string]func(t *testing.T, submitter, reader user){
 		"generated ID":      testGeneratedID,
 		"special IDs":       testSpecialIDs,
@@ -43,6 +43,13 @@ func testGeneratedID(t *testing.T, submitter, reader user) {
 	_, err := fmt.Sscanf(run.stderr, "job ID: %s", &id)
 	requireNoError(t, err)
 	requireEqual(t, reader.runCeres(0, "get", id).stdout, tallyOutput)
+
+	runChecksum := func(arguments ...string) string {
+		return decodeJSON[client.Job](t, submitter.withStdin("text").runCeres(0, append([]string{"run", "checksum", "-", "--json"}, arguments...)...).stdout).ID
+	}
+	derivedID := runChecksum()
+	requireEqual(t, reader.withStdin("text").runCeres(0, "submit", "checksum", "-").stdout, derivedID+"\tcommitted\n")
+	requireEqual(t, runChecksum("--random-id") != derivedID, true)
 }
 
 func testSpecialIDs(t *testing.T, submitter, reader user) {
@@ -143,6 +150,19 @@ func testTerminal(t *testing.T, submitter, _ user) {
 	screen += submitter.runOnTerminal("run", "tally", input)
 	requireContains(t, screen, "Rice,1")
 	requireEqual(t, strings.Contains(screen, "\x1b]"), false)
+
+	const id = "controls/\u009b31m\u202e\u007f"
+	submitter.withStdin("site,item,quantity\nCamp\u202e,Rice;=1+1,1\n").runCeres(0, "run", "tally", "-", "--id", id)
+	for _, command := range []string{
+		"list", "list --format csv --outputs", "list --json", "list --format merged-csv --prefix controls/", "describe " + id, "describe --json " + id, "get --json " + id,
+		"sum --prefix controls/", "sum --prefix controls/ --json", "sum --prefix controls/ --csv sites", "confirm --json " + id,
+	} {
+		screen := submitter.runOnTerminal(strings.Split(command, " ")...)
+		if strings.ContainsAny(screen, "\u009b\u202e\u007f") || strings.Contains(screen, ";=") {
+			t.Errorf("ceres %q wrote a control character or a formula: %q", command, screen)
+		}
+	}
+	requireEqual(t, decodeJSON[client.Job](t, submitter.runOnTerminal("get", "--json", id)).ID, id)
 }
 
 func testPythonClient(t *testing.T, submitter, reader user) {

@@ -27,7 +27,7 @@ type browser struct {
 
 func startBrowser(t *testing.T) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findProgram(t, "chromium")),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.IgnoreCertErrors,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.IgnoreCertErrors, chromedp.Env("TZ=Pacific/Kiritimati"),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 2*testTimeout)
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
@@ -61,13 +61,37 @@ func (b browser) waitForText(selector, text string) {
 	b.waitForCondition(fmt.Sprintf(`(element => element.checkVisibility() && element.textContent.includes(%q))(document.querySelector(%q))`, text, selector))
 }
 
-func (b browser) submitFile(id, content string) {
+// newestCard selects the card of the latest upload or lookup.
+const newestCard = "#uploads > :first-child"
+
+// submitFile returns once the file has its card. With an empty id, the node derives one.
+func (b browser) submitFile(name, id, content string) {
 	b.t.Helper()
-	b.runActions(
-		chromedp.SetUploadFiles("#input", []string{writeFile(b.t, b.t.TempDir(), "stock.csv", content)}),
-		chromedp.SetValue("#job-id", id),
+	b.addCard(
+		chromedp.SetUploadFiles("#input", []string{writeFile(b.t, b.t.TempDir(), name, content)}),
+		chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void (document.querySelector("#job-id").value = %q)`, id)),
 		chromedp.Click("#submit"),
 	)
+}
+
+func (b browser) addCard(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	const cardCount = `document.querySelector("#uploads").children.length`
+	initialCount, err := chromedp.Run(b.ctx, chromedp.Evaluate[int](cardCount))
+	requireNoError(b.t, err)
+	b.runActions(actions...)
+	b.waitForCondition(fmt.Sprint(cardCount, ">", initialCount))
+}
+
+func (b browser) waitForState(text string) {
+	b.t.Helper()
+	b.waitForText(newestCard+" .state", text)
+}
+
+// pressButton clicks the first button with label among the cards, and accepts its confirmation.
+func (b browser) pressButton(label string) {
+	b.t.Helper()
+	b.waitForCondition(fmt.Sprintf(`(window.confirm = () => true, [...document.querySelectorAll("#uploads button")].find(button => button.textContent === %q).click(), true)`, label))
 }
 
 // checkLayout requires that the page fits a phone and a laptop without horizontal scrolling.
@@ -88,7 +112,7 @@ func (b browser) checkLayout(name string) {
 func TestWebPage(t *testing.T) {
 	t.Parallel()
 	page := startBrowser(t)
-	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeArguments: []string{"--web", "127.0.0.1:0"}})
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeArguments: []string{"--web", "127.0.0.1:0"}, NodeEnvironment: makeNoonEnvironment()})
 	link := strings.TrimSpace(users[0].runCeres(0, "web").stdout)
 	requireContains(t, link, "https://")
 	origin, _, _ := strings.Cut(link, "#")
@@ -102,9 +126,10 @@ func TestWebPage(t *testing.T) {
 
 	const markup = `<img id=injected src=x>`
 	longID := markup + "/" + strings.Repeat("x", 100)
-	page.submitFile(longID, tallyInput+markup+",Water,5\n")
-	page.waitForText("#result-output", "Camp 7,Rice,100")
-	page.waitForText("#result-output", markup)
+	page.submitFile(markup, longID+" ", tallyInput+markup+",Water,5\n")
+	page.waitForState("in no day's sum")
+	page.waitForText(newestCard+" pre", "Camp 7,Rice,100")
+	page.waitForText(newestCard+" pre", markup)
 	page.waitForText("#recent", longID)
 	page.waitForCondition(`document.querySelector("#injected") === null && document.querySelector("#latency .series-1.dots").getTotalLength() > 0`)
 	requireContains(t, users[1].runCeres(0, "get", longID).stdout, "Camp 7,Rice,100")
@@ -114,26 +139,36 @@ func TestWebPage(t *testing.T) {
 	page.checkLayout("result")
 
 	for _, id := range []string{".", "..", "a+b&id=c"} {
-		page.submitFile(id, tallyInput+"site "+id+",Water,5\n")
-		page.waitForText("#result-output", "Water,5")
-		page.waitForCondition(fmt.Sprintf(`document.querySelector("#result-id").textContent === %q`, id))
+		page.submitFile("stock.csv", id, tallyInput+"site "+id+",Water,5\n")
+		page.waitForText(newestCard+" pre", "Water,5")
+		page.waitForCondition(fmt.Sprintf(`document.querySelector(".job-id").textContent === %q`, id))
 		requireContains(t, users[1].runCeres(0, "get", id).stdout, "Water,5")
 	}
 
-	page.submitFile(longID, tallyInput)
-	page.waitForText("#result-state", "different input")
+	page.submitFile("stock.csv", longID, tallyInput)
+	page.waitForState("different input")
 	users[1].withStdin("site,item,quantity\na,b,many\n").runCeres(3, "run", "tally", "-", "--id", "from another node")
-	page.runActions(chromedp.SendKeys("#lookup-id", "from another node\r"))
-	page.waitForText("#result-stderr", "many")
+	page.addCard(chromedp.SendKeys("#lookup-id", "from another node\r"))
+	page.waitForState("Not counted")
+	page.waitForState("many")
+
+	page.runActions(chromedp.SetValue("#program", "checksum"))
+	page.submitFile("a.txt", "", "text")
+	page.waitForState("Committed")
+	page.waitForText(newestCard+" .job-id", decodeJSON[client.Job](t, users[1].withStdin("text").runCeres(0, "run", "checksum", "-", "--json").stdout).ID)
+	page.runActions(chromedp.SetValue("#program", "tally"))
 
 	isolateNode(t, cluster, cluster.ListNodes()[0])
 	page.waitForText("#problems", "majority")
-	page.submitFile("cut off", tallyInput)
-	page.waitForText("#result-state", "not known to be saved")
-	page.runActions(chromedp.Click("#queue"))
-	page.waitForText("#result-state", "Queued, not saved")
+	page.submitFile("cut-off.csv", "", tallyInput)
+	page.waitForState("queued, not saved")
+	page.runActions(chromedp.Reload())
+	page.waitForState("queued, not saved")
 	page.checkLayout("cut-off")
-	requireEqual(t, decodeJSON[client.Outbox](t, users[0].runCeres(0, "outbox", "--json").stdout).Entries[0].ID, "cut off")
+	requireEqual(t, decodeJSON[client.Outbox](t, users[0].runCeres(0, "outbox", "--json").stdout).Entries[0].Sheet.Name, "cut-off.csv")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	page.waitForState("Counted for")
+	users[1].requireSum(0, "100")
 
 	page.waitForCondition(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin + "/"))`)
 	cluster.ListNodes()[0].Kill()

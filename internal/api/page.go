@@ -2,9 +2,11 @@ package api
 
 import (
 	"embed"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"time"
 
@@ -25,15 +27,19 @@ var assets embed.FS
 
 // pageAssets are static and hold no data, so they need no token: a browser
 // cannot send one before it has loaded the page.
-var pageAssets = map[string]handler{
-	"/":           serveAsset("web/index.html", "text/html; charset=utf-8"),
-	"/style.css":  serveAsset("web/style.css", "text/css; charset=utf-8"),
-	"/icon.svg":   serveAsset("web/icon.svg", "image/svg+xml"),
-	"/page.js":    serveAsset("web/page.js", "text/javascript; charset=utf-8"),
-	"/api.js":     serveAsset("web/api.js", "text/javascript; charset=utf-8"),
-	"/dom.js":     serveAsset("web/dom.js", "text/javascript; charset=utf-8"),
-	"/jobs.js":    serveAsset("web/jobs.js", "text/javascript; charset=utf-8"),
-	"/monitor.js": serveAsset("web/monitor.js", "text/javascript; charset=utf-8"),
+var pageAssets = listPageAssets()
+
+func listPageAssets() map[string]handler {
+	handlers := map[string]handler{
+		"/":          serveAsset("web/index.html", "text/html; charset=utf-8"),
+		"/style.css": serveAsset("web/style.css", "text/css; charset=utf-8"),
+		"/icon.svg":  serveAsset("web/icon.svg", "image/svg+xml"),
+	}
+	scripts, _ := fs.Glob(assets, "web/*.js") // fails only for a malformed pattern
+	for _, script := range scripts {
+		handlers["/"+path.Base(script)] = serveAsset(script, "text/javascript; charset=utf-8")
+	}
+	return handlers
 }
 
 func serveAsset(name, contentType string) handler {

@@ -1,7 +1,9 @@
 // The node's HTTP API. The types are a subset of /v1/openapi.yaml.
 
-/** @typedef {{kind: string, limit?: string, exit_code: number, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
+/** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
 /** @typedef {{id: string, state: string, receipt?: {group: string[], stored_by: string[]}, outcome?: Outcome}} Job */
+/** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
+ * @typedef {{id: string, state: string, reason?: string, question?: string, other_id?: string, repeated?: boolean}} Sheet */
 
 const TOKEN_KEY = "ceres-token";
 
@@ -24,18 +26,21 @@ export function replaceToken(token) {
   location.reload();
 }
 
+/** @returns {never} */
+function throwConnectionError() {
+  throw new ApiError(0, "the node does not answer");
+}
+
 /** @param {string} path @param {RequestInit} [options] @returns {Promise<Response>} */
 export async function sendRequest(path, options = {}) {
   const headers = { Authorization: `Bearer ${getToken()}` };
-  const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(() => {
-    throw new ApiError(0, "the node does not answer");
-  });
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).error.message);
+  const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(throwConnectionError);
+  if (!response.ok) throw new ApiError(response.status, (await response.json().catch(throwConnectionError)).error.message);
   return response;
 }
 
 /** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
-export const requestJson = async (path, options) => (await sendRequest(path, options)).json();
+export const requestJson = async (path, options) => (await sendRequest(path, options)).json().catch(throwConnectionError);
 
 /** Puts the ID in the query, because a browser resolves the path segments "." and ".." even when they are escaped.
  * @param {string} id @returns {string} */

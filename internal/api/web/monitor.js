@@ -5,7 +5,7 @@ import { showJob } from "./jobs.js";
 
 /** @typedef {{severity: string, cause: string, remedy: string}} Problem */
 /** @typedef {{member_count: number, has_majority: boolean, blocked_shards: number, queued_jobs: number, problems: Problem[]}} Status */
-/** @typedef {{id: string, state: string, age_s: number, latency_ms: number}} RecentSubmission */
+/** @typedef {{id: string, state: string, age_s: number, latency_ms: number, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
 /** @typedef {{device_id: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
 
@@ -86,7 +86,9 @@ function showRecent(submissions) {
     }));
   }
   list.querySelectorAll("small").forEach((detail, index) => {
-    detail.textContent = `${latest[index].state} ${formatAge(latest[index].age_s)} ago`;
+    const { state, failure, age_s: age } = latest[index];
+    detail.textContent = `${formatAge(age)} ago: ${failure ? `not counted: ${failure}` : state}`;
+    detail.classList.toggle("failure", Boolean(failure));
   });
   getElement("recent-empty").hidden = latest.length > 0;
 }
@@ -96,10 +98,10 @@ let listedEpoch = -1;
 /** Downloads the view only while it is displayed and has changed. @param {number} epoch @param {AbortSignal} signal @returns {Promise<void>} */
 async function showMembers(epoch, signal) {
   if (!getElement("members").hasAttribute("open") || epoch === listedEpoch) return;
-  /** @type {{epoch: number, peers: Peer[]}} */
+  /** @type {{epoch: number, peers: Peer[], absent_peers: Peer[]}} */
   const view = await requestJson("/v1/peers", { signal });
   listedEpoch = view.epoch;
-  getElement("member-list").replaceChildren(...view.peers.map((peer) => {
+  getElement("member-list").replaceChildren(...[...view.peers, ...view.absent_peers].map((peer) => {
     const row = createElement("li", `${peer.device_id.slice(0, 8)}${peer.self ? " (this node)" : ""}`);
     row.append(createElement("small", peer.absent ? "absent" : peer.address));
     return row;

@@ -1,0 +1,185 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/programs"
+)
+
+// makeNoonEnvironment selects a time zone in which the day does not end during a test.
+func makeNoonEnvironment() []string {
+	return []string{fmt.Sprintf("TZ=Etc/GMT%+d", time.Now().UTC().Hour()-12)}
+}
+
+func formatSheet(site string, quantity any) string {
+	return fmt.Sprintf("site,item,quantity,unit\n%s,Rice,%v,kg\n", site, quantity)
+}
+
+// requireSum checks the total of the first item, and that merged-csv agrees with it.
+func (u user) requireSum(expectedExitCode int, expectedQuantity string, arguments ...string) {
+	u.t.Helper()
+	sum := decodeJSON[client.Sum](u.t, u.runCeres(expectedExitCode, append([]string{"sum", "--json"}, arguments...)...).stdout)
+	requireEqual(u.t, sum.Complete, expectedExitCode == 0)
+	requireEqual(u.t, append(sum.Items, client.Total{Quantity: "0"})[0].Quantity, expectedQuantity)
+	mergedQuantity := 0
+	for _, match := range regexp.MustCompile(`,Rice,(\d+),`).FindAllStringSubmatch(u.runCeres(expectedExitCode, "list", "--prefix", sum.Prefix, "--format", "merged-csv").stdout, -1) {
+		mergedQuantity += decodeJSON[int](u.t, match[1])
+	}
+	requireEqual(u.t, fmt.Sprint(mergedQuantity), expectedQuantity)
+}
+
+// sendFile runs a command whose last argument is a new file, and returns the ID on its first line.
+func (u user) sendFile(expectedExitCode int, name, content string, arguments ...string) (string, result) {
+	u.t.Helper()
+	output := u.runCeres(expectedExitCode, append(arguments, writeFile(u.t, u.t.TempDir(), name, content))...)
+	id, _, _ := strings.Cut(output.stdout, "\t")
+	return id, output
+}
+
+// runRemedy runs the suggested command that follows label in text.
+func (u user) runRemedy(text, label string) {
+	u.t.Helper()
+	match := regexp.MustCompile(label + `: ceres (.*)`).FindStringSubmatch(text)
+	if match == nil {
+		u.t.Fatalf("expected a command after %q in:\n%s", label, text)
+	}
+	if output := u.runProgram(findProgram(u.t, "sh"), "-c", `"$0" `+match[1], executable); output.exitCode != 0 {
+		u.t.Fatalf("ceres %s returned %+v; expected exit code 0", match[1], output)
+	}
+}
+
+func TestSheets(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	for name, test := range map[string]func(t *testing.T, crew, headquarters user){
+		"day":           testDay,
+		"hand-made IDs": testHandMadeIDs,
+		"upgrade":       testUpgrade,
+		"rejected":      testRejectedJobIsShown,
+	} {
+		t.Run(name, func(t *testing.T) {
+			test(t, user{t: t, dataDirectory: users[0].dataDirectory}, user{t: t, dataDirectory: users[1].dataDirectory})
+		})
+	}
+
+	headquarters, isolated := users[0], users[2]
+	isolateNode(t, cluster, cluster.ListNodes()[2])
+	const day = "2020-02-02"
+	queuedID, _ := isolated.sendFile(9, "stock.csv", formatSheet("Camp 8", 8), "submit", "tally", "--queue", "--day", day)
+	isolated.sendFile(9, "stock.csv", formatSheet("Camp 8", 9), "correct", "--queue", queuedID)
+	isolated.sendFile(9, "carried.csv", formatSheet("Camp 9", 90), "submit", "tally", "--queue", "--day", day)
+	rejectedID, _ := isolated.sendFile(9, "bad.csv", formatSheet("Camp 10", "n/a"), "submit", "tally", "--queue", "--day", day)
+	headquarters.sendFile(0, "by hand.csv", formatSheet("Camp 9", 90), "submit", "tally", "--day", day, "--timeout", "1m")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "the outbox has drained", func() bool { return isolated.getStatus().QueuedJobs == 0 })
+	requireContains(t, isolated.runCeres(0, "outbox").stdout, rejectedID, "not counted", `"n/a"`)
+	headquarters.requireSum(3, "99", day)
+	isolated.runCeres(0, "withdraw", rejectedID)
+	waitUntil(t, "the outbox is empty", func() bool { return isolated.runCeres(0, "outbox").stdout == "" })
+	isolated.requireSum(0, "99", day)
+}
+
+func testDay(t *testing.T, crew, headquarters user) {
+	requireContains(t, headquarters.runCeres(5, "sum").stderr, "no sheet")
+	id, first := crew.sendFile(0, "stock.csv", formatSheet("Camp 1", 100), "submit", "tally")
+	requireEqual(t, first, result{stdout: id + "\tcounted\n", stderr: "job ID: " + id + "\n"})
+	_, repeated := headquarters.sendFile(0, "other name.csv", formatSheet("Camp 1", 100), "run", "tally")
+	requireContains(t, repeated.stderr, id+": already counted")
+	crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally")
+	headquarters.requireSum(0, "150")
+	requireEqual(t, strings.Count(headquarters.runCeres(0, "list", "--prefix", "tally/").stdout, "\n"), 2)
+	requireEqual(t, strings.Contains(headquarters.runCeres(0, "list").stdout, "ceres/"), false)
+
+	_, edit := crew.sendFile(7, "stock (1).csv", formatSheet("Camp 1", 80), "submit", "tally")
+	requireContains(t, headquarters.runCeres(7, "sum").stderr, "not counted", "1 could not be counted", "ceres confirm")
+	crew.runRemedy(edit.stderr, "If it is a correction")
+	headquarters.requireSum(0, "130")
+	_, rival := crew.sendFile(7, "stock.csv", formatSheet("Camp 1", 70), "correct", id)
+	headquarters.requireSum(7, "130")
+	crew.runRemedy(rival.stderr, "To replace that correction")
+	_, otherSites := crew.sendFile(7, "stock.csv", formatSheet("Camp 3", 3), "correct", id+"/revision-3")
+	crew.runRemedy(otherSites.stderr, "If it is a different sheet")
+	crew.sendFile(5, "stock.csv", formatSheet("Camp 1", 60), "correct", id+"x")
+	headquarters.requireSum(0, "123")
+
+	_, otherDay := crew.sendFile(7, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", "2020-01-01")
+	requireContains(t, otherDay.stdout, "already counted")
+	crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", "2020-01-01", "--again")
+	headquarters.requireSum(0, "50", "2020-01-01")
+
+	requireContains(t, headquarters.runCeres(0, "sum").stdout, "it was replaced by "+id+"/revision-3", "Per site", "Camp 1  Rice  70", "All sites", "Rice  123")
+	requireEqual(t, headquarters.runCeres(0, "sum", "--csv", "items").stdout, "item,quantity,unit,sheets\nRice,123,kg,3\n")
+}
+
+func testHandMadeIDs(t *testing.T, crew, headquarters user) {
+	for index, test := range []struct {
+		name, content    string
+		expectedExitCode int
+		expectedQuantity string
+	}{
+		{"stock (1).csv", formatSheet("Camp 1", 100), 0, "100"},
+		{"stock.csv/revision-2", formatSheet("Camp 1", 80), 0, "80"},
+		{"stock/revision-2", formatSheet("Camp 1", 80), 7, "100"},
+		{"stock.csv/Revision-2", formatSheet("Camp 1", 80), 7, "100"},
+		{"stock.csv/revision-2", formatSheet("Camp 2", 50), 7, "0"},
+	} {
+		prefix := fmt.Sprintf("day-%d/", index)
+		crew.withStdin(formatSheet("Camp 1", 100)).runCeres(0, "run", "tally", "-", "--id", prefix+"stock.csv")
+		crew.withStdin(test.content).runCeres(0, "run", "tally", "-", "--id", prefix+test.name)
+		headquarters.requireSum(test.expectedExitCode, test.expectedQuantity, "--prefix", prefix)
+	}
+
+	// The output of this sheet is too large for a page of the listing.
+	large := formatSheet("Camp 1", 7)
+	for index := range 3000 {
+		large += fmt.Sprintf("Camp 1,Tent %d,1,\n", index)
+	}
+	crew.withStdin(large).runCeres(0, "run", "tally", "-", "--id", "large/a")
+	headquarters.requireSum(0, "7", "--prefix", "large/")
+}
+
+// Another release of a program is the same module with an empty custom section.
+func testUpgrade(t *testing.T, crew, _ user) {
+	for _, name := range []string{"tally", "route", "triage"} {
+		module, moduleErr := programs.Load(name)
+		requireNoError(t, moduleErr)
+		sample, sampleErr := programs.LoadSample(name)
+		requireNoError(t, sampleErr)
+		input, id := writeFile(t, t.TempDir(), name, string(sample)), "upgrade/"+name
+		earlier := crew.runCeres(0, "run", writeFile(t, t.TempDir(), "earlier.wasm", string(module)+"\x00\x02\x01x"), input, "--id", id)
+		requireEqual(t, crew.runCeres(0, "run", name, input, "--id", id).stdout, earlier.stdout)
+		requireContains(t, crew.runCeres(0, "submit", name, input, "--prefix", "upgrade/").stdout, "committed; another release")
+		crew.runCeres(7, "run", map[string]string{"tally": "route", "route": "checksum", "triage": "tally"}[name], input, "--id", id)
+	}
+}
+
+func testRejectedJobIsShown(t *testing.T, crew, headquarters user) {
+	const id = "rejected/it's; stock.csv"
+	input := writeFile(t, t.TempDir(), "it's; stock.csv", formatSheet("Camp 1", "n/a"))
+	for _, command := range []struct {
+		expectedExitCode int
+		arguments        []string
+	}{
+		{3, []string{"run", "tally", input, "--id", id}},
+		{3, []string{"submit", "tally", input, "--prefix", "rejected/"}},
+		{3, []string{"get", id}},
+		{0, []string{"describe", id}},
+		{0, []string{"list", "--prefix", id}},
+		{0, []string{"list", "--prefix", id, "--format", "csv"}},
+		{3, []string{"list", "--prefix", id, "--format", "merged-csv"}},
+		{3, []string{"sum", "--prefix", id}},
+	} {
+		output := crew.runCeres(command.expectedExitCode, command.arguments...)
+		requireContains(t, output.stdout+output.stderr, "not counted", "tally: row 2", "n/a")
+	}
+	headquarters.runRemedy(headquarters.runCeres(3, "sum", "--prefix", id).stderr, "To drop it")
+	headquarters.runCeres(0, "sum", "--prefix", id)
+}
