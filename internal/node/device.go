@@ -60,13 +60,31 @@ func makeDeviceRecord(directory *dataDirectory, device *identity.Device) (*devic
 func saveDeviceRecord(directory *dataDirectory, storage *store.Store, device *identity.Device) error {
 	record, err := makeDeviceRecord(directory, device)
 	if err != nil {
-		return errors.Join(err, storage.Flush())
+		return err
 	}
-	record.save(storage)
+	return record.commit(directory, storage)
+}
+
+// commit stores the record, flushes storage, and deletes the stamps that the record does not name.
+func (r *deviceRecord) commit(directory *dataDirectory, storage *store.Store) error {
+	r.save(storage)
 	if err := storage.Flush(); err != nil {
 		return err
 	}
-	return directory.deleteOtherStamps(record.Stamp)
+	return directory.deleteOtherStamps(r.Stamp)
+}
+
+// replaceStamp flushes storage with a new stamp. It keeps the record's KeyFile, because the file may have been damaged since the start.
+func replaceStamp(directory *dataDirectory, storage *store.Store) (err error) {
+	defer recoverFailure(&err)
+	record, err := loadDeviceRecord(storage)
+	if err == nil && record != nil {
+		record.Stamp, err = directory.createStamp()
+	}
+	if err != nil || record == nil {
+		return errors.Join(err, storage.Flush())
+	}
+	return record.commit(directory, storage)
 }
 
 // computeLocation identifies a path on this machine. It uses only values that

@@ -214,3 +214,15 @@ func TestCorruptValueRestartsARunningDevice(t *testing.T) {
 		t.Errorf("address changed from %s to %s", before.Address, address)
 	}
 }
+
+func TestKeyFileDamagedWhileRunningIsRestored(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	device := mesh.nodes[0].GetStatus().Device
+	invertBytes(t, mesh.nodes[0].config.DataDirectory, identity.DeviceFileName)
+	mesh.nodes[0] = mesh.startNode(mesh.stopNode(0))
+	mesh.waitUntilReady()
+	if restarted := mesh.nodes[0].GetStatus().Device; restarted != device {
+		t.Errorf("the device changed its ID from %s to %s", device, restarted)
+	}
+}

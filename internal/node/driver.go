@@ -178,7 +178,7 @@ func (d *driver) closeStore() (err error) {
 	switch {
 	case d.isStepAborted:
 	case errors.Is(cause, ErrClosed) && d.device != nil && d.unsavedRecord == nil:
-		err = saveDeviceRecord(d.node.directory, d.storage, d.device)
+		err = replaceStamp(d.node.directory, d.storage)
 	case errors.Is(cause, ErrClosed) || errors.Is(cause, errDeviceCloned) || hasLostFork:
 		err = d.storage.Flush()
 	}
