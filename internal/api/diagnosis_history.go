@@ -12,7 +12,7 @@ const maxResendIDs = 100
 
 const forkCause = "some devices have had another history of this mesh, after a backup was restored or `ceres recover` ran out of its range"
 
-// diagnoseHistory reports the forks that this device has won or lost.
+// diagnoseHistory reports the forks that this device has won or lost, and the outcomes that a recovery has cost it.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	if status.HasFork && status.HasMajority {
 		problems = append(problems, client.Problem{
@@ -26,6 +26,13 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 			Cause: fmt.Sprintf("this device belonged to another history of the mesh, which was the smaller one and has stopped; its answers for %d jobs do not count%s",
 				len(replica.JobIDs), quoteFirstIDs(replica.JobIDs)),
 			Remedy: fmt.Sprintf("send the jobs in %s again, which is harmless for those that the mesh has; then delete that file", replica.ListPath),
+		})
+	}
+	if superseded := status.Superseded; superseded.Count > 0 {
+		problems = append(problems, client.Problem{
+			Code: "superseded", Severity: client.SeverityError,
+			Cause:  fmt.Sprintf("after `ceres recover`, the mesh has committed other outcomes for %d jobs that this device held%s", superseded.Count, quoteFirstIDs(superseded.JobIDs)),
+			Remedy: fmt.Sprintf("the mesh's outcomes count; check any decision that used the earlier ones in %s, and then delete that directory", superseded.Directory),
 		})
 	}
 	return problems

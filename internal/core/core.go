@@ -63,7 +63,7 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	c := &Core{env: env, ledger: ledger.New(storage)}
 	c.membership = membership.New(env, c.ledger, config.Views, viewListener{c})
 	c.register = register.New(env, c.ledger, c.membership.Barrier)
-	c.repair = repair.New(env, c.ledger, c.register)
+	c.repair = repair.New(env, c.ledger, c.register, c.membership.Barrier)
 	c.scheduler = scheduler.New(env, c.register)
 	c.listing = listing.New(env, c.ledger, c.membership.Barrier, c.repair, c.scheduler)
 	c.describer = describe.New(env, c.makeJobReport)
@@ -156,5 +156,6 @@ func (c *Core) ListReferencedBlobs() map[model.Digest]struct{} {
 	c.register.VisitBlobs(addBlob)
 	c.scheduler.VisitBlobs(addBlob)
 	c.repair.VisitBlobs(addBlob)
+	c.ledger.VisitDisputedBlobs(addBlob)
 	return digests
 }

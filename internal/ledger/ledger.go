@@ -4,6 +4,7 @@
 //	c SHARD SEQUENCE KEY  committed record
 //	i KEY                 sequence of a committed record
 //	b KEY                 blob output of a committed record
+//	q KEY EXECUTION       record that was committed before a recovery, and is proposed again
 //	s SHARD               summary of the committed records below a sequence
 //	h SHARD               coverage
 //	v                     view checkpoint
@@ -27,6 +28,7 @@ const (
 	prefixCommitted  = 'c'
 	prefixIndex      = 'i'
 	prefixBlob       = 'b'
+	prefixDisputed   = 'q'
 	prefixSummary    = 's'
 	prefixShardState = 'h'
 	prefixCheckpoint = 'v'

@@ -45,7 +45,11 @@ func (l *Ledger) loadSummary(shard model.Shard) *shardSummary {
 func (l *Ledger) addToSummary(summary *shardSummary, position model.Position) {
 	summary.addRecord(position)
 	if summary.storedSequence == 0 || position.Sequence < summary.storedSequence || summary.unsummarizedCount > maxUnsummarizedRecords {
-		summary.storedSequence, summary.unsummarizedCount = summary.current.NextSequence, 0
-		setValue(l, wire.ShardSummaryFormat, makeShardKey(prefixSummary, position.Key.GetShard()), &summary.current)
+		l.storeSummary(position.Key.GetShard(), summary)
 	}
+}
+
+func (l *Ledger) storeSummary(shard model.Shard, summary *shardSummary) {
+	summary.storedSequence, summary.unsummarizedCount = summary.current.NextSequence, 0
+	setValue(l, wire.ShardSummaryFormat, makeShardKey(prefixSummary, shard), &summary.current)
 }

@@ -85,6 +85,9 @@ type Host interface {
 	// cancel may make the remaining jobs fail early.
 	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) (cancel func())
 
+	// KeepSuperseded saves for the operator a committed record whose job the mesh has given another outcome (C7).
+	KeepSuperseded(record *model.Record, done func(error))
+
 	// OnViewInstalled announces each view, including the stored one at start.
 	OnViewInstalled(view *placement.View)
 	// OnIncarnationChanged announces the incarnation of all later messages.

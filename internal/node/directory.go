@@ -14,14 +14,15 @@ import (
 // Entries of the data directory; see docs/storage.md.
 const (
 	// replicaName holds the store and the blobs, so that one rename sets both aside.
-	replicaName   = "replica"
-	storeName     = replicaName + "/store"
-	blobsName     = replicaName + "/blobs"
-	damagedPrefix = "damaged-"
-	forkedPrefix  = "forked-"
-	compiledName  = "compiled"
-	peersName     = "peers"
-	pausedName    = "paused"
+	replicaName    = "replica"
+	storeName      = replicaName + "/store"
+	blobsName      = replicaName + "/blobs"
+	damagedPrefix  = "damaged-"
+	forkedPrefix   = "forked-"
+	supersededName = "superseded"
+	compiledName   = "compiled"
+	peersName      = "peers"
+	pausedName     = "paused"
 )
 
 // StorePath is the path of the record store within a data directory.

@@ -60,6 +60,7 @@ type Status struct {
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
 	ForkedReplicas  []ForkedReplica
+	Superseded      SupersededOutcomes
 }
 
 // GetStatus returns the device's health.
@@ -96,6 +97,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.Exclusion, status.ForkedReplicas = d.join.getExclusion(), n.listForkedReplicas()
+	status.Superseded = n.listSupersededOutcomes()
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()

@@ -182,19 +182,19 @@ func (r *Register) holdsJob(key model.JobKey) bool {
 func (r *Register) learnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
 	if r.holdsJob(key) {
 		if missing := r.ListMissingBlobs(record.ListBlobs()); len(missing) == 0 {
-			r.MergeRecord(key, record)
+			r.mergeCommitted(key, record, true)
 			return
 		} else if !r.isInGroup(key.GetShard()) {
 			// A former holder needs the output only if it re-enters the group (C6).
-			r.MergeRecord(key, record)
+			r.mergeCommitted(key, record, true)
 			r.RestoreShardBlobs(key.GetShard(), source)
 			return
 		} else if r.env.Host.HasDiskSpace() {
 			r.env.Host.FetchBlobsInBackground(missing, r.ListSources(key, source), func(err error) {
 				if err == nil {
-					r.MergeRecord(key, record)
+					r.mergeCommitted(key, record, true)
 				} else if r.holdsJob(key) {
-					r.MergeRecord(key, record)
+					r.mergeCommitted(key, record, true)
 					r.RestoreShardBlobs(key.GetShard(), source)
 				}
 			})
@@ -221,21 +221,10 @@ func (r *Register) NeedsRecord(key model.JobKey, record *model.Record) bool {
 
 // MergeRecord merges record into this device's copy. If a blob of it is missing, the caller calls RestoreShardBlobs.
 func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
-	e := r.entries[key]
-	isKnownCommitted := e == nil && r.ledger.HasCommitted(key)
-	switch {
+	switch e := r.entries[key]; {
 	case record.IsCommitted:
-		if e != nil {
-			r.removeEntry(e)
-			for _, waiter := range e.waiters {
-				r.env.Send(waiter, &wire.Committed{Record: record})
-			}
-		}
-		if !isKnownCommitted {
-			r.ledger.PutCommitted(key, record)
-		}
-		r.announceCommitted(key, record, nil)
-	case isKnownCommitted:
+		r.mergeCommitted(key, record, r.coverage.CanServe(key, record))
+	case e == nil && r.ledger.HasCommitted(key):
 	case e == nil || r.NeedsRecord(key, record):
 		if e == nil {
 			e = r.addEntry(key)
@@ -245,6 +234,26 @@ func (r *Register) MergeRecord(key model.JobKey, record *model.Record) {
 		// The proposer may be alive, but a copied record gives it no lease here.
 		r.scheduleLapse(e, r.getLeaseDuration())
 	}
+}
+
+// mergeCommitted stores a committed record, and if isAnnounced passes it to all that wait for the job.
+func (r *Register) mergeCommitted(key model.JobKey, record *model.Record, isAnnounced bool) {
+	var waiters []*model.Peer
+	e := r.entries[key]
+	if e != nil {
+		waiters = e.waiters
+		r.removeEntry(e)
+	}
+	if e != nil || !r.ledger.HasCommitted(key) {
+		r.ledger.PutCommitted(key, record)
+	}
+	if !isAnnounced {
+		return
+	}
+	for _, waiter := range waiters {
+		r.env.Send(waiter, &wire.Committed{Record: record})
+	}
+	r.announceCommitted(key, record, nil)
 }
 
 // DropShard deletes all records of shard (C4).

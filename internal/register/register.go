@@ -19,6 +19,8 @@ type Coverage interface {
 	IsVoter(shard model.Shard) bool
 	// IsCatchingUp reports whether this group member needs only its sources to become a voter.
 	IsCatchingUp(shard model.Shard) bool
+	// CanServe reports whether a stored committed record is known to have survived any recovery (C7).
+	CanServe(key model.JobKey, record *model.Record) bool
 	// ListAwaitedDevices returns the devices that a blocked shard waits for, or nil.
 	ListAwaitedDevices(shard model.Shard) []model.DeviceID
 }
@@ -95,7 +97,10 @@ func (r *Register) GetCommitted(key model.JobKey) *model.Record {
 	if r.entries[key] != nil {
 		return nil
 	}
-	return r.ledger.GetCommitted(key)
+	if record := r.ledger.GetCommitted(key); record != nil && r.coverage.CanServe(key, record) {
+		return record
+	}
+	return nil
 }
 
 // VisitBlobs calls visit for every blob that a stored record needs.

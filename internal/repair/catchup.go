@@ -6,7 +6,6 @@ import (
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/mutation"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -21,21 +20,6 @@ const (
 	// blockedAfter is how long a member may fail to become a voter before it reports the shard as blocked.
 	blockedAfter = 5 * time.Second
 )
-
-// mergedSource describes a device whose copy was merged whole, as it was before the first record was read.
-type mergedSource struct {
-	device            model.DeviceID
-	epoch             model.Epoch // its installed view
-	memberSince       model.Epoch
-	droppedBefore     model.Epoch
-	formerMemberEpoch model.Epoch
-}
-
-// isOriginal reports whether the source process is the one that was listed in epochs, a part of gap (C3).
-// An interval lists one incarnation of each device, so any one of its epochs shows that.
-func (source mergedSource) isOriginal(gap, epochs model.EpochRange) bool {
-	return source.memberSince != 0 && source.memberSince <= epochs.From || gap.From <= source.formerMemberEpoch && source.formerMemberEpoch < gap.To
-}
 
 // catchUp merges a shard from one source after another until all closed epochs are covered.
 // After the first source a merge costs only the difference, so trying many is cheap.
@@ -129,6 +113,11 @@ func (r *Repair) stopCatchUp(s *shard) {
 	}
 }
 
+func (r *Repair) finishCatchUp(s *shard) {
+	r.stopCatchUp(s)
+	r.updateVerification(s)
+}
+
 func (r *Repair) addOffer(s *shard, source *model.Peer) {
 	c := s.catchUp
 	if slices.ContainsFunc(c.offers, source.IsSameProcess) {
@@ -148,9 +137,12 @@ func (r *Repair) addOffer(s *shard, source *model.Peer) {
 func (r *Repair) advanceCatchUp(s *shard) {
 	c := s.catchUp
 	c.transfer = nil
+	if s.verification != nil {
+		return // stopVerification resumes.
+	}
 	r.applyMajorityRule(s)
 	if len(r.findUncovered(s)) == 0 {
-		r.stopCatchUp(s)
+		r.finishCatchUp(s)
 		return
 	}
 	if source := r.chooseSource(s); source != nil {
@@ -172,7 +164,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 			r.sendIntervalQuery(s)
 		}
 		if len(r.findUncovered(s)) == 0 {
-			r.stopCatchUp(s)
+			r.finishCatchUp(s)
 			return
 		}
 	}
@@ -193,7 +185,7 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 		first := int(r.env.Self.Device[0])
 		for offset := range gap.Devices {
 			device := gap.Devices[(first+offset)%len(gap.Devices)]
-			if _, member := view.FindMember(device); member != nil && !member.IsAbsent() && isUsable(device) {
+			if member := r.env.View.FindPresentMember(device); member != nil && isUsable(device) {
 				return &member.Peer
 			}
 		}
@@ -214,12 +206,13 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 // completeTransfer applies C2 after all records of source have been merged. State was read first.
 func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.ShardState) {
 	c := s.catchUp
-	source.droppedBefore = state.DroppedBefore
+	source.droppedBefore, source.claims = state.DroppedBefore, state.Claims
 	c.merged = append(slices.DeleteFunc(c.merged, func(known mergedSource) bool { return known.device == source.device }), source)
 	for _, gap := range state.Gaps {
 		addGap(s, gap)
 	}
 	r.addCoverage(s, state.Coverage)
+	r.markVerified(s, state.VerifiedEpoch)
 	if len(c.merged) > maxMergedSources {
 		r.forgetMergedSources(s)
 	}
@@ -243,115 +236,8 @@ func (r *Repair) addCoverage(s *shard, added model.EpochSet) {
 		return len(coverage.FindMissing(gap.EpochRange)) == 0
 	})
 	if !slices.Equal(before, coverage) {
+		s.state.Claims = slices.DeleteFunc(slices.Clone(s.state.Claims), func(epochs model.EpochRange) bool { return len(coverage.FindMissing(epochs)) == 0 })
 		r.storeShard(s)
 		r.env.Fence()
 	}
-}
-
-// findSource returns the merged copy of device that counts for epochs under C3, if there is one.
-func (r *Repair) findSource(s *shard, device model.DeviceID, epochs model.EpochRange) (mergedSource, bool) {
-	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore, r.formerMemberEpoch}
-	if device != r.env.Self.Device {
-		index := slices.IndexFunc(s.catchUp.merged, func(known mergedSource) bool { return known.device == device })
-		if index < 0 {
-			return mergedSource{}, false
-		}
-		source = s.catchUp.merged[index]
-	}
-	return source, source.epoch >= epochs.To && (source.droppedBefore <= epochs.From || mutation.IsRemoved(mutation.MergeSkipsDropped))
-}
-
-// applyMajorityRule implements C3 for every uncovered epoch whose group is known.
-func (r *Repair) applyMajorityRule(s *shard) {
-	var covered model.EpochSet
-	for _, gap := range s.state.Gaps {
-		gap.To = min(gap.To, r.env.View.Epoch)
-		for _, epochs := range r.GetCoverage(s.id).FindMissing(gap.EpochRange) {
-			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, r.env.View.Policy.TrustedBefore)}
-			if r.hasMergedMajority(s, gap, epochs) {
-				covered = covered.Add(epochs)
-			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
-				covered = covered.Add(trusted)
-			}
-		}
-	}
-	if len(covered) > 0 {
-		r.addCoverage(s, covered)
-	}
-}
-
-func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs model.EpochRange) bool {
-	group, isTrusted := gap.Devices, epochs.To <= r.env.View.Policy.TrustedBefore
-	sourceCount, originalCount, isAnyMemberUnread := 0, 0, false
-	for _, device := range group {
-		source, isMerged := r.findSource(s, device, epochs)
-		_, member := r.env.View.FindMember(device)
-		switch {
-		case isMerged:
-			sourceCount++
-			if source.isOriginal(gap.EpochRange, epochs) {
-				originalCount++
-			}
-		case member != nil && !member.IsAbsent() && source.droppedBefore <= epochs.From:
-			isAnyMemberUnread = true
-		}
-	}
-	if mutation.IsRemoved(mutation.MergeCountsOnlyMembers) && !slices.Contains(group, r.env.Self.Device) {
-		originalCount++
-	}
-	majority := len(group)/2 + 1
-	if mutation.IsRemoved(mutation.MergeNeedsMajority) {
-		majority = max(1, majority-1)
-	}
-	if originalCount >= majority || mutation.IsRemoved(mutation.MergeNeedsExtraSource) && sourceCount >= majority {
-		return true
-	}
-	// A restarted disk may be an old one, so it takes one source more, and every other one that is in the view.
-	required := min(len(group), majority+1)
-	if isTrusted {
-		required = majority
-	}
-	return sourceCount >= required && !isAnyMemberUnread
-}
-
-// hasMergedSurvivors is the severe recovery step: the group has abandoned members, and every other
-// member's copy is merged or dropped. So only the writes that no surviving device holds are given up.
-func (r *Repair) hasMergedSurvivors(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
-	return slices.ContainsFunc(group, r.env.View.Policy.IsAbandoned) &&
-		!slices.ContainsFunc(group, func(device model.DeviceID) bool { return r.isCopyAwaited(s, device, epochs) })
-}
-
-// isCopyAwaited reports whether device may still supply a copy that counts for epochs: none is merged, dropped or abandoned.
-func (r *Repair) isCopyAwaited(s *shard, device model.DeviceID, epochs model.EpochRange) bool {
-	source, isMerged := r.findSource(s, device, epochs)
-	return !isMerged && source.droppedBefore <= epochs.From && !r.env.View.Policy.IsAbandoned(device)
-}
-
-// listUnmergedDevices returns the members of uncovered intervals whose copies are awaited.
-func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
-	var devices []model.DeviceID
-	for _, gap := range s.state.Gaps {
-		for _, device := range gap.Devices {
-			if r.isCopyAwaited(s, device, gap.EpochRange) && !slices.Contains(devices, device) {
-				devices = append(devices, device)
-			}
-		}
-	}
-	return devices
-}
-
-// abandonUnknownEpochs completes the severe recovery step for epochs whose holders no surviving device knows: their
-// group is forgotten, or has dropped its copies after a handover. The caller ensures that no known group has an
-// awaited copy. It also waits for the replay, and until the whole current group has been merged since the recovery.
-func (r *Repair) abandonUnknownEpochs(s *shard) {
-	policy := &r.env.View.Policy
-	if policy.AbandonedBefore == 0 || r.needsReplay(s) {
-		return
-	}
-	for _, member := range r.env.View.GetGroup(s.id).Members {
-		if source, _ := r.findSource(s, member.Device, model.EpochRange{}); source.epoch < policy.AbandonedBefore {
-			return
-		}
-	}
-	r.addCoverage(s, model.EpochSet{{From: 1, To: policy.AbandonedBefore}})
 }

@@ -96,7 +96,7 @@ func (r *Repair) answerComparison(request *wire.SyncRequest, reply *wire.SyncRep
 }
 
 // applyComparison counts the source as merged in each matching shard, and releases the transfers of the others.
-func (r *Repair) applyComparison(l *link, source mergedSource, reply *wire.SyncReply) {
+func (r *Repair) applyComparison(l *link, peer *model.Peer, source mergedSource, reply *wire.SyncReply) {
 	states := make(map[model.Shard]*wire.ShardState)
 	for index := range reply.Matches {
 		for _, id := range reply.Matches[index].Shards {
@@ -105,14 +105,14 @@ func (r *Repair) applyComparison(l *link, source mergedSource, reply *wire.SyncR
 	}
 	for index, id := range l.request.ComparedShards {
 		s, c := r.shards[id], l.compared[index]
-		if s.catchUp != c {
+		state := states[id]
+		if s.catchUp != c || s.verification != nil || state != nil && !r.requireCheck(s, state.VerifiedEpoch, peer) {
 			continue
 		}
 		if _, isStalled := slices.BinarySearch(reply.StalledShards, id); isStalled {
 			c.hasStalledJob = true
 			r.prioritizeShard(id)
 		}
-		state := states[id]
 		if state != nil {
 			r.completeTransfer(s, source, state)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/ledger/ledgertest"
 	"cepheid.example/ceres/internal/machine"
@@ -56,11 +57,13 @@ type testFetch struct {
 type testDevice struct {
 	machine.Host
 	*Repair
-	mesh     *testMesh
-	storage  *ledgertest.Storage
-	register *register.Register
-	blobs    []model.BlobRef
-	fetches  []*testFetch
+	mesh          *testMesh
+	storage       *ledgertest.Storage
+	register      *register.Register
+	blobs         []model.BlobRef
+	supersededIDs []string
+	marks         []model.Mark
+	fetches       []*testFetch
 	// A full disk has its reserve, unless isReserveUsed.
 	isDiskLow, isDiskFull, isReserveUsed bool
 }
@@ -86,14 +89,26 @@ func newTestMesh(t failer, deviceCount, groupSize int, tune func(*machine.Tuning
 // addDevice starts a device that knows the view and is not a member.
 func (m *testMesh) addDevice() *testDevice {
 	d := &testDevice{mesh: m, storage: ledgertest.NewStorage()}
-	self := &model.Member{Peer: model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, m.random.Uint64()), Incarnation: 1}}
-	env := &machine.Env{Host: d, Storage: d.storage, Tuning: m.tuning, Random: m.random, Logger: slog.New(slog.DiscardHandler), Self: self, View: m.view}
-	records := ledger.New(d.storage)
-	d.register = register.New(env, records, nil)
-	d.Repair = New(env, records, d.register)
-	d.register.Start(d.Repair, d)
+	d.startProcess(model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, m.random.Uint64()), Incarnation: 1}, m.view)
 	m.devices = append(m.devices, d)
 	return d
+}
+
+func (d *testDevice) startProcess(self model.Peer, view *placement.View) {
+	m := d.mesh
+	env := &machine.Env{Host: d, Storage: d.storage, Tuning: m.tuning, Random: m.random, Logger: slog.New(slog.DiscardHandler), Self: &model.Member{Peer: self}, View: view}
+	records := ledger.New(d.storage)
+	d.register = register.New(env, records, nil)
+	d.Repair = New(env, records, d.register, d)
+	d.register.Start(d.Repair, d)
+}
+
+// restartProcess starts the next incarnation on the stored view.
+func (d *testDevice) restartProcess() {
+	self := d.env.Self.Peer
+	self.Incarnation++
+	d.startProcess(self, nil)
+	d.installView(nil)
 }
 
 func (d *testDevice) installView(decision *model.Decision) {
@@ -226,6 +241,18 @@ func (d *testDevice) HasDiskSpace() bool                                 { retur
 func (d *testDevice) IsDiskLow() bool                                    { return d.isDiskLow || d.isDiskFull }
 func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
 func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
+
+// Request confirms every barrier, and keeps its mark.
+func (d *testDevice) Request(mark model.Mark, done func(model.Epoch)) *barrier.Ticket {
+	d.marks = append(d.marks, mark)
+	d.storage.Sync(func() { done(d.env.View.Epoch) })
+	return &barrier.Ticket{}
+}
+
+func (d *testDevice) KeepSuperseded(record *model.Record, done func(error)) {
+	d.supersededIDs = append(d.supersededIDs, record.ID)
+	d.storage.Sync(func() { done(nil) })
+}
 
 func (d *testDevice) ClaimRepairSpace(_ int, canUseReserve bool) bool {
 	return !d.isDiskFull || canUseReserve && !d.isReserveUsed

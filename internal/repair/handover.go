@@ -152,7 +152,12 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 		if !isReplicated || group.FindDevice(r.env.Self.Device) >= 0 {
 			continue
 		}
-		if keptCount < r.env.Tuning.MaxFormerShards && r.ledger.GetNextSequence(id) != 0 && !needsSpace {
+		// A copy from before a recovery may hold records that the group lacks (C7).
+		if !r.requireCheck(s, r.getRecoveryEpoch(), from) || r.ledger.HasDisputed(id) {
+			s.handover.approvals &^= 1 << position
+			continue
+		}
+		if keptCount < r.env.Tuning.MaxFormerShards && r.isVerified(id) && r.ledger.GetNextSequence(id) != 0 && !needsSpace {
 			s.handover.isKept = true
 			keptCount++
 			continue
@@ -164,7 +169,8 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 		droppedCount += r.ledger.GetNextSequence(id)
 		r.records.DropShard(id)
 		r.stopHandover(s)
-		s.state = wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}
+		r.stopVerification(s)
+		s.checkedEpoch, s.state = 0, wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}
 		r.storeShard(s)
 	}
 }

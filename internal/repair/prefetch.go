@@ -16,7 +16,7 @@ func (r *Repair) startPrefetches(t *transfer, page receivedPage) {
 	}
 	var sources []*model.Peer
 	for _, device := range gaps[len(gaps)-1].Devices {
-		if _, member := r.env.View.FindMember(device); member != nil && !member.IsAbsent() && device != r.env.Self.Device && r.links[device] == nil {
+		if member := r.env.View.FindPresentMember(device); member != nil && device != r.env.Self.Device && r.links[device] == nil {
 			sources = append(sources, &member.Peer)
 		}
 	}

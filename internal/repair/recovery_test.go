@@ -3,7 +3,10 @@ package repair
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/ledger/ledgertest"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 )
@@ -15,6 +18,10 @@ func (m *testMesh) abandonDevices(abandoned []*testDevice) {
 		policy.AbandonedDevices = append(policy.AbandonedDevices, d.env.Self.Device)
 	}
 	slices.SortFunc(policy.AbandonedDevices, model.DeviceID.Compare)
+	m.changePolicy(policy)
+}
+
+func (m *testMesh) changePolicy(policy model.Policy) {
 	decision := &model.Decision{Change: &model.ViewChange{Policy: &policy}}
 	m.view = m.view.ApplyChange(decision.Change)
 	for _, d := range m.devices {
@@ -54,5 +61,79 @@ func TestSevereRecoveryCoversAGapWhoseMembersDroppedTheShard(t *testing.T) {
 		if status := d.getStatus(); status.UnsyncedShards > 0 {
 			t.Errorf("%d shards are unsynced and await %v; expected 0", status.UnsyncedShards, status.AwaitedDevices)
 		}
+	}
+}
+
+// giveUpRecords returns a mesh whose group of 3 has given up shard 0, and a former holder that alone has a committed record.
+func giveUpRecords(t *testing.T) (m *testMesh, holder *testDevice, id string) {
+	m = newTestMesh(t, 4, 3, nil)
+	holder = m.devices[slices.IndexFunc(m.devices, func(d *testDevice) bool { return !d.isInGroup(0) })]
+	id = ledgertest.ListJobIDs(0, 1)[0]
+	holder.storeRecord(ledgertest.MakeCommitted(id, 0, 10))
+	holder.startHandover(holder.obtainShard(0))
+	m.abandonDevices(nil)
+	return m, holder, id
+}
+
+func TestFormerHolderKeepsARecordThatTheGroupLacksUntilItsJobCommits(t *testing.T) {
+	for _, isConflict := range []bool{false, true} {
+		m, holder, id := giveUpRecords(t)
+		key := model.HashJobID(id)
+		if holder.register.GetCommitted(key) != nil {
+			t.Fatal("the holder serves an unverified record")
+		}
+		if m.runFor(time.Minute); holder.hasCommitted(id) || holder.register.GetPendingCount() != 1 {
+			t.Fatalf("the holder has %d uncommitted records; expected the one that was committed", holder.register.GetPendingCount())
+		}
+		outcome := ledgertest.MakeCommitted(id, 0, 10)
+		outcome.Ballot.Epoch = m.view.Epoch
+		var expected []string
+		if isConflict {
+			outcome.Outcome.ExecutionID[0], expected = 1, []string{id}
+		}
+		holder.storeRecord(outcome)
+		m.runFor(time.Minute)
+		if !slices.Equal(holder.supersededIDs, expected) || holder.shards[0].handover != nil {
+			t.Errorf("jobs %q are superseded, and the shard is dropped: %t; expected %q and true", holder.supersededIDs, holder.shards[0].handover == nil, expected)
+		}
+	}
+}
+
+func TestVerifiedMemberMergesUnverifiedRecordsAsUncommitted(t *testing.T) {
+	m := newTestMesh(t, 2, 2, nil)
+	member, returned := m.devices[0], m.devices[1]
+	m.abandonDevices(nil)
+	m.runUntilSynced()
+	id := ledgertest.ListJobIDs(0, 1)[0]
+	returned.storeRecord(ledgertest.MakeCommitted(id, 0, 10))
+	returned.shards[0].state.VerifiedEpoch, returned.shards[0].checkedEpoch = 0, 0
+	m.changeView(nil, nil, []*testDevice{member})
+	returned.stopVerification(returned.shards[0])
+	if m.runFor(time.Second); member.hasCommitted(id) || member.register.GetPendingCount() != 1 || !member.IsVoter(0) {
+		t.Errorf("the member has committed the record: %t, and has %d uncommitted ones; expected false and 1", member.hasCommitted(id), member.register.GetPendingCount())
+	}
+}
+
+func TestGroupKeepsTheRecordsOfAMajorityAndMarksTheSilent(t *testing.T) {
+	m := newTestMesh(t, 3, 3, func(tuning *machine.Tuning) { tuning.RepairKeyCount = 8 })
+	ids := m.fillShards(20, 10)
+	loneID := ledgertest.ListJobIDs(0, len(ids)+1)[len(ids)]
+	first, silent := m.devices[0], m.devices[2]
+	first.storeRecord(ledgertest.MakeCommitted(loneID, 3, 10))
+	m.devices = m.devices[:2]
+	m.abandonDevices(nil)
+	if first.IsVoter(0) {
+		t.Error("a member votes before its records are verified")
+	}
+	m.runUntilSynced()
+	if slices.ContainsFunc(ids, func(id string) bool { return first.register.GetCommitted(model.HashJobID(id)) == nil }) || first.hasCommitted(loneID) {
+		t.Errorf("a shared record is not served, or the record of one member is committed: %t", first.hasCommitted(loneID))
+	}
+	expected := model.Mark{Positions: 1 << m.view.GetGroup(0).FindDevice(silent.env.Self.Device)}
+	if !slices.Contains(first.marks, expected) {
+		t.Errorf("the marks are %v; expected %v", first.marks, expected)
+	}
+	if first.ledger.ComputePrefixFingerprint(0, model.Position{Sequence: 100}) != ledger.New(m.devices[1].storage).ComputePrefixFingerprint(0, model.Position{Sequence: 100}) {
+		t.Error("two members with the same committed records have different fingerprints")
 	}
 }

@@ -1,6 +1,6 @@
 // Package repair tracks for which epochs this device holds all confirmed writes
 // of each shard, copies shards until it may vote on them, and drops those that
-// it no longer holds (C1 to C6).
+// it no longer holds (C1 to C7).
 package repair
 
 import (
@@ -38,6 +38,9 @@ type shard struct {
 	catchUp *catchUp
 	// handover is set while this device holds a copy outside the group.
 	handover *handover
+	// verification is set while records are checked after a recovery. checkedEpoch is the epoch of the last one that finished.
+	verification *verification
+	checkedEpoch model.Epoch
 }
 
 func (s *shard) isHeld() bool { return s.state.InSyncSince != 0 }
@@ -47,6 +50,7 @@ type Repair struct {
 	env     *machine.Env
 	ledger  *ledger.Ledger
 	records Records
+	barrier Barrier
 
 	shards       []*shard // by ID; nil for a shard that this device never held
 	heldCount    int
@@ -56,6 +60,9 @@ type Repair struct {
 	// lastMemberEpoch is the last epoch in which this process was a member. formerMemberEpoch is its value at the
 	// last reset of Env.MemberSince: the process does not count as restarted for the interval of that epoch (C3).
 	lastMemberEpoch, formerMemberEpoch model.Epoch
+
+	// startEpoch is that of the view that was stored when this process started, or 0.
+	startEpoch model.Epoch
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
@@ -67,12 +74,20 @@ type Repair struct {
 
 	formerShards  []*shard
 	handoverTimer machine.Timer
+
+	waitingVerifications []*verification
+	verifyWindowUsage    int
+	verifyTimer          machine.Timer
+	nextDispute          model.JobKey
+	disputeTimer         machine.Timer
+	isKeepingSuperseded  bool
 }
 
 // New loads the stored coverage.
-func New(env *machine.Env, store *ledger.Ledger, records Records) *Repair {
-	r := &Repair{env: env, ledger: store, records: records, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
+func New(env *machine.Env, store *ledger.Ledger, records Records, barrier Barrier) *Repair {
+	r := &Repair{env: env, ledger: store, records: records, barrier: barrier, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
+	r.scheduleDisputeCheck()
 	return r
 }
 
@@ -97,10 +112,10 @@ func (r *Repair) GetCoverage(id model.Shard) model.EpochSet {
 	return s.state.Coverage.Add(model.EpochRange{From: s.state.InSyncSince, To: r.env.View.Epoch})
 }
 
-// IsVoter reports whether this process is in the shard's group and covers every epoch before its interval.
+// IsVoter reports whether this process is in the shard's group, covers every epoch before its interval, and is verified.
 func (r *Repair) IsVoter(id model.Shard) bool {
 	s := r.shards[id]
-	if s == nil || !s.isHeld() {
+	if s == nil || !s.isHeld() || !r.isVerified(id) {
 		return false
 	}
 	return s.catchUp == nil || r.GetCoverage(id).GetPrefixEnd() >= r.env.View.GetGroup(id).IntervalStart
@@ -138,20 +153,20 @@ func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
 	for _, id := range r.records.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {
-			if status.IsReady = false; s.catchUp == nil {
+			if status.IsReady = false; s.catchUp == nil && r.isVerified(id) {
 				status.UnsyncedShards++
 			}
 		}
 	}
-	if r.catchUpCount == 0 {
+	if r.catchUpCount == 0 && r.getRecoveryEpoch() == 0 {
 		return
 	}
 	for _, s := range r.shards {
-		if s == nil || s.catchUp == nil {
+		if s == nil || !s.isHeld() || s.catchUp == nil && r.isVerified(s.id) {
 			continue
 		}
 		status.UnsyncedShards++
-		if s.catchUp.lacksSpace {
+		if s.catchUp != nil && s.catchUp.lacksSpace {
 			status.ShardsAwaitingSpace++
 		}
 		if awaited := r.ListAwaitedDevices(s.id); len(awaited) > 0 {
@@ -166,7 +181,7 @@ func (r *Repair) FillStatus(status *model.Status) {
 }
 
 // HandleMessage processes a message whose view is installed, and reports whether it belongs to repair.
-// It precedes the register, to see which shards are in demand.
+// It precedes the register, to see which shards are in demand and to withhold what C7 forbids.
 func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Prepare:
@@ -175,6 +190,14 @@ func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, messag
 	case *wire.ReadRequest:
 		r.prioritizeShard(message.Key.GetShard())
 		return false
+	case *wire.Accept:
+		return r.getRecoveryEpoch() != 0 && !r.isVerified(model.HashJobID(message.Record.ID).GetShard())
+	case *wire.Committed, *wire.Confirm:
+		return senderEpoch < r.getRecoveryEpoch()
+	case *wire.VerifyRequest:
+		r.handleVerifyRequest(from, message)
+	case *wire.VerifyReply:
+		r.handleVerifyReply(from, message)
 	case *wire.SyncRequest:
 		r.serveRequest(from, message)
 	case *wire.SyncReply:

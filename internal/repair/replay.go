@@ -31,10 +31,7 @@ func (r *Repair) needsReplay(s *shard) bool {
 	if s.catchUp.hasReplayedViews || r.IsVoter(s.id) || len(r.findUnknownEpochs(s)) == 0 {
 		return false
 	}
-	isListed := func(device model.DeviceID) bool {
-		_, member := r.env.View.FindMember(device)
-		return member != nil && !member.IsAbsent()
-	}
+	isListed := func(device model.DeviceID) bool { return r.env.View.FindPresentMember(device) != nil }
 	return r.env.Now()-s.catchUp.startedAt >= blockedAfter ||
 		slices.ContainsFunc(s.state.Gaps, func(gap model.PastInterval) bool { return !slices.ContainsFunc(gap.Devices, isListed) })
 }

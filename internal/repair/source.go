@@ -17,7 +17,7 @@ const (
 // describeShard returns the state that this device reports as a source.
 func (r *Repair) describeShard(id model.Shard, includesGaps bool) (state wire.ShardState) {
 	if s := r.shards[id]; s != nil {
-		state = wire.ShardState{Coverage: r.GetCoverage(id), DroppedBefore: s.state.DroppedBefore}
+		state = wire.ShardState{Coverage: r.GetCoverage(id), DroppedBefore: s.state.DroppedBefore, Claims: s.state.Claims, VerifiedEpoch: s.state.VerifiedEpoch}
 		if includesGaps {
 			state.Gaps = s.state.Gaps
 		}
@@ -27,7 +27,7 @@ func (r *Repair) describeShard(id model.Shard, includesGaps bool) (state wire.Sh
 
 // serveRequest answers the comparison, and as many queries as fit in one reply, and always the first.
 func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
-	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch}
+	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch, IsCopy: r.env.IsCopy}
 	if slices.ContainsFunc(request.ComparedShards, func(id model.Shard) bool { return int(id) >= len(r.shards) }) {
 		return
 	}

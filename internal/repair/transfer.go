@@ -255,9 +255,12 @@ func (r *Repair) transmitRequest(l *link) {
 	request.ID = r.env.AllocateID()
 	r.env.Send(l.peer, &request)
 	l.attempts = append(l.attempts, attempt{request.ID, r.env.Now()})
-	allowance := replyAllowance + time.Duration(l.pageSize)*byteAllowance
-	timeout := max(r.env.RoundTrip.GetBackoff(len(l.attempts)), r.replyLatency.GetBackoff(len(l.attempts)))
-	r.env.StartTimer(&l.timer, timeout+allowance*time.Duration(len(l.attempts)), func() { r.transmitRequest(l) })
+	r.env.StartTimer(&l.timer, r.computeReplyTimeout(len(l.attempts), l.pageSize), func() { r.transmitRequest(l) })
+}
+
+func (r *Repair) computeReplyTimeout(attemptCount, size int) time.Duration {
+	allowance := replyAllowance + time.Duration(size)*byteAllowance
+	return max(r.env.RoundTrip.GetBackoff(attemptCount), r.replyLatency.GetBackoff(attemptCount)) + allowance*time.Duration(min(attemptCount, maxSendAttempts))
 }
 
 // hedgeTransfers moves the shards that have received nothing yet from l to their next source, once per catch-up.
@@ -296,8 +299,8 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 	// A busy source must not be asked again, because it would send the page twice.
 	latency := r.env.Now() - l.attempts[answered].sentAt
 	r.replyLatency.AddSample(latency)
-	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch}
-	r.applyComparison(l, source, reply)
+	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch, isCopy: reply.IsCopy}
+	r.applyComparison(l, from, source, reply)
 	transfers := l.inFlight
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)
 	isFull := len(reply.Pages) < len(transfers)
@@ -317,6 +320,10 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 
 // admitPage passes on the records of page that this device needs and can store, or ends the transfer.
 func (r *Repair) admitPage(t *transfer, page wire.ShardPage, peer *model.Peer, source mergedSource) {
+	if !r.requireCheck(t.shard, page.State.VerifiedEpoch, peer) {
+		return
+	}
+	downgradeRecords(t.shard, &page)
 	if claimed := r.claimPage(t.shard, page); claimed != nil {
 		r.receivePage(t, receivedPage{claimed, peer, source})
 	} else {

@@ -18,6 +18,9 @@ func (r *Repair) StoreTransition(previous *placement.View, decision *model.Decis
 	} else if r.env.MemberSince == 0 {
 		r.formerMemberEpoch = r.lastMemberEpoch
 	}
+	if previous == nil {
+		r.startEpoch = view.Epoch
+	}
 	if decision == nil {
 		r.restartCoverage(previous)
 	} else {
@@ -39,6 +42,14 @@ func (r *Repair) StoreTransition(previous *placement.View, decision *model.Decis
 		r.applyNewGroup(id, previous)
 	}
 	r.scheduleHandovers()
+	if r.getRecoveryEpoch() == 0 {
+		return
+	}
+	for _, s := range r.shards {
+		if s != nil {
+			r.updateVerification(s)
+		}
+	}
 }
 
 // restartCoverage ends all C1 coverage at the last view that a process of this device installed in order.
@@ -82,10 +93,15 @@ func (r *Repair) closeEpoch(previous *placement.View, decision *model.Decision, 
 		// An earlier process of this device was listed. Its copy remains a C3 source, even an empty
 		// one: if the whole group stopped before it installed the view, nobody else records the group (C5).
 		for id := range model.Shard(len(r.shards)) {
-			if previous.GetGroup(id).FindDevice(self) < 0 {
+			position := previous.GetGroup(id).FindDevice(self)
+			if position < 0 {
 				continue
 			}
 			s := r.obtainShard(id)
+			isMarked := (decision.MarksAll || decision.Marks.Get(id).Contains(position)) && !mutation.IsRemoved(mutation.ClaimNeedsNoMark)
+			if previous.Epoch == r.startEpoch && !r.env.IsCopy && !isMarked {
+				s.state.Claims = s.state.Claims.Add(model.EpochRange{From: previous.Epoch, To: previous.Epoch + 1})
+			}
 			r.addPastInterval(s, previous)
 			r.storeShard(s)
 			if s.handover == nil {

@@ -38,6 +38,9 @@ type device struct {
 	backup  *image
 	process *process // nil while the device is off
 
+	// supersededIDs holds the jobs that the core has passed to KeepSuperseded.
+	supersededIDs []string
+
 	stopTime        time.Duration
 	diskFullUntil   time.Duration
 	diskSlowUntil   time.Duration

@@ -2,7 +2,11 @@
 
 package sim
 
-import "cepheid.example/ceres/internal/mutation"
+import (
+	"cmp"
+
+	"cepheid.example/ceres/internal/mutation"
+)
 
 // MaskingRules maps a rule whose removal alone no schedule can expose to the rule that masks it.
 // Each of these two keeps a proposer from counting an acceptance given after the ballot's interval.
@@ -10,6 +14,9 @@ var MaskingRules = map[mutation.Rule]mutation.Rule{
 	mutation.AcceptChecksInterval: mutation.AcceptedWaitsForView,
 	mutation.AcceptedWaitsForView: mutation.AcceptChecksInterval,
 }
+
+// catchingScenarios names the scenario for a rule whose faults no random run has.
+var catchingScenarios = map[mutation.Rule]string{mutation.RecoveryVerifiesRecords: "late-return"}
 
 // Catch is a seed that fails without a rule and passes with it.
 type Catch struct {
@@ -22,6 +29,7 @@ type Catch struct {
 // that fails and from the one that passes. No other simulation may be running.
 func FindCatch(rule mutation.Rule, options Options, seedCount uint64, workerCount int) (*Catch, error) {
 	defer mutation.SetRemoved()
+	options.Scenario = cmp.Or(catchingScenarios[rule], options.Scenario)
 	var masks []mutation.Rule
 	if mask, isMasked := MaskingRules[rule]; isMasked {
 		masks = append(masks, mask)

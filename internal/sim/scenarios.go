@@ -47,6 +47,7 @@ var Scenarios = []Scenario{
 	{"partitions", "70/30, 60/40, 50/50, one-way and flapping cuts under churn, each for the duration", 1000, 90 * time.Second, 200, runPartitions},
 	{"mid-step-crashes", "submitters, workers, round leaders and view proposers die mid-step", 1000, 2 * time.Minute, 100, runMidStepCrashes},
 	{"restarts", "same, old, empty and cloned disks, power loss and a gradual shutdown", 1000, 30 * time.Second, 100, runRestarts},
+	{"late-return", "a holder returns after a severe recovery has given up its shard", 24, 0, 0, runLateReturn},
 }
 
 // findScenario validates options and returns the scenario that they name.

@@ -34,6 +34,7 @@ var messagePrototypes = []Message{
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
 	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{},
+	&VerifyRequest{}, &VerifyReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {
@@ -77,7 +78,7 @@ func DecodeEnvelope(data []byte) (Envelope, error) {
 // IsBulk reports whether message should be sent below quorum traffic.
 func IsBulk(message Message) bool {
 	switch message.(type) {
-	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *ListRequest, *ListReply:
+	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *VerifyRequest, *VerifyReply, *ListRequest, *ListReply:
 		return true
 	}
 	return false

@@ -111,8 +111,10 @@ type SyncReply struct {
 	// FormerMemberEpoch is the last epoch before MemberSince in which that process was a member, or 0.
 	// It does not count as restarted in the interval of that epoch either.
 	FormerMemberEpoch model.Epoch
-	Pages             []ShardPage
-	Matches           []ShardMatch
+	// IsCopy means that the source's directory is known to be restored or copied.
+	IsCopy  bool
+	Pages   []ShardPage
+	Matches []ShardMatch
 	// StalledShards are the compared shards with an uncommitted record of an earlier interval.
 	StalledShards ShardSet
 }
@@ -121,6 +123,7 @@ func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.MemberSince)
 	codeUint(c, &m.FormerMemberEpoch)
+	codeBool(c, &m.IsCopy)
 	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
 		codeShardPage(c, page, &previous)
@@ -184,7 +187,8 @@ func codeShardPage(c *coder, page, previous *ShardPage) {
 
 // canRepeat reports whether s equals other and has no gaps, which differ from shard to shard.
 func (s *ShardState) canRepeat(other *ShardState) bool {
-	return len(s.Gaps)+len(other.Gaps) == 0 && s.InSyncSince == other.InSyncSince && s.DroppedBefore == other.DroppedBefore && slices.Equal(s.Coverage, other.Coverage)
+	return len(s.Gaps)+len(other.Gaps) == 0 && s.InSyncSince == other.InSyncSince && s.DroppedBefore == other.DroppedBefore &&
+		s.VerifiedEpoch == other.VerifiedEpoch && slices.Equal(s.Coverage, other.Coverage) && slices.Equal(s.Claims, other.Claims)
 }
 
 // HandoverQuery comes from a former holder of the shards. It offers them as a

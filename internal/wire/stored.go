@@ -13,7 +13,7 @@ var (
 	DecisionFormat     = Format[model.Decision]{"view decision", codeDecision}
 	ViewVoteFormat     = Format[ViewVote]{"view vote", codeViewVote}
 	StoredMarksFormat  = Format[StoredMarks]{"marks", codeStoredMarks}
-	ShardStateFormat   = Format[ShardState]{"shard state", codeShardState}
+	ShardStateFormat   = Format[ShardState]{"shard state", codeStoredShardState}
 	ShardSummaryFormat = Format[ShardSummary]{"shard summary", codeShardSummary}
 )
 
@@ -54,9 +54,31 @@ type ShardState struct {
 	DroppedBefore model.Epoch
 	// Gaps holds the known groups of epochs that are not covered (C5).
 	Gaps []model.PastInterval
+	// Claims holds the uncovered epochs whose confirmed writes this copy has, unless it is an old disk (C3).
+	Claims model.EpochSet
+	// VerifiedEpoch is the latest Policy.TrustedBefore for which this copy is verified (C7), or 0.
+	VerifiedEpoch model.Epoch
 }
 
 func codeShardState(c *coder, state *ShardState) {
+	codeShardCoverage(c, state)
+	codeShardEvidence(c, state)
+}
+
+// codeStoredShardState also reads store format 1, whose values end before Claims.
+func codeStoredShardState(c *coder, state *ShardState) {
+	codeShardCoverage(c, state)
+	if !c.isDecoding || len(c.data) > 0 {
+		codeShardEvidence(c, state)
+	}
+}
+
+func codeShardEvidence(c *coder, state *ShardState) {
+	codeList(c, &state.Claims, codeEpochRange)
+	codeUint(c, &state.VerifiedEpoch)
+}
+
+func codeShardCoverage(c *coder, state *ShardState) {
 	codeList(c, &state.Coverage, codeEpochRange)
 	codeUint(c, &state.InSyncSince)
 	codeUint(c, &state.DroppedBefore)

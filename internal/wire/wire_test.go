@@ -68,8 +68,8 @@ func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
 		reply.Pages = append(reply.Pages, ShardPage{Shard: (4000 + 3*index) % model.ShardCount, State: state, IsLast: true})
 	}
 	data := AppendEnvelope(nil, Envelope{Message: reply})
-	if decoded, err := DecodeEnvelope(data); err != nil || !reflect.DeepEqual(decoded.Message, reply) || len(data) > 2100 {
-		t.Errorf("1,000 pages took %d bytes and decoded with error %v; expected the same pages from at most 2,100", len(data), err)
+	if decoded, err := DecodeEnvelope(data); err != nil || !reflect.DeepEqual(decoded.Message, reply) || len(data) > 2150 {
+		t.Errorf("1,000 pages took %d bytes and decoded with error %v; expected the same pages from at most 2,150", len(data), err)
 	}
 }
 

@@ -1,0 +1,8 @@
+package mutation
+
+// The rules for restarted disks that no mark names, and for records from before a recovery.
+var (
+	ClaimNeedsNoMark        = defineRule("C3-claim-needs-no-mark")
+	ClaimNeedsSecondDevice  = defineRule("C3-claim-needs-second-device")
+	RecoveryVerifiesRecords = defineRule("C7-recovery-verifies-records")
+)

@@ -1,0 +1,174 @@
+package repair
+
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/mutation"
+)
+
+// mergedSource describes a device whose copy was merged whole, as it was before the first record was read.
+type mergedSource struct {
+	device            model.DeviceID
+	epoch             model.Epoch // its installed view
+	memberSince       model.Epoch
+	droppedBefore     model.Epoch
+	formerMemberEpoch model.Epoch
+	claims            model.EpochSet
+	isCopy            bool
+}
+
+// isOriginal reports whether the source process is the one that was listed in epochs, a part of gap (C3).
+// An interval lists one incarnation of each device, so any one of its epochs shows that.
+func (source mergedSource) isOriginal(gap, epochs model.EpochRange) bool {
+	return source.memberSince != 0 && source.memberSince <= epochs.From || gap.From <= source.formerMemberEpoch && source.formerMemberEpoch < gap.To
+}
+
+// findSource returns the merged copy of device that counts for epochs under C3, if there is one.
+func (r *Repair) findSource(s *shard, device model.DeviceID, epochs model.EpochRange) (mergedSource, bool) {
+	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore, r.formerMemberEpoch, s.state.Claims, r.env.IsCopy}
+	if device != r.env.Self.Device {
+		index := slices.IndexFunc(s.catchUp.merged, func(known mergedSource) bool { return known.device == device })
+		if index < 0 {
+			return mergedSource{}, false
+		}
+		source = s.catchUp.merged[index]
+	}
+	return source, source.epoch >= epochs.To && (source.droppedBefore <= epochs.From || mutation.IsRemoved(mutation.MergeSkipsDropped))
+}
+
+// applyMajorityRule implements C3 for every uncovered epoch whose group is known.
+func (r *Repair) applyMajorityRule(s *shard) {
+	var covered model.EpochSet
+	for _, gap := range s.state.Gaps {
+		gap.To = min(gap.To, r.env.View.Epoch)
+		for _, epochs := range r.GetCoverage(s.id).FindMissing(gap.EpochRange) {
+			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, r.env.View.Policy.TrustedBefore)}
+			if r.hasMergedMajority(s, gap, epochs) {
+				covered = covered.Add(epochs)
+			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
+				covered = covered.Add(trusted)
+			}
+			for _, claimed := range r.listClaimedEpochs(s, epochs) {
+				if r.hasMergedClaims(s, gap.Devices, claimed) {
+					covered = covered.Add(claimed)
+				}
+			}
+		}
+	}
+	if len(covered) > 0 {
+		r.addCoverage(s, covered)
+	}
+}
+
+func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs model.EpochRange) bool {
+	group, isTrusted := gap.Devices, epochs.To <= r.env.View.Policy.TrustedBefore
+	sourceCount, originalCount, copyCount := 0, 0, 0
+	for _, device := range group {
+		switch source, isMerged := r.findSource(s, device, epochs); {
+		case !isMerged:
+		case source.isOriginal(gap.EpochRange, epochs):
+			sourceCount, originalCount = sourceCount+1, originalCount+1
+		case source.isCopy && !isTrusted:
+			copyCount++
+		default:
+			sourceCount++
+		}
+	}
+	if mutation.IsRemoved(mutation.MergeCountsOnlyMembers) && !slices.Contains(group, r.env.Self.Device) {
+		originalCount++
+	}
+	majority := len(group)/2 + 1
+	if mutation.IsRemoved(mutation.MergeNeedsMajority) {
+		majority = max(1, majority-1)
+	}
+	if originalCount >= majority || mutation.IsRemoved(mutation.MergeNeedsExtraSource) && sourceCount >= majority {
+		return true
+	}
+	// A restarted disk may be an old one, so it takes one source more, and every other one that is in the view.
+	required := max(majority, min(len(group)-copyCount, majority+1))
+	if isTrusted {
+		required = majority
+	}
+	return sourceCount >= required && r.hasMergedPresentMembers(s, group, epochs)
+}
+
+// hasMergedPresentMembers reports whether each device of group that is present in the view is merged or has dropped its copy.
+func (r *Repair) hasMergedPresentMembers(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+	return !slices.ContainsFunc(group, func(device model.DeviceID) bool {
+		source, isMerged := r.findSource(s, device, epochs)
+		return !isMerged && source.droppedBefore <= epochs.From && r.env.View.FindPresentMember(device) != nil
+	})
+}
+
+// listClaimedEpochs returns the single epochs of bounds that this device or a merged source claims.
+func (r *Repair) listClaimedEpochs(s *shard, bounds model.EpochRange) (claimed []model.EpochRange) {
+	claims := s.state.Claims
+	for _, source := range s.catchUp.merged {
+		for _, epochs := range source.claims {
+			claims = claims.Add(epochs)
+		}
+	}
+	for _, epochs := range claims {
+		for epoch := max(epochs.From, bounds.From); epoch < min(epochs.To, bounds.To); epoch++ {
+			claimed = append(claimed, model.EpochRange{From: epoch, To: epoch + 1})
+		}
+	}
+	return claimed
+}
+
+// hasMergedClaims reports whether two merged members of group claim epochs. One of them may be an old disk.
+func (r *Repair) hasMergedClaims(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+	claimCount, required := 0, min(2, len(group))
+	for _, device := range group {
+		if source, isMerged := r.findSource(s, device, epochs); isMerged && len(source.claims.FindMissing(epochs)) == 0 {
+			claimCount++
+		}
+	}
+	if epochs.To <= r.env.View.Policy.TrustedBefore || mutation.IsRemoved(mutation.ClaimNeedsSecondDevice) {
+		required = 1
+	}
+	return claimCount >= required && r.hasMergedPresentMembers(s, group, epochs)
+}
+
+// hasMergedSurvivors is the severe recovery step: the group has abandoned members, and every other
+// member's copy is merged or dropped. So only the writes that no surviving device holds are given up.
+func (r *Repair) hasMergedSurvivors(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+	return slices.ContainsFunc(group, r.env.View.Policy.IsAbandoned) &&
+		!slices.ContainsFunc(group, func(device model.DeviceID) bool { return r.isCopyAwaited(s, device, epochs) })
+}
+
+// isCopyAwaited reports whether device may still supply a copy that counts for epochs: none is merged, dropped or abandoned.
+func (r *Repair) isCopyAwaited(s *shard, device model.DeviceID, epochs model.EpochRange) bool {
+	source, isMerged := r.findSource(s, device, epochs)
+	return !isMerged && source.droppedBefore <= epochs.From && !r.env.View.Policy.IsAbandoned(device)
+}
+
+// listUnmergedDevices returns the members of uncovered intervals whose copies are awaited.
+func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
+	var devices []model.DeviceID
+	for _, gap := range s.state.Gaps {
+		for _, device := range gap.Devices {
+			if r.isCopyAwaited(s, device, gap.EpochRange) && !slices.Contains(devices, device) {
+				devices = append(devices, device)
+			}
+		}
+	}
+	return devices
+}
+
+// abandonUnknownEpochs completes the severe recovery step for epochs whose holders no surviving device knows: their
+// group is forgotten, or has dropped its copies after a handover. The caller ensures that no known group has an
+// awaited copy. It also waits for the replay, and until the whole current group has been merged since the recovery.
+func (r *Repair) abandonUnknownEpochs(s *shard) {
+	policy := &r.env.View.Policy
+	if policy.AbandonedBefore == 0 || r.needsReplay(s) {
+		return
+	}
+	for _, member := range r.env.View.GetGroup(s.id).Members {
+		if source, _ := r.findSource(s, member.Device, model.EpochRange{}); source.epoch < policy.AbandonedBefore {
+			return
+		}
+	}
+	r.addCoverage(s, model.EpochSet{{From: 1, To: policy.AbandonedBefore}})
+}
