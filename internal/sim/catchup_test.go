@@ -11,6 +11,7 @@ import (
 
 func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
 	runOnSeedCount(t, 2, func(s *simulation) {
+		s.executor.workerCount = 4 // which leaves room to save all jobs
 		s.formMesh(10)
 		s.runFor(2 * time.Second)
 		for _, d := range s.listDevices() {

@@ -179,6 +179,14 @@ func (s *simulation) findInterval(shard model.Shard, epoch model.Epoch) (group *
 	return group, end
 }
 
+// isWithdrawn reports whether record can stem from a committed one that has lost its flag after a recovery (C7).
+func (s *simulation) isWithdrawn(job *trackedJob, record *model.Record) bool {
+	held := summarizeRecord(record)
+	return held.isDone && slices.ContainsFunc(job.writes, func(w write) bool {
+		return w.isDone && w.isConfirmed && w.ballot.Epoch < s.latestView.Policy.TrustedBefore && !held.isBefore(&w)
+	})
+}
+
 // checkCoverage checks that a device which covers a finished interval and all
 // before it holds each write that was confirmed in it, or a higher version, with
 // its blobs unless that is committed (C6). A write may be confirmed in any epoch of its ballot's interval.
@@ -198,11 +206,14 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but lacks job %s: %s", p.device.name, shard, coveredEnd, job.id, s.formatWrite(confirmed))
 			return
 		}
-		if held := summarizeRecord(record); held.isBefore(confirmed) && !record.IsCommitted || !confirmed.isPreservedBy(&held) {
+		isCommitted := record.IsCommitted || s.isWithdrawn(job, record)
+		if held := summarizeRecord(record); held.isBefore(confirmed) && !isCommitted || !confirmed.isPreservedBy(&held) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
-		s.checkPayload(p, job, confirmed, record)
+		if !isCommitted {
+			s.checkPayload(p, job, confirmed, record)
+		}
 	}
 }
 

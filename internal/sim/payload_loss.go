@@ -109,10 +109,9 @@ func (d *device) holdsOutput(job *trackedJob, ref model.BlobRef) bool {
 	return record.IsDone() && record.Outcome.OutputRef == ref
 }
 
-// checkPayload checks that record, which p holds for a confirmed write, has what it takes to commit the job (J3, C6).
+// checkPayload checks that the uncommitted record that p holds for a confirmed write has what it takes to commit the job (J3, C6).
 func (s *simulation) checkPayload(p *process, job *trackedJob, confirmed *write, record *model.Record) {
 	switch {
-	case record.IsCommitted:
 	case !confirmed.isDone && record.HasBlobOutput() && !record.KeepsInput:
 		s.fail("missing-input", "%s covers saved job %s, but holds it as an uncommitted Done without the input", p.device.name, job.id)
 	case slices.ContainsFunc(record.ListRequiredBlobs(), func(ref model.BlobRef) bool { return !p.HasBlobFile(ref) && !s.wasDamaged(ref) }):
