@@ -35,8 +35,9 @@ type device struct {
 	slot    *slot
 	address string
 	image
-	backup  *image
-	process *process // nil while the device is off
+	backup     *image
+	firstImage *image   // from the first view that listed the device
+	process    *process // nil while the device is off
 
 	// supersededIDs holds the jobs that the core has passed to KeepSuperseded.
 	supersededIDs []string
@@ -44,7 +45,11 @@ type device struct {
 	stopTime        time.Duration
 	diskFullUntil   time.Duration
 	diskSlowUntil   time.Duration
-	isAbandoned     bool // the last value of Host.OnAbandonmentChanged
+	isAbandoned     bool        // the last value of Host.OnAbandonmentChanged
+	isCopy          bool        // was restored at file level, and no view has admitted it since
+	restoredBefore  model.Epoch // of the view that admitted it after that
+	isForked        bool        // has installed a view of a second history
+	lostFork        *model.Fork // for the next process
 	isDestroyed     bool
 	isRevoked       bool // an operator has asked for that
 	hasAskedToLeave bool // has called Core.Leave
@@ -106,7 +111,7 @@ func (s *simulation) destroyDevice(d *device) {
 	s.crashDevice(d)
 	s.tracef("%s is destroyed", d.name)
 	delete(s.devicesByAddress, d.address)
-	d.isDestroyed, d.slot.device, d.image, d.backup = true, nil, image{}, nil
+	d.isDestroyed, d.slot.device, d.image, d.backup, d.firstImage = true, nil, image{}, nil, nil
 }
 
 // startNewDevice starts a device with an empty disk in target.
@@ -121,27 +126,6 @@ func (s *simulation) restartDevice(d *device) {
 	s.startDevice(d)
 }
 
-// backUpDevice saves the image that rollBackDevice restores. An image from a
-// one-member view is outside the fault assumptions, so none is taken then.
-func (s *simulation) backUpDevice(d *device) {
-	if d.process == nil {
-		return
-	}
-	if view := d.process.core.GetView(); view != nil && len(view.Members) > 1 {
-		s.tracef("%s is backed up in epoch %d", d.name, view.Epoch)
-		backup := d.clone()
-		d.backup = &backup
-	}
-}
-
-// rollBackDevice restarts d from its backup, which must exist.
-func (s *simulation) rollBackDevice(d *device) {
-	s.crashDevice(d)
-	s.tracef("%s is restored from its backup", d.name)
-	d.image, s.hasOldDisk[d.id] = d.backup.clone(), true
-	s.startDevice(d)
-}
-
 // cloneDevice starts a copy of original's disk in a new slot. If isDetected, the
 // driver notices the other machine and starts the copy as a new device.
 // Otherwise two processes use one device ID until the protocol notices.
@@ -152,17 +136,14 @@ func (s *simulation) cloneDevice(original *device, isDetected bool) {
 		s.startDevice(copied)
 		return
 	}
-	copied := &device{name: original.name + "'", id: original.id, key: original.key, slot: s.addSlot(), image: original.clone()}
-	copied.slot.device, s.hasMovedDevice, s.hasOldDisk[copied.id] = copied, true, true
-	s.devicesByID[copied.id] = append(s.devicesByID[copied.id], copied)
-	s.startDevice(copied)
+	s.cloneImage(original, &original.image)
 }
 
 // renewIdentity restarts the disk of d as a new device.
 func (s *simulation) renewIdentity(d *device) {
 	s.crashDevice(d)
 	renewed := s.createDevice(d.slot, d.image)
-	renewed.key = d.key
+	renewed.key, renewed.isForked = d.key, d.isForked
 	s.tracef("%s takes over the disk of %s", renewed.name, d.name)
 	s.startDevice(renewed)
 }

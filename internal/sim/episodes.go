@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,11 @@ var episodes = []struct {
 }{
 	{0.3, (*swarm).verifyWithoutMinority},
 	{0.1, (*swarm).confineFaults},
+	{0.05, (*swarm).moveInBatches},
+	{0.05, (*swarm).switchOffOvernight},
+	{0.05, (*swarm).restoreOldImages},
+	{0.04, (*swarm).forkOldImages},
+	{0.04, (*swarm).forkByRecovery},
 }
 
 func (w *swarm) runEpisode() {
@@ -81,4 +87,91 @@ func (w *swarm) confineFaults() {
 	})
 	w.startClients(loadDuration)
 	w.runFor(duration)
+}
+
+// restoreMesh starts all devices and reports whether the mesh then works without any exemption.
+func (w *swarm) restoreMesh() bool {
+	w.startStoppedDevices()
+	return w.verifyMesh()
+}
+
+// verifyMesh demands progress, and reports whether that needed no exemption.
+func (w *swarm) verifyMesh() bool {
+	w.verifyProgress()
+	return !w.statistics.IsMajorityLost && w.findRecoverableExemption() == ""
+}
+
+func (s *simulation) listReachableDevices() []*device {
+	return slices.DeleteFunc(s.listDevices(), func(d *device) bool { return !isReachable(d.process) })
+}
+
+// drawClearMajority returns the reachable devices in random order, and a number of them that is a clear majority of the field, or 0.
+func (w *swarm) drawClearMajority() (devices []*device, count int) {
+	devices = w.listReachableDevices()
+	shuffleSlice(w.random, devices)
+	minCount := getClearMajoritySize(len(w.field.devices))
+	if minCount >= len(devices) {
+		return devices, 0
+	}
+	return devices, drawChoice(w.random, minCount, minCount+w.random.IntN(len(devices)-minCount))
+}
+
+// runClientsFor advances time by duration, with clients in its last ticks.
+func (w *swarm) runClientsFor(duration time.Duration) {
+	loadDuration := min(duration, 4*w.tick)
+	w.runFor(duration - loadDuration)
+	w.startClients(loadDuration)
+	w.runFor(loadDuration)
+}
+
+// moveInBatches moves a clear majority to a second site in batches, over up to three minutes.
+func (w *swarm) moveInBatches() {
+	if !w.restoreMesh() {
+		return
+	}
+	devices, finalCount := w.drawClearMajority()
+	batchCount := min(finalCount, 2+w.random.IntN(5))
+	w.tracef("EPISODE moves %d of %d devices in %d batches", finalCount, len(devices), batchCount)
+	interval := drawChoice(w.random, w.tuning.EvictionTimeout+5*w.tick, 10*time.Second, 30*time.Second)
+	for batch := 1; batch <= batchCount; batch++ {
+		movedCount := finalCount * batch / batchCount
+		side := w.selectDevices(devices[:movedCount]...)
+		if 2*movedCount > len(devices) {
+			side = side.invert()
+		}
+		w.healAllPartitions()
+		w.startPartition(side, false, 10*history.CommitTimeout)
+		w.runClientsFor(interval)
+	}
+	w.verifyProgress()
+}
+
+// switchOffOvernight stops all devices in any order over up to three minutes, and then starts any clear majority.
+func (w *swarm) switchOffOvernight() {
+	if !w.restoreMesh() {
+		return
+	}
+	devices, morningCount := w.drawClearMajority()
+	eveningLength := drawChoice(w.random, 10*time.Second, 40*time.Second, 3*time.Minute)
+	w.tracef("EPISODE stops %d devices within %v, and starts %d", len(devices), eveningLength, morningCount)
+	leaveProbability := drawChoice(w.random, 0, 0.5, 1)
+	for _, d := range w.listDevices() {
+		w.schedule(w.random.drawDuration(0, eveningLength), func() {
+			if d.process != nil && w.random.drawChance(leaveProbability) {
+				w.leaveMesh(d.process)
+			} else {
+				w.crashDevice(d)
+			}
+		})
+	}
+	w.runClientsFor(eveningLength / 2)
+	w.runFor(eveningLength / 2)
+	w.runUntil(history.CommitTimeout, func() bool { return w.drawProcess(isAnyProcess) == nil })
+	w.runFor(drawChoice(w.random, time.Second, 10*time.Minute))
+	morningLength := drawChoice(w.random, 0, 5*w.tick, 30*time.Second)
+	for _, d := range devices[:cmp.Or(morningCount, len(devices))] {
+		w.schedule(w.random.drawDuration(0, morningLength), func() { w.startDevice(d) })
+	}
+	w.runFor(morningLength)
+	w.verifyProgress()
 }

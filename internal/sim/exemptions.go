@@ -20,6 +20,7 @@ var (
 	exemptionNoAddress         = defineExemption("no-address")
 	exemptionGroupFailed       = defineExemption("group-failed")
 	exemptionGivenUp           = defineExemption("given-up")
+	exemptionForked            = defineExemption("forked")
 )
 
 // applyExemption returns isApplicable, and records exemption if that is true.

@@ -211,18 +211,6 @@ func (w *swarm) restartTogether(devices []*device) {
 	}
 }
 
-// mayRollBack enforces the fault assumption of V5 and C3 in its strictest
-// form: in a whole run, only one device ID ever runs from an old disk.
-func (w *swarm) mayRollBack(d *device) bool {
-	return !d.isDestroyed && !w.hasTrustedDisks && (len(w.hasOldDisk) == 0 || w.hasOldDisk[d.id])
-}
-
-func (w *swarm) rollBack(d *device) {
-	if d.backup != nil && w.mayRollBack(d) {
-		drawChoice(w.random, w.rollBackDevice, w.rollBackDevice, w.damageLogTail)(d)
-	}
-}
-
 func (w *swarm) cloneRandomDevice() {
 	d := w.drawDevice()
 	// A copy must not carry records across a partition.

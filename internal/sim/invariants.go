@@ -18,6 +18,9 @@ const (
 // observeView checks that all devices install the same view for each epoch, and
 // that each view keeps a majority of its predecessor.
 func (s *simulation) observeView(p *process, view *placement.View) {
+	if s.fork.claimsView(p, view) {
+		return
+	}
 	if int(view.Epoch) <= len(s.viewHashes) {
 		if expected := s.viewHashes[view.Epoch-1]; view.Hash != expected {
 			s.fail("view-fork", "%s installs view %d with hash %x; another device installed %x", p.device.name, view.Epoch, view.Hash[:4], expected[:4])
@@ -33,6 +36,7 @@ func (s *simulation) observeView(p *process, view *placement.View) {
 	} else {
 		s.checkEvictions(s.latestView, view)
 	}
+	s.updateField(s.latestView, view)
 	s.latestView, s.viewHashes = view, append(s.viewHashes, view.Hash)
 	s.recentViews = append(s.recentViews[max(0, len(s.recentViews)-maxRecentViews):], view)
 	for _, shard := range view.ChangedShards {
@@ -240,7 +244,7 @@ func (s *simulation) checkDisks() {
 			continue
 		}
 		for _, d := range devices {
-			if d.process != nil {
+			if d.process != nil && !d.isForked {
 				s.checkCoverage(d.process, job)
 			}
 		}

@@ -37,7 +37,7 @@ func (l *listing) requestPage(from model.JobKey, isComplete bool) {
 		p.core.ListPage(l.filter, from, l.pageSize, func(page model.ListPage) {
 			l.tracef("%s LISTS %d jobs up to key %x, cause %d, failures %v", p.device.name, len(page.Jobs), page.Next, page.Cause, page.Failures)
 			isComplete = isComplete && page.Cause == model.CauseNone && len(page.Failures) == 0
-			if page.Cause == model.CauseNone {
+			if page.Cause == model.CauseNone && !p.device.isForked {
 				l.recordPage(p, from, startTime, &page)
 			}
 			if page.Next == (model.JobKey{}) {

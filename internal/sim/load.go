@@ -150,7 +150,7 @@ func (c *client) handleAnswer(answer model.Answer) {
 func (s *simulation) startChurn(duration time.Duration, returnProbability float64) {
 	deviceCount := len(s.listDevices())
 	var stopped []*device
-	s.scheduleRepeatedly(0.1*float64(deviceCount)/60, duration, func() {
+	s.scheduleRepeatedly(fieldChurnRate*float64(deviceCount)/60, duration, func() {
 		victim := s.drawProcess(isAnyProcess)
 		if victim == nil {
 			return

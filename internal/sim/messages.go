@@ -147,6 +147,9 @@ func (s *simulation) observeMessage(sender *process, receiver *device, message w
 	case *wire.BarrierRequest:
 		sent.isRelayed = true
 	case *wire.Accept, *wire.Confirm, *wire.Committed:
+		if sender.device.isForked {
+			break
+		}
 		if job := sent.job; sender.isInWindow {
 			sender.runExclusively(func() { s.observeJobMessage(job, message) })
 		} else {

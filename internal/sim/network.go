@@ -160,7 +160,7 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 		p.traceLoss(to, envelope, "full link")
 		return
 	}
-	if receiver == nil || receiver.id == p.device.id {
+	if receiver == nil || receiver == p.device {
 		p.traceLoss(to, envelope, "wrong address")
 		return
 	}

@@ -12,8 +12,8 @@ import (
 
 // The functions of this file model an operator's commands.
 
-// maxRecoveryCount allows one recovery for the majority, and two for the shards that then turn out blocked.
-const maxRecoveryCount = 3
+// maxRecoveryCount allows two recoveries for the majority, and two for the shards that then turn out blocked.
+const maxRecoveryCount = 4
 
 // pauseWorkers runs `ceres pause` on d, and `ceres resume` after duration or when the faults stop.
 func (s *simulation) pauseWorkers(d *device, duration time.Duration) {
@@ -152,12 +152,12 @@ func (s *simulation) recoverMesh(isSevere bool) {
 		amendment.Abandoned = s.listMissingDevices(p)
 	}
 	s.tracef("%s runs the recovery %s", p.device.name, s.formatValue(amendment))
-	err := errors.New("no answer")
+	epoch, err := s.latestView.Epoch, errors.New("no answer")
 	s.callCore(p, func(done func()) {
 		p.core.Amend(amendment, func(result error) { err = result; done() })
 	})
-	// The first view of a recovery may be one that was accepted earlier, and that omits the device.
-	if err != nil && !p.isStopped && s.isListed(p) {
+	// The first view of a recovery may be one that was accepted earlier, and that needs another recovery.
+	if err != nil && !p.isStopped && s.latestView.Epoch == epoch {
 		s.fail("no-progress", "the recovery on %s has failed: %v", p.device.name, err)
 	}
 	s.runFor(minExcuseDelay)

@@ -39,7 +39,7 @@ func (cut *partition) reverse() {
 	fault.senders, fault.receivers = fault.receivers, fault.senders
 }
 
-// countSides notes which sides of cut hold a majority of view.
+// countSides notes which sides of cut hold a majority both of view and of the field.
 func (s *simulation) countSides(cut *partition, view *placement.View) {
 	sideCount, restCount := 0, 0
 	for _, member := range view.Members {
@@ -51,8 +51,9 @@ func (s *simulation) countSides(cut *partition, view *placement.View) {
 			restCount++
 		}
 	}
-	cut.hasSideMajority = cut.hasSideMajority || 2*sideCount > len(view.Members)
-	cut.hasRestMajority = cut.hasRestMajority || 2*restCount > len(view.Members)
+	halfSize := max(float64(len(view.Members)), s.field.getMinSize(s.now)) / 2
+	cut.hasSideMajority = cut.hasSideMajority || float64(sideCount) > halfSize
+	cut.hasRestMajority = cut.hasRestMajority || float64(restCount) > halfSize
 }
 
 func (cut *partition) isMinority(candidate *slot) bool {
@@ -69,6 +70,7 @@ func (s *simulation) healPartition(cut *partition) {
 		return
 	}
 	s.tracef("partition of %s heals", s.formatSlots(cut.side))
+	s.countSides(cut, s.latestView)
 	s.partitions = slices.Delete(s.partitions, index, index+1)
 	for _, fault := range cut.faults {
 		s.removeLinkFault(fault)
@@ -96,9 +98,9 @@ func (s *simulation) isCutOff(candidate *slot) bool {
 	return slices.ContainsFunc(s.partitions, func(cut *partition) bool { return cut.side.matches(candidate) })
 }
 
-// isReachable reports whether p runs, and is neither cut off nor revoked.
+// isReachable reports whether p runs, and is neither cut off, forked nor revoked.
 func isReachable(p *process) bool {
-	return p != nil && !p.isStopped && !p.simulation.isCutOff(p.device.slot) &&
+	return p != nil && !p.isStopped && !p.device.isForked && !p.simulation.isCutOff(p.device.slot) &&
 		(p.simulation.latestView == nil || !p.simulation.latestView.Policy.IsRevoked(p.device.id))
 }
 

@@ -27,16 +27,17 @@ const (
 type process struct {
 	*disk
 	*lane
-	device       *device
-	core         *core.Core
-	peer         *model.Peer // the sender of its messages
-	learnedPeers map[model.DeviceID]*model.Peer
-	contacts     []model.Peer               // configured or remembered
-	senderEpochs map[model.Peer]model.Epoch // of the latest message of each peer that was ahead; empty with discovery
-	isLeaving    bool
-	isStopped    bool
-	firstEpoch   model.Epoch // of the first view that lists this process, since it last skipped a view or saw a clone listed; or 0
-	lastEpoch    model.Epoch // of the installed view
+	device            *device
+	core              *core.Core
+	peer              *model.Peer // the sender of its messages
+	learnedPeers      map[model.DeviceID]*model.Peer
+	contacts          []model.Peer               // configured or remembered
+	senderEpochs      map[model.Peer]model.Epoch // of the latest message of each peer that was ahead; empty with discovery
+	isLeaving         bool
+	isStopped         bool
+	firstEpoch        model.Epoch       // of the first view that lists this process, since it last skipped a view or saw a clone listed; or 0
+	memberIncarnation model.Incarnation // the last one that a view listed as present
+	lastEpoch         model.Epoch       // of the installed view
 	// lastMemberEpoch is of the last installed view that listed this process, and formerMemberEpoch is its value at the last reset of firstEpoch.
 	lastMemberEpoch, formerMemberEpoch model.Epoch
 
@@ -81,7 +82,7 @@ func (s *simulation) startDevice(d *device) {
 	config := core.Config{
 		Self:   model.Member{Peer: *p.peer, Workers: workerCount, Speed: speed},
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
-		Origin: membership.Origin{IsAbandoned: d.isAbandoned},
+		Origin: membership.Origin{IsCopy: d.isCopy, IsAbandoned: d.isAbandoned, LostFork: d.lostFork},
 		Views:  s.viewCache,
 		Tuning: s.tuning,
 		Logger: s.makeLogger(d),
@@ -99,7 +100,7 @@ func (s *simulation) startDevice(d *device) {
 	for _, address := range d.rememberedPeers {
 		config.Contacts = append(config.Contacts, model.Peer{Address: address})
 	}
-	d.process, p.contacts = p, slices.Clone(config.Contacts)
+	d.process, d.lostFork, p.contacts = p, nil, slices.Clone(config.Contacts)
 	var err error
 	if p.core, err = core.New(config, p, p); err != nil {
 		panic(err)
@@ -286,6 +287,13 @@ func (p *process) OnViewInstalled(view *placement.View) {
 	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch
 	}
+	if view.ListsProcess(p.peer) {
+		p.memberIncarnation = p.peer.Incarnation
+		p.keepFirstImage()
+		if d := p.device; d.isCopy {
+			p.Sync(func() { d.isCopy, d.restoredBefore = false, view.Epoch })
+		}
+	}
 	if addresses, isStale := membership.SelectRememberedPeers(view.Members, p.device.id, p.device.rememberedPeers); isStale {
 		p.device.rememberedPeers = addresses
 	}
@@ -311,10 +319,6 @@ func (p *process) OnDeviceCloned() {
 		p.fail("false-clone", "%s reports a clone, but no other process ever had its device ID", p.device.name)
 	}
 	p.scheduleExit(s.renewIdentity)
-}
-
-func (p *process) OnHistoryLost(model.Fork) {
-	p.fail("view-fork", "%s has lost a fork", p.device.name)
 }
 
 func (p *process) OnAbandonmentChanged(isAbandoned bool) { p.device.isAbandoned = isAbandoned }

@@ -92,10 +92,13 @@ type simulation struct {
 	devicesByAddress map[string]*device
 	hasMovedDevice   bool                    // some device ID has had two addresses
 	hasOldDisk       map[model.DeviceID]bool // has run from a restored or cloned disk that the driver did not detect
-	hasTrustedDisks  bool                    // the mild recovery step was requested
+	keepsFirstImages bool
+	fork             *fork // nil unless the scenario allows a second history
+	hasTrustedDisks  bool  // the mild recovery step was requested
 	linkFaults       []*linkFault
 	partitions       []*partition
 
+	field       field
 	viewCache   *placement.Cache
 	latestView  *placement.View
 	viewHashes  []model.Digest    // by epoch - 1
@@ -132,7 +135,7 @@ func (scenario *Scenario) simulate(options Options) *Result {
 		options: scenario.applyDefaults(options), viewCache: placement.NewCache(),
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
 		jobsByKey: map[model.JobKey]*trackedJob{}, damagedCopies: map[model.Digest][]model.DeviceID{},
-		hasOldDisk: map[model.DeviceID]bool{}, blockages: map[string][]history.Interval{},
+		field: field{devices: map[model.DeviceID]model.Epoch{}}, hasOldDisk: map[model.DeviceID]bool{}, blockages: map[string][]history.Interval{},
 	}
 	s.lane, s.statistics.AppliedExemptions = s.newLane(options.Seed), map[Exemption]bool{}
 	s.useFieldEnvironment()

@@ -61,17 +61,20 @@ func getClearMajoritySize(deviceCount int) int {
 
 // findQuorumExemption returns why r cannot change view, or "".
 func (r region) findQuorumExemption(view *placement.View) Exemption {
-	presentCount, originalCount := 0, 0
+	presentCount, originalCount, copyCount := 0, 0, 0
 	for _, member := range view.Members {
 		if p := r.findDevice(member.Device); p != nil {
 			presentCount++
-			if p.peer.Incarnation == member.Incarnation {
+			if p.memberIncarnation == member.Incarnation {
 				originalCount++
+			}
+			if p.device.isCopy {
+				copyCount++
 			}
 		}
 	}
 	switch size := len(view.Members); {
-	case 2*originalCount > size || presentCount >= getClearMajoritySize(size):
+	case 2*originalCount > size || presentCount >= getClearMajoritySize(size) && 2*(presentCount-copyCount) >= size:
 		return ""
 	case 2*presentCount > size:
 		return exemptionBareMajority
@@ -81,6 +84,7 @@ func (r region) findQuorumExemption(view *placement.View) Exemption {
 
 // findMeshExemption returns why r can commit nothing, or "". It needs a worker, and a quorum both
 // of the newest view that it has installed and of each later one, which it must decide again.
+// A clear majority of the field is never without a majority, whatever the views list.
 func (r region) findMeshExemption() Exemption {
 	installedEpoch := model.Epoch(0)
 	var workers []*process
@@ -101,6 +105,9 @@ func (r region) findMeshExemption() Exemption {
 		if view.Epoch >= installedEpoch && exemption != exemptionNoMajority {
 			exemption = cmp.Or(r.findQuorumExemption(view), exemption)
 		}
+	}
+	if exemption == exemptionNoMajority && r.hasClearFieldMajority(installedEpoch) && r.hasClearFieldMajority(r.latestView.Epoch) {
+		exemption = ""
 	}
 	if exemption == "" && !r.hasCapableWorkers(workers) {
 		return exemptionNoWorker
@@ -150,17 +157,17 @@ func (r region) findShardExemption(shard model.Shard) Exemption {
 // findEpochExemption returns why the copies in r of the group of epoch do not restore that epoch, or "".
 func (r region) findEpochExemption(shard model.Shard, epoch model.Epoch) Exemption {
 	group, _ := r.findInterval(shard, epoch)
-	presentCount, copyCount, currentCount, originalCount := 0, 0, 0, 0
+	sourceCount, restoredCount, currentCount, originalCount := 0, 0, 0, 0
 	for _, member := range group.Members {
 		p := r.findConnectedProcess(member.Device)
-		if p == nil {
+		if p == nil || p.device.readDropEpoch(shard) > epoch {
 			continue
 		}
-		presentCount++
-		if p.device.readDropEpoch(shard) > epoch {
-			continue
+		if p.device.isCopy || epoch < p.device.restoredBefore {
+			restoredCount++
+		} else {
+			sourceCount++
 		}
-		copyCount++
 		if !r.hasOldDisk[member.Device] {
 			currentCount++
 		}
@@ -170,7 +177,7 @@ func (r region) findEpochExemption(shard model.Shard, epoch model.Epoch) Exempti
 	}
 	isMissing := func(id model.DeviceID) bool { return r.findConnectedProcess(id) == nil }
 	switch size := len(group.Members); {
-	case presentCount == size || 2*originalCount > size || copyCount >= min(size, size/2+2):
+	case 2*originalCount > size || 2*sourceCount > size && sourceCount >= min(size-restoredCount, size/2+2):
 		return ""
 	case 2*currentCount > size:
 		return exemptionBareGroupMajority

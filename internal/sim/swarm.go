@@ -17,6 +17,7 @@ type swarm struct {
 	duration       time.Duration // of the faults
 	maxFaultLength time.Duration
 	faultEndTime   time.Duration // no fault lasts longer
+	restoresFiles  bool          // old disks are restored so that the driver detects them
 	maxSlotCount   int
 	faults         []func(*swarm)
 	triggers       []trigger
@@ -28,6 +29,7 @@ type swarm struct {
 func runSwarm(s *simulation) {
 	w := &swarm{simulation: s, faultEndTime: never}
 	deviceCount := w.drawEnvironment()
+	s.keepsFirstImages, w.restoresFiles = true, s.random.drawChance(0.0)
 	var selected *script
 	switch {
 	case s.random.drawChance(0.3):
