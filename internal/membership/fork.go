@@ -56,8 +56,12 @@ func (f *forkGuard) isOtherBranch(envelope wire.Envelope) bool {
 	return isKnown && hash != envelope.BranchHash && envelope.Epoch != 0
 }
 
-// refusePeer starts the exchange of notices with a peer whose message was dropped.
+// refusePeer starts the exchange of notices with a peer whose message was dropped. It reports
+// a fork at once, because a peer that loses stops after a single reply, which may be lost.
 func (f *forkGuard) refusePeer(peer *model.Peer) {
+	if !f.env.View.Policy.IsAbandoned(peer.Device) {
+		f.reportFork(peer)
+	}
 	if now := f.env.Now(); now >= f.nextNoticeAt && peer.Device != f.env.Self.Device {
 		f.nextNoticeAt = now + f.env.Tuning.HeartbeatInterval/noticesPerHeartbeat
 		f.sendNotice(peer, false)
@@ -82,7 +86,7 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 	case isForked && f.isOutrankedBy(notice):
 		f.loseFork(model.Fork{SharedEpoch: sharedEpoch, LostBranchHash: view.GetBranchHash(), Witness: *from})
 	case isForked, notice.IsReceiverAbandoned && (IsSmallRemnant(int(notice.MemberCount), len(view.Members)) || f.env.HasMajority()):
-		f.reportFork(from, notice)
+		f.reportFork(from)
 	case notice.IsReceiverAbandoned:
 		f.setAbandoned(true)
 	}
@@ -100,10 +104,10 @@ func (f *forkGuard) isOutrankedBy(notice *wire.HistoryNotice) bool {
 	return notice.HasMajority && (order > 0 || order == 0 && (!f.env.HasMajority() || theirHash > view.GetBranchHash()))
 }
 
-func (f *forkGuard) reportFork(peer *model.Peer, notice *wire.HistoryNotice) {
+func (f *forkGuard) reportFork(peer *model.Peer) {
 	if !f.hasFork {
 		f.env.Logger.Error("a peer belongs to another history of this mesh; its messages are refused",
-			"address", peer.Address, "its_member_count", notice.MemberCount, "member_count", len(f.env.View.Members))
+			"address", peer.Address, "member_count", len(f.env.View.Members))
 	}
 	f.hasFork = true
 	// The peer's side may gain a majority or more members later, so stay in contact.
