@@ -58,8 +58,8 @@ func (w *swarm) forkOldImages() {
 	}, func(side []*device) {
 		// Nothing can detect that a whole group is old, so the larger side must first have restored every shard.
 		if !w.verifyMesh() {
-return
-}
+			return
+		}
 		for _, d := range side {
 			if d.firstImage != nil {
 				w.restoreImage(d, d.firstImage, false)
@@ -119,10 +119,14 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 		w.fail("fork-survives", "a second history still runs %v after healing", history.CommitTimeout)
 	}
 	w.verifyProgress()
-	if hasForked && !slices.ContainsFunc(w.listReachableProcesses(), func(p *process) bool { return p.core.GetStatus().HasFork }) {
+	if hasForked && !w.isForkReported() {
 		w.fail("fork-unreported", "no device of the larger history reports the fork")
 	}
 	w.checkListedIDs(f)
+}
+
+func (s *simulation) isForkReported() bool {
+	return slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return p.core.GetStatus().HasFork })
 }
 
 // submitToBothHistories sends a new ID to forked, which the history checker does not see, and usually to other too.

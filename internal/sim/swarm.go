@@ -66,6 +66,9 @@ func runSwarm(s *simulation) {
 	s.startStoppedDevices()
 	s.verifyProgress()
 	s.checkDisks()
+	if s.fork == nil && s.isForkReported() {
+		s.fail("false-fork", "a device reports a fork, but there is one history")
+	}
 	s.verifyRecovery()
 	s.checkDisks()
 }
