@@ -17,9 +17,12 @@ type contextChecker struct {
 	titleUnit, titleScale cellReference
 	// tableRowCount counts the title rows that look like rows of another table.
 	tableRowCount int
-	// firstWords has the first inflow, outflow and unit of each column.
+	// firstWords has the first cell of each stageWord, and the first unit, of each column.
 	firstWords map[wordKey]cellReference
 }
+
+// stageWord marks rows whose positive quantities do not add up to anything.
+const stageWord = inflowWord | outflowWord | plannedWord
 
 type wordKey struct {
 	columnIndex int
@@ -105,14 +108,16 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 	return nil
 }
 
-// checkOtherNumber refuses a number that may be the real quantity, item or unit.
+// checkOtherNumber refuses a number that may be the real quantity.
 func checkOtherNumber(h *header, other column, index int, text string, r *record) error {
 	quantityIndex := h.getIndex(quantityRole)
-	isUntitledNeighbor := other.title == "" && index == quantityIndex+1
-	if !isUntitledNeighbor && (!h.columns[quantityIndex].mayBeMoney || other.role == metadataRole) || !parseQuantity(text).isNumber() {
+	isCandidate := other.title == "" && index == quantityIndex+1 ||
+		other.role == quantityRole && !other.isWeight && !other.mayBeMoney && text != r.quantityText ||
+		h.columns[quantityIndex].isVague && other.role != metadataRole && other.role != moneyRole && other.role > itemRole
+	if !isCandidate || !parseQuantity(text).isNumber() {
 		return nil
 	}
-	return fmt.Errorf("%s has the number %q, so %s may not be the quantity %q; give each column a title, and the one to sum the title \"quantity\"",
+	return fmt.Errorf("%s has the number %q, so %s may not be the quantity %q; title the one to sum \"quantity\", and the other \"other\"",
 		h.describeColumn(index), text, h.describeColumn(quantityIndex), r.quantityText)
 }
 
@@ -124,17 +129,21 @@ func (c *contextChecker) checkOtherWord(h *header, other column, index int, text
 		return fmt.Errorf("the item %q may be a line number, and %s the item; delete one of the columns", r.name.Item, h.describeColumn(index))
 	case r.name.Unit == "" && isUnitName(text, kind, distance == 1 || other.role == packSizeRole || other.role == quantityRole):
 		return fmt.Errorf("it has no unit, but %s says %q; put units in a column \"unit\"", h.describeColumn(index), text)
+	case kind.has(scaleWord):
+		return fmt.Errorf("%s says %q; write the quantity in full", h.describeColumn(index), text)
 	case kind.has(cancelledWord):
 		return fmt.Errorf("%s says %q; delete the row, or clear that cell to count it", h.describeColumn(index), text)
 	case r.name.Unit == "" && kind.has(packagingWord):
 		if first := c.addWord(wordKey{index, packagingWord}, text, r.rowNumber); !areSameUnit(first.text, text) {
 			return fmt.Errorf("it has no unit, but %s says %q, and %q in row %d; put units in a column \"unit\"", h.describeColumn(index), text, first.text, first.rowNumber)
 		}
-	case kind.has(inflowWord|outflowWord) && max(r.quantity.values[0], r.quantity.values[1]) > 0:
-		// This is a ledger in which receipts and issues are both positive.
-		c.addWord(wordKey{index, kind & (inflowWord | outflowWord)}, text, r.rowNumber)
-		if opposite := c.firstWords[wordKey{index, ^kind & (inflowWord | outflowWord)}]; opposite.rowNumber != 0 {
-			return fmt.Errorf("%s says %q, and %q in row %d; write what leaves as a negative quantity", h.describeColumn(index), text, opposite.text, opposite.rowNumber)
+	case kind.has(stageWord) && max(r.quantity.values[0], r.quantity.values[1]) > 0:
+		c.addWord(wordKey{index, kind & stageWord}, text, r.rowNumber)
+		for _, stage := range [...]wordKind{inflowWord, outflowWord, plannedWord} {
+			if first := c.firstWords[wordKey{index, stage}]; !kind.has(stage) && first.rowNumber != 0 {
+				return fmt.Errorf("%s says %q, and %q in row %d; send one kind of row, or write what leaves as a negative quantity",
+					h.describeColumn(index), text, first.text, first.rowNumber)
+			}
 		}
 	}
 	return nil

@@ -97,7 +97,8 @@ func combineColumns(titled, tagged column) column {
 		}
 		return column{
 			title: titled.title, role: quantityRole, rank: max(titled.rank, tagged.rank), unit: cmp.Or(titled.unit, tagged.unit),
-			mayBeMoney: titled.mayBeMoney && tagged.mayBeMoney, problem: cmp.Or(titled.problem, tagged.problem),
+			mayBeMoney: titled.mayBeMoney && tagged.mayBeMoney, isVague: titled.isVague && tagged.isVague, isWeight: titled.isWeight,
+			problem: cmp.Or(titled.problem, tagged.problem),
 		}
 	case tagged.role == itemRole && (titled.role == unitRole || titled.role == quantityRole && titled.rank > secondaryRank):
 		return titled // a bare #item can tag any property of an item
@@ -176,6 +177,11 @@ func (h *header) checkColumns() error {
 	if len(h.columns) == maxColumnCount {
 		return fmt.Errorf("row %d: it has %d or more columns", h.rowNumber, maxColumnCount)
 	}
+	for target := range unitRole {
+		if !h.hasRole(target) {
+			return h.makeMissingColumnError(target)
+		}
+	}
 	return cmp.Or(h.checkRole(siteRole), h.checkRole(itemRole), h.checkRole(quantityRole), h.checkRole(unitRole))
 }
 
@@ -186,8 +192,6 @@ func (h *header) checkRole(target role) error {
 			h.rowNumber, h.describeColumn(indexes[0]), h.describeColumn(indexes[1]), roleNames[target])
 	case len(indexes) == 1 && h.columns[indexes[0]].problem != "":
 		return fmt.Errorf("row %d: %s %s", h.rowNumber, h.describeColumn(indexes[0]), h.columns[indexes[0]].problem)
-	case len(indexes) == 0 && target != unitRole:
-		return h.makeMissingColumnError(target)
 	}
 	return nil
 }

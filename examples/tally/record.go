@@ -35,7 +35,8 @@ func readRecord(h *header, row *sheet.Row) record {
 		if properties.Format != nil {
 			r.quantity.unit = properties.Format.Label
 		}
-	} else if len(r.quantityText) <= maxCellSize {
+	} else if r.quantityText != "" && len(r.quantityText) <= maxCellSize && !strings.Contains(strings.TrimSpace(row.Cells[h.getIndex(quantityRole)]), "\n") {
+		// Two lines, 5 and 600, are not the grouped number 5 600.
 		r.quantity = parseQuantity(r.quantityText)
 	}
 	return r
@@ -74,7 +75,7 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 		return fmt.Errorf("%q is struck out; delete the row, or clear the format to count it", text)
 	case target == quantityRole:
 		return checkQuantityCell(text, properties)
-	case isSpreadsheetError(text), len(text) <= len("ditto.") && getWordKind(text).has(dittoWord),
+	case isSpreadsheetError(text), len(text) <= len("same as above.") && getWordKind(text).has(dittoWord),
 		target != unitRole && !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }):
 		return fmt.Errorf("%q is not a name; write it out", text)
 	case target == unitRole && startsWithNumber(text) && !strings.ContainsFunc(text, unicode.IsLetter):

@@ -39,7 +39,8 @@ const (
 // summaryDetector tells a sheet's own total rows from data. It skips a row
 // that has both a site and an item only if the rows above it add up to it.
 type summaryDetector struct {
-	sums *accumulator
+	sums          *accumulator
+	previousLabel totalLabel
 	// skippedRowNumbers lists the first of skippedCount total rows.
 	skippedRowNumbers []string
 	skippedCount      int
@@ -50,7 +51,10 @@ type summaryDetector struct {
 // skipIfSummary reports whether row is a total row, or returns an error if that is unclear.
 func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record) (bool, error) {
 	label, isFound := d.findLabel(h, row)
-	if !isFound {
+	// A word in the remarks of consecutive rows, as in the job ID day/total.csv, marks none of them.
+	isRepeated := isFound && !label.isCertain && d.previousLabel.text != "" && d.previousLabel.columnIndex == label.columnIndex
+	d.previousLabel = label
+	if !isFound || isRepeated && label.columnIndex != h.getIndex(siteRole) && label.columnIndex != h.getIndex(itemRole) && r.name.Site != "" && r.name.Item != "" {
 		return false, nil
 	}
 	key := r.name.Fold()
@@ -149,7 +153,7 @@ func mayHaveTotalWord(cell string, isName bool) bool {
 		if index < len(cell) && (cell[index] >= 0x80 || cell[index]|0x20 >= 'a' && cell[index]|0x20 <= 'z') {
 			continue
 		}
-		if word := cell[start:index]; len(word) >= len("sum") {
+		if word := cell[start:index]; len(word) > 1 {
 			mayBeListed := word[0] >= 0x80 || labelWordSizes[word[0]|0x20]>>len(word)&1 == 1
 			if mayBeListed && getWordKind(word).has(kinds) || len(word) > len("total") && hasTotalInside(word) {
 				return true
@@ -173,6 +177,9 @@ func (d *summaryDetector) parseLabel(text string) totalLabel {
 		return totalLabel{text: text, isPlaceName: true}
 	}
 	startsWithAll := len(t.kinds) > 0 && t.kinds[0].has(allWord)
+	if startsWithAll && len(t.words) > 2 && supply.AreDigits(t.words[1]) {
+		t.kinds[1] = neutralWord // "All 12 camps"
+	}
 	if (t.union.has(totalWord) || startsWithAll) && t.hasOnly(labelWord|anySiteWord|anyItemWord|anyQuantityWord|anyUnitName|stateWord) {
 		return totalLabel{text: text, isCertain: true}
 	}

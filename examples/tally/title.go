@@ -48,6 +48,10 @@ type column struct {
 	unit string
 	// mayBeMoney marks "Amount" and #value.
 	mayBeMoney bool
+	// isVague marks a quantity title such as "Count" or "Stock", beside which any other number may be the quantity.
+	isVague bool
+	// isWeight marks a quantity title such as "Weight" or "kg", which does not contradict another quantity.
+	isWeight bool
 	// problem says why the column cannot be used, although it competes for its role.
 	problem string
 }
@@ -98,6 +102,8 @@ func classifyTitle(title string) column {
 	t := newTitleWords(splitWords(title))
 	hasSlash := strings.Contains(title, "/")
 	switch {
+	case getWordKind(strings.Join(t.words, "")).has(unitWord): // "U/M", "U.O.M." and "Unit(s)"
+		return column{role: unitRole, rank: primaryRank}
 	case t.union.has(moneyWord):
 		return column{role: moneyRole}
 	case t.union.has(packSizeWord) && t.union.has(unrelatedWord|anySiteWord):
@@ -118,7 +124,7 @@ func classifyTitle(title string) column {
 		return column{role: siteRole, rank: t.getNameRank(siteWord)}
 	case t.union.has(stateWord|weightWord|anyUnitName) && t.hasOnly(quantityTitleWord):
 		return t.makeQuantityColumn()
-	case t.union.has(codeWord):
+	case t.union.has(codeWord) && !strings.EqualFold(title, "number"):
 		return column{role: metadataRole}
 	}
 	return column{role: noRole}
@@ -163,6 +169,7 @@ func (t titleWords) makeUnitColumn() column {
 
 func (t titleWords) makeQuantityColumn() column {
 	result := column{role: quantityRole, rank: secondaryRank, mayBeMoney: t.union.has(amountWord) && t.hasOnly(amountWord)}
+	result.isVague, result.isWeight = !t.union.has(quantityWord), t.union.has(weightWord|anyUnitName)
 	if t.union.has(quantityWord) && t.hasOnly(quantityWord|anyUnitName|unitWord|itemWord) {
 		result.rank = primaryRank
 	} else if t.union.has(anyQuantityWord) {

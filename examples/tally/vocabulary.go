@@ -38,6 +38,7 @@ const (
 	dittoWord
 	inflowWord
 	outflowWord
+	plannedWord
 	cancelledWord
 	unknownWord
 )
@@ -59,26 +60,27 @@ var wordKinds = indexWords([]wordList{
 	{weightWord, "weight volume poids peso"},
 	{unitWord, "unit units uom um measure measurement unite unites mesure unidad unidades medida unidade einheit satuan birim 单位 الوحدة وحدة единица одиниця"},
 	{measureWord, "kg kgs kilo kilos kilogram kilograms kilogramme kilogrammes kilogramos g gram grams mg t mt metric ton tons tonne tonnes tonelada toneladas lb lbs oz " +
-		"l lt ltr ltrs litre litres liter liters litro litros ml gal gallon gallons m2 m3 metre metres meter meters кг л т كغ كجم لتر طن"},
+		"l lt ltr ltrs litre litres liter liters litro litros ml gal gallon gallons cm m2 m3 metre metres meter meters кг л т كغ كجم لتر طن"},
 	{packagingWord, "pc pcs piece pieces each ea bag bags sack sacks box boxes carton cartons case cases pack packs packet packets pallet pallets bale bales bottle bottles " +
 		"can cans tin tins jerrycan jerrycans drum drums roll rolls kit kits set sets pair pairs dozen sachet sachets tablets doses " +
 		"sac sacs boite boites saco sacos caja cajas caixa caixas piezas шт"},
 	{scaleWord, "thousands millions hundreds milliers milhares 000s x1000"},
-	{packSizeWord, "per size packing packaging par conditionnement por presentacion embalagem"},
+	{packSizeWord, "per multiplier size packing packaging par conditionnement por presentacion embalagem"},
 	{moneyWord, "price prices cost costs value currency paid budget usd eur gbp chf $ € £ prix cout montant valeur devise precio costo importe valor moneda preco custo moeda"},
 	{codeWord, "id code pcode no nr num number index ref sn codigo numero"},
 	{unrelatedWord, "date day week month year time by admin administrative reporting business org organisation organization household hh family " +
 		"phone lat latitude lon longitude manager supplier vendor donor brand fournisseur proveedor fornecedor"},
 	{neutralWord, "name names of the a is are was were what which how for at on total current relief distribution delivery issue " +
 		"nom de du des d la le les en nombre del el nome do da em اسم القياس измерения виміру"},
-	{totalWord, "total totals subtotal subtotals sum totaux totale totales totais somme suma soma summe gesamt zwischensumme jumla jumlah toplam " +
-		"المجموع الاجمالي مجموع اجمالي итого всего разом всього 合计 小计 总计 合計 小計"},
+	{totalWord, "total totals subtotal subtotals sum summary tot ttl σ totaal gesamtsumme totaux totale totales totais somme suma soma summe gesamt zwischensumme jumla jumlah toplam " +
+		"المجموع الاجمالي مجموع اجمالي итого всего разом всього 合计 小计 总计 合計 小計 कुल जम्मा মোট"},
 	{placeNameWord, "somme suma soma jumla"},
-	{allWord, "all overall combined tous toutes todos todas"},
+	{allWord, "all both average overall combined tous toutes todos todas"},
 	{labelFillerWord, "grand sub sous general geral running cumulative daily weekly monthly camps locations products los las"},
-	{dittoWord, "ditto idem same \" '' ” “ 〃 ,,"},
-	{inflowWord, "in inbound incoming received receipt entree entrada"},
+	{dittoWord, "ditto idem same same_as_above as_above \" '' ” “ 〃 ,,"},
+	{inflowWord, "in inbound incoming received delivered receipt entree entrada"},
 	{outflowWord, "out outbound outgoing issued issue distributed dispatched sortie salida saida"},
+	{plannedWord, "planned requested ordered pledged pending needed"},
 	{cancelledWord, "cancelled canceled rejected void annule anulado cancelado validation_status_not_approved not_approved"},
 })
 
@@ -144,7 +146,7 @@ func lookUpWord(word string) wordKind {
 
 func removeAccents(text string) string {
 	return strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Mn, r) {
+		if r >= 0x300 && r <= 0x36f || r >= 0x64b && r <= 0x65f { // other scripts write vowels as marks
 			return -1
 		}
 		return r
