@@ -39,6 +39,8 @@ type Node struct {
 	Address       string
 	DataDirectory string
 	LogPath       string
+	// ExtraArguments follow Config.NodeArguments at each later start of this node.
+	ExtraArguments []string
 
 	process  atomic.Pointer[process]
 	deviceID atomic.Pointer[string]
@@ -179,7 +181,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	for _, address := range slices.Concat(c.config.Peers, c.pickContacts(node)) {
 		arguments = append(arguments, "--peer", address)
 	}
-	return append(arguments, c.config.NodeArguments...)
+	return slices.Concat(arguments, c.config.NodeArguments, node.ExtraArguments)
 }
 
 // pickContacts returns addresses of running nodes on node's side of the partition, ready ones first.

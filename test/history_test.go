@@ -1,0 +1,187 @@
+package test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/harness"
+)
+
+// quorumSearchTime is longer than restarted devices take to form a quorum, if they are one.
+const quorumSearchTime = 8 * time.Second
+
+func runChecksum(t *testing.T, node *harness.Node, id, input string) *client.Job {
+	t.Helper()
+	job, err := node.GetEndpoint().Client.Run(t.Context(), client.Submission{ID: id, Program: loadProgram(t, "checksum"), Input: []byte(input)})
+	requireNoError(t, err)
+	return job
+}
+
+func requireOutcomeOnAll(t *testing.T, cluster *harness.Cluster, expected *client.Job) {
+	t.Helper()
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	for _, node := range cluster.ListRunningNodes() {
+		job, err := node.GetEndpoint().Client.GetJob(t.Context(), expected.ID, 0)
+		requireNoError(t, err)
+		if job.Outcome.ExecutionID != expected.Outcome.ExecutionID {
+			t.Errorf("%v serves execution %s of job %q; expected %s", node, job.Outcome.ExecutionID, job.ID, expected.Outcome.ExecutionID)
+		}
+	}
+}
+
+func requireRefusal(t *testing.T, node *harness.Node) {
+	t.Helper()
+	runOnNode(t, node, "", 6, []string{"submit", "checksum", "--id", "refused", "--timeout", "0s"})
+}
+
+// restoreEarlyMembers backs up a mesh of earlyCount nodes, grows it to 7 and commits a job. It
+// then stops the early nodes and restores their backups. The other nodes keep running.
+func restoreEarlyMembers(t *testing.T, earlyCount int) (cluster *harness.Cluster, early, later []*harness.Node, committed *client.Job) {
+	cluster, early = startGroupedCluster(t, earlyCount, 7)
+	harness.KillNodes(early)
+	for _, node := range early {
+		requireNoError(t, node.BackUpDisk())
+	}
+	requireNoError(t, cluster.StartNodes(t.Context(), early))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	later, err := cluster.CreateNodes(7 - earlyCount)
+	requireNoError(t, err)
+	requireNoError(t, cluster.StartNodes(t.Context(), later))
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	committed = runChecksum(t, later[0], "tally", "first")
+	harness.KillNodes(early)
+	waitForMemberCount(t, later[0], len(later))
+	for _, node := range early {
+		requireNoError(t, node.RestoreDisk(node))
+	}
+	return cluster, early, later, committed
+}
+
+func TestRestoredDirectoriesAreNoQuorum(t *testing.T) {
+	t.Parallel()
+	for name, earlyCount := range map[string]int{"a lone founder": 1, "a whole early view": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, early, _, committed := restoreEarlyMembers(t, earlyCount)
+			requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(early, harness.DropBothWays, 0)))
+			for range 2 { // The second start finds the directory as restored as the first did.
+				harness.KillNodes(early)
+				requireNoError(t, cluster.StartNodes(t.Context(), early))
+			}
+			time.Sleep(quorumSearchTime)
+			requireRefusal(t, early[0])
+			runOnNode(t, early[0], "", 0, []string{"status"}, "restored or copied", "ceres recover")
+
+			requireNoError(t, cluster.SetPartition(t.Context(), nil))
+			requireOutcomeOnAll(t, cluster, committed)
+		})
+	}
+}
+
+// With --moved, a restored directory is like an image of the whole disk: nothing on the device tells that it is old.
+func startAsImages(t *testing.T, cluster *harness.Cluster, nodes []*harness.Node) {
+	for _, node := range nodes {
+		node.ExtraArguments = []string{"--moved"}
+	}
+	requireNoError(t, cluster.StartNodes(t.Context(), nodes))
+}
+
+func TestOldImagesFindTheRunningMesh(t *testing.T) {
+	t.Parallel()
+	cluster, early, _, committed := restoreEarlyMembers(t, 2)
+	// Nodes that start on one side of a partition get only that side as --peer, so the mesh must find them.
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(early, 0, 0)))
+	startAsImages(t, cluster, early)
+	requireOutcomeOnAll(t, cluster, committed)
+	if hasProblem(t, early[0], "fork") {
+		t.Error("the old images formed a mesh of their own first")
+	}
+}
+
+func TestSmallerHistoryStopsAndListsItsJobs(t *testing.T) {
+	t.Parallel()
+	cluster, early, later, committed := restoreEarlyMembers(t, 2)
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(early, harness.DropBothWays, 0)))
+	startAsImages(t, cluster, early)
+	waitForMemberCount(t, early[0], 2)
+	runChecksum(t, early[0], "tally", "second")
+	runChecksum(t, early[0], "camp\n9", "only here")
+
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	requireOutcomeOnAll(t, cluster, committed)
+	if !slices.ContainsFunc(later, func(node *harness.Node) bool { return hasProblem(t, node, "fork") }) {
+		t.Error("no member of the larger history reports the fork")
+	}
+	for _, node := range early {
+		expected := []string{"camp\n9", "tally"}
+		status := decodeSuccess[client.Status](t, runOnNode(t, node, "", 0, []string{"status", "--json"}))
+		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "forked-*", "job-ids.json"))
+		if !status.HasFork || !slices.Equal(status.ResendJobIDs, expected) || len(paths) != 1 {
+			t.Fatalf("%v reports fork %t with jobs %q in %q; expected %q in one file", node, status.HasFork, status.ResendJobIDs, paths, expected)
+		}
+		var listed []string
+		content, err := os.ReadFile(paths[0])
+		requireNoError(t, err)
+		requireNoError(t, json.Unmarshal(content, &listed))
+		if !slices.Equal(listed, expected) {
+			t.Errorf("%s lists %q; expected %q", paths[0], listed, expected)
+		}
+	}
+	requireOutcomeOnAll(t, cluster, runChecksum(t, early[0], "camp\n9", "only here"))
+}
+
+func TestBootsOfOneImageFormOneMesh(t *testing.T) {
+	t.Parallel()
+	cluster, founders := startGroupedCluster(t, 1, 7)
+	founders[0].Kill()
+	requireNoError(t, founders[0].BackUpDisk())
+	boots, err := cluster.CreateNodes(5)
+	requireNoError(t, err)
+	for _, node := range boots {
+		requireNoError(t, node.RestoreDisk(founders[0]))
+		node.ExtraArguments = []string{"--moved"}
+		for _, other := range boots {
+			node.ExtraArguments = append(node.ExtraArguments, "--peer", other.Address)
+		}
+	}
+	requireNoError(t, cluster.StartNodes(t.Context(), boots))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	requireOutcomeOnAll(t, cluster, runChecksum(t, boots[0], "tally", "first"))
+	if slices.ContainsFunc(boots, func(node *harness.Node) bool { return hasProblem(t, node, "fork") }) {
+		t.Error("two of the copies went on alone before they noticed each other")
+	}
+}
+
+func TestRemnantCannotDisableTheMajority(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 6, 7)
+	remnant, majority := nodes[0], nodes[1:]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[:1], harness.DropBothWays, 0)))
+	waitForMemberCount(t, majority[0], len(majority))
+	committed := runChecksum(t, majority[0], "tally", "first")
+	runOnNode(t, remnant, "", 2, []string{"recover", "--abandon-missing", "--yes"}, "probably the one that is cut off", "Nothing was changed")
+	requireRefusal(t, remnant)
+	runOnNode(t, remnant, "", 0, []string{"recover", "--abandon-missing", "--yes", "--force"})
+	runChecksum(t, remnant, "tally", "second")
+
+	// One member meets the remnant while it has no majority itself.
+	majority[0].Kill()
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[:2], harness.DropBothWays, 0)))
+	requireNoError(t, cluster.StartNode(t.Context(), majority[0]))
+	waitUntil(t, "the member has met the remnant", func() bool { return hasProblem(t, majority[0], "fork") })
+
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	requireOutcomeOnAll(t, cluster, committed)
+	for _, node := range nodes {
+		status, err := node.GetStatus(t.Context())
+		requireNoError(t, err)
+		if hasLost := len(status.ResendJobIDs) > 0; hasLost != (node == remnant) || hasProblem(t, node, "abandoned") {
+			t.Errorf("%v has the problems %+v; expected only the remnant to lose its history", node, status.Problems)
+		}
+	}
+}
