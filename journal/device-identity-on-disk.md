@@ -21,6 +21,8 @@ A device ID is the hash of the key and an instance number.
 | MAC addresses, or the host name outside Windows | They change with the network or the container. A false alarm on every device after a power loss would replace the whole view at once and lose the majority. |
 | Real path, `/etc/machine-id`, board serial number | Chosen. A missed clone is cheaper than a false alarm, because the protocol notices two live processes with one ID. |
 
+A restore in place is now recognized too, with a milder consequence than a new ID; see [one-history.md](one-history.md).
+
 ## A move that looks like a clone
 
 Moving a one-device mesh without `--moved` would make it a new device that no member can ever admit. So the new instance number is written only in the step that installs a view listing it. Until then a restart with `--moved` gets the old ID back.

@@ -156,7 +156,8 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	}
 	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
 	policy.AbandonedDevices = mergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
-	if len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
+	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
+	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
 		policy.AbandonedBefore = view.Epoch + 1
 	}
 	if a.IsRecovery() {
