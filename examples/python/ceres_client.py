@@ -142,9 +142,9 @@ def main() -> None:
         sys.exit(f"error: {error}")
     sys.stdout.buffer.write(outcome.output)
     if outcome.limit is not None:
-        sys.exit(f"the job exceeded its {outcome.limit} limit")
+        sys.exit(f"not counted: the job exceeded its {outcome.limit} limit")
     if outcome.exit_code != 0:
-        sys.exit(f"the job exited with code {outcome.exit_code}: {outcome.stderr!r}")
+        sys.exit(f"not counted: the job exited with code {outcome.exit_code}: {outcome.stderr!r}")
 
 
 if __name__ == "__main__":

@@ -39,8 +39,8 @@ func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejected
 	if rejectedCount > 0 {
 		problems = append(problems, client.Problem{
 			Code: "outbox_rejected", Severity: client.SeverityError,
-			Cause:  fmt.Sprintf("queued jobs that can never be saved: %d", rejectedCount),
-			Remedy: "`ceres outbox` shows why; submit them under new IDs, then remove them with `ceres outbox --remove ID`",
+			Cause:  fmt.Sprintf("queued jobs that are not counted: %d", rejectedCount),
+			Remedy: "`ceres outbox` shows why; correct, confirm or withdraw a sheet, or submit a job under a new ID and remove its entry with `ceres outbox --remove ID`",
 		})
 	}
 	if queuedCount > 0 {

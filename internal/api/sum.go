@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,14 +16,20 @@ import (
 	"cepheid.example/ceres/internal/sheet"
 )
 
-// largeOutputGroupSize bounds the outputs beyond the inline size that a sum holds in memory at once.
-const largeOutputGroupSize = 16
+const (
+	// largeOutputGroupSize bounds the outputs beyond the inline size that a sum holds in memory at once.
+	largeOutputGroupSize = 16
+	maxSumTransferTime   = 10 * time.Minute
+)
 
 func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	prefix, err := s.parseSumPrefix(request)
 	if err != nil {
 		return err
 	}
+	// On slow links a large batch takes longer than the server's write timeout.
+	controller := http.NewResponseController(writer)
+	_ = controller.SetWriteDeadline(time.Time{}) // fails only on a closed connection
 	select {
 	case s.sumSlot <- struct{}{}:
 		defer func() { <-s.sumSlot }()
@@ -46,6 +53,7 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	}
 	sum.Sheets = append(unsaved, sum.Sheets...)
 	sum.Complete = len(sum.FailedShards) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return !listed.State.IsSettled() })
+	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
 	return writeJSON(writer, http.StatusOK, sum)
 }
 

@@ -29,23 +29,25 @@ func (c *Console) PrintJSON(value any) error {
 	return writeJSONLine(c.Stdout, value)
 }
 
-// writeJSONLine also escapes the control characters that encoding/json leaves
-// as they are, and that a terminal interprets. The decoded value is the same.
 func writeJSONLine(output io.Writer, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	line := make([]byte, 0, len(encoded)+1)
-	for _, character := range string(encoded) {
-		if isControl(character) {
-			line = fmt.Appendf(line, `\u%04x`, character)
+	return json.NewEncoder(jsonLineWriter{output}).Encode(value)
+}
+
+// jsonLineWriter takes whole lines of JSON, and escapes the control characters that
+// encoding/json leaves as they are and a terminal interprets. The decoded value is the same.
+type jsonLineWriter struct{ output io.Writer }
+
+func (w jsonLineWriter) Write(line []byte) (int, error) {
+	escaped := make([]byte, 0, len(line))
+	for _, character := range string(line) {
+		if character != '\n' && isControl(character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, character)
 		} else {
-			line = utf8.AppendRune(line, character)
+			escaped = utf8.AppendRune(escaped, character)
 		}
 	}
-	_, err = output.Write(append(line, '\n'))
-	return err
+	_, err := w.output.Write(escaped)
+	return len(line), err
 }
 
 // isControl is true only for characters of the Basic Multilingual Plane.

@@ -25,6 +25,13 @@ func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool) (bool, error
 	return areSheets, nil
 }
 
+// warnOutsideDay tells the sender of a sheet that `ceres sum` will not find it under id.
+func warnOutsideDay(console *Console, builtinName, id string) {
+	if builtinName == sheet.ProgramName && id != "" && sheet.GetDay(id) == "" {
+		console.printNotice("note: job ID %q is in no day's sum; `ceres sum --prefix` finds it", id)
+	}
+}
+
 func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
 	options := client.SheetOptions{Day: f.Day, IsSeparate: f.Separate, CountsAgain: f.Again}
 	if path != "" && path != stdinPath {

@@ -76,7 +76,7 @@ func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 func (c *nodeCommand) newLogger(console *Console) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(console.Stderr, options))
+		return slog.New(slog.NewJSONHandler(jsonLineWriter{console.Stderr}, options))
 	}
 	return slog.New(slog.NewTextHandler(console.Stderr, options))
 }

@@ -45,6 +45,7 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 		id = c.makeJobID(session, program, input)
 		console.printNotice("job ID: %s", id)
 	}
+	warnOutsideDay(console, c.getBuiltinName(), id)
 	job, err := session.submitJob(ctx, client.Submission{ID: id, Program: program, Input: input, Wait: pollDuration}, c.getBuiltinName(), c.Timeout)
 	if err != nil {
 		return suggestRetry(err, id)

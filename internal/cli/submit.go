@@ -91,6 +91,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 			console.printNotice("job ID: %s (%s)", items[index].id, escapeLine(item.path))
 		}
 	}
+	warnOutsideDay(console, c.getBuiltinName(), items[0].id)
 	batch := &batch{console: console, session: session, program: program, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
 	if areSheets {
 		batch.makeSheetOptions = c.makeSheetOptions

@@ -91,7 +91,7 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 }
 
 func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*client.Job, error) {
-	entry, err := callMesh(ctx, b.session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
+	entry, err := callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
 		return nodeClient.Enqueue(ctx, submission)
 	})
 	switch {
@@ -115,7 +115,7 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 	})
 	// The sheet that a correction names may be in the outbox itself.
 	if b.queues && (client.IsRetryable(err) || errors.Is(err, client.CodeNotFound) && b.session.isQueued(ctx, submission.Replaces)) {
-		sent, err = callMesh(ctx, b.session, 0, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
+		sent, err = callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
 			return nodeClient.EnqueueSheet(ctx, submission)
 		})
 	}
@@ -136,6 +136,15 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 		result.Job, err = b.session.getJob(ctx, sent.ID, 0)
 	}
 	return err
+}
+
+// callOutbox repeats request only if the node is busy with other uploads, because a full outbox stays full.
+func callOutbox[T any](ctx context.Context, s *session, request func(context.Context, *client.Client) (T, error)) (T, error) {
+	value, err := callMesh(ctx, s, 0, request)
+	if errors.Is(err, client.CodeOverloaded) {
+		return callMesh(ctx, s, s.flags.Timeout, request)
+	}
+	return value, err
 }
 
 // saveItem repeats a submission that busy workers have refused throughout its timeout,

@@ -41,7 +41,8 @@ func (c *sumCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	sum, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Sum, error) {
+	// The duration grows with the batch, so the request has no timeout. The node ends it if the mesh stalls.
+	sum, err := callMesh(ctx, session, c.Timeout, func(_ context.Context, nodeClient *client.Client) (*client.Sum, error) {
 		return nodeClient.GetSum(ctx, c.Day, c.Prefix)
 	})
 	if err != nil {

@@ -2,12 +2,14 @@ package sheet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
 )
 
 const (
@@ -33,11 +35,14 @@ func (l *dayLog) getEnd() (length int, lastDay string, isFresh bool) {
 	return l.length, l.lastDay, time.Since(l.readTime) < dayLogLifetime
 }
 
-func (l *dayLog) setEnd(length int, lastDay string) {
+func (l *dayLog) setEnd(length int, lastDay string, isLast bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if length >= l.length {
-		l.length, l.lastDay, l.readTime = length, lastDay, time.Now()
+		l.length, l.lastDay = length, lastDay
+		if isLast {
+			l.readTime = time.Now()
+		}
 	}
 }
 
@@ -48,12 +53,9 @@ func (s *Service) readDayLog(ctx context.Context) (int, string, error) {
 	length, lastDay, isFresh := s.days.getEnd()
 	for !isFresh {
 		next, err := s.readRecord(ctx, formatDayRecordID(length))
-		if err != nil {
-			return length, lastDay, err
-		}
+		s.days.setEnd(length, lastDay, err == nil && next == nil)
 		if next == nil {
-			s.days.setEnd(length, lastDay)
-			break
+			return length, lastDay, err
 		}
 		length, lastDay = length+1, next.ID
 	}
@@ -105,13 +107,20 @@ func (s *Service) openToday(ctx context.Context, namedDay string) (client.Today,
 		if err != nil {
 			return today, err
 		}
-		s.days.setEnd(length+1, appended.ID)
+		s.days.setEnd(length+1, appended.ID, true)
 	}
 }
 
 // chooseDay sets the day of a sheet that names none, or returns why its sender must.
 func (r *sending) chooseDay(ctx context.Context, queuedDay string) (doubt string, err error) {
 	today, err := r.openToday(ctx, r.Day)
+	// The end of the log is one job, whose blocked shard must not stop every sheet of the mesh.
+	if unavailable, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && unavailable.Answer.Cause == model.CauseShardBlocked {
+		err = nil
+		if length, _, _ := r.days.getEnd(); length == 0 {
+			today.Doubt = "the mesh's latest day is in a blocked shard, so the node's clock cannot be checked"
+		}
+	}
 	if err != nil || r.Day != "" {
 		return "", err
 	}

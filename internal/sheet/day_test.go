@@ -43,6 +43,17 @@ func TestNamingTheClocksDayEndsTheDoubt(t *testing.T) {
 	f.requireSum(firstDay, "150")
 }
 
+func TestBlockedDayLogStopsNoSheet(t *testing.T) {
+	f := newFixture(t)
+	f.sendFile("counted", "a.csv", campOne)
+	f.mesh.BlockedPrefix = formatDayRecordID(1)
+	f.addNode(firstDay).sendFile("counted", "b.csv", campTwo)
+	f.mesh.BlockedPrefix = formatDayRecordID(0)
+	f.addNode(firstDay).sendFile("undecided unknown_day", "c.csv", campOneEdit)
+	f.addNode(firstDay).sendWithOptions("counted", client.SheetOptions{Name: "c.csv", Day: firstDay}, campOneEdit)
+	f.requireSum(firstDay, "230")
+}
+
 func TestQueuedSheetKeepsItsDay(t *testing.T) {
 	f := newFixture(t).addNode(secondDay)
 	for _, test := range [][2]string{{"1970-01-01", "undecided unknown_day"}, {"2027-02-01", "undecided unknown_day"}, {firstDay, "counted"}} {

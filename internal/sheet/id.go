@@ -116,8 +116,8 @@ func formatRevisionID(stem string, number uint64) string {
 	return stem + revisionSeparator + strconv.FormatUint(number, 10)
 }
 
-// getDay is empty for an ID outside the batch of any day.
-func getDay(id string) string {
+// GetDay is empty for an ID outside the batch of any day.
+func GetDay(id string) string {
 	return strings.Trim(strings.TrimPrefix(dayPattern.FindString(id), ProgramName), "/")
 }
 

@@ -37,7 +37,7 @@ const (
 	indexPrefix     = "ceres/"
 	undecidedSuffix = "/undecided" // holds the question
 	confirmedSuffix = "/confirmed"
-	movedSuffix     = "/moved" // holds the ID of the revision that has the job's content
+	movedSuffix     = "/moved" // holds the ID of the version that stands for the job
 )
 
 // outcomeTimeout bounds the wait for an outcome without which a request cannot continue.

@@ -156,7 +156,7 @@ func (r *resolver) compareWithCounted(l *lineage) *record {
 }
 
 func areOnDifferentDays(left, right *lineage) bool {
-	leftDay, rightDay := getDay(left.originalID), getDay(right.originalID)
+	leftDay, rightDay := GetDay(left.originalID), GetDay(right.originalID)
 	return leftDay != "" && rightDay != "" && leftDay != rightDay
 }
 

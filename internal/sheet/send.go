@@ -3,7 +3,6 @@ package sheet
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -33,7 +32,7 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 	var doubt string
 	var err error
 	if r.Replaces == "" {
-		doubt, err = r.chooseDay(ctx, getDay(queuedID))
+		doubt, err = r.chooseDay(ctx, GetDay(queuedID))
 	}
 	if err == nil {
 		r.derivedID, err = formatID(r.SheetOptions, r.fingerprint)
@@ -98,7 +97,7 @@ func (r *sending) saveOriginal(ctx context.Context, id string, isNew bool) (clie
 	var err error
 	if !isNew {
 		h, err = r.loadHistory(ctx, id)
-		if err != nil && !errors.Is(err, client.CodeNotFound) {
+		if ignoreNotFound(err) != nil {
 			return client.Sheet{}, err
 		}
 	}
@@ -111,7 +110,7 @@ func (r *sending) saveOriginal(ctx context.Context, id string, isNew bool) (clie
 		h = &history{versions: []*job{saved}, nextID: formatRevisionID(id, 2)}
 	}
 	sheet, err := r.decideOriginal(ctx, h, isNew)
-	sheet.Repeated = isRepeated
+	sheet.Repeated = sheet.Repeated || isRepeated
 	return sheet, err
 }
 
@@ -137,6 +136,15 @@ func (r *sending) decideOriginal(ctx context.Context, h *history, isNew bool) (c
 	}
 	question, err := r.findNamesake(ctx, h.getLatest())
 	if err != nil || question == nil || isDecided || r.IsSeparate {
+		return sheet, err
+	}
+	if question.Question == "" {
+		// The file was saved again without a change, which gives a workbook other bytes.
+		_, err = r.writeRecord(ctx, latest.id+movedSuffix, *question)
+		if err == nil {
+			sheet, err = r.Get(ctx, question.ID)
+		}
+		sheet.Repeated = true
 		return sheet, err
 	}
 	question, err = r.writeRecord(ctx, latest.id+undecidedSuffix, *question)
@@ -166,7 +174,8 @@ func (r *sending) rerunAfterUpgrade(ctx context.Context, h *history) error {
 }
 
 // findNamesake enters a committed sheet into the name index. It returns a
-// question if the sheet may be an edit of an earlier one with its name.
+// question if the sheet may be an edit of an earlier one with its name, and only
+// that one's ID if both have the same totals.
 func (r *sending) findNamesake(ctx context.Context, own *job) (*record, error) {
 	name := FoldName(own.id)
 	if name == "" {
@@ -203,15 +212,18 @@ func (r *sending) findNamesake(ctx context.Context, own *job) (*record, error) {
 func (r *sending) compareNamesake(ctx context.Context, own *job, ownProfile profile, otherID string) (*record, error) {
 	h, err := r.loadHistory(ctx, otherID)
 	if err != nil {
-		return nil, err
+		return nil, ignoreNotFound(err)
 	}
 	other, err := r.requireOutcome(ctx, h.getLatest())
 	if err != nil || other.isWithdrawal() || other.Spec.Input == own.Spec.Input {
 		return nil, err
 	}
 	question := &record{ID: other.id, Question: client.QuestionKnownName, Reason: "it has the name of " + other.id + ", which tally rejected"}
-	if other.isRejected() {
+	switch {
+	case other.isRejected():
 		return question, nil
+	case other.Outcome.OutputRef == own.Outcome.OutputRef:
+		return &record{ID: other.id}, nil
 	}
 	totals, err := r.readTotals(ctx, other)
 	if err != nil {

@@ -34,6 +34,35 @@ func TestRepeatedSheetCountsOnce(t *testing.T) {
 	f.requireSum(firstDay, "100")
 }
 
+func TestFileSavedAgainWithOtherBytesCountsOnce(t *testing.T) {
+	f := newFixture(t)
+	first := f.sendFile("counted", "stock.csv", campOne)
+	for range 2 {
+		f.sendFile("counted repeated", "stock.csv", formatSheet(`"Camp 1"`, "100.0"))
+	}
+	f.requireSum(firstDay, "100")
+	f.sendCorrection("counted", first.ID, campOneEdit)
+	f.requireSum(firstDay, "80")
+}
+
+func TestRepeatingTheDayRepairsTheLossOfAnyJob(t *testing.T) {
+	sendDay := func(f fixture) {
+		second, secondErr := f.service.Send(t.Context(), makeSubmission(client.SheetOptions{Name: "stock.csv"}, campTwo))
+		first, firstErr := f.service.Send(t.Context(), makeSubmission(client.SheetOptions{Name: "stock.csv"}, campOne))
+		_, err := f.service.Send(t.Context(), makeSubmission(client.SheetOptions{Replaces: first.ID}, campOneEdit))
+		f.requireState(formatState(second), second, errors.Join(firstErr, secondErr, err))
+		f.requireSum(firstDay, "130")
+	}
+	complete := newFixture(t)
+	sendDay(complete)
+	for _, lost := range complete.mesh.ListJobs("") {
+		f := newFixture(t)
+		sendDay(f)
+		f.mesh.DeleteJob(lost.ID)
+		sendDay(f.addNode(firstDay))
+	}
+}
+
 func TestIdenticalSheetOnAnotherDayNeedsAgain(t *testing.T) {
 	f := newFixture(t)
 	f.sendFile("counted", "stock.csv", campOne)

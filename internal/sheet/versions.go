@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -153,7 +154,15 @@ func (s *Service) describeSheet(ctx context.Context, h *history, wait time.Durat
 	if err == nil {
 		sheet.OtherID = other.getLatest().id
 	}
-	return sheet, true, err
+	return sheet, true, ignoreNotFound(err)
+}
+
+// ignoreNotFound is for a job that a record names. An interrupted request may not have saved it, and a recovery may have lost it.
+func ignoreNotFound(err error) error {
+	if errors.Is(err, client.CodeNotFound) {
+		return nil
+	}
+	return err
 }
 
 func makeUndecided(id string, question *record) client.Sheet {

@@ -28,6 +28,9 @@ type Mesh struct {
 	// Intercept, if set, is called before and after each request takes effect. Returning false makes the request unavailable.
 	Intercept func() bool
 
+	// BlockedPrefix, if set, makes the reads of job IDs that start with it fail as in a blocked shard.
+	BlockedPrefix string
+
 	mutex    sync.Mutex
 	programs map[model.Digest]model.BlobRef
 	jobs     map[string]model.Answer
@@ -106,9 +109,19 @@ func (m *Mesh) SetJob(id, content string, outcome *model.Outcome) {
 	m.jobs[id] = answer
 }
 
+// DeleteJob loses a job, as the severe step of a recovery can.
+func (m *Mesh) DeleteJob(id string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.jobs, id)
+}
+
 // Get does not wait.
 func (m *Mesh) Get(_ context.Context, id string, _ time.Duration) (model.Answer, error) {
 	return m.answerRequest(func() model.Answer {
+		if m.BlockedPrefix != "" && strings.HasPrefix(id, m.BlockedPrefix) {
+			return model.Answer{Cause: model.CauseShardBlocked}
+		}
 		if answer, isSaved := m.jobs[id]; isSaved {
 			return answer
 		}
