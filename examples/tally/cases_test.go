@@ -45,6 +45,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"a price per unit", "site,item,qty,Price/unit,Cost/item\nA,x,2,10,3\n", "A,x,2,\n"},
 	{"households", "site,item,qty,Family count,Qty per household,Admin unit\nA,x,20,10,2,N\nA,x,9,3,3,S\n", "A,x,29,\n"},
 	{"equal pack sizes", "site,item,qty,unit,Pack size\nA,x,2,bags,25 kg\nA,x,1,bags,25KG\nA,y,1,bags,5 kg\n", "A,x,3,bags\nA,y,1,bags\n"},
+	{"kilograms in two pack sizes", "site,item,qty,unit,Pack size\nA,x,50,kg,25\nA,x,10,kg,5\n", "A,x,60,kg\n"},
 	{"a ledger with signs", "site,item,type,qty\nA,x,IN,5\nA,x,OUT,-2\n", "A,x,3,\n"},
 	{"joined files", "site,item,Qty (tonnes)\nA,rice,2\nqty,unit,item,site\n50,kg,rice,A\n", unitTotals},
 

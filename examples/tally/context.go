@@ -92,7 +92,9 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 			continue
 		}
 		if isPackSize(other, text) {
-			r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
+			if !getWordKind(r.name.Unit).has(measureWord) { // kilograms add up however they are packed
+				r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
+			}
 			continue
 		}
 		var err error
