@@ -52,7 +52,7 @@ func (s *Scheduler) CheckAccounting() error {
 			stalledCount++
 		}
 	}
-	actual := accounts{e.permits.count, e.slotCount, s.admission.unsavedCount, s.recoveryCount, s.taskInputSize, e.backlog, e.ownBacklog}
+	actual := accounts{e.permits.count, e.slotCount, s.congestion.jobCount, s.recoveryCount, s.taskInputSize, e.backlog, e.ownBacklog}
 	if actual != expected {
 		return fmt.Errorf("the totals are %+v; expected %+v", actual, expected)
 	}

@@ -3,9 +3,7 @@ package scheduler
 import (
 	"time"
 
-	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/register"
 )
 
 const (
@@ -17,81 +15,13 @@ const (
 	declineMemory     = time.Second
 	// minOverloadedQueueLength raises maxOverloadedWait for long jobs, of which a few queue by chance far below the capacity.
 	minOverloadedQueueLength = 6
-
-	maxAdmissionLimit = 4096
-	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
-	congestionDelay = 250 * time.Millisecond
-	// barrierCongestionDelay is the same for a barrier. It exceeds the time to replace a dead runner.
-	barrierCongestionDelay = 1500 * time.Millisecond
-	// congestionMemory is how long after the last sign of congestion the limit is lifted.
-	congestionMemory = 10 * time.Second
-	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
-	firstCutSlack = 4
-	// A device that sees no majority, perhaps because of overload, still looks up committed records.
-	// It may fail lookupBurst times at once, and then once per lookupInterval.
-	lookupBurst    = 4
-	lookupInterval = 4 * time.Second
 )
 
-// admission limits the jobs that this device has admitted and not yet saved. The
-// limit shrinks while quorum round trips show standing queues, and grows otherwise,
-// so an overloaded mesh refuses work before it spends any quorum traffic on it.
+// admission holds the state from which this device judges the load of the workers and of its uplink.
 type admission struct {
-	env           *machine.Env
-	register      *register.Register
-	unsavedCount  int
-	unsavedSize   int64 // of their large inputs
-	limit         int
-	lookupsPaidAt time.Duration
-	lastCutAt     time.Duration
+	unsavedSize int64 // of the large inputs of the admitted jobs that are not saved yet
 	// workersBusyUntil is declineMemory after the last declined job.
 	workersBusyUntil time.Duration
-}
-
-// checkCongestion reports whether quorum round trips or barriers show standing
-// queues. If so, it lowers the limit, at most once per round trip.
-func (a *admission) checkCongestion() bool {
-	roundTrip, now := &a.env.RoundTrip, a.env.Now()
-	if roundTrip.GetMean() <= 2*roundTrip.GetMinimum()+congestionDelay && a.register.GetBarrierDelay() <= 4*roundTrip.GetMinimum()+barrierCongestionDelay {
-		if now-a.lastCutAt > congestionMemory {
-			a.limit = maxAdmissionLimit
-		}
-		return false
-	}
-	if now-a.lastCutAt >= min(max(roundTrip.GetMean(), congestionDelay), time.Second) {
-		a.limit, a.lastCutAt = max(1, min(a.limit, a.unsavedCount+firstCutSlack)*3/4), now
-	}
-	return true
-}
-
-// hasCapacity checks for congestion too, because in a severe overload no job finishes.
-func (a *admission) hasCapacity() bool {
-	a.checkCongestion()
-	return a.unsavedCount < a.limit
-}
-
-// canRead reports whether another read may start. Reads cost nearly as much as jobs.
-func (a *admission) canRead() bool {
-	return !a.checkCongestion() || a.register.GetReadCount() < a.limit
-}
-
-// startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
-func (a *admission) startLookup() bool {
-	now := a.env.Now()
-	if a.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
-		return false
-	}
-	a.lookupsPaidAt = max(a.lookupsPaidAt, now) + lookupInterval
-	return true
-}
-
-func (a *admission) refundLookup() { a.lookupsPaidAt -= lookupInterval }
-
-func (a *admission) finishJob() {
-	if !a.checkCongestion() {
-		a.limit = min(maxAdmissionLimit, a.limit+1)
-	}
-	a.unsavedCount--
 }
 
 // admitJob chooses a worker for a new job, or reports that the job must be refused. Other
@@ -99,7 +29,7 @@ func (a *admission) finishJob() {
 func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
 	ownWait := s.executor.estimateOwnWait()
 	isQueueLong := s.isQueueLong(job)
-	if !s.hasTaskCapacity() || !s.admission.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
+	if !s.hasTaskCapacity() || !s.congestion.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
 		return choice, false
 	}
 	if choice = s.chooseWorker(job, nil); choice.remote == nil {

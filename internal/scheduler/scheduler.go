@@ -41,19 +41,20 @@ type Scheduler struct {
 	recoveryCount int
 	taskInputSize int
 
-	executor  executor
-	workers   workerTable
-	admission admission
-	uploads   uploadQueue
+	executor   executor
+	workers    workerTable
+	admission  admission
+	congestion congestion
+	uploads    uploadQueue
 }
 
 // New returns an idle scheduler.
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	s := &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
-		executor:  executor{env: env, failures: failureTable{env: env}, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
-		admission: admission{env: env, register: jobs, limit: maxAdmissionLimit},
-		uploads:   uploadQueue{env: env, byteTime: machine.ByteTransferTime},
+		executor:   executor{env: env, failures: failureTable{env: env}, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
+		congestion: makeCongestion(env, jobs),
+		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime},
 	}
 	s.workers = workerTable{env: env, executor: &s.executor}
 	return s
@@ -85,7 +86,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.addClient(key, c, wait, timeout)
 		t := s.addTask(key, job)
 		t.owner, t.isAdmitted = c, true
-		s.admission.unsavedCount++
+		s.congestion.startJob()
 		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assign(choice)
@@ -99,7 +100,7 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 	case s.answerLocally(key, c):
 	case !s.env.HasMajority():
 		s.lookUpWithoutMajority(key, c)
-	case s.inquiries[key] == nil && !s.admission.canRead():
+	case s.inquiries[key] == nil && !s.congestion.canRead():
 		s.refuseClient(c, model.CauseOverloaded)
 	default:
 		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
@@ -108,14 +109,14 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 
 // lookUpWithoutMajority briefly looks for a committed record, which is the only answer that needs no majority.
 func (s *Scheduler) lookUpWithoutMajority(key model.JobKey, c *client) {
-	if !s.admission.startLookup() {
+	if !s.congestion.startLookup() {
 		s.refuseClient(c, s.getUnavailableCause())
 		return
 	}
 	done := c.done
 	c.done = func(answer model.Answer) {
 		if answer.State != model.StateUnavailable {
-			s.admission.refundLookup()
+			s.congestion.refundLookup()
 		}
 		done(answer)
 	}
@@ -175,8 +176,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 
 // OnLeaseLapsed takes over a job whose record this device holds.
 func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
-	s.admission.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
-	if s.tasks[key] != nil || s.recoveryCount >= min(maxRecoveryTasks, s.admission.limit) || !s.env.HasMajority() {
+	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || !s.congestion.canTakeOver(s.recoveryCount) || !s.env.HasMajority() {
 		return
 	}
 	t := s.addTask(key, &record.Job)

@@ -93,7 +93,7 @@ func (t *task) leaveAdmission() {
 	if t.isAdmitted {
 		t.isAdmitted = false
 		t.admission.unsavedSize -= int64(t.admittedSize)
-		t.admission.finishJob()
+		t.congestion.finishJob()
 	}
 }
 

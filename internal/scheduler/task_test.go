@@ -84,7 +84,7 @@ func TestInputsOfTasksAreBounded(t *testing.T) {
 func TestTakeoverLimitIsLiftedWithoutClients(t *testing.T) {
 	const jobCount = 3
 	s, driver := makeScheduler(model.Member{})
-	s.admission.limit = 1 // as after an overload
+	s.congestion.limit = 1 // as after an overload
 	driver.now += 2 * congestionMemory
 	for index := range byte(jobCount) {
 		s.OnLeaseLapsed(model.JobKey{index}, &model.Record{})

@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/register"
+)
+
+const (
+	maxAdmissionLimit = 4096
+	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
+	congestionDelay = 250 * time.Millisecond
+	// barrierCongestionDelay is the same for a barrier. It exceeds the time to replace a dead runner.
+	barrierCongestionDelay = 1500 * time.Millisecond
+	// congestionMemory is how long after the last sign of congestion the limit is lifted.
+	congestionMemory = 10 * time.Second
+	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
+	firstCutSlack = 4
+	// A device that sees no majority, perhaps because of overload, still looks up committed records.
+	// It may fail lookupBurst times at once, and then once per lookupInterval.
+	lookupBurst    = 4
+	lookupInterval = 4 * time.Second
+)
+
+// congestion limits the jobs that this device has admitted and not yet saved. The
+// limit shrinks while quorum round trips show standing queues, and grows otherwise,
+// so an overloaded mesh refuses work before it spends any quorum traffic on it.
+type congestion struct {
+	env           *machine.Env
+	register      *register.Register
+	jobCount      int
+	limit         int
+	lookupsPaidAt time.Duration
+	lastCutAt     time.Duration
+}
+
+func makeCongestion(env *machine.Env, jobs *register.Register) congestion {
+	return congestion{env: env, register: jobs, limit: maxAdmissionLimit}
+}
+
+// checkCongestion reports whether quorum round trips or barriers show standing
+// queues. If so, it lowers the limit, at most once per round trip.
+func (c *congestion) checkCongestion() bool {
+	roundTrip, now := &c.env.RoundTrip, c.env.Now()
+	if roundTrip.GetMean() <= 2*roundTrip.GetMinimum()+congestionDelay && c.register.GetBarrierDelay() <= 4*roundTrip.GetMinimum()+barrierCongestionDelay {
+		if now-c.lastCutAt > congestionMemory {
+			c.limit = maxAdmissionLimit
+		}
+		return false
+	}
+	if now-c.lastCutAt >= min(max(roundTrip.GetMean(), congestionDelay), time.Second) {
+		c.limit, c.lastCutAt = max(1, min(c.limit, c.jobCount+firstCutSlack)*3/4), now
+	}
+	return true
+}
+
+// hasCapacity checks for congestion too, because in a severe overload no job finishes.
+func (c *congestion) hasCapacity() bool {
+	c.checkCongestion()
+	return c.jobCount < c.limit
+}
+
+// canRead reports whether another read may start. Reads cost nearly as much as jobs.
+func (c *congestion) canRead() bool {
+	return !c.checkCongestion() || c.register.GetReadCount() < c.limit
+}
+
+// startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
+func (c *congestion) startLookup() bool {
+	now := c.env.Now()
+	if c.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
+		return false
+	}
+	c.lookupsPaidAt = max(c.lookupsPaidAt, now) + lookupInterval
+	return true
+}
+
+func (c *congestion) refundLookup() { c.lookupsPaidAt -= lookupInterval }
+
+func (c *congestion) finishJob() {
+	if !c.checkCongestion() {
+		c.limit = min(maxAdmissionLimit, c.limit+1)
+	}
+	c.jobCount--
+}
+
+// startJob accounts for a job that hasCapacity has admitted. It is followed by one call of finishJob.
+func (c *congestion) startJob() { c.jobCount++ }
+
+// canTakeOver reports whether a device that drives recoveryCount jobs of others may take over another.
+func (c *congestion) canTakeOver(recoveryCount int) bool {
+	c.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
+	return recoveryCount < c.limit
+}
