@@ -194,7 +194,7 @@ func (s *simulation) sendNextBlob(sender *slot) {
 			sender.foregroundRunLength = 0
 		}
 		s.statistics.BlobBytes += int64(t.ref.Size)
-		duration := s.reserveBlobTime(sender, int(t.ref.Size)) - s.now
+		duration := s.reserveBlobTime(sender, t.receiver.device.slot, int(t.ref.Size)) - s.now
 		t.receiver.scheduleExclusiveCallback(duration+2*s.drawDelay(sender, t.receiver.device.slot), func() { t.finish(t.isViable()) })
 		s.schedule(duration, func() {
 			sender.blobQueue = sender.blobQueue[1:]

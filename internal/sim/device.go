@@ -15,6 +15,8 @@ type slot struct {
 	index  int
 	site   int
 	device *device // nil while the slot is empty
+	// extraDelay is added to each message to or from this slot.
+	extraDelay time.Duration
 	// The link is busy until these times.
 	egressFreeTime, bulkFreeTime, blobFreeTime, ingressFreeTime time.Duration
 	// blobQueue holds the transfers from this slot. The first is in progress.

@@ -51,7 +51,7 @@ func (s *simulation) newLane(seed uint64) *lane {
 }
 
 // useParallelLanes must precede the first slot. The scenario must not use
-// onSend, onExecution, listings or a shared queue, which need a single lane.
+// onSend, onExecution, listings, backhauls or a shared queue, which need a single lane.
 func (s *simulation) useParallelLanes() {
 	for index := range laneCount {
 		added := s.newLane(s.random.Uint64())

@@ -133,7 +133,7 @@ func (c *client) handleAnswer(answer model.Answer) {
 	case answer.State == model.StateUnavailable && answer.Cause == model.CauseNone:
 		c.sendRequest() // The process has stopped, so the client moves to another at once.
 	default:
-		measured.isRefused = true
+		measured.isRefused, measured.refusalTime = true, s.now-c.startTime
 		s.statistics.RefusalCounts[answer.Cause]++
 		c.refusalCount++
 		switch age := s.now - c.startTime; {

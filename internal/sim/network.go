@@ -26,7 +26,14 @@ type linkProfile struct {
 	jitter        time.Duration // a round trip takes up to this much longer
 	siteCount     int
 	// siteRoundTripTime replaces roundTripTime between sites.
-	siteRoundTripTime    time.Duration
+	siteRoundTripTime time.Duration
+	siteJitter        time.Duration // adds to jitter between sites
+	// siteDelays holds, by site, the extra one-way delay to and from other sites, such as that of a satellite. It may be short.
+	siteDelays []time.Duration
+	backhaul   backhaulProfile
+	// A device loses all that it sends during lossBurstShare of the periods of lossBurstLength.
+	lossBurstShare       float64
+	lossBurstLength      time.Duration
 	lossProbability      float64 // per datagram
 	duplicateProbability float64
 	// A message takes up to longDelay more with longDelayProbability, so that later ones overtake it.
@@ -146,12 +153,12 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 	receiver, sender := s.findDestination(to), p.device.slot
 	class := s.observeMessage(p, receiver, envelope.Message)
 	size, datagramCount := 0, 1
-	if s.options.IsEncoding || s.link.bitsPerSecond > 0 {
+	if s.options.IsEncoding || s.link.bitsPerSecond > 0 || s.link.backhaul.bitsPerSecond > 0 {
 		envelope, size = p.encodeEnvelope(envelope)
 		datagramCount = (size + datagramPayloadSize - 1) / datagramPayloadSize
 		size += datagramCount * datagramOverhead
 	}
-	p.countMessage(reflect.TypeOf(envelope.Message), size)
+	countTraffic(p.traffic, reflect.TypeOf(envelope.Message), size)
 	departureTime, hasRoom := sender.reserveEgress(size, wire.IsBulk(envelope.Message))
 	if hasRoom && s.link.sharedMessageTime > 0 {
 		departureTime, hasRoom = s.reserveSharedQueue(departureTime)
@@ -180,17 +187,21 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 		departureTime = max(departureTime, fault.endTime)
 	}
 	for hasCopy := true; hasCopy; hasCopy = p.random.drawChance(s.link.duplicateProbability) {
+		arrival, extraDelay := event{kind: eventArrival, sender: p.peer, receiver: receiver, envelope: envelope, size: size}, time.Duration(0)
+		if p.random.drawChance(s.link.longDelayProbability) {
+			extraDelay = p.random.drawDuration(0, s.link.longDelay)
+		}
+		if s.crossesBackhaul(sender, receiver.slot) {
+			s.startCrossing(sender, arrival, datagramCount, departureTime, extraDelay)
+			continue
+		}
 		retransmissionCount, isDelivered := p.drawLoss(datagramCount)
-		if !isDelivered {
+		if !isDelivered || p.isInLossBurst(sender) {
 			p.traceLoss(to, envelope, "random loss")
 			continue
 		}
 		// Each retransmission takes a gap timeout of about one round trip, and a round trip.
-		delay := p.drawDelay(sender, receiver.slot) * time.Duration(1+4*retransmissionCount)
-		if p.random.drawChance(s.link.longDelayProbability) {
-			delay += p.random.drawDuration(0, s.link.longDelay)
-		}
-		p.postMessage(departureTime+delay, event{kind: eventArrival, sender: p.peer, receiver: receiver, envelope: envelope, size: size})
+		p.postMessage(departureTime+p.drawDelay(sender, receiver.slot)*time.Duration(1+4*retransmissionCount)+extraDelay, arrival)
 	}
 }
 
@@ -230,11 +241,18 @@ func (l *lane) drawLoss(datagramCount int) (retransmissionCount int, isDelivered
 // drawDelay returns a one-way propagation delay.
 func (l *lane) drawDelay(sender, receiver *slot) time.Duration {
 	link := &l.simulation.link
-	roundTripTime := link.roundTripTime
+	roundTripTime, jitter := link.roundTripTime, link.jitter
 	if sender.site != receiver.site {
-		roundTripTime = link.siteRoundTripTime
+		roundTripTime, jitter = link.siteRoundTripTime+2*(link.getSiteDelay(sender.site)+link.getSiteDelay(receiver.site)), jitter+link.siteJitter
 	}
-	return l.random.drawDuration(roundTripTime, roundTripTime+link.jitter) / 2
+	return l.random.drawDuration(roundTripTime, roundTripTime+jitter)/2 + sender.extraDelay + receiver.extraDelay
+}
+
+func (link *linkProfile) getSiteDelay(site int) time.Duration {
+	if site < len(link.siteDelays) {
+		return link.siteDelays[site]
+	}
+	return 0
 }
 
 func (s *simulation) getTransmissionTime(size int) time.Duration {
@@ -260,8 +278,11 @@ func (link *slot) reserveEgress(size int, isBulk bool) (departureTime time.Durat
 }
 
 // reserveBlobTime queues size bytes behind all other traffic, without delaying later messages.
-func (s *simulation) reserveBlobTime(sender *slot, size int) time.Duration {
+func (s *simulation) reserveBlobTime(sender, receiver *slot, size int) time.Duration {
 	sender.blobFreeTime = max(sender.blobFreeTime, sender.bulkFreeTime, sender.egressFreeTime, s.now) + s.getTransmissionTime(size)
+	if s.crossesBackhaul(sender, receiver) {
+		return max(sender.blobFreeTime, s.reserveBackhaulBlobTime(sender.site, size))
+	}
 	return sender.blobFreeTime
 }
 

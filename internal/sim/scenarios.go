@@ -42,6 +42,7 @@ var Scenarios = []Scenario{
 	{"retry-storm", "five times the capacity is offered and clients retry at once", 1000, 20 * time.Second, 2000, runRetryStorm},
 	{"burst", "a program that was quick gets ten minutes of work for all workers within the duration", 20, time.Second, 200, runBurst},
 	{"saturation", "all devices share one deep queue that carries the rate; five times as much is offered", 200, 20 * time.Second, 400, runSaturation},
+	{"backhaul", "eight sites behind shared backhauls form a mesh; 42 jobs/s, a burst at the rate, and 42 again", 1000, 20 * time.Second, 2000, runBackhaul},
 	{"churn", "field churn with only new devices", 1000, 30 * time.Minute, fieldJobRate, runChurn},
 	{"endurance", "devices are replaced as fast as repair allows; the state of those that stay must not grow", 30, time.Hour, 1, runEndurance},
 	{"partitions", "70/30, 60/40, 50/50, one-way and flapping cuts under churn, each for the duration", 1000, 90 * time.Second, 200, runPartitions},
@@ -69,6 +70,8 @@ func findScenario(options Options) (*Scenario, error) {
 		return nil, fmt.Errorf("group size is %d; expected 1 to %d", options.GroupSize, model.MaxGroupSize)
 	case options.Duration < 0 || options.Duration > MaxDuration:
 		return nil, fmt.Errorf("duration is %v; expected at most %v", options.Duration, MaxDuration)
+	case options.BackhaulRate < 0:
+		return nil, fmt.Errorf("backhaul rate is %d bit/s; expected a positive value", options.BackhaulRate)
 	case !(options.JobRate >= 0 && options.JobRate <= MaxJobRate):
 		return nil, fmt.Errorf("job rate is %v; expected at most %d", options.JobRate, MaxJobRate)
 	}
@@ -86,6 +89,11 @@ func (scenario *Scenario) applyDefaults(options Options) Options {
 func (s *simulation) formMesh(deviceCount int) {
 	s.createMesh(deviceCount, time.Second)
 	s.awaitReadiness("the cold start", 5*history.CommitTimeout)
+	s.distributeProgram()
+}
+
+// distributeProgram gives every device the shared program, and lets the mesh settle.
+func (s *simulation) distributeProgram() {
 	for _, d := range s.listDevices() {
 		d.blobs[sharedProgram.Digest] = s.now
 	}

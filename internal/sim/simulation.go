@@ -11,6 +11,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -27,12 +28,13 @@ const maxEventsPerSlot = 200_000
 
 // Options select a run. A zero field takes the scenario's default.
 type Options struct {
-	Scenario    string // a name from Scenarios; the default is "random"
-	Seed        uint64
-	DeviceCount int
-	GroupSize   int
-	Duration    time.Duration // of the load
-	JobRate     float64       // submissions per second
+	Scenario     string // a name from Scenarios; the default is "random"
+	Seed         uint64
+	DeviceCount  int
+	GroupSize    int
+	Duration     time.Duration // of the load
+	JobRate      float64       // submissions per second
+	BackhaulRate int64         // bits per second, for the scenarios with backhauls
 	// TuningOverrides maps names of machine.Tuning fields to values.
 	TuningOverrides map[string]string
 	// IsEncoding passes every message through the wire codec instead of by pointer.
@@ -98,6 +100,10 @@ type simulation struct {
 	linkFaults       []*linkFault
 	partitions       []*partition
 
+	backhauls         []*backhaul // by site
+	backhaulTraffic   map[reflect.Type]*Traffic
+	backhaulBlobBytes int64
+
 	field       field
 	viewCache   *placement.Cache
 	latestView  *placement.View
@@ -136,6 +142,7 @@ func (scenario *Scenario) simulate(options Options) *Result {
 		devicesByID: map[model.DeviceID][]*device{}, devicesByAddress: map[string]*device{},
 		jobsByKey: map[model.JobKey]*trackedJob{}, damagedCopies: map[model.Digest][]model.DeviceID{},
 		field: field{devices: map[model.DeviceID]model.Epoch{}}, hasOldDisk: map[model.DeviceID]bool{}, blockages: map[string][]history.Interval{},
+		backhaulTraffic: map[reflect.Type]*Traffic{},
 	}
 	s.lane, s.statistics.AppliedExemptions = s.newLane(options.Seed), map[Exemption]bool{}
 	s.useFieldEnvironment()

@@ -29,6 +29,7 @@ type Statistics struct {
 	BlobBytes            int64
 	// AppliedExemptions holds the exemptions without which a check would have failed.
 	AppliedExemptions map[Exemption]bool
+	BackhaulPhases    []BackhaulPhase
 	// Notes are the scenario's own figures, one a line.
 	Notes []string
 
@@ -39,23 +40,37 @@ type Statistics struct {
 
 // sample is the fate of one job of an open-loop load.
 type sample struct {
-	startTime  time.Duration
-	latency    time.Duration // never without an outcome
-	isRefused  bool          // at least once
-	isIsolated bool          // submitted on a minority side
+	startTime   time.Duration
+	latency     time.Duration // never without an outcome
+	isRefused   bool          // at least once
+	refusalTime time.Duration // from startTime to the last refusal
+	isIsolated  bool          // submitted on a minority side
 }
 
 // Traffic counts the messages of one type. ByteCount includes datagram headers.
 type Traffic struct{ MessageCount, ByteCount int64 }
 
-func (l *lane) countMessage(messageType reflect.Type, size int) {
-	traffic := l.traffic[messageType]
+func (t *Traffic) add(size int) { t.merge(Traffic{1, int64(size)}) }
+
+func (t *Traffic) merge(other Traffic) {
+	t.MessageCount += other.MessageCount
+	t.ByteCount += other.ByteCount
+}
+
+func countTraffic(trafficByType map[reflect.Type]*Traffic, messageType reflect.Type, size int) {
+	traffic := trafficByType[messageType]
 	if traffic == nil {
 		traffic = &Traffic{}
-		l.traffic[messageType] = traffic
+		trafficByType[messageType] = traffic
 	}
-	traffic.MessageCount++
-	traffic.ByteCount += int64(size)
+	traffic.add(size)
+}
+
+// sortByByteCount returns the message types, those with most bytes first.
+func sortByByteCount(trafficByType map[reflect.Type]Traffic) []reflect.Type {
+	return slices.SortedFunc(maps.Keys(trafficByType), func(a, b reflect.Type) int {
+		return cmp.Or(cmp.Compare(trafficByType[b].ByteCount, trafficByType[a].ByteCount), cmp.Compare(a.String(), b.String()))
+	})
 }
 
 // takeTraffic returns the counts of all lanes and resets them.
@@ -83,6 +98,10 @@ func (s *simulation) addNote(format string, arguments ...any) {
 	s.statistics.Notes = append(s.statistics.Notes, fmt.Sprintf(format, arguments...))
 }
 
+func getQuantile(sorted []time.Duration, quantile float64) time.Duration {
+	return sorted[min(int(quantile*float64(len(sorted))), len(sorted)-1)]
+}
+
 // formatPercentiles sorts values and describes their distribution.
 func formatPercentiles(values []time.Duration) string {
 	if len(values) == 0 {
@@ -90,7 +109,7 @@ func formatPercentiles(values []time.Duration) string {
 	}
 	slices.Sort(values)
 	format := func(quantile float64) string {
-		if value := values[min(int(quantile*float64(len(values))), len(values)-1)]; value != never {
+		if value := getQuantile(values, quantile); value != never {
 			return value.Round(time.Millisecond).String()
 		}
 		return "never"
@@ -122,12 +141,9 @@ func (s *simulation) runMeasured(duration time.Duration) {
 	trafficByType := s.takeTraffic()
 	jobCount := float64(max(1, len(s.statistics.samples)-firstSample))
 	deviceSeconds := float64(deviceCount) * duration.Seconds()
-	messageTypes := slices.SortedFunc(maps.Keys(trafficByType), func(a, b reflect.Type) int {
-		return cmp.Or(cmp.Compare(trafficByType[b].ByteCount, trafficByType[a].ByteCount), cmp.Compare(a.String(), b.String()))
-	})
 	var table strings.Builder
 	var total, job Traffic
-	for _, messageType := range messageTypes {
+	for _, messageType := range sortByByteCount(trafficByType) {
 		traffic := trafficByType[messageType]
 		total.MessageCount, total.ByteCount = total.MessageCount+traffic.MessageCount, total.ByteCount+traffic.ByteCount
 		if slices.Contains(jobMessageTypes, messageType) {
