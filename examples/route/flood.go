@@ -104,17 +104,6 @@ func (b *blocker) visitWithin(centre position, radius float64, visit func(vertex
 	})
 }
 
-// measureRoadDistance returns the distance from p to the nearest segment that has any of flags, or infinity beyond radius.
-func (b *blocker) measureRoadDistance(p position, radius float64, flags vertexFlags) float64 {
-	nearest := math.Inf(1)
-	b.visitWithin(p, radius, func(vertex int32, distance float64) {
-		if b.flags[vertex]&flags != 0 {
-			nearest = min(nearest, distance)
-		}
-	})
-	return nearest
-}
-
 func (b *blocker) blockBarrier(p position) {
 	isOnVertex := false
 	b.visitWithin(p, barrierTolerance, func(segment int32, _ float64) {

@@ -12,13 +12,15 @@ const (
 	roundingTolerance = 0.05
 	// exactTolerance is the width and the trim of a line whose positions are those of the map.
 	exactTolerance = 0.5
+	// copyTolerance is the largest deviation at which a line refers only to the road under it.
+	copyTolerance = 1
 )
 
 // corridor is the strip around a flooded line.
 type corridor struct {
 	width float64 // on each side
-	// trim is the length left out at each end. The water ends there, so the roads that meet there stay open.
-	trim float64
+	// trims are the lengths left out at the two ends. The water ends there, so the roads that meet there stay open.
+	trims [2]float64
 }
 
 // corridorMatch summarizes the road segments in a corridor.
@@ -38,7 +40,12 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 	if length < exactTolerance && !b.isAttached[vertices.first] {
 		return b.blockPoint(line[0], 0)
 	}
-	makeCorridor := func(width, trim float64) corridor { return corridor{width, min(trim, positionTolerance, length/4)} }
+	// An end is trimmed no farther than the nearest vertex, which may be the junction where the flood begins.
+	maxTrims := [...]float64{b.measureVertexDistance(line[0]) + exactTolerance, b.measureVertexDistance(line[len(line)-1]) + exactTolerance}
+	makeCorridor := func(width, trim float64) corridor {
+		trim = min(trim, positionTolerance, length/4)
+		return corridor{width, [...]float64{min(trim, maxTrims[0]), min(trim, maxTrims[1])}}
+	}
 	exact, wide := makeCorridor(exactTolerance, exactTolerance), makeCorridor(positionTolerance, positionTolerance)
 	isAttached := b.isAttached[vertices.first]
 	corridors, uncertainty := []corridor{exact}, exactTolerance
@@ -49,7 +56,10 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 		}
 	} else if deviation > roundingTolerance {
 		uncertainty = min(2*deviation+1, positionTolerance)
-		corridors[0] = makeCorridor(positionTolerance, uncertainty)
+		corridors[0] = makeCorridor(uncertainty, uncertainty)
+		if deviation > copyTolerance { // the nearest road may not be the one that was copied
+			corridors[0].width = positionTolerance
+		}
 	}
 	var match corridorMatch
 	for _, strip := range corridors {
@@ -57,11 +67,15 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 		match = corridorMatch{match.hasSegment || next.hasSegment, match.parallelLength + next.parallelLength}
 	}
 	b.blockNearerConnectors(line, uncertainty)
+	if b.flags[vertices.first]&segmentFloodEdge != 0 {
+		b.blockPolygon(vertices)
+		return nil
+	}
 	if isAttached || match.parallelLength > 0 {
 		return nil
 	}
 	isNearRoad := func(p position) bool {
-		return b.measureRoadDistance(p, positionTolerance, segmentOpen) <= positionTolerance
+		return b.measureRoadDistance(p, positionTolerance) <= positionTolerance
 	}
 	if !match.hasSegment && slices.ContainsFunc(line, isNearRoad) ||
 		b.matchCorridor(line, length, makeCorridor(ambiguousDistance, positionTolerance), 0).parallelLength > length/4 {
@@ -70,14 +84,36 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 	return nil
 }
 
+// measureRoadDistance returns the distance from p to the nearest open road, or infinity beyond radius.
+func (b *blocker) measureRoadDistance(p position, radius float64) float64 {
+	nearest := math.Inf(1)
+	b.visitWithin(p, radius, func(vertex int32, distance float64) {
+		if b.flags[vertex]&segmentOpen != 0 {
+			nearest = min(nearest, distance)
+		}
+	})
+	return nearest
+}
+
+// measureVertexDistance returns the distance from p to the nearest vertex of an open road, or at most positionTolerance.
+func (b *blocker) measureVertexDistance(p position) float64 {
+	nearest := float64(positionTolerance)
+	b.visitWithin(p, positionTolerance, func(vertex int32, _ float64) {
+		if b.flags[vertex]&segmentOpen != 0 {
+			nearest = min(nearest, measureDistance(p, b.positions[vertex]), measureDistance(p, b.positions[vertex+1]))
+		}
+	})
+	return nearest
+}
+
 // measureDeviation returns the largest distance from the line's vertices and midpoints to
 // an open road. It is infinite if that exceeds positionTolerance.
 func (b *blocker) measureDeviation(line []position) (deviation float64) {
 	for index := 0; index < 2*len(line)-1 && deviation <= positionTolerance; index++ {
 		sample := interpolatePosition(line[index/2], line[(index+1)/2], 0.5)
 		// The first query is cheaper, and usually shows that the sample cannot raise the maximum.
-		if math.IsInf(b.measureRoadDistance(sample, max(deviation, roundingTolerance), segmentOpen), 1) {
-			deviation = b.measureRoadDistance(sample, positionTolerance, segmentOpen)
+		if math.IsInf(b.measureRoadDistance(sample, max(deviation, roundingTolerance)), 1) {
+			deviation = b.measureRoadDistance(sample, positionTolerance)
 		}
 	}
 	return deviation
@@ -105,7 +141,7 @@ func (b *blocker) matchCorridor(line []position, lineLength float64, strip corri
 		plane := newLocalPlane(from)
 		x, y := plane.projectPosition(to)
 		length, arcLength := math.Sqrt(x*x+y*y), measureDistance(from, to)
-		low, high := max(0, strip.trim-offset), length-max(0, offset+arcLength+strip.trim-lineLength)
+		low, high := max(0, strip.trims[0]-offset), length-max(0, offset+arcLength+strip.trims[1]-lineLength)
 		offset += arcLength
 		if low >= high {
 			continue

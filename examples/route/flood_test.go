@@ -81,16 +81,42 @@ func TestMarkings(t *testing.T) {
 	}
 	for _, properties := range []string{
 		`"flooded":"no"`, `"flooded":null`, `"flooded":""`, `"status":"not flooded"`, `"status":"open"`, `"flood_depth":0`,
-		`"flood_prone":"yes"`, `"name":"Flood Street"`, `"flooded":false,"note":"flooded last week"`,
+		`"hazard_type":"flood"`, `"source":"flood survey"`, `"flood_prone":"yes"`, `"name":"Flood Street"`, `"flooded":false,"note":"flooded last week"`,
 	} {
 		expectSteps(t, properties, encodeInput(properties), directSteps)
 	}
 	for _, properties := range []string{
 		`"flooded":"partly"`, `"flooded":2`, `"flooded":{"depth":1}`, `"floded":true`, `"flood_level":"high"`, `"status":"partly flooded"`,
-		`"note":"flooded near the school"`, `"water_depth":"knee"`, `"passable":"4x4 only"`,
+		`"ref":"flooded section"`, `"note":"flooded near the school"`, `"water_depth":"knee"`, `"passable":"4x4 only"`,
 	} {
 		guesttest.ExpectFailure(t, encodeInput(`"name":"low road",`+properties), 1, `features[2] ("low road"): the property`)
 	}
+}
+
+func TestTextThatIsNoMarking(t *testing.T) {
+	roads := `{"name":"beira_flood_roads","features":[` + directRoad + "]}"
+	trip := encodeCollection(encodeFeature("Point", "[0,0]", `"role":"start","status":"closed"`),
+		encodeFeature("Point", "[0.004,0]", `"role":"end","description":"camp of flooded villages"`))
+	expectSteps(t, "names of a layer and of sites", []byte(roads+trip), directSteps)
+}
+
+func TestCopyAmongOtherRoads(t *testing.T) {
+	parallel := encodeFeature("LineString", "[[0,0],[0,0.0001],[0.004,0.0001],[0.004,0]]", `"highway":"service"`)
+	for name, test := range map[string]struct {
+		flood         string
+		expectedSteps float64
+	}{
+		"exact copy beside a dry road":    {"[[0,0],[0.004,0]]", 4.2},
+		"rounded copy beside a dry road":  {"[[0.000004,0.000004],[0.004,-0.000004]]", 4.2},
+		"copy nearer to the other road":   {"[[0.0005,0.00008],[0.0035,0.00008]]", detourSteps},
+		"closed copy inside the two ways": {encodeBox(0.0005, 0.00002, 0.0035, 0.00008), detourSteps},
+	} {
+		expectSteps(t, name, encodeRequest(west, east, directRoad, parallel, detourRoad, encodeFlood("LineString", test.flood)), test.expectedSteps)
+	}
+	// The first segment of the flooded road is 5.6 m long and leads to a side road.
+	road := encodeFeature("MultiLineString", "[[[0,0],[0.00005,0],[0.004,0]],[[0.00005,0],[0.00005,-0.001]]]", "")
+	flood := encodeFlood("LineString", "[[0,0],[0.002,0.00008],[0.004,0]]")
+	expectSteps(t, "short first segment", encodeRequest(point{0, 0.001}, point{0.00005, -0.001}, road, detourRoad, flood), noRoute)
 }
 
 func TestAmbiguousFloodPositions(t *testing.T) {

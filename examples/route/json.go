@@ -72,8 +72,12 @@ func (j jsonReader) readDocument(document *feature) error {
 
 // finishCollection applies the members of a collection other than its features.
 func (j jsonReader) finishCollection(members tagList, hasExplicitFeature bool) error {
+	// A road export may be named after the disaster, as in "beira_flood_roads".
 	name := members.getValue("name")
-	if state, _ := parseMarking(members); state == markingFlooded && members.getValue("flooded") != "" || mentionsFlood(name) && !hasExplicitFeature {
+	isNamedAsFlood := containsAny(name, floodAdjectives) || mentionsFlood(name) && !j.collectionHasRoadClasses
+	j.collectionHasRoadClasses = false
+	isMarked := slices.ContainsFunc(members, func(member tag) bool { return floodWords[normalizeWord(member.key)] && trueValues[member.value] })
+	if isMarked || isNamedAsFlood && !hasExplicitFeature {
 		return errors.New(`the collection is marked or named as a flood; give each of its features "flooded": true or false`)
 	}
 	return errors.Join(checkRemark(members.getValue("remark")), j.setProfile(members), j.resolveNodes())
@@ -82,7 +86,6 @@ func (j jsonReader) finishCollection(members tagList, hasExplicitFeature bool) e
 func (j jsonReader) readFeatures(readFeature func(*feature) error) error {
 	var next feature
 	j.collectionHasRoadClasses = false
-	defer func() { j.collectionHasRoadClasses = false }()
 	return j.readArray(func(index int) error {
 		j.resetFeature(&next, featureLocation{j.documentCount, int32(index)})
 		err := readFeature(&next)

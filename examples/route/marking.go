@@ -27,10 +27,15 @@ var (
 	dryWords      = makeSet("dry notflooded nonflooded unflooded noflood noflooding")
 	// floodStems are parts of other keys and values that may be markings.
 	floodStems = []string{"flood", "flod", "inund", "inond", "submerg"}
+	// floodAdjectives make even a name ambiguous.
+	floodAdjectives = []string{"flooded", "inundated", "submerged"}
 	// permanentStems are parts of keys and values that describe a risk or a structure, not a flood.
-	permanentStems = []string{"prone", "plain", "risk", "floodli", "gate", "wall", "floodmark", "protect", "control", "histor"}
+	permanentStems = []string{
+		"prone", "plain", "risk", "floodli", "gate", "wall", "floodmark", "protect", "control", "histor",
+		"floodway", "hazardtype", "shelter", "evacuation", "seamark",
+	}
 	// textKeys have names and addresses as values, such as "Flood Street".
-	textKeys = []string{"name", "addr", "ref", "user", "operator", "destination", "wiki", "tiger"}
+	textKeys = []string{"name", "addr", "ref", "user", "operator", "destination", "wiki", "tiger", "source"}
 )
 
 // normalizeWord removes all but letters, so that "is_flooded", "Flooded?" and "flooded" are equal.
@@ -55,7 +60,8 @@ func mentionsFlood(text string) bool {
 // parseMarking combines the markings of all properties. A property that only
 // mentions a flood is an error unless another one is explicit.
 func parseMarking(tags tagList) (marking, error) {
-	result, isExported := markingAbsent, tags.hasOSMID()
+	// The free text of an export predates the flood, and that of the start or end describes a site.
+	result, hasUnrelatedText := markingAbsent, tags.hasOSMID() || tags.isEndpoint()
 	var ambiguous tag
 	for _, candidate := range tags {
 		next, err := parseTagMarking(candidate, tags)
@@ -63,9 +69,7 @@ func parseMarking(tags tagList) (marking, error) {
 			return 0, err
 		}
 		result = max(result, next)
-		// The free text of an export predates the flood.
-		isValueRelevant := !isExported || isStatusKey(candidate.key)
-		if mentionsFlood(candidate.key) && !falseValues[candidate.value] || isValueRelevant && mentionsFlood(candidate.value) && !containsAny(candidate.key, textKeys) {
+		if isAmbiguous(candidate, hasUnrelatedText) {
 			ambiguous = candidate
 		}
 	}
@@ -75,19 +79,31 @@ func parseMarking(tags tagList) (marking, error) {
 	return result, nil
 }
 
+// isAmbiguous reports whether a property mentions a flood.
+func isAmbiguous(candidate tag, hasUnrelatedText bool) bool {
+	switch {
+	case mentionsFlood(candidate.key):
+		return !falseValues[candidate.value]
+	case !mentionsFlood(candidate.value) || containsAny(normalizeWord(candidate.key), permanentStems):
+		return false
+	case isStatusKey(candidate.key):
+		return true
+	}
+	return !hasUnrelatedText && (!containsAny(candidate.key, textKeys) || containsAny(candidate.value, floodAdjectives))
+}
+
 func isStatusKey(key string) bool {
 	return strings.HasSuffix(key, "status") || strings.HasSuffix(key, "condition") || key == "state"
 }
 
 func parseTagMarking(candidate tag, tags tagList) (marking, error) {
 	key, value := normalizeWord(candidate.key), candidate.value
-	// A shop that is closed, or a cable that is under water, blocks no road.
-	isClosure := func(word string) bool {
-		return closureWords[word] && (tags.getRoadClass() != "" || !tags.hasFeatureKey())
-	}
+	// A shop or a camp that is closed, or a lake that has water, blocks no road.
+	canBlockRoad := func() bool { return tags.getRoadClass() != "" || !tags.hasFeatureKey() && !tags.isEndpoint() }
+	isClosure := func(word string) bool { return closureWords[word] && canBlockRoad() }
 	var isTrue, isFalse bool
 	switch {
-	case floodWords[key] || isClosure(key) || key == "water" && trueValues[value]:
+	case floodWords[key] || isClosure(key) || key == "water" && trueValues[value] && canBlockRoad():
 		isTrue, isFalse = trueValues[value] || floodWords[normalizeWord(value)], falseValues[value] || dryWords[normalizeWord(value)]
 	case passableWords[key]:
 		isTrue, isFalse = falseValues[value], trueValues[value]

@@ -59,14 +59,15 @@ func (d *documentReader) addElement(f *feature, element osmElement) error {
 	if element.kind == "node" && element.longitude != "" {
 		id, idErr := parseNodeID(element.id)
 		p, positionErr := parsePosition(element.longitude, element.latitude)
-		if err := errors.Join(idErr, positionErr); err != nil {
+		err := errors.Join(idErr, positionErr)
+		if err != nil {
 			return err
 		}
 		d.nodes = append(d.nodes, osmNode{id, p})
 		if !hasTags {
 			return nil
 		}
-		err := d.network.appendVertex(p, 0)
+		err = d.network.appendVertex(p, 0)
 		if err != nil {
 			return err
 		}

@@ -83,7 +83,7 @@ func isUnusable(candidate tag) bool {
 	case "highway":
 		return candidate.value == "ford"
 	case "bridge", "damage", "status", "condition":
-		return candidate.value == "collapsed" || candidate.value == "destroyed"
+		return candidate.value == "collapsed" || candidate.value == "destroyed" || candidate.value == "low_water_crossing"
 	case "smoothness":
 		return candidate.value == "impassable"
 	}

@@ -108,6 +108,7 @@ func TestAreas(t *testing.T) {
 	expectProfiles(t, "clipped boundary", "none", encodeFeature("Polygon", "[[[0,0],[0.004,0]],[]]", encodeTags("boundary=administrative")))
 	unknownArea := encodeFeature("MultiPolygon", "["+square+"]", `"source":"survey"`)
 	expectSteps(t, "area of an osmium export", encodeRequest(west, east, directRoad, unknownArea), directSteps)
+	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, encodeFeature("MultiPolygon", "["+square+"]", `"name":"Flood extent"`)), 1, "features[1] (\"flood extent\"): a Polygon needs")
 	guesttest.ExpectFailure(t, append(encodeRequest(west, east, directRoad), encodeCollection(unknownArea)...), 1, `document 2, features[0]: a Polygon needs`)
 }
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// maxFloodCount bounds the memory of the flooded points, lines and polygons.
+// maxFloodCount bounds the memory of the flooded points, lines and polygons, and that of the barriers.
 const maxFloodCount = 50_000
 
 // request is the content of all documents of the input.
@@ -114,6 +114,9 @@ func (r *request) addFeature(f *feature) error {
 	for _, next := range f.shapes {
 		if next.kind == shapePoint {
 			r.addBarrier(f.tags, r.network.positions[next.vertices.first])
+			if len(r.barriers) > maxFloodCount {
+				return fmt.Errorf("the input has more than %d barriers; clip the map", maxFloodCount)
+			}
 			continue
 		}
 		flags, err := r.classifyShape(f, next, state)
@@ -135,11 +138,11 @@ func (r *request) addFeature(f *feature) error {
 func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags, error) {
 	const footDirections = segmentOpen << (2 * (len(profiles) - 1))
 	tags, kind := f.tags, s.kind
-	class, relationType := tags.getRoadClass(), tags.getValue("type")
+	class, relationType, routeType := tags.getRoadClass(), tags.getValue("type"), tags.getValue("route")
 	switch {
 	case class != "" && kind == shapePolygon: // a square is walked along its outline
 		return segmentRoad | getRoadDirections(tags, class)&footDirections, nil
-	case relationType == "route" && tags.getValue("route") != "": // it repeats roads without their restrictions
+	case relationType == "route" && routeType != "", routeType == "ferry": // a relation repeats roads without their restrictions
 		return 0, nil
 	case class != "":
 		r.hasRoadClasses, r.collectionHasRoadClasses = true, true
@@ -148,7 +151,8 @@ func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags
 		return 0, nil
 	case kind == shapePolygon:
 		// osmium export writes every area as a MultiPolygon, by default with no ID.
-		isExported := tags.hasOSMID() || f.isMultiPolygon && r.collectionHasRoadClasses && !tags.isPlain()
+		mayBeWater := slices.ContainsFunc(tags, func(t tag) bool { return mentionsFlood(t.value) || strings.Contains(t.key+" "+t.value, "water") })
+		isExported := tags.hasOSMID() || f.isMultiPolygon && r.collectionHasRoadClasses && !tags.isPlain() && !mayBeWater
 		if state == markingAbsent && !isExported {
 			return 0, errors.New(`a Polygon needs the property "flooded", true or false, unless it has an OpenStreetMap feature tag or ID (osmium export -a id)`)
 		}
@@ -212,7 +216,8 @@ func (r *request) addFloods(f *feature) error {
 	}
 	for _, next := range f.shapes {
 		added := flood{vertices: next.vertices, source: f.location, kind: next.kind}
-		if err := r.network.checkShape(next); err != nil {
+		err := r.network.checkShape(next)
+		if err != nil {
 			return err
 		}
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
@@ -224,9 +229,10 @@ func (r *request) addFloods(f *feature) error {
 				return fmt.Errorf(`the property "radius" is %.40q; expected 0 to 100000 metres`, text)
 			}
 			added.radius = float32(radius)
-		case next.kind == shapePolygon || isOutline:
-			added.kind = shapePolygon
+		case next.kind == shapePolygon:
 			r.network.markLine(next.vertices, segmentFloodEdge, 0)
+		case isOutline: // of an area, unless it is a copy of a roundabout, so it blocks as both
+			r.network.markLine(next.vertices, segmentFloodEdge|segmentFloodLine, 0)
 		default:
 			r.network.markLine(next.vertices, segmentFloodLine, getLayer(f.tags))
 		}

@@ -84,8 +84,8 @@ var (
 
 	// featureKeys are the OpenStreetMap keys of things other than roads.
 	featureKeys = makeSet(`admin_level aerialway aeroway amenity barrier boundary building craft emergency geological
-		healthcare historic indoor landcover landuse leisure man_made military natural office piste place power
-		public_transport railway route seamark shop sport telecom tourism waterway`)
+		healthcare historic indoor landcover landuse leisure man_made military natural office piste power
+		public_transport railway seamark shop sport telecom tourism waterway`)
 	// plainKeys are the keys of a line that was drawn by hand rather than exported.
 	plainKeys = makeSet("id fid oneway fill fill-opacity stroke stroke-width stroke-opacity")
 )
@@ -96,6 +96,11 @@ func (t tagList) hasFeatureKey() bool {
 		prefix, _, _ := strings.Cut(candidate.key, ":")
 		return featureKeys[prefix] && !falseValues[candidate.value]
 	})
+}
+
+func (t tagList) isEndpoint() bool {
+	role := t.getValue("role")
+	return role == "start" || role == "end"
 }
 
 // isPlain reports whether all keys are in plainKeys.
