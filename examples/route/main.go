@@ -24,7 +24,8 @@ var errNoRoute = errors.New("no passable route")
 func main() {
 	// The network's arrays take half of a job's memory, so garbage may not double the heap.
 	debug.SetGCPercent(20)
-	if err := planRoute(os.Stdin, os.Stdout); err != nil {
+	err := planRoute(os.Stdin, os.Stdout)
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "route:", err)
 		if errors.Is(err, errNoRoute) {
 			os.Exit(3)
