@@ -121,7 +121,7 @@ func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
 		return
 	}
 	kept := mergeRecords(e.record, record)
-	if mutation.IsRemoved(mutation.AcceptKeepsHigher) {
+	if mutation.IsRemoved(mutation.AcceptKeepsHigher) && e.record.Supersedes(record) {
 		kept = record
 	}
 	// An inline outcome makes the blobs of a late Saved unnecessary.

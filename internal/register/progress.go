@@ -49,3 +49,8 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 	}
 	return false
 }
+
+// NeedsOtherWorker reports whether every majority holds an outcome whose output this device cannot reproduce.
+func (p *Proposal) NeedsOtherWorker() bool {
+	return p.ignored != 0 && !p.group.IsMajority(p.group.GetFullMask()&^p.ignored)
+}

@@ -55,6 +55,7 @@ type attempt struct {
 	// refused holds the members that will not grant this ballot, and leased and blocked say why.
 	refused, leased, blocked model.GroupMask
 	full                     model.GroupMask // the members whose latest reply was RefusedDiskFull
+	ignored                  model.GroupMask // the members that hold the irreproducible outcome
 	leaseRemaining           time.Duration
 	// holderTag is the ballot of the first lease reported, and hasSeveralHolders says that another was reported too.
 	holderTag         uint64
@@ -224,6 +225,7 @@ func (p *Proposal) renewLease() {
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	env := p.env
 	if record := promise.Record; record.IsDone() && p.irreproducible != nil && record.Outcome.ExecutionID == p.irreproducible.ExecutionID {
+		p.ignored |= 1 << position
 		return
 	}
 	p.recordAnswer(position)

@@ -23,6 +23,9 @@ type write struct {
 	record *model.Record
 
 	accepted, voters, unsealed model.GroupMask
+	// withheld is this device's position until another member has accepted a new blob output.
+	// No Done is then stored while its output exists only once, and one bad sector cannot bind the job to it.
+	withheld                   model.GroupMask
 	startedAt, lastAcceptedAt  time.Duration
 	sendCount                  int
 	isStragglerWaitOver        bool
@@ -33,6 +36,11 @@ type write struct {
 
 func (p *Proposal) startWrite(record *model.Record) *write {
 	w := &write{Proposal: p, record: record, startedAt: p.env.Now()}
+	if record.HasBlobOutput() && !p.highest.IsDone() && len(p.group.Members) > 1 {
+		if own := p.group.FindDevice(p.env.Self.Device); own >= 0 {
+			w.withheld = 1 << own
+		}
+	}
 	w.sendAccepts()
 	p.requestEarlyBarrier()
 	return w
@@ -76,7 +84,7 @@ func (w *write) sendAccepts() {
 	if position := w.group.FindDevice(w.inputSource); position >= 0 && !w.record.IsDone() {
 		accept.Uploaders = 1 << position
 	}
-	w.env.SendToGroup(w.group, missing&^w.refused, accept)
+	w.env.SendToGroup(w.group, missing&^w.refused&^w.withheld, accept)
 	hasAnyReply := func() bool { return w.register.includesOthers(w.group, w.accepted) }
 	w.env.StartRetryTimer(&w.retryTimer, max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean()), hasAnyReply, func() {
 		w.sendAccepts()
@@ -93,6 +101,10 @@ func (w *write) addAcceptance(position int, reply *wire.Accepted) {
 		if !isOwn && !w.hasBlobPayload() && (w.sendCount == 1 || !w.group.IsMajority(w.accepted)) {
 			w.getLatency().AddSample(now - w.startedAt)
 		}
+	}
+	if w.withheld != 0 {
+		w.env.SendToGroup(w.group, w.withheld, &wire.Accept{Record: w.record})
+		w.withheld = 0
 	}
 	w.accepted |= bit
 	if reply.IsVoter {

@@ -17,6 +17,8 @@ const (
 	// After an attempt that has stalled, the backoff is stallBackoff for each failure, up to maxStallBackoff: other devices need seconds to take over.
 	stallBackoff    = 8 * time.Second
 	maxStallBackoff = 24 * time.Second
+	// wrongOutputBackoff leaves time to try several other workers, since a further run here would give the same output.
+	wrongOutputBackoff = 45 * time.Second
 	// A device on which maxFailureStreak different jobs fail in a row takes none for minFailureBackoff, which doubles up to maxDeviceBackoff.
 	maxFailureStreak = 3
 	maxDeviceBackoff = 8 * time.Second
@@ -96,6 +98,11 @@ func (f *failureTable) recordStall(key model.JobKey, missingBlobs []model.BlobRe
 	failure.count++
 	failure.retryAt, failure.missingBlobs = f.env.Now()+min(maxStallBackoff, stallBackoff*time.Duration(failure.count)), missingBlobs
 	f.setFailure(key, failure)
+}
+
+// recordWrongOutput notes a run that did not reproduce a lost output.
+func (f *failureTable) recordWrongOutput(key model.JobKey) {
+	f.setFailure(key, jobFailure{count: 1, retryAt: f.env.Now() + wrongOutputBackoff})
 }
 
 // recordWitness stores the report of another device. witness may be nil.

@@ -21,6 +21,11 @@ func (t *task) checkProgress() bool {
 	now := t.env.Now()
 	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching || t.slot.state == slotNone)
 	switch {
+	case t.proposal.NeedsOtherWorker():
+		t.executor.failures.recordWrongOutput(t.key)
+		t.outcome = nil
+		t.releaseLease()
+		return true
 	case t.proposal.IsStalled(t.mayBeSaved()):
 		t.abandonAttempt(nil)
 		return true
@@ -57,10 +62,15 @@ func (t *task) abandonAttempt(missingBlobs []model.BlobRef) {
 	t.yieldLease()
 }
 
-// yieldLease releases the lease and returns the job to its origin. A task with clients of its own tries again after the other holders.
+// yieldLease releases the lease, and lets the other holders of the job take it first.
 func (t *task) yieldLease() {
-	t.proposal.Release()
 	t.register.PostponeTakeover(t.key)
+	t.releaseLease()
+}
+
+// releaseLease returns the job to its origin. A task with clients of its own tries again once a holder has had time to take over.
+func (t *task) releaseLease() {
+	t.proposal.Release()
 	if t.hasOrigin && !t.inquiries[t.key].hasSubmitter() {
 		t.end()
 		t.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)

@@ -188,7 +188,7 @@ func (t *task) OnLease(job *model.Job) {
 
 func (t *task) save() {
 	t.needsSave = true
-	if !t.isSaved && t.proposal != nil && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
+	if !t.isSaved && t.proposal != nil && t.canUploadOutputInTime() && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
+	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved, and all outputs of saved jobs to be sent.
 	maxUploadBacklog = 20 * time.Second
 	// An upload stops counting as active after uploadTimeoutFactor times its expected time
 	// plus minUploadTimeout, so that one unreachable group does not stall the queue.
@@ -154,6 +154,14 @@ func (t *task) scheduleSave() {
 	case !t.isSaved && !t.isSaveDeferred && !t.saveTimer.IsRunning():
 		t.env.StartTimer(&t.saveTimer, delay, t.save)
 	}
+}
+
+// canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the
+// saved jobs before it are like its program's last. Otherwise the job runs unsaved.
+func (t *task) canUploadOutputInTime() bool {
+	q, size := &t.uploads, t.executor.outputSizes[t.job.Spec.Program.Digest]
+	return !q.isLarge(size) || t.hasSavePermit || t.mayBeSaved() ||
+		q.estimateTime(q.activeSize+q.waitingSize+int64(t.executor.permits.count+1)*int64(size)) <= maxUploadBacklog
 }
 
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports

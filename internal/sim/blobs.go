@@ -73,6 +73,7 @@ type blobFetch struct {
 	sources      []model.Peer
 	done         func(error)
 	isCanceled   bool
+	hasFailed    bool // a blob has had no source, and was removed from refs
 	isBackground bool
 }
 
@@ -106,6 +107,10 @@ func (p *process) startFetch(fetch *blobFetch) (cancel func()) {
 func (p *process) continueFetch(fetch *blobFetch) {
 	s := p.simulation
 	missingIndex := slices.IndexFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) && !p.openBlob(ref) })
+	if missingIndex < 0 && fetch.hasFailed {
+		p.scheduleExclusiveCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() { fetch.done(errBlobUnavailable) })
+		return
+	}
 	if missingIndex < 0 {
 		p.scheduleExclusiveCallback(0, func() { fetch.done(nil) })
 		return
@@ -117,10 +122,9 @@ func (p *process) continueFetch(fetch *blobFetch) {
 	}
 	source := p.findBlobSource(ref, fetch.sources)
 	if source == nil || !p.HasDiskSpace() {
-		p.scheduleExclusiveCallback(s.random.drawDuration(s.link.roundTripTime, blobFetchTimeout+s.link.roundTripTime), func() {
-			s.tracef("%s fails to fetch blob %x", p.device.name, ref.Digest[:4])
-			fetch.done(errBlobUnavailable)
-		})
+		s.tracef("%s fails to fetch blob %x", p.device.name, ref.Digest[:4])
+		fetch.refs, fetch.hasFailed = slices.Concat(fetch.refs[:missingIndex], fetch.refs[missingIndex+1:]), true
+		p.continueFetch(fetch)
 		return
 	}
 	transfer := &blobTransfer{source, p, ref, []*blobFetch{fetch}}

@@ -22,16 +22,20 @@ func (s *simulation) dropMessages(senders, receivers slotFilter, classes message
 	s.addLinkFault(&linkFault{senders: senders, receivers: receivers, classes: classes, endTime: never})
 }
 
-// storeLostOutcome runs a new job on worker, and returns once that group member has deleted the damaged output of its Done.
-func (s *simulation) storeLostOutcome(worker *device) (*trackedJob, *model.Job) {
+// storeLostOutcome runs a new job outside the group, and returns once holder alone has stored its Done, the worker has crashed and the output is gone.
+func (s *simulation) storeLostOutcome(holder *device, members []*device) (*trackedJob, *model.Job) {
 	job := s.createJob()
 	payload := s.createPayload(job, sharedProgram, 8)
-	s.dropMessages(s.selectDevices(worker), allSlots, classAcceptDone)
-	s.sendRequest(worker.process, job, payload, 0, func(model.Answer) {})
-	if !s.runUntil(history.CommitTimeout, func() bool { return worker.readRecord(job.key).IsDone() }) {
-		s.fail("no-progress", "%s has stored no Done for job %s", worker.name, job.id)
+	worker := s.drawProcess(func(p *process) bool { return !slices.Contains(members, p.device) })
+	s.dropMessages(allSlots, s.selectDevices(holder).invert(), classAcceptDone)
+	s.sendRequest(worker, job, payload, 0, func(model.Answer) {})
+	if !s.runUntil(history.CommitTimeout, func() bool { return holder.readRecord(job.key).IsDone() }) {
+		s.fail("no-progress", "%s has stored no Done for job %s", holder.name, job.id)
+		return job, payload
 	}
-	s.destroyBlob(worker.readRecord(job.key).Outcome.OutputRef)
+	s.crashDevice(worker.device)
+	s.destroyBlob(holder.readRecord(job.key).Outcome.OutputRef)
+	s.linkFaults = nil
 	return job, payload
 }
 
@@ -48,7 +52,6 @@ func TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged(t *testing.T) {
 					s.damageBlob(sent.sender, sent.record.Outcome.OutputRef.Digest, test.kind)
 					s.onSend = nil
 					if test.isTakenOver {
-						// Another member then learns the outcome from the worker's promise, before anyone has opened the file.
 						endTime, silenced := s.now+5*time.Second, s.selectDevices(sent.sender)
 						s.addLinkFault(&linkFault{senders: silenced, receivers: allSlots, classes: classAccept | classPrepare, endTime: endTime})
 						s.schedule(10*time.Millisecond, func() { s.restartDevice(sent.sender) })
@@ -68,13 +71,15 @@ func TestSavedJobRunsAgainIfItsOnlyOutputIsDamaged(t *testing.T) {
 	}
 }
 
-// startJobWithDamagedOutput saves a job in a group of 7, cuts the power once only its worker has stored the Done, and damages that output.
+// startJobWithDamagedOutput saves a job in a group of 7, cuts the power once its worker and one other member have stored the Done, and damages every copy of the output.
 func (s *simulation) startJobWithDamagedOutput(kind damage) (*trackedJob, *model.Outcome) {
 	s.tuning.ShardCount = 1
 	s.executor.workerCount, s.executor.minRunTime, s.executor.maxRunTime = 1, time.Second, time.Second
 	s.executor.blobOutputThreshold, s.executor.blobSize = 255, 4<<20
 	s.formMesh(20)
-	worker, job := s.listGroupDevices(s.latestView.GetGroup(0))[0], s.createJob()
+	members, job := s.listGroupDevices(s.latestView.GetGroup(0)), s.createJob()
+	worker := members[0]
+	s.dropMessages(allSlots, s.selectDevices(members[2:]...), classAcceptDone)
 	answer := s.requestAnswer(worker.process, job, s.createPayload(job, sharedProgram, 8), 0)
 	if answer.State != model.StateSaved || !s.runUntil(time.Minute, func() bool { return worker.readRecord(job.key).IsDone() }) {
 		s.fail("no-progress", "job %s has state %d and no Done", job.id, answer.State)
@@ -85,7 +90,10 @@ func (s *simulation) startJobWithDamagedOutput(kind damage) (*trackedJob, *model
 		s.crashDevice(d)
 	}
 	outcome := worker.readRecord(job.key).Outcome
-	s.damageBlob(worker, outcome.OutputRef.Digest, kind)
+	for _, holder := range members[:2] {
+		s.damageBlob(holder, outcome.OutputRef.Digest, kind)
+	}
+	s.linkFaults = nil
 	s.startStoppedDevices()
 	return job, outcome
 }
@@ -132,22 +140,22 @@ func TestIrreproducibleOutputOnOneMemberIsReplaced(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		members := s.formMeshWithBlobOutputs()
 		s.executor.hasTwoArchitectures = true
-		job, _ := s.storeLostOutcome(members[0])
+		job, _ := s.storeLostOutcome(members[0], members)
+		architecture := int(members[0].readRecord(job.key).Outcome.OutputRef.Digest[31])
 		for _, d := range s.listDevices() {
-			if d.slot.index%2 == members[0].slot.index%2 {
+			if d.slot.index%2 == architecture {
 				s.pauseWorkers(d, time.Hour)
 			}
 		}
-		s.linkFaults = nil
 		s.requireCommits("no worker of the same architecture", history.CommitTimeout, job)
 	})
 }
 
-// No fetch of the output succeeds, although its file seems to be there.
+// No fetch of an output succeeds, although its file seems to be there.
 func TestUnobtainableOutputDoesNotBlockItsShard(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
-		s.blobOutageUntil = never
 		s.startJobWithDamagedOutput(damage{})
+		s.blobOutageUntil = never
 		s.awaitReadiness("the power loss", 30*time.Second)
 		if answer := s.requestAnswer(s.drawProcess(isReachable), s.createJob(), nil, 0); answer.State != model.StateNotFound {
 			s.fail("no-progress", "a read of an unused ID has the answer %+v; expected not found", answer)
@@ -157,11 +165,22 @@ func TestUnobtainableOutputDoesNotBlockItsShard(t *testing.T) {
 	})
 }
 
+func TestNoDoneIsStoredWhileItsOutputExistsOnce(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		worker, job := s.formMeshWithBlobOutputs()[0], s.createJob()
+		s.blobOutageUntil = s.now + 5*time.Second
+		s.requestAnswer(worker.process, job, s.createPayload(job, sharedProgram, 8), 0)
+		if s.runUntil(4*time.Second, func() bool { return worker.readRecord(job.key).IsDone() }) {
+			s.fail("lost-output", "%s stores a Done whose output no other device has", worker.name)
+		}
+		s.requireCommits("the end of the outage", 10*time.Second, job)
+	})
+}
+
 func TestLostPayloadExemptsOnlyWhatP1Does(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		members := s.formMeshWithBlobOutputs()
-		s.dropMessages(s.selectDevices(members[1:]...), allSlots, classPrepare)
-		job, payload := s.storeLostOutcome(members[0])
+		job, payload := s.storeLostOutcome(members[0], members)
 		program := payload.Spec.Program.Digest
 		checkExemption := func(state string, expected Exemption) {
 			if actual := s.findPayloadExemption(job); actual != expected {

@@ -72,10 +72,19 @@ func (w *swarm) confineFaults() {
 	w.tracef("EPISODE confines faults to %s", w.formatSlots(side))
 	w.maxFaultLength = drawChoice(w.random, 2*w.tick, 6*w.tick, 15*w.tick, 2*duration)
 	w.faultEndTime = w.now + duration
+	var smallMTUSlot *slot
 	faults := []func(*device){
 		w.crashBriefly, w.restartDevice, w.pauseDevice, w.leaveBriefly, w.slowDownDisk,
 		func(d *device) { w.pauseWorkers(d, w.drawFaultLength()) },
 		func(d *device) { w.cutOffMinority(w.selectDevices(d), w.drawFaultLength()) },
+		func(d *device) { w.dropJobReplies(d, w.drawFaultLength()) },
+		func(d *device) {
+			// Such a device stays in its groups, so several could be a majority of one.
+			smallMTUSlot = cmp.Or(smallMTUSlot, d.slot)
+			if smallMTUSlot == d.slot {
+				w.reduceMTU(d, w.drawFaultLength())
+			}
+		},
 		func(*device) { w.cutOffMinority(side, w.drawFaultLength()) },
 	}
 	shuffleSlice(w.random, faults)
@@ -174,4 +183,13 @@ func (w *swarm) switchOffOvernight() {
 	}
 	w.runFor(morningLength)
 	w.verifyProgress()
+}
+
+// dropJobReplies makes d a proposer that hears no replies. It still answers the others, so it alone counts as impaired.
+func (s *simulation) dropJobReplies(d *device, duration time.Duration) {
+	s.tracef("%s hears no replies about jobs for %v", d.name, duration)
+	fault := &linkFault{senders: allSlots, receivers: s.selectDevices(d), classes: classPromise | classAccepted | classOther, endTime: s.now + duration}
+	s.markImpaired(d.slot, fault.endTime)
+	s.linkFaults = append(s.linkFaults, fault)
+	s.schedule(duration, func() { s.removeLinkFault(fault) })
 }

@@ -54,7 +54,7 @@ func TestSavedJobLeavesWorkerThatMakesNoProgress(t *testing.T) {
 			s.startPartition(s.selectDevices(worker), true, time.Hour).reverse()
 		},
 		"hears no reply about jobs": func(s *simulation, worker *device, _ []*device) {
-			s.dropMessages(allSlots, s.selectDevices(worker), classPromise|classAccepted|classOther)
+			s.dropJobReplies(worker, time.Hour)
 		},
 		"hears three members of seven": func(s *simulation, worker *device, group []*device) {
 			s.dropMessages(s.selectDevices(removeDevices(slices.Clone(group), worker)[:4]...), s.selectDevices(worker), classPromise|classAccepted|classOther)
@@ -90,7 +90,9 @@ func TestHoldersThatHearNoRepliesLetTheOthersTakeOver(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		group, worker := s.formMeshWithOutsider(0)
 		job := s.saveAwaitedJob(worker, 8)
-		s.dropMessages(allSlots, s.selectDevices(group[:3]...), classPromise|classOther)
+		for _, holder := range group[:3] {
+			s.dropJobReplies(holder, time.Hour)
+		}
 		s.crashDevice(worker)
 		s.requireCommits("three such holders", history.CommitTimeout, job)
 	})
@@ -161,4 +163,31 @@ func TestJobsSavedWhileAllWorkersArePausedCommitInTimeOnOne(t *testing.T) {
 			s.requireCommits("one resumed worker", history.CommitTimeout, saved...)
 		})
 	}
+}
+
+func TestSavedJobsWithLargeOutputsFitTheUplink(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 3
+		s.executor = executorProfile{workerCount: 8, minRunTime: time.Second, maxRunTime: time.Second, blobOutputThreshold: 255, blobSize: model.MaxOutputSize}
+		s.formMesh(3)
+		worker := s.listDevices()[0]
+		for _, d := range s.listDevices()[1:] {
+			s.pauseWorkers(d, time.Hour)
+		}
+		s.commitNewJob(time.Minute)
+		var saved []*trackedJob
+		for range 32 {
+			job := s.createJob()
+			s.sendRequest(worker.process, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+				if answer.State == model.StateSaved {
+					saved = append(saved, job)
+				}
+			})
+		}
+		s.runFor(15 * time.Second)
+		if len(saved) == 0 {
+			s.fail("no-progress", "no job was saved")
+		}
+		s.requireCommits("a burst of large outputs", 45*time.Second, saved...)
+	})
 }
