@@ -39,6 +39,7 @@ type entry struct {
 	fetchCancels []func()
 	// lapseCount counts the lapses since the latest lease began, and totalLapseCount all of them.
 	lapseCount, totalLapseCount int
+	lostLeaseCount              uint8
 	// takeoverPenalty grows with each stalled attempt of this device.
 	takeoverPenalty time.Duration
 	isDropped       bool

@@ -15,14 +15,18 @@ const (
 	unsavedJobByteTime = 32 * time.Microsecond
 )
 
-// progress holds the times from which a proposal's deadlines count. It spans ballots.
+// progress is the state that spans a proposal's ballots and shows whether its job advances.
 type progress struct {
 	// answeredAt is when a majority had last answered, and answered holds the members that have since.
 	answeredAt time.Duration
 	answered   model.GroupMask
 	// savedStartedAt and doneStartedAt are the starts of the first write of each phase, or 0.
 	savedStartedAt, doneStartedAt time.Duration
+	lostLeaseCount                uint8
 }
+
+// GetLostLeaseCount returns how many earlier holders have let the job's lease lapse, as far as the promises show.
+func (p *Proposal) GetLostLeaseCount() int { return int(p.lostLeaseCount) }
 
 func (p *Proposal) recordAnswer(position int) {
 	p.answered |= 1 << position

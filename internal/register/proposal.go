@@ -241,7 +241,7 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	p.leased &^= 1 << position
 	p.full &^= 1 << position
 	if p.job == nil {
-		p.nextSequence = max(p.nextSequence, promise.NextSequence)
+		p.nextSequence, p.lostLeaseCount = max(p.nextSequence, promise.NextSequence), max(p.lostLeaseCount, promise.LostLeaseCount)
 		p.highest = p.highest.Merge(promise.Record)
 	}
 	if !p.group.IsMajority(p.promised) {

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math"
 	"time"
 
 	"cepheid.example/ceres/internal/model"
@@ -29,6 +30,9 @@ func (r *Register) recordTakeover(e *entry, ballot, predecessor model.Ballot) {
 		r.takeovers = r.takeovers[1:]
 	}
 	hasLapsed := e.leaseUntil <= r.env.Now() || !e.promised.HasSameProposer(predecessor)
+	if hasLapsed && e.lostLeaseCount < math.MaxUint8 {
+		e.lostLeaseCount++
+	}
 	r.takeovers = append(r.takeovers, takeover{model.Takeover{Previous: e.promised, Successor: ballot.Device, HasLapsed: hasLapsed}, e.key, r.env.Now()})
 }
 

@@ -17,8 +17,6 @@ const (
 	// After an attempt that has stalled, the backoff is stallBackoff for each failure, up to maxStallBackoff: other devices need seconds to take over.
 	stallBackoff    = 8 * time.Second
 	maxStallBackoff = 24 * time.Second
-	// wrongOutputBackoff leaves time to try several other workers, since a further run here would give the same output.
-	wrongOutputBackoff = 45 * time.Second
 	// A device on which maxFailureStreak different jobs fail in a row takes none for minFailureBackoff, which doubles up to maxDeviceBackoff.
 	maxFailureStreak = 3
 	maxDeviceBackoff = 8 * time.Second
@@ -100,9 +98,11 @@ func (f *failureTable) recordStall(key model.JobKey, missingBlobs []model.BlobRe
 	f.setFailure(key, failure)
 }
 
-// recordWrongOutput notes a run that did not reproduce a lost output.
-func (f *failureTable) recordWrongOutput(key model.JobKey) {
-	f.setFailure(key, jobFailure{count: 1, retryAt: f.env.Now() + wrongOutputBackoff})
+// avoidJob keeps a job off this device until retryAt, without counting a further failure.
+func (f *failureTable) avoidJob(key model.JobKey, retryAt time.Duration) {
+	failure := f.jobs[key]
+	failure.count, failure.retryAt, failure.missingBlobs = max(1, failure.count), max(failure.retryAt, retryAt), nil
+	f.setFailure(key, failure)
 }
 
 // recordWitness stores the report of another device. witness may be nil.

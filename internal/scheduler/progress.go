@@ -14,7 +14,27 @@ const (
 	maxBusyTime = 12 * time.Second
 	// maxPlacementTime is how long a saved job may wait for its blobs or for a worker before another device tries.
 	maxPlacementTime = 15 * time.Second
+	// wrongOutputBackoff leaves time to try several other workers after a run has not reproduced a lost output.
+	wrongOutputBackoff = 45 * time.Second
+	// A job that has lost maxLostLeases holders runs only on a device that has been a member
+	// for minStableTime. Devices that keep restarting are idle, and would attract it again and again.
+	maxLostLeases = 2
+	minStableTime = 10 * time.Second
 )
+
+// recordMembership notes when the current incarnation became a member.
+func (s *Scheduler) recordMembership() {
+	if s.env.IsMember && s.memberIncarnation != s.env.Self.Incarnation {
+		s.memberIncarnation, s.stableAt = s.env.Self.Incarnation, s.env.Now()+minStableTime
+	}
+}
+
+// deferToStableWorkers keeps the job off this device while that has only just joined, if earlier holders have failed.
+func (t *task) deferToStableWorkers() {
+	if t.proposal.GetLostLeaseCount() >= maxLostLeases && t.env.Now() < t.stableAt {
+		t.executor.failures.avoidJob(t.key, t.stableAt)
+	}
+}
 
 // checkProgress ends or moves an attempt that makes no progress, and reports whether it did.
 func (t *task) checkProgress() bool {
@@ -22,7 +42,7 @@ func (t *task) checkProgress() bool {
 	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching || t.slot.state == slotNone)
 	switch {
 	case t.proposal.NeedsOtherWorker():
-		t.executor.failures.recordWrongOutput(t.key)
+		t.executor.failures.avoidJob(t.key, now+wrongOutputBackoff)
 		t.outcome = nil
 		t.releaseLease()
 		return true

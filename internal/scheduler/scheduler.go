@@ -40,6 +40,9 @@ type Scheduler struct {
 	tasks         map[model.JobKey]*task
 	recoveryCount int
 	taskInputSize int
+	// stableAt is minStableTime after memberIncarnation became a member.
+	stableAt          time.Duration
+	memberIncarnation model.Incarnation
 
 	executor   executor
 	workers    workerTable
@@ -212,7 +215,10 @@ func (s *Scheduler) VisitBlobs(visit func(model.BlobRef)) {
 }
 
 // OnViewInstalled forgets the workers that have left.
-func (s *Scheduler) OnViewInstalled() { s.workers.onViewInstalled() }
+func (s *Scheduler) OnViewInstalled() {
+	s.workers.onViewInstalled()
+	s.recordMembership()
+}
 
 // HandleMessage processes a scheduler message whose view is installed.
 func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {

@@ -178,6 +178,7 @@ func (t *task) OnLease(job *model.Job) {
 		t.yieldLease() // The task began from a Done record without the input.
 		return
 	}
+	t.deferToStableWorkers()
 	if t.needsSave {
 		t.save()
 	}

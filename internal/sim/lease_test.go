@@ -191,3 +191,23 @@ func TestSavedJobsWithLargeOutputsFitTheUplink(t *testing.T) {
 		s.requireCommits("a burst of large outputs", 45*time.Second, saved...)
 	})
 }
+
+func TestSavedJobLeavesWorkersThatKeepRestarting(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.tuning.LeaseDuration = 1, time.Second
+		s.executor = executorProfile{workerCount: 1, minRunTime: 5 * time.Second, maxRunTime: 5 * time.Second}
+		s.formMesh(7)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		for _, d := range group[2:6] {
+			s.pauseWorkers(d, time.Hour)
+		}
+		s.runFor(time.Minute)
+		// The first two holders, which take over before the others, restart during each of their runs.
+		s.onExecution = func(worker *process, _ *model.Job) {
+			if slices.Contains(group[:2], worker.device) {
+				s.schedule(4*time.Second, func() { s.restartDevice(worker.device) })
+			}
+		}
+		s.requireCommits("two workers that keep restarting", 50*time.Second, s.saveAwaitedJob(group[0], 8))
+	})
+}

@@ -24,6 +24,8 @@ type Promise struct {
 	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
+	// LostLeaseCount is the number of holders, up to 255, whose lease the member has seen lapse and pass to another.
+	LostLeaseCount uint8
 }
 
 func (m *Promise) code(c *coder) {
@@ -31,6 +33,7 @@ func (m *Promise) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
+	codeUint(c, &m.LostLeaseCount)
 }
 
 // Accept asks a group member to store a record (J3).
