@@ -87,6 +87,7 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 	cut := []Partition{{Interval: Interval{10 * time.Second, 200 * time.Second}, Minority: []int{1}}}
 	oneWayCut := []Partition{{Interval: cut[0].Interval, Minority: []int{1}, IsOneWay: true}}
 	groupCut := []Partition{{Interval: cut[0].Interval, Minority: []int{1, 2}}}
+	laterGroupCut := []Partition{{Interval: Interval{100 * time.Second, 200 * time.Second}, Minority: []int{1, 2}}}
 	blockedThenPending := operations{saved, makeRead(70, 71, StatusBlocked), makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}
 	testCases := []struct {
 		name       string
@@ -141,6 +142,7 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 		{name: "the deadline counts from the group's return", operations: blockedThenPending, history: History{Processes: makeProcesses(30, 80, 0)}, expected: []Rule{RuleLateCommit}},
 		{name: "blocked with most of the group cut off", operations: blockedThenPending, history: History{Processes: makeProcesses(0, 0, 0), Partitions: groupCut}},
 		{name: "a cut-off group needs a blocked answer", operations: operations{saved, makeRead(100, 101, StatusSaved), makeRead(102, 103, StatusCommitted)}, history: History{Processes: makeProcesses(0, 0, 0), Partitions: groupCut}, expected: []Rule{RuleLateCommit}},
+		{name: "a later blockage hides the commit", operations: operations{saved, makeRead(110, 111, StatusBlocked), makeRead(201, 202, StatusCommitted)}, history: History{Processes: makeProcesses(0, 0, 0), Partitions: laterGroupCut}},
 		{name: "blocked at the end", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, expected: []Rule{RuleNeverCommitted}},
 		{name: "blocked at the end after the group's return", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, history: History{Processes: makeProcesses(30, 30, 0)}, expected: []Rule{RuleNeverCommitted}},
 		{name: "blocked for good by inspection", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, options: Options{Blockages: map[string][]Interval{"job": {{time.Second, Forever}}}}},

@@ -47,7 +47,13 @@ func (c *checker) checkDeadline(job *jobHistory) {
 		return
 	}
 	c.report.MaxCommitDelay = max(c.report.MaxCommitDelay, committed.End-job.firstSaved.End)
-	lateIndex := slices.IndexFunc(answers, func(answer *Operation) bool { return answer.Start > deadline })
+	lateIndex := slices.IndexFunc(answers, func(answer *Operation) bool {
+		// A shard that is blocked for a known cause may hide a commit that was in time.
+		isExplained := answer.Status == StatusBlocked && slices.ContainsFunc(outages, func(outage Interval) bool {
+			return outage.Start <= answer.End && answer.Start <= outage.End+CommitTimeout
+		})
+		return answer.Start > deadline && !isExplained
+	})
 	if committed.End > deadline && lateIndex < 0 {
 		c.report.UntimedJobCount++
 		return

@@ -49,14 +49,30 @@ type stall struct {
 	stableTime time.Duration
 }
 
-// findStall applies findExemption to the devices that no fault affects now, and then to those that have been stable for 60 s.
-func (s *simulation) findStall(findExemption func(region) Exemption) stall {
+// findMeshStall judges the devices that no fault affects now, and then those that have been stable for 60 s.
+// If the latter are no majority, they may be one at the next poll, which then is the deadline.
+func (s *simulation) findMeshStall() stall {
 	nextPollTime := s.now + deadlinePollInterval
-	if exemption := findExemption(region{s, s.now}); exemption != "" {
+	if exemption := (region{s, s.now}).findMeshExemption(); exemption != "" {
 		return stall{exemption, nextPollTime}
 	}
-	return stall{findExemption(region{s, s.now - history.CommitTimeout}), nextPollTime - history.CommitTimeout}
+	exemption := s.getStableRegion().findMeshExemption()
+	if exemption == exemptionNoMajority {
+		return stall{exemption, nextPollTime - history.CommitTimeout}
+	}
+	return stall{exemption, nextPollTime}
 }
+
+// findShardStall judges the devices that no fault affects now, and then the stable majority if there is one.
+func (s *simulation) findShardStall(shard model.Shard, hasStableMajority bool) stall {
+	exemption := (region{s, s.now}).findShardExemption(shard)
+	if exemption == "" && hasStableMajority {
+		exemption = s.getStableRegion().findShardExemption(shard)
+	}
+	return stall{exemption, s.now + deadlinePollInterval}
+}
+
+func (s *simulation) getStableRegion() region { return region{s, s.now - history.CommitTimeout} }
 
 // watchDeadlines checks for the whole run, during faults too and without sending a request, that each saved job
 // commits within 60 s of a stable majority. It gives the history checker the same exemptions, until a client has seen the commit.
@@ -66,16 +82,16 @@ func (s *simulation) watchDeadlines() {
 	if len(s.deadlines) == 0 || s.now-s.deadlines[0].savedTime < minWatchedAge {
 		return
 	}
-	meshStall, shardStalls := s.findStall(region.findMeshExemption), map[model.Shard]stall{}
+	meshStall, shardStalls := s.findMeshStall(), map[model.Shard]stall{}
 	s.history.Outages = meshStall.extend(s.history.Outages)
 	for index := 0; index < len(s.deadlines) && s.now-s.deadlines[index].savedTime >= minWatchedAge; index++ {
 		d := &s.deadlines[index]
 		shard := d.job.key.GetShard()
-		if _, isKnown := shardStalls[shard]; !isKnown && meshStall.stableTime <= s.now {
-			shardStalls[shard] = s.findStall(func(r region) Exemption { return r.findShardExemption(shard) })
+		if _, isKnown := shardStalls[shard]; !isKnown {
+			shardStalls[shard] = s.findShardStall(shard, meshStall.exemption == "")
 		}
 		shardStall := shardStalls[shard]
-		if shardStall.exemption != "" && (meshStall.exemption == "" || shardStall.stableTime > s.now) {
+		if shardStall.exemption != "" {
 			s.blockages[d.job.id] = shardStall.extend(s.blockages[d.job.id])
 		}
 		s.checkDeadline(d, meshStall, shardStall)

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/model"
+)
+
+// These tests show that a check fails where a promise is broken, and applies the right exemption where it is not.
+
+// saveStalledJob forms a mesh with one group of 5, and saves a job that no executor finishes.
+func (s *simulation) saveStalledJob(deviceCount int) (group, others []*device) {
+	s.tuning.ShardCount, s.groupSize = 1, 5
+	s.formMesh(deviceCount)
+	s.executor.failureProbability = 1
+	job := s.createJob()
+	if answer := s.requestAnswer(s.drawProcess(isReachable), job, s.createPayload(job, sharedProgram, 8), 0); answer.State != model.StateSaved {
+		s.fail("set-up", "the submission has the answer %+v; expected it to be saved", answer)
+	}
+	group = s.listGroupDevices(s.latestView.GetGroup(0))
+	return group, removeDevices(s.listDevices(), group...)
+}
+
+func TestDeadlineRunsDuringFaultsWhileAMajorityIsStable(t *testing.T) {
+	const deviceCount, duration = 11, 2 * history.CommitTimeout
+	for restartedCount, isFailureExpected := range map[int]bool{5: true, 6: false} {
+		result := (&Scenario{run: func(s *simulation) {
+			_, others := s.saveStalledJob(deviceCount)
+			for index := range int(duration / (4 * time.Second)) {
+				s.runFor(4 * time.Second)
+				s.restartDevice(others[index%restartedCount])
+			}
+			s.executor.failureProbability = 0
+			s.verifyProgress()
+		}}).simulate(Options{Seed: 1})
+		if hasFailed := result.Failure != nil; hasFailed != isFailureExpected || hasFailed && result.Failure.Kind != "no-progress" {
+			t.Errorf("%d of %d devices keep restarting: failure is %v; expected no-progress: %t", restartedCount, deviceCount, result.Failure, isFailureExpected)
+		}
+	}
+}
+
+func TestShardIsExemptOnlyAsFarAsItsGroupHasFailed(t *testing.T) {
+	for destroyedCount, expected := range map[int]Exemption{1: "", 2: exemptionBareGroupMajority, 3: exemptionShardBlocked} {
+		requireNoFailure(t, func(s *simulation) {
+			group, _ := s.saveStalledJob(20)
+			s.executor.failureProbability = 0
+			// No copy leaves the group, so that only the simulator's own rule decides.
+			s.dropMessages(allSlots, allSlots, classSyncReply)
+			epoch := s.latestView.Epoch
+			for index, d := range group {
+				s.restartDevice(d)
+				if index < destroyedCount {
+					s.destroyDevice(d)
+				}
+			}
+			if actual := s.getReachableRegion().findEpochExemption(0, epoch); actual != expected {
+				t.Errorf("%d of 5 members destroyed: exemption is %q; expected %q", destroyedCount, actual, expected)
+			}
+			s.linkFaults = nil
+			s.verifyProgress()
+			s.verifyRecovery()
+		})
+	}
+}
+
+func TestLostWriteIsExemptOnlyIfHalfOfItsGroupHasFailed(t *testing.T) {
+	for destroyedCount, isFailureExpected := range map[int]bool{2: true, 3: false} {
+		result := (&Scenario{run: func(s *simulation) {
+			group, _ := s.saveStalledJob(12)
+			for index, d := range group {
+				// The survivors lose the record without a fault that the simulator knows of, as by a wrong drop.
+				s.crashDevice(d)
+				d.image = newImage()
+				if index < destroyedCount {
+					s.destroyDevice(d)
+				}
+			}
+			s.checkDisks()
+			s.exemptForever(s.jobs[0])
+		}}).simulate(Options{Seed: 1})
+		if hasFailed := result.Failure != nil; hasFailed != isFailureExpected || hasFailed && result.Failure.Kind != "lost-write" ||
+			result.AppliedExemptions[exemptionGroupFailed] == hasFailed {
+			t.Errorf("%d of 5 members destroyed: failure is %v, exemptions are %v; expected lost-write: %t", destroyedCount, result.Failure, result.AppliedExemptions, isFailureExpected)
+		}
+	}
+}
