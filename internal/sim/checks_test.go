@@ -10,11 +10,12 @@ import (
 
 // These tests show that a check fails where a promise is broken, and applies the right exemption where it is not.
 
-// saveStalledJob forms a mesh with one group of 5, and saves a job that no executor finishes.
+// saveStalledJob forms a mesh with one group of 5, and saves a job whose outcome reaches no member. The checks do not know of that fault.
 func (s *simulation) saveStalledJob(deviceCount int) (group, others []*device) {
 	s.tuning.ShardCount, s.groupSize = 1, 5
 	s.formMesh(deviceCount)
-	s.executor.failureProbability = 1
+	s.executor.minRunTime, s.executor.maxRunTime = time.Second, time.Second
+	s.linkFaults = append(s.linkFaults, &linkFault{senders: allSlots, receivers: allSlots, classes: classAcceptDone})
 	job := s.createJob()
 	if answer := s.requestAnswer(s.drawProcess(isReachable), job, s.createPayload(job, sharedProgram, 8), 0); answer.State != model.StateSaved {
 		s.fail("set-up", "the submission has the answer %+v; expected it to be saved", answer)
@@ -32,7 +33,7 @@ func TestDeadlineRunsDuringFaultsWhileAMajorityIsStable(t *testing.T) {
 				s.runFor(4 * time.Second)
 				s.restartDevice(others[index%restartedCount])
 			}
-			s.executor.failureProbability = 0
+			s.linkFaults = nil
 			s.verifyProgress()
 		}}).simulate(Options{Seed: 1})
 		if hasFailed := result.Failure != nil; hasFailed != isFailureExpected || hasFailed && result.Failure.Kind != "no-progress" {
@@ -45,9 +46,6 @@ func TestShardIsExemptOnlyAsFarAsItsGroupHasFailed(t *testing.T) {
 	for destroyedCount, expected := range map[int]Exemption{1: "", 2: exemptionBareGroupMajority, 3: exemptionShardBlocked} {
 		requireNoFailure(t, func(s *simulation) {
 			group, _ := s.saveStalledJob(20)
-			s.executor.failureProbability = 0
-			// No copy leaves the group, so that only the simulator's own rule decides.
-			s.dropMessages(allSlots, allSlots, classSyncReply)
 			epoch := s.latestView.Epoch
 			for index, d := range group {
 				s.restartDevice(d)
