@@ -11,6 +11,7 @@
 //	d EPOCH               decision that closed an epoch
 //	a                     vote on the next view
 //	m                     marks of the installed view
+//	r                     epoch that admitted the directory after its last restore
 //
 // Integers in keys are big-endian, so that keys sort by them.
 package ledger
@@ -34,6 +35,7 @@ const (
 	prefixCheckpoint = 'v'
 	prefixDecision   = 'd'
 	prefixVote       = 'a'
+	prefixRestore    = 'r'
 	prefixMarks      = 'm'
 )
 

@@ -55,3 +55,16 @@ func (l *Ledger) GetMarks() *wire.StoredMarks {
 func (l *Ledger) PutMarks(marks *wire.StoredMarks) {
 	setValue(l, wire.StoredMarksFormat, []byte{prefixMarks}, marks)
 }
+
+// GetRestoredBefore returns the last argument of PutRestoredBefore, or 0.
+func (l *Ledger) GetRestoredBefore() model.Epoch {
+	if epoch := getValue(l, wire.SequenceFormat, []byte{prefixRestore}); epoch != nil {
+		return model.Epoch(*epoch)
+	}
+	return 0
+}
+
+// PutRestoredBefore records that the view of epoch has admitted a restored directory.
+func (l *Ledger) PutRestoredBefore(epoch model.Epoch) {
+	setValue(l, wire.SequenceFormat, []byte{prefixRestore}, new(uint64(epoch)))
+}

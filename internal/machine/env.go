@@ -23,8 +23,6 @@ type Env struct {
 	Tuning  Tuning
 	Random  *rand.Rand
 	Logger  *slog.Logger
-	// IsCopy means that this process started from a directory that is known to be restored or copied.
-	IsCopy bool
 
 	// Only package membership writes the following fields.
 	Self        *model.Member   // the current incarnation
@@ -34,6 +32,9 @@ type Env struct {
 	IsSealed    bool            // this device has accepted a successor of View (V3)
 	MemberSince model.Epoch     // the epoch from which every view has listed this device only as this process, or 0
 	QuorumUntil time.Duration   // until then a majority is assumed to be reachable
+	// RestoredBefore is the epoch that admitted the data directory after it was last known to be
+	// restored, or 0. It is above all epochs until then. The directory may lack any earlier write.
+	RestoredBefore model.Epoch
 
 	// RoundTrip estimates the round trip to an arbitrary member.
 	RoundTrip Estimator

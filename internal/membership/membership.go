@@ -4,6 +4,7 @@ package membership
 
 import (
 	"cmp"
+	"math"
 
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
@@ -58,7 +59,7 @@ type Membership struct {
 
 	// memberIncarnation is the last incarnation of this process that was a member, or 0.
 	memberIncarnation model.Incarnation
-	// isUnadmittedCopy is Env.IsCopy until a view admits this process.
+	// isUnadmittedCopy is Origin.IsCopy until a view admits this process.
 	isUnadmittedCopy bool
 
 	// blockedShards is what all members reported to the leader's latest heartbeat.
@@ -89,7 +90,10 @@ type Origin struct {
 
 // Start loads the stored view and begins to join through contacts and the view's members.
 func (m *Membership) Start(contacts []model.Peer, origin Origin) {
-	m.env.IsCopy, m.isUnadmittedCopy = origin.IsCopy, origin.IsCopy
+	m.env.RestoredBefore, m.isUnadmittedCopy = m.ledger.GetRestoredBefore(), origin.IsCopy
+	if origin.IsCopy {
+		m.env.RestoredBefore = math.MaxUint64
+	}
 	m.forks.isAbandoned, m.forks.lostFork, m.joiner.startedAt = origin.IsAbandoned, origin.LostFork, m.env.Now()
 	for _, contact := range contacts {
 		m.AddContact(contact)
@@ -158,6 +162,10 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 	// If a clone was listed, or may have been in a skipped view, it has accepted writes that this disk lacks (C3).
 	if isCloneListed := listed != nil && !isListed && !listed.IsAbsent(); (isCloneListed || decision == nil) && !mutation.IsRemoved(mutation.MergeDistrustsCloned) {
 		env.MemberSince = 0
+	}
+	if env.IsMember && m.isUnadmittedCopy && !mutation.IsRemoved(mutation.RestoreIsRemembered) {
+		env.RestoredBefore = view.Epoch
+		m.ledger.PutRestoredBefore(view.Epoch)
 	}
 	if env.IsMember {
 		env.MemberSince, m.memberIncarnation, m.isUnadmittedCopy = cmp.Or(env.MemberSince, view.Epoch), env.Self.Incarnation, false

@@ -4,5 +4,6 @@ package mutation
 var (
 	ClaimNeedsNoMark        = defineRule("C3-claim-needs-no-mark")
 	ClaimNeedsSecondDevice  = defineRule("C3-claim-needs-second-device")
+	RestoreIsRemembered     = defineRule("C3-restore-is-remembered")
 	RecoveryVerifiesRecords = defineRule("C7-recovery-verifies-records")
 )

@@ -15,7 +15,7 @@ type mergedSource struct {
 	droppedBefore     model.Epoch
 	formerMemberEpoch model.Epoch
 	claims            model.EpochSet
-	isCopy            bool
+	restoredBefore    model.Epoch
 }
 
 // isOriginal reports whether the source process is the one that was listed in epochs, a part of gap (C3).
@@ -26,7 +26,7 @@ func (source mergedSource) isOriginal(gap, epochs model.EpochRange) bool {
 
 // findSource returns the merged copy of device that counts for epochs under C3, if there is one.
 func (r *Repair) findSource(s *shard, device model.DeviceID, epochs model.EpochRange) (mergedSource, bool) {
-	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore, r.formerMemberEpoch, s.state.Claims, r.env.IsCopy}
+	source := mergedSource{device, r.env.View.Epoch, r.env.MemberSince, s.state.DroppedBefore, r.formerMemberEpoch, s.state.Claims, r.env.RestoredBefore}
 	if device != r.env.Self.Device {
 		index := slices.IndexFunc(s.catchUp.merged, func(known mergedSource) bool { return known.device == device })
 		if index < 0 {
@@ -69,7 +69,7 @@ func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs mode
 		case !isMerged:
 		case source.isOriginal(gap.EpochRange, epochs):
 			sourceCount, originalCount = sourceCount+1, originalCount+1
-		case source.isCopy && !isTrusted:
+		case epochs.From < source.restoredBefore && !isTrusted:
 			copyCount++
 		default:
 			sourceCount++

@@ -27,7 +27,9 @@ func TestRestartedMinorityOfAGroupResumesWithTwoUnmarkedDisks(t *testing.T) {
 		returned[test.returnCount-1].storeRecord(ledgertest.MakeCommitted(id, 0, 10))
 		for index, d := range returned {
 			d.restartProcess()
-			d.env.IsCopy = index < test.copyCount
+			if index < test.copyCount {
+				d.env.RestoredBefore = m.view.Epoch + 1
+			}
 		}
 		m.changeView(returned, lost, returned[:test.markedCount])
 		if test.isTrusted {

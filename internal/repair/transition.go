@@ -99,7 +99,7 @@ func (r *Repair) closeEpoch(previous *placement.View, decision *model.Decision, 
 			}
 			s := r.obtainShard(id)
 			isMarked := (decision.MarksAll || decision.Marks.Get(id).Contains(position)) && !mutation.IsRemoved(mutation.ClaimNeedsNoMark)
-			if previous.Epoch == r.startEpoch && !r.env.IsCopy && !isMarked {
+			if previous.Epoch == r.startEpoch && previous.Epoch >= r.env.RestoredBefore && !isMarked {
 				s.state.Claims = s.state.Claims.Add(model.EpochRange{From: previous.Epoch, To: previous.Epoch + 1})
 			}
 			r.addPastInterval(s, previous)

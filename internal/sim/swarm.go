@@ -29,7 +29,7 @@ type swarm struct {
 func runSwarm(s *simulation) {
 	w := &swarm{simulation: s, faultEndTime: never}
 	deviceCount := w.drawEnvironment()
-	s.keepsFirstImages, w.restoresFiles = true, s.random.drawChance(0.0)
+	s.keepsFirstImages, w.restoresFiles = true, s.random.drawChance(0.3)
 	var selected *script
 	switch {
 	case s.random.drawChance(0.3):

@@ -111,10 +111,10 @@ type SyncReply struct {
 	// FormerMemberEpoch is the last epoch before MemberSince in which that process was a member, or 0.
 	// It does not count as restarted in the interval of that epoch either.
 	FormerMemberEpoch model.Epoch
-	// IsCopy means that the source's directory is known to be restored or copied.
-	IsCopy  bool
-	Pages   []ShardPage
-	Matches []ShardMatch
+	// RestoredBefore is the source's machine.Env.RestoredBefore.
+	RestoredBefore model.Epoch
+	Pages          []ShardPage
+	Matches        []ShardMatch
 	// StalledShards are the compared shards with an uncommitted record of an earlier interval.
 	StalledShards ShardSet
 }
@@ -123,7 +123,7 @@ func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.MemberSince)
 	codeUint(c, &m.FormerMemberEpoch)
-	codeBool(c, &m.IsCopy)
+	codeUint(c, &m.RestoredBefore)
 	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
 		codeShardPage(c, page, &previous)
