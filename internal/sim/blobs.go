@@ -36,8 +36,6 @@ func (p *process) HasBlobFile(ref model.BlobRef) bool {
 	return p.device.hasBlob(ref) && !p.unreadableBlobs[ref.Digest]
 }
 
-func (p *process) IsDiskLow() bool { return !p.HasDiskSpace() }
-
 // storeBlob adds a blob and makes sure that a collection is scheduled.
 func (p *process) storeBlob(ref model.BlobRef) {
 	s := p.simulation
@@ -63,6 +61,7 @@ func (p *process) collectBlobs() {
 		}
 	}
 	if p.isCollectorScheduled = len(blobs) > 0; p.isCollectorScheduled {
+		p.Sync(func() {}) // The write that ended a reference must be durable before the next pass.
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
 	}
 }

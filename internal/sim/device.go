@@ -44,6 +44,7 @@ type device struct {
 	// supersededIDs holds the jobs that the core has passed to KeepSuperseded.
 	supersededIDs []string
 
+	diskCapacity    int // in bytes; 0 is unlimited
 	stopTime        time.Duration
 	diskFullUntil   time.Duration
 	diskSlowUntil   time.Duration

@@ -18,6 +18,7 @@ const (
 // disk is an ordered key-value store that can lose its unsynced steps.
 type disk struct {
 	entries *btreemap.BTreeMap[string, []byte]
+	size    int // of all values
 	// undoLog holds the previous value of every unsynced write, oldest first.
 	undoLog []undoEntry
 	// stepEnds holds the length of undoLog after each unsynced step that wrote.
@@ -56,11 +57,13 @@ func (d *disk) Set(key, value []byte) {
 		ownedKey, value = borrowString(entry[:len(key)]), slices.Clip(entry[len(key):])
 	}
 	_, previous, _ := d.entries.ReplaceOrInsert(ownedKey, value)
+	d.size += len(value) - len(previous)
 	d.undoLog = append(d.undoLog, undoEntry{ownedKey, previous})
 }
 
 func (d *disk) Delete(key []byte) {
 	if ownedKey, previous, isFound := d.entries.Delete(borrowString(key)); isFound {
+		d.size -= len(previous)
 		d.undoLog = append(d.undoLog, undoEntry{ownedKey, previous})
 	}
 }
@@ -109,6 +112,8 @@ func (d *disk) persistSteps(stepCount int) {
 func (d *disk) crash(keptStepCount int) {
 	d.persistSteps(keptStepCount)
 	for _, entry := range slices.Backward(d.undoLog) {
+		_, current, _ := d.entries.Get(entry.key)
+		d.size += len(entry.value) - len(current)
 		if entry.value == nil {
 			d.entries.Delete(entry.key)
 		} else {
@@ -119,4 +124,4 @@ func (d *disk) crash(keptStepCount int) {
 }
 
 // clone returns a copy-on-write image in which all writes are durable.
-func (d *disk) clone() *disk { return &disk{entries: d.entries.Clone()} }
+func (d *disk) clone() *disk { return &disk{entries: d.entries.Clone(), size: d.size} }

@@ -1,6 +1,30 @@
 package sim
 
-// ClaimRepairSpace models a full disk as one whose reserve is intact.
+import "math"
+
+// The functions of this file follow the node's disk monitor. The fault of a full disk leaves its reserve intact.
+
+func (d *device) getReserve() int { return d.diskCapacity / 4 }
+
+// getFreeSize returns the space above the reserve. Every blob counts as an output.
+func (p *process) getFreeSize() int {
+	d := p.device
+	switch {
+	case p.now < d.diskFullUntil:
+		return 0
+	case d.diskCapacity == 0:
+		return math.MaxInt
+	}
+	return d.diskCapacity - d.getReserve() - p.disk.size - len(d.blobs)*int(p.simulation.executor.blobSize)
+}
+
+func (p *process) HasDiskSpace() bool { return p.getFreeSize() > 0 }
+
+func (p *process) IsDiskLow() bool { return p.getFreeSize() <= p.device.getReserve()/2 }
+
 func (p *process) ClaimRepairSpace(_ int, canUseReserve bool) bool {
-	return canUseReserve || p.HasDiskSpace()
+	if canUseReserve {
+		return p.getFreeSize() >= -p.device.getReserve()/2
+	}
+	return p.getFreeSize() > p.device.getReserve()/4
 }

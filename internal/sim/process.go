@@ -276,8 +276,6 @@ func (p *process) Now() time.Duration {
 	return p.clockOffset + time.Duration(int64(p.now-p.clockStart)*p.clockRate/nominalClockRate)
 }
 
-func (p *process) HasDiskSpace() bool { return p.now >= p.device.diskFullUntil }
-
 func (p *process) OnViewInstalled(view *placement.View) {
 	if _, listed := view.FindMember(p.device.id); view.Epoch != p.lastEpoch+1 || listed != nil && !listed.IsAbsent() && !view.ListsProcess(p.peer) {
 		p.firstEpoch, p.formerMemberEpoch = 0, p.lastMemberEpoch
