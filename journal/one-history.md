@@ -41,6 +41,8 @@ Who stops was harder than detection:
 
 - *The side with fewer present members* would let a remnant absorb, one by one, the devices of a mesh that is being switched on in the morning. The count includes absent members.
 - *The smaller count, always* would let one returning device with a stale view stop a mesh that was rightly recovered. The winner must have a majority at that moment. Until then both sides only refuse each other.
+- *The whole count* let a remnant win that abandoned only as many devices as it had to: of 30 devices, 12 counted 23 against the 21 of the other 18. Ranking by present members fixed that, and failed the morning case above with 13 of 30. So the severe step evicts the silent members, and those that stay absent do not add to the rank.
+- *A tie lost by any device without a majority* stopped a restarted member of the winning side too (32 of 60 seeds failed), and clones gave up their IDs on both sides (19). Both now follow the branch's hash.
 - *Stop and wait for an operator* needs a person at each device, and a way to tell the members that cannot reach the winner. A device that sets its store aside and rejoins as a new one carries the news to its former peers by the ordinary probes.
 
 The price of the last choice: a shard of the shared history that only the losing side held is then in its set-aside stores alone, and needs a severe recovery. Keeping its old records would need their original ballots, which a later ballot on the losing side has overwritten. Not built.

@@ -5,19 +5,19 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-// getClonePriority orders the running copies of one device: a member of a working mesh first,
-// then the larger view, then a directory that is not known to be a copy, then by incarnation.
+// getClonePriority orders the running copies of one device: a member of a working mesh first, then a directory
+// that is not known to be a copy, then as their histories rank (V7), and last by incarnation.
 func (m *Membership) getClonePriority() uint64 {
-	const incarnationBits, sizeBits = 42, 20
+	const incarnationBits, hashBits, sizeBits = 24, 20, 16
 	priority := uint64(m.env.Self.Incarnation) >> (64 - incarnationBits)
-	if !m.isUnadmittedCopy {
-		priority |= 1 << incarnationBits
+	if view := m.env.View; view != nil {
+		priority |= (uint64(countRankedMembers(view))<<hashBits | view.GetBranchHash()>>(56-hashBits)) << incarnationBits
 	}
-	if m.env.View != nil {
-		priority |= uint64(len(m.env.View.Members)) << (incarnationBits + 1)
+	if !m.isUnadmittedCopy {
+		priority |= 1 << (incarnationBits + hashBits + sizeBits)
 	}
 	if m.env.HasMajority() {
-		priority |= 1 << (incarnationBits + 1 + sizeBits)
+		priority |= 2 << (incarnationBits + hashBits + sizeBits)
 	}
 	return priority
 }

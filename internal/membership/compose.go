@@ -91,7 +91,8 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 		case votes.Leaving != 0 && leaveCount < maxStep:
 			leaveCount++
 			departing = append(departing, member)
-		case votes.Present == 0 && l.silence[member.Device] >= l.env.Tuning.EvictionTimeout:
+		// A severe recovery evicts all silent members at once, so that they do not add to the rank of its history (V7).
+		case votes.Present == 0 && (change.ResetsCensus || l.silence[member.Device] >= l.env.Tuning.EvictionTimeout):
 			departing = append(departing, member)
 		default:
 			presentCount++
@@ -104,7 +105,10 @@ func (l *leader) composeChange(round *tree.Round) *model.ViewChange {
 	}
 	// The present members stay a majority: without one no barrier succeeds, and the last devices of an evening would collect every shard.
 	spareCount := presentCount + len(departing) - (size/2 + 1)
-	for _, member := range departing[:max(0, min(len(departing), spareCount, removalsPerAdmission*maxAdmitted))] {
+	if !change.ResetsCensus {
+		spareCount = min(spareCount, removalsPerAdmission*maxAdmitted)
+	}
+	for _, member := range departing[:max(0, min(len(departing), spareCount))] {
 		change.Evicted = append(change.Evicted, member.Device)
 	}
 	return change

@@ -6,6 +6,7 @@ import (
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/mutation"
+	"cepheid.example/ceres/internal/placement"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (f *forkGuard) refusePeer(peer *model.Peer) {
 func (f *forkGuard) sendNotice(to *model.Peer, isReply bool) {
 	view := f.env.View
 	f.env.Send(to, &wire.HistoryNotice{
-		History: view.GetHistory(), MemberCount: uint32(len(view.Members)), HasMajority: f.env.HasMajority(),
+		History: view.GetHistory(), MemberCount: uint32(countRankedMembers(view)), HasMajority: f.env.HasMajority(),
 		IsReceiverAbandoned: view.Policy.IsAbandoned(to.Device), IsReply: isReply,
 	})
 }
@@ -92,16 +93,28 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 	}
 }
 
-// isOutrankedBy reports whether the sender's history works, and counts more members than this one.
-// The count includes absent members, so a mesh that is switched off for the night keeps its rank.
+// countRankedMembers returns the size by which the history of view ranks. Absent members count, so a mesh that is switched
+// off for the night keeps its rank. Those that have been absent since a severe recovery do not: they may be the other history.
+func countRankedMembers(view *placement.View) (count int) {
+	for _, member := range view.Members {
+		if !member.IsAbsent() || member.AbsentSince > view.Policy.AbandonedBefore {
+			count++
+		}
+	}
+	return count
+}
+
+// isOutrankedBy reports whether the sender's history works, and ranks above this one. All members of a view
+// must decide a tie alike, or both sides could stop. Only a sole member that has given up its ID has no side left.
 func (f *forkGuard) isOutrankedBy(notice *wire.HistoryNotice) bool {
 	view := f.env.View
-	order := cmp.Compare(int(notice.MemberCount), len(view.Members))
+	order := cmp.Compare(int(notice.MemberCount), countRankedMembers(view))
 	if mutation.IsRemoved(mutation.SmallerHistoryLoses) {
 		order = -order
 	}
 	theirHash, _ := notice.History.Lineage.GetBranchHash(notice.History.Epoch)
-	return notice.HasMajority && (order > 0 || order == 0 && (!f.env.HasMajority() || theirHash > view.GetBranchHash()))
+	hasNoSide := f.env.SelfIndex < 0 && len(view.Members) == 1
+	return notice.HasMajority && (order > 0 || order == 0 && (hasNoSide || theirHash > view.GetBranchHash()))
 }
 
 func (f *forkGuard) reportFork(peer *model.Peer) {

@@ -14,11 +14,20 @@ import (
 // All other checks follow the first history, and treat the devices of the second as unreachable.
 type fork struct {
 	side       slotFilter
+	cut        *partition
 	viewHashes map[model.Digest]bool
 	// answeredIDs holds the job IDs that it has reported as saved or committed.
 	answeredIDs map[string]bool
 	// listedIDs holds the job IDs that its devices have listed on losing.
 	listedIDs map[string]bool
+}
+
+// startFork cuts side off, and lets it start a second history.
+func (s *simulation) startFork(side slotFilter) *fork {
+	s.tracef("EPISODE forks %s", s.formatSlots(side))
+	s.fork = &fork{side: side, viewHashes: map[model.Digest]bool{}, answeredIDs: map[string]bool{}, listedIDs: map[string]bool{}}
+	s.fork.cut = s.startPartition(side, false, time.Hour)
+	return s.fork
 }
 
 // claimsView reports whether view, which p has installed, belongs to the second history, and if so marks the device of p.
@@ -97,10 +106,7 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 	order(devices)
 	count := 1 + w.random.IntN(maxCount)
 	side, others := devices[:count], devices[count:]
-	f := &fork{side: w.selectDevices(side...), viewHashes: map[model.Digest]bool{}, answeredIDs: map[string]bool{}, listedIDs: map[string]bool{}}
-	w.tracef("EPISODE forks %s", w.formatSlots(f.side))
-	w.fork = f
-	cut := w.startPartition(f.side, false, time.Hour)
+	f := w.startFork(w.selectDevices(side...))
 	start(side)
 	// Restarts on either side put it many views, and so a snapshot, ahead of the other.
 	restarted := drawChoice(w.random, nil, side[1:], others[:1])
@@ -114,7 +120,7 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 	w.runFor(10 * w.tick)
 	isForked := func(d *device) bool { return d.isForked }
 	hasForked := slices.ContainsFunc(side, isForked)
-	w.healPartition(cut)
+	w.healPartition(f.cut)
 	if !w.runUntil(history.CommitTimeout, func() bool { return !slices.ContainsFunc(w.listDevices(), isForked) }) {
 		w.fail("fork-survives", "a second history still runs %v after healing", history.CommitTimeout)
 	}

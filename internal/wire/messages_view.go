@@ -13,7 +13,7 @@ func (m *ViewHint) code(c *coder) { codeOptional(c, &m.Moved, codeMember) }
 // HistoryNotice answers a message from another history, or from an abandoned device (V7).
 type HistoryNotice struct {
 	History             model.History
-	MemberCount         uint32 // absent ones included
+	MemberCount         uint32 // those that add to the history's rank
 	HasMajority         bool
 	IsReceiverAbandoned bool
 	IsReply             bool
