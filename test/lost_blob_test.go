@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
@@ -86,4 +87,33 @@ func TestInputLostOnEveryHolderIsReportedUntilTheJobIsSubmittedAgain(t *testing.
 	})
 	runOnNode(t, newcomer, "", 6, []string{"get", "lost", "--timeout", "1s"}, "is on no reachable device", "submit it again")
 	runOnNode(t, newcomer, input, 0, []string{"run", "checksum", "-", "--id", "lost"}, string(programs.ComputeChecksumOutput([]byte(input))))
+}
+
+func TestSavedJobCommitsThoughItsWorkerCannotReadTheOutput(t *testing.T) {
+	t.Parallel()
+	// The delay leaves time to replace the file before the first request for it arrives.
+	cluster := startConfiguredCluster(t, harness.Config{NodeCount: 3, Workers: 1, Link: "delay=200ms"})
+	nodes := cluster.ListNodes()
+	setPaused := func(isPaused bool, nodes ...*harness.Node) {
+		for _, node := range nodes {
+			requireNoError(t, node.GetEndpoint().Client.SetPaused(t.Context(), isPaused))
+		}
+	}
+	setPaused(true, nodes...)
+	behaviors, err := os.ReadFile("../internal/sandbox/testdata/behaviors.wasm")
+	requireNoError(t, err)
+	output := bytes.Repeat([]byte("o"), 200<<10)
+	_, err = nodes[0].GetEndpoint().Client.Submit(t.Context(), client.Submission{ID: "photo", Program: client.NewProgram(behaviors), Input: append([]byte(copySelector), output...)})
+	requireNoError(t, err)
+
+	setPaused(false, nodes[0])
+	path := makeBlobPath(nodes[0], output)
+	for deadline := time.Now().Add(time.Minute); os.Remove(path) != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the worker has stored no output")
+		}
+	}
+	requireNoError(t, os.Mkdir(path, 0o700)) // A directory opens, and then fails every read.
+	setPaused(false, nodes[1:]...)
+	runOnNode(t, nodes[1], "", 0, []string{"get", "photo", "--wait", "--timeout", "60s"}, string(output))
 }

@@ -23,8 +23,8 @@ type write struct {
 	record *model.Record
 
 	accepted, voters, unsealed model.GroupMask
-	// withheld is this device's position until another member has accepted a new blob output.
-	// No Done is then stored while its output exists only once, and one bad sector cannot bind the job to it.
+	// withheld is this device's position until another member has accepted a blob input or output.
+	// No record is then stored while that blob exists only once, and one bad sector cannot bind the ID to lost bytes.
 	withheld                   model.GroupMask
 	startedAt, lastAcceptedAt  time.Duration
 	sendCount                  int
@@ -36,7 +36,7 @@ type write struct {
 
 func (p *Proposal) startWrite(record *model.Record) *write {
 	w := &write{Proposal: p, record: record, startedAt: p.env.Now()}
-	if record.HasBlobOutput() && !p.highest.IsDone() && len(p.group.Members) > 1 {
+	if w.hasBlobPayload() && !p.register.lacksOutput(record) && len(p.group.Members) > 1 {
 		if own := p.group.FindDevice(p.env.Self.Device); own >= 0 {
 			w.withheld = 1 << own
 		}
