@@ -263,7 +263,7 @@ func (p *Proposal) chooseValue() {
 		if p.highest.HasInput() || p.highest.Spec != p.job.Spec {
 			p.job = &p.highest.Job
 		}
-		if p.highest.IsDone() && !(mutation.IsRemoved(mutation.RerunKeepsOutcome) && p.register.lacksOutput(p.highest)) {
+		if p.highest.IsDone() && (!mutation.IsRemoved(mutation.RerunKeepsOutcome) || !p.register.lacksOutput(p.highest)) {
 			p.writeDone(p.highest.Outcome)
 			return
 		}
