@@ -34,3 +34,16 @@ The reachability cases found one real mistake. To save states, version 2 stopped
 - No rule of the protocol had to change.
 - A merged record need not raise the receiver's promise, and a promise may be forgotten when the interval ends. The model does both.
 - The early barrier and the seal check of faster path 2 were removed against `NO_STALE_GROUP`, the property that they exist for: without either, a group that the mesh has replaced still confirms new writes.
+
+## Restarts, copies and forks
+
+The main model has no room for another dimension, so these rules got models of their own. They connect through one statement: the main model assumes one view per epoch and complete closing marks, and `quorum.pml` proves those two. Only absent members went into the main model too, with one read: 7,291,227 states with both phases, 555,907 with `Done` alone, which still refutes the removal.
+
+`quorum.pml` has no restart or restore step. Each vote chooses its process instead, and a copy or an image is a voter without memory. That is a superset of any sequence of restores, includes copies that run beside their originals, and adds no state to a device. Five members with copies of all and two ballots still take 9.6 million states and 54 s, so that case is among the large ones. A model with explicit restores was not tried.
+
+What the models showed:
+
+- "Any number of detected copies is safe" is true of odd views only. In an even view, half of the votes from non-copies meets every majority, but not another such half: A with a copy of B, and B with a copy of A, both decide. Demanding a majority of non-copies would close that, and would send every two-device mesh with one restored backup to `ceres recover`. The crossed case needs all four running at once, so it is left to V7.
+- The two tolerances do not add up. The one non-copy that a quorum shares with an earlier majority may be the image. An extra non-copy vote would close that, and would stall three devices after one restore.
+- The flag before a barrier must be set again after the marks have been stored. It takes two barriers to see that.
+- The first version of the rank part passed with "more present members wins", because it had no mesh that is switched off one device at a time. The simulator refuted that rule, and the model now has the case. A model this small checks only the situations that its author thought of.

@@ -8,6 +8,7 @@
  *
  * Parameters:
  *   VIEWS, EPOCHS  the sequence of views, each a bit set of devices 0-4, and its length (1 to 3)
+ *   ABSENT         the absent members of the first view (V6); none by default
  *   WRITERS        number of ballots; each submits its own spec and computes its own outcome
  *   READERS        number of reads
  *   STEPWISE       seals, marks and the parts of a transfer are separate steps, not merged ones
@@ -22,35 +23,22 @@
 #define FRESH_READ     4 /* P1, P2: a read sees each phase that was confirmed before it started. */
 #define NO_STALE_GROUP 8 /* P4: a ballot started after its interval has ended confirms nothing. */
 #define INPUT_KEPT    16 /* P4: every ballot above a confirmed Saved obtains the input. Needs INPUTS. */
-#ifndef PROPERTIES
-#define PROPERTIES (ONE_OUTCOME | ONE_SPEC | FRESH_READ | NO_STALE_GROUP | INPUT_KEPT)
-#endif
-#define checkProperty(property, condition) assert(!((PROPERTIES) & property) || (condition))
 
-/* -DREACH=NAME asserts that the step labelled NAME is never taken, so Spin must find a trace to it. */
+/* Values of REACH. */
 #define FULL_BARRIER  1
 #define EARLY_BARRIER 2
 #define NO_BARRIER    3
 #define C2_COVERAGE   4
 #define C3_COVERAGE   5
-#ifndef REACH
-#define REACH 0
-#endif
-#define reachStep(name) assert(REACH != name)
+
+#include "common.pml"
 
 #define DEVICES    5
 #define GROUP_SIZE 3
 
-/* Sets of devices and of epochs are bit sets. */
-#define bitOf(index)            (1 << (index))
-#define contains(set, index)    (((set) >> (index)) & 1)
-#define countOf(set)            (contains(set, 0) + contains(set, 1) + contains(set, 2) + contains(set, 3) + contains(set, 4))
-#define isMajority(count, set)  (2 * (count) > countOf(set))
-#define epochsBefore(epoch)     (bitOf(epoch) - 1)
+#define epochsBefore(epoch) (bitOf(epoch) - 1)
 
-/* Options of a selection or a loop: one for each device, or for each epoch. */
-#define forAnyDevice(step)            :: step(0) :: step(1) :: step(2) :: step(3) :: step(4)
-#define forAnyDeviceWith(step, value) :: step(0, value) :: step(1, value) :: step(2, value) :: step(3, value) :: step(4, value)
+/* Options of a selection or a loop: one for each epoch. */
 #define forAnyEpoch(step)             :: step(0) :: step(1) :: step(2)
 #define forAnyEpochWith(step, value)  :: step(0, value) :: step(1, value) :: step(2, value)
 
@@ -65,7 +53,11 @@
 #define versionOf(ballot, phase) (2 * (ballot) + (phase))
 #define writerOf(version)        (((version) / 2 - 1) % WRITERS)
 #define phaseOf(version)         ((version) % 2)
-#define maxOf(left, right)       ((left) > (right) -> (left) : (right))
+
+#ifndef ABSENT
+#define ABSENT 0
+#endif
+#define presentMembers(e) ((e) == 0 -> view[e] & ~ABSENT : view[e])
 
 /* Constant after init. */
 byte view[EPOCHS] = { VIEWS };
@@ -119,7 +111,7 @@ init {
 				for (deviceIndex : 0 .. DEVICES - 1) {
 					if
 					:: countOf(group[epochIndex]) < GROUP_SIZE ->
-						group[epochIndex] = group[epochIndex] | (view[epochIndex] & bitOf(deviceIndex))
+						group[epochIndex] = group[epochIndex] | (presentMembers(epochIndex) & bitOf(deviceIndex))
 					:: else
 					fi
 				}

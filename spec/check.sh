@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the Promela model with Spin: no violation with all rules, the expected violation with each
+# Checks the Promela models with Spin: no violation with all rules, the expected violation with each
 # single rule removed, and a trace to each path that confirms a write or adds coverage.
 #
 # Usage: spec/check.sh            every case except the large ones
@@ -16,11 +16,18 @@ join='-DEPOCHS=2 -DVIEWS=28,31'         # {2,3,4} {0,1,2}
 rejoin='-DEPOCHS=3 -DVIEWS=15,14,15'  # {0,1,2} {1,2,3} {0,1,2}
 span='-DEPOCHS=3 -DVIEWS=15,23,30'    # {0,1,2} {0,1,2} {1,2,3}
 replace='-DEPOCHS=3 -DVIEWS=15,30,28' # {0,1,2} {1,2,3} {2,3,4}
+absent='-DEPOCHS=2 -DVIEWS=31,28 -DABSENT=24' # {0,1,2} {2,3,4}; 3 and 4 are absent at first
 
 one_read='-DWRITERS=1 -DREADERS=1'
 two_ballots='-DWRITERS=2 -DREADERS=0'
 three_ballots='-DWRITERS=3 -DREADERS=0'
 
+# Parameters of quorum.pml.
+two_views='-DBALLOTS=2 -DMARKS=0'
+one_mark='-DBALLOTS=1 -DMARKS=1'
+two_marks='-DBALLOTS=1 -DMARKS=2'
+
+# A case runs quorum.pml, lineage.pml, claims.pml or recovery.pml if its name starts with that word, and otherwise ceres.pml.
 # Each case is NAME EXPECTED OPTIONS. EXPECTED is "none", a property that must be violated, or "reached".
 standard_cases="
 evict-two-ballots-read       none  $evict -DWRITERS=2 -DREADERS=1 -DDONE_ONLY
@@ -35,6 +42,7 @@ join-read-stepwise           none  $join $one_read -DSTEPWISE
 rejoin-read                  none  $rejoin $one_read
 span-read                    none  $span $one_read
 replace-read                 none  $replace $one_read
+absent-read-stepwise-done    none  $absent $one_read -DSTEPWISE -DDONE_ONLY
 
 without-ballot-epoch         ONE_OUTCOME     $evict $three_ballots -DDONE_ONLY -DWITHOUT_BALLOT_EPOCH
 without-voter-check          FRESH_READ      $evict $one_read -DWITHOUT_VOTER_CHECK
@@ -50,6 +58,7 @@ without-marks                ONE_OUTCOME     $evict $two_ballots -DWITHOUT_MARKS
 without-barrier-interval     ONE_OUTCOME     $evict $two_ballots -DWITHOUT_BARRIER_INTERVAL
 without-read-barrier         FRESH_READ      $join $one_read -DWITHOUT_READ_BARRIER
 without-barrier-majority     FRESH_READ      $evict $one_read -DSTEPWISE -DWITHOUT_BARRIER_MAJORITY
+without-absent-count         FRESH_READ      $absent $one_read -DSTEPWISE -DDONE_ONLY -DWITHOUT_ABSENT_COUNT
 without-seal                 ONE_OUTCOME     $evict $two_ballots -DWITHOUT_SEAL
 without-mark-union           FRESH_READ      $evict $one_read -DSTEPWISE -DWITHOUT_MARK_UNION
 without-c1-membership        FRESH_READ      $join $one_read -DWITHOUT_C1_MEMBERSHIP
@@ -66,9 +75,63 @@ reach-early-barrier          reached  $evict $one_read -DREACH=EARLY_BARRIER
 reach-no-barrier             reached  $evict $one_read -DSTEPWISE -DREACH=NO_BARRIER
 reach-c2-coverage            reached  $evict $one_read -DREACH=C2_COVERAGE
 reach-c3-coverage            reached  $evict $one_read -DREACH=C3_COVERAGE
+
+quorum-3-copies              none  -DDEVICES=3 -DCOPIES=7 -DBALLOTS=2 -DMARKS=1
+quorum-3-image               none  -DDEVICES=3 -DIMAGES=1 -DBALLOTS=2 -DMARKS=1
+quorum-2-copy                none  -DDEVICES=2 -DCOPIES=1 -DBALLOTS=2 -DMARKS=2
+quorum-4-copies              none  -DDEVICES=4 -DCOPIES=7 $two_views
+quorum-5-image               none  -DDEVICES=5 -DIMAGES=1 $two_views
+quorum-4-marks-copies        none  -DDEVICES=4 -DCOPIES=15 $two_marks
+quorum-5-marks-copies        none  -DDEVICES=5 -DCOPIES=31 -DABSENT=16 $one_mark
+quorum-5-marks-image         none  -DDEVICES=5 -DIMAGES=1 -DABSENT=16 $one_mark
+quorum-3-recovery            none  -DDEVICES=3 -DRECOVERY -DBALLOTS=2 -DMARKS=1
+
+quorum-without-extra-vote               ONE_VIEW        -DDEVICES=3 -DIMAGES=1 $two_views -DWITHOUT_EXTRA_VOTE
+quorum-without-copy-rule                ONE_VIEW        -DDEVICES=1 -DCOPIES=1 $two_views -DWITHOUT_COPY_RULE
+quorum-without-copy-intersection        ONE_VIEW        -DDEVICES=3 -DCOPIES=3 $two_views -DWITHOUT_COPY_INTERSECTION
+quorum-without-incomplete-flag          COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_INCOMPLETE_FLAG
+quorum-without-repeated-flag            COMPLETE_MARKS  -DDEVICES=3 $two_marks -DWITHOUT_REPEATED_FLAG
+quorum-without-stored-marks             COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_STORED_MARKS
+quorum-without-marks-all                COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_MARKS_ALL
+quorum-without-extra-marks-vote         COMPLETE_MARKS  -DDEVICES=3 -DIMAGES=1 $one_mark -DWITHOUT_EXTRA_MARKS_VOTE
+quorum-without-copy-loses-marks         COMPLETE_MARKS  -DDEVICES=5 -DCOPIES=3 $one_mark -DWITHOUT_COPY_LOSES_MARKS
+quorum-without-restarted-skips-barrier  COMPLETE_MARKS  -DDEVICES=3 -DCOPIES=1 $one_mark -DWITHOUT_RESTARTED_SKIPS_BARRIER
+quorum-without-absent-skips-barrier     COMPLETE_MARKS  -DDEVICES=5 -DABSENT=24 $one_mark -DWITHOUT_ABSENT_SKIPS_BARRIER
+quorum-without-absent-count             COMPLETE_MARKS  -DDEVICES=5 -DABSENT=24 $one_mark -DWITHOUT_ABSENT_COUNT
+
+quorum-limit-two-images                 ONE_VIEW        -DDEVICES=3 -DIMAGES=3 $two_views
+quorum-limit-image-and-copy             ONE_VIEW        -DDEVICES=3 -DIMAGES=1 -DCOPIES=2 $two_views
+quorum-limit-crossed-copies             ONE_VIEW        -DDEVICES=2 -DCOPIES=3 $two_views
+
+quorum-reach-copy-vote                  reached  -DDEVICES=3 -DCOPIES=1 $two_views -DREACH=COPY_VOTE
+quorum-reach-absent-vote                reached  -DDEVICES=3 -DABSENT=4 $two_views -DREACH=ABSENT_VOTE
+quorum-reach-exact-marks                reached  -DDEVICES=3 $two_marks -DREACH=EXACT_MARKS
+
+lineage-all                             none               -DEPOCHS=7
+lineage-without-branch                  FORK_FOUND         -DEPOCHS=4 -DWITHOUT_BRANCH
+lineage-without-branch-hash             FORK_FOUND         -DEPOCHS=4 -DWITHOUT_BRANCH_HASH
+lineage-without-parent-hash             FORK_FOUND         -DEPOCHS=4 -DWITHOUT_PARENT_HASH
+lineage-without-common-epoch            NO_FALSE_FORK      -DEPOCHS=4 -DWITHOUT_COMMON_EPOCH
+lineage-without-epoch-margin            SHARED_EPOCH       -DEPOCHS=4 -DWITHOUT_EPOCH_MARGIN
+lineage-without-tie-by-hash             ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_TIE_BY_HASH
+lineage-without-absent-rank             LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_ABSENT_RANK
+lineage-without-silent-exclusion        LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_SILENT_EXCLUSION
+lineage-without-winner-majority         LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
+lineage-reach-member-stops              reached            -DEPOCHS=1 -DREACH=MEMBER_STOPS
+
+claims-all                    none
+claims-without-second-claim   FRESH_READ   -DWITHOUT_C3_SECOND_CLAIM
+claims-without-marks          FRESH_READ   -DWITHOUT_C3_CLAIM_MARKS
+claims-without-copies         FRESH_READ   -DWITHOUT_C3_CLAIM_COPIES
+
+recovery-all                  none
+recovery-without-withholding  ONE_OUTCOME  -DWITHOUT_C7_WITHHOLDING
+recovery-without-majority     ONE_OUTCOME  -DWITHOUT_C7_MAJORITY
+recovery-without-downgrade    ONE_OUTCOME  -DWITHOUT_C7_DOWNGRADE
 "
 
 large_cases="
+quorum-5-copies              none  -DDEVICES=5 -DCOPIES=31 $two_views
 join-two-ballots             none  $join $two_ballots
 rejoin-two-ballots-done      none  $rejoin $two_ballots -DDONE_ONLY
 replace-two-ballots-done     none  $replace $two_ballots -DDONE_ONLY
@@ -80,6 +143,10 @@ span-read-stepwise           none  $span $one_read -DSTEPWISE
 check_case() (
 	name=$1 expected=$2
 	shift 2
+	case $name in
+	quorum-* | lineage-* | claims-* | recovery-*) model=${name%%-*}.pml ;;
+	*) model=ceres.pml ;;
+	esac
 	case $expected in
 	none) options=("$@") optimization=-O2 expected_errors=0 ;;
 	reached) options=("$@" -DPROPERTIES=0) optimization=-O0 expected_errors=1 ;;
@@ -90,7 +157,7 @@ check_case() (
 	trap 'rm -rf "$work_directory"' EXIT
 	cd "$work_directory"
 	cp "$spec_directory"/*.pml .
-	spin "${options[@]}" -a ceres.pml
+	spin "${options[@]}" -a "$model"
 	gcc "$optimization" -w -DSAFETY -DNOREDUCE -DCOLLAPSE "-DMEMLIM=$MEMORY_LIMIT_MIB" -o pan pan.c
 	# -E: every process may stop anywhere. -b: exceeding the depth limit is an error.
 	./pan -E -b -n "-w$HASH_TABLE_BITS" >pan.log
@@ -102,8 +169,8 @@ check_case() (
 	else
 		grep -q '^pan:1: assertion violated' pan.log && ! grep -q 'invalid array index' pan.log && is_expected=true
 	fi
-	if [[ $PRINT_TRACE == true && -f ceres.pml.trail ]]; then
-		spin "${options[@]}" -t -g -l ceres.pml
+	if [[ $PRINT_TRACE == true && -f $model.trail ]]; then
+		spin "${options[@]}" -t -g -l "$model"
 	fi
 	if [[ $is_expected == false ]]; then
 		cat pan.log
@@ -114,7 +181,7 @@ check_case() (
 		/states, stored/ { states = $1 }
 		/total actual memory usage/ { memory = $1 }
 		/elapsed time/ { seconds = $4 }
-		END { printf "ok    %-28s %-15s %10d states %6d MiB %6.1f s\n", name, expected, states, memory, seconds }' pan.log
+		END { printf "ok    %-40s %-17s %10d states %6d MiB %6.1f s\n", name, expected, states, memory, seconds }' pan.log
 )
 
 MEMORY_LIMIT_MIB=2000 HASH_TABLE_BITS=22 PRINT_TRACE=false

@@ -1,9 +1,9 @@
 /* View changes (V3), the barrier (B1) and coverage without a transfer (C1). */
 
 #ifdef WITHOUT_SEAL
-#define barrierMembers(e) view[e]
+#define barrierMembers(e) presentMembers(e)
 #else
-#define barrierMembers(e) ((e) == decidedEpoch -> view[e] & ~sealed[e] : 0) /* A majority sealed each closed epoch. */
+#define barrierMembers(e) ((e) == decidedEpoch -> presentMembers(e) & ~sealed[e] : 0) /* A majority sealed each closed epoch. */
 #endif
 
 #ifdef WITHOUT_BARRIER_INTERVAL
@@ -14,6 +14,8 @@
 
 #ifdef WITHOUT_BARRIER_MAJORITY
 #define isBarrierQuorum(count, e) ((count) > 0)
+#elif defined(WITHOUT_ABSENT_COUNT)
+#define isBarrierQuorum(count, e) isMajority(count, presentMembers(e))
 #else
 #define isBarrierQuorum(count, e) isMajority(count, view[e])
 #endif
@@ -48,7 +50,7 @@ inline addMarks(e, newMarks) {
 	}
 }
 
-/* V3: a member accepts a proposal for the next view. */
+/* V3, V6: a member, present or absent, accepts a proposal for the next view. */
 inline sealEpoch(d) {
 	d_step {
 		decidedEpoch < EPOCHS - 1 && contains(view[decidedEpoch] & ~sealed[decidedEpoch], d) ->
