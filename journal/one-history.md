@@ -45,6 +45,6 @@ Who stops was harder than detection:
 - *A tie lost by any device without a majority* stopped a restarted member of the winning side too (32 of 60 seeds failed), and clones gave up their IDs on both sides (19). Both now follow the branch's hash.
 - *Stop and wait for an operator* needs a person at each device, and a way to tell the members that cannot reach the winner. A device that sets its store aside and rejoins as a new one carries the news to its former peers by the ordinary probes.
 
-The price of the last choice: a shard of the shared history that only the losing side held is then in its set-aside stores alone, and needs a severe recovery. Keeping its old records would need their original ballots, which a later ballot on the losing side has overwritten. Not built.
+At first the losing device rejoined empty. A review showed the price: when the nine holders of a shard recovered alone and lost, no device had a job from before the cut, and no list named it. At a 60/40 cut that is 7 shards with all their history (calculated). The device now keeps its records from before the fork. It cannot keep their coverage, because a later ballot of its own history may have overwritten a record, so such a shard still needs the severe step, which then loses no outcome.
 
 Abandonment moved from the transport into the core, where the receiver can compare histories before it obeys.

@@ -2,6 +2,8 @@ package test
 
 import (
 	"encoding/json"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -183,5 +185,42 @@ func TestRemnantCannotDisableTheMajority(t *testing.T) {
 		if hasLost := len(status.ResendJobIDs) > 0; hasLost != (node == remnant) || hasProblem(t, node, "abandoned") {
 			t.Errorf("%v has the problems %+v; expected only the remnant to lose its history", node, status.Problems)
 		}
+	}
+}
+
+// With groups of 3, the three devices that are cut off are the whole group of one shard in 35.
+func TestLosingSideKeepsOutcomesFromBeforeTheFork(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 7, 3)
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	commitJobs(t, nodes[0].GetEndpoint().Client, "early/", 200)
+	for range 2 { // The first jobs are then older than the fork's last shared epoch.
+		nodes[6].Kill()
+		requireNoError(t, cluster.StartNode(t.Context(), nodes[6]))
+		requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	}
+	commitJobs(t, nodes[0].GetEndpoint().Client, "late/", 200)
+	listOutcomes := func() map[string]string {
+		executions := map[string]string{}
+		for _, prefix := range []string{"early/", "late/"} {
+			for index := range 200 {
+				job, err := nodes[3].GetEndpoint().Client.GetJob(t.Context(), fmt.Sprint(prefix, index), conditionTimeout)
+				requireNoError(t, err)
+				executions[job.ID] = job.Outcome.ExecutionID
+			}
+		}
+		return executions
+	}
+	expected := listOutcomes()
+
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[:3], harness.DropBothWays, 0)))
+	waitForMemberCount(t, nodes[3], 4)
+	runOnNode(t, nodes[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitForMemberCount(t, nodes[3], 7)
+	waitUntil(t, "a shard is blocked", func() bool { return hasProblem(t, nodes[3], "shard_blocked") })
+	runOnNode(t, nodes[3], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	if actual := listOutcomes(); !maps.Equal(actual, expected) {
+		t.Error("an outcome from before the fork has changed")
 	}
 }

@@ -24,6 +24,8 @@ If the devices are only cut off and still work, the mesh splits in two. When the
 smaller one stops, and every job that it has answered since must be sent again.`
 	minorityText = `Fewer than half of the members answer, so this device is probably the one that is cut off, and the
 others probably still work. Restore the link, and meanwhile use "ceres submit --queue".`
+	// unknownHoldersID stands for the holders of a shard that no member remembers.
+	unknownHoldersID = "00000000000000000000000000000000"
 	// planAttemptTimeout is how long a plan is retried while a mesh that has a quorum is still forming.
 	planAttemptTimeout = 15 * time.Second
 	// catchUpTimeout is how long the check after a recovery waits for shards that are being copied.
@@ -116,7 +118,7 @@ func (c *recoverCommand) applyStep(ctx context.Context, console *Console, sessio
 	console.printNotice("Applied. Checking every shard.")
 	for deadline := time.Now().Add(catchUpTimeout); ; {
 		plan, err := session.planRecovery(ctx, console)
-		if err != nil || plan.Step != client.StepNone || plan.CatchingUpShards == 0 || time.Now().After(deadline) {
+		if err != nil || !isCatchingUp(plan, len(abandoned) > 0) || time.Now().After(deadline) {
 			return plan, err
 		}
 		select {
@@ -125,6 +127,14 @@ func (c *recoverCommand) applyStep(ctx context.Context, console *Console, sessio
 		case <-time.After(catchUpPollInterval):
 		}
 	}
+}
+
+// isCatchingUp reports whether the mesh needs only time. After the severe step, the shards of unknown holders are given up last.
+func isCatchingUp(plan *client.RecoveryPlan, isSevere bool) bool {
+	if plan.Step == client.StepNone {
+		return plan.CatchingUpShards > 0
+	}
+	return isSevere && len(plan.MissingDevices) == 1 && plan.MissingDevices[0].DeviceID == unknownHoldersID
 }
 
 func (c *recoverCommand) selectAbandoned(plan *client.RecoveryPlan) ([]string, error) {
@@ -158,6 +168,9 @@ func (s *session) planRecovery(ctx context.Context, console *Console) (*client.R
 	}
 	console.printNotice("Epoch %d: %d of %d members answer, %d of them after a restart. %s", plan.Epoch, plan.AnsweringCount, plan.MemberCount, plan.RestartedCount, quorum)
 	for _, device := range plan.MissingDevices {
+		if device.DeviceID == unknownHoldersID {
+			device.Address = "(holders that no member remembers)"
+		}
 		console.printNotice("  missing: %s", strings.TrimSpace(device.DeviceID+" "+escapeLine(device.Address)))
 	}
 	if 2*plan.AnsweringCount < plan.MemberCount {

@@ -1,9 +1,6 @@
 package core
 
 import (
-	"slices"
-
-	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 )
@@ -29,20 +26,3 @@ func (c *Core) SurveyMembers(done func(membership.Survey)) { c.membership.Survey
 
 // SetAddress changes the address that the view lists for this device.
 func (c *Core) SetAddress(address string) { c.membership.SetAddress(address) }
-
-// ListJobIDsSince returns, sorted, the IDs of the stored jobs that were last written in epoch or later.
-func (c *Core) ListJobIDsSince(epoch model.Epoch) []string {
-	var ids []string
-	addID := func(entry ledger.Entry) bool {
-		if record := entry.DecodeRecord(); record.Ballot.Epoch >= epoch {
-			ids = append(ids, record.ID)
-		}
-		return true
-	}
-	for shard := range model.Shard(c.env.Tuning.ShardCount) {
-		c.ledger.ScanPending(shard, model.JobKey{}, addID)
-		c.ledger.ScanCommitted(shard, model.Position{}, addID)
-	}
-	slices.Sort(ids)
-	return ids
-}

@@ -96,7 +96,8 @@ type Host interface {
 	// driver restarts the state machines on the same storage as a new device.
 	OnDeviceCloned()
 	// OnHistoryLost reports that a larger mesh works on another history. The driver sets the
-	// storage aside, and restarts the state machines as a new device with fork in their configuration.
+	// storage aside, and restarts the state machines as a new device, with what
+	// Ledger.CopySharedRecords keeps and with fork in their configuration.
 	OnHistoryLost(fork model.Fork)
 	// OnAbandonmentChanged reports the value that the configuration of this device's next process must have.
 	OnAbandonmentChanged(isAbandoned bool)

@@ -16,6 +16,7 @@ const (
 	// replicaName holds the store and the blobs, so that one rename sets both aside.
 	replicaName    = "replica"
 	storeName      = replicaName + "/store"
+	nextStoreName  = storeName + "-next" // see copySharedRecords
 	blobsName      = replicaName + "/blobs"
 	damagedPrefix  = "damaged-"
 	forkedPrefix   = "forked-"
@@ -61,6 +62,11 @@ func (d *dataDirectory) hasEntry(name string) bool {
 
 // openStore opens the store, and makes the directory entries above it durable.
 func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
+	if !d.hasEntry(storeName) && d.hasEntry(nextStoreName) {
+		if err := os.Rename(d.getPath(nextStoreName), d.getPath(storeName)); err != nil {
+			return nil, err
+		}
+	}
 	opened, err := store.Open(d.getPath(storeName), options)
 	if err != nil {
 		return nil, err
@@ -74,11 +80,15 @@ func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
 	return opened, nil
 }
 
+func (d *dataDirectory) makeAsidePath(prefix string) string {
+	return d.getPath(prefix + time.Now().UTC().Format("20060102-150405.000000"))
+}
+
 // setReplicaAside renames the closed store and its blobs, and returns their new path.
-func (d *dataDirectory) setReplicaAside(prefix string) (string, error) {
-	path := d.getPath(prefix + time.Now().UTC().Format("20060102-150405.000000"))
+func (d *dataDirectory) setReplicaAside() (string, error) {
+	path := d.makeAsidePath(damagedPrefix)
 	if err := os.Rename(d.getPath(replicaName), path); err != nil {
-		return "", fmt.Errorf("set the store aside: %w", err)
+		return "", fmt.Errorf("set the damaged store aside: %w", err)
 	}
 	return path, atomicfile.SyncDirectory(d.path)
 }

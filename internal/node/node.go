@@ -126,7 +126,7 @@ func (n *Node) superviseDriver() {
 			n.logger.Warn("restarting as a new device", "cause", cause, "previous_device", d.device.ID)
 			err = n.startDriver(restartCause{isCloned: true})
 		case canRestart && hasLostFork && err == nil:
-			err = n.replaceForkedReplica(lostFork)
+			err = n.replaceForkedStore(lostFork)
 		default:
 			err = errors.Join(cause, err)
 		}
@@ -136,7 +136,7 @@ func (n *Node) superviseDriver() {
 }
 
 func (n *Node) replaceDamagedReplica(cause error) error {
-	path, err := n.directory.setReplicaAside(damagedPrefix)
+	path, err := n.directory.setReplicaAside()
 	if err != nil {
 		return errors.Join(cause, err)
 	}

@@ -77,7 +77,8 @@ func (r *Repair) restartCoverage(previous *placement.View) {
 			r.leaveGroup(s, last.Epoch)
 		} else if s.handover != nil {
 			s.handover.approvals = 0
-		} else if len(s.state.Coverage) > 0 || len(s.state.Gaps) > 0 {
+		} else if len(s.state.Coverage) > 0 || len(s.state.Gaps) > 0 || s.state.DroppedBefore == 0 && r.ledger.HasRecords(s.id) {
+			// Records without coverage are left from a lost fork (V7).
 			r.startHandover(s)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
@@ -41,20 +42,24 @@ func (f *fork) claimsView(p *process, view *placement.View) bool {
 	return true
 }
 
-// OnHistoryLost restarts the device with an empty disk, as the driver does.
+// OnHistoryLost restarts the device with the records from before the fork, as the driver does.
 func (p *process) OnHistoryLost(lost model.Fork) {
 	s := p.simulation
 	if !p.device.isForked {
 		p.fail("larger-history-lost", "%s gives up its disk for the history of %s", p.device.name, s.getDeviceName(lost.Witness.Device))
 		return
 	}
-	ids := p.core.ListJobIDsSince(lost.SharedEpoch)
-	p.tracef("%s has lost a fork after epoch %d, and lists %v", p.device.name, lost.SharedEpoch, ids)
-	for _, id := range ids {
-		s.fork.listedIDs[id] = true
-	}
 	p.scheduleExit(func(d *device) {
-		renewed := s.createDevice(d.slot, newImage())
+		kept := d.clone()
+		kept.disk = newDisk()
+		ids, _ := ledger.New(d.disk).CopySharedRecords(ledger.New(kept.disk), lost.SharedEpoch, func() error { return nil })
+		kept.disk.finishStep()
+		kept.disk.persistSteps(kept.disk.countUnsyncedSteps())
+		s.tracef("%s has lost a fork after epoch %d, and lists %v", d.name, lost.SharedEpoch, ids)
+		for _, id := range ids {
+			s.fork.listedIDs[id] = true
+		}
+		renewed := s.createDevice(d.slot, kept)
 		renewed.key, renewed.rememberedPeers, renewed.lostFork = d.key, d.rememberedPeers, &lost
 		s.startDevice(renewed)
 	})
