@@ -577,7 +577,7 @@ components:
       properties:
         id: {type: string}
         state: {type: string, enum: [counted, pending, queued, rejected, undecided, replaced, withdrawn, duplicate]}
-        reason: {type: string, description: Why the sheet is not counted.}
+        reason: {type: string, description: "Why the sheet is not counted, or what else its sender must know."}
         question: {type: string, enum: [known_name, other_day, unknown_day, other_sites, already_corrected], description: What makes the sheet undecided.}
         other_id: {type: string, description: The job that the reason or the question is about.}
         repeated: {type: boolean, description: The mesh had this content before the request.}

@@ -54,9 +54,9 @@ func checkSheet(result *client.Sheet, path string) error {
 func describeSheet(result *client.Sheet, path string) string {
 	switch {
 	case result.State == client.SheetCounted && result.Repeated:
-		return "already counted"
+		return strings.TrimSuffix("already counted; "+result.Reason, "; ")
 	case result.State == client.SheetCounted:
-		return "counted"
+		return strings.TrimSuffix("counted; "+result.Reason, "; ")
 	case result.State == client.SheetDuplicate:
 		return "found twice: " + result.Reason
 	case result.Question == client.QuestionOtherDay:

@@ -24,7 +24,15 @@ func (r *sending) sendCorrection(ctx context.Context) (client.Sheet, error) {
 			return client.Sheet{}, err
 		}
 	}
-	candidate, isMovable, err := r.runCandidate(ctx, h)
+	firstID, _, err := r.claimContent(ctx, "")
+	candidateID := firstID
+	if directory := getDirectory(r.derivedID); err == nil && getDirectory(firstID) != directory {
+		candidateID, _, err = r.claimContent(ctx, directory)
+	}
+	if err != nil {
+		return client.Sheet{}, err
+	}
+	candidate, isMovable, err := r.runCandidate(ctx, h, candidateID)
 	if err != nil {
 		return client.Sheet{}, err
 	}
@@ -32,19 +40,19 @@ func (r *sending) sendCorrection(ctx context.Context) (client.Sheet, error) {
 	if err == nil && revisionID != "" && isMovable {
 		_, err = r.writeRecord(ctx, candidate.id+movedSuffix, record{ID: revisionID})
 	}
-	return sheet, err
+	if err != nil || sheet.State != client.SheetCounted || firstID == candidateID {
+		return sheet, err
+	}
+	first, err := r.Get(ctx, firstID)
+	if first.State == client.SheetCounted {
+		sheet.OtherID, sheet.Reason = first.ID, "the same file also counts as "+first.ID+"; withdraw that if it was meant as this correction"
+	}
+	return sheet, ignoreNotFound(err)
 }
 
-// runCandidate returns the committed job with the content in the corrected
-// sheet's batch. It is movable unless it is the first version of that sheet, or has corrections of its own.
-func (r *sending) runCandidate(ctx context.Context, h *history) (candidate *job, isMovable bool, err error) {
-	id, _, err := r.claimContent(ctx, "")
-	if directory := getDirectory(r.derivedID); err == nil && getDirectory(id) != directory {
-		id, _, err = r.claimContent(ctx, directory)
-	}
-	if err != nil {
-		return nil, false, err
-	}
+// runCandidate returns job id, which has the content, once it is committed.
+// It is movable unless it is the first version of that sheet, or has corrections of its own.
+func (r *sending) runCandidate(ctx context.Context, h *history, id string) (candidate *job, isMovable bool, err error) {
 	revision, err := r.readJob(ctx, formatRevisionID(id, 2), 0)
 	if revision != nil && revision.isWithdrawal() {
 		revision, err = r.readJob(ctx, formatRevisionID(id, 3), 0)

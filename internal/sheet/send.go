@@ -201,12 +201,24 @@ func (r *sending) findNamesake(ctx context.Context, own *job) (*record, error) {
 		if err != nil || question != nil {
 			break
 		}
-		first, err = r.writeRecord(ctx, formatIndexID("name", name, key), record{ID: own.id})
-		if err == nil && first.ID != own.id {
-			question, err = r.compareNamesake(ctx, own, ownProfile, first.ID)
-		}
+		question, err = r.claimNameKey(ctx, own, ownProfile, name, key)
 	}
 	return question, err
+}
+
+// claimNameKey passes over the holders of a key that no longer resemble the sheet, such as withdrawn ones.
+func (r *sending) claimNameKey(ctx context.Context, own *job, ownProfile profile, key ...string) (*record, error) {
+	for {
+		holder, err := r.writeRecord(ctx, formatIndexID("name", key...), record{ID: own.id})
+		if err != nil || holder.ID == own.id {
+			return nil, err
+		}
+		question, err := r.compareNamesake(ctx, own, ownProfile, holder.ID)
+		if err != nil || question != nil {
+			return question, err
+		}
+		key = append(key, holder.ID)
+	}
 }
 
 func (r *sending) compareNamesake(ctx context.Context, own *job, ownProfile profile, otherID string) (*record, error) {

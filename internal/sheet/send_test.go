@@ -173,6 +173,16 @@ func TestCorrectionsFormAChain(t *testing.T) {
 	f.requireSum(firstDay, "80")
 }
 
+func TestCorrectionNamesItsCopyOnAnotherDay(t *testing.T) {
+	f := newFixture(t)
+	original := f.sendFile("counted", "stock.csv", campOne)
+	afterMidnight := f.addNode(secondDay)
+	mistake := afterMidnight.sendFile("counted", "stock.csv", campOneEdit)
+	afterMidnight.withdrawSheet(afterMidnight.sendCorrection("counted", original.ID, campOneEdit).OtherID)
+	f.requireSum(firstDay, "80")
+	f.requireSum(GetDay(mistake.ID), "0")
+}
+
 func TestCorrectionNeedsItsSheet(t *testing.T) {
 	f := newFixture(t)
 	f.mesh.SetJob("photo", "photo", &model.Outcome{Output: []byte("{}")})

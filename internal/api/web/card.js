@@ -23,7 +23,7 @@ function describeResult(result) {
     case "committed": return ["Committed.", "ok"];
     case "counted":
       if (!day) return ["Committed under its own job ID, and so in no day's sum.", "warning"];
-      return [`${result.repeated ? "Already counted" : "Counted"} for ${day}.`, "ok"];
+      return [`${result.repeated ? "Already counted" : "Counted"} for ${day}${result.reason ? `; ${result.reason}` : ""}.`, result.reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": return [`${result.repeated ? "Already sent" : "No longer counted"}: ${result.reason}.`, ""];
     case "undecided":
       if (result.question === "other_day") return [`Already counted for ${day ?? result.id}, so it was not counted again.`, "warning"];
@@ -117,7 +117,7 @@ export function renderCard(card, upload, actions) {
     Object.assign(createElement("p", text, `notice state ${severity}`), { role: "status" }),
     ...(upload.problem ? [createElement("p", `Error: ${upload.problem}`, "notice error")] : []),
     controls,
-    ...(hasOutput ? [createOutputDetails(result.id, Boolean(upload.content) || !upload.name)] : []),
+    ...(hasOutput ? [createOutputDetails(result.id, !card.previousSibling)] : []),
     createElement("p", result?.id ?? "", "hint job-id"),
   );
 }

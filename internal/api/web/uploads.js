@@ -133,7 +133,9 @@ export async function addUpload(fields, file, moduleFile) {
   const upload = { key, name: file?.name ?? "", program: "", id: "", answers: {}, ...fields };
   unstored.add(upload);
   showUpload(upload);
-  cards.get(upload)?.scrollIntoView({ block: "nearest" });
+  requestAnimationFrame(() => {
+    if (!cards.get(upload)?.previousSibling) cards.get(upload)?.scrollIntoView({ block: "nearest" });
+  });
   try {
     const size = (file?.size ?? 0) + (moduleFile?.size ?? 0);
     if (size > 8 * 2 ** 20) throw new Error(`the upload has ${size.toLocaleString()} bytes; program plus input is limited to 8 MiB`);
