@@ -51,7 +51,8 @@ func (u user) runRemedy(text, label string) {
 	if match == nil {
 		u.t.Fatalf("expected a command after %q in:\n%s", label, text)
 	}
-	if output := u.runProgram(findProgram(u.t, "sh"), "-c", `"$0" `+match[1], executable); output.exitCode != 0 {
+	output := u.runProgram(findProgram(u.t, "sh"), "-c", `"$0" `+match[1], executable)
+	if output.exitCode != 0 {
 		u.t.Fatalf("ceres %s returned %+v; expected exit code 0", match[1], output)
 	}
 }

@@ -29,7 +29,8 @@ func (o *Outbox) Run(ctx context.Context) {
 		}
 		var retry <-chan time.Time
 		queuedCount, rejectedCount := o.CountEntries()
-		switch includesUnsettled = queuedCount == 0; {
+		includesUnsettled = queuedCount == 0
+		switch {
 		case queuedCount > 0:
 			retry = time.After(o.retryInterval)
 		case rejectedCount > 0:

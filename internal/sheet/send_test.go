@@ -26,7 +26,8 @@ func TestRepeatedSheetCountsOnce(t *testing.T) {
 	first := f.sendFile("counted", "stock.csv", campOne)
 	for _, name := range []string{"stock.csv", "stock (1).csv", "other.csv", ""} {
 		for _, content := range []string{campOne, strings.ReplaceAll(campOne, "\n", "\r\n"), "\ufeff" + campOne + "\n\n", strings.TrimSpace(campOne)} {
-			if repeated := f.sendFile("counted repeated", name, content); repeated.ID != first.ID {
+			repeated := f.sendFile("counted repeated", name, content)
+			if repeated.ID != first.ID {
 				t.Fatalf("%q under the name %q has the ID %q; expected %q", content, name, repeated.ID, first.ID)
 			}
 		}
@@ -90,7 +91,8 @@ func TestCampsWithOneFileNameAreAllCounted(t *testing.T) {
 	first := f.sendFile("counted", "stock.csv", campOne)
 	second := f.sendFile("counted", "stock.csv", campTwo)
 	f.requireSum(firstDay, "150")
-	if edit := f.sendFile("undecided known_name", "stock.csv", formatSheet("camp 2", 40)); edit.OtherID != second.ID {
+	edit := f.sendFile("undecided known_name", "stock.csv", formatSheet("camp 2", 40))
+	if edit.OtherID != second.ID {
 		t.Fatalf("the second camp's edit is compared with %q; expected %q", edit.OtherID, second.ID)
 	}
 	f.sendCorrection("counted", second.ID, formatSheet("camp 2", 40))
@@ -298,7 +300,8 @@ func TestInterruptedRequestNeverGivesAWrongSum(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for failingStep, hasFailed := 1, true; hasFailed; failingStep++ {
 				f := newFixture(t)
-				if original := f.sendFile("counted", "stock.csv", campOne); test.isCorrection {
+				original := f.sendFile("counted", "stock.csv", campOne)
+				if test.isCorrection {
 					test.options.Replaces = original.ID
 				}
 				stepCount := 0
