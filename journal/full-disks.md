@@ -29,4 +29,4 @@ One run each, 16 processes.
 | --- | --- |
 | 620 outputs of 100 KB | 100 of 100 jobs commit; 9 to 21 MiB free |
 | 2,000 inline outputs of 30 KB, on file systems of 80 MiB | 100 of 100; 13 to 30 MiB free |
-| The first, with the day and the evening on version 0.1.0 | 100 of 100; 8 to 21 MiB free |
+| The same two, with the day and the evening on version 0.1.0 | 100 of 100 each; 8 to 21 and 10 to 33 MiB free |

@@ -25,4 +25,4 @@ My first design had a verified member ignore the old records of an unverified so
 
 In a mesh that has had a recovery, a new group member takes about two more round trips and accepts no write until it has caught up. Former holders drop the copies that they would have kept.
 
-A device that has not heard of the recovery still answers its own clients from its own copy. Preventing that would take a majority for every read, and end reading on a cut-off device.
+A restarted holder would answer in the moment before it fetches the view, so a new process serves nothing until it is a member or 3 s have passed. A device that stays cut off still answers its own clients from its own copy. Preventing that would take a majority for every read, and end reading on a cut-off device.

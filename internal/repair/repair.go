@@ -5,6 +5,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
@@ -63,6 +64,7 @@ type Repair struct {
 
 	// startEpoch is that of the view that was stored when this process started, or 0.
 	startEpoch model.Epoch
+	startedAt  time.Duration
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
@@ -85,7 +87,7 @@ type Repair struct {
 
 // New loads the stored coverage.
 func New(env *machine.Env, store *ledger.Ledger, records Records, barrier Barrier) *Repair {
-	r := &Repair{env: env, ledger: store, records: records, barrier: barrier, shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
+	r := &Repair{env: env, ledger: store, records: records, barrier: barrier, startedAt: env.Now(), shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
 	r.scheduleDisputeCheck()
 	return r

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
@@ -19,6 +20,8 @@ const (
 	verifyBatchDivisor = 4
 	// verifyOverhead is the size of a request and its reply without outcomes, counted in outcomes.
 	verifyOverhead = 8
+	// meshSearchTime is how long a new process waits to hear of a recovery before it serves its records without being a member.
+	meshSearchTime = 3 * time.Second
 )
 
 // Barrier confirms a write for the whole mesh (B1).
@@ -61,6 +64,9 @@ func (r *Repair) isVerified(id model.Shard) bool {
 
 // CanServe reports whether this device's committed record of key may reach clients and other devices' registers.
 func (r *Repair) CanServe(key model.JobKey, record *model.Record) bool {
+	if r.lastMemberEpoch == 0 && r.env.Now()-r.startedAt < meshSearchTime {
+		return false
+	}
 	return record.Ballot.Epoch >= r.getRecoveryEpoch() || r.isVerified(key.GetShard())
 }
 

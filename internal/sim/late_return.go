@@ -32,7 +32,8 @@ func runLateReturn(s *simulation) {
 		originals[job] = holder.readRecord(job.key)
 		return job.key.GetShard() != shard || originals[job].GetStage() != model.StageCommitted
 	})
-	if s.random.drawChance(0.5) {
+	isSwitchedOff := s.random.drawChance(0.5)
+	if isSwitchedOff {
 		s.crashDevice(holder)
 	} else {
 		s.startPartition(s.selectDevices(holder), false, time.Hour)
@@ -48,8 +49,8 @@ func runLateReturn(s *simulation) {
 	s.healAllPartitions()
 	s.startDevice(holder)
 	s.scheduleRepeatedly(30, 3*time.Second, func() {
-		// Until the holder has heard of the recovery, it is as cut off as before.
-		if holder.process.core.GetView().Policy.AbandonedBefore != 0 {
+		// Until a running holder has heard of the recovery, it is as cut off as before.
+		if isSwitchedOff || holder.process.core.GetView().Policy.AbandonedBefore != 0 {
 			s.sendRequest(drawChoice(s.random, holder.process, s.drawOtherProcess(holder)), drawChoice(s.random, lostJobs...), nil, 0, func(model.Answer) {})
 		}
 	})
