@@ -21,6 +21,8 @@ A shard that waits for space is not reported as blocked, because no device has t
 
 Dropping freed nothing where outputs were inline: compaction waited for 4,096 deletions, and 2,000 records of 30 KB are a whole budget. Any dropped record now triggers it. It also rewrote the whole store in one step, which needs as much free space again, so it now goes one table at a time.
 
+With a margin of 4 MiB, four of six newcomers to a full mesh still filled their 64 MiB budgets: records in a reused log take no new space until they are flushed. A margin of 8 MiB still left one full, because a whole copy fitted between two measurements and was counted once, not for both the log and the table.
+
 ## Result
 
 One run each, 16 processes.

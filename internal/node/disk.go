@@ -18,6 +18,8 @@ const (
 	// compactions: maxDiskReserve, or a quarter of a smaller disk.
 	maxDiskReserve  = 256 << 20
 	maxDiskUsageAge = time.Second
+	// maxUnflushedSize is the size of the records that the store can hold in reused logs, where no measurement shows them yet.
+	maxUnflushedSize = 8 << 20
 )
 
 // diskMonitor caches the space that is left above the reserve and below the budget.
@@ -41,12 +43,20 @@ func (m *diskMonitor) getFreeSize() int64 {
 	return m.freeSize
 }
 
-// isLow reports whether caches and former shards must go, which happens half a reserve before jobs are refused.
+// getRepairMargin returns the space that repair leaves to new jobs.
+func (m *diskMonitor) getRepairMargin() int64 {
+	return max(m.reserve/4, min(m.reserve/2, maxUnflushedSize))
+}
+
+// getLowMargin is above the repair margin, so that outputs leave room for the records that a vote needs.
+func (m *diskMonitor) getLowMargin() int64 { return m.getRepairMargin() + m.reserve/4 }
+
+// isLow reports whether caches and former shards must go, and no further output may be copied.
 func (m *diskMonitor) isLow() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refresh()
-	return m.freeSize <= m.reserve/2
+	return m.freeSize <= m.getLowMargin()
 }
 
 // claim accounts for size bytes that are about to be written, or fails with
@@ -67,20 +77,19 @@ func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
 	return nil
 }
 
-// ClaimRepairSpace leaves a quarter of a reserve to new jobs. Copied outputs stop earlier, at isLow, because a device votes without them.
 func (h host) ClaimRepairSpace(size int, canUseReserve bool) bool {
 	m := h.disk
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refresh()
-	minFreeSize := m.reserve / 4
+	minFreeSize := m.getRepairMargin()
 	if canUseReserve {
 		minFreeSize = -m.reserve / 2
 	}
 	if m.freeSize <= minFreeSize {
 		return false
 	}
-	m.freeSize -= int64(size)
+	m.freeSize -= 2 * int64(size) // in the log and in a table, until the next measurement
 	return true
 }
 
@@ -106,7 +115,7 @@ func (m *diskMonitor) refresh() {
 		usedSize := m.blobs.GetTotalSize() + sumFileSizes(m.directory.getPath(storeName)) + sumFileSizes(m.directory.getPath(compiledName))
 		m.freeSize = min(m.freeSize, m.budget-m.reserve-usedSize)
 	}
-	if m.freeSize <= m.reserve/2 {
+	if m.freeSize <= m.getLowMargin() {
 		m.onPressure()
 	}
 }

@@ -15,7 +15,7 @@ func (p *process) getFreeSize() int {
 	case d.diskCapacity == 0:
 		return math.MaxInt
 	}
-	return d.diskCapacity - d.getReserve() - p.disk.size - len(d.blobs)*int(p.simulation.executor.blobSize)
+	return d.diskCapacity - d.getReserve() - p.size - len(d.blobs)*int(p.simulation.executor.blobSize)
 }
 
 func (p *process) HasDiskSpace() bool { return p.getFreeSize() > 0 }
