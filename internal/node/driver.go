@@ -37,7 +37,7 @@ type driver struct {
 	// context ends when the driver must stop; its cause says why.
 	context context.Context
 	cancel  context.CancelCauseFunc
-	// goroutines counts the collector and the executions.
+	// goroutines counts the collector, the stamp rotation and the executions.
 	goroutines sync.WaitGroup
 	// closers release the resources, last first.
 	closers []func() error
@@ -140,6 +140,7 @@ func (n *Node) startDriver(cause restartCause) (err error) {
 	d.transport.SetHandler(transport.Control, d.handleMessages)
 	d.transport.SetHandler(transport.Repair, d.handleMessages)
 	d.goroutines.Go(d.runCollector)
+	d.goroutines.Go(d.runStampRotation)
 	d.startDiscovery()
 	n.driver.Store(d)
 	return nil

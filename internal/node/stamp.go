@@ -8,15 +8,20 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"cepheid.example/ceres/internal/atomicfile"
 )
 
-const stampPrefix = "stamp-"
+const (
+	stampPrefix = "stamp-"
+	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
+	stampInterval = time.Minute
+)
 
 // stamp names an empty file of the replica and a property of it that copying does not
 // preserve. A restored backup has the store's record of the stamp, but another file.
-// The stamp is replaced at each start and stop, so that a restore cannot skip it as unchanged.
+// The stamp is replaced at each start and stop and every stampInterval, so that a restore cannot skip it as unchanged.
 type stamp struct {
 	Name string
 	// FileIdentity is 0 if the file system has no such property.
@@ -61,4 +66,44 @@ func (d *dataDirectory) deleteOtherStamps(current *stamp) error {
 		}
 	}
 	return err
+}
+
+func (d *driver) runStampRotation() {
+	for {
+		select {
+		case <-d.context.Done():
+			return
+		case <-time.After(stampInterval):
+		}
+		err := d.rotateStamp()
+		if err != nil && d.context.Err() == nil {
+			d.node.logger.Warn("the stamp of the data directory was not replaced", "error", err)
+		}
+	}
+}
+
+// rotateStamp replaces the stamp of a running device. A copy keeps its wrong one until a view admits it.
+func (d *driver) rotateStamp() error {
+	isAdmitted, err := call(d.context, d, func(done func(bool)) { done(d.unsavedRecord == nil) })
+	if err != nil || !isAdmitted {
+		return err
+	}
+	created, err := d.node.directory.createStamp()
+	if err != nil {
+		return err
+	}
+	loadErr, err := call(d.context, d, func(done func(error)) {
+		record, err := loadDeviceRecord(d.storage)
+		if err != nil {
+			done(err)
+			return
+		}
+		record.Stamp = created
+		record.save(d.storage)
+		d.storage.Sync(func() { done(nil) })
+	})
+	if err != nil || loadErr != nil {
+		return errors.Join(err, loadErr)
+	}
+	return d.node.directory.deleteOtherStamps(created)
 }
