@@ -46,6 +46,9 @@ type pendingAmendment struct {
 	startEpoch model.Epoch
 	done       func(error)
 	timer      machine.Timer
+
+	countedView    *placement.View
+	abandonedCount int
 }
 
 // Amend makes this device propose views until one contains the amendment, and then calls done.
@@ -173,14 +176,17 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	return &policy
 }
 
+// countAbandoned counts once for each view, because every reply to a round asks, and 4,000 members take milliseconds.
 func (a *pendingAmendment) countAbandoned(view *placement.View) int {
-	count := 0
-	for _, member := range view.Members {
-		if slices.Contains(a.Abandoned, member.Device) {
-			count++
+	if a.countedView != view {
+		a.countedView, a.abandonedCount = view, 0
+		for _, member := range view.Members {
+			if slices.Contains(a.Abandoned, member.Device) {
+				a.abandonedCount++
+			}
 		}
 	}
-	return count
+	return a.abandonedCount
 }
 
 func isExcluded(policy *model.Policy, member *model.Member) bool {
