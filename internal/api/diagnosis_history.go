@@ -25,7 +25,7 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 			Code: "fork", Severity: client.SeverityError,
 			Cause: fmt.Sprintf("this device belonged to another history of the mesh, which was the smaller one and has stopped; its answers for %d jobs do not count%s",
 				len(replica.JobIDs), quoteFirstIDs(replica.JobIDs)),
-			Remedy: fmt.Sprintf("send the jobs in %s again, which is harmless for those that the mesh has; then delete that file", replica.ListPath),
+			Remedy: fmt.Sprintf("send the jobs in %s again, which is harmless for those that the mesh has, and repeat any revocation made on that side; then delete that file", replica.ListPath),
 		})
 	}
 	if superseded := status.Superseded; superseded.Count > 0 {
