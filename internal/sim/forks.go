@@ -26,8 +26,10 @@ type fork struct {
 // startFork cuts side off, and lets it start a second history.
 func (s *simulation) startFork(side slotFilter) *fork {
 	s.tracef("EPISODE forks %s", s.formatSlots(side))
-	s.fork = &fork{side: side, viewHashes: map[model.Digest]bool{}, answeredIDs: map[string]bool{}, listedIDs: map[string]bool{}}
-	s.fork.cut = s.startPartition(side, false, time.Hour)
+	cut := s.startPartition(side, false, time.Hour)
+	// A view whose votes have crossed the cut in time belongs to the first history.
+	s.runFor(s.tuning.HeartbeatInterval)
+	s.fork = &fork{side: side, cut: cut, viewHashes: map[model.Digest]bool{}, answeredIDs: map[string]bool{}, listedIDs: map[string]bool{}}
 	return s.fork
 }
 
