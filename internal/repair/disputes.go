@@ -27,6 +27,7 @@ func (r *Repair) disputeRecord(key model.JobKey) {
 		return
 	}
 	r.ledger.DisputeCommitted(key, record)
+	r.obtainShard(key.GetShard()).disputeCount++
 	r.records.MergeRecord(key, makeUncommitted(record))
 	r.scheduleDisputeCheck()
 }

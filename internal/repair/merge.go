@@ -101,10 +101,10 @@ func (r *Repair) finishPage(t *transfer, page receivedPage) {
 // mergePage stores the page's records and reports whether the transfer goes on.
 func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 	if t.state == nil || mutation.IsRemoved(mutation.CoverageIsReadFirst) {
-		t.state, t.source = &page.State, page.source
+		t.state, t.source, t.disputeCount = &page.State, page.source, page.DisputeCount
 		t.incarnation = cmp.Or(t.incarnation, page.peer.Incarnation)
 	}
-	isVoid := t.incarnation != page.peer.Incarnation || t.source.droppedBefore != page.source.droppedBefore
+	isVoid := t.incarnation != page.peer.Incarnation || t.source.droppedBefore != page.source.droppedBefore || t.disputeCount != page.DisputeCount
 	if page.Shard != t.shard.id || isVoid && !mutation.IsRemoved(mutation.TransferChecksSession) {
 		return false
 	}

@@ -137,3 +137,25 @@ func TestGroupKeepsTheRecordsOfAMajorityAndMarksTheSilent(t *testing.T) {
 		t.Error("two members with the same committed records have different fingerprints")
 	}
 }
+
+// A transfer reads the uncommitted records first, so one that loses its flag later is behind the cursor.
+func TestTransferIsRepeatedIfItsSourceDisputesARecord(t *testing.T) {
+	m := newTestMesh(t, 1, 2, func(tuning *machine.Tuning) { tuning.ShardCount, tuning.RepairPageSize = 1, 1 })
+	source, receiver, ids := m.devices[0], m.addDevice(), ledgertest.ListJobIDs(0, 8)
+	for index, id := range ids {
+		source.storeRecord(ledgertest.MakeCommitted(id, uint64(index), 10))
+	}
+	m.changeView([]*testDevice{receiver}, nil, nil)
+	deadline := m.now + time.Minute
+	for !receiver.hasCommitted(ids[0]) && m.now < deadline {
+		m.step()
+	}
+	key := model.HashJobID(ids[len(ids)-1])
+	source.disputeRecord(key)
+	for !receiver.IsVoter(0) && m.now < deadline {
+		m.step()
+	}
+	if count := receiver.register.GetPendingCount(); count != 1 {
+		t.Errorf("the receiver is a voter with %d uncommitted records; expected the disputed one", count)
+	}
+}

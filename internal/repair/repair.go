@@ -42,6 +42,8 @@ type shard struct {
 	// verification is set while records are checked after a recovery. checkedEpoch is the epoch of the last one that finished.
 	verification *verification
 	checkedEpoch model.Epoch
+	// disputeCount is the number of committed records that this process has made uncommitted.
+	disputeCount uint32
 }
 
 func (s *shard) isHeld() bool { return s.state.InSyncSince != 0 }

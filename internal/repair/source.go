@@ -39,6 +39,9 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 			return
 		}
 		page := wire.ShardPage{Shard: query.Shard, State: r.describeShard(query.Shard, query.NeedsGaps), Cursor: query.Cursor}
+		if s := r.shards[page.Shard]; s != nil {
+			page.DisputeCount = s.disputeCount
+		}
 		if r.fillPage(&page, query, &budget); page.IsLast {
 			page.Cursor = wire.Cursor{}
 		} else {

@@ -25,9 +25,10 @@ type transfer struct {
 	// needsComparison holds the transfer back until a comparison has shown that the source has more.
 	needsComparison bool
 	// The following describe the source at the first page.
-	state       *wire.ShardState
-	source      mergedSource
-	incarnation model.Incarnation
+	state        *wire.ShardState
+	source       mergedSource
+	incarnation  model.Incarnation
+	disputeCount uint32
 
 	hasPrefetches bool
 	// A prefetch has a parent, and ends before endSequence.

@@ -94,6 +94,8 @@ type ShardPage struct {
 	IsLast        bool
 	// NextSequence is above those of the source's committed records. The last page has neither it nor a Cursor.
 	NextSequence uint64
+	// DisputeCount rises whenever the source makes a committed record uncommitted, which may move it behind Cursor (C7).
+	DisputeCount uint32
 }
 
 // ShardMatch lists compared shards in which the source has State and no record that the receiver lacks.
@@ -144,6 +146,7 @@ const (
 	pageHasRecords
 	pageHasLostBlobs
 	pageHasCursor
+	pageHasDisputes
 	pageFlagsEnd
 )
 
@@ -161,6 +164,7 @@ func codeShardPage(c *coder, page, previous *ShardPage) {
 	setFlag(pageHasNewState, !page.State.canRepeat(&previous.State))
 	setFlag(pageHasRecords, len(page.Records) > 0)
 	setFlag(pageHasLostBlobs, len(page.LostBlobs) > 0)
+	setFlag(pageHasDisputes, page.DisputeCount != 0)
 	setFlag(pageHasCursor, page.Cursor != Cursor{} || page.NextSequence != 0)
 	codeUint(c, &flags)
 	c.require(flags < pageFlagsEnd, "known page flags")
@@ -178,6 +182,9 @@ func codeShardPage(c *coder, page, previous *ShardPage) {
 	}
 	if flags&pageHasLostBlobs != 0 {
 		codeList(c, &page.LostBlobs, codeBlobRef)
+	}
+	if flags&pageHasDisputes != 0 {
+		codeUint(c, &page.DisputeCount)
 	}
 	if flags&pageHasCursor != 0 {
 		codeCursor(c, &page.Cursor)
