@@ -46,6 +46,8 @@ type Config struct {
 	APIAddress string
 	// WebAddress, if set, is a HOST:PORT that serves the web page and the API over HTTPS.
 	WebAddress string
+	// Site labels the device's camp. It is needed only where several camps share one address range.
+	Site string
 	// Peers are the mesh addresses of existing devices.
 	Peers []string
 	// DisableDiscovery turns multicast off.
@@ -96,6 +98,7 @@ func Start(config Config) (*Node, error) {
 		Invite:                config.Invite,
 		ListenAddress:         config.ListenAddress,
 		AdvertiseAddress:      config.AdvertiseAddress,
+		Site:                  config.Site,
 		Peers:                 config.Peers,
 		DisableDiscovery:      config.DisableDiscovery,
 		Workers:               config.Workers,

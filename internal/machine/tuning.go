@@ -32,7 +32,7 @@ type Tuning struct {
 	// BarrierInterval is the least time between two shared barrier rounds, except in a small view on a fast network.
 	// A write waits half of it on average, and each round costs two datagrams per polled member.
 	BarrierInterval time.Duration
-	// BarrierPollShare is the share of subtrees that a barrier round asks first, plus two.
+	// BarrierPollShare is the share of the view that a barrier round asks first, plus two subtrees.
 	BarrierPollShare float64
 
 	// LeaseDuration is how long a voter refuses other proposers. The holder renews it at a third.

@@ -175,6 +175,12 @@ func (h *history) fetchViews() {
 	if h.env.View == nil || source.epoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
 		timeout = max(timeout, snapshotTimeout<<h.fetchCount)
 	}
+	if h.fetchCount == 0 && !h.env.IsMember {
+		// A member hears of a view from its relay, which is near. A joiner may have heard from any site.
+		if neighbour := h.joiner.findNeighbour(); neighbour != nil {
+			source.peer = &neighbour.Peer
+		}
+	}
 	h.fetchCount++
 	h.env.Send(source.peer, &wire.ViewRequest{})
 	h.env.StartTimer(&h.fetchTimer, timeout, h.fetchViews)

@@ -18,6 +18,8 @@ const (
 	maxEagerJoiners = 1024
 	// maxNamedJoins is the number of requests after which a joiner also uses its view's addresses as contacts, at the cost of a handshake each.
 	maxNamedJoins = 8
+	// widePollPeriod is how often a joiner whose requests are forwarded asks others too, in case they do not arrive.
+	widePollPeriod = 8
 	// maxJoinDelayHeartbeats bounds the pause of a device that is evicted soon after each admission. Each costs the mesh two views.
 	maxJoinDelayHeartbeats = 16
 	// leaveTimeout is how long a leaving device waits for the view that removes it.
@@ -28,12 +30,14 @@ const (
 // views whenever the leader is silent.
 type joiner struct {
 	*Membership
-	contacts   []model.Peer
-	responsive *model.Peer   // answered the last poll
-	moved      *model.Member // the last device that asked to join from a new address
-	joinCount  int           // requests since this device was last a member
-	pollTimer  machine.Timer
-	startedAt  time.Duration
+	contacts    []model.Peer
+	responsive  *model.Peer   // answered the last poll
+	isForwarded bool          // a member has passed the last request to its leader
+	referral    *model.Member // the neighbour that a member has named, until this device has a view
+	moved       *model.Member // the last device that asked to join from a new address
+	joinCount   int           // requests since this device was last a member
+	pollTimer   machine.Timer
+	startedAt   time.Duration
 
 	admittedAt time.Duration
 	// briefCount is the number of consecutive memberships that ended soon after they began.
@@ -85,10 +89,24 @@ func (j *joiner) isListedCorrectly() bool {
 }
 
 func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
-	j.responsive = from
+	j.responsive, j.isForwarded = from, j.isForwarded || hint.IsJoinForwarded
+	if hint.Neighbour != nil && hint.Neighbour.Device != j.env.Self.Device {
+		j.referral = hint.Neighbour
+	}
 	if hint.Moved != nil && j.hasMoved(&hint.Moved.Peer) {
 		j.AddContact(hint.Moved.Peer)
 	}
+}
+
+// findNeighbour returns the member nearest to this device, or nil if there is none or the view is small.
+func (j *joiner) findNeighbour() *model.Member {
+	switch {
+	case j.env.View == nil:
+		return j.referral
+	case j.Tree.IsFlat():
+		return nil
+	}
+	return j.Tree.GetLayout().FindNeighbour(j.env.View, j.env.Self)
 }
 
 // hasMoved reports whether the view lists peer's device under another address.
@@ -182,6 +200,15 @@ func (j *joiner) poll() {
 		}
 	}
 	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
+	isForwarded := j.isForwarded
+	j.isForwarded = false
+	if isForwarded && j.joinCount%widePollPeriod != 0 {
+		// The device is only queued. Its requests and the views that answer them then stay within its site.
+		if neighbour := j.findNeighbour(); neighbour != nil {
+			env.Send(&neighbour.Peer, message)
+			return
+		}
+	}
 	if j.responsive != nil {
 		env.Send(j.responsive, message)
 		// The responsive peer may itself be outside the mesh and poll only this device, so keep looking.
@@ -228,7 +255,11 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 	isFromJoiner := from.IsSameProcess(&join.Member.Peer) && from.Key == join.Member.Key
 	if isFromJoiner {
 		// Members that have all moved can find each other only through the devices that they each reach.
-		j.env.Send(from, &wire.ViewHint{Moved: j.moved})
+		hint := &wire.ViewHint{Moved: j.moved, IsJoinForwarded: j.env.HasMajority() && (j.leader.isLeading || j.leader.knownLeader != nil)}
+		if senderEpoch == 0 && !j.Tree.IsFlat() {
+			hint.Neighbour = j.Tree.GetLayout().FindNeighbour(j.env.View, join.Member)
+		}
+		j.env.Send(from, hint)
 		if len(j.leader.unreachable) > 0 && join.Replaces == 0 {
 			// The view does not list the joiner, so no candidate tells it whom the mesh waits for.
 			j.env.Send(from, j.leader.makeSilentMembers())

@@ -249,6 +249,7 @@ func (l *leader) endHeartbeat() {
 	l.failedCount, l.blockedShards = 0, round.Findings.BlockedShards
 	l.accountQuorumTime()
 	l.recordSilence(round)
+	l.pingSilentMembers()
 	l.narrowAudience(round)
 	if l.isViewChangeDue(round) {
 		l.startProposal()

@@ -227,6 +227,8 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 		if isCurrent && m.env.SelfIndex >= 0 {
 			m.Amend(Amendment{TrustsRestarted: true, Abandoned: message.Abandoned}, func(error) {})
 		}
+	case *wire.Ping:
+		m.leader.handlePing(from, message)
 	case *wire.CloneNotice: // for the ID that this directory had before
 	case *wire.RoundReply:
 		if isCurrent {

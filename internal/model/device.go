@@ -65,6 +65,8 @@ type Member struct {
 	Peer
 	Workers uint32 // jobs that the device runs at once
 	Speed   uint32 // sandbox speed score; higher is faster, 0 is unknown
+	// Site is a hash of the operator's label for the device's camp, or 0. It takes precedence over the address in finding neighbours.
+	Site uint32
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.
 	AbsentSince Epoch
 }

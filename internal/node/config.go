@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 
 	"cepheid.example/ceres/internal/transport"
 )
@@ -32,6 +34,8 @@ type Config struct {
 	// AdvertiseAddress is the HOST:PORT that peers use. The default is the listen
 	// address, or the address of a network interface if that is a wildcard.
 	AdvertiseAddress string
+	// Site labels the device's camp. It is needed only where several camps share one address range.
+	Site string
 	// Peers are the HOST:PORT addresses of existing devices.
 	Peers []string
 	// DisableDiscovery turns multicast off.
@@ -52,6 +56,11 @@ type Config struct {
 	CPUProfilePath string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+}
+
+// hashSite returns the value of Member.Site. Letter case and surrounding spaces do not matter.
+func (c *Config) hashSite() uint32 {
+	return crc32.ChecksumIEEE([]byte(strings.ToLower(strings.TrimSpace(c.Site))))
 }
 
 // validate fills in the listen address, checks all fields and parses EmulateLink.

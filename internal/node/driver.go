@@ -110,7 +110,7 @@ func (n *Node) startDriver(cause restartCause) (err error) {
 	d.incarnation = identity.NewIncarnation()
 	self := model.Member{
 		Peer:    model.Peer{Device: d.device.ID, Key: d.device.Key, Incarnation: d.incarnation},
-		Workers: uint32(n.config.Workers),
+		Workers: uint32(n.config.Workers), Site: n.config.hashSite(),
 	}
 	if self.Speed, err = d.openSandbox(); err != nil {
 		return err

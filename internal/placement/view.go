@@ -24,6 +24,7 @@ type View struct {
 	// ChangedShards lists the shards whose interval starts in this epoch.
 	ChangedShards []model.Shard
 	groups        []*Group
+	layout        *Layout // computed on first use
 }
 
 // MakeFirstSnapshot returns view 1 of a new mesh.
@@ -37,7 +38,7 @@ func MakeFirstSnapshot(founder model.Member, groupSize int) *model.Snapshot {
 func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	view := &View{
 		Epoch: snapshot.Epoch, Hash: snapshot.Hash, Members: snapshot.Members, GroupSize: int(snapshot.GroupSize),
-		Policy: snapshot.Policy, Census: snapshot.Census, Lineage: snapshot.Lineage, groups: make([]*Group, shardCount),
+		Policy: snapshot.Policy, Census: snapshot.Census, Lineage: snapshot.Lineage, groups: make([]*Group, shardCount), layout: new(Layout),
 	}
 	view.PresentCount = countPresent(view.Members)
 	selector := newSelector(view.Members, view.GroupSize)
@@ -154,7 +155,7 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 		entries[member.Device] = member
 	}
 	next := *v
-	next.Epoch, next.Hash, next.ChangedShards = v.Epoch+1, v.hashSuccessor(change), nil
+	next.Epoch, next.Hash, next.ChangedShards, next.layout = v.Epoch+1, v.hashSuccessor(change), nil, new(Layout)
 	next.Members = make([]*model.Member, 0, len(v.Members)+len(change.Admitted))
 	remaining := v.Members
 	var changedSeeds []uint64

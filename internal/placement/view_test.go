@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -134,5 +135,42 @@ func BenchmarkApplyChange(b *testing.B) {
 	}
 	for b.Loop() {
 		view.ApplyChange(change)
+	}
+}
+
+func TestSubtreesStayWithinSites(t *testing.T) {
+	const siteCount, siteSize = 8, 125
+	for name, locate := range map[string]func(member *model.Member, site, host int){
+		"IPv4 subnets": func(m *model.Member, site, host int) { m.Address = fmt.Sprintf("10.0.%d.%d:7420", 3*site, 100+host) },
+		"IPv6 subnets": func(m *model.Member, site, host int) {
+			m.Address = fmt.Sprintf("[fd00:0:0:%x::%x]:7420", site, host*521)
+		},
+		"one address per NAT": func(m *model.Member, site, host int) { m.Address = fmt.Sprintf("192.0.2.%d:%d", site, 1024+host) },
+		"labels on one subnet": func(m *model.Member, site, host int) {
+			number := host*siteCount + site
+			m.Address, m.Site = fmt.Sprintf("10.0.%d.%d:7420", number/256, number%256), uint32(site+1)
+		},
+	} {
+		change, sites := &model.ViewChange{}, map[model.DeviceID]int{}
+		for number := range siteCount * siteSize {
+			member := makeMember(number, 1)
+			locate(member, number%siteCount, number/siteCount)
+			change.Admitted, sites[member.Device] = append(change.Admitted, member), number%siteCount
+		}
+		view := makeView(1, 1).ApplyChange(change)
+		layout, memberCount := view.GetLayout(64), 0
+		for subtree, indexes := range layout.Subtrees {
+			for offset, index := range indexes {
+				member := view.Members[index]
+				isMisplaced := layout.Locations[index] != Location{uint16(subtree), uint16(offset)} || sites[member.Device] != sites[view.Members[indexes[0]].Device]
+				if neighbour := layout.FindNeighbour(view, member); isMisplaced || offset >= 64 || neighbour == member || sites[neighbour.Device] != sites[member.Device] {
+					t.Fatalf("%s: %s is at offset %d of subtree %d, with neighbour %s; expected both within its site", name, member.Address, offset, subtree, neighbour.Address)
+				}
+				memberCount++
+			}
+		}
+		if memberCount != len(view.Members) || len(layout.Subtrees) > 3*siteCount {
+			t.Errorf("%s: %d subtrees hold %d members; expected at most %d with %d", name, len(layout.Subtrees), memberCount, 3*siteCount, len(view.Members))
+		}
 	}
 }

@@ -106,7 +106,8 @@ func (s *simulation) assignAddress(d *device) {
 	if s.random.drawChance(s.addressChangeProbability) {
 		port, s.hasMovedDevice = port+1+s.random.IntN(50000), true
 	}
-	d.address = fmt.Sprintf("10.0.%d.%d:%d", d.slot.index>>8, d.slot.index&255, port)
+	host := d.slot.index / max(1, s.link.siteCount)
+	d.address = fmt.Sprintf("10.%d.%d.%d:%d", d.slot.site, host>>8, host&255, port)
 	s.devicesByAddress[d.address] = d
 }
 

@@ -14,6 +14,9 @@ import (
 // maxDirectSends is the most members of one subtree that a retransmission reaches without a relay.
 const maxDirectSends = 2
 
+// spareSubtreeCount is the number of subtrees that a barrier round asks beyond Tuning.BarrierPollShare, in case a call or reply is lost.
+const spareSubtreeCount = 2
+
 // Tally counts distinct members.
 type Tally struct {
 	Present, Granted VoteCount
@@ -126,15 +129,19 @@ func (r *Round) transmit() {
 		t.env.StartTimer(&r.timer, t.Latency.GetTimeout()/2, r.transmit)
 		return
 	}
-	subtreeCount := len(r.votes)
-	pollCount := subtreeCount
+	// A barrier needs only a majority, and polling is its main cost.
+	remainingCount, spareCount := math.MaxInt, spareSubtreeCount
 	if r.attempt == 0 && r.request.Call.Kind == wire.CallBarrier {
-		// A barrier needs only a majority, and polling is its main cost.
-		pollCount = min(subtreeCount, int(math.Ceil(float64(subtreeCount)*t.getBarrierShare()))+2)
+		remainingCount = int(math.Ceil(float64(len(t.env.View.Members)) * t.env.Tuning.BarrierPollShare))
 	}
-	first := t.env.Random.IntN(subtreeCount)
-	for offset := range pollCount {
-		r.transmitToSubtree((first + offset) % subtreeCount)
+	first := t.env.Random.IntN(len(r.votes))
+	for offset := 0; offset < len(r.votes) && spareCount > 0; offset++ {
+		subtree := (first + offset) % len(r.votes)
+		r.transmitToSubtree(subtree)
+		if remainingCount <= 0 {
+			spareCount--
+		}
+		remainingCount -= bits.OnesCount64(t.presentMasks[subtree])
 	}
 	timeout := t.Latency.GetBackoff(r.attempt)
 	if r.request.Call.Kind != wire.CallBarrier {
@@ -180,8 +187,8 @@ func (r *Round) chooseRelay(subtree int, candidates, present uint64) uint64 {
 	}
 	candidates &^= r.triedRelays[subtree]
 	var recent uint64
-	for offset, heardAt := range t.heardAt[subtree*t.subtreeSize:][:bits.Len64(candidates)] {
-		if t.isRecent(heardAt) {
+	for offset, index := range t.GetLayout().Subtrees[subtree] {
+		if t.isRecent(t.heardAt[index]) {
 			recent |= 1 << offset
 		}
 	}
@@ -214,8 +221,8 @@ func (r *Round) addReply(from *model.Peer, reply *wire.RoundReply) {
 		r.hasSample = true
 		t.Latency.AddSample(now - r.StartedAt)
 	}
-	for mask := reply.Votes.Present; mask != 0; mask &= mask - 1 {
-		t.heardAt[subtree*t.subtreeSize+bits.TrailingZeros64(mask)] = now
+	for mask, indexes := reply.Votes.Present, t.GetLayout().Subtrees[subtree]; mask != 0; mask &= mask - 1 {
+		t.heardAt[indexes[bits.TrailingZeros64(mask)]] = now
 	}
 	r.Tally.addVotes(r.votes[subtree], -1)
 	mergeVotes(&r.votes[subtree], reply.Votes)

@@ -2,8 +2,9 @@
 // with the replies gathered as sets (B2). Barriers, heartbeats and both phases
 // of a view change are rounds.
 //
-// The view is cut into subtrees of about √N consecutive members. The origin sends
-// the call to one relay in each, and picks another when it has to retransmit, so
+// The view is cut into subtrees of up to 2√N members with neighbouring addresses.
+// The origin sends the call to one relay in each, so a call crosses a site's
+// backhaul once per subtree. It picks another relay when it has to retransmit, so
 // no member is a fixed point of failure. A subtree has at most 64 members, which
 // makes each set of replies one integer.
 package tree
@@ -32,9 +33,8 @@ type Tree struct {
 	// Latency estimates the time from the start of a round to a subtree's reply.
 	Latency machine.Estimator
 
-	subtreeSize int
-	rounds      []*Round
-	relays      []*relay
+	rounds []*Round
+	relays []*relay
 	// heardAt holds, by member index, the time of the last reply. It is nil until this device starts a round.
 	heardAt []time.Duration
 	// presentMasks holds, by subtree, the members that are not absent. It is nil until this device starts a round.
@@ -57,10 +57,6 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 	}
 	t.rounds, t.relays, t.announcement, t.presentMasks = nil, nil, nil, nil
 	members := t.env.View.Members
-	t.subtreeSize = maxSubtreeSize
-	if !t.IsFlat() {
-		t.subtreeSize = min(maxSubtreeSize, int(math.Ceil(math.Sqrt(float64(len(members))))))
-	}
 	previousHeardAt := t.heardAt
 	t.heardAt = nil
 	if slices.ContainsFunc(previousHeardAt, t.isRecent) {
@@ -71,6 +67,16 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 			}
 		}
 	}
+}
+
+// GetLayout returns the subtrees of the installed view.
+func (t *Tree) GetLayout() *placement.Layout { return t.env.View.GetLayout(t.getMaxSubtreeSize()) }
+
+func (t *Tree) getMaxSubtreeSize() int {
+	if t.IsFlat() {
+		return maxSubtreeSize
+	}
+	return min(maxSubtreeSize, int(math.Ceil(2*math.Sqrt(float64(len(t.env.View.Members))))))
 }
 
 // Announce attaches the decision of ballot, which led to the installed view, to the rounds
@@ -91,7 +97,7 @@ func (t *Tree) estimateTransferTime(change *model.ViewChange) time.Duration {
 	if size <= t.env.Tuning.MaxSmallChangeSize {
 		return 0
 	}
-	copyCount := t.getSubtreeCount() + min(t.subtreeSize, len(t.env.View.Members))
+	copyCount := t.getSubtreeCount() + min(t.getMaxSubtreeSize(), len(t.env.View.Members))
 	return time.Duration(size*copyCount) * machine.ByteTransferTime
 }
 
@@ -105,13 +111,10 @@ func (t *Tree) isRecent(heardAt time.Duration) bool {
 	return heardAt != 0 && t.env.Now()-heardAt < t.env.Tuning.HeartbeatInterval*3/2
 }
 
-func (t *Tree) getSubtreeCount() int {
-	return (len(t.env.View.Members) + t.subtreeSize - 1) / t.subtreeSize
-}
+func (t *Tree) getSubtreeCount() int { return len(t.GetLayout().Subtrees) }
 
 func (t *Tree) getSubtreeMask(subtree int) uint64 {
-	size := min(t.subtreeSize, len(t.env.View.Members)-subtree*t.subtreeSize)
-	return math.MaxUint64 >> (64 - size)
+	return math.MaxUint64 >> (64 - len(t.GetLayout().Subtrees[subtree]))
 }
 
 func (t *Tree) makePresentMasks() []uint64 {
@@ -124,24 +127,19 @@ func (t *Tree) makePresentMasks() []uint64 {
 	return masks
 }
 
-// getBarrierShare returns the share of the present members that a barrier round asks first. It may exceed 1.
-func (t *Tree) getBarrierShare() float64 {
-	view := t.env.View
-	return t.env.Tuning.BarrierPollShare * float64(len(view.Members)) / float64(view.PresentCount)
-}
-
 // isMajorityTight reports whether the relays' early replies may add up to less than a majority.
 func (t *Tree) isMajorityTight() bool {
 	return t.env.View.PresentCount*earlyReplyPercent < t.env.View.GetMajoritySize()*100
 }
 
 func (t *Tree) locateMember(index int) (subtree int, bit uint64) {
-	return index / t.subtreeSize, 1 << (index % t.subtreeSize)
+	location := t.GetLayout().Locations[index]
+	return int(location.Subtree), 1 << location.Offset
 }
 
 func (t *Tree) sendToMembers(subtree int, mask uint64, request *wire.RoundRequest) {
-	for ; mask != 0; mask &= mask - 1 {
-		t.env.Send(&t.env.View.Members[subtree*t.subtreeSize+bits.TrailingZeros64(mask)].Peer, request)
+	for indexes := t.GetLayout().Subtrees[subtree]; mask != 0; mask &= mask - 1 {
+		t.env.Send(&t.env.View.Members[indexes[bits.TrailingZeros64(mask)]].Peer, request)
 	}
 }
 

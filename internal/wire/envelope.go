@@ -33,7 +33,7 @@ var messagePrototypes = []Message{
 	&SyncRequest{}, &SyncReply{}, &HandoverQuery{}, &HandoverReply{},
 	&Dispatch{}, &DispatchPoll{}, &DispatchStatus{}, &LoadQuery{}, &LoadReply{},
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
-	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{},
+	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{}, &Ping{},
 	&VerifyRequest{}, &VerifyReply{},
 }
 

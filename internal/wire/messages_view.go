@@ -6,9 +6,22 @@ import "cepheid.example/ceres/internal/model"
 type ViewHint struct {
 	// Moved is a device that the view lists under an outdated address, or nil.
 	Moved *model.Member
+	// Neighbour, in the answer to a Join, is the member nearest to a joiner that has no view.
+	Neighbour *model.Member
+	// IsJoinForwarded means that the sender has a majority, and has passed the receiver's Join to its leader.
+	IsJoinForwarded bool
 }
 
-func (m *ViewHint) code(c *coder) { codeOptional(c, &m.Moved, codeMember) }
+func (m *ViewHint) code(c *coder) {
+	codeOptional(c, &m.Moved, codeMember)
+	codeOptional(c, &m.Neighbour, codeMember)
+	codeBool(c, &m.IsJoinForwarded)
+}
+
+// Ping asks a member that has missed a round whether it is alive.
+type Ping struct{ IsReply bool }
+
+func (m *Ping) code(c *coder) { codeBool(c, &m.IsReply) }
 
 // HistoryNotice answers a message from another history, or from an abandoned device (V7).
 type HistoryNotice struct {

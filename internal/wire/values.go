@@ -102,7 +102,12 @@ func codeMember(c *coder, member *model.Member) {
 	codePublicKey(c, &member.Key)
 	codeUint(c, &member.Incarnation)
 	codeString(c, &member.Address)
-	codeUint(c, &member.Workers)
+	// Disk format 1 has only the lower half. A view's hash covers this encoding, so it must not change for those values.
+	packed := uint64(member.Site)<<32 | uint64(member.Workers)
+	codeUint(c, &packed)
+	if c.isDecoding {
+		member.Site, member.Workers = uint32(packed>>32), uint32(packed)
+	}
 	codeUint(c, &member.Speed)
 	codeUint(c, &member.AbsentSince)
 }
