@@ -115,7 +115,7 @@ func BenchmarkFirstContact(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*peerCount), "µs/peer")
 	for _, s := range e.sessions {
-		s.recordReceipt(0, e.LocalAddress(), e.clock.now())
+		e.recordReceipt(s, 0, route{remote: e.LocalAddress()}, e.clock.now())
 	}
 	b.ReportMetric((measureHeapBytes()-before)/peerCount, "B/peer")
 }

@@ -11,6 +11,10 @@ type Counters struct {
 	FragmentsRetransmitted uint64
 	// FragmentsRecovered counts the fragments rebuilt from parity.
 	FragmentsRecovered uint64
+	// FullSizeDatagramsReceived counts those of MaxDatagramSize.
+	FullSizeDatagramsReceived uint64
+	// ReassemblyTimeouts counts the messages of which only a part arrived.
+	ReassemblyTimeouts uint64
 	// Sessions is the current number of peer processes for which state is kept.
 	Sessions int
 	// Drops maps each cause to its count of datagrams or messages. All causes are always present.
@@ -36,6 +40,7 @@ const (
 	dropQueueFull
 	dropFiltered
 	dropEmulatedLoss
+	dropUnansweredLimit
 	dropSocketError
 	dropCauseCount
 )
@@ -57,12 +62,14 @@ var dropCauseNames = [dropCauseCount]string{
 	dropQueueFull:         "queue_full",
 	dropFiltered:          "filtered",
 	dropEmulatedLoss:      "emulated_loss",
+	dropUnansweredLimit:   "unanswered_limit",
 	dropSocketError:       "socket_error",
 }
 
 type counters struct {
 	datagramsSent, bytesSent, datagramsReceived, bytesReceived atomic.Uint64
 	handshakes, fragmentsRetransmitted, fragmentsRecovered     atomic.Uint64
+	fullSizeDatagramsReceived                                  atomic.Uint64
 	drops                                                      [dropCauseCount]atomic.Uint64
 }
 
@@ -77,14 +84,16 @@ func (t *Transport) GetCounters() Counters {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return Counters{
-		DatagramsSent:          t.counters.datagramsSent.Load(),
-		BytesSent:              t.counters.bytesSent.Load(),
-		DatagramsReceived:      t.counters.datagramsReceived.Load(),
-		BytesReceived:          t.counters.bytesReceived.Load(),
-		Handshakes:             t.counters.handshakes.Load(),
-		FragmentsRetransmitted: t.counters.fragmentsRetransmitted.Load(),
-		FragmentsRecovered:     t.counters.fragmentsRecovered.Load(),
-		Sessions:               len(t.sessions),
-		Drops:                  drops,
+		DatagramsSent:             t.counters.datagramsSent.Load(),
+		BytesSent:                 t.counters.bytesSent.Load(),
+		DatagramsReceived:         t.counters.datagramsReceived.Load(),
+		BytesReceived:             t.counters.bytesReceived.Load(),
+		Handshakes:                t.counters.handshakes.Load(),
+		FragmentsRetransmitted:    t.counters.fragmentsRetransmitted.Load(),
+		FragmentsRecovered:        t.counters.fragmentsRecovered.Load(),
+		FullSizeDatagramsReceived: t.counters.fullSizeDatagramsReceived.Load(),
+		ReassemblyTimeouts:        t.counters.drops[dropReassemblyTimeout].Load(),
+		Sessions:                  len(t.sessions),
+		Drops:                     drops,
 	}
 }

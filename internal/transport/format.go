@@ -123,6 +123,8 @@ const (
 	frameMessage frameKind = iota
 	frameFragment
 	frameStatus
+	frameProbe
+	frameEcho
 
 	frameHeaderSize    = 3
 	fragmentHeaderSize = 8 + 4 + 2
@@ -142,7 +144,7 @@ func decodeFrame(data []byte) (f frame, rest []byte, isValid bool) {
 	}
 	f = frame{kind: frameKind(data[0] >> 4), channel: Channel(data[0] & 0x0F)}
 	end := frameHeaderSize + int(binary.BigEndian.Uint16(data[1:]))
-	if f.kind > frameStatus || f.channel >= channelCount || end > len(data) {
+	if f.kind > frameEcho || f.channel >= channelCount || end > len(data) {
 		return frame{}, nil, false
 	}
 	f.body = data[frameHeaderSize:end:end]

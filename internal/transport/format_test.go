@@ -33,7 +33,7 @@ func FuzzUnauthenticatedDatagram(f *testing.F) {
 	f.Add(append(hello.append(nil), make([]byte, tagSize)...))
 	f.Add(append([]byte{kindRejection}, make([]byte, rejectionSize-1)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		e.handleDatagrams([]datagram{{bytes.Clone(data), peer.LocalAddress()}})
+		e.handleDatagrams([]datagram{{bytes.Clone(data), route{remote: peer.LocalAddress()}}})
 		e.expectNoMessage(t)
 		if counters := e.GetCounters(); counters.Handshakes != 0 || counters.Sessions > 1 || len(e.rejections) != 0 {
 			t.Fatalf("an unauthenticated datagram had an effect: %+v", counters)
@@ -43,7 +43,7 @@ func FuzzUnauthenticatedDatagram(f *testing.F) {
 
 func FuzzFrames(f *testing.F) {
 	e, peer := startOfflineEndpoint(f)
-	p := newPacket(peer.LocalAddress(), classControl, 0)
+	p := newPacket(route{remote: peer.LocalAddress()}, classControl, 0)
 	copy(p.appendFrame(frameMessage, Blob, 5), "hello")
 	(&status{messageID: 0, base: 1, missing: 0xFF}).encode(p.appendFrame(frameStatus, Control, statusSize))
 	(&fragment{messageID: 1, messageSize: fragmentSize + 20, index: 1}).encode(p.appendFrame(frameFragment, Repair, fragmentHeaderSize+20))

@@ -106,7 +106,7 @@ func (t *Transport) sendNewFragments(message *outgoingMessage, base int) {
 
 func (t *Transport) sendFragment(message *outgoingMessage, index int, data []byte) {
 	s := message.key.session
-	p := newPacket(s.address, fragmentClasses[message.channel], dataHeaderSize)
+	p := newPacket(s.getRoute(), fragmentClasses[message.channel], dataHeaderSize)
 	p.backlog = &message.backlog
 	p.backlog.Add(1)
 	t.lossRate.recordFragment()

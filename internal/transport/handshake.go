@@ -48,13 +48,14 @@ type heldDatagram struct {
 }
 
 // challengeSource starts a handshake with the sender of a datagram that could not be opened.
-func (t *Transport) challengeSource(source netip.AddrPort, now time.Duration) {
+func (t *Transport) challengeSource(path route, now time.Duration) {
+	source := path.remote
 	slot := &t.challenged[maphash.Comparable(addressHashSeed, source)%challengeSlotCount]
 	if (slot.address == source && now-slot.at < challengeInterval) || !t.allowHandshake() {
 		return
 	}
 	slot.address, slot.at = source, now
-	t.sendHandshake(source, t.issueChallenge(0, now), nil, challenge{})
+	t.sendHandshake(path, t.issueChallenge(0, now), nil, challenge{})
 }
 
 func (t *Transport) allowHandshake() bool {
@@ -66,7 +67,7 @@ func (t *Transport) allowHandshake() bool {
 }
 
 // sendHandshake sends the local certificate, with a proof for answered if prover is set.
-func (t *Transport) sendHandshake(destination netip.AddrPort, issued challenge, prover *session, answered challenge) {
+func (t *Transport) sendHandshake(path route, issued challenge, prover *session, answered challenge) {
 	message := handshake{
 		challenge:   issued,
 		mesh:        t.meshID,
@@ -78,7 +79,7 @@ func (t *Transport) sendHandshake(destination netip.AddrPort, issued challenge, 
 	if prover != nil {
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
 	}
-	p := newPacket(destination, classControl, 0)
+	p := newPacket(path, classControl, 0)
 	p.size = len(message.append(p.data[:0]))
 	if prover != nil {
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
@@ -93,7 +94,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	}
 	if d.data[1] != WireVersion && len(d.data) >= rejectionSize {
 		t.counters.countDrop(dropWireVersion)
-		t.sendRejection(d.source, challenge(d.data[prefixSize:]), ErrWireVersion)
+		t.sendRejection(d.route, challenge(d.data[prefixSize:]), ErrWireVersion)
 		return
 	}
 	message, isValid := decodeHandshake(d.data)
@@ -108,14 +109,14 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		t.sendRejection(d.source, message.challenge, err)
+		t.sendRejection(d.route, message.challenge, err)
 		return
 	}
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
 	s, isKnown := t.findOrDeriveSession(device, process.incarnation)
 	if message.answered.isZero() {
 		if !message.challenge.isZero() {
-			t.sendHandshake(d.source, t.issueChallenge(0, now), s, message.challenge)
+			t.sendHandshake(d.route, t.issueChallenge(0, now), s, message.challenge)
 		}
 		return
 	}
@@ -127,7 +128,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 		t.addSession(s, now)
 	}
 	if !message.challenge.isZero() {
-		t.sendHandshake(d.source, challenge{}, s, message.challenge)
+		t.sendHandshake(d.route, challenge{}, s, message.challenge)
 	}
 	t.openHeldDatagrams(s, now)
 	t.recordRunningProcess(s, message.answered.getIssueTime(), now)
@@ -182,7 +183,7 @@ func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now 
 	}
 	t.counters.handshakes.Add(1)
 	s.provenSequence = min(s.provenSequence, message.sequence)
-	s.recordReceipt(message.sequence, d.source, now)
+	t.recordReceipt(s, message.sequence, d.route, now)
 	return true
 }
 
@@ -218,7 +219,7 @@ func (t *Transport) holdDatagram(d datagram, now time.Duration) {
 		t.held[0] = heldDatagram{}
 		t.held = t.held[1:]
 	}
-	t.held = append(t.held, heldDatagram{datagram{bytes.Clone(d.data), d.source}, now})
+	t.held = append(t.held, heldDatagram{datagram{bytes.Clone(d.data), d.route}, now})
 }
 
 func (t *Transport) openHeldDatagrams(s *session, now time.Duration) {

@@ -190,7 +190,7 @@ func TestOtherWireVersionIsRejected(t *testing.T) {
 	invite := newInvite()
 	a, b := startDevice(t, invite), startDevice(t, invite)
 	a.mutex.Lock()
-	a.sendHandshake(b.LocalAddress(), a.issueChallenge(0, a.clock.now()), nil, challenge{})
+	a.sendHandshake(route{remote: b.LocalAddress()}, a.issueChallenge(0, a.clock.now()), nil, challenge{})
 	a.sealed[classControl].head.data[1]++
 	a.unlockAndTransmit()
 	a.expectRejection(t, ErrWireVersion)

@@ -19,10 +19,12 @@ type link struct {
 	mutex  sync.Mutex // guards the fields below and the socket's send buffers
 	shaper *shaper    // nil without emulation
 	timer  deadlineTimer
+	budget sendBudget
 }
 
 func newLink(profile LinkProfile, socket *socket, clock clock, counters *counters) (l *link, err error) {
 	l = &link{socket: socket, clock: clock, counters: counters}
+	l.budget.measure = socket.measureSendBuffer
 	if profile != (LinkProfile{}) {
 		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 		l.shaper = &shaper{profile: profile, random: random, counters: counters}
@@ -33,7 +35,7 @@ func newLink(profile LinkProfile, socket *socket, clock clock, counters *counter
 
 func (l *link) transmit(packets packetList) {
 	if shouldDrop := l.shouldDrop.Load(); shouldDrop != nil && *shouldDrop != nil {
-		packets = l.filterPackets(packets, *shouldDrop)
+		packets = l.filterPackets(packets, dropFiltered, func(p *packet) bool { return (*shouldDrop)(p.destination) })
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -48,10 +50,10 @@ func (l *link) transmit(packets packetList) {
 	l.writeDuePackets()
 }
 
-func (l *link) filterPackets(packets packetList, shouldDrop func(netip.AddrPort) bool) (kept packetList) {
+func (l *link) filterPackets(packets packetList, cause dropCause, shouldDrop func(*packet) bool) (kept packetList) {
 	for p := packets.pop(); p != nil; p = packets.pop() {
-		if shouldDrop(p.destination) {
-			l.counters.countDrop(dropFiltered)
+		if shouldDrop(p) {
+			l.counters.countDrop(cause)
 			p.release()
 		} else {
 			kept.push(p)
@@ -76,7 +78,20 @@ func (l *link) writeDuePackets() {
 	l.writePackets(packets)
 }
 
+// writePackets sends one batch at a time, so that the budget's measurements include all but the current batch.
 func (l *link) writePackets(packets packetList) {
+	now := l.clock.now()
+	for packets.length > 0 {
+		var batch packetList
+		for range min(packets.length, batchSize) {
+			batch.push(packets.pop())
+		}
+		l.budget.startBatch(now)
+		l.writeBatch(l.filterPackets(batch, dropUnansweredLimit, func(p *packet) bool { return !l.budget.chargeDatagram(p.destination.Addr(), p.size) }))
+	}
+}
+
+func (l *link) writeBatch(packets packetList) {
 	for packets.length > 0 {
 		sentCount, err := l.socket.send(packets)
 		byteCount := 0
@@ -87,7 +102,11 @@ func (l *link) writePackets(packets packetList) {
 		}
 		l.counters.datagramsSent.Add(uint64(sentCount))
 		l.counters.bytesSent.Add(uint64(byteCount))
-		if err != nil {
+		switch {
+		case err == nil:
+		case packets.head.source.IsValid():
+			packets.head.source = netip.Addr{} // The address may have left this machine.
+		default:
 			l.counters.countDrop(dropSocketError)
 			packets.pop().release()
 		}

@@ -26,10 +26,18 @@ var (
 
 func (c class) isBulk() bool { return c >= classRepair }
 
+// route is the two ends of a datagram's path.
+type route struct {
+	remote netip.AddrPort
+	// local is the address at which the peer reached a wildcard socket. If it is invalid, the system chooses the source.
+	local netip.Addr
+}
+
 // packet is a pooled outgoing datagram.
 type packet struct {
 	next        *packet
 	destination netip.AddrPort
+	source      netip.Addr // see route.local
 	// backlog, if set, counts this packet until it has left the rate queue.
 	backlog *atomic.Int32
 	due     time.Duration // when the link emulator sends it
@@ -40,9 +48,9 @@ type packet struct {
 
 var packetPool = sync.Pool{New: func() any { return new(packet) }}
 
-func newPacket(destination netip.AddrPort, class class, size int) *packet {
+func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
-	p.destination, p.class, p.size = destination, class, size
+	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
 	return p
 }
 

@@ -90,7 +90,7 @@ func (t *Transport) sendHellos(to *model.Peer, handshakeID uint64, excluded neti
 	}
 	for index, address := range addresses {
 		if index > 0 && address.IsValid() && !slices.Contains(addresses[:index], address) {
-			t.sendHandshake(address, t.issueChallenge(handshakeID, now), nil, challenge{})
+			t.sendHandshake(route{remote: address}, t.issueChallenge(handshakeID, now), nil, challenge{})
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package transport
 
-import (
-	"net/netip"
-	"time"
-)
+import "time"
 
 // maxPacketLifetime is how long a datagram can plausibly be in flight. A later
 // one from a superseded incarnation shows that its process still runs.
@@ -11,13 +8,13 @@ const maxPacketLifetime = 2 * time.Second
 
 // datagram is a received UDP payload.
 type datagram struct {
-	data   []byte
-	source netip.AddrPort
+	data  []byte
+	route route
 }
 
 // handleDatagrams processes one batch from the socket, and then calls the handlers outside the mutex.
 func (t *Transport) handleDatagrams(datagrams []datagram) {
-	byteCount := 0
+	byteCount, fullSizeCount := 0, 0
 	t.mutex.Lock()
 	if t.isClosed {
 		t.mutex.Unlock()
@@ -27,10 +24,13 @@ func (t *Transport) handleDatagrams(datagrams []datagram) {
 	unflushedCount := len(t.unflushed)
 	for _, d := range datagrams {
 		byteCount += len(d.data)
+		fullSizeCount += len(d.data) / MaxDatagramSize
+		t.link.budget.recordReceipt(d.route.remote.Addr())
 		t.handleDatagram(d, now)
 	}
 	t.counters.datagramsReceived.Add(uint64(len(datagrams)))
 	t.counters.bytesReceived.Add(uint64(byteCount))
+	t.counters.fullSizeDatagramsReceived.Add(uint64(fullSizeCount))
 	if len(t.reassembly.messages) > 0 {
 		t.timer.schedule(now, now+reorderTimeout)
 	} else if len(t.pending) == 0 {
@@ -99,12 +99,12 @@ func (t *Transport) handleData(d datagram, now time.Duration) {
 	}
 	if s == nil || !s.isAfterPredecessors(&header) {
 		t.holdDatagram(d, now)
-		t.challengeSource(d.source, now)
+		t.challengeSource(d.route, now)
 		return
 	}
 	if !t.openData(s, &header, d, now) {
 		// Usually the sender addressed an earlier incarnation, or an earlier device at this address.
-		t.challengeSource(d.source, now)
+		t.challengeSource(d.route, now)
 	}
 }
 
@@ -126,7 +126,7 @@ func (t *Transport) openData(s *session, header *dataHeader, d datagram, now tim
 		return true
 	}
 	s.nextEpoch = max(s.nextEpoch, uint64(header.epoch)+1)
-	s.recordReceipt(header.sequence, d.source, now)
+	t.recordReceipt(s, header.sequence, d.route, now)
 	if s.supersededAt != 0 && now-s.supersededAt > maxPacketLifetime {
 		s.supersededAt = 0
 	}
@@ -151,6 +151,10 @@ func (t *Transport) handleFrames(s *session, frames []byte, now time.Duration) b
 			isValid = t.handleFragment(s, f, now)
 		case frameStatus:
 			isValid = t.handleStatus(s, f, now)
+		case frameProbe:
+			isValid = t.handleProbe(s, f, now)
+		case frameEcho:
+			isValid = t.handleEcho(s, f)
 		}
 		if !isValid {
 			return false

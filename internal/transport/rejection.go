@@ -32,11 +32,11 @@ type rejection struct {
 }
 
 // sendRejection echoes the challenge, so that only a host that saw the handshake can reject it.
-func (t *Transport) sendRejection(destination netip.AddrPort, answered challenge, reason error) {
+func (t *Transport) sendRejection(path route, answered challenge, reason error) {
 	if answered.isZero() {
 		return
 	}
-	p := newPacket(destination, classControl, rejectionSize)
+	p := newPacket(path, classControl, rejectionSize)
 	p.data[0], p.data[1] = kindRejection, WireVersion
 	copy(p.data[prefixSize:], answered[:])
 	p.data[rejectionSize-1] = byte(slices.Index(rejectionReasons, reason))
@@ -52,6 +52,6 @@ func (t *Transport) handleRejection(d datagram, now time.Duration) {
 	if answered := challenge(d.data[prefixSize:]); !t.isChallengeValid(&answered, now) {
 		t.counters.countDrop(dropAuthentication)
 	} else if t.onRejected != nil {
-		t.rejections = append(t.rejections, rejection{d.source, rejectionReasons[d.data[rejectionSize-1]]})
+		t.rejections = append(t.rejections, rejection{d.route.remote, rejectionReasons[d.data[rejectionSize-1]]})
 	}
 }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -29,12 +31,15 @@ type resolver struct {
 	mutex       sync.Mutex
 	names       map[string]*cachedName
 	lookupCount int
+	// zone is the interface on which a peer with an IPv6 link-local address was last found.
+	zone string
 }
 
 type cachedName struct {
 	address     netip.AddrPort
 	expiresAt   time.Duration
 	isResolving bool
+	failure     error // of the latest lookup
 }
 
 func newResolver(ctx context.Context, local netip.Addr, clock clock, onResolved func(string)) *resolver {
@@ -57,11 +62,37 @@ func newResolver(ctx context.Context, local netip.Addr, clock clock, onResolved 
 // resolve returns the last known address, which is invalid if there is none,
 // and refreshes an expired name in the background.
 func (r *resolver) resolve(hostPort string, now time.Duration) netip.AddrPort {
-	if address, err := netip.ParseAddrPort(hostPort); err == nil {
-		return unmapAddress(address)
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	address, err := netip.ParseAddrPort(hostPort)
+	if err != nil {
+		address = r.resolveName(hostPort, now)
+	}
+	// A zone means nothing on another machine, so the view lists link-local addresses without one.
+	if ip := address.Addr(); ip.IsLinkLocalUnicast() && ip.Zone() == "" {
+		address = netip.AddrPortFrom(ip.WithZone(r.zone), address.Port())
+	}
+	return unmapAddress(address)
+}
+
+// recordZone notes the source address of an authenticated datagram.
+func (r *resolver) recordZone(source netip.Addr) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.zone = cmp.Or(source.Zone(), r.zone)
+}
+
+// GetLookupFailure returns the error of the latest lookup of hostPort, or nil.
+func (t *Transport) GetLookupFailure(hostPort string) error {
+	t.resolver.mutex.Lock()
+	defer t.resolver.mutex.Unlock()
+	if name := t.resolver.names[hostPort]; name != nil {
+		return name.failure
+	}
+	return nil
+}
+
+func (r *resolver) resolveName(hostPort string, now time.Duration) netip.AddrPort {
 	name := r.names[hostPort]
 	if name == nil {
 		if len(r.names) >= maxCachedNames {
@@ -79,10 +110,10 @@ func (r *resolver) resolve(hostPort string, now time.Duration) netip.AddrPort {
 }
 
 func (r *resolver) refreshName(hostPort string, name *cachedName) {
-	address := r.lookUpAddress(hostPort)
+	address, err := r.lookUpAddress(hostPort)
 	r.mutex.Lock()
 	r.lookupCount--
-	name.isResolving = false
+	name.isResolving, name.failure = false, err
 	name.expiresAt = r.clock.now() + failureLifetime
 	hasChanged := address.IsValid() && address != name.address
 	if address.IsValid() {
@@ -94,24 +125,24 @@ func (r *resolver) refreshName(hostPort string, name *cachedName) {
 	}
 }
 
-// lookUpAddress prefers IPv4, and returns the invalid address on any failure.
-func (r *resolver) lookUpAddress(hostPort string) netip.AddrPort {
+// lookUpAddress prefers IPv4.
+func (r *resolver) lookUpAddress(hostPort string) (netip.AddrPort, error) {
 	host, portText, err := net.SplitHostPort(hostPort)
 	if err != nil {
-		return netip.AddrPort{}
+		return netip.AddrPort{}, err
 	}
 	port, err := strconv.ParseUint(portText, 10, 16)
 	if err != nil {
-		return netip.AddrPort{}
+		return netip.AddrPort{}, err
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, lookupTimeout)
 	defer cancel()
 	addresses, err := r.lookupHost(ctx, r.network, host)
 	if err != nil || len(addresses) == 0 {
-		return netip.AddrPort{}
+		return netip.AddrPort{}, cmp.Or(err, fmt.Errorf("lookup %s: no address", host))
 	}
 	index := slices.IndexFunc(addresses, func(address netip.Addr) bool { return address.Unmap().Is4() })
-	return netip.AddrPortFrom(addresses[max(index, 0)].Unmap(), uint16(port))
+	return netip.AddrPortFrom(addresses[max(index, 0)].Unmap(), uint16(port)), nil
 }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {

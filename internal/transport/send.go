@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"time"
 
 	"cepheid.example/ceres/internal/model"
@@ -77,7 +78,7 @@ func (t *Transport) selectSession(to *model.Peer, now time.Duration) *session {
 	if active.unansweredSince == 0 {
 		active.unansweredSince = now
 	} else if now-active.unansweredSince > probeInterval {
-		active.unansweredSince = now
+		active.unansweredSince, active.localAddress = now, netip.Addr{}
 		t.sendHellos(to, 0, active.address, now)
 	}
 	return s
@@ -116,7 +117,7 @@ func (t *Transport) queueFrame(s *session, class class, kind frameKind, channel 
 		p = nil
 	}
 	if p == nil {
-		p = newPacket(s.address, class, dataHeaderSize)
+		p = newPacket(s.getRoute(), class, dataHeaderSize)
 		s.open[class] = p
 	}
 	if !s.isUnflushed {

@@ -54,6 +54,8 @@ type session struct {
 	// one, peer is nil and address is the one that the caller of Send named.
 	address netip.AddrPort
 	peer    *model.Peer
+	// localAddress is the destination of that datagram. A stateful firewall accepts replies from no other address.
+	localAddress netip.Addr
 
 	lastUsedAt      time.Duration
 	lastReceivedAt  time.Duration
@@ -84,12 +86,19 @@ func (s *session) getProcessID() processID { return processID{s.device.id, s.inc
 
 func (s *session) isDropped() bool { return s.aead == nil }
 
-// recordReceipt follows the source address of the newest authenticated datagram.
-func (s *session) recordReceipt(sequence uint64, source netip.AddrPort, now time.Duration) {
+func (s *session) getRoute() route { return route{s.address, s.localAddress} }
+
+// recordReceipt follows the addresses of the newest authenticated datagram.
+func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now time.Duration) {
 	s.lastUsedAt, s.lastReceivedAt, s.unansweredSince = now, now, 0
-	if s.peer == nil || (source != s.address && sequence == s.window.highest) {
-		s.address = source
-		s.peer = &model.Peer{Device: s.device.id, Key: s.device.key, Incarnation: s.incarnation, Address: source.String()}
+	if s.peer != nil && sequence != s.window.highest {
+		return
+	}
+	s.localAddress = path.local
+	if s.peer == nil || path.remote != s.address {
+		s.address = path.remote
+		s.peer = &model.Peer{Device: s.device.id, Key: s.device.key, Incarnation: s.incarnation, Address: path.remote.String()}
+		t.resolver.recordZone(path.remote.Addr())
 	}
 }
 

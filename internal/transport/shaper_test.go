@@ -56,7 +56,7 @@ const shaperStart = time.Hour
 // enqueuePackets adds packets of 1,250 bytes on the wire, which take 2 ms at 5 Mbit/s.
 func enqueuePackets(s *shaper, count int, class class, destination string, offset time.Duration) {
 	for range count {
-		s.enqueue(newPacket(netip.MustParseAddrPort(destination), class, 1250-ipv4Overhead), shaperStart+offset)
+		s.enqueue(newPacket(route{remote: netip.MustParseAddrPort(destination)}, class, 1250-ipv4Overhead), shaperStart+offset)
 	}
 }
 

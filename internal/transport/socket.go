@@ -6,10 +6,14 @@ import (
 	"net/netip"
 )
 
-// socketBufferSize is requested for both directions. Linux caps it at net.core.rmem_max and wmem_max.
-const socketBufferSize = 4 << 20
+const (
+	// socketBufferSize is requested for both directions. Linux caps it at net.core.rmem_max and wmem_max.
+	socketBufferSize = 4 << 20
+	// batchSize is the most datagrams in one system call.
+	batchSize = 32
+)
 
-// socket is the UDP port. Each platform provides initialize, receiveUntilClosed and send.
+// socket is the UDP port. Each platform provides initialize, receiveUntilClosed, measureSendBuffer and send.
 type socket struct {
 	connection *net.UDPConn
 	platformSocket

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"strconv"
@@ -9,12 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
-
-const (
-	batchSize = 32
-	// bulkTrafficClass is DSCP AF11. Linux maps it to the bulk band of a priority qdisc.
-	bulkTrafficClass = 0x28
 )
 
 // messageHeader is struct mmsghdr.
@@ -28,6 +23,7 @@ type messageBatch struct {
 	headers   [batchSize]messageHeader
 	vectors   [batchSize]unix.Iovec
 	addresses [batchSize]unix.RawSockaddrInet6 // large enough for both families
+	controls  [batchSize]controlBuffer
 	wasFull   bool
 }
 
@@ -37,6 +33,11 @@ func (b *messageBatch) initialize() {
 		header.Name, header.Namelen = (*byte)(unsafe.Pointer(&b.addresses[index])), unix.SizeofSockaddrInet6
 		header.Iov, header.Iovlen = &b.vectors[index], 1
 	}
+}
+
+func (b *messageBatch) setControl(index, size int) {
+	b.headers[index].Control = &b.controls[index].data[0]
+	b.headers[index].SetControllen(size)
 }
 
 // call normally uses a raw system call, which is safe because the socket is
@@ -65,8 +66,6 @@ func (b *messageBatch) call(trap, descriptor uintptr, count int) (int, syscall.E
 type platformSocket struct {
 	raw    syscall.RawConn
 	isIPv4 bool // otherwise AF_INET6, which also carries IPv4 if bound to the wildcard address
-	// Control messages that set bulkTrafficClass.
-	bulkIPv4, bulkIPv6 []byte
 
 	outgoing messageBatch
 	// sendBatch is allocated once. It reads and replaces sendCount, and sets sendErrno.
@@ -77,23 +76,31 @@ type platformSocket struct {
 
 func (s *socket) initialize() (err error) {
 	s.isIPv4 = s.getLocalAddress().Addr().Is4()
-	s.bulkIPv4 = encodeControlMessage(unix.IPPROTO_IP, unix.IP_TOS, bulkTrafficClass)
-	s.bulkIPv6 = encodeControlMessage(unix.IPPROTO_IPV6, unix.IPV6_TCLASS, bulkTrafficClass)
 	s.outgoing.initialize()
 	s.sendBatch = func(descriptor uintptr) {
 		s.sendCount, s.sendErrno = s.outgoing.call(unix.SYS_SENDMMSG, descriptor, s.sendCount)
 	}
 	s.raw, err = s.connection.SyscallConn()
-	return err
+	if err != nil || !s.getLocalAddress().Addr().IsUnspecified() {
+		return err
+	}
+	level, option := unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO // also reports IPv4 destinations
+	if s.isIPv4 {
+		level, option = unix.IPPROTO_IP, unix.IP_PKTINFO
+	}
+	controlErr := s.raw.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, 1) })
+	return errors.Join(controlErr, err)
 }
 
-func encodeControlMessage(level, kind int32, value uint32) []byte {
-	message := make([]byte, unix.CmsgSpace(4))
-	header := (*unix.Cmsghdr)(unsafe.Pointer(&message[0]))
-	header.Level, header.Type = level, kind
-	header.SetLen(unix.CmsgLen(4))
-	binary.NativeEndian.PutUint32(message[unix.CmsgLen(0):], value)
-	return message
+// measureSendBuffer returns the kernel memory that sent datagrams still occupy, and its limit.
+func (s *socket) measureSendBuffer() (usedSize, capacity int) {
+	// These calls fail only after Close, when no result matters.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		queuedSize, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+		usedSize = int(queuedSize)
+		capacity, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF)
+	})
+	return usedSize, capacity
 }
 
 func (s *socket) receiveUntilClosed(handle func([]datagram)) {
@@ -104,6 +111,7 @@ func (s *socket) receiveUntilClosed(handle func([]datagram)) {
 	for index := range buffers {
 		incoming.vectors[index].Base = &buffers[index][0]
 		incoming.vectors[index].SetLen(len(buffers[index]))
+		incoming.setControl(index, controlBufferSize)
 	}
 	// A short batch has drained the socket, and the poller records any later
 	// arrival, so returning false waits without a second call that yields EAGAIN.
@@ -113,7 +121,10 @@ func (s *socket) receiveUntilClosed(handle func([]datagram)) {
 			return errno != unix.EAGAIN
 		}
 		for index := range count {
-			datagrams[index] = datagram{buffers[index][:incoming.headers[index].size], decodeAddress(&incoming.addresses[index])}
+			header := &incoming.headers[index]
+			path := route{decodeAddress(&incoming.addresses[index]), incoming.controls[index].decodeDestination(int(header.Controllen))}
+			datagrams[index] = datagram{buffers[index][:header.size], path}
+			header.SetControllen(controlBufferSize)
 		}
 		handle(datagrams[:count])
 		return count == batchSize
@@ -131,15 +142,7 @@ func (s *socket) send(packets packetList) (int, error) {
 		encodeAddress(&s.outgoing.addresses[index], p.destination, s.isIPv4)
 		s.outgoing.vectors[index].Base = &p.data[0]
 		s.outgoing.vectors[index].SetLen(p.size)
-		var control []byte
-		if p.class.isBulk() {
-			control = s.bulkIPv6
-			if p.destination.Addr().Is4() {
-				control = s.bulkIPv4
-			}
-		}
-		s.outgoing.headers[index].Control = unsafe.SliceData(control)
-		s.outgoing.headers[index].SetControllen(len(control))
+		s.outgoing.setControl(index, s.outgoing.controls[index].encodeOptions(p))
 	}
 	if err := s.raw.Control(s.sendBatch); err != nil {
 		return 0, err

@@ -3,10 +3,14 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/model"
 )
 
 func TestBulkDatagramsAreMarked(t *testing.T) {
@@ -40,4 +44,28 @@ func TestBulkDatagramsAreMarked(t *testing.T) {
 			t.Errorf("datagram %d has traffic class %#x, expected %#x", index, actual, expected)
 		}
 	}
+}
+
+func TestWildcardSocketRepliesFromAddressThatWasReached(t *testing.T) {
+	invite := newInvite()
+	client, server := startDevice(t, invite), startEndpoint(t, identity.NewDevice(invite), ":0", "")
+	secondary := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.9"), server.LocalAddress().Port())
+	client.sendText(&model.Peer{Address: secondary.String()}, "request")
+	from := server.expectText(t, client, "request")
+	for _, channel := range []Channel{Control, Blob} {
+		server.Send(from, channel, []byte("reply"))
+		server.Flush()
+		if source := client.expectText(t, server, "reply").Address; source != secondary.String() {
+			t.Errorf("the reply on channel %d came from %s, expected %s", channel, source, secondary)
+		}
+	}
+	if paths := server.ListPaths(time.Minute, 8); len(paths) != 1 || paths[0].LocalAddress != secondary.Addr() {
+		t.Errorf("paths are %+v, expected one that ends at %s", paths, secondary.Addr())
+	}
+
+	server.mutex.Lock()
+	server.sessions[processID{from.Device, from.Incarnation}].localAddress = netip.MustParseAddr("192.0.2.77")
+	server.mutex.Unlock()
+	server.sendText(from, "after the address has left the machine")
+	client.expectText(t, server, "after the address has left the machine")
 }

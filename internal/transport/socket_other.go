@@ -20,11 +20,14 @@ func (s *socket) receiveUntilClosed(handle func([]datagram)) {
 			return
 		}
 		if err == nil { // any other error concerns one datagram
-			batch[0] = datagram{buffer[:size], unmapAddress(source)}
+			batch[0] = datagram{buffer[:size], route{remote: unmapAddress(source)}}
 			handle(batch)
 		}
 	}
 }
+
+// measureSendBuffer reports an empty buffer, since only Linux is known to charge a socket for unresolved neighbours.
+func (s *socket) measureSendBuffer() (usedSize, capacity int) { return 0, socketBufferSize }
 
 // send sends a prefix of packets and returns its length. An error concerns the next packet.
 func (s *socket) send(packets packetList) (int, error) {

@@ -44,6 +44,7 @@ type Transport struct {
 	retained   [channelCount]retainedMessages
 	reassembly reassemblyTable
 	lossRate   lossEstimate
+	echoes     []Echo // not yet taken
 
 	unflushed []*session // sessions that may have an open packet
 	sealed    [classCount]packetList
