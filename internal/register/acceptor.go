@@ -168,6 +168,8 @@ func (r *Register) fetchForAccept(from *model.Peer, e *entry, accept *wire.Accep
 		}
 		if err == nil {
 			r.handleAccept(from, accept)
+		} else if record.IsDone() && r.entries[e.key] == e {
+			r.refuse(from, e.key, record.Ballot, wire.Refusal{Reason: wire.RefusedFetchFailed})
 		}
 	})
 	e.addFetch(cancel)

@@ -22,7 +22,9 @@ type progress struct {
 	answered   model.GroupMask
 	// savedStartedAt and doneStartedAt are the starts of the first write of each phase, or 0.
 	savedStartedAt, doneStartedAt time.Duration
-	lostLeaseCount                uint8
+	// fetching holds the positions that have begun to fetch a blob, and fetchFailed those that have failed to fetch the output.
+	fetching, fetchFailed model.GroupMask
+	lostLeaseCount        uint8
 }
 
 // GetLostLeaseCount returns how many earlier holders have let the job's lease lapse, as far as the promises show.
@@ -44,7 +46,9 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 		return true
 	case p.IsWritingOutcome():
 		byteTime := unsavedJobByteTime
-		if isSaved {
+		if !p.group.IsMajority(p.done.accepted | p.fetching&^p.fetchFailed) {
+			byteTime = 0 // No transfer explains the delay.
+		} else if isSaved {
 			byteTime = savedJobByteTime
 		}
 		return p.doneStartedAt+time.Duration(p.done.record.Outcome.OutputRef.Size)*byteTime < cutoff

@@ -191,7 +191,7 @@ func (p *Proposal) recomputeMissingOutput() {
 // finishRecomputation discards everything of a run but its output: the Done being written may be confirmed already (J2).
 // If the output differs, a new ballot looks for a majority that does not hold that Done, which proves that it is not.
 func (p *Proposal) finishRecomputation(output model.BlobRef) {
-	p.isRecomputing, p.doneStartedAt = false, p.env.Now()
+	p.isRecomputing, p.doneStartedAt, p.fetchFailed = false, p.env.Now(), 0
 	if chosen := p.done.record; output != chosen.Outcome.OutputRef && p.register.lacksOutput(chosen) {
 		p.irreproducible = chosen.Outcome
 		p.Restart()
@@ -304,9 +304,14 @@ func (p *Proposal) handleRefusal(position int, refusal *wire.Refusal) {
 		fallthrough
 	case wire.RefusedTableFull:
 		p.register.suspects[p.group.Members[position].Device] = struct{}{}
-	case wire.RefusedInterval, wire.RefusedFetching:
-		// The envelope of the first brings the new view; the second only shows that the member is alive.
+	case wire.RefusedFetchFailed:
+		p.fetchFailed |= bit
 		return
+	case wire.RefusedFetching:
+		p.fetching |= bit
+		return
+	case wire.RefusedInterval:
+		return // Its envelope brings the new view.
 	}
 	for _, w := range [...]*write{p.saved, p.done} {
 		if w != nil {

@@ -91,11 +91,11 @@ func (t *task) acquireSavePermit() bool {
 	return true
 }
 
-// canSaveUnplacedJob estimates the saved jobs of the mesh from this device's share of
-// the uncommitted records. If that share is below half, it is no basis for an estimate.
+// canSaveUnplacedJob judges the saved jobs of the mesh by this device's share of the uncommitted
+// records. The smaller that share, the more margin it leaves, and below two thirds it saves nothing.
 func (t *task) canSaveUnplacedJob() bool {
-	memberCount, groupSize := len(t.env.View.Members), len(t.env.View.GetGroup(t.key.GetShard()).Members)
-	return memberCount <= 2*groupSize && t.register.GetPendingCount()*memberCount < maxUnplacedJobs*groupSize && t.executor.permits.count < maxUnplacedJobs/2
+	share := float64(len(t.env.View.GetGroup(t.key.GetShard()).Members)) / float64(t.env.View.PresentCount)
+	return share >= 2.0/3 && float64(t.register.GetPendingCount()+1) <= maxUnplacedJobs*share*share && t.executor.permits.count < maxUnplacedJobs/2
 }
 
 // reviewDeferredTask ends a job that nobody waits for any more, and moves one that would wait too long.

@@ -9,14 +9,14 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-// formMeshWithOutsider forms a mesh of 14 devices with one shard and runs of 2 s, and returns its group and a device outside it.
-func (s *simulation) formMeshWithOutsider(outputSize uint32) (group []*device, outsider *device) {
+// formMeshWithOutsider forms a mesh with one shard and runs of 2 s, and returns its group and a device outside it.
+func (s *simulation) formMeshWithOutsider(deviceCount int, outputSize uint32) (group []*device, outsider *device) {
 	s.tuning.ShardCount = 1
 	s.executor = executorProfile{workerCount: 1, minRunTime: 2 * time.Second, maxRunTime: 2 * time.Second, blobSize: outputSize}
 	if outputSize > 0 {
 		s.executor.blobOutputThreshold = 255
 	}
-	s.formMesh(14)
+	s.formMesh(deviceCount)
 	group = s.listGroupDevices(s.latestView.GetGroup(0))
 	return group, s.drawProcess(func(p *process) bool { return !slices.Contains(group, p.device) }).device
 }
@@ -73,7 +73,7 @@ func TestSavedJobLeavesWorkerThatMakesNoProgress(t *testing.T) {
 		for _, outputSize := range []uint32{0, 100_000, model.MaxOutputSize} {
 			for _, isInGroup := range []bool{false, true} {
 				runOnSeeds(t, func(s *simulation) {
-					group, worker := s.formMeshWithOutsider(outputSize)
+					group, worker := s.formMeshWithOutsider(14, outputSize)
 					if isInGroup {
 						worker = group[0]
 					}
@@ -88,7 +88,7 @@ func TestSavedJobLeavesWorkerThatMakesNoProgress(t *testing.T) {
 
 func TestHoldersThatHearNoRepliesLetTheOthersTakeOver(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
-		group, worker := s.formMeshWithOutsider(0)
+		group, worker := s.formMeshWithOutsider(10, 0)
 		job := s.saveAwaitedJob(worker, 8)
 		for _, holder := range group[:3] {
 			s.dropJobReplies(holder, time.Hour)
@@ -100,7 +100,7 @@ func TestHoldersThatHearNoRepliesLetTheOthersTakeOver(t *testing.T) {
 
 func TestQueuedJobsLeaveWorkerThatHangs(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
-		_, worker := s.formMeshWithOutsider(0)
+		_, worker := s.formMeshWithOutsider(10, 0)
 		others := removeDevices(s.listDevices(), worker)
 		for _, d := range others {
 			s.pauseWorkers(d, 10*time.Second)
@@ -122,7 +122,7 @@ func TestSavedJobLeavesWorkerThatCannotFetchItsInput(t *testing.T) {
 		"has a full disk":       func(s *simulation, worker *device) { worker.diskFullUntil = s.now + time.Hour },
 	} {
 		runOnSeeds(t, func(s *simulation) {
-			group, worker := s.formMeshWithOutsider(0)
+			group, worker := s.formMeshWithOutsider(10, 0)
 			for _, d := range s.listDevices() {
 				s.pauseWorkers(d, map[bool]time.Duration{true: 3 * time.Second, false: 20 * time.Second}[d == worker])
 			}
@@ -135,10 +135,10 @@ func TestSavedJobLeavesWorkerThatCannotFetchItsInput(t *testing.T) {
 }
 
 func TestJobsSavedWhileAllWorkersArePausedCommitInTimeOnOne(t *testing.T) {
-	for _, deviceCount := range []int{1, 3, 7, 14, 15} {
+	for _, deviceCount := range []int{1, 3, 7, 10, 11} {
 		runOnSeeds(t, func(s *simulation) {
 			s.tuning.ShardCount = 64
-			s.executor = executorProfile{workerCount: 1, minRunTime: 4 * time.Second, maxRunTime: 4 * time.Second}
+			s.executor = executorProfile{workerCount: 1, minRunTime: model.MaxCPUTime, maxRunTime: model.MaxCPUTime}
 			s.formMesh(deviceCount)
 			devices := s.listDevices()
 			for _, d := range devices {
@@ -154,7 +154,7 @@ func TestJobsSavedWhileAllWorkersArePausedCommitInTimeOnOne(t *testing.T) {
 					s.fail("no-progress", "the cause is %d after %v; expected CauseNoWorker within 3 s", answer.Cause, s.now-startTime)
 				}
 			}
-			if (len(saved) > 0) != (deviceCount <= 2*s.groupSize) {
+			if (len(saved) > 0) != (deviceCount <= 10) {
 				s.fail("no-progress", "%d devices saved %d jobs", deviceCount, len(saved))
 			}
 			p := devices[0].process

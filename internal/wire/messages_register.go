@@ -71,13 +71,14 @@ type RefusalReason uint8
 
 // The values of RefusalReason.
 const (
-	RefusedInterval   RefusalReason = iota // the ballot is outside the member's interval
-	RefusedSuperseded                      // a higher ballot is promised
-	RefusedLeased                          // another proposer holds the lease
-	RefusedNotVoter                        // the member has not caught up
-	RefusedTableFull                       // the member's job table is full
-	RefusedFetching                        // the member is still fetching the record's blobs
-	RefusedDiskFull                        // the member has no disk space for a new job
+	RefusedInterval    RefusalReason = iota // the ballot is outside the member's interval
+	RefusedSuperseded                       // a higher ballot is promised
+	RefusedLeased                           // another proposer holds the lease
+	RefusedNotVoter                         // the member has not caught up
+	RefusedTableFull                        // the member's job table is full
+	RefusedFetching                         // the member is still fetching the record's blobs
+	RefusedDiskFull                         // the member has no disk space for a new job
+	RefusedFetchFailed                      // the member could not fetch the output of a Done
 )
 
 // Refusal answers the Prepare or Accept whose ballot has this Tag.
