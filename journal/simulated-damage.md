@@ -60,3 +60,5 @@ A job stays uncommitted if a `Done` without its output is the highest version in
 Without a bound, one seed in 20,000 damaged all five copies of a committed output in a group. A former member still had the file, but a kept shard is not offered again, so the group never got it back. That is unfixed. A run now damages fewer copies of each blob than a majority of a group.
 
 Nothing reads a blob that nobody asks for while its process keeps running. A damaged copy can therefore count as intact when a former member drops its own (C6).
+
+The special cases and the excuse described here were later replaced by one rule; see lost-outputs.md.
