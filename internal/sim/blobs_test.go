@@ -97,7 +97,9 @@ func TestJobWithLostInputReportsItUntilItIsSubmittedAgain(t *testing.T) {
 		s.formMesh(6)
 		job := s.createJob()
 		payload := s.createPayload(job, sharedProgram, 64<<10)
-		s.executor.failureProbability = 1
+		for _, d := range s.listDevices() {
+			d.process.executorPausedUntil = never // No run finishes before the power cut.
+		}
 		if answer := s.requestAnswer(s.drawProcess(isReachable), job, payload, 0); answer.State != model.StateSaved {
 			s.fail("no-progress", "the submission has the answer %+v; expected it to be saved", answer)
 		}
@@ -105,7 +107,6 @@ func TestJobWithLostInputReportsItUntilItIsSubmittedAgain(t *testing.T) {
 			s.crashDevice(d)
 		}
 		s.destroyBlob(payload.Spec.Input)
-		s.executor.failureProbability = 0
 		s.startStoppedDevices()
 		s.awaitReadiness("the restart", history.CommitTimeout)
 		s.replaceGroup()
