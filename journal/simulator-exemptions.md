@@ -38,6 +38,6 @@ A million random seeds were clean while restored backups forked a real mesh and 
 | 1 in 2,000 | Two members of a group were restored, admitted and restarted. The restart made them ordinary disks, and with a marked third member they covered an epoch without its write. A second outcome could follow. | The epoch of the admission is stored, and the copy counts for no earlier one. |
 | 1 in 4,000 | The losing side of a fork sent its one reply and stopped. The reply was lost, so the larger side never reported the fork. | A device reports as soon as a message proves a fork. |
 | 1 in 12,000 | A minority whose link was down 85% of the time was readmitted after each eviction, and kept retaking the majority of a group: 100 views and no commit in 60 s. | A device backs off from its third brief membership. |
-| 1 in 15,000 | A crash needs a second witness, but each holder that took over the job started without the first: 12 runs on 5 devices in 60 s. | None yet. |
+| 1 in 15,000 | A crash needs a second witness, but each holder that took over the job started without the first: 12 runs on 5 devices in 60 s. | A holder keeps the report although its task has ended. |
 | 1 in 20,000 | The only copy of an uncommitted output was unreadable, and holders of another architecture kept computing other bytes. | A worker stores its own `Done` only after another member has. |
 | 1 in 40,000 | After a mild recovery, a source made a committed record uncommitted while a transfer was past the uncommitted ones. The receiver became a voter without it. | That voids the transfer. |

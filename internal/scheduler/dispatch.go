@@ -99,7 +99,6 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	}
 	t.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.State == wire.DispatchDeclined {
-		t.executor.failures.recordWitness(t.key, status.Witness)
 		t.admission.workersBusyUntil = t.env.Now() + declineMemory
 		t.replaceWorker()
 		return

@@ -228,6 +228,8 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 	case *wire.DispatchPoll:
 		s.handleDispatchPoll(from, message)
 	case *wire.DispatchStatus:
+		// A takeover ends its task once a worker has the job, and needs the witness for the next one.
+		s.executor.failures.recordWitness(message.Key, message.Witness)
 		if t := s.tasks[message.Key]; t != nil && t.remote != nil && t.remote.message.ID == message.ID {
 			t.handleDispatchStatus(message)
 		}

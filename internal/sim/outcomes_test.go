@@ -50,3 +50,19 @@ func TestUnequalWorkersKeepThePromises(t *testing.T) {
 		}
 	}
 }
+
+// Most holders have no worker, so they dispatch the job and stop waiting for it.
+func TestTakeoverKeepsTheWitnessOfACrash(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 3
+		s.executor = executorProfile{
+			workerCount: 2, speeds: []uint32{model.ReferenceSpeed, 0, 0}, kinds: []jobKind{kindRuntimeCrash},
+			minRunTime: 2 * time.Second, maxRunTime: 2500 * time.Millisecond,
+		}
+		s.formMesh(30)
+		job, submitter := s.createJob(), s.slots[0].device
+		s.requestAnswer(submitter.process, job, s.createPayload(job, sharedProgram, 8), 0)
+		s.crashDevice(submitter)
+		s.verifyProgress()
+	})
+}
