@@ -29,6 +29,7 @@ var scripts = []script{
 	{configureFastLinks, (*swarm).delayAcceptsPastInterval},
 	{configureBlobOutputs, (*swarm).damageNewOutput},
 	{func(w *swarm) int { configureFastLinks(w); return 3 }, (*swarm).writeThroughClone},
+	{func(w *swarm) int { w.groupSize, w.tuning.ShardCount = 5, 1; return 11 + w.random.IntN(3) }, (*swarm).restartWithMarkedMembersFirst},
 }
 
 // longScripts cost about ten ordinary runs each, so few seeds select them.
@@ -117,6 +118,34 @@ func (w *swarm) restartMarkHolders() {
 		w.react(func() {
 			w.restartTogether(removeDevices(w.listDevices(), absent))
 			w.healPartition(cut)
+		})
+	})
+}
+
+// restartWithMarkedMembersFirst cuts the power after a write that two members have missed. They return
+// first, perhaps with a third on a disk from before the write, and the rest of the group returns late.
+func (w *swarm) restartWithMarkedMembersFirst() {
+	w.submitNewJob(w.drawDevice())
+	w.awaitMessage(classPrepare, func(cause sentMessage) {
+		members := w.listOtherMembers(cause)
+		if len(members) < 3 {
+			return
+		}
+		w.backUpDevice(members[2])
+		cut := w.startPartition(w.selectDevices(members[:2]...), false, 6*w.tick)
+		late := removeDevices(w.listGroupDevices(w.latestView.GetGroup(0)), members[:2]...)
+		w.awaitMessage(classConfirm, func(sentMessage) {
+			w.react(func() {
+				for _, d := range late {
+					w.crashDevice(d)
+					w.scheduleFault(12*w.tick, func() { w.startDevice(d) })
+				}
+				if w.random.drawChance(0.5) {
+					w.rollBack(members[2])
+				}
+				w.restartTogether(removeDevices(w.listDevices(), late...))
+				w.healPartition(cut)
+			})
 		})
 	})
 }
