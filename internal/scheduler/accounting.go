@@ -28,16 +28,19 @@ func (s *Scheduler) CheckAccounting() error {
 	var expected accounts
 	stalledCount := 0
 	for t := range tasks {
-		if t.hasSavePermit {
+		if (t.proposal != nil) != (t.phase == phaseProposing) || (t.remote != nil) != (t.phase == phaseDispatched) {
+			return fmt.Errorf("a task in phase %d has a proposal: %t, and a dispatch: %t", t.phase, t.proposal != nil, t.remote != nil)
+		}
+		if t.saving.hasPermit() {
 			expected.PermitCount++
 		}
 		if t.isAdmitted {
 			expected.UnsavedCount++
 		}
-		if !t.isEnded {
+		if t.phase != phaseEnded {
 			expected.InputSize += t.inputSize
 		}
-		if t.isRecovery && !t.isEnded {
+		if t.role == roleTakeover && t.phase != phaseEnded {
 			expected.RecoveryCount++
 		}
 		if t.slot.state == slotNone {
@@ -48,7 +51,7 @@ func (s *Scheduler) CheckAccounting() error {
 		if t.slot.isInOwnBacklog {
 			expected.OwnBacklog += t.slot.expectedTime
 		}
-		if t.isSaveDeferred && (e.hasFreeSavePermit() || !slices.Contains(e.permits.deferred, t)) {
+		if t.saving.isDeferred() && (e.hasFreeSavePermit() || !slices.Contains(e.permits.deferred, t)) {
 			stalledCount++
 		}
 	}

@@ -9,13 +9,13 @@ func (s *Scheduler) GetActivity(key model.JobKey) model.Activity {
 		return model.ActivityNone
 	case t.slot.state == slotRunning:
 		return model.ActivityRunning
-	case t.remote != nil:
+	case t.phase == phaseDispatched:
 		return model.ActivityDispatched
-	case t.proposal != nil && t.proposal.IsWritingOutcome():
+	case t.phase == phaseProposing && t.proposal.IsWritingOutcome():
 		return model.ActivityCommitting
-	case t.proposal == nil || !t.proposal.HoldsLease():
+	case t.phase != phaseProposing || !t.proposal.HoldsLease():
 		return model.ActivityWaiting
-	case t.isFetching:
+	case t.isFetching():
 		return model.ActivityFetching
 	case t.slot.state == slotNone:
 		return model.ActivityUnplaced

@@ -52,10 +52,10 @@ func (s *Scheduler) isQueueLong(job *model.Job) bool {
 // is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
 func (t *task) refuseDeclinedJob() bool {
 	isNew := t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner
-	if !isNew || len(t.excluded) == 0 || !t.isQueueLong(t.job) {
+	if !isNew || len(t.excluded) == 0 || !t.scheduler.isQueueLong(t.job) {
 		return false
 	}
-	t.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
+	t.scheduler.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
 	if t.isAwaited() {
 		return false
 	}

@@ -47,11 +47,11 @@ type dispatcher struct {
 }
 
 func (t *task) dispatchTo(choice workerChoice) {
-	t.stopLocalWork()
-	t.workers.recordDispatch(choice.remote, t.job, t.executor.estimateRunTime(t.job))
+	t.setPhase(phaseDispatched)
+	t.scheduler.workers.recordDispatch(choice.remote, t.job, t.scheduler.executor.estimateRunTime(t.job))
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
-		IsHedging: t.isHedging(), Witness: t.executor.failures.jobs[t.key].witness,
+		IsHedging: t.isHedging(), Witness: t.scheduler.executor.failures.jobs[t.key].witness,
 	}}
 	if choice.isUrgent {
 		t.remote.message.MaxWaitMillis = urgentWaitMillis
@@ -68,7 +68,7 @@ func (t *task) pollWorker() {
 		t.end()
 		return
 	case d.unansweredCount == maxUnansweredSends:
-		t.workers.recordLoad(d.worker.Device, wire.Load{}, 0)
+		t.scheduler.workers.recordLoad(d.worker.Device, wire.Load{}, 0)
 		t.replaceWorker()
 		return
 	case d.isAccepted:
@@ -76,14 +76,15 @@ func (t *task) pollWorker() {
 	default:
 		t.env.Send(&d.worker.Peer, d.message)
 	}
-	t.env.StartTimer(&t.timer, t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
+	t.env.StartTimer(&t.phaseTimer, t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
 	d.unansweredCount++
 }
 
 func (t *task) replaceWorker() {
-	t.timer.Stop() // The task may now wait for an upload slot, with no worker to poll.
-	t.excluded, t.remote = append(t.excluded, t.remote.worker.Device), nil
-	if t.isRecovery || t.isSaved || t.isAwaited() {
+	t.phaseTimer.Stop() // The task may now wait for an upload slot, with no worker to poll.
+	t.excluded = append(t.excluded, t.remote.worker.Device)
+	t.setPhase(phaseWaiting)
+	if t.role == roleTakeover || t.saving.isConfirmed || t.isAwaited() {
 		t.reassignWorker()
 	} else {
 		t.end()
@@ -97,16 +98,16 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		roundTrip = t.env.Now() - d.sentAt
 		t.env.RoundTrip.AddSample(roundTrip)
 	}
-	t.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
+	t.scheduler.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.State == wire.DispatchDeclined {
-		t.admission.workersBusyUntil = t.env.Now() + declineMemory
+		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineMemory
 		t.replaceWorker()
 		return
 	}
 	d.isAccepted, d.unansweredCount = true, 0
-	t.executor.releaseSavePermit(t)
-	t.env.StartTimer(&t.timer, dispatchPollInterval, t.pollWorker)
-	if status.Receipt != nil && !t.isSaved {
+	t.scheduler.executor.releaseSavePermit(t)
+	t.env.StartTimer(&t.phaseTimer, dispatchPollInterval, t.pollWorker)
+	if status.Receipt != nil && !t.saving.isConfirmed {
 		t.OnSaved(status.Spec, status.Receipt)
 	}
 	if status.State == wire.DispatchObserved {
@@ -120,19 +121,19 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 	t := s.tasks[key]
 	s.executor.failures.recordWitness(key, message.Witness)
 	switch {
-	case t != nil && t.remote != nil:
+	case t != nil && t.phase == phaseDispatched:
 		// Two devices that dispatch one job to each other must not wait for each other.
 	case t != nil:
 		if t.findDispatcher(message.ID) == nil && len(t.dispatchers) < maxDispatchers {
 			t.dispatchers = append(t.dispatchers, dispatcher{peer: from, id: message.ID, isObserver: true})
 		}
-		if t.proposal == nil && message.Predecessor.Epoch != 0 {
+		if t.phase == phaseWaiting && message.Predecessor.Epoch != 0 {
 			t.predecessor = message.Predecessor
 			t.propose()
 		}
 	case s.canAcceptDispatch(message) && s.register.GetCommitted(key) == nil:
-		t = s.addTask(key, message.Job)
-		t.dispatchers, t.hasOrigin, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, true, message.Predecessor
+		t = s.addTask(key, message.Job, roleRemoteWorker)
+		t.dispatchers, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, message.Predecessor
 		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
 		}
@@ -165,7 +166,7 @@ func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 }
 
 func (t *task) findDispatcher(id uint64) *dispatcher {
-	if t != nil && t.remote == nil {
+	if t != nil && t.phase != phaseDispatched {
 		if index := slices.IndexFunc(t.dispatchers, func(d dispatcher) bool { return d.id == id }); index >= 0 {
 			return &t.dispatchers[index]
 		}
@@ -188,7 +189,7 @@ func (s *Scheduler) answerDispatcher(to *model.Peer, key model.JobKey, id uint64
 }
 
 func (t *task) sendStatus(d *dispatcher) {
-	status := &wire.DispatchStatus{Key: t.key, ID: d.id, State: wire.DispatchRunning, Load: t.executor.getLoad()}
+	status := &wire.DispatchStatus{Key: t.key, ID: d.id, State: wire.DispatchRunning, Load: t.scheduler.executor.getLoad()}
 	if d.isObserver {
 		status.State = wire.DispatchObserved
 	}
@@ -201,14 +202,11 @@ func (t *task) sendStatus(d *dispatcher) {
 // declineOrigin returns a job that this device cannot run after all. If its origin has
 // stopped waiting, or this device has clients of its own, the task looks for a worker itself.
 func (t *task) declineOrigin() {
-	origin := t.dispatchers[0]
-	if t.inquiries[t.key].hasSubmitter() || !t.isAwaited() {
-		t.observeOnly()
-		t.hasOrigin = false
+	if t.scheduler.inquiries[t.key].hasSubmitter() || !t.isAwaited() {
+		t.becomeSubmitter()
 		t.findSlot(true)
 		return
 	}
 	t.proposal.Release()
-	t.end()
-	t.answerDispatcher(origin.peer, t.key, origin.id)
+	t.returnToOrigin()
 }

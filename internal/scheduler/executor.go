@@ -75,7 +75,7 @@ func (q *runQueue) precedes(other *runQueue, now time.Duration) bool {
 
 // getOverdueTime returns for how long a job that may be saved has been queued beyond maxOvertakenTime.
 func (t *task) getOverdueTime(now time.Duration) time.Duration {
-	if !t.hasSavePermit || t.slot.state != slotQueued {
+	if !t.saving.hasPermit() || t.slot.state != slotQueued {
 		return 0
 	}
 	return max(0, now-t.slot.queuedAt-maxOvertakenTime)
@@ -164,11 +164,12 @@ func (e *executor) estimateWaitOf(t *task) time.Duration {
 
 func (e *executor) reserve(t *task) {
 	if t.slot.state == slotNone && t.outcome == nil {
-		t.isSaveDeferred = false // Without a slot it was not queued for a permit.
+		t.saving.cancelDeferral() // Without a slot it was not queued for a permit.
 		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
 		e.slotCount++
 		e.backlog += t.slot.expectedTime
-		if t.slot.isInOwnBacklog = !t.hasOrigin; t.slot.isInOwnBacklog {
+		t.slot.isInOwnBacklog = t.role != roleRemoteWorker
+		if t.slot.isInOwnBacklog {
 			e.ownBacklog += t.slot.expectedTime
 		}
 	}
@@ -192,7 +193,7 @@ func (e *executor) freeSlot(t *task) {
 	e.leaveOwnBacklog(t)
 	e.slotCount--
 	e.backlog -= t.slot.expectedTime
-	t.isSaveDeferred = false
+	t.saving.cancelDeferral()
 	t.slot = slot{}
 }
 
@@ -201,17 +202,17 @@ func (e *executor) enqueue(t *task) {
 		return
 	}
 	queue := &e.queues[queueOwnJobs]
-	if t.hasOrigin {
+	if t.role == roleRemoteWorker {
 		queue = &e.queues[queueDispatchedJobs]
-	} else if t.getUploadSize(t.job) > 0 {
+	} else if t.scheduler.getUploadSize(t.job) > 0 {
 		queue = &e.queues[queueOwnLargeJobs]
 	}
 	if len(queue.tasks) == 0 {
 		queue.usedTime = max(queue.usedTime, e.virtualTime) // Idle time gives a queue no priority.
 	}
 	index := len(queue.tasks)
-	if t.hasSavePermit {
-		if first := slices.IndexFunc(queue.tasks, func(other *task) bool { return other.isSaveDeferred }); first >= 0 {
+	if t.saving.hasPermit() {
+		if first := slices.IndexFunc(queue.tasks, func(other *task) bool { return other.saving.isDeferred() }); first >= 0 {
 			index = first
 		}
 	}
@@ -251,7 +252,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.slot.state != slotQueued:
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
-		case t.uploads.hasWaitingOutput() && t.estimateOutputWait(t.job) > 0:
+		case t.scheduler.uploads.hasWaitingOutput() && t.scheduler.estimateOutputWait(t.job) > 0:
 			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():

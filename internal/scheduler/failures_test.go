@@ -28,7 +28,7 @@ func TestDoubtfulOutcomeIsKeptOnlyIfItIsTheJobs(t *testing.T) {
 		"crash in a second interpreter":       {10, true, false, &wire.Witness{Device: other, ExitCode: model.ExitCodeTrap, IsSlow: true}},
 	} {
 		s, _ := makeScheduler(model.Member{Workers: 1, Speed: test.speed})
-		finished := s.addTask(model.JobKey{}, &model.Job{})
+		finished := s.addTask(model.JobKey{}, &model.Job{}, roleSubmitter)
 		s.executor.failures.setFailure(finished.key, jobFailure{witness: test.witness})
 		finished.finishRun(model.Spec{}, nil, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{ExitCode: model.ExitCodeTrap}, NeedsWitness: test.needsWitness})
 		if isKept := finished.outcome != nil; isKept != test.isKept {
@@ -38,7 +38,7 @@ func TestDoubtfulOutcomeIsKeptOnlyIfItIsTheJobs(t *testing.T) {
 }
 
 func failJob(s *Scheduler, job *model.Job) {
-	failed := s.addTask(model.HashJobID(job.ID), job)
+	failed := s.addTask(model.HashJobID(job.ID), job, roleSubmitter)
 	failed.finishRun(job.Spec, nil, errors.New("executor exited"))
 	failed.end()
 }
@@ -72,7 +72,7 @@ func TestDeviceThatFailsEveryJobStopsAccepting(t *testing.T) {
 	if runCount != 14 {
 		t.Errorf("runCount is %d in a minute; expected 14", runCount)
 	}
-	s.addTask(model.JobKey{}, &model.Job{}).finishRun(model.Spec{}, &model.Outcome{}, nil)
+	s.addTask(model.JobKey{}, &model.Job{}, roleSubmitter).finishRun(model.Spec{}, &model.Outcome{}, nil)
 	if !s.executor.getLoad().IsAccepting {
 		t.Error("the device takes no jobs after a run with an outcome")
 	}

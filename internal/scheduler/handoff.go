@@ -36,26 +36,23 @@ func (t *task) handOffLongRun() bool {
 	if choice.remote == nil {
 		return false
 	}
-	delete(t.workers.credits, t.job.Spec.Program.Digest)
+	delete(t.scheduler.workers.credits, t.job.Spec.Program.Digest)
 	t.handOff(choice)
 	return true
 }
 
-// handOff passes the lease to another worker. An origin finds out with its next poll, and then observes.
+// handOff passes the lease to another worker.
 func (t *task) handOff(choice workerChoice) {
-	if t.hasOrigin {
-		t.observeOnly()
-		t.hasOrigin = false
-	}
+	t.becomeSubmitter()
 	t.dispatchTo(choice)
 }
 
 func (t *task) chooseSuccessor() workerChoice {
-	worker, _ := t.workers.findBestRemote(t.job, t.excluded, unusableWait)
+	worker, _ := t.scheduler.workers.findBestRemote(t.job, t.excluded, unusableWait)
 	if worker == nil || isSlow(worker) {
 		return workerChoice{}
 	}
-	return workerChoice{remote: worker, maxWait: maxRemoteWait, isUrgent: t.isSaved || t.isRecovery}
+	return workerChoice{remote: worker, maxWait: maxRemoteWait, isUrgent: t.saving.isConfirmed || t.role == roleTakeover}
 }
 
 // replaceStarvedWorker sends a hedged job to a further worker if the current one is overdue, and reports whether it did.

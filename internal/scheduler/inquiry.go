@@ -38,7 +38,8 @@ type client struct {
 
 // inquiry holds the clients of one job ID, which share their reads.
 type inquiry struct {
-	*Scheduler
+	scheduler *Scheduler
+	env       *machine.Env
 	key       model.JobKey
 	clients   []*client
 	read      *register.Read
@@ -48,7 +49,7 @@ type inquiry struct {
 func (s *Scheduler) addClient(key model.JobKey, c *client, wait, timeout time.Duration) {
 	q := s.inquiries[key]
 	if q == nil {
-		q = &inquiry{Scheduler: s, key: key}
+		q = &inquiry{scheduler: s, env: s.env, key: key}
 		s.inquiries[key] = q
 	}
 	q.clients = append(q.clients, c)
@@ -73,8 +74,8 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 		q.startRead()
 	}
 	q.env.StartTimer(&c.timer, remaining, func() {
-		cause := cmp.Or(c.timeoutCause, q.getUnavailableCause())
-		if t := q.tasks[q.key]; cause == model.CauseTimeout && t != nil {
+		cause := cmp.Or(c.timeoutCause, q.scheduler.getUnavailableCause())
+		if t := q.scheduler.tasks[q.key]; cause == model.CauseTimeout && t != nil {
 			cause = t.explainTimeout()
 		}
 		q.answer(c, model.Answer{Cause: cause})
@@ -84,14 +85,14 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 func (q *inquiry) answer(c *client, answer model.Answer) {
 	c.timer.Stop()
 	c.isOwner = false
-	q.clientCount--
+	q.scheduler.clientCount--
 	q.clients = slices.DeleteFunc(q.clients, func(other *client) bool { return other == c })
 	if len(q.clients) == 0 {
 		q.read.Cancel()
 		q.readTimer.Stop()
-		delete(q.inquiries, q.key)
+		delete(q.scheduler.inquiries, q.key)
 	}
-	q.answerClient(c, answer)
+	q.scheduler.answerClient(c, answer)
 }
 
 func (q *inquiry) answerAll(answer model.Answer) {
@@ -138,7 +139,7 @@ func (q *inquiry) startRead() {
 	for _, c := range q.clients {
 		c.isInRead = true
 	}
-	q.read = q.register.StartRead(q.key, q.handleReadResult)
+	q.read = q.scheduler.register.StartRead(q.key, q.handleReadResult)
 }
 
 func (q *inquiry) handleReadResult(answer model.Answer) {

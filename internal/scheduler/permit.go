@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -21,6 +22,31 @@ const maxUnplacedJobs = 6
 
 // workerSearchTime is how long a job that may not be saved looks for an accepting worker before it is refused.
 const workerSearchTime = time.Second
+
+type permitState uint8
+
+const (
+	permitNone     permitState = iota
+	permitDeferred             // the job should be saved, and waits for a permit
+	permitHeld
+)
+
+// saveState is a task's progress in writing Saved.
+type saveState struct {
+	permit permitState
+	// isRequested means that each new lease writes Saved, and isConfirmed that there is a receipt.
+	isRequested, isConfirmed bool
+	timer                    machine.Timer
+}
+
+func (s *saveState) hasPermit() bool  { return s.permit == permitHeld }
+func (s *saveState) isDeferred() bool { return s.permit == permitDeferred }
+
+func (s *saveState) cancelDeferral() {
+	if s.isDeferred() {
+		s.permit = permitNone
+	}
+}
 
 // savePermits counts the tasks whose jobs may be saved and have not run. A task that moves keeps
 // its permit until another worker has given it one, so that moving jobs makes no room for more.
@@ -45,31 +71,32 @@ func (e *executor) hasFreeUrgentPermit() bool {
 
 // grantSavePermit counts t whatever the limit.
 func (e *executor) grantSavePermit(t *task) {
-	t.isSaveDeferred = false
-	if !t.hasSavePermit {
-		t.hasSavePermit = true
+	if !t.saving.hasPermit() {
+		t.saving.permit = permitHeld
 		e.permits.count++
 	}
 }
 
 func (e *executor) releaseSavePermit(t *task) {
-	if !t.hasSavePermit {
+	if !t.saving.hasPermit() {
 		return
 	}
-	t.hasSavePermit = false
+	t.saving.permit = permitNone
 	e.permits.count--
 	for len(e.permits.deferred) > 0 && e.hasFreeSavePermit() {
 		next := e.permits.deferred[0]
 		e.permits.deferred[0], e.permits.deferred = nil, e.permits.deferred[1:]
-		if next.isSaveDeferred && next.slot.state != slotNone {
+		if next.saving.isDeferred() && next.slot.state != slotNone {
 			e.grantSavePermit(next)
-			e.env.StartTimer(&next.saveTimer, 0, next.save)
+			e.env.StartTimer(&next.saving.timer, 0, next.save)
 		}
 	}
 }
 
 // mayBeSaved reports whether some device may have reported the job as saved.
-func (t *task) mayBeSaved() bool { return t.isSaved || t.isRecovery || t.proposal.HasRecord() }
+func (t *task) mayBeSaved() bool {
+	return t.saving.isConfirmed || t.role == roleTakeover || t.proposal.HasRecord()
+}
 
 // acquireSavePermit reports whether the job may be saved now. Otherwise the task saves it
 // when a permit is free or, without a slot, when it next looks for a worker.
@@ -78,16 +105,16 @@ func (t *task) acquireSavePermit() bool {
 	switch {
 	case t.outcome != nil:
 		return true
-	case t.hasSavePermit, t.mayBeSaved(), hasSlot && t.executor.hasFreeSavePermit():
-	case !hasSlot && !t.workers.hasBusyWorker() && !t.executor.failures.needsFastWorker(t.job) && t.canSaveUnplacedJob():
+	case t.saving.hasPermit(), t.mayBeSaved(), hasSlot && t.scheduler.executor.hasFreeSavePermit():
+	case !hasSlot && !t.scheduler.workers.hasBusyWorker() && !t.scheduler.executor.failures.needsFastWorker(t.job) && t.canSaveUnplacedJob():
 	default:
-		if hasSlot && !t.isSaveDeferred {
-			t.executor.permits.deferred = append(t.executor.permits.deferred, t)
+		if hasSlot && !t.saving.isDeferred() {
+			t.scheduler.executor.permits.deferred = append(t.scheduler.executor.permits.deferred, t)
 		}
-		t.isSaveDeferred = true
+		t.saving.permit = permitDeferred
 		return false
 	}
-	t.executor.grantSavePermit(t)
+	t.scheduler.executor.grantSavePermit(t)
 	return true
 }
 
@@ -95,21 +122,21 @@ func (t *task) acquireSavePermit() bool {
 // records. The smaller that share, the more margin it leaves, and below two thirds it saves nothing.
 func (t *task) canSaveUnplacedJob() bool {
 	share := float64(len(t.env.View.GetGroup(t.key.GetShard()).Members)) / float64(t.env.View.PresentCount)
-	return share >= 2.0/3 && float64(t.register.GetPendingCount()+1) <= maxUnplacedJobs*share*share && t.executor.permits.count < maxUnplacedJobs/2
+	return share >= 2.0/3 && float64(t.scheduler.register.GetPendingCount()+1) <= maxUnplacedJobs*share*share && t.scheduler.executor.permits.count < maxUnplacedJobs/2
 }
 
 // reviewDeferredTask ends a job that nobody waits for any more, and moves one that would wait too long.
 func (t *task) reviewDeferredTask() {
-	if q := t.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
+	if q := t.scheduler.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
 		q.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
 	}
 	switch {
 	case !t.isAwaited():
 		t.proposal.Release()
 		t.end()
-	case t.hasOrigin && t.executor.estimateWaitOf(t) > maxRemoteWait:
+	case t.role == roleRemoteWorker && t.scheduler.executor.estimateWaitOf(t) > maxRemoteWait:
 		t.declineOrigin()
-	case t.slot.state == slotNone || t.env.Now() >= t.admission.workersBusyUntil:
+	case t.slot.state == slotNone || t.env.Now() >= t.scheduler.admission.workersBusyUntil:
 		t.excluded = nil
 		t.findSlot(true)
 	}

@@ -31,18 +31,18 @@ func (s *Scheduler) recordMembership() {
 
 // deferToStableWorkers keeps the job off this device while that has only just joined, if earlier holders have failed.
 func (t *task) deferToStableWorkers() {
-	if t.proposal.GetLostLeaseCount() >= maxLostLeases && t.env.Now() < t.stableAt {
-		t.executor.failures.avoidJob(t.key, t.stableAt)
+	if t.proposal.GetLostLeaseCount() >= maxLostLeases && t.env.Now() < t.scheduler.stableAt {
+		t.scheduler.executor.failures.avoidJob(t.key, t.scheduler.stableAt)
 	}
 }
 
 // checkProgress ends or moves an attempt that makes no progress, and reports whether it did.
 func (t *task) checkProgress() bool {
 	now := t.env.Now()
-	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching || t.slot.state == slotNone)
+	isUnplaced := t.outcome == nil && !t.proposal.IsWritingOutcome() && (t.isFetching() || t.slot.state == slotNone)
 	switch {
 	case t.proposal.NeedsOtherWorker():
-		t.executor.failures.avoidJob(t.key, now+wrongOutputBackoff)
+		t.scheduler.executor.failures.avoidJob(t.key, now+wrongOutputBackoff)
 		t.outcome = nil
 		t.releaseLease()
 		return true
@@ -54,7 +54,7 @@ func (t *task) checkProgress() bool {
 		return false
 	case now-t.placedAt < maxPlacementTime || !t.mayBeSaved() || !t.proposal.HoldsLease():
 		return false
-	case t.isFetching:
+	case t.isFetching():
 		return t.handOffToGroupMember()
 	}
 	t.yieldLease()
@@ -76,7 +76,7 @@ func (t *task) handOffToGroupMember() bool {
 // abandonAttempt yields the lease, and leaves the job to other workers unless the cause is the lack of a majority.
 func (t *task) abandonAttempt(missingBlobs []model.BlobRef) {
 	if t.env.HasMajority() {
-		t.executor.failures.recordStall(t.key, missingBlobs)
+		t.scheduler.executor.failures.recordStall(t.key, missingBlobs)
 		t.outcome = nil
 	}
 	t.yieldLease()
@@ -84,19 +84,19 @@ func (t *task) abandonAttempt(missingBlobs []model.BlobRef) {
 
 // yieldLease releases the lease, and lets the other holders of the job take it first.
 func (t *task) yieldLease() {
-	t.register.PostponeTakeover(t.key)
+	t.scheduler.register.PostponeTakeover(t.key)
 	t.releaseLease()
 }
 
 // releaseLease returns the job to its origin. A task with clients of its own tries again once a holder has had time to take over.
 func (t *task) releaseLease() {
 	t.proposal.Release()
-	if t.hasOrigin && !t.inquiries[t.key].hasSubmitter() {
-		t.end()
-		t.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)
+	if t.role == roleRemoteWorker && !t.scheduler.inquiries[t.key].hasSubmitter() {
+		t.returnToOrigin()
 		return
 	}
 	retryAfter := t.env.Tuning.LeaseDuration * 3 / 2
 	t.OnRefused(retryAfter, nil)
-	t.hasOrigin, t.placedAt = false, t.env.Now()+retryAfter
+	t.becomeSubmitter()
+	t.placedAt = t.env.Now() + retryAfter
 }

@@ -87,7 +87,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		}
 		c.isOwner = true
 		s.addClient(key, c, wait, timeout)
-		t := s.addTask(key, job)
+		t := s.addTask(key, job, roleSubmitter)
 		t.owner, t.isAdmitted = c, true
 		s.congestion.startJob()
 		t.admittedSize = s.getUploadSize(job)
@@ -182,11 +182,10 @@ func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
 	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || !s.congestion.canTakeOver(s.recoveryCount) || !s.env.HasMajority() {
 		return
 	}
-	t := s.addTask(key, &record.Job)
-	t.isRecovery, t.isSaved = true, record.Receipt != nil
+	t := s.addTask(key, &record.Job, roleTakeover)
+	t.saving.isConfirmed = record.Receipt != nil
 	// A Done record has no input, so if the lease shows no record, its outcome is all that can be proposed.
 	t.outcome, t.outcomeSpec = record.Outcome, record.Spec
-	s.recoveryCount++
 	// Take the lease before choosing a worker: most often the job turns out to be committed.
 	t.propose()
 }
@@ -230,7 +229,7 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 	case *wire.DispatchStatus:
 		// A takeover ends its task once a worker has the job, and needs the witness for the next one.
 		s.executor.failures.recordWitness(message.Key, message.Witness)
-		if t := s.tasks[message.Key]; t != nil && t.remote != nil && t.remote.message.ID == message.ID {
+		if t := s.tasks[message.Key]; t != nil && t.phase == phaseDispatched && t.remote.message.ID == message.ID {
 			t.handleDispatchStatus(message)
 		}
 	case *wire.LoadQuery:

@@ -114,23 +114,23 @@ func (s *Scheduler) isAbleToRun(job *model.Job, excluded []model.DeviceID) bool 
 }
 
 func (t *task) canRunHere() bool {
-	if t.hasOrigin {
-		return t.isAbleToRun(t.job, t.excluded) // An origin chooses a slow worker only if it finds no fast one.
+	if t.role == roleRemoteWorker {
+		return t.scheduler.isAbleToRun(t.job, t.excluded) // An origin chooses a slow worker only if it finds no fast one.
 	}
-	otherSlotCount := t.executor.slotCount
+	otherSlotCount := t.scheduler.executor.slotCount
 	if t.slot.state != slotNone {
 		otherSlotCount--
 	}
-	return t.canRunJob(t.job, t.excluded, otherSlotCount)
+	return t.scheduler.canRunJob(t.job, t.excluded, otherSlotCount)
 }
 
 // explainTimeout returns why a client has heard nothing of the task's job.
 func (t *task) explainTimeout() model.Cause {
 	switch {
-	case t.isSaved:
-	case t.slot.state == slotRunning && isSlow(t.env.Self), t.remote != nil && t.remote.isAccepted && isSlow(t.remote.worker):
+	case t.saving.isConfirmed:
+	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
 		return model.CauseSlowWorker
-	case t.isSaveDeferred:
+	case t.saving.isDeferred():
 		return model.CauseOverloaded
 	}
 	return model.CauseTimeout

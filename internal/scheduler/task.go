@@ -18,31 +18,58 @@ const (
 	maxExclusions = 3
 )
 
-// task drives one job to its commit. At any time it has a proposal on this
-// device, or a dispatch to another, or waits for another proposer's lease to end.
-type task struct {
-	*Scheduler
-	key model.JobKey
-	job *model.Job // as submitted, until a lease shows that the ID has another spec
+// role is why a task exists on this device.
+type role uint8
 
-	owner        *client      // the local client that started the task, or nil
-	dispatchers  []dispatcher // the first is the origin if it started the task
-	hasOrigin    bool
-	isRecovery   bool
+const (
+	// roleSubmitter chooses the job's worker, for local clients or in place of an origin.
+	roleSubmitter role = iota
+	// roleRemoteWorker runs the job for its origin, dispatchers[0], and does not pass it on.
+	roleRemoteWorker
+	// roleTakeover recovers a job whose lease has lapsed.
+	roleTakeover
+)
+
+// phase is who proposes a task's job. Its claim on this device's workers is task.slot,
+// which is independent: a run goes on in every phase.
+type phase uint8
+
+const (
+	// phaseWaiting is without a proposer: the task waits for another device's lease to end, or for the uplink.
+	phaseWaiting phase = iota
+	// phaseProposing has task.proposal.
+	phaseProposing
+	// phaseDispatched has task.remote.
+	phaseDispatched
+	phaseEnded
+)
+
+// task drives one job to its commit.
+type task struct {
+	scheduler *Scheduler
+	env       *machine.Env
+	key       model.JobKey
+	job       *model.Job // as submitted, until a lease shows that the ID has another spec
+
+	// role changes only in becomeSubmitter, and phase only in setPhase.
+	role  role
+	phase phase
+	// phaseTimer runs retry, checkAssignment or pollWorker, in the order of the phases.
+	phaseTimer machine.Timer
+	proposal   *register.Proposal
+	remote     *dispatch
+
+	owner        *client // the local client that started the task, or nil
+	dispatchers  []dispatcher
 	isAdmitted   bool // counted by admission control
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize
 
-	proposal    *register.Proposal
 	predecessor model.Ballot
-	remote      *dispatch
 	excluded    []model.DeviceID
 
-	needsSave, isSaved        bool
-	hasSavePermit             bool
-	isSaveDeferred            bool // the job waits for a save permit
-	isFetching                bool
-	cancelFetch               func()
+	saving                    saveState
+	cancelFetch               func() // nil unless blobs are being fetched
 	inputUpload, outputUpload upload
 	slot                      slot
 	outcome                   *model.Outcome // kept across ballots (J6)
@@ -50,71 +77,92 @@ type task struct {
 	leaseSeenAt               time.Duration
 	placedAt                  time.Duration // when the task began, or last had both a slot and its blobs
 	urgentAt                  time.Duration // the earliest time of the next urgent dispatch
-	isEnded                   bool
-	timer, saveTimer          machine.Timer
 }
 
-func (s *Scheduler) addTask(key model.JobKey, job *model.Job) *task {
-	t := &task{Scheduler: s, key: key, job: job, inputSize: len(job.Input), leaseSeenAt: s.env.Now(), placedAt: s.env.Now(), urgentAt: s.env.Now() + urgentDispatchInterval}
+func (s *Scheduler) addTask(key model.JobKey, job *model.Job, role role) *task {
+	now := s.env.Now()
+	t := &task{scheduler: s, env: s.env, key: key, job: job, role: role, inputSize: len(job.Input), leaseSeenAt: now, placedAt: now, urgentAt: now + urgentDispatchInterval}
 	s.tasks[key] = t
 	s.taskInputSize += t.inputSize
+	if role == roleTakeover {
+		s.recoveryCount++
+	}
 	return t
 }
 
+// setPhase leaves the current phase. A task that stops proposing gives up its position in the queue.
+func (t *task) setPhase(next phase) {
+	if next != phaseProposing {
+		if t.phase == phaseProposing {
+			t.predecessor, t.proposal = t.proposal.Stop(), nil
+		}
+		t.saving.timer.Stop()
+		t.scheduler.executor.release(t)
+		t.saving.cancelDeferral()
+	}
+	t.phase, t.remote = next, nil
+}
+
+// becomeSubmitter makes a remote worker choose the next worker itself. Its origin finds out with its next poll, and then observes.
+func (t *task) becomeSubmitter() {
+	if t.role == roleRemoteWorker {
+		t.observeOnly()
+		t.role = roleSubmitter
+	}
+}
+
 func (t *task) end() {
-	t.stopLocalWork()
-	t.executor.cancelRun(t)
-	t.timer.Stop()
+	t.setPhase(phaseEnded)
+	t.scheduler.executor.cancelRun(t)
+	t.phaseTimer.Stop()
 	t.releaseUploads()
-	if t.isFetching {
+	if t.isFetching() {
 		t.cancelFetch()
 	}
 	t.leaveAdmission()
-	t.executor.releaseSavePermit(t)
-	if t.isRecovery {
-		t.recoveryCount--
+	t.scheduler.executor.releaseSavePermit(t)
+	if t.role == roleTakeover {
+		t.scheduler.recoveryCount--
 	}
-	t.taskInputSize -= t.inputSize
-	t.isEnded, t.inputSize = true, 0
-	delete(t.tasks, t.key)
+	t.scheduler.taskInputSize -= t.inputSize
+	t.inputSize = 0
+	delete(t.scheduler.tasks, t.key)
 }
 
-// stopLocalWork gives up the proposal and the position in the queue. A run in progress goes on.
-func (t *task) stopLocalWork() {
-	if t.proposal != nil {
-		t.predecessor, t.proposal = t.proposal.Stop(), nil
-	}
-	t.saveTimer.Stop()
-	t.executor.release(t)
-	t.isSaveDeferred = false
+// returnToOrigin ends the task of a remote worker, and declines the job.
+func (t *task) returnToOrigin() {
+	t.end()
+	t.scheduler.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)
 }
+
+func (t *task) isFetching() bool { return t.cancelFetch != nil }
 
 func (t *task) leaveAdmission() {
 	if t.isAdmitted {
 		t.isAdmitted = false
-		t.admission.unsavedSize -= int64(t.admittedSize)
-		t.congestion.finishJob()
+		t.scheduler.admission.unsavedSize -= int64(t.admittedSize)
+		t.scheduler.congestion.finishJob()
 	}
 }
 
 // isAwaited reports whether a client on this or another device waits for the job.
 func (t *task) isAwaited() bool {
-	return t.inquiries[t.key].hasSubmitter() ||
+	return t.scheduler.inquiries[t.key].hasSubmitter() ||
 		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return t.env.Now()-d.heardAt < dispatcherTimeout })
 }
 
 // reassignWorker chooses a worker again. A task that was dispatched to this device stays here.
 func (t *task) reassignWorker() {
-	if t.hasOrigin || t.outcome != nil || t.slot.state == slotRunning {
+	if t.role == roleRemoteWorker || t.outcome != nil || t.slot.state == slotRunning {
 		t.propose()
 	} else {
-		t.assign(t.chooseWorker(t.job, t.excluded))
+		t.assign(t.scheduler.chooseWorker(t.job, t.excluded))
 	}
 }
 
 func (t *task) assign(choice workerChoice) {
 	if choice.remote == nil {
-		if t.proposal != nil || !t.refuseDeclinedJob() {
+		if t.phase == phaseProposing || !t.refuseDeclinedJob() {
 			t.propose()
 		}
 	} else if t.acquireInputUpload(t.retry) {
@@ -123,17 +171,17 @@ func (t *task) assign(choice workerChoice) {
 }
 
 func (t *task) propose() {
-	t.remote = nil
-	if t.canRunHere() && !t.isRecovery {
-		t.executor.reserve(t)
+	if t.canRunHere() && t.role != roleTakeover {
+		t.scheduler.executor.reserve(t)
 	}
-	if t.proposal == nil {
-		t.proposal = t.register.Propose(t.key, t.job, t.predecessor, t)
-		if t.hasOrigin {
+	if t.phase != phaseProposing {
+		t.setPhase(phaseProposing)
+		t.proposal = t.scheduler.register.Propose(t.key, t.job, t.predecessor, t)
+		if t.role == roleRemoteWorker {
 			t.proposal.SetInputSource(t.dispatchers[0].peer.Device)
 		}
 	}
-	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
+	t.env.StartTimer(&t.phaseTimer, 4*reassignmentInterval, t.checkAssignment)
 }
 
 // checkAssignment runs periodically while the task has a proposal.
@@ -148,13 +196,13 @@ func (t *task) checkAssignment() {
 	if t.checkProgress() || t.handOffLongRun() {
 		return
 	}
-	t.env.StartTimer(&t.timer, 4*reassignmentInterval, t.checkAssignment)
+	t.env.StartTimer(&t.phaseTimer, 4*reassignmentInterval, t.checkAssignment)
 	switch {
 	case !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() || t.outcome != nil || t.slot.state == slotRunning:
-	case t.isSaved || t.isRecovery || t.proposal.IsRecomputing():
+	case t.saving.isConfirmed || t.role == roleTakeover || t.proposal.IsRecomputing():
 		t.excluded = nil
 		t.findSlot(true)
-	case t.isSaveDeferred:
+	case t.saving.isDeferred():
 		t.reviewDeferredTask()
 	}
 }
@@ -167,7 +215,7 @@ func (t *task) OnLease(job *model.Job) {
 	t.leaseSeenAt = t.env.Now()
 	if job.Spec != t.job.Spec {
 		// The submitter may hear of the mismatch only once the other spec is confirmed.
-		t.needsSave = true
+		t.saving.isRequested = true
 	}
 	t.job = job
 	if t.outcome != nil && t.commitOutcome() {
@@ -179,31 +227,31 @@ func (t *task) OnLease(job *model.Job) {
 		return
 	}
 	t.deferToStableWorkers()
-	if t.needsSave {
+	if t.saving.isRequested {
 		t.save()
 	}
 	if t.slot.state != slotRunning {
-		t.findSlot(t.isRecovery)
+		t.findSlot(t.role == roleTakeover)
 	}
 }
 
 func (t *task) save() {
-	t.needsSave = true
-	if !t.isSaved && t.proposal != nil && t.canUploadOutputInTime() && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
+	t.saving.isRequested = true
+	if !t.saving.isConfirmed && t.phase == phaseProposing && t.canUploadOutputInTime() && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}
 }
 
 // OnSaved implements register.Driver.
 func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
-	t.isSaved = true
-	t.uploads.finish(&t.inputUpload)
+	t.saving.isConfirmed = true
+	t.scheduler.uploads.finish(&t.inputUpload)
 	t.leaveAdmission()
 	answer := model.Answer{State: model.StateSaved, Spec: spec, Receipt: receipt}
 	if t.owner != nil && t.owner.isOwner {
-		t.inquiries[t.key].addEvidence(t.owner, answer)
+		t.scheduler.inquiries[t.key].addEvidence(t.owner, answer)
 	}
-	if t.hasOrigin {
+	if t.role == roleRemoteWorker {
 		t.dispatchers[0].evidence = &answer
 		t.sendStatus(&t.dispatchers[0])
 	}
@@ -211,7 +259,7 @@ func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 
 // OnRefused implements register.Driver.
 func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
-	t.stopLocalWork()
+	t.setPhase(phaseWaiting)
 	t.releaseUploads()
 	t.predecessor = model.Ballot{}
 	t.observeOnly()
@@ -219,29 +267,28 @@ func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
 		t.end()
 		return
 	}
-	t.env.StartTimer(&t.timer, retryAfter, t.retry)
+	t.env.StartTimer(&t.phaseTimer, retryAfter, t.retry)
 }
 
 // OnGroupFull implements register.Driver. An origin that is declined learns the cause from its own proposal.
 func (t *task) OnGroupFull(full []model.DeviceID) {
-	if q := t.inquiries[t.key]; q != nil && !t.isSaved {
+	if q := t.scheduler.inquiries[t.key]; q != nil && !t.saving.isConfirmed {
 		q.refuseSubmitters(model.Answer{Cause: model.CauseGroupFull, AwaitedDevices: full})
 	}
-	if !t.hasOrigin || t.isSaved {
+	if t.role != roleRemoteWorker || t.saving.isConfirmed {
 		t.OnRefused(t.env.Tuning.LeaseDuration, nil)
 		return
 	}
-	t.end()
-	t.answerDispatcher(t.dispatchers[0].peer, t.key, t.dispatchers[0].id)
+	t.returnToOrigin()
 }
 
 // observeOnly makes the task's clients read for themselves, since this task may never write Saved.
 func (t *task) observeOnly() {
 	t.leaveAdmission()
 	if t.owner != nil && t.owner.isOwner {
-		t.inquiries[t.key].demoteOwner(t.owner)
+		t.scheduler.inquiries[t.key].demoteOwner(t.owner)
 	}
-	if t.hasOrigin && !t.dispatchers[0].isObserver {
+	if t.role == roleRemoteWorker && !t.dispatchers[0].isObserver {
 		t.dispatchers[0].isObserver = true
 		t.sendStatus(&t.dispatchers[0])
 	}

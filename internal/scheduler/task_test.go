@@ -70,7 +70,7 @@ func TestInputsOfTasksAreBounded(t *testing.T) {
 	input := make([]byte, model.MaxInlineSize)
 	var last *task
 	for index := range maxTaskInputSize / len(input) {
-		last = s.addTask(model.HashJobID(strconv.Itoa(index)), &model.Job{Input: input})
+		last = s.addTask(model.HashJobID(strconv.Itoa(index)), &model.Job{Input: input}, roleSubmitter)
 	}
 	if _, isAdmitted := s.admitJob(&model.Job{}); isAdmitted {
 		t.Errorf("a job was admitted with %d bytes of inputs in memory", s.taskInputSize)

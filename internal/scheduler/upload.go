@@ -132,48 +132,50 @@ func (s *Scheduler) getUploadSize(job *model.Job) uint32 {
 }
 
 // isInputLocal reports whether this device may hold the only copy of the job's input.
-func (t *task) isInputLocal() bool { return !t.hasOrigin && !t.isRecovery && !t.isSaved }
+func (t *task) isInputLocal() bool {
+	return t.role != roleRemoteWorker && t.role != roleTakeover && !t.saving.isConfirmed
+}
 
 // acquireInputUpload reports whether the input may leave this device now. Otherwise it calls start once it may.
 func (t *task) acquireInputUpload(start func()) bool {
-	return !t.isInputLocal() || t.uploads.acquire(&t.inputUpload, t.getUploadSize(t.job), false, start)
+	return !t.isInputLocal() || t.scheduler.uploads.acquire(&t.inputUpload, t.scheduler.getUploadSize(t.job), false, start)
 }
 
 // scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
 // otherwise after a delay. A worker that still fetches a large input forwards it as it arrives.
 func (t *task) scheduleSave() {
-	size, delay := t.getUploadSize(t.job), t.env.Tuning.SaveDelay
+	size, delay := t.scheduler.getUploadSize(t.job), t.env.Tuning.SaveDelay
 	saveTime := delay
 	if t.isInputLocal() {
-		uploadTime := min(t.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
+		uploadTime := min(t.scheduler.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
 		saveTime, delay = saveTime+uploadTime, delay+uploadTime/saveDelayDivisor
 	}
 	switch {
-	case t.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching:
+	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching():
 		t.save()
-	case !t.isSaved && !t.isSaveDeferred && !t.saveTimer.IsRunning():
-		t.env.StartTimer(&t.saveTimer, delay, t.save)
+	case !t.saving.isConfirmed && !t.saving.isDeferred() && !t.saving.timer.IsRunning():
+		t.env.StartTimer(&t.saving.timer, delay, t.save)
 	}
 }
 
 // canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the
 // saved jobs before it are like its program's last. Otherwise the job runs unsaved.
 func (t *task) canUploadOutputInTime() bool {
-	q, size := &t.uploads, t.executor.outputSizes[t.job.Spec.Program.Digest]
-	return !q.isLarge(size) || t.hasSavePermit || t.mayBeSaved() ||
-		q.estimateTime(q.activeSize+q.waitingSize+int64(t.executor.permits.count+1)*int64(size)) <= maxUploadBacklog
+	q, size := &t.scheduler.uploads, t.scheduler.executor.outputSizes[t.job.Spec.Program.Digest]
+	return !q.isLarge(size) || t.saving.hasPermit() || t.mayBeSaved() ||
+		q.estimateTime(q.activeSize+q.waitingSize+int64(t.scheduler.executor.permits.count+1)*int64(size)) <= maxUploadBacklog
 }
 
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports
 // false if the outcome is for another spec than the job's.
 func (t *task) commitOutcome() bool {
-	if t.outcomeSpec == t.job.Spec && t.uploads.isLarge(t.outcome.OutputRef.Size) && !t.isRecovery {
-		if t.getUploadSize(t.job) == 0 {
+	if t.outcomeSpec == t.job.Spec && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) && t.role != roleTakeover {
+		if t.scheduler.getUploadSize(t.job) == 0 {
 			t.save()
 		} else if !t.inputUpload.isActive {
-			t.uploads.release(&t.inputUpload)
+			t.scheduler.uploads.release(&t.inputUpload)
 		}
-		if !t.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, true, t.resumeCommit) {
+		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, true, t.resumeCommit) {
 			return true
 		}
 	}
@@ -181,15 +183,15 @@ func (t *task) commitOutcome() bool {
 }
 
 func (t *task) resumeCommit() {
-	if t.proposal != nil && t.outcome != nil && !t.commitOutcome() {
+	if t.phase == phaseProposing && t.outcome != nil && !t.commitOutcome() {
 		t.outcome = nil
 		t.findSlot(false)
 	}
 }
 
 func (t *task) releaseUploads() {
-	t.uploads.release(&t.inputUpload)
-	t.uploads.release(&t.outputUpload)
+	t.scheduler.uploads.release(&t.inputUpload)
+	t.scheduler.uploads.release(&t.outputUpload)
 }
 
 func (q *uploadQueue) hasWaitingOutput() bool { return len(q.waiting) > 0 && q.waiting[0].isOutput }
