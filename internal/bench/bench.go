@@ -198,6 +198,13 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 	last := r.takeSnapshot(ctx, endTime)
 	r.recording.Samples = running.Wait()
 	stopFaults()
+	if config.Cluster.BackhaulRate > 0 {
+		err = errors.Join(first.backhaulErr, last.backhaulErr)
+		if err != nil {
+			return errors.Join(err, faults.Wait())
+		}
+		r.recording.Backhaul = new(r.cluster.GetBackhaulLoad(first.backhauls, last.backhauls))
+	}
 	r.recording.Usage = *last.usage.Subtract(first.usage)
 	r.recording.DriverCPUTime = last.driverCPUTime - first.driverCPUTime
 	r.recording.UsageJobCount = r.recording.Samples.CountOutcomes(first.time, last.time)
@@ -255,13 +262,20 @@ type snapshot struct {
 	time          time.Duration // the middle of the sweep over the nodes
 	usage         *harness.Usage
 	driverCPUTime time.Duration
+	backhauls     harness.BackhaulUsage
+	backhaulErr   error
 }
 
 func (r *runner) takeSnapshot(ctx context.Context, sampleTime time.Duration) snapshot {
 	_ = r.sleepUntil(ctx, sampleTime) // The caller checks ctx.
 	start, driverCPUTime := r.driver.Recorder.Now(), harness.MeasureOwnCPUTime()
-	usage := r.measureUsage(ctx)
-	return snapshot{time: (start + r.driver.Recorder.Now()) / 2, usage: usage, driverCPUTime: driverCPUTime}
+	taken := snapshot{driverCPUTime: driverCPUTime}
+	if r.config.Cluster.BackhaulRate > 0 {
+		taken.backhauls, taken.backhaulErr = r.cluster.MeasureBackhauls(ctx)
+	}
+	taken.usage = r.measureUsage(ctx)
+	taken.time = (start + r.driver.Recorder.Now()) / 2
+	return taken
 }
 
 // countLocalExecutions counts the jobs whose worker is at the submitter's site.

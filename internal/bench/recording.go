@@ -40,6 +40,8 @@ type Recording struct {
 	Usage         harness.Usage
 	DriverCPUTime time.Duration
 	UsageJobCount int
+	// Backhaul is nil unless the local sites have backhauls.
+	Backhaul *harness.BackhaulLoad
 	// SitedJobCount jobs have a worker whose site is known.
 	SitedJobCount, SameSiteJobCount int
 }

@@ -52,17 +52,18 @@ type Report struct {
 	ViolationCount int `json:"violations"`
 	KillCount      int `json:"churn_kills"`
 
-	ExecutionsPerJob        float64            `json:"executions_per_job"`
-	CPUMillisPerJob         float64            `json:"cpu_ms_per_job"` // nodes and executors
-	ExecutorCPUMillisPerJob float64            `json:"executor_cpu_ms_per_job"`
-	DriverCPUMillisPerJob   float64            `json:"driver_cpu_ms_per_job"`
-	DatagramsPerJob         float64            `json:"datagrams_per_job"`
-	CountersPerJob          map[string]float64 `json:"counters_per_job"`
-	MeanNodeRSSMiB          float64            `json:"mean_node_rss_mib"`
-	MaxNodeRSSMiB           float64            `json:"max_node_rss_mib"`
-	MeanExecutorRSSMiB      float64            `json:"mean_executor_rss_mib"` // per node
-	ReadySeconds            float64            `json:"all_ready_s"`
-	SameSiteShare           *float64           `json:"same_site_share,omitempty"`
+	ExecutionsPerJob        float64               `json:"executions_per_job"`
+	CPUMillisPerJob         float64               `json:"cpu_ms_per_job"` // nodes and executors
+	ExecutorCPUMillisPerJob float64               `json:"executor_cpu_ms_per_job"`
+	DriverCPUMillisPerJob   float64               `json:"driver_cpu_ms_per_job"`
+	DatagramsPerJob         float64               `json:"datagrams_per_job"`
+	CountersPerJob          map[string]float64    `json:"counters_per_job"`
+	MeanNodeRSSMiB          float64               `json:"mean_node_rss_mib"`
+	MaxNodeRSSMiB           float64               `json:"max_node_rss_mib"`
+	MeanExecutorRSSMiB      float64               `json:"mean_executor_rss_mib"` // per node
+	ReadySeconds            float64               `json:"all_ready_s"`
+	Backhaul                *harness.BackhaulLoad `json:"backhaul,omitempty"`
+	SameSiteShare           *float64              `json:"same_site_share,omitempty"`
 
 	PeakNodeRSSMiB float64 `json:"peak_node_rss_mib"`
 	Backlog        []int   `json:"backlog,omitempty"`
@@ -140,6 +141,7 @@ func (r *Recording) addUsageFigures(report *Report) {
 	report.MeanExecutorRSSMiB = divide(float64(r.Usage.ExecutorRSS)/mebibyte, r.Usage.ProcessCount)
 	report.PeakNodeRSSMiB = float64(r.Usage.PeakNodeRSS) / mebibyte
 	report.MaxNodeRSSMiB = float64(r.Usage.MaxNodeRSS) / mebibyte
+	report.Backhaul = r.Backhaul
 	if r.SitedJobCount > 0 {
 		report.SameSiteShare = new(divide(float64(r.SameSiteJobCount), r.SitedJobCount))
 	}
@@ -163,6 +165,9 @@ func (r *Report) String() string {
 	}
 	if r.ReadySeconds > 0 {
 		fmt.Fprintf(&text, "cluster    all ready after %.1f s; churn killed %d nodes\n", r.ReadySeconds, r.KillCount)
+	}
+	if r.Backhaul != nil {
+		fmt.Fprintf(&text, "backhaul   %.2f Mbit/s per site, %.1f%% of datagrams dropped\n", r.Backhaul.MegabitsPerSecond, r.Backhaul.DropPercent)
 	}
 	if r.SameSiteShare != nil {
 		fmt.Fprintf(&text, "sites      %.1f%% of jobs ran at the submitter's site\n", 100**r.SameSiteShare)

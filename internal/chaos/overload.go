@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"cepheid.example/ceres/internal/harness"
@@ -76,11 +77,15 @@ func runRetryStorm(ctx context.Context, r *run) error {
 }
 
 // watchEvictions polls the views. The returned function stops it, and returns the
-// number of devices that some view lacked.
+// number of devices that some view lacked, and whose process has run throughout.
 func (r *run) watchEvictions(ctx context.Context) (countEvictions func() int) {
 	ctx, cancel := context.WithCancel(ctx)
 	r.cleanups = append(r.cleanups, cancel)
 	nodes := r.cluster.ListRunningNodes()
+	processIDs := map[*harness.Node]int{}
+	for _, node := range nodes {
+		processIDs[node] = node.GetProcessID()
+	}
 	result := make(chan int, 1)
 	go func() {
 		evicted := map[*harness.Node]bool{}
@@ -103,6 +108,7 @@ func (r *run) watchEvictions(ctx context.Context) (countEvictions func() int) {
 				}
 			}
 		}
+		maps.DeleteFunc(evicted, func(node *harness.Node, _ bool) bool { return node.GetProcessID() != processIDs[node] })
 		result <- len(evicted)
 	}()
 	return func() int {

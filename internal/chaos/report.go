@@ -33,11 +33,11 @@ func (r *Report) addFigure(name string, value float64) {
 }
 
 func (r *Report) addFigureWithMaximum(name string, value float64, target string, maximum float64) {
-	r.Figures = append(r.Figures, Figure{name, value, target, fmt.Sprintf("at most %g", maximum), new(value <= maximum)})
+	r.Figures = append(r.Figures, Figure{name, value, target, fmt.Sprintf("at most %.4g", maximum), new(value <= maximum)})
 }
 
 func (r *Report) addFigureWithMinimum(name string, value float64, target string, minimum float64) {
-	r.Figures = append(r.Figures, Figure{name, value, target, fmt.Sprintf("at least %g", minimum), new(value >= minimum)})
+	r.Figures = append(r.Figures, Figure{name, value, target, fmt.Sprintf("at least %.4g", minimum), new(value >= minimum)})
 }
 
 func (r *Report) String() string {

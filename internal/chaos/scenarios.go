@@ -16,6 +16,9 @@ type Scenario struct {
 	// DefaultDuration is the length of the main phase, which Description calls D.
 	DefaultDuration time.Duration
 
+	// NeedsBackhauls means that Config.Cluster must have sites and a BackhaulRate.
+	NeedsBackhauls bool
+
 	execute     func(context.Context, *run) error
 	lateShare   float64 // of the nodes is started by the scenario
 	isFaultFree bool
@@ -54,6 +57,10 @@ func ListScenarios() []*Scenario {
 		{
 			Name: "flood", Description: "One device submits twice the mesh's capacity in jobs of 50 ms to 3 s for D; the others keep working.",
 			DefaultRate: 20, DefaultDuration: 30 * time.Second, execute: runFlood,
+		},
+		{
+			Name: "backhaul", Description: "Eight sites behind shared backhauls, under churn: 42 jobs/s, the rate, and 42 again, each for D. Not part of 'all'.",
+			DefaultRate: 2000, DefaultDuration: 20 * time.Second, execute: runBackhaul, NeedsBackhauls: true,
 		},
 		makePartition("partition-70-30", "30% of the nodes are cut off for D, under churn.", partitionScenario{0.3, []harness.Direction{harness.DropBothWays}}.execute),
 		makePartition("partition-60-40", "40% of the nodes are cut off for D, under churn.", partitionScenario{0.4, []harness.Direction{harness.DropBothWays}}.execute),

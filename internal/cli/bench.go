@@ -69,8 +69,9 @@ type benchCommand struct {
 	RefusalRetries int                 `group:"Load" placeholder:"N" help:"Resubmit at once, up to N times, after a 429 or 503. The job is a miss all the same."`
 	Adversarial    bool                `group:"Load" help:"Add clients that race inputs under one ID or only read, and read every job back."`
 
-	Nodes int `group:"Local mesh" default:"5" help:"Number of node processes."`
-	Sites int `group:"Local mesh" placeholder:"N" help:"Spread the nodes over N sites, by default with round trips of 5 ms inside and 80 ms between them."`
+	Nodes    int     `group:"Local mesh" default:"5" help:"Number of node processes."`
+	Sites    int     `group:"Local mesh" placeholder:"N" help:"Spread the nodes over N sites, by default with round trips of 5 ms inside and 80 ms between them."`
+	Backhaul float64 `group:"Local mesh" placeholder:"MBIT" help:"Mbit/s that each of the --sites may send to the others, through one tail-drop queue of 100 ms. Round trips are then 6 and 50 ms, with 1% loss between sites. Needs Linux and iproute2."`
 	localMeshFlags
 
 	Churn         float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
@@ -134,6 +135,8 @@ func (c *benchCommand) Validate() error {
 		{isShare(c.LargeShare) && isShare(c.ComputeShare) && isShare(c.ChurnReturns), "--large-share, --compute-share and --churn-returns must be between 0 and 1"},
 		{c.Churn >= 0 && c.Churn <= 10, "--churn must be between 0 and 10"},
 		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && c.Sites == 0, "--churn, --fault and --sites need a local mesh, not --endpoints-file"},
+		{c.Backhaul == 0 || isValidBackhaul(c.Backhaul), errBackhaulRate.Error()},
+		{c.Backhaul == 0 || c.Sites > 1 && c.InviteFile == "", "--backhaul needs 2 or more --sites, and no --invite-file"},
 		{!hasFault || c.Nodes > 1 && c.Churn == 0 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, no --churn, and --fault-at below --duration"},
 		{(c.InviteFile == "") == (len(c.Peer) == 0), "--invite-file and --peer need each other"},
 		{c.Merge == (len(c.Recordings) > 0), "--merge and recording arguments need each other"},
@@ -148,8 +151,20 @@ func (c *benchCommand) Validate() error {
 
 func (c *benchCommand) Run(ctx context.Context, console *Console) error {
 	debug.SetGCPercent(driverGCPercent)
-	report, err := c.produceReport(ctx, console)
-	return errors.Join(err, printRunReport(console, report, c.JSON))
+	run := func() error {
+		report, err := c.produceReport(ctx, console)
+		return errors.Join(err, printRunReport(console, report, c.JSON))
+	}
+	if c.Backhaul > 0 {
+		return harness.RunIsolated(ctx, run)
+	}
+	return run()
+}
+
+var errBackhaulRate = errors.New("--backhaul must be between 0.1 and 10000")
+
+func isValidBackhaul(megabitsPerSecond float64) bool {
+	return megabitsPerSecond >= 0.1 && megabitsPerSecond <= 10000
 }
 
 func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*bench.Report, error) {
@@ -181,10 +196,13 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 
 func (c *benchCommand) buildClusterConfig() harness.Config {
 	defaultLink := ""
-	if c.Sites > 1 {
+	if c.Backhaul > 0 {
+		defaultLink = harness.BackhaulLink
+	} else if c.Sites > 1 {
 		defaultLink = siteLink
 	}
 	config := c.buildConfig(c.Nodes, defaultLink)
+	config.BackhaulRate = 1e6 * c.Backhaul
 	config.SiteCount, config.Host, config.BasePort, config.InviteFile, config.Peers = c.Sites, c.ListenHost, c.BasePort, c.InviteFile, c.Peer
 	return config
 }

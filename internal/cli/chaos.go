@@ -17,6 +17,7 @@ type chaosCommand struct {
 	Nodes     int           `default:"20" help:"Number of node processes."`
 	Rate      float64       `placeholder:"R" help:"Background load in jobs per second. Default: the scenario's."`
 	Duration  time.Duration `placeholder:"D" help:"Length of the scenario's main phase. Default: the scenario's."`
+	Backhaul  float64       `default:"10" placeholder:"MBIT" help:"Mbit/s that each site may send to the others in the scenario backhaul, which needs Linux and iproute2. Default: ${default}."`
 	JSON      bool          `name:"json" help:"Print one JSON object per scenario."`
 	localMeshFlags
 	photoFlags
@@ -36,6 +37,9 @@ func (c *chaosCommand) Validate() error {
 	if isValid := c.Rate >= 0 && c.Rate <= maxBenchRate && c.Duration >= 0; !isValid {
 		return fmt.Errorf("--rate must be between 0 and %d, and --duration not negative", maxBenchRate)
 	}
+	if !isValidBackhaul(c.Backhaul) {
+		return errBackhaulRate
+	}
 	_, err := c.selectScenarios()
 	return err
 }
@@ -50,7 +54,7 @@ func (c *chaosCommand) selectScenarios() ([]*chaos.Scenario, error) {
 	for _, name := range c.Scenarios {
 		switch index := slices.Index(names, name); {
 		case name == "all":
-			selected = append(selected, all...)
+			selected = append(selected, slices.DeleteFunc(slices.Clone(all), needsBackhauls)...)
 		case index >= 0:
 			selected = append(selected, all[index])
 		default:
@@ -65,9 +69,22 @@ func (c *chaosCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(scenarios, needsBackhauls) {
+		return harness.RunIsolated(ctx, func() error { return c.runScenarios(ctx, console, scenarios) })
+	}
+	return c.runScenarios(ctx, console, scenarios)
+}
+
+func needsBackhauls(scenario *chaos.Scenario) bool { return scenario.NeedsBackhauls }
+
+func (c *chaosCommand) runScenarios(ctx context.Context, console *Console, scenarios []*chaos.Scenario) error {
 	var failures []error
 	for _, scenario := range scenarios {
 		config := chaos.Config{Cluster: c.buildConfig(c.Nodes, harness.FieldLink), Rate: c.Rate, Duration: c.Duration, Photos: c.buildPhotos(), Progress: console.Stderr}
+		if scenario.NeedsBackhauls {
+			config.Cluster = c.buildConfig(c.Nodes, harness.BackhaulLink)
+			config.Cluster.SiteCount, config.Cluster.BackhaulRate = harness.MaxSiteCount, 1e6*c.Backhaul
+		}
 		report, err := chaos.Run(ctx, scenario, config)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", scenario.Name, err))

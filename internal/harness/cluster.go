@@ -51,6 +51,8 @@ type Config struct {
 	// SiteCount spreads the nodes over address ranges. Each node's range is added to
 	// Link as "local", so that Link's remote-* keys apply between sites.
 	SiteCount int
+	// BackhaulRate, in bits per second, limits all that one site sends to the others. Unless it is 0, Start must run inside RunIsolated.
+	BackhaulRate float64
 	// Host and BasePort replace the loopback addresses: node i listens on Host:BasePort+i.
 	Host     string
 	BasePort int
@@ -102,6 +104,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	addresses, err := makeAddressPlan(&config)
 	if err != nil {
 		return nil, err
+	}
+	if config.BackhaulRate > 0 {
+		err = addresses.createBackhauls(ctx, config.BackhaulRate)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if config.Executable == "" {
 		if config.Executable, err = os.Executable(); err != nil {

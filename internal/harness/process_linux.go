@@ -103,3 +103,15 @@ func MeasureOwnCPUTime() time.Duration {
 	stat, _ := readStat(os.Getpid())
 	return time.Duration(stat.UTime+stat.STime) * clockTick
 }
+
+// makeNamespaceAttributes starts a process in a new network namespace that it may configure.
+func makeNamespaceAttributes() (*syscall.SysProcAttr, error) { //nolint:unparam // Other systems return an error.
+	attributes := makeProcessAttributes()
+	attributes.Cloneflags = syscall.CLONE_NEWNET
+	if os.Geteuid() != 0 {
+		attributes.Cloneflags |= syscall.CLONE_NEWUSER
+		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	return attributes, nil
+}

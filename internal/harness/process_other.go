@@ -21,3 +21,7 @@ func readResources(int) (Usage, error) { return Usage{}, nil }
 
 // MeasureOwnCPUTime returns 0, because accounting requires Linux.
 func MeasureOwnCPUTime() time.Duration { return 0 }
+
+func makeNamespaceAttributes() (*syscall.SysProcAttr, error) {
+	return nil, errors.New("backhauls require Linux")
+}
