@@ -150,7 +150,7 @@ func (c *Client) sendRequest() *wire.BarrierRequest {
 	request.Marks = model.NormalizeMarks(marks)
 	runner := c.getRunner()
 	c.env.Send(runner, request)
-	if !c.tree.IsFlat() && c.latency.GetTimeout() >= 2*minRepeatLatency {
+	if !c.tree.IsFlat() && !c.env.IsCongested() && c.latency.GetTimeout() >= 2*minRepeatLatency {
 		c.env.StartTimer(&c.repeatTimer, repeatDelay, func() { c.env.Send(runner, request) })
 	}
 	if !c.retryTimer.IsRunning() {
@@ -160,7 +160,7 @@ func (c *Client) sendRequest() *wire.BarrierRequest {
 }
 
 func (c *Client) startRetryTimer() {
-	c.env.StartTimer(&c.retryTimer, max(c.latency.GetBackoff(c.timeoutCount), 3*c.env.RoundTrip.GetMean()), c.handleTimeout)
+	c.env.StartTimer(&c.retryTimer, c.env.StretchTimeout(max(c.latency.GetBackoff(c.timeoutCount), 3*c.env.RoundTrip.GetMean())), c.handleTimeout)
 }
 
 func (c *Client) handleTimeout() {
@@ -169,7 +169,7 @@ func (c *Client) handleTimeout() {
 	if request == nil || c.tree.IsFlat() || !c.env.HasMajority() {
 		return
 	}
-	if c.timeoutCount > 4 || c.env.Now()-c.runnerHeardAt > max(c.latency.GetTimeout()*2/3, 3*c.runnerGap) {
+	if c.timeoutCount > 4 && !c.env.IsCongested() || c.env.Now()-c.runnerHeardAt > max(c.latency.GetTimeout()*2/3, 3*c.runnerGap) {
 		c.env.Send(&c.env.View.GetMemberByRank((c.timeoutCount-1)%fallbackRunnerCount).Peer, request)
 	}
 }

@@ -165,7 +165,7 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 	for len(r.batches) > 0 && r.batches[0].lastNumber <= batch.lastNumber {
 		r.stopOldestRound()
 	}
-	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency
+	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency && !r.env.IsCongested()
 	answered := make(map[model.DeviceID]bool)
 	// Newest first, because a device's highest sequence answers its others.
 	for _, served := range slices.Backward(r.takeRequests(func(waiting request) bool { return waiting.number <= batch.lastNumber })) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"cepheid.example/ceres/internal/congestion"
 	"cepheid.example/ceres/internal/describe"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/listing"
@@ -40,6 +41,7 @@ type Core struct {
 	ledger     *ledger.Ledger
 	membership *membership.Membership
 	register   *register.Register
+	congestion *congestion.Monitor
 	repair     *repair.Repair
 	scheduler  *scheduler.Scheduler
 	listing    *listing.Listing
@@ -60,9 +62,9 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	if env.Logger == nil {
 		env.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Core{env: env, ledger: ledger.New(storage)}
+	c := &Core{env: env, ledger: ledger.New(storage), congestion: congestion.New(env)}
 	c.membership = membership.New(env, c.ledger, config.Views, viewListener{c})
-	c.register = register.New(env, c.ledger, c.membership.Barrier)
+	c.register = register.New(env, c.ledger, c.membership.Barrier, c.congestion)
 	c.repair = repair.New(env, c.ledger, c.register, c.membership.Barrier)
 	c.scheduler = scheduler.New(env, c.register)
 	c.listing = listing.New(env, c.ledger, c.membership.Barrier, c.repair, c.scheduler)
@@ -80,9 +82,14 @@ func (l viewListener) StoreTransition(transition membership.Transition) {
 }
 
 func (l viewListener) OnViewInstalled(membership.Transition) {
+	l.congestion.OnViewInstalled()
 	l.scheduler.OnViewInstalled()
 	l.register.OnViewInstalled()
 	l.listing.OnViewInstalled()
+}
+
+func (l viewListener) ObserveRound(origin *model.Member, call *wire.Call) {
+	l.congestion.ObserveRound(origin, call)
 }
 
 func (l viewListener) ListBlockedShards(limit int) []model.Shard {
@@ -95,6 +102,7 @@ func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.listing.HandleMessage(from, envelope.Epoch, envelope.Message) &&
+		!c.congestion.HandleMessage(envelope.Message) &&
 		!c.describer.HandleMessage(from, envelope.Message) {
 		c.scheduler.HandleMessage(from, envelope.Message)
 	}

@@ -38,6 +38,8 @@ type Env struct {
 
 	// RoundTrip estimates the round trip to an arbitrary member.
 	RoundTrip Estimator
+	// Congestion is the latest signal of the leader. Only package congestion writes it.
+	Congestion wire.CongestionSignal
 
 	timers     timerQueue
 	timerCount uint64
@@ -52,6 +54,9 @@ func (e *Env) Now() time.Duration { return e.Host.Now() }
 
 // HasMajority reports whether this device is a member that recently saw evidence of a quorum.
 func (e *Env) HasMajority() bool { return e.IsMember && e.Now() < e.QuorumUntil }
+
+// IsCongested reports whether the mesh limits its load. Traffic that only saves time should then be left out.
+func (e *Env) IsCongested() bool { return e.Congestion.RateLimit != 0 }
 
 // FindMeshFailure returns why this device can prove nothing at present, or CauseNone.
 func (e *Env) FindMeshFailure() model.Cause {

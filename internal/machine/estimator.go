@@ -8,7 +8,8 @@ const (
 	maxTimeout     = 12 * time.Second
 	silenceFactor  = 6
 	// maxBackoff keeps retransmissions from sustaining an overload, and bounds the delay after a heal.
-	maxBackoff = 2500 * time.Millisecond
+	maxBackoff          = 2500 * time.Millisecond
+	maxCongestedTimeout = 4 * time.Second
 )
 
 // Estimator derives a retransmission timeout from the smoothed mean and deviation of response times.
@@ -63,4 +64,9 @@ func (e *Env) StartRetryTimer(timer *Timer, timeout time.Duration, hasAnyReply f
 			e.StartTimer(timer, min(silenceFactor*timeout, maxBackoff), retransmit)
 		}
 	})
+}
+
+// StretchTimeout lengthens timeout by the backoff that the leader has set for the whole mesh.
+func (e *Env) StretchTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, min(timeout<<e.Congestion.Backoff, maxCongestedTimeout))
 }

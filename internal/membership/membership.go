@@ -33,6 +33,8 @@ type Listener interface {
 	StoreTransition(transition Transition)
 	// OnViewInstalled runs after StoreTransition. Its output waits for the disk.
 	OnViewInstalled(transition Transition)
+	// ObserveRound is called for each round that reaches this device.
+	ObserveRound(origin *model.Member, call *wire.Call)
 	// ListBlockedShards returns the first limit shards that are blocked on this device.
 	ListBlockedShards(limit int) []model.Shard
 	// HandleEnvelope receives the envelopes that were deferred until their view arrived.
@@ -193,6 +195,7 @@ func (m *Membership) installView(view *placement.View, decision *model.Decision)
 func (m *Membership) respondToRound(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
 	if origin := int(request.Origin) - 1; origin >= 0 && origin < len(m.env.View.Members) {
 		m.Barrier.ObserveRound(m.env.View.Members[origin], request.Call)
+		m.listener.ObserveRound(m.env.View.Members[origin], request.Call)
 		m.leader.observeRound(origin, request.Call)
 	}
 	votes, findings := m.voter.castVote(request, bit)

@@ -22,6 +22,8 @@ const (
 	// minRecoveryStagger separates the holders of a record when its lease lapses. The stagger
 	// exceeds a round trip, so that each holder sees its predecessor's Prepare.
 	minRecoveryStagger = 100 * time.Millisecond
+	// maxCommitQueries bounds the calls of queryCommit before a takeover.
+	maxCommitQueries = 2
 	// maxTakeoverPenalty bounds the delay after a fault that has stalled every holder.
 	maxTakeoverPenalty = 9 * time.Second
 )
@@ -40,6 +42,7 @@ type entry struct {
 	// lapseCount counts the lapses since the latest lease began, and totalLapseCount all of them.
 	lapseCount, totalLapseCount int
 	lostLeaseCount              uint8
+	queryCount                  int // of queryCommit
 	// takeoverPenalty grows with each stalled attempt of this device.
 	takeoverPenalty time.Duration
 	isDropped       bool
@@ -118,7 +121,11 @@ func (r *Register) storeRecord(e *entry, record *model.Record) {
 // getLeaseDuration stretches leases while round trips are long. Otherwise an overloaded
 // mesh would add renewals and takeovers to its load, and run jobs twice.
 func (r *Register) getLeaseDuration() time.Duration {
-	return max(r.env.Tuning.LeaseDuration, min(maxLeaseDuration, 16*r.env.RoundTrip.GetMean()))
+	duration := r.env.Tuning.LeaseDuration
+	if r.env.IsCongested() {
+		duration *= time.Duration(2 + min(1, r.env.Congestion.Backoff))
+	}
+	return max(r.env.Tuning.LeaseDuration, min(maxLeaseDuration, max(duration, 16*r.env.RoundTrip.GetMean())))
 }
 
 // extendLease restarts the lease, and with it the wait after which this holder drives the job itself.
@@ -159,10 +166,22 @@ func (r *Register) handleLapse(e *entry) {
 		r.scheduleLapse(e, r.getLeaseDuration()/2)
 		return
 	}
+	if r.env.IsCongested() && e.record.IsDone() && e.queryCount < maxCommitQueries {
+		r.queryCommit(e)
+		return
+	}
 	e.lapseCount++
 	e.totalLapseCount++
 	r.scheduleLapse(e, r.getLeaseDuration()*time.Duration(min(e.lapseCount, 4))/2)
 	r.listener.OnLeaseLapsed(e.key, e.record)
+}
+
+// queryCommit asks one member for the committed record. Most often only a Confirm was lost, and a takeover would ask all.
+func (r *Register) queryCommit(e *entry) {
+	members := r.env.View.GetGroup(e.key.GetShard()).Members
+	r.env.Send(&members[r.env.Random.IntN(len(members))].Peer, &wire.ReadRequest{Key: e.key})
+	e.queryCount++
+	r.scheduleLapse(e, r.env.StretchTimeout(r.env.RoundTrip.GetTimeout()))
 }
 
 // PostponeTakeover lets the other holders of a job go first, because an attempt of this device has stalled.

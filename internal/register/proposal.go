@@ -24,6 +24,9 @@ type Driver interface {
 	// OnGroupFull is called after the proposal has stopped, because the given members
 	// have no disk space and the others are no majority.
 	OnGroupFull(full []model.DeviceID)
+	// OnCongestion is called if a proposal that has written nothing gets no lease from a severely congested mesh.
+	// It reports whether the driver has stopped the proposal.
+	OnCongestion() bool
 }
 
 // Proposal holds the lease on one job and writes its records, under as many
@@ -48,6 +51,7 @@ type attempt struct {
 	ballot model.Ballot
 	group  *placement.Group // nil while this device is not a member
 
+	startedAt  time.Duration
 	preparedAt time.Duration // of the first Prepare, or of the latest renewal
 	retryCount int
 	responded  model.GroupMask
@@ -110,7 +114,7 @@ func (p *Proposal) Restart() {
 	}
 	p.register.lastRound++
 	p.ballot = model.Ballot{Epoch: env.View.Epoch, Round: p.register.lastRound, Device: env.Self.Device, Incarnation: env.Self.Incarnation}
-	p.group, p.preparedAt = env.View.GetGroup(p.key.GetShard()), env.Now()
+	p.group, p.startedAt, p.preparedAt = env.View.GetGroup(p.key.GetShard()), env.Now(), env.Now()
 	p.sendPrepare()
 	p.requestEarlyBarrier()
 }
@@ -199,10 +203,10 @@ func (p *Proposal) finishRecomputation(output model.BlobRef) {
 }
 
 func (p *Proposal) sendPrepare() {
-	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor}
+	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRepeat: p.retryCount > 0, Congestion: p.env.Congestion}
 	p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.promised, prepare)
 	hasAnyReply := func() bool { return p.register.includesOthers(p.group, p.responded) }
-	p.env.StartRetryTimer(&p.timer, p.env.RoundTrip.GetBackoff(p.retryCount), hasAnyReply, p.handlePrepareTimeout)
+	p.env.StartRetryTimer(&p.timer, p.env.StretchTimeout(p.env.RoundTrip.GetBackoff(p.retryCount)), hasAnyReply, p.handlePrepareTimeout)
 }
 
 func (p *Proposal) handlePrepareTimeout() {
@@ -211,15 +215,34 @@ func (p *Proposal) handlePrepareTimeout() {
 		p.giveUpSplitLease()
 		return
 	}
+	hasWritten := p.savedStartedAt != 0 || p.doneStartedAt != 0
+	if p.env.Congestion.Backoff > 0 && !hasWritten && p.driver.OnCongestion() {
+		return
+	}
 	p.retryCount++
 	p.sendPrepare()
 }
 
 func (p *Proposal) renewLease() {
 	p.preparedAt, p.promised = p.env.Now(), 0
-	p.env.SendToGroup(p.group, p.group.GetFullMask(), &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRenewal: true})
+	p.env.SendToGroup(p.group, p.group.GetFullMask(), &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRenewal: true, IsRepeat: true, Congestion: p.env.Congestion})
 	p.env.StartTimer(&p.timer, p.register.getLeaseDuration()/3, p.renewLease)
 	p.recomputeMissingOutput()
+}
+
+// recordReply samples the network with each member's first reply to a ballot: unless it answers the first Prepare, that round trip was lost.
+func (p *Proposal) recordReply(position int, answersFirstPrepare bool) {
+	isFirst, monitor, device := !p.responded.Contains(position), p.register.Congestion, p.group.Members[position].Device
+	p.responded |= 1 << position
+	if device == p.env.Self.Device {
+		return
+	}
+	monitor.CountReply()
+	if isFirst && answersFirstPrepare {
+		monitor.RecordRoundTrip(device, p.env.Now()-p.startedAt)
+	} else if isFirst {
+		monitor.RecordLoss(p.env.Now() - p.startedAt)
+	}
 }
 
 func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
@@ -232,8 +255,8 @@ func (p *Proposal) handlePromise(position int, promise *wire.Promise) {
 	if p.promised.Contains(position) {
 		return
 	}
-	// A reply to a retransmission is a sample only if the majority needed it; otherwise losses would count as latency.
-	if (p.retryCount == 0 || p.job == nil) && p.group.Members[position].Device != env.Self.Device {
+	// A reply to a retransmission is no sample, because losses would count as latency.
+	if (p.retryCount == 0 || !promise.IsRepeat && p.job == nil) && p.group.Members[position].Device != env.Self.Device {
 		env.RoundTrip.AddSample(env.Now() - p.preparedAt)
 	}
 	p.promised |= 1 << position

@@ -68,7 +68,7 @@ func (d *Read) sendRequests() {
 	env := d.register.env
 	env.SendToGroup(d.group, d.group.GetFullMask()&^d.voters, &wire.ReadRequest{Key: d.key, ID: d.id})
 	hasAnyReply := func() bool { return d.register.includesOthers(d.group, d.replied) }
-	env.StartRetryTimer(&d.timer, env.RoundTrip.GetBackoff(d.retryCount), hasAnyReply, func() {
+	env.StartRetryTimer(&d.timer, env.StretchTimeout(env.RoundTrip.GetBackoff(d.retryCount)), hasAnyReply, func() {
 		if d.retryCount++; d.hasRecord {
 			d.restart()
 		} else {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/congestion"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
@@ -35,6 +36,9 @@ type Listener interface {
 
 // Register is one device's part in the registers of all jobs.
 type Register struct {
+	// Congestion receives the loss and delay of this device's requests.
+	Congestion *congestion.Monitor
+
 	env      *machine.Env
 	ledger   *ledger.Ledger
 	barrier  *barrier.Client
@@ -62,9 +66,9 @@ type Register struct {
 }
 
 // New returns a register that does nothing until Start.
-func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client) *Register {
+func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, monitor *congestion.Monitor) *Register {
 	return &Register{
-		env: env, ledger: store, barrier: barriers,
+		env: env, ledger: store, barrier: barriers, Congestion: monitor,
 		entries: make(map[model.JobKey]*entry), promiseFloors: make(map[model.Shard]model.Ballot),
 		proposals: make(map[model.JobKey]*Proposal), reads: make(map[model.JobKey]*Read), suspects: make(map[model.DeviceID]struct{}),
 		restorer: restorer{shards: make(map[model.Shard]*shardRestore)},
@@ -159,6 +163,7 @@ func (r *Register) OnViewInstalled() {
 func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Prepare:
+		r.Congestion.AdoptSignal(message.Congestion)
 		r.handlePrepare(from, message)
 	case *wire.Accept:
 		r.handleAccept(from, message)
@@ -175,15 +180,19 @@ func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, mess
 			read.handleReply(from, message)
 		}
 	case *wire.Promise:
+		r.Congestion.AdoptSignal(message.Congestion)
 		if p, position := r.findProposal(from, message.Key, message.Tag); p != nil {
+			p.recordReply(position, !message.IsRepeat)
 			p.handlePromise(position, message)
 		}
 	case *wire.Accepted:
 		if p, position := r.findProposal(from, message.Key, message.Tag); p != nil {
+			p.recordReply(position, false)
 			p.handleAccepted(position, message)
 		}
 	case *wire.Refusal:
 		if p, position := r.findProposal(from, message.Key, message.Tag); p != nil {
+			p.responded |= 1 << position
 			p.handleRefusal(position, message)
 		}
 	default:
@@ -203,7 +212,6 @@ func (r *Register) findProposal(from *model.Peer, key model.JobKey, tag uint64) 
 	if position < 0 {
 		return nil, 0
 	}
-	p.responded |= 1 << position
 	return p, position
 }
 

@@ -86,7 +86,7 @@ func (w *write) sendAccepts() {
 	}
 	w.env.SendToGroup(w.group, missing&^w.refused&^w.withheld, accept)
 	hasAnyReply := func() bool { return w.register.includesOthers(w.group, w.accepted) }
-	w.env.StartRetryTimer(&w.retryTimer, max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean()), hasAnyReply, func() {
+	w.env.StartRetryTimer(&w.retryTimer, w.env.StretchTimeout(max(w.getLatency().GetBackoff(w.sendCount), w.env.RoundTrip.GetMean())), hasAnyReply, func() {
 		w.sendAccepts()
 		w.checkProgress()
 	})
@@ -162,7 +162,10 @@ func (w *write) checkProgress() {
 func (w *write) awaitsStragglers(missing model.GroupMask) bool {
 	awaited := missing &^ w.refused
 	elapsed, timeoutCount := w.env.Now()-w.startedAt, w.env.Tuning.StragglerTimeouts
-	if w.sendCount > 1 && float64(elapsed) >= timeoutCount*float64(minStragglerTimeout) {
+	if w.env.IsCongested() {
+		// A mark costs more traffic than another retransmission.
+		timeoutCount *= 2
+	} else if w.sendCount > 1 && float64(elapsed) >= timeoutCount*float64(minStragglerTimeout) {
 		// A member that has ignored both the Prepare and the Accept is more likely dead than unlucky.
 		awaited &= w.responded
 	}
@@ -175,7 +178,7 @@ func (w *write) awaitsStragglers(missing model.GroupMask) bool {
 		return false
 	}
 	if !w.stragglerTimer.IsRunning() {
-		wait := time.Duration(timeoutCount*float64(max(minStragglerTimeout, w.getLatency().GetTimeout()))) - elapsed
+		wait := time.Duration(timeoutCount*float64(w.env.StretchTimeout(max(minStragglerTimeout, w.getLatency().GetTimeout())))) - elapsed
 		w.env.StartTimer(&w.stragglerTimer, max(wait, time.Duration(timeoutCount*float64(elapsed)/8)), func() {
 			w.isStragglerWaitOver = true
 			w.checkProgress()

@@ -51,10 +51,14 @@ func (s *Scheduler) isQueueLong(job *model.Job) bool {
 // refuseDeclinedJob refuses a new job that the other workers have declined, if the local queue
 // is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
 func (t *task) refuseDeclinedJob() bool {
-	isNew := t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner
-	if !isNew || len(t.excluded) == 0 || !t.scheduler.isQueueLong(t.job) {
-		return false
-	}
+	return t.isNew() && len(t.excluded) > 0 && t.scheduler.isQueueLong(t.job) && t.refuseOwner()
+}
+
+// isNew reports whether the task's client still waits, and no earlier proposal can have written the job.
+func (t *task) isNew() bool { return t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner }
+
+// refuseOwner answers the client that started the task, and reports whether that ended the task.
+func (t *task) refuseOwner() bool {
 	t.scheduler.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
 	if t.isAwaited() {
 		return false

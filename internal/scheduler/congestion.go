@@ -23,10 +23,10 @@ const (
 	lookupInterval = 4 * time.Second
 )
 
-// congestion limits the jobs that this device has admitted and not yet saved. The
+// congestionGate limits the jobs that this device has admitted and not yet saved. The
 // limit shrinks while quorum round trips show standing queues, and grows otherwise,
 // so an overloaded mesh refuses work before it spends any quorum traffic on it.
-type congestion struct {
+type congestionGate struct {
 	env           *machine.Env
 	register      *register.Register
 	jobCount      int
@@ -35,15 +35,17 @@ type congestion struct {
 	lastCutAt     time.Duration
 }
 
-func makeCongestion(env *machine.Env, jobs *register.Register) congestion {
-	return congestion{env: env, register: jobs, limit: maxAdmissionLimit}
+func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGate {
+	return congestionGate{env: env, register: jobs, limit: maxAdmissionLimit}
 }
 
 // checkCongestion reports whether quorum round trips or barriers show standing
 // queues. If so, it lowers the limit, at most once per round trip.
-func (c *congestion) checkCongestion() bool {
+func (c *congestionGate) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
-	if roundTrip.GetMean() <= 2*roundTrip.GetMinimum()+congestionDelay && c.register.GetBarrierDelay() <= 4*roundTrip.GetMinimum()+barrierCongestionDelay {
+	queueDelay := c.register.Congestion.GetQueueDelay()
+	pathDelay := max(0, roundTrip.GetMean()-queueDelay)
+	if queueDelay <= pathDelay+congestionDelay && c.register.GetBarrierDelay() <= 4*pathDelay+barrierCongestionDelay {
 		if now-c.lastCutAt > congestionMemory {
 			c.limit = maxAdmissionLimit
 		}
@@ -56,18 +58,18 @@ func (c *congestion) checkCongestion() bool {
 }
 
 // hasCapacity checks for congestion too, because in a severe overload no job finishes.
-func (c *congestion) hasCapacity() bool {
+func (c *congestionGate) hasCapacity() bool {
 	c.checkCongestion()
-	return c.jobCount < c.limit
+	return c.jobCount < c.limit && c.register.Congestion.AdmitRequest()
 }
 
 // canRead reports whether another read may start. Reads cost nearly as much as jobs.
-func (c *congestion) canRead() bool {
-	return !c.checkCongestion() || c.register.GetReadCount() < c.limit
+func (c *congestionGate) canRead() bool {
+	return (!c.checkCongestion() || c.register.GetReadCount() < c.limit) && c.register.Congestion.AdmitRequest()
 }
 
 // startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
-func (c *congestion) startLookup() bool {
+func (c *congestionGate) startLookup() bool {
 	now := c.env.Now()
 	if c.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
 		return false
@@ -76,9 +78,9 @@ func (c *congestion) startLookup() bool {
 	return true
 }
 
-func (c *congestion) refundLookup() { c.lookupsPaidAt -= lookupInterval }
+func (c *congestionGate) refundLookup() { c.lookupsPaidAt -= lookupInterval }
 
-func (c *congestion) finishJob() {
+func (c *congestionGate) finishJob() {
 	if !c.checkCongestion() {
 		c.limit = min(maxAdmissionLimit, c.limit+1)
 	}
@@ -86,10 +88,16 @@ func (c *congestion) finishJob() {
 }
 
 // startJob accounts for a job that hasCapacity has admitted. It is followed by one call of finishJob.
-func (c *congestion) startJob() { c.jobCount++ }
+func (c *congestionGate) startJob() { c.jobCount++ }
 
 // canTakeOver reports whether a device that drives recoveryCount jobs of others may take over another.
-func (c *congestion) canTakeOver(recoveryCount int) bool {
+func (c *congestionGate) canTakeOver(recoveryCount int) bool {
 	c.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
 	return recoveryCount < c.limit
+}
+
+// OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
+// the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
+func (t *task) OnCongestion() bool {
+	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner()
 }

@@ -47,7 +47,7 @@ type Scheduler struct {
 	executor   executor
 	workers    workerTable
 	admission  admission
-	congestion congestion
+	congestion congestionGate
 	uploads    uploadQueue
 }
 
@@ -56,7 +56,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	s := &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
 		executor:   executor{env: env, failures: failureTable{env: env}, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
-		congestion: makeCongestion(env, jobs),
+		congestion: makeCongestionGate(env, jobs),
 		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime},
 	}
 	s.workers = workerTable{env: env, executor: &s.executor}

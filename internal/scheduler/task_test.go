@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/barrier"
+	"cepheid.example/ceres/internal/congestion"
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
@@ -39,7 +40,7 @@ func makeScheduler(self model.Member) (*Scheduler, *fakeDriver) {
 		Host: driver, Storage: driver, Tuning: machine.DefaultTuning(), Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 		Self: &self, View: placement.BuildView(snapshot, model.ShardCount), IsMember: true, QuorumUntil: time.Hour,
 	}
-	return New(env, register.New(env, ledger.New(driver), barrier.NewClient(env, nil))), driver
+	return New(env, register.New(env, ledger.New(driver), barrier.NewClient(env, nil), congestion.New(env))), driver
 }
 
 func TestDeclinedJobWaitsForTheUplinkWithoutPolling(t *testing.T) {

@@ -75,6 +75,7 @@ type Round struct {
 // StartRound sends call to the members and calls onReply after each reply.
 func (t *Tree) StartRound(call wire.Call, audience Audience, onReply func(*Round)) *Round {
 	env := t.env
+	call.Congestion = env.Congestion
 	if env.Now() <= t.announcementUntil {
 		call.Announcement = t.announcement
 	}

@@ -35,6 +35,7 @@ var messagePrototypes = []Message{
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
 	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{}, &Ping{},
 	&VerifyRequest{}, &VerifyReply{},
+	&CongestionReport{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {

@@ -9,6 +9,8 @@ type Prepare struct {
 	// Predecessor is the ballot of a lease holder that handed the job to this proposer.
 	Predecessor model.Ballot
 	IsRenewal   bool // the proposer has its lease and needs no record
+	IsRepeat    bool // not the first Prepare of Ballot
+	Congestion  CongestionSignal
 }
 
 func (m *Prepare) code(c *coder) {
@@ -16,6 +18,8 @@ func (m *Prepare) code(c *coder) {
 	codeBallot(c, &m.Ballot)
 	codeBallot(c, &m.Predecessor)
 	codeBool(c, &m.IsRenewal)
+	codeBool(c, &m.IsRepeat)
+	codeCongestionSignal(c, &m.Congestion)
 }
 
 // Promise grants the Prepare whose ballot has this Tag.
@@ -24,6 +28,8 @@ type Promise struct {
 	Tag          uint64
 	Record       *model.Record
 	NextSequence uint64
+	IsRepeat     bool // copied from the Prepare
+	Congestion   CongestionSignal
 	// LostLeaseCount is the number of holders, up to 255, whose lease the member has seen lapse and pass to another.
 	LostLeaseCount uint8
 }
@@ -33,6 +39,8 @@ func (m *Promise) code(c *coder) {
 	codeUint(c, &m.Tag)
 	codeOptional(c, &m.Record, codeRecord)
 	codeUint(c, &m.NextSequence)
+	codeBool(c, &m.IsRepeat)
+	codeCongestionSignal(c, &m.Congestion)
 	codeUint(c, &m.LostLeaseCount)
 }
 

@@ -115,12 +115,13 @@ func codeAnnouncement(c *coder, announcement *Announcement) {
 
 // Call is the request that a round delivers to every member.
 type Call struct {
-	Kind      CallKind
-	IsShared  bool // the origin serves other members' barrier requests
-	HasQuorum bool // the origin is a leader whose recent rounds reached a quorum
-	Marks     model.Marks
-	Ballot    model.Ballot
-	Change    *model.ViewChange // for CallAccept
+	Kind       CallKind
+	IsShared   bool // the origin serves other members' barrier requests
+	HasQuorum  bool // the origin is a leader whose recent rounds reached a quorum
+	Congestion CongestionSignal
+	Marks      model.Marks
+	Ballot     model.Ballot
+	Change     *model.ViewChange // for CallAccept
 	// Announcement leads to the envelope's epoch. The first rounds of an epoch carry it.
 	Announcement *Announcement
 	// BlockedShards, for CallHeartbeat, repeats what the members reported in the previous one.
@@ -131,6 +132,7 @@ func codeCall(c *coder, call *Call) {
 	codeUint(c, &call.Kind)
 	codeBool(c, &call.IsShared)
 	codeBool(c, &call.HasQuorum)
+	codeCongestionSignal(c, &call.Congestion)
 	codeMarks(c, &call.Marks)
 	codeBallot(c, &call.Ballot)
 	codeOptional(c, &call.Change, codeViewChange)

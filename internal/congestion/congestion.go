@@ -1,0 +1,161 @@
+// Package congestion keeps the load of the whole mesh within what its network carries.
+//
+// Thousands of devices may share one bottleneck, and each may start far less than one job
+// per round trip. One device then has too few samples to tell congestion from chance, and
+// no window small enough. So devices report their loss and delay to the leader, which sets
+// one rate limit per device and distributes it with its rounds. Nothing here affects safety.
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+const (
+	// demandTimeConstant is the memory of a device's estimate of its clients' request rate.
+	demandTimeConstant = time.Second
+	// reportPeriod is the time that one report covers.
+	reportPeriod = 100 * time.Millisecond
+	// maxLossAge is the time, beyond four round trips, after which a loss says nothing about the present.
+	maxLossAge = 500 * time.Millisecond
+	// refusalReporterCount is the number of devices that report in a period if all have only refused requests.
+	refusalReporterCount = 16
+	// rateScale converts a rate per second to its wire value.
+	rateScale = 1000
+)
+
+// Monitor is one device's part in congestion control.
+type Monitor struct {
+	env        *machine.Env
+	controller controller
+	leader     *model.Peer // nil until a round with a quorum has arrived
+
+	demand   float64 // requests per second, refused ones included
+	demandAt time.Duration
+
+	paths      pathTable
+	queueDelay time.Duration
+
+	report      wire.CongestionReport
+	reportTimer machine.Timer
+}
+
+// New returns a monitor that limits nothing yet.
+func New(env *machine.Env) *Monitor {
+	return &Monitor{env: env, controller: makeController(env), paths: pathTable{env: env, minimums: make(map[model.DeviceID]time.Duration)}}
+}
+
+// AdmitRequest reports whether a client's job or read may start. The decision is random, because
+// a token bucket would let every idle device start one at once, however low the limit.
+func (m *Monitor) AdmitRequest() bool {
+	now := m.env.Now()
+	m.demand = m.demand*math.Exp(-float64(now-m.demandAt)/float64(demandTimeConstant)) + 1/demandTimeConstant.Seconds()
+	m.demandAt = now
+	report := m.openReport()
+	if limit := getRateLimit(m.env); m.demand > limit && m.env.Random.Float64()*m.demand >= limit {
+		report.RefusalCount++
+		return false
+	}
+	report.StartCount, report.Demand = report.StartCount+1, encodeRate(m.demand)
+	return true
+}
+
+func getRateLimit(env *machine.Env) float64 {
+	if !env.IsCongested() {
+		return math.Inf(1)
+	}
+	return float64(env.Congestion.RateLimit) / rateScale
+}
+
+func encodeRate(rate float64) uint32 { return uint32(min(math.Ceil(rate*rateScale), math.MaxUint32)) }
+
+// CountReply records any reply of another device to a request of this one.
+func (m *Monitor) CountReply() { m.openReport().ReplyCount++ }
+
+// RecordRoundTrip records that the first transmission of a request was answered by member.
+func (m *Monitor) RecordRoundTrip(member model.DeviceID, roundTrip time.Duration) {
+	report := m.openReport()
+	report.ProbeCount++
+	if expected := m.paths.addSample(member, roundTrip); expected != 0 {
+		m.queueDelay += (roundTrip - expected - m.queueDelay) / 8
+		report.TimedCount++
+		report.RoundTripMillis += uint32(roundTrip.Milliseconds())
+		report.PathMillis += uint32(expected.Milliseconds())
+	}
+}
+
+// RecordLoss records that a member has answered a later request and not the first. A member
+// that answers nothing is no sample, so failures and partitions do not count as congestion.
+func (m *Monitor) RecordLoss(age time.Duration) {
+	if age > maxLossAge+4*m.env.RoundTrip.GetMean() {
+		return
+	}
+	report := m.openReport()
+	report.ProbeCount++
+	report.LossCount++
+}
+
+// GetQueueDelay returns the smoothed time that this device's round trips spend in queues.
+func (m *Monitor) GetQueueDelay() time.Duration { return m.queueDelay }
+
+func (m *Monitor) openReport() *wire.CongestionReport {
+	if !m.reportTimer.IsRunning() {
+		m.report = wire.CongestionReport{Version: m.env.Congestion.Version}
+		m.env.StartTimer(&m.reportTimer, reportPeriod, m.sendReport)
+	}
+	return &m.report
+}
+
+// sendReport samples reports by their size, so that the leader's load does not grow with the job rate.
+func (m *Monitor) sendReport() {
+	report := m.report
+	weight := max(1, float64(m.env.Congestion.ReportSpacing)/float64(max(1, report.StartCount)))
+	if report.StartCount+report.ReplyCount == 0 {
+		// Such a report shows only that the limit binds.
+		weight = max(weight, float64(len(m.env.View.Members))/refusalReporterCount)
+	}
+	if m.leader != nil && m.env.HasMajority() && m.env.Random.Float64()*weight < 1 {
+		report.WeightPercent = uint32(100 * weight)
+		m.env.Send(m.leader, &report)
+	}
+}
+
+// OnViewInstalled forgets the members that have left.
+func (m *Monitor) OnViewInstalled() { m.paths.removeDepartedMembers() }
+
+// AdoptSignal keeps signal if it is the newest. Signals spread with the jobs' own
+// messages too, because the leader's rounds are slowest when they are needed most.
+func (m *Monitor) AdoptSignal(signal wire.CongestionSignal) {
+	if signal.Version > m.env.Congestion.Version {
+		m.env.Congestion = signal
+	}
+}
+
+// ObserveRound learns the leader and its signal from a round of origin.
+func (m *Monitor) ObserveRound(origin *model.Member, call *wire.Call) {
+	m.AdoptSignal(call.Congestion)
+	if !call.HasQuorum {
+		return
+	}
+	m.leader = &origin.Peer
+	if !m.isLeading() {
+		m.controller.timer.Stop()
+	} else if m.env.IsCongested() {
+		m.controller.start()
+	}
+}
+
+func (m *Monitor) isLeading() bool { return m.leader != nil && m.leader.Device == m.env.Self.Device }
+
+// HandleMessage processes a message whose view is installed, and reports whether it belongs to congestion control.
+func (m *Monitor) HandleMessage(message wire.Message) bool {
+	report, isReport := message.(*wire.CongestionReport)
+	if isReport && m.isLeading() {
+		m.controller.addReport(report)
+	}
+	return isReport
+}

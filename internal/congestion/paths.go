@@ -1,0 +1,57 @@
+package congestion
+
+import (
+	"maps"
+	"time"
+
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+)
+
+// meanPathDelay is the time after which a first sample counts in pathTable.mean. By then the
+// distant members have replied too, and the queues of a burst have been noticed.
+const meanPathDelay = 3 * time.Second
+
+// pathTable holds round trips with empty queues, so that distance does not count as congestion.
+type pathTable struct {
+	env      *machine.Env
+	minimums map[model.DeviceID]time.Duration
+	// mean stands for the members without a minimum, which in a large mesh are most. It is 0 until known.
+	mean        time.Duration
+	sampleCount int
+	// pendingSum is the total of the pendingCount first samples that mean lacks.
+	pendingSum   time.Duration
+	pendingCount int
+	timer        machine.Timer
+}
+
+// addSample returns the round trip that was expected of member, or 0 if that is unknown.
+func (t *pathTable) addSample(member model.DeviceID, roundTrip time.Duration) (expected time.Duration) {
+	if minimum, isKnown := t.minimums[member]; isKnown {
+		t.minimums[member] = min(minimum, roundTrip)
+		return max(1, min(minimum, roundTrip))
+	}
+	// A first sample from behind a queue would hide that queue.
+	if !t.env.IsCongested() {
+		t.minimums[member] = roundTrip
+		t.pendingSum, t.pendingCount = t.pendingSum+roundTrip, t.pendingCount+1
+		t.env.AdvanceTimer(&t.timer, meanPathDelay, t.updateMean)
+	}
+	return t.mean
+}
+
+func (t *pathTable) updateMean() {
+	const maxSampleCount = 256
+	if !t.env.IsCongested() {
+		t.mean = (t.mean*time.Duration(t.sampleCount) + t.pendingSum) / time.Duration(t.sampleCount+t.pendingCount)
+		t.sampleCount = min(maxSampleCount, t.sampleCount+t.pendingCount)
+	}
+	t.pendingSum, t.pendingCount = 0, 0
+}
+
+// removeDepartedMembers keeps the table within the size of the view.
+func (t *pathTable) removeDepartedMembers() {
+	if view := t.env.View; len(t.minimums) > len(view.Members) {
+		maps.DeleteFunc(t.minimums, func(device model.DeviceID, _ time.Duration) bool { return view.FindPresentMember(device) == nil })
+	}
+}

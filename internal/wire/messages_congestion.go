@@ -1,0 +1,49 @@
+package wire
+
+// MaxCongestionBackoff bounds CongestionSignal.Backoff.
+const MaxCongestionBackoff = 3
+
+// CongestionSignal is the leader's decision on the mesh's load. Rounds, Prepares and Promises carry it.
+type CongestionSignal struct {
+	// Version grows with each change. A device keeps the highest that it has seen.
+	Version uint32
+	// RateLimit is the jobs and reads that one device may start in 1,000 s, or 0 for no limit.
+	RateLimit uint32
+	// Backoff is the number of times that retransmission timeouts are doubled.
+	Backoff uint8
+	// ReportSpacing is the number of jobs and reads that one CongestionReport should stand for.
+	ReportSpacing uint32
+}
+
+func codeCongestionSignal(c *coder, signal *CongestionSignal) {
+	codeUint(c, &signal.Version)
+	codeUint(c, &signal.RateLimit)
+	codeUint(c, &signal.Backoff)
+	c.require(signal.Backoff <= MaxCongestionBackoff, "a backoff within its limit")
+	codeUint(c, &signal.ReportSpacing)
+}
+
+// CongestionReport tells the leader what a device has measured in one short period.
+type CongestionReport struct {
+	// Version is that of the sender's CongestionSignal at the start of the period.
+	Version uint32
+	// WeightPercent is the inverse of the probability with which the report was sent.
+	WeightPercent uint32
+	// Clients offered Demand jobs and reads in 1,000 s. StartCount were started, and RefusalCount exceeded RateLimit.
+	Demand, StartCount, RefusalCount uint32
+	// ReplyCount includes the replies to retransmissions.
+	ReplyCount uint32
+	// LossCount of ProbeCount round trips to running members were lost.
+	ProbeCount, LossCount uint32
+	// TimedCount round trips took RoundTripMillis in all, and would have taken PathMillis with empty queues.
+	TimedCount, RoundTripMillis, PathMillis uint32
+}
+
+func (m *CongestionReport) code(c *coder) {
+	for _, field := range [...]*uint32{
+		&m.Version, &m.WeightPercent, &m.Demand, &m.StartCount, &m.RefusalCount, &m.ReplyCount,
+		&m.ProbeCount, &m.LossCount, &m.TimedCount, &m.RoundTripMillis, &m.PathMillis,
+	} {
+		codeUint(c, field)
+	}
+}
