@@ -37,7 +37,7 @@ I biased the seeds: most outputs are blobs, and up to 30% of `Accept`s damage th
 
 In the stalls the holders, all of the wrong architecture, took turns for ever. The first version also merged a `Done` without even asking for its output, since it could be recomputed. That turned an ordinary crash of the source into a recomputation, and was a mistake.
 
-The second row had three more stalls, all with outputs of 512 KiB at several times the capacity of 4 Mbit/s links. The last two rows use 64 KiB on such links, so they say nothing about that overload.
+The second row had three more stalls, all with outputs of 512 KiB at several times the capacity of 4 Mbit/s links. The last two rows use 64 KiB on such links, so they say nothing about that overload. With 512 KiB again, and saving limited by the uplink (stalled-leases.md), 10,000 other biased seeds had no such stall.
 
 ## What remains
 
