@@ -110,6 +110,10 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 	if maxCount < 1 {
 		return
 	}
+	// A revoked device is in neither history, and could join the second from outside its side.
+	for _, d := range removeDevices(w.listDevices(), devices...) {
+		w.crashDevice(d)
+	}
 	order(devices)
 	count := 1 + w.random.IntN(maxCount)
 	side, others := devices[:count], devices[count:]
