@@ -63,11 +63,12 @@ func (l *leader) checkPhase(round *tree.Round) {
 		l.finishPhase(round)
 	case round.Findings.Vote.Promised.Compare(p.ballot) > 0:
 		l.lastRound = max(l.lastRound, round.Findings.Vote.Promised.Round)
-		if round.Findings.Vote.Promised.Device != l.env.Self.Device {
+		if round.Findings.Vote.Promised.Device != l.env.Self.Device || l.amendment != nil {
 			l.startHeartbeat()
 			return
 		}
-		// The rival is a clone of this device. Neither sees the other's rounds, so neither would ever yield.
+		// The rival is a clone of this device, or a process from before a restore. Clones do not see each
+		// other's rounds, so neither would ever yield. No other leader would propose an amendment.
 		l.stopLeading()
 		l.backOff()
 	case !rule.isMet(tally.Granted):
