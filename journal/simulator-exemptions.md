@@ -41,3 +41,7 @@ A million random seeds were clean while restored backups forked a real mesh and 
 | 1 in 15,000 | A crash needs a second witness, but each holder that took over the job started without the first: 12 runs on 5 devices in 60 s. | A holder keeps the report although its task has ended. |
 | 1 in 20,000 | The only copy of an uncommitted output was unreadable, and holders of another architecture kept computing other bytes. | A worker stores its own `Done` only after another member has. |
 | 1 in 40,000 | After a mild recovery, a source made a committed record uncommitted while a transfer was past the uncommitted ones. The receiver became a voter without it. | That voids the transfer. |
+| 1 in 25,000, biased | The only fast worker once reported a queue of 23 minutes, which drained in 4 s. Nobody asked it again, and the others refused every new job. | A device with no unknown worker to probe asks one that seems too busy. |
+| 1 in 25,000, biased | `recover` on a restored device met a higher promise of its own earlier process, took it for a clone and stepped down, so the command timed out. | A leader with an amendment goes on. |
+
+"Biased" searches ran on a copy of the source with one group of probabilities raised: episodes, or recoveries and copies, or crashes on unequal workers. That raised the lost witness from 1 in 15,000 seeds to 1 in 1,000, so a fix could be confirmed in a minute.

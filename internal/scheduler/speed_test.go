@@ -50,3 +50,31 @@ func TestShortJobsEarnSlowRunsAndALongOneEndsThem(t *testing.T) {
 		t.Error("a run is allowed after a job that would take 5 s on this device")
 	}
 }
+
+// loadQueryCounter counts the LoadQuery messages that a scheduler sends.
+type loadQueryCounter struct {
+	*fakeDriver
+	count int
+}
+
+func (c *loadQueryCounter) Send(_ *model.Peer, envelope wire.Envelope) {
+	if _, isQuery := envelope.Message.(*wire.LoadQuery); isQuery {
+		c.count++
+	}
+}
+
+func TestWorkerThatSeemsTooBusyIsAskedAgain(t *testing.T) {
+	for waitMillis, expectedCount := range map[uint32]int{1000: 0, 1_000_000: 1} {
+		s, driver := makeScheduler(model.Member{})
+		counter := &loadQueryCounter{fakeDriver: driver}
+		s.env.Host = counter
+		for _, member := range s.env.View.Members[1:] {
+			s.workers.recordLoad(member.Device, wire.Load{IsAccepting: true, WaitMillis: waitMillis}, 0)
+		}
+		s.chooseWorker(&model.Job{}, nil)
+		s.chooseWorker(&model.Job{}, nil)
+		if counter.count != expectedCount {
+			t.Errorf("all workers have reported a wait of %d ms: %d queries; expected %d", waitMillis, counter.count, expectedCount)
+		}
+	}
+}

@@ -136,14 +136,25 @@ func (w *workerTable) drawUnknownWorker(isFastOnly bool) *model.Member {
 	return nil
 }
 
+// probeWorkers asks unknown workers for their load. If there are none, it asks one that seems too busy
+// to be sent a job, because nothing else would correct that estimate.
 func (w *workerTable) probeWorkers(isFastOnly bool) {
-	if now := w.env.Now(); now >= w.nextProbeAt {
-		w.nextProbeAt = now + probeInterval
-		for range probeFanOut {
-			if member := w.drawUnknownWorker(isFastOnly); member != nil {
-				w.env.Send(&member.Peer, &wire.LoadQuery{SentAt: uint64(now)})
+	now := w.env.Now()
+	if now < w.nextProbeAt {
+		return
+	}
+	w.nextProbeAt = now + probeInterval
+	query := &wire.LoadQuery{SentAt: uint64(now)}
+	for range probeFanOut {
+		member := w.drawUnknownWorker(isFastOnly)
+		if member == nil {
+			busy := slices.DeleteFunc(slices.Clone(w.candidates), func(c *candidate) bool { return c.freeAt-now <= maxRemoteWait })
+			if len(busy) > 0 {
+				w.env.Send(&busy[w.env.Random.IntN(len(busy))].member.Peer, query)
 			}
+			return
 		}
+		w.env.Send(&member.Peer, query)
 	}
 }
 
