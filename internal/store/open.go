@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"cepheid.example/ceres/internal/descriptors"
 )
 
 // FormatVersion covers pebble's format and the encoding of all keys and values.
@@ -29,7 +31,6 @@ const (
 	// Two memtables stay allocated, which leaves 8 MiB: the bloom filters of about 6 million job keys.
 	cacheSize       = maxMemTables*memTableSize + 4<<20
 	bloomBitsPerKey = 10
-	maxOpenFiles    = 256
 	maxManifestSize = 4 << 20
 	// tableSize applies to all levels. It keeps a table's bloom filter, which is
 	// one block, far smaller than a shard of the cache; see journal/history-memory.md.
@@ -138,7 +139,7 @@ func (s *Store) verifyDatabase(directory string) (commitCount uint64, err error)
 
 func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          unreservedFileSystem{s.options.FileSystem},
+		FS:                          pebbleFileSystem{s.options.FileSystem},
 		Lock:                        s.lock,
 		Logger:                      pebbleLogger{s.options.Logger, failure},
 		Merger:                      historyMerger,
@@ -146,7 +147,7 @@ func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {
 		CacheSize:                   cacheSize,
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxMemTables,
-		MaxOpenFiles:                maxOpenFiles,
+		MaxOpenFiles:                descriptors.GetBudget().StoreFiles,
 		MaxManifestFileSize:         maxManifestSize,
 		L0CompactionThreshold:       level0CompactionThreshold,
 		L0StopWritesThreshold:       level0StallThreshold,
@@ -202,26 +203,3 @@ func writeFormatFile(fileSystem vfs.FS, directory string) error {
 	}
 	return errors.Join(parent.Sync(), parent.Close())
 }
-
-// unreservedFileSystem stops pebble from reserving 110% of memTableSize for
-// every log, which would cost an idle device several MiB of disk.
-type unreservedFileSystem struct{ vfs.FS }
-
-type unreservedFile struct{ vfs.File }
-
-func (f unreservedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(f.FS.Create(name, category))
-}
-
-func (f unreservedFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
-}
-
-func wrapFile(file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
-	}
-	return unreservedFile{file}, nil
-}
-
-func (unreservedFile) Preallocate(_, _ int64) error { return nil }
