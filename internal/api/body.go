@@ -52,7 +52,7 @@ func (s *Server) readBody(request request) (body []byte, release func(), err err
 
 // bufferedBody is a body that readBody has charged already.
 type bufferedBody struct {
-	io.ReadCloser
+	io.Reader
 	content []byte
 }
 
@@ -68,8 +68,7 @@ func (s *Server) deriveJobID(handle handler) handler {
 			return err
 		}
 		defer release()
-		request.Request = request.Clone(request.Context())
-		request.jobID, request.Body = client.DeriveJobID(program.String(), input), &bufferedBody{io.NopCloser(bytes.NewReader(input)), input}
+		request.jobID, request.Body = client.DeriveJobID(program.String(), input), &bufferedBody{bytes.NewReader(input), input}
 		return handle(writer, request)
 	}
 }

@@ -15,33 +15,36 @@ const (
 	maxEvictedConnections = 128
 	// slotPollInterval separates the attempts to admit a connection while none can be evicted.
 	slotPollInterval = 5 * time.Millisecond
+	// stallCheckInterval separates two scans of a table for stalled connections.
+	stallCheckInterval = 100 * time.Millisecond
 )
 
-// connectionTable bounds the open connections of all listeners, and with them the memory
-// of their buffers and goroutines. At the limit, a new connection replaces an inactive one.
+// connectionTable bounds the open connections of listeners, and with them their descriptors
+// and memory. At the limit, a new connection replaces an inactive one.
 type connectionTable struct {
 	limit int
 
-	mutex        sync.Mutex
-	entries      map[net.Conn]*connectionEntry
-	evictedCount int
+	mutex          sync.Mutex
+	entries        map[*clientConnection]*connectionEntry
+	nextStallCheck time.Time
+	evictedCount   int
 	// unused holds the entries that await their first request, and idle those that await a later one, oldest first.
 	unused, idle list.List
 }
 
 type connectionEntry struct {
-	connection net.Conn
+	connection *clientConnection
 	admittedAt time.Time
 	element    *list.Element // in unused or idle, unless a request is in progress
 }
 
 func newConnectionTable(limit int) *connectionTable {
-	return &connectionTable{limit: limit, entries: make(map[net.Conn]*connectionEntry)}
+	return &connectionTable{limit: limit, entries: make(map[*clientConnection]*connectionEntry)}
 }
 
 // admitConnection adds connection, unless the table is full and has no entry to evict.
 // The caller closes the evicted connection, if there is one.
-func (t *connectionTable) admitConnection(connection net.Conn, now time.Time) (evicted net.Conn, isAdmitted bool) {
+func (t *connectionTable) admitConnection(connection *clientConnection, now time.Time) (evicted *clientConnection, isAdmitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.entries) >= t.limit {
@@ -72,9 +75,40 @@ func (t *connectionTable) unlinkEntry(entry *connectionEntry) {
 	}
 }
 
-// recordState is the [http.Server.ConnState] hook. net/http reports StateActive
-// only after the headers, so a connection with incomplete headers can be evicted.
-func (t *connectionTable) recordState(connection net.Conn, state http.ConnState) {
+// closeStalledConnections frees what stalled clients hold. It is called only when
+// another client lacks something, so a phone that returns in time can finish its transfer.
+func (t *connectionTable) closeStalledConnections(now time.Time) {
+	for _, connection := range t.listStalledConnections(now) {
+		_ = connection.Close()
+	}
+}
+
+func (t *connectionTable) listStalledConnections(now time.Time) (stalled []*clientConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Before(t.nextStallCheck) {
+		return nil
+	}
+	t.nextStallCheck = now.Add(stallCheckInterval)
+	for connection := range t.entries {
+		if connection.isStalled(now) {
+			stalled = append(stalled, connection)
+		}
+	}
+	return stalled
+}
+
+// recordConnectionState is the [http.Server.ConnState] hook.
+func recordConnectionState(wrapped net.Conn, state http.ConnState) {
+	connection := unwrapConnection(wrapped)
+	connection.isBodyIncomplete.Store(false)
+	for _, table := range connection.tables {
+		table.recordState(connection, state)
+	}
+}
+
+// recordState gets StateActive only after the headers, so a connection with incomplete headers can be evicted.
+func (t *connectionTable) recordState(connection *clientConnection, state http.ConnState) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := t.entries[connection]
@@ -92,31 +126,42 @@ func (t *connectionTable) recordState(connection net.Conn, state http.ConnState)
 	}
 }
 
-// boundedListener returns only connections that table has admitted. Further ones wait in the listen backlog.
+// boundedListener returns only connections that all of tables have admitted. Further ones wait in the listen backlog.
 type boundedListener struct {
 	net.Listener
-	table *connectionTable
+	tables []*connectionTable
 	// stopped ends the wait for a slot.
 	stopped <-chan struct{}
 }
 
 func (l *boundedListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	connection := &clientConnection{Conn: accepted, tables: l.tables}
+	for _, table := range l.tables {
+		if !l.waitForSlot(table, connection) {
+			_ = connection.Close()
+			return nil, http.ErrServerClosed
+		}
+	}
+	return connection, nil
+}
+
+func (l *boundedListener) waitForSlot(table *connectionTable, connection *clientConnection) bool {
 	for {
-		evicted, isAdmitted := l.table.admitConnection(connection, time.Now())
+		evicted, isAdmitted := table.admitConnection(connection, time.Now())
 		if evicted != nil {
 			_ = evicted.Close()
 		}
 		if isAdmitted {
-			return connection, nil
+			return true
 		}
+		table.closeStalledConnections(time.Now())
 		select {
 		case <-l.stopped:
-			_ = connection.Close()
-			return nil, http.ErrServerClosed
+			return false
 		case <-time.After(slotPollInterval):
 		}
 	}

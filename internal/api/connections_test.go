@@ -11,9 +11,9 @@ import (
 
 func TestConnectionTableEvictsOnlyInactiveConnections(t *testing.T) {
 	table, start := newConnectionTable(4), time.Now()
-	admit := func(elapsed time.Duration, expectedEvicted net.Conn, isAdmissionExpected bool, states ...http.ConnState) net.Conn {
+	admit := func(elapsed time.Duration, expectedEvicted *clientConnection, isAdmissionExpected bool, states ...http.ConnState) *clientConnection {
 		t.Helper()
-		connection := new(net.TCPConn)
+		connection := new(clientConnection)
 		if evicted, isAdmitted := table.admitConnection(connection, start.Add(elapsed)); evicted != expectedEvicted || isAdmitted != isAdmissionExpected {
 			t.Fatalf("evicted %p and admitted=%t; expected %p and %t", evicted, isAdmitted, expectedEvicted, isAdmissionExpected)
 		}
@@ -40,7 +40,7 @@ func TestConnectionTableEvictsOnlyInactiveConnections(t *testing.T) {
 
 func TestSilentConnectionsDoNotLockOutClients(t *testing.T) {
 	f := newFixture(t)
-	connections := make([]net.Conn, maxConnections)
+	connections := make([]net.Conn, f.server.limits.connections)
 	for index := range connections {
 		connection, err := net.Dial("tcp", f.server.GetAddress())
 		requireNoError(t, err)
@@ -68,22 +68,22 @@ func TestStoppingEndsTheWaitForAConnectionSlot(t *testing.T) {
 	defer connection.Close()
 	stopped := make(chan struct{})
 	close(stopped)
-	if _, err := (&boundedListener{listener, newConnectionTable(0), stopped}).Accept(); !errors.Is(err, http.ErrServerClosed) {
+	if _, err := (&boundedListener{listener, []*connectionTable{newConnectionTable(0)}, stopped}).Accept(); !errors.Is(err, http.ErrServerClosed) {
 		t.Errorf("Accept returned %v; expected %v", err, http.ErrServerClosed)
 	}
 }
 
 func TestConnectionTableBoundsUnfinishedEvictions(t *testing.T) {
-	table, first := newConnectionTable(1), new(net.TCPConn)
+	table, first := newConnectionTable(1), new(clientConnection)
 	table.admitConnection(first, time.Now())
 	for index := range maxEvictedConnections + 1 {
-		_, isAdmitted := table.admitConnection(new(net.TCPConn), time.Now().Add(time.Duration(index+1)*time.Hour))
+		_, isAdmitted := table.admitConnection(new(clientConnection), time.Now().Add(time.Duration(index+1)*time.Hour))
 		if isAdmitted != (index < maxEvictedConnections) {
 			t.Fatalf("admitted=%t with %d unfinished evictions", isAdmitted, index)
 		}
 	}
 	table.recordState(first, http.StateClosed)
-	if _, isAdmitted := table.admitConnection(new(net.TCPConn), time.Now().AddDate(1, 0, 0)); !isAdmitted {
+	if _, isAdmitted := table.admitConnection(new(clientConnection), time.Now().AddDate(1, 0, 0)); !isAdmitted {
 		t.Error("no connection was admitted after an evicted one had closed")
 	}
 }

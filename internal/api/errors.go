@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/membership"
@@ -77,6 +79,7 @@ var errorMappings = []struct {
 	{outbox.ErrNotFound, client.CodeNotFound, ""},
 	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
 	{os.ErrDeadlineExceeded, client.CodeTimeout, "the request body did not arrive in time"},
+	{net.ErrClosed, client.CodeTimeout, "the request body stalled"},
 	{context.Canceled, client.CodeShuttingDown, "this node is stopping; retry with the same job ID on another node"},
 }
 
@@ -155,6 +158,7 @@ func (s *Server) writeError(writer http.ResponseWriter, request request, err err
 	switch statusCode {
 	case http.StatusTooManyRequests:
 		writer.Header().Set("Retry-After", retryAfterSeconds)
+		s.connections.closeStalledConnections(time.Now())
 	case http.StatusInternalServerError:
 		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "error", err)
 	}

@@ -15,8 +15,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"cepheid.example/ceres/internal/atomicfile"
 )
 
@@ -26,13 +24,12 @@ const (
 	certificateLifetime = 800 * 24 * time.Hour
 	// clockTolerance backdates the certificate for a phone whose clock is behind.
 	clockTolerance = 7 * 24 * time.Hour
-	// maxWebConnections bounds the HTTPS share of maxConnections; further ones wait in the listen backlog.
-	maxWebConnections = 1024
 )
 
-// webListener serves the page and the API to other devices, over TLS.
+// webListener accepts the TCP connections of other devices, which are served with tlsConfig.
 type webListener struct {
 	net.Listener
+	tlsConfig   *tls.Config
 	address     *net.TCPAddr
 	fingerprint string // SHA-256 of the certificate, as browsers show it
 }
@@ -47,7 +44,8 @@ func listenForWeb(address, dataDirectory string, now time.Time) (*webListener, e
 		return nil, fmt.Errorf("open the web address: %w", err)
 	}
 	return &webListener{
-		Listener:    tls.NewListener(netutil.LimitListener(listener, maxWebConnections), &tls.Config{Certificates: []tls.Certificate{certificate}}),
+		Listener:    listener,
+		tlsConfig:   &tls.Config{Certificates: []tls.Certificate{certificate}},
 		address:     listener.Addr().(*net.TCPAddr),
 		fingerprint: fmt.Sprintf("%x", sha256.Sum256(certificate.Certificate[0])),
 	}, nil

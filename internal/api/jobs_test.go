@@ -271,7 +271,7 @@ func TestOutputIsEmbeddedUpTo64KiB(t *testing.T) {
 
 func TestConcurrentJobRequestsAreBounded(t *testing.T) {
 	f := newFixture(t)
-	f.server.jobRequestCount.Store(maxJobRequests - 1)
+	f.server.jobRequestCount.Store(int32(f.server.limits.jobRequests) - 1)
 	f.sendRequest("PUT", formatSubmitTarget("a"), "", 202)
 	f.server.jobRequestCount.Add(1)
 	f.sendRequest("PUT", formatSubmitTarget("a"), "", 429)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"io"
 	"net/http"
 
 	"cepheid.example/ceres/client"
@@ -21,7 +20,7 @@ func (s *Server) postProgram(writer http.ResponseWriter, request request) error 
 	if err := checkPayloadSize(request.ContentLength); err != nil {
 		return err
 	}
-	var module io.Reader = request.Body
+	module := request.Body
 	if request.query.Has("builtin") {
 		builtin, err := programs.Load(request.query.Get("builtin"))
 		if err != nil {

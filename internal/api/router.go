@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -16,6 +17,8 @@ import (
 // request is an authenticated request that matched a route.
 type request struct {
 	*http.Request
+	// Body hides that of Request, which net/http expects unchanged.
+	Body       io.Reader
 	query      url.Values
 	jobID      string // set if the path pattern has {id}
 	credential credential
@@ -88,7 +91,7 @@ func getEscapedPath(target *url.URL) string {
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
-	request := request{Request: httpRequest, credential: s.authenticate(httpRequest)}
+	request := request{Request: httpRequest, Body: watchBody(httpRequest), credential: s.authenticate(httpRequest)}
 	if err := s.dispatchRequest(writer, request); err != nil {
 		s.writeError(writer, request, err)
 	}
@@ -146,9 +149,9 @@ var methodAliases = map[string]string{http.MethodHead: http.MethodGet}
 func (s *Server) limitConcurrency(handle handler) handler {
 	return func(writer http.ResponseWriter, request request) error {
 		defer s.jobRequestCount.Add(-1)
-		if s.jobRequestCount.Add(1) > maxJobRequests {
+		if int(s.jobRequestCount.Add(1)) > s.limits.jobRequests {
 			writer.Header().Set("Connection", "close")
-			return newError(client.CodeOverloaded, "this node already has %d job requests in progress; retry with the same job ID, later or on another node", maxJobRequests)
+			return newError(client.CodeOverloaded, "this node already has %d job requests in progress; retry with the same job ID, later or on another node", s.limits.jobRequests)
 		}
 		return handle(writer, request)
 	}

@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/descriptors"
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
@@ -25,11 +27,8 @@ import (
 )
 
 const (
-	// maxConnections bounds the open connections. Job requests cannot occupy its
-	// excess over maxJobRequests, so a new client gets an answer during an overload.
-	maxConnections = maxJobRequests + 256
-	// maxJobRequests bounds concurrent submissions and reads; further ones get 429.
-	maxJobRequests = 2048
+	// maxConnections bounds the open connections, unless the limit of open files is lower.
+	maxConnections = 2304
 	maxHeaderSize  = 16 << 10
 	// maxWait caps the wait parameter.
 	maxWait = 5 * time.Minute
@@ -40,6 +39,20 @@ const (
 	idleTimeout     = 90 * time.Second
 	shutdownTimeout = time.Second
 )
+
+// requestLimits are the bounds that follow from the number of connections.
+type requestLimits struct {
+	connections int
+	// webConnections is the HTTPS share of connections.
+	webConnections int
+	// jobRequests bounds concurrent submissions and reads; further ones get 429. They
+	// cannot occupy all connections, so a new client gets an answer during an overload.
+	jobRequests int
+}
+
+func computeRequestLimits(connectionCount int) requestLimits {
+	return requestLimits{connections: connectionCount, webConnections: connectionCount * 4 / 9, jobRequests: connectionCount * 8 / 9}
+}
 
 // Device is the part of [node.Node] that the API uses.
 type Device interface {
@@ -75,6 +88,8 @@ type Server struct {
 	address          *net.TCPAddr
 	web              *webListener                // nil without Config.WebAddress
 	routes           map[string]map[string]route // by path pattern, then method
+	limits           requestLimits
+	connections      *connectionTable
 	httpServer       *http.Server
 	cancelRequests   context.CancelFunc
 	metrics          *metrics
@@ -89,16 +104,27 @@ type Server struct {
 
 // Start writes the token file, listens, and writes the address file.
 func Start(config Config) (*Server, error) {
+	budget := descriptors.GetBudget()
+	if budget.Connections < maxConnections {
+		config.Logger.Info("the limit of open files lowers that of API connections", "limit", budget.Limit, "connections", budget.Connections)
+	}
+	return startServer(config, computeRequestLimits(min(maxConnections, budget.Connections)))
+}
+
+func startServer(config Config, limits requestLimits) (*Server, error) {
 	token, err := loadOrCreateToken(config.DataDirectory)
 	if err != nil {
 		return nil, err
+	}
+	if err := protectToken(config.DataDirectory); err != nil {
+		config.Logger.Warn("other users of this device can read the token and the keys in the data directory; mount its file system with umask=077", "error", err)
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("open the API address: %w", err)
 	}
 	s := &Server{
-		config: config, token: token, address: listener.Addr().(*net.TCPAddr),
+		config: config, token: token, address: listener.Addr().(*net.TCPAddr), limits: limits, connections: newConnectionTable(limits.connections),
 		activity: &activityLog{start: time.Now()}, sheets: config.Outbox.GetSheetService(), sumSlot: make(chan struct{}, 1),
 	}
 	s.routes = s.buildRoutes()
@@ -108,9 +134,9 @@ func Start(config Config) (*Server, error) {
 	}
 	baseContext, cancelRequests := context.WithCancel(context.Background())
 	s.cancelRequests = cancelRequests
-	connections := newConnectionTable(maxConnections)
 	s.httpServer = &http.Server{
-		ConnState:         connections.recordState,
+		ConnState:         recordConnectionState,
+		ConnContext:       attachConnection,
 		BaseContext:       func(net.Listener) context.Context { return baseContext },
 		Handler:           s,
 		MaxHeaderBytes:    maxHeaderSize,
@@ -125,12 +151,13 @@ func Start(config Config) (*Server, error) {
 		if s.web, err = listenForWeb(config.WebAddress, config.DataDirectory, time.Now()); err != nil {
 			return nil, errors.Join(err, listener.Close(), s.Close())
 		}
-		go s.serveConnections(&boundedListener{s.web, connections, baseContext.Done()})
+		tables := []*connectionTable{newConnectionTable(limits.webConnections), s.connections}
+		go s.serveConnections(tls.NewListener(&boundedListener{s.web, tables, baseContext.Done()}, s.web.tlsConfig))
 	}
 	if !s.address.IP.IsLoopback() {
 		config.Logger.Warn("the API is plain HTTP, so this network can read its tokens and jobs; --web serves HTTPS", "address", s.address)
 	}
-	go s.serveConnections(&boundedListener{listener, connections, baseContext.Done()})
+	go s.serveConnections(&boundedListener{listener, []*connectionTable{s.connections}, baseContext.Done()})
 	return s, nil
 }
 

@@ -30,12 +30,10 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	// On slow links a large batch takes longer than the server's write timeout.
 	controller := http.NewResponseController(writer)
 	_ = controller.SetWriteDeadline(time.Time{}) // fails only on a closed connection
-	select {
-	case s.sumSlot <- struct{}{}:
-		defer func() { <-s.sumSlot }()
-	case <-request.Context().Done():
-		return request.Context().Err()
+	if err := s.waitForSumSlot(request.Context()); err != nil {
+		return err
 	}
+	defer func() { <-s.sumSlot }()
 	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
 	unsaved := s.listUnsavedSheets(prefix)
 	sum := client.Sum{Prefix: prefix, FailedShards: []client.ShardFailure{}}
@@ -55,6 +53,19 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	sum.Complete = len(sum.FailedShards) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return !listed.State.IsSettled() })
 	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
 	return writeJSON(writer, http.StatusOK, sum)
+}
+
+func (s *Server) waitForSumSlot(ctx context.Context) error {
+	for {
+		select {
+		case s.sumSlot <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case now := <-time.After(stallTimeout):
+			s.connections.closeStalledConnections(now)
+		}
+	}
 }
 
 func (s *Server) parseSumPrefix(request request) (string, error) {

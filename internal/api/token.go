@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -52,7 +53,19 @@ func loadOrCreateToken(dataDirectory string) (string, error) {
 	case len(token) < minTokenLength:
 		return "", fmt.Errorf("token in %s has %d characters; expected at least %d. Delete the file to generate a new token", path, len(token), minTokenLength)
 	}
-	return token, os.Chmod(path, 0o600)
+	return token, nil
+}
+
+// protectToken makes the token file private. FAT and exFAT take all modes from
+// the mount options, and either refuse or ignore a change. Windows has no modes.
+func protectToken(dataDirectory string) error {
+	path := filepath.Join(dataDirectory, client.TokenFileName)
+	chmodErr := os.Chmod(path, 0o600)
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return errors.Join(fmt.Errorf("%s has mode %#o", path, info.Mode().Perm()), chmodErr)
+	}
+	return err
 }
 
 // signGuestToken derives a guest token from the owner's, so the node stores

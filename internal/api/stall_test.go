@@ -1,0 +1,135 @@
+package api
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestProgressMeter(t *testing.T) {
+	for name, test := range map[string]struct {
+		sizePerSecond int
+		isStalled     bool
+	}{"trickle": {1, true}, "slow link": {minProgressSize / 4, false}} {
+		meter, now := progressMeter{}, time.Now()
+		for range 61 {
+			meter.startCall(now)
+			now = now.Add(time.Second)
+			meter.finishCall(now, test.sizePerSecond)
+		}
+		now = now.Add(time.Hour)
+		if meter.isStalled(now) {
+			t.Errorf("%s: stalled while the server does not wait", name)
+		}
+		meter.startCall(now)
+		if meter.isStalled(now) != test.isStalled || !meter.isStalled(now.Add(stallTimeout)) {
+			t.Errorf("%s: isStalled is %t, and %t after stallTimeout; expected %t and true", name, meter.isStalled(now), meter.isStalled(now.Add(stallTimeout)), test.isStalled)
+		}
+	}
+}
+
+// newSmallFixture serves 9 connections, 4 of them over HTTPS, and 8 job requests.
+func newSmallFixture(t *testing.T) *fixture {
+	f := newFixture(t, func(config *Config) { config.WebAddress = "127.0.0.1:0" })
+	requireNoError(t, f.server.Close())
+	server, err := startServer(f.server.config, computeRequestLimits(9))
+	requireNoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	f.server = server
+	return f
+}
+
+// openRequest sends text on a new connection. "TOKEN" in text stands for the header with the owner's token.
+func (f *fixture) openRequest(isEncrypted bool, text string) net.Conn {
+	f.Helper()
+	address := f.server.address
+	if isEncrypted {
+		address = f.server.web.address
+	}
+	connection, err := net.Dial("tcp", address.String())
+	requireNoError(f, err)
+	f.Cleanup(func() { connection.Close() })
+	requireNoError(f, connection.SetDeadline(time.Now().Add(time.Minute)))
+	client := connection
+	if isEncrypted {
+		client = tls.Client(connection, &tls.Config{InsecureSkipVerify: true}) //nolint:gosec // the test's own server
+	}
+	_, err = io.WriteString(client, strings.ReplaceAll(text, "TOKEN", "Authorization: Bearer "+f.token))
+	requireNoError(f, err)
+	return client
+}
+
+func readStatusCode(t *testing.T, connection net.Conn) int {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func formatUpload(id string, missingSize int) string {
+	return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: x\r\nTOKEN\r\nContent-Length: %d\r\n\r\nx", formatSubmitTarget(id), 1+missingSize)
+}
+
+func TestStalledClientsYieldToOthers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		text        string
+		count       int
+		isEncrypted bool
+	}{
+		"job uploads":      {formatUpload("stalled", 9), 8, false},
+		"program uploads":  {"POST /v1/programs HTTP/1.1\r\nHost: x\r\nTOKEN\r\nContent-Length: 9\r\n\r\nx", 9, false},
+		"anonymous bodies": {"POST /v1/programs HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\nx", 9, false},
+		"unread responses": {strings.Repeat("GET /v1/openapi.yaml HTTP/1.1\r\nHost: x\r\nTOKEN\r\n\r\n", 600), 9, false},
+		"HTTPS uploads":    {formatUpload("stalled", 9), 4, true},
+		"idle HTTPS":       {"GET / HTTP/1.1\r\nHost: x\r\n\r\n", 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newSmallFixture(t)
+			for range test.count {
+				f.openRequest(test.isEncrypted, test.text)
+			}
+			time.Sleep(firstRequestGrace)
+			statusCode := http.StatusTooManyRequests
+			for deadline := time.Now().Add(time.Minute); statusCode == http.StatusTooManyRequests && time.Now().Before(deadline); time.Sleep(stallCheckInterval) {
+				statusCode = readStatusCode(t, f.openRequest(test.isEncrypted, formatUpload("other", 0)))
+			}
+			if statusCode != http.StatusAccepted {
+				t.Errorf("status is %d; expected 202", statusCode)
+			}
+		})
+	}
+}
+
+func TestStalledUploadResumesWithoutContention(t *testing.T) {
+	t.Parallel()
+	f := newSmallFixture(t)
+	connection := f.openRequest(false, formatUpload("resumed", 1))
+	time.Sleep(stallTimeout + time.Second)
+	readStatusCode(t, f.openRequest(false, formatUpload("other", 0)))
+	_, err := io.WriteString(connection, "x")
+	requireNoError(t, err)
+	if statusCode := readStatusCode(t, connection); statusCode != http.StatusAccepted {
+		t.Errorf("status is %d; expected 202", statusCode)
+	}
+}
+
+func TestWaitAfterACompleteBodyIsNoStall(t *testing.T) {
+	f := newSmallFixture(t)
+	f.device.mutex.Lock() // blocks the handler after it has read the body
+	connection := f.openRequest(false, "POST /v1/programs HTTP/1.1\r\nHost: x\r\nTOKEN\r\nContent-Length: 4\r\n\r\n\x00asm")
+	time.Sleep(200 * time.Millisecond)
+	f.server.connections.closeStalledConnections(time.Now().Add(time.Hour))
+	f.device.mutex.Unlock()
+	if statusCode := readStatusCode(t, connection); statusCode != http.StatusOK {
+		t.Errorf("status is %d; expected 200", statusCode)
+	}
+}
