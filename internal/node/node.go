@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/internal/descriptors"
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/store"
 	"cepheid.example/ceres/internal/transport"
@@ -63,7 +64,11 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, link: link, logger: cmp.Or(config.Logger, slog.Default()), directory: directory,
-		startTime: time.Now(), programSlots: make(chan struct{}, maxProgramUploads), done: make(chan struct{}),
+		startTime: time.Now(), programSlots: make(chan struct{}, maxProgramValidations), done: make(chan struct{}),
+	}
+	if budget := descriptors.GetBudget(); config.Workers > budget.Workers {
+		n.config.Workers = budget.Workers
+		n.logger.Warn("the limit of open files allows fewer workers than configured", "limit", budget.Limit, "workers", budget.Workers)
 	}
 	n.peers = loadPeerFile(directory, n.logger)
 	if n.isRejectingJobs.Store(directory.hasEntry(pausedName)); n.isRejectingJobs.Load() {

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -16,8 +16,8 @@ import (
 	"cepheid.example/ceres/internal/sandbox"
 )
 
-// maxProgramUploads bounds the modules that are in memory for validation at once.
-const maxProgramUploads = 4
+// maxProgramValidations bounds the modules that are in memory for validation at once.
+const maxProgramValidations = 4
 
 // maxValidPrograms bounds a validProgramSet, which is emptied when it is full.
 const maxValidPrograms = 4096
@@ -83,27 +83,43 @@ func (n *Node) OpenProgram(digest model.Digest) (io.ReadCloser, error) {
 }
 
 func (d *driver) storeProgram(ctx context.Context, reader io.Reader) (model.BlobRef, error) {
-	select {
-	case d.node.programSlots <- struct{}{}:
-		defer func() { <-d.node.programSlots }()
-	case <-ctx.Done():
-		return model.BlobRef{}, ctx.Err()
-	}
-	module, err := io.ReadAll(io.LimitReader(reader, model.MaxPayloadSize+1))
+	upload := d.startUpload()
+	defer upload.discard()
+	program, err := upload.receiveProgram(reader)
 	if err != nil {
-		return model.BlobRef{}, fmt.Errorf("read program: %w", err)
+		return model.BlobRef{}, err
 	}
-	if len(module) > model.MaxPayloadSize {
-		return model.BlobRef{}, fmt.Errorf("%w: program has more than %d bytes", ErrTooLarge, model.MaxPayloadSize)
+	defer d.blobs.Pin(program)()
+	path, err := d.blobs.GetPath(program)
+	switch {
+	case err == nil && d.validPrograms.contains(program.Digest):
+		return program, nil
+	case err == nil:
+		return program, d.node.validateProgramFile(ctx, path)
+	case upload.diskErr != nil:
+		return model.BlobRef{}, upload.diskErr
+	}
+	if err := d.node.validateProgramFile(ctx, upload.file.Name()); err != nil {
+		return model.BlobRef{}, err
+	}
+	return upload.commit()
+}
+
+func (n *Node) validateProgramFile(ctx context.Context, path string) error {
+	select {
+	case n.programSlots <- struct{}{}:
+		defer func() { <-n.programSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	module, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read program: %w", err)
 	}
 	if invalid, isInvalid := errors.AsType[*sandbox.InvalidModuleError](sandbox.ValidateModule(module)); isInvalid {
-		return model.BlobRef{}, fmt.Errorf("%w: %s", ErrInvalidModule, invalid.Reason)
+		return fmt.Errorf("%w: %s", ErrInvalidModule, invalid.Reason)
 	}
-	program := model.MakeBlobRef(module)
-	if _, err := d.blobs.GetPath(program); err == nil {
-		return program, nil
-	}
-	return d.storeBlob(bytes.NewReader(module), int64(len(module)), model.MaxPayloadSize)
+	return nil
 }
 
 // storeBlob stores a client's bytes, about expectedSize of them.
@@ -116,10 +132,14 @@ func (d *driver) storeBlob(reader io.Reader, expectedSize, maxSize int64) (model
 	}
 	ref, err := d.blobs.Put(reader, maxSize)
 	d.blobAdded.notify()
+	return ref, convertDiskError(err)
+}
+
+func convertDiskError(err error) error {
 	if errors.Is(err, blob.ErrDiskFull) {
-		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
-	return ref, err
+	return err
 }
 
 // findProgram returns the reference of a valid program that is on disk and intact.
