@@ -1,14 +1,12 @@
 package node
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
-	"runtime"
 
 	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/identity"
@@ -22,7 +20,7 @@ var deviceRecordKey = []byte{store.DriverPrefix, 'd'}
 // in the store, a lost store always means a new device ID.
 type deviceRecord struct {
 	Instance uint64
-	Location string
+	location
 	// KeyFile is a copy of the device key file, to restore a damaged one.
 	KeyFile []byte
 	Stamp   *stamp
@@ -53,7 +51,7 @@ func makeDeviceRecord(directory *dataDirectory, device *identity.Device) (*devic
 		return nil, err
 	}
 	created, err := directory.createStamp()
-	return &deviceRecord{Instance: device.Instance, Location: computeLocation(directory.path), KeyFile: keyFile, Stamp: created}, err
+	return &deviceRecord{Instance: device.Instance, location: readLocation(directory.path), KeyFile: keyFile, Stamp: created}, err
 }
 
 // saveDeviceRecord replaces the record and the stamp, and flushes storage.
@@ -85,23 +83,6 @@ func replaceStamp(directory *dataDirectory, storage *store.Store) (err error) {
 		return errors.Join(err, storage.Flush())
 	}
 	return record.commit(directory, storage)
-}
-
-// computeLocation identifies a path on this machine. It uses only values that
-// survive a reboot and a change of network: a false change makes a new device,
-// whereas a missed one is caught when the two devices meet.
-func computeLocation(path string) string {
-	hasher := sha256.New()
-	// Cloned SD cards share the machine ID, but not the board's serial number.
-	for _, source := range []string{"/etc/machine-id", "/sys/firmware/devicetree/base/serial-number"} {
-		value, _ := os.ReadFile(source) // absent on many systems
-		hasher.Write(value)
-	}
-	if runtime.GOOS == "windows" {
-		hostName, _ := os.Hostname()
-		hasher.Write([]byte(hostName))
-	}
-	return fmt.Sprintf("%x:%s", hasher.Sum(nil)[:8], path)
 }
 
 // hasJoined reports whether the directory has ever held a view.
@@ -143,10 +124,10 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 	}
 	device = device.WithNewInstance()
 	if previous != nil && !l.config.IsMoved && !isCloned {
-		loaded.isRelocated = previous.Location != computeLocation(l.directory.path)
 		if loaded.isRestored, err = l.directory.isRestored(previous.Stamp); err != nil {
 			return loaded, err
 		}
+		loaded.isRelocated = previous.isRelocated(readLocation(l.directory.path), loaded.isRestored)
 	}
 	if previous != nil && !loaded.isRelocated && !isCloned {
 		device.Instance, device.ID = previous.Instance, model.DeriveDeviceID(device.Key, previous.Instance)

@@ -128,7 +128,8 @@ func TestMovedDirectoryKeepsItsIDOnRequest(t *testing.T) {
 	mesh := startMesh(t, 1)
 	outcomes, device := commitJobs(t, mesh.nodes[0], "job", 3), mesh.nodes[0].GetStatus().Device
 	config := mesh.stopNode(0)
-	requireNoError(t, os.Rename(config.DataDirectory, config.DataDirectory+"-moved"))
+	requireNoError(t, os.CopyFS(config.DataDirectory+"-moved", os.DirFS(config.DataDirectory)))
+	requireNoError(t, os.RemoveAll(config.DataDirectory))
 	config.DataDirectory += "-moved"
 
 	mesh.nodes[0] = mesh.startNode(config)

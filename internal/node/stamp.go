@@ -17,6 +17,13 @@ const (
 	stampPrefix = "stamp-"
 	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
 	stampInterval = time.Minute
+	// fatTimeUnit is the resolution of birth times on FAT and exFAT.
+	fatTimeUnit = 10 * time.Millisecond
+	// fatTimeTolerance covers the two readings of the clock from which Linux sets an exFAT file's stored and cached birth time.
+	fatTimeTolerance = 5 * fatTimeUnit
+	// timeZoneUnit divides every offset from UTC. FAT stores local time, so its times shift with the zone of the mount.
+	timeZoneUnit     = 15 * time.Minute
+	maxTimeZoneShift = 26 * time.Hour
 )
 
 // stamp names an empty file of the replica and a property of it that copying does not
@@ -50,11 +57,27 @@ func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 	if recorded == nil {
 		return false, nil
 	}
-	identity, err := readFileIdentity(d.getStampPath(recorded.Name))
+	path := d.getStampPath(recorded.Name)
+	// Opening for writing copies the file out of an overlay's lower layer, to which each boot or container may return.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
+	} else if err != nil {
+		return false, err
 	}
-	return identity != recorded.FileIdentity, err
+	defer file.Close()
+	identity, err := readFileIdentity(path)
+	return !isSameFileIdentity(identity, recorded.FileIdentity), err
+}
+
+// isSameFileIdentity compares exactly, unless both values are times with the resolution of FAT.
+func isSameFileIdentity(first, second uint64) bool {
+	if first == 0 || second == 0 || first%uint64(fatTimeUnit) != 0 || second%uint64(fatTimeUnit) != 0 {
+		return first == second
+	}
+	difference := time.Duration(first - second)
+	shift := difference.Round(timeZoneUnit)
+	return shift.Abs() <= maxTimeZoneShift && (difference-shift).Abs() <= fatTimeTolerance
 }
 
 // deleteOtherStamps must follow the sync of the record that names current.

@@ -1,0 +1,20 @@
+//go:build !android
+
+package node
+
+import "golang.org/x/sys/unix"
+
+// isFileTransient reports whether the content of path may be new at each boot. On a read-only
+// root, systemd mounts a generated machine ID over the file, or writes it to an overlay in memory.
+func isFileTransient(path string) bool {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return true
+	}
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(path, &fileSystem) != nil {
+		return false
+	}
+	magic := uint32(fileSystem.Type)
+	return magic == unix.TMPFS_MAGIC || magic == unix.RAMFS_MAGIC || magic == unix.OVERLAYFS_SUPER_MAGIC
+}

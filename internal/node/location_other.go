@@ -1,0 +1,5 @@
+//go:build !linux || android
+
+package node
+
+func isFileTransient(string) bool { return false }
