@@ -51,6 +51,10 @@ func planRoute(input io.Reader, output io.Writer) error {
 		excludedFlags = segmentUnclassified
 	}
 	r.network.selectProfile(r.profileIndex, excludedFlags)
+	err = r.network.checkAntimeridianCuts()
+	if err != nil {
+		return err
+	}
 	r.snapEndpoints()
 	// Each collection lets the next phase reuse the arrays of the previous one.
 	runtime.GC()
@@ -82,13 +86,23 @@ func formatDistance(metres float64) string {
 // writeRoute writes the positions in blocks, because a long route does not fit in memory as text.
 func writeRoute(output io.Writer, path []position, properties routeProperties) error {
 	writer := bufio.NewWriter(output) // Flush reports the first error of any write.
-	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,"flooded_segment_count":%d,"profile":%q},"geometry":{"type":"LineString","coordinates":[`,
+	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,"flooded_segment_count":%d,"profile":%q},"geometry":`,
 		formatDistance(properties.distance), formatDistance(properties.startOffset), formatDistance(properties.endOffset), properties.floodedSegmentCount, properties.profileName)
-	text := path[0].appendJSON(nil)
-	for _, point := range path[1:] {
-		_, _ = writer.Write(text)
-		text = point.appendJSON(append(text[:0], ','))
+	lines := cutAtAntimeridian(path)
+	opening, closing := `{"type":"LineString","coordinates":[`, "]}"
+	if len(lines) > 1 {
+		opening, closing = `{"type":"MultiLineString","coordinates":[[`, "]]}"
 	}
-	_, _ = writer.Write(append(text, "]}}]}\n"...))
+	var text []byte
+	for _, line := range lines {
+		separator := opening
+		for _, point := range line {
+			text = point.appendJSON(append(text[:0], separator...))
+			_, _ = writer.Write(text)
+			separator = ","
+		}
+		opening = "],["
+	}
+	_, _ = writer.WriteString(closing + "}]}\n")
 	return writer.Flush()
 }

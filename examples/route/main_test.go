@@ -156,9 +156,18 @@ func TestRoadProperties(t *testing.T) {
 
 func TestRouteCrossesTheAntimeridian(t *testing.T) {
 	road := encodeFeature("MultiLineString", "[[[179.999,0],[180,0]],[[-180,0],[-179.999,0]]]", "")
-	properties, _ := decodeRoute(t, guesttest.RequireOutput(t, encodeRequest(point{179.999, 0}, point{-179.999, 0}, road)))
-	if math.Abs(properties.Distance-2*metresPerStep) > 0.1 {
-		t.Errorf("distance is %v m; expected 2 steps", properties.Distance)
+	for _, test := range []struct {
+		start            point
+		expectedDistance string
+		expectedGeometry string
+	}{
+		{point{179.999, 0}, formatDistance(2 * metresPerStep), `"MultiLineString","coordinates":[[[179.999,0],[180,0]],[[-180,0],[-179.999,0]]]}`},
+		{point{180, 0}, formatDistance(metresPerStep), `"LineString","coordinates":[[-180,0],[-179.999,0]]}`},
+	} {
+		output := guesttest.RequireOutput(t, encodeRequest(test.start, point{-179.999, 0}, road))
+		if !json.Valid(output) || !bytes.Contains(output, []byte(`"distance_m":`+test.expectedDistance+",")) || !bytes.Contains(output, []byte(test.expectedGeometry)) {
+			t.Errorf("output is %s; expected %s m and %s", output, test.expectedDistance, test.expectedGeometry)
+		}
 	}
 }
 
@@ -166,6 +175,8 @@ func TestInvalidRequests(t *testing.T) {
 	road := encodeFeature("LineString", "[[0,0],[0,1]]", "")
 	encodeWith := func(feature string) []byte { return encodeRequest(point{0, 0}, point{0, 1}, road, feature) }
 	for message, input := range map[string][]byte{
+		"in two at the antimeridian":                  encodeWith(encodeFeature("LineString", "[[179.9,0],[-179.9,0]]", "")),
+		"spans more than 180 degrees":                 encodeWith(encodeFeature("Polygon", "["+encodeBox(179.9, 0, -179.9, 1)+"]", `"flooded":true`)),
 		"unexpected EOF":                              nil,
 		"expected a FeatureCollection":                []byte("[]"),
 		`no Point with the property "role"`:           []byte(`{"features":[` + road + "]}"),

@@ -48,10 +48,7 @@ func (n *network) findShortestPath(start, end int32, junctionLinks []int32) (pat
 	for vertex := start; vertex != end; vertex = predecessors[vertex] {
 		path = append(path, n.positions[vertex])
 	}
-	if path = slices.Compact(append(path, n.positions[end])); len(path) == 1 {
-		path = append(path, path[0]) // a LineString has two positions at least
-	}
-	return path, distance
+	return slices.Compact(append(path, n.positions[end])), distance
 }
 
 type queuedVertex struct {

@@ -6,7 +6,7 @@ import (
 	"math"
 )
 
-// Tags of the EXIF standard. Each coordinate follows its reference (N, S, E, W, or 1 for below sea level).
+// Tags of the EXIF standard. Each coordinate follows its reference (N, S, E, W, or 1 or 3 for a negative altitude).
 const (
 	tagGPSDirectory       = 0x8825
 	tagLatitudeReference  = 1
@@ -20,7 +20,7 @@ var errMalformedExif = errors.New("the EXIF data is malformed")
 
 type position struct {
 	latitude, longitude float64
-	altitude            *float64 // metres above sea level
+	altitude            *float64 // metres above sea level or the ellipsoid
 }
 
 // tiffFile is the content of an EXIF segment.
@@ -62,7 +62,8 @@ func readPosition(exif []byte) (*position, error) {
 	}
 	result := &position{latitude: latitude, longitude: longitude}
 	if values := file.readRationals(gps[tagAltitudeReference+1], 1); values != nil {
-		if result.altitude = &values[0]; gps.getByte(tagAltitudeReference) == 1 {
+		result.altitude = &values[0]
+		if reference := gps.getByte(tagAltitudeReference); reference == 1 || reference == 3 {
 			values[0] = -values[0]
 		}
 	}

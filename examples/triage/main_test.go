@@ -143,11 +143,18 @@ func averageChannel(source image.Image, channel int, block image.Rectangle) (mea
 
 func TestPositions(t *testing.T) {
 	// ExifTool wrote these positions, big-endian in the sample and little-endian in the fixtures.
+	sample := guesttest.LoadSample(t, "triage")
+	const altitudeEntry = "\x00\x05\x00\x01\x00\x00\x00\x01"
+	setAltitudeReference := func(reference string) []byte {
+		return bytes.Replace(sample, []byte(altitudeEntry+"\x00"), []byte(altitudeEntry+reference), 1)
+	}
 	for _, test := range []struct {
 		input    []byte
 		expected string
 	}{
-		{guesttest.LoadSample(t, "triage"), "-19.6061 34.7402 120.5"},
+		{sample, "-19.6061 34.7402 120.5"},
+		{setAltitudeReference("\x02"), "-19.6061 34.7402 120.5"},
+		{setAltitudeReference("\x03"), "-19.6061 34.7402 -120.5"},
 		{readFixture(t, "444"), "29.9511 -90.0715 -2"},
 		{readFixture(t, "440"), "no position: the camera had no GPS fix"},
 		{readFixture(t, "grey"), ""},
