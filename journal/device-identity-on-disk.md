@@ -21,7 +21,7 @@ A device ID is the hash of the key and an instance number.
 | MAC addresses, or the host name outside Windows | They change with the network or the container. A false alarm on every device after a power loss would replace the whole view at once and lose the majority. |
 | Real path, `/etc/machine-id`, board serial number | Chosen. A missed clone is cheaper than a false alarm, because the protocol notices two live processes with one ID. |
 
-A restore in place is now recognized too, with a milder consequence than a new ID; see [one-history.md](one-history.md).
+A restore in place is now recognized too, with a milder consequence than a new ID; see [one-history.md](one-history.md). Transient machine IDs and changed mount points are in [unusual-hosts.md](unusual-hosts.md).
 
 ## A move that looks like a clone
 
