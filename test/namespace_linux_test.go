@@ -64,6 +64,7 @@ type fieldDevice struct {
 	namespace
 	t             *testing.T
 	dataDirectory string
+	invitePath    string
 	process       *exec.Cmd
 }
 
@@ -77,19 +78,33 @@ func newFieldNetwork(t *testing.T) *fieldNetwork {
 	return &fieldNetwork{t: t, bridge: bridge, invitePath: filepath.Join(t.TempDir(), "invite")}
 }
 
-// startDevice starts program as a node at 192.0.2.N, with no --peer. The first device creates the mesh.
+// startDevice starts program as a node at 192.0.2.N, with no --peer.
 func (n *fieldNetwork) startDevice(program string, environment ...string) *fieldDevice {
+	n.t.Helper()
+	d := n.connectDevice()
+	d.startNode(program, nil, environment)
+	return d
+}
+
+// connectDevice returns a device at 192.0.2.N whose node is not yet started. The first device creates the mesh.
+func (n *fieldNetwork) connectDevice() *fieldDevice {
 	t := n.t
 	t.Helper()
 	n.deviceCount++
-	d := &fieldDevice{namespace: createNamespace(t), t: t, dataDirectory: t.TempDir()}
-	requireNoError(t, n.bridge.configure(fmt.Sprintf("link add port%d up master bridge0 type veth peer name eth0 netns %s", n.deviceCount, d.namespace)))
+	d := &fieldDevice{namespace: createNamespace(t), t: t, dataDirectory: t.TempDir(), invitePath: n.invitePath}
+	requireNoError(t, n.bridge.configure(fmt.Sprintf("link add port%d up master bridge0 type veth peer name eth0 index 200 netns %s", n.deviceCount, d.namespace)))
 	requireNoError(t, d.configure("link set lo up", "link set eth0 up", fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", n.deviceCount)))
 	if n.deviceCount == 1 {
 		requireNoError(t, os.WriteFile(n.invitePath, d.runCeres("init"), 0o600))
 	}
+	return d
+}
+
+func (d *fieldDevice) startNode(program string, flags, environment []string) {
+	t := d.t
+	t.Helper()
 	var log bytes.Buffer
-	d.process = d.newCommand(program, "node", "--data-dir", d.dataDirectory, "--invite-file", n.invitePath, "--workers", "1")
+	d.process = d.newCommand(program, append([]string{"node", "--data-dir", d.dataDirectory, "--invite-file", d.invitePath, "--workers", "1"}, flags...)...)
 	d.process.Env, d.process.Stderr, d.process.WaitDelay = append(os.Environ(), environment...), &log, time.Second
 	requireNoError(t, d.process.Start())
 	t.Cleanup(func() {
@@ -97,7 +112,6 @@ func (n *fieldNetwork) startDevice(program string, environment ...string) *field
 			t.Logf("log of %s:\n%s", d.dataDirectory, &log)
 		}
 	})
-	return d
 }
 
 func (n *fieldNetwork) startMesh(deviceCount int) []*fieldDevice {

@@ -14,7 +14,10 @@ import (
 
 // diagnoseProblems lists the errors and then the warnings of a device.
 func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejectedCount int) []client.Problem {
-	problems := append(diagnoseMesh(status, view), diagnoseHistory(status)...)
+	problems := slices.Concat(diagnoseNetwork(status, view), diagnoseMesh(status, view), diagnoseHistory(status))
+	if problems == nil {
+		problems = []client.Problem{}
+	}
 	if !status.HasDiskSpace {
 		problems = append(problems, client.Problem{
 			Code: "disk_full", Severity: client.SeverityError,
@@ -75,6 +78,8 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	case status.Exclusion != nil && !status.HasMajority:
 		problem.Code, problem.Cause = "invite_replaced", status.Exclusion.Error()
 		problem.Remedy = "restart the node with --invite-file and the output of `ceres invite`; it keeps its data"
+	case status.Paths.IsIsolated:
+		return nil // diagnoseNetwork names the cause.
 	case status.HasFork && !status.HasMajority:
 		problem.Code, problem.Cause = "fork", forkCause+", and this side has no majority"+awaited
 		problem.Remedy = "start and connect the devices of this side; once the larger side has a majority, the smaller one joins it"
@@ -117,7 +122,7 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 		problem.Cause = "the mesh has fewer than 3 members, so the failure of one stops it"
 		problem.Remedy = "join more devices with `ceres node --invite-file FILE`"
 	default:
-		return []client.Problem{}
+		return nil
 	}
 	return []client.Problem{problem}
 }

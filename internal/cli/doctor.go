@@ -111,11 +111,22 @@ func (c *doctorCommand) checkMeshRead(ctx context.Context, report *doctorReport)
 	_, err := callNode(ctx, &c.clientFlags, func(nodeClient *client.Client, ctx context.Context) (*client.Job, error) {
 		return nodeClient.GetJob(ctx, client.GenerateJobID(), 0)
 	})
-	if !errors.Is(err, client.CodeNotFound) {
-		report.addError("read_failed", "repeat the check in a few seconds; if it persists, check packet loss to the other members", "a test read failed: %v", err)
+	if errors.Is(err, client.CodeNotFound) {
+		report.Passed = append(report.Passed, fmt.Sprintf("a majority of the mesh confirmed a read in %v", time.Since(start).Round(time.Millisecond)))
 		return
 	}
-	report.Passed = append(report.Passed, fmt.Sprintf("a majority of the mesh confirmed a read in %v", time.Since(start).Round(time.Millisecond)))
+	// The unanswered read has made the node probe its peers, so it may know the cause by now.
+	status, statusErr := callNode(ctx, &c.clientFlags, (*client.Client).GetStatus)
+	if statusErr == nil {
+		for _, problem := range status.Problems {
+			if !slices.ContainsFunc(report.Problems, func(known client.Problem) bool { return known.Code == problem.Code }) {
+				report.Problems = append(report.Problems, problem)
+			}
+		}
+	}
+	if !report.hasError() {
+		report.addError("read_failed", "repeat the check in a few seconds; if it persists, check packet loss to the other members", "a test read failed: %v", err)
+	}
 }
 
 func checkSandbox(ctx context.Context, report *doctorReport) {

@@ -53,13 +53,17 @@ func (c *codec) encode(p packet) ([]byte, error) {
 	newRecord := func(name dnsmessage.Name, class dnsmessage.Class, body dnsmessage.ResourceBody) dnsmessage.Resource {
 		return dnsmessage.Resource{Header: dnsmessage.ResourceHeader{Name: name, Class: class, TTL: recordTTL}, Body: body}
 	}
+	var host dnsmessage.ResourceBody = &dnsmessage.AAAAResource{AAAA: p.address.Addr().As16()}
+	if p.address.Addr().Is4() {
+		host = &dnsmessage.AResource{A: p.address.Addr().As4()}
+	}
 	response := dnsmessage.Message{
 		Header: dnsmessage.Header{Response: true, Authoritative: true},
 		Answers: []dnsmessage.Resource{
 			newRecord(c.subtype, dnsmessage.ClassINET, &dnsmessage.PTRResource{PTR: c.instance}),
 			newRecord(c.instance, uniqueClass, &dnsmessage.SRVResource{Port: p.address.Port(), Target: c.host}),
 			newRecord(c.instance, uniqueClass, &dnsmessage.TXTResource{TXT: texts}),
-			newRecord(c.host, uniqueClass, &dnsmessage.AResource{A: p.address.Addr().As4()}),
+			newRecord(c.host, uniqueClass, host),
 		},
 	}
 	return response.Pack()
@@ -85,11 +89,13 @@ func (c *codec) decode(data []byte) (p packet, isRelevant bool) {
 	if service == nil || service.Port == 0 || text == nil || !slices.Contains(text.TXT, versionText) {
 		return packet{}, false
 	}
-	host := findRecord[dnsmessage.AResource](records, service.Target)
-	if host == nil {
-		return packet{}, false
+	var ip netip.Addr
+	if host := findRecord[dnsmessage.AResource](records, service.Target); host != nil {
+		ip = netip.AddrFrom4(host.A)
+	} else if host := findRecord[dnsmessage.AAAAResource](records, service.Target); host != nil {
+		ip = netip.AddrFrom16(host.AAAA)
 	}
-	return packet{address: netip.AddrPortFrom(netip.AddrFrom4(host.A), service.Port), isConnected: slices.Contains(text.TXT, connectedText)}, true
+	return packet{address: netip.AddrPortFrom(ip, service.Port), isConnected: slices.Contains(text.TXT, connectedText)}, ip.IsValid()
 }
 
 func findRecord[Body any](records []dnsmessage.Resource, name dnsmessage.Name) *Body {

@@ -14,6 +14,7 @@ var (
 		{isQuery: true},
 		{address: netip.MustParseAddrPort("192.0.2.1:7400")},
 		{address: netip.MustParseAddrPort("192.0.2.2:1"), isConnected: true},
+		{address: netip.MustParseAddrPort("[fe80::3]:7420")},
 	}
 )
 

@@ -1,4 +1,4 @@
-// Package discovery finds devices of one mesh on the local IPv4 links, with
+// Package discovery finds devices of one mesh on the local links, with
 // multicast DNS (RFC 6762) and a DNS-SD subtype (RFC 6763) for each mesh.
 //
 // What it finds is an unauthenticated address; the transport's handshake decides
@@ -13,10 +13,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/net/ipv4"
 
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/model"
@@ -27,10 +26,7 @@ const (
 	connectedRefreshInterval = 30 * time.Second
 	searchingRefreshInterval = 2 * time.Second
 	maxPacketSize            = 9000 // RFC 6762, section 17
-	multicastTTL             = 255
 )
-
-var multicastGroup = net.UDPAddrFromAddrPort(netip.MustParseAddrPort("224.0.0.251:5353"))
 
 // State is what the device needs from discovery.
 type State uint8
@@ -59,10 +55,10 @@ type Config struct {
 
 // Service is a running mDNS responder and browser. It is safe for concurrent use.
 type Service struct {
-	config     Config
-	codec      codec
-	connection *ipv4.PacketConn
-	receiver   sync.WaitGroup
+	config   Config
+	codec    codec
+	sockets  []*socket // for IPv4, and for IPv6 if the transport has it
+	receiver sync.WaitGroup
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -79,27 +75,44 @@ func Start(config Config) (*Service, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	// For a multicast address, package net binds the wildcard address with SO_REUSEADDR.
-	connection, err := net.ListenUDP("udp4", multicastGroup)
-	if err != nil {
-		return nil, fmt.Errorf("open the mDNS port: %w", err)
-	}
-	s := &Service{
-		config:     config,
-		codec:      newCodec(config.Mesh, config.Device),
-		connection: ipv4.NewPacketConn(connection),
-		random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-	}
 	// The error shows at once a platform that denies the interface list, as Android 11 does.
-	_, err = listLinkAddresses(config.ListenAddress.Addr())
-	if err = errors.Join(err, s.connection.SetMulticastTTL(multicastTTL)); err != nil {
-		return nil, fmt.Errorf("start mDNS: %w", errors.Join(err, connection.Close()))
+	_, err := listLinkAddresses(config.ListenAddress.Addr())
+	if err != nil {
+		return nil, fmt.Errorf("start mDNS: %w", err)
+	}
+	s := &Service{config: config, codec: newCodec(config.Mesh, config.Device), random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	openers := []func() (*socket, error){openIPv4Socket}
+	if config.ListenAddress.Addr().Is6() {
+		openers = append(openers, openIPv6Socket)
+	}
+	for _, openSocket := range openers {
+		opened, err := openSocket()
+		if err != nil {
+			return nil, fmt.Errorf("open the mDNS port: %w", errors.Join(err, s.closeSockets()))
+		}
+		s.sockets = append(s.sockets, opened)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.timer = time.AfterFunc(0, s.handleTimeout)
-	s.receiver.Go(func() { s.receiveUntilClosed(connection) })
+	for _, opened := range s.sockets {
+		s.receiver.Go(func() { s.receiveUntilClosed(opened.connection) })
+	}
 	return s, nil
+}
+
+func (s *Service) findSocket(link linkAddress) *socket {
+	if link.prefix.Addr().Is4() {
+		return s.sockets[0]
+	}
+	return s.sockets[1]
+}
+
+func (s *Service) closeSockets() (err error) {
+	for _, opened := range s.sockets {
+		err = errors.Join(err, opened.connection.Close())
+	}
+	return err
 }
 
 // SetState changes the state. Repeating the current one is cheap and has no effect.
@@ -123,7 +136,7 @@ func (s *Service) Close() error {
 	s.isClosed = true
 	s.timer.Stop()
 	s.mutex.Unlock()
-	err := s.connection.Close()
+	err := s.closeSockets()
 	s.receiver.Wait()
 	return err
 }
@@ -138,31 +151,39 @@ func (s *Service) receiveUntilClosed(connection *net.UDPConn) {
 		if err != nil {
 			continue // concerns one datagram
 		}
-		if packet, isRelevant := s.codec.decode(buffer[:size]); isRelevant && s.handlePacket(packet, source.Addr().Unmap()) {
-			s.config.OnFound(model.Peer{Address: packet.address.String()})
+		packet, isRelevant := s.codec.decode(buffer[:size])
+		if !isRelevant {
+			continue
+		}
+		contact := s.handlePacket(packet, source.Addr().Unmap())
+		if contact.IsValid() {
+			s.config.OnFound(model.Peer{Address: contact.String()})
 		}
 	}
 }
 
-// handlePacket reports whether the packet names a contact that the device needs.
+// handlePacket returns the contact that the packet names, if the device needs one.
 // Sources and announced addresses outside the local subnets are ignored.
-func (s *Service) handlePacket(packet packet, source netip.Addr) (isContact bool) {
+func (s *Service) handlePacket(packet packet, source netip.Addr) (contact netip.AddrPort) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for link, schedule := range s.links {
-		if !link.prefix.Contains(source) {
+		if !link.contains(source) {
 			continue
 		}
 		if packet.isQuery {
 			schedule.handleQuery(now)
 		} else if link.prefix.Contains(packet.address.Addr()) {
 			schedule.handleAnnouncement(packet.isConnected, now)
-			isContact = s.state != Connected
+			if s.state != Connected && !link.isPassive {
+				// An IPv4 address takes no zone. An index saves the transport a lookup for each datagram.
+				contact = netip.AddrPortFrom(packet.address.Addr().WithZone(strconv.Itoa(link.index)), packet.address.Port())
+			}
 		}
 	}
 	s.resetTimer(now)
-	return isContact
+	return contact
 }
 
 func (s *Service) handleTimeout() {
@@ -177,6 +198,9 @@ func (s *Service) handleTimeout() {
 	}
 	for link, schedule := range s.links {
 		shouldQuery, shouldAnnounce := schedule.advance(now)
+		if link.isPassive && s.state != Connected {
+			continue
+		}
 		if shouldQuery {
 			s.sendPacket(link, packet{isQuery: true})
 		}
@@ -203,11 +227,7 @@ func (s *Service) resetTimer(now time.Time) {
 func (s *Service) sendPacket(link linkAddress, packet packet) {
 	data, err := s.codec.encode(packet)
 	if err == nil {
-		err = s.connection.SetMulticastInterface(link.getInterface())
-	}
-	if err == nil {
-		// The default source is the interface's first address, which a receiver on another of its subnets ignores.
-		_, err = s.connection.WriteTo(data, &ipv4.ControlMessage{Src: link.prefix.Addr().AsSlice()}, multicastGroup)
+		err = s.findSocket(link).sendToGroup(link, data)
 	}
 	if err != nil {
 		s.config.Logger.Debug("mDNS send failed", "interface", link.name, "error", err)

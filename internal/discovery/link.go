@@ -7,15 +7,22 @@ import (
 	"time"
 )
 
-// linkAddress is one IPv4 address of a multicast interface.
+// linkAddress is one IPv4 address, or IPv6 link-local address, of a multicast interface.
 type linkAddress struct {
 	index  int
 	name   string
 	prefix netip.Prefix // the local address with the length of its subnet
+	// isPassive marks an IPv6 address beside a routable IPv4 one. It only answers the queries of devices that lack IPv4.
+	isPassive bool
 }
 
 func (l linkAddress) getInterface() *net.Interface {
 	return &net.Interface{Index: l.index, Name: l.name}
+}
+
+// contains reports whether a datagram from source has arrived on the link.
+func (l linkAddress) contains(source netip.Addr) bool {
+	return l.prefix.Contains(source.WithZone("")) && (source.Is4() || source.Zone() == l.name)
 }
 
 // listLinkAddresses returns the addresses on which a socket bound to host is reachable.
@@ -34,11 +41,16 @@ func listLinkAddresses(host netip.Addr) ([]linkAddress, error) {
 		if err != nil {
 			return nil, err
 		}
+		var prefixes []netip.Prefix
 		for _, address := range addresses {
 			prefix, err := netip.ParsePrefix(address.String())
-			if err == nil && prefix.Addr().Is4() && (host.IsUnspecified() || host == prefix.Addr()) {
-				links = append(links, linkAddress{networkInterface.Index, networkInterface.Name, prefix})
+			if ip := prefix.Addr(); err == nil && (ip.Is4() || ip.IsLinkLocalUnicast() && host.Is6()) && (host.IsUnspecified() || host.WithZone("") == ip) {
+				prefixes = append(prefixes, prefix)
 			}
+		}
+		hasRoutableIPv4 := slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Addr().IsGlobalUnicast() })
+		for _, prefix := range prefixes {
+			links = append(links, linkAddress{networkInterface.Index, networkInterface.Name, prefix, hasRoutableIPv4 && prefix.Addr().Is6()})
 		}
 	}
 	return links, nil
@@ -58,7 +70,7 @@ func (s *Service) refreshLinks(now time.Time) {
 	// Linux allows a socket 20 memberships, and keeps those of deleted interfaces.
 	for link := range s.links {
 		if !slices.ContainsFunc(addresses, func(current linkAddress) bool { return current.index == link.index }) {
-			_ = s.connection.LeaveGroup(link.getInterface(), multicastGroup) // fails for all but one address of an interface
+			_ = s.findSocket(link).leaveGroup(link) // fails for all but one address of an interface
 		}
 	}
 	links := map[linkAddress]*schedule{}
@@ -67,7 +79,7 @@ func (s *Service) refreshLinks(now time.Time) {
 			continue
 		}
 		// The join fails harmlessly if an earlier address of the interface already made it.
-		if err := s.connection.JoinGroup(link.getInterface(), multicastGroup); err != nil {
+		if err := s.findSocket(link).joinGroup(link); err != nil {
 			s.config.Logger.Debug("joining the mDNS group failed", "interface", link.name, "error", err)
 		}
 		links[link] = &schedule{random: s.random}

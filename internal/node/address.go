@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -23,56 +24,114 @@ func validateAddress(name, address string) error {
 	return nil
 }
 
-// chooseAdvertisedAddress returns bound, unless that is a wildcard. Then it
-// prefers the local address that routes to one of peers, and next the first
-// interface that is up, IPv4 before IPv6.
-func chooseAdvertisedAddress(bound netip.AddrPort, peers []string) netip.AddrPort {
-	if !bound.Addr().IsUnspecified() {
-		return bound
-	}
+// interfaceAddress is an address of a running interface. It has no zone.
+type interfaceAddress struct {
+	ip             netip.Addr
+	interfaceIndex int
+}
+
+// guessAddress returns the local address that routes to one of peers, or else the best one of the first interfaces.
+// It resolves no host name, since an offline network may take many seconds to fail.
+func guessAddress(peers []string, assigned []interfaceAddress) netip.Addr {
 	for _, peer := range peers {
-		if source := findSourceAddress(peer); source.IsGlobalUnicast() {
-			return netip.AddrPortFrom(source, bound.Port())
+		destination, _ := netip.ParseAddrPort(peer)
+		if source := findSourceAddress(destination); source.IsValid() && !source.IsLoopback() {
+			return preferRoutable(source, assigned)
 		}
 	}
-	return netip.AddrPortFrom(chooseInterfaceAddress(listInterfaceAddresses()), bound.Port())
+	return chooseInterfaceAddress(assigned)
+}
+
+// chooseAddress returns the address at which most peers have reached this device. To replace
+// current it needs twice as many. Without such evidence current stays, unless it has left the machine.
+func chooseAddress(current netip.Addr, reached []netip.Addr, peers []string, assigned []interfaceAddress) netip.Addr {
+	// An empty list means that the system denies it, as Android does.
+	isUsable := func(ip netip.Addr) bool {
+		return ip.IsValid() && !ip.IsLoopback() && (len(assigned) == 0 || findAssigned(ip, assigned) >= 0)
+	}
+	current = preferRoutable(current, assigned)
+	counts, best := map[netip.Addr]int{}, current
+	for _, ip := range reached {
+		if ip = preferRoutable(ip, assigned); isUsable(ip) {
+			counts[ip]++
+			if counts[ip] > counts[best] {
+				best = ip
+			}
+		}
+	}
+	switch {
+	case counts[best] > 2*counts[current]:
+		return best
+	case counts[current] > 0 || isUsable(current) && len(assigned) > 0 && !current.IsLinkLocalUnicast():
+		return current
+	}
+	// Every running interface has a link-local address, so that one gives way to any better guess.
+	if guess := guessAddress(peers, assigned); !isUsable(current) || guess.IsGlobalUnicast() {
+		return guess
+	}
+	return current
+}
+
+func findAssigned(ip netip.Addr, assigned []interfaceAddress) int {
+	return slices.IndexFunc(assigned, func(address interfaceAddress) bool { return address.ip == ip })
+}
+
+// preferRoutable replaces a link-local address by a routable one of its interface, which also serves peers on other links.
+func preferRoutable(ip netip.Addr, assigned []interfaceAddress) netip.Addr {
+	index := findAssigned(ip, assigned)
+	if index < 0 || !ip.IsLinkLocalUnicast() {
+		return ip
+	}
+	siblings := slices.DeleteFunc(slices.Clone(assigned), func(address interfaceAddress) bool {
+		return address.interfaceIndex != assigned[index].interfaceIndex
+	})
+	if best := chooseInterfaceAddress(siblings); best.IsGlobalUnicast() {
+		return best
+	}
+	return ip
 }
 
 // findSourceAddress consults the routing table; connecting a UDP socket sends nothing.
-func findSourceAddress(destination string) netip.Addr {
-	connection, err := net.Dial("udp", destination)
+func findSourceAddress(destination netip.AddrPort) netip.Addr {
+	if !destination.IsValid() {
+		return netip.Addr{}
+	}
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(destination))
 	if err != nil {
 		return netip.Addr{}
 	}
 	defer connection.Close()
-	return connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	return connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap().WithZone("")
 }
 
-func listInterfaceAddresses() (addresses []netip.Addr) {
-	interfaces, _ := net.Interfaces() // An error leaves the loopback address.
+func listInterfaceAddresses() (addresses []interfaceAddress) {
+	interfaces, _ := net.Interfaces() // An error leaves the list empty.
 	for _, candidate := range interfaces {
 		if candidate.Flags&net.FlagRunning == 0 {
 			continue
 		}
 		assigned, _ := candidate.Addrs()
 		for _, address := range assigned {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-				addresses = append(addresses, prefix.Addr())
+			// A loopback interface may have a link-local address, as on macOS.
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil && (candidate.Flags&net.FlagLoopback == 0 || !prefix.Addr().IsLinkLocalUnicast()) {
+				addresses = append(addresses, interfaceAddress{prefix.Addr(), candidate.Index})
 			}
 		}
 	}
 	return addresses
 }
 
-func chooseInterfaceAddress(addresses []netip.Addr) netip.Addr {
+// chooseInterfaceAddress prefers routable addresses to link-local ones, and IPv4 to IPv6.
+func chooseInterfaceAddress(addresses []interfaceAddress) netip.Addr {
 	for _, isSuitable := range []func(netip.Addr) bool{
-		func(address netip.Addr) bool { return address.Is4() && address.IsGlobalUnicast() },
+		func(ip netip.Addr) bool { return ip.Is4() && ip.IsGlobalUnicast() },
 		netip.Addr.IsGlobalUnicast,
-		func(address netip.Addr) bool { return address.Is4() && address.IsLinkLocalUnicast() },
+		func(ip netip.Addr) bool { return ip.Is4() && ip.IsLinkLocalUnicast() },
+		netip.Addr.IsLinkLocalUnicast,
 	} {
 		for _, address := range addresses {
-			if isSuitable(address) {
-				return address
+			if isSuitable(address.ip) {
+				return address.ip
 			}
 		}
 	}

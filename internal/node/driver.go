@@ -21,6 +21,7 @@ import (
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/reachability"
 	"cepheid.example/ceres/internal/sandbox"
 	"cepheid.example/ceres/internal/store"
 	"cepheid.example/ceres/internal/timer"
@@ -79,6 +80,8 @@ type driver struct {
 	discovery           *discovery.Service // nil if off
 	nextDiscoveryUpdate time.Duration
 	nextAddressCheck    time.Duration
+	hasAddressEvidence  bool
+	paths               pathChecker
 }
 
 // restartCause is what the previous driver of this process has learned.
@@ -219,11 +222,8 @@ func (d *driver) openTransport(incarnation model.Incarnation) (err error) {
 	d.applyDropFilter()
 	d.exchange = blob.NewTransportExchange(d.blobs, d.transport, blob.ExchangeOptions{Logger: n.logger})
 	d.closers = append(d.closers, d.transport.Close, func() error { d.exchange.Close(); return nil })
-	address := n.config.AdvertiseAddress
-	if address == "" {
-		address = chooseAdvertisedAddress(d.transport.LocalAddress(), n.config.Peers).String()
-	}
-	d.address.Store(&address)
+	d.address.Store(new(d.chooseFirstAddress()))
+	d.paths.monitor = reachability.NewMonitor(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	return nil
 }
 

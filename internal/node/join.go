@@ -58,6 +58,16 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	}
 }
 
+// listLookupFailures returns the errors of the configured peers whose names do not resolve.
+func (d *driver) listLookupFailures() (failures []string) {
+	for _, peer := range d.node.config.Peers {
+		if err := d.transport.GetLookupFailure(peer); err != nil {
+			failures = append(failures, fmt.Sprintf("cannot resolve the peer %s: %v", peer, err))
+		}
+	}
+	return failures
+}
+
 // explainJoinFailure returns the likely reason that the device is not a member, or "".
 func (d *driver) explainJoinFailure() string {
 	d.join.mutex.Lock()

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 )
@@ -30,21 +29,4 @@ func FuzzDecodePeers(f *testing.F) {
 			t.Errorf("%q encodes and decodes as %q, %v", addresses, again, againErr)
 		}
 	})
-}
-
-func TestChooseInterfaceAddress(t *testing.T) {
-	for expected, texts := range map[string][]string{
-		"192.168.1.5": {"127.0.0.1", "fe80::1", "fd00::5", "169.254.0.9", "192.168.1.5", "172.17.0.1"},
-		"fd00::5":     {"127.0.0.1", "169.254.0.9", "fd00::5"},
-		"169.254.0.9": {"::1", "fe80::1", "169.254.0.9"},
-		"127.0.0.1":   {"fe80::1"},
-	} {
-		var addresses []netip.Addr
-		for _, text := range texts {
-			addresses = append(addresses, netip.MustParseAddr(text))
-		}
-		if chosen := chooseInterfaceAddress(addresses); chosen.String() != expected {
-			t.Errorf("chose %s from %v; expected %s", chosen, texts, expected)
-		}
-	}
 }

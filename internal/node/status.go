@@ -11,6 +11,7 @@ import (
 
 	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/reachability"
 )
 
 // Counters are totals since the start of the process. Those of the transport
@@ -55,6 +56,9 @@ type Status struct {
 	Uptime          time.Duration
 	// JoinError says why a device that is not a member has failed to join so far.
 	JoinError string
+	// Paths is what probes have found, and LookupFailures has the errors of the Config.Peers that do not resolve.
+	Paths          reachability.Report
+	LookupFailures []string
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion error
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
@@ -68,6 +72,7 @@ func (n *Node) GetStatus() Status {
 	d := n.driver.Load()
 	status, err := call(context.Background(), d, func(done func(Status)) {
 		status := Status{Status: d.core.GetStatus(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		status.Paths, status.LookupFailures = d.paths.monitor.GetReport(), d.listLookupFailures()
 		if !status.IsMember {
 			status.JoinError = d.explainJoinFailure()
 		}

@@ -50,6 +50,7 @@ func (d *driver) runSteps(events []event) (err error) {
 	if d.core == nil {
 		return nil // see restoreBlobs
 	}
+	d.checkPaths(d.getTime())
 	d.loop.isPaced = d.core.GetPendingCount() >= minPacedRecords
 	deadline := noDeadline
 	if coreDeadline, hasDeadline := d.core.FinishStep(); hasDeadline {

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/reachability"
+	"cepheid.example/ceres/internal/transport"
+)
+
+const remedyBlockedPath = "let UDP traffic to the mesh port pass between all devices: check firewalls, routes, NAT and the access point's client isolation"
+
+// diagnoseNetwork reports the checks of the direct paths that have failed, and the --peer names that do not resolve.
+func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Problem) {
+	paths := &status.Paths
+	addProblem := func(code string, result reachability.Result, isError bool, cause, remedy string) {
+		if len(result.Failed) == 0 {
+			return
+		}
+		const maxLabelCount = 3
+		labels := labelDevices(result.Failed[:min(len(result.Failed), maxLabelCount)], view)
+		if len(result.Failed) > maxLabelCount {
+			labels = append(labels, "...")
+		}
+		peers := fmt.Sprintf("%d of %d probed devices (%s)", len(result.Failed), result.GetTestedCount(), strings.Join(labels, ", "))
+		problem := client.Problem{Code: code, Severity: client.SeverityWarning, Cause: peers + " " + cause, Remedy: remedy}
+		if isError {
+			problem.Severity = client.SeverityError
+		}
+		problems = append(problems, problem)
+	}
+	cause, remedy := "do not answer this device, although the mesh counts them as present", remedyBlockedPath
+	if paths.IsIsolated {
+		cause, remedy = cause+", so it saves and runs nothing", remedy+"; until then, `ceres submit --queue` keeps jobs on this device"
+	}
+	addProblem("peers_unreachable", paths.RoundTrip, paths.IsIsolated || len(paths.RoundTrip.Failed) > paths.RoundTrip.PassedCount+1, cause, remedy)
+	addProblem("large_packets_dropped", paths.FullSize, paths.DropsFullSize(),
+		fmt.Sprintf("answer small UDP packets but not those of %d bytes, so views, programs and large jobs do not pass between them and this device", transport.MaxDatagramSize),
+		"raise the MTU of the link or tunnel between them to 1280, or let it carry IP fragments")
+	remedy = "start the node with an --advertise address that all devices can reach, or without --advertise"
+	if observed := paths.ObservedAddress.String(); observed != status.Address {
+		remedy = fmt.Sprintf("they see this device as %s; forward the mesh port if that is a NAT, and %s", observed, remedy)
+	}
+	addProblem("address_unreachable", paths.ListedAddress, paths.IsAddressUnreachable(),
+		fmt.Sprintf("answer this device but cannot reach its advertised address %s, so they cannot contact it first", status.Address), remedy)
+	if len(status.LookupFailures) > 0 {
+		problems = append(problems, client.Problem{
+			Code: "peer_unresolved", Severity: client.SeverityWarning, Cause: strings.Join(status.LookupFailures, "; "),
+			Remedy: "pass the IP address with --peer; names need a DNS server or an entry in the hosts file",
+		})
+	}
+	return problems
+}

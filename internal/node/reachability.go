@@ -1,0 +1,96 @@
+package node
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/reachability"
+	"cepheid.example/ceres/internal/transport"
+)
+
+const (
+	// trafficPeriod is how far back the device looks for peers that it has sent to and not heard.
+	trafficPeriod = 3 * time.Second
+	// maxPathCount is the size of a sample of the transport's paths.
+	maxPathCount = 64
+)
+
+// pathChecker feeds a reachability.Monitor. It belongs to the batch that is running.
+type pathChecker struct {
+	monitor            *reachability.Monitor
+	nextTickAt         time.Duration
+	reassemblyTimeouts uint64
+}
+
+// checkPaths needs no timer of its own, because the core has a step in every heartbeat interval.
+func (d *driver) checkPaths(now time.Duration) {
+	checker := &d.paths
+	if now < checker.nextTickAt {
+		return
+	}
+	checker.nextTickAt = now + reachability.TickInterval
+	traffic, paths := d.transport.GetCounters(), d.transport.ListPaths(trafficPeriod, maxPathCount)
+	heard := slices.DeleteFunc(slices.Clone(paths), func(path transport.Path) bool { return !path.IsHeard })
+	quorumUntil, isMember := d.core.GetQuorumUntil()
+	input, previous := reachability.Input{Now: now, QuorumUntil: quorumUntil, Echoes: d.transport.TakeEchoes()}, checker.monitor.GetReport()
+	// A device that depends on relays is evicted and admitted repeatedly, which must not restart its survey.
+	if isMember || now < quorumUntil || previous.IsIsolated {
+		setMemberPeers(&input, d.core.GetView(), d.device.ID)
+		input.IsSuspicious = len(paths) >= 2*len(heard) && len(paths) > 1 || traffic.ReassemblyTimeouts > checker.reassemblyTimeouts
+	} else if traffic.FullSizeDatagramsReceived == 0 {
+		// A snapshot may be stuck behind a path that drops large packets. Other joiners add no load to a mesh that is forming.
+		setHeardPeers(&input, heard)
+	}
+	checker.reassemblyTimeouts = traffic.ReassemblyTimeouts
+
+	for _, request := range checker.monitor.Advance(input) {
+		d.transport.SendProbe(request.Peer, request.Probe)
+		d.needsFlush = true
+	}
+	report := checker.monitor.GetReport()
+	if report.IsIsolated != previous.IsIsolated || report.DropsFullSize() != previous.DropsFullSize() {
+		d.node.logger.Warn("the paths to the other members changed", "is_isolated", report.IsIsolated, "drops_full_size_packets", report.DropsFullSize())
+		d.core.SetPathFaults(report.IsIsolated, report.DropsFullSize())
+	}
+}
+
+// setMemberPeers offers the present members other than self.
+func setMemberPeers(input *reachability.Input, view *placement.View, self model.DeviceID) {
+	input.PeerCount = view.PresentCount
+	if view.FindPresentMember(self) != nil {
+		input.PeerCount--
+	}
+	input.FindPeer = func(device model.DeviceID) *model.Peer {
+		if member := view.FindPresentMember(device); member != nil {
+			return &member.Peer
+		}
+		return nil
+	}
+	input.SamplePeers = func(count int) (peers []*model.Peer) {
+		for _, index := range rand.Perm(len(view.Members)) {
+			if member := view.Members[index]; len(peers) < count && !member.IsAbsent() && member.Device != self {
+				peers = append(peers, &member.Peer)
+			}
+		}
+		return peers
+	}
+}
+
+// setHeardPeers offers the peers of paths, which are in arbitrary order.
+func setHeardPeers(input *reachability.Input, paths []transport.Path) {
+	peers := make([]*model.Peer, len(paths))
+	for index, path := range paths {
+		peers[index] = path.Peer
+	}
+	input.PeerCount = len(peers)
+	input.SamplePeers = func(count int) []*model.Peer { return peers[:min(count, len(peers))] }
+	input.FindPeer = func(device model.DeviceID) *model.Peer {
+		if index := slices.IndexFunc(peers, func(peer *model.Peer) bool { return peer.Device == device }); index >= 0 {
+			return peers[index]
+		}
+		return nil
+	}
+}

@@ -1,0 +1,126 @@
+package reachability
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/transport"
+)
+
+// testMesh runs a monitor, one tick a second, against peers that echo by the next tick.
+type testMesh struct {
+	*Monitor
+	input      Input
+	hasQuorum  bool
+	isEchoed   func(index int, probe transport.Probe) bool
+	probeCount int
+}
+
+func newTestMesh(peerCount int, seed uint64, isEchoed func(index int, probe transport.Probe) bool) *testMesh {
+	random := rand.New(rand.NewPCG(seed, 0))
+	makePeer := func(index int) *model.Peer { return &model.Peer{Device: model.DeviceID{byte(index), byte(index >> 8)}} }
+	return &testMesh{Monitor: NewMonitor(random), hasQuorum: true, isEchoed: isEchoed, input: Input{
+		PeerCount: peerCount,
+		FindPeer:  func(device model.DeviceID) *model.Peer { return &model.Peer{Device: device} },
+		SamplePeers: func(count int) (peers []*model.Peer) {
+			for _, index := range random.Perm(peerCount)[:min(count, peerCount)] {
+				peers = append(peers, makePeer(index))
+			}
+			return peers
+		},
+	}}
+}
+
+func (m *testMesh) runTicks(count int) *Report {
+	for range count {
+		m.input.Now += time.Second
+		if m.hasQuorum {
+			m.input.QuorumUntil = m.input.Now + 6*time.Second
+		}
+		requests := m.Advance(m.input)
+		m.input.Echoes, m.probeCount = nil, m.probeCount+len(requests)
+		for _, request := range requests {
+			if device := request.Peer.Device; m.isEchoed(int(device[0])|int(device[1])<<8, request.Probe) {
+				m.input.Echoes = append(m.input.Echoes, transport.Echo{Device: device, Probe: request.Probe})
+			}
+		}
+	}
+	return new(m.GetReport())
+}
+
+func echoAll(int, transport.Probe) bool { return true }
+
+func TestHealthyDeviceSendsFewProbes(t *testing.T) {
+	for peerCount, expectedCount := range map[int]int{4: 4000 / 10, 4000: 4000 / 400} {
+		m := newTestMesh(peerCount, 1, echoAll)
+		if report := m.runTicks(4000); report.HasFindings() || m.probeCount < expectedCount/2 || m.probeCount > expectedCount*3/2 {
+			t.Errorf("%d peers: %d probes and %+v; expected about %d and no finding", peerCount, m.probeCount, report, expectedCount)
+		}
+	}
+}
+
+func TestIsolationIsFoundAndEnds(t *testing.T) {
+	for _, test := range []struct {
+		peerCount, reachableCount int
+		isIsolated                bool
+	}{{6, 1, true}, {6, 2, true}, {6, 3, false}, {3, 1, true}, {3, 2, false}, {2, 1, false}, {200, 4, true}, {200, 150, false}} {
+		m := newTestMesh(test.peerCount, 1, func(index int, _ transport.Probe) bool { return index < test.reachableCount })
+		m.input.IsSuspicious = true
+		if report := m.runTicks(20); report.IsIsolated != test.isIsolated || len(report.RoundTrip.Failed) == 0 {
+			t.Errorf("%+v: report is %+v", test, report)
+		}
+		m.isEchoed = echoAll
+		if m.runTicks(2).IsIsolated || m.runTicks(40).HasFindings() {
+			t.Errorf("%+v: report after the repair is %+v", test, m.GetReport())
+		}
+	}
+}
+
+func TestOutageOfDeviceIsNoFinding(t *testing.T) {
+	m := newTestMesh(6, 1, func(int, transport.Probe) bool { return false })
+	m.hasQuorum, m.input.IsSuspicious = false, true
+	for range 100 {
+		if report := m.runTicks(1); report.HasFindings() {
+			t.Fatalf("report without a quorum is %+v", report)
+		}
+	}
+	m.hasQuorum = true
+	if !m.runTicks(30).IsIsolated {
+		t.Fatal("the device is not isolated once relays bring it a quorum")
+	}
+	m.hasQuorum = false
+	if !m.runTicks(20).IsIsolated || m.runTicks(20).IsIsolated {
+		t.Error("expected the isolation to end isolationRetention after the quorum")
+	}
+}
+
+func TestFaultIsBlamedOnDeviceOnlyIfMostPathsHaveIt(t *testing.T) {
+	for _, option := range []transport.Probe{transport.ProbeFullSize, transport.ProbeListedAddress} {
+		for _, faultyCount := range []int{1, 6} {
+			report := newTestMesh(6, 1, func(index int, probe transport.Probe) bool { return index >= faultyCount || probe&option == 0 }).runTicks(300)
+			failed, other, isBlamed := report.FullSize.Failed, report.ListedAddress.Failed, report.DropsFullSize()
+			if option == transport.ProbeListedAddress {
+				failed, other, isBlamed = other, failed, report.IsAddressUnreachable()
+			}
+			if len(failed) != min(faultyCount, detailedCount) || isBlamed != (faultyCount == 6) || len(slices.Concat(other, report.RoundTrip.Failed)) > 0 {
+				t.Errorf("option %d fails on %d of 6 paths: report is %+v", option, faultyCount, report)
+			}
+		}
+	}
+}
+
+// A third of the round trips fail on a link with 18% loss each way.
+func TestLossyLinkIsNeverBlamed(t *testing.T) {
+	for _, peerCount := range []int{4, 6, 100} {
+		random := rand.New(rand.NewPCG(2, 0))
+		m := newTestMesh(peerCount, 1, func(int, transport.Probe) bool { return random.IntN(3) > 0 })
+		for range 20000 {
+			if report := m.runTicks(1); report.IsIsolated || report.DropsFullSize() || report.IsAddressUnreachable() {
+				t.Fatalf("%d peers: report at %v is %+v", peerCount, m.input.Now, report)
+			}
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package reachability
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/transport"
+)
+
+const (
+	sampleSize = 16
+	// detailedCount is the number of peers that get the checks with options, the larger of which costs 2.5 KB.
+	detailedCount = 5
+	// maxMissCount is the number of unanswered probes that fail a check. They outlast the eviction of a dead member.
+	maxMissCount = 5
+	// maxTickCount ends a survey whose misses do not count.
+	maxTickCount = 3 * maxMissCount
+	// retryCount is the number of probes that an isolated device sends in each tick.
+	retryCount = 4
+)
+
+// check is one probe's state. Each target has one for each value up to ProbeListedAddress.
+type check struct {
+	isPassed, isSent bool
+	missCount        int
+}
+
+func (c *check) isFailed() bool { return !c.isPassed && c.missCount >= maxMissCount }
+
+func (c *check) isOpen() bool { return !c.isPassed && !c.isFailed() }
+
+type target struct {
+	peer            *model.Peer
+	checks          [transport.ProbeListedAddress + 1]check
+	observedAddress netip.AddrPort
+	isDetailed      bool
+}
+
+type survey struct {
+	targets   []*target
+	tickCount int
+}
+
+// newSurvey probes the suspects and random other peers.
+func newSurvey(input Input, suspects []model.DeviceID) *survey {
+	s := &survey{}
+	var peers []*model.Peer
+	for _, device := range suspects {
+		peers = append(peers, input.FindPeer(device))
+	}
+	for _, peer := range append(peers, input.SamplePeers(sampleSize)...) {
+		if peer != nil && len(s.targets) < sampleSize && s.findTarget(peer.Device) == nil {
+			s.targets = append(s.targets, &target{peer: peer})
+		}
+	}
+	return s
+}
+
+func (s *survey) findTarget(device model.DeviceID) *target {
+	if index := slices.IndexFunc(s.targets, func(t *target) bool { return t.peer.Device == device }); index >= 0 {
+		return s.targets[index]
+	}
+	return nil
+}
+
+// recordTick counts a miss only beside a success, so that an outage, a pause or
+// congestion of this device fails no check: a new quorum for the plain probe, and that probe's echo for the others.
+func (s *survey) recordTick(input Input, hasNewQuorum bool) {
+	s.tickCount++
+	for _, t := range s.targets {
+		t.peer = input.FindPeer(t.peer.Device)
+	}
+	s.targets = slices.DeleteFunc(s.targets, func(t *target) bool { return t.peer == nil })
+	for _, t := range s.targets {
+		hasPlainEcho := false
+		for _, echo := range input.Echoes {
+			if echo.Device == t.peer.Device && int(echo.Probe) < len(t.checks) {
+				t.checks[echo.Probe].isPassed, t.observedAddress = true, echo.ObservedAddress
+				hasPlainEcho = hasPlainEcho || echo.Probe == 0
+			}
+		}
+		for probe := range t.checks {
+			c := &t.checks[probe]
+			if c.isSent && (probe == 0 && hasNewQuorum || hasPlainEcho) {
+				c.missCount++
+			}
+			c.isSent = false
+		}
+	}
+}
+
+// listRequests returns the probes of the open checks. There are none once the survey has ended.
+func (s *survey) listRequests() (requests []Request) {
+	if s.tickCount >= maxTickCount {
+		return nil
+	}
+	vacancyCount := detailedCount
+	for _, t := range s.targets {
+		if t.isDetailed {
+			vacancyCount--
+		}
+	}
+	for _, t := range s.targets {
+		if t.checks[0].isPassed && !t.isDetailed && vacancyCount > 0 {
+			t.isDetailed = true
+			vacancyCount--
+		}
+		needsPlainProbe := t.checks[0].isOpen()
+		for _, probe := range []transport.Probe{transport.ProbeFullSize, transport.ProbeListedAddress} {
+			if t.isDetailed && t.checks[probe].isOpen() {
+				requests, needsPlainProbe = append(requests, t.makeRequest(probe)), true
+			}
+		}
+		// It goes last, so a full queue drops it no less often than the others.
+		if needsPlainProbe {
+			requests = append(requests, t.makeRequest(0))
+		}
+	}
+	return requests
+}
+
+func (t *target) makeRequest(probe transport.Probe) Request {
+	t.checks[probe].isSent = true
+	return Request{t.peer, probe}
+}
+
+// listRetries returns plain probes for some of the targets that have never answered.
+func (s *survey) listRetries(random *rand.Rand) (requests []Request) {
+	for _, index := range random.Perm(len(s.targets)) {
+		if t := s.targets[index]; !t.checks[0].isPassed && len(requests) < retryCount {
+			requests = append(requests, t.makeRequest(0))
+		}
+	}
+	return requests
+}
+
+func (s *survey) makeReport(peerCount int) (report Report) {
+	results := [...]*Result{0: &report.RoundTrip, transport.ProbeFullSize: &report.FullSize, transport.ProbeListedAddress: &report.ListedAddress}
+	for _, t := range s.targets {
+		for probe, result := range results {
+			if t.checks[probe].isPassed {
+				result.PassedCount++
+			} else if t.checks[probe].isFailed() {
+				result.Failed = append(result.Failed, t.peer.Device)
+			}
+		}
+		if t.checks[transport.ProbeListedAddress].isFailed() {
+			report.ObservedAddress = t.observedAddress
+		}
+	}
+	failedCount := len(report.RoundTrip.Failed)
+	if len(s.targets) == peerCount {
+		report.IsIsolated = failedCount > 0 && 2*failedCount >= peerCount+1
+	} else {
+		// A sample needs a margin, since the device refuses all jobs on this evidence.
+		report.IsIsolated = 4*failedCount >= 3*sampleSize
+	}
+	return report
+}
