@@ -92,7 +92,8 @@ func (n *fieldNetwork) connectDevice() *fieldDevice {
 	t.Helper()
 	n.deviceCount++
 	d := &fieldDevice{namespace: createNamespace(t), t: t, dataDirectory: t.TempDir(), invitePath: n.invitePath}
-	requireNoError(t, n.bridge.configure(fmt.Sprintf("link add port%d up master bridge0 type veth peer name eth0 index 200 netns %s", n.deviceCount, d.namespace)))
+	// The high index lists eth0 after the interfaces that a test adds. Linux honours it only if the port has one too.
+	requireNoError(t, n.bridge.configure(fmt.Sprintf("link add port%d index %d up master bridge0 type veth peer name eth0 index 200 netns %s", n.deviceCount, 100+n.deviceCount, d.namespace)))
 	requireNoError(t, d.configure("link set lo up", "link set eth0 up", fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", n.deviceCount)))
 	if n.deviceCount == 1 {
 		requireNoError(t, os.WriteFile(n.invitePath, d.runCeres("init"), 0o600))

@@ -3,18 +3,21 @@ package test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/programs"
 )
 
 // addHotspot gives the device an unrouted network on an interface that the system lists before eth0.
 func (d *fieldDevice) addHotspot(address string) {
 	d.t.Helper()
-	requireNoError(d.t, d.configure("link add ap0 index 100 up type veth peer name ap1", "link set ap1 up", "address add "+address+"/24 dev ap0"))
+	requireNoError(d.t, d.configure("link add ap1 type veth peer name ap0", "link set ap0 up", "link set ap1 up", "address add "+address+"/24 dev ap0"))
 	waitUntil(d.t, "ap0 is running", func() bool {
 		output, _ := d.newCommand("ip", "link", "show", "ap0").Output()
 		return bytes.Contains(output, []byte("state UP"))
@@ -36,13 +39,13 @@ func (d *fieldDevice) setInputRules(rules ...string) {
 	}
 }
 
-// waitForError waits until status has the error, and requires that doctor prints its cause.
-func (d *fieldDevice) waitForError(code string) (problem client.Problem) {
+// waitForProblem waits until status has the problem, and requires that doctor reports it.
+func (d *fieldDevice) waitForProblem(code string, severity client.Severity) (problem client.Problem) {
 	d.t.Helper()
-	waitUntil(d.t, "status has the error "+code, func() bool {
+	waitUntil(d.t, "status has the problem "+code, func() bool {
 		problems := d.getStatus().Problems
 		index := slices.IndexFunc(problems, func(problem client.Problem) bool {
-			return problem.Code == code && problem.Severity == client.SeverityError
+			return problem.Code == code && problem.Severity == severity
 		})
 		if index >= 0 {
 			problem = problems[index]
@@ -50,8 +53,8 @@ func (d *fieldDevice) waitForError(code string) (problem client.Problem) {
 		return index >= 0
 	})
 	output, err := d.newCommand(executable, "doctor", "--json", "--data-dir", d.dataDirectory).Output()
-	if err == nil || !bytes.Contains(output, []byte(code)) {
-		d.t.Errorf("doctor returned %v and %s; expected the error %s", err, output, code)
+	if (err != nil) != (severity == client.SeverityError) || !bytes.Contains(output, []byte(code)) {
+		d.t.Errorf("doctor returned %v and %s; expected the %s %s", err, output, severity, code)
 	}
 	d.t.Logf("%s; %s", problem.Cause, problem.Remedy)
 	return problem
@@ -148,7 +151,7 @@ func TestLeaderThatReachesOneMemberResignsAndNamesCause(t *testing.T) {
 	for _, d := range others[1:] {
 		d.setInputRules("ip saddr " + isolated.getHost() + " drop")
 	}
-	if cause := isolated.waitForError("peers_unreachable").Cause; !strings.Contains(cause, "3 of 4") || !strings.Contains(cause, others[1].getHost()) {
+	if cause := isolated.waitForProblem("peers_unreachable", client.SeverityError).Cause; !strings.Contains(cause, "3 of 4") || !strings.Contains(cause, others[1].getHost()) {
 		t.Errorf("cause is %q; expected the three unreachable devices", cause)
 	}
 	if status := isolated.getStatus(); status.HasMajority || status.Leader {
@@ -162,12 +165,25 @@ func TestLeaderThatReachesOneMemberResignsAndNamesCause(t *testing.T) {
 	waitForMesh(t, "the repair", devices)
 }
 
-func TestLeaderThatLosesLargePacketsResignsAndNamesCause(t *testing.T) {
-	limited, others := splitLeader(t, newFieldNetwork(t).startMesh(4))
-	limited.setInputRules("meta l4proto udp ip length > 1124 drop")
-	limited.waitForError("large_packets_dropped")
-	splitLeader(t, others)
-	requireCommits(t, "the limit", others)
+func TestDeviceThatLosesLargePacketsWorksAndNamesCause(t *testing.T) {
+	devices := newFieldNetwork(t).startMesh(3)
+	limited := devices[2]
+	limited.setInputRules("meta l4proto udp ip length > 576 drop")
+	for _, d := range devices[:2] {
+		d.setInputRules("ip saddr 192.0.2.3 meta l4proto udp ip length > 576 drop")
+	}
+	limited.waitForProblem("large_packets_dropped", client.SeverityWarning)
+	// The job needs a majority, so with one device gone its input must cross the limit.
+	killProcess(devices[1].process)
+	inputPath, input := filepath.Join(t.TempDir(), "input"), make([]byte, 100_000)
+	for index, d := range []*fieldDevice{devices[0], limited} {
+		input[0] = byte(index)
+		requireNoError(t, os.WriteFile(inputPath, input, 0o600))
+		output := d.runCeres("run", "checksum", inputPath, "--timeout", conditionTimeout.String())
+		if expected := programs.ComputeChecksumOutput(input); !bytes.Equal(output, expected) {
+			t.Errorf("output is %q; expected %q", output, expected)
+		}
+	}
 }
 
 func TestWrongAdvertisedAddressIsNamed(t *testing.T) {
@@ -175,7 +191,7 @@ func TestWrongAdvertisedAddressIsNamed(t *testing.T) {
 	network.startMesh(2)
 	d := network.connectDevice()
 	d.startNode(executable, []string{"--advertise", "192.0.2.200:7420"}, nil)
-	if remedy := d.waitForError("address_unreachable").Remedy; !strings.Contains(remedy, "192.0.2.3:7420") {
+	if remedy := d.waitForProblem("address_unreachable", client.SeverityError).Remedy; !strings.Contains(remedy, "192.0.2.3:7420") {
 		t.Errorf("remedy is %q; expected the address that the peers see", remedy)
 	}
 }

@@ -36,9 +36,11 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 		cause, remedy = cause+", so it saves and runs nothing", remedy+"; until then, `ceres submit --queue` keeps jobs on this device"
 	}
 	addProblem("peers_unreachable", paths.RoundTrip, paths.IsIsolated || len(paths.RoundTrip.Failed) > paths.RoundTrip.PassedCount+1, cause, remedy)
-	addProblem("large_packets_dropped", paths.FullSize, paths.DropsFullSize(),
-		fmt.Sprintf("answer small UDP packets but not those of %d bytes, so views, programs and large jobs do not pass between them and this device", transport.MaxDatagramSize),
-		"raise the MTU of the link or tunnel between them to 1280, or let it carry IP fragments")
+	cause = fmt.Sprintf("answer small UDP packets but not those of %d bytes", transport.MaxDatagramSize)
+	if paths.DropsFullSize() {
+		cause += fmt.Sprintf(", so this device's traffic is split into pieces of %d bytes, which is slower", transport.MaxPieceSize)
+	}
+	addProblem("large_packets_dropped", paths.FullSize, false, cause, "raise the MTU of the link or tunnel between them to 1280, or let it carry IP fragments")
 	remedy = "start the node with an --advertise address that all devices can reach, or without --advertise"
 	if observed := paths.ObservedAddress.String(); observed != status.Address {
 		remedy = fmt.Sprintf("they see this device as %s; forward the mesh port if that is a NAT, and %s", observed, remedy)

@@ -7,8 +7,6 @@ func (c *Core) GetQuorumUntil() (quorumUntil time.Duration, isMember bool) {
 	return c.env.QuorumUntil, c.env.IsMember
 }
 
-// SetPathFaults reports a change in the device's direct paths. An isolated device has no majority, so
-// it refuses jobs at once. A device with either fault leaves the leader's role to others.
-func (c *Core) SetPathFaults(isIsolated, dropsFullSize bool) {
-	c.membership.SetPathFaults(isIsolated, dropsFullSize)
-}
+// SetIsolated reports whether only relays connect this device to the majority. It then has
+// no majority, so it refuses jobs at once, and it leaves the leader's role to others.
+func (c *Core) SetIsolated(isIsolated bool) { c.membership.SetIsolated(isIsolated) }

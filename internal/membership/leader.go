@@ -80,7 +80,7 @@ func (l *leader) startElectionTimer(base time.Duration) {
 	l.nextPostponementAt = 0
 	step := l.env.Tuning.HeartbeatInterval * 3 / 10
 	rank := l.env.View.GetRank(l.env.SelfIndex)
-	l.env.StartTimer(&l.timer, base+l.electionDelay+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.becomeCandidate)
+	l.env.StartTimer(&l.timer, base+l.getIsolationDelay()+time.Duration(rank)*step+l.env.DrawDuration(step/2), l.becomeCandidate)
 }
 
 func (l *leader) getLeaderTimeout() time.Duration { return l.env.Tuning.HeartbeatInterval * 7 / 4 }

@@ -5,7 +5,6 @@ package membership
 import (
 	"cmp"
 	"math"
-	"time"
 
 	"cepheid.example/ceres/internal/barrier"
 	"cepheid.example/ceres/internal/ledger"
@@ -64,9 +63,6 @@ type Membership struct {
 	memberIncarnation model.Incarnation
 	// isUnadmittedCopy is Origin.IsCopy until a view admits this process.
 	isUnadmittedCopy bool
-
-	// electionDelay is nonzero while this device has faulty paths.
-	electionDelay time.Duration
 
 	// blockedShards is what all members reported to the leader's latest heartbeat.
 	blockedShards []model.Shard

@@ -1,19 +1,23 @@
 package membership
 
-// faultyPathHeartbeats is how much later than the others a device with faulty paths stands for election.
-const faultyPathHeartbeats = 4
+import "time"
 
-// SetPathFaults records what the driver has measured. An isolated device reaches no majority directly, although
-// relays bring it the leader's rounds. Either fault makes it a poor leader, but it still leads if no other device does.
-func (m *Membership) SetPathFaults(isIsolated, dropsFullSize bool) {
-	l := &m.leader
-	m.env.IsIsolated, m.electionDelay = isIsolated, 0
-	if !isIsolated && !dropsFullSize {
-		return
-	}
-	m.electionDelay = faultyPathHeartbeats * m.env.Tuning.HeartbeatInterval
-	if l.isLeading && l.amendment == nil {
+// isolatedHeartbeats is how much later than the others an isolated device stands for election.
+const isolatedHeartbeats = 4
+
+// SetIsolated records whether the driver's probes reach no majority, although relays bring the leader's rounds.
+// Joins and barrier requests would not reach such a leader, but it still leads if no other device does.
+func (m *Membership) SetIsolated(isIsolated bool) {
+	m.env.IsIsolated = isIsolated
+	if l := &m.leader; isIsolated && l.isLeading && l.amendment == nil {
 		l.stopLeading()
 		l.startElectionTimer(l.getLeaderTimeout())
 	}
+}
+
+func (l *leader) getIsolationDelay() time.Duration {
+	if l.env.IsIsolated {
+		return isolatedHeartbeats * l.env.Tuning.HeartbeatInterval
+	}
+	return 0
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// trafficPeriod is how far back the device looks for peers that it has sent to and not heard.
 	trafficPeriod = 3 * time.Second
+	// silenceTimeout keeps a request that has only just left from counting as unanswered.
+	silenceTimeout = 500 * time.Millisecond
 	// maxPathCount is the size of a sample of the transport's paths.
 	maxPathCount = 64
 )
@@ -22,7 +24,21 @@ const (
 type pathChecker struct {
 	monitor            *reachability.Monitor
 	nextTickAt         time.Duration
-	reassemblyTimeouts uint64
+	traffic            transport.Counters // at the previous tick
+	fullSizeReceivedAt time.Duration
+}
+
+// isSuspicious reports whether most peers in use are silent, or fragments are lost while no full-size datagram arrives.
+func (c *pathChecker) isSuspicious(paths []transport.Path, traffic transport.Counters, now time.Duration) bool {
+	heardCount, silentCount := 0, 0
+	for _, path := range paths {
+		if path.IsHeard {
+			heardCount++
+		} else if path.UnansweredTime > silenceTimeout {
+			silentCount++
+		}
+	}
+	return silentCount > heardCount || traffic.ReassemblyTimeouts > c.traffic.ReassemblyTimeouts && now-c.fullSizeReceivedAt > trafficPeriod
 }
 
 // checkPaths needs no timer of its own, because the core has a step in every heartbeat interval.
@@ -33,27 +49,33 @@ func (d *driver) checkPaths(now time.Duration) {
 	}
 	checker.nextTickAt = now + reachability.TickInterval
 	traffic, paths := d.transport.GetCounters(), d.transport.ListPaths(trafficPeriod, maxPathCount)
-	heard := slices.DeleteFunc(slices.Clone(paths), func(path transport.Path) bool { return !path.IsHeard })
+	if traffic.FullSizeDatagramsReceived > checker.traffic.FullSizeDatagramsReceived {
+		checker.fullSizeReceivedAt = now
+	}
 	quorumUntil, isMember := d.core.GetQuorumUntil()
 	input, previous := reachability.Input{Now: now, QuorumUntil: quorumUntil, Echoes: d.transport.TakeEchoes()}, checker.monitor.GetReport()
 	// A device that depends on relays is evicted and admitted repeatedly, which must not restart its survey.
 	if isMember || now < quorumUntil || previous.IsIsolated {
 		setMemberPeers(&input, d.core.GetView(), d.device.ID)
-		input.IsSuspicious = len(paths) >= 2*len(heard) && len(paths) > 1 || traffic.ReassemblyTimeouts > checker.reassemblyTimeouts
+		input.IsSuspicious = checker.isSuspicious(paths, traffic, now)
 	} else if traffic.FullSizeDatagramsReceived == 0 {
 		// A snapshot may be stuck behind a path that drops large packets. Other joiners add no load to a mesh that is forming.
-		setHeardPeers(&input, heard)
+		setHeardPeers(&input, paths)
 	}
-	checker.reassemblyTimeouts = traffic.ReassemblyTimeouts
+	checker.traffic = traffic
 
 	for _, request := range checker.monitor.Advance(input) {
 		d.transport.SendProbe(request.Peer, request.Probe)
 		d.needsFlush = true
 	}
 	report := checker.monitor.GetReport()
-	if report.IsIsolated != previous.IsIsolated || report.DropsFullSize() != previous.DropsFullSize() {
-		d.node.logger.Warn("the paths to the other members changed", "is_isolated", report.IsIsolated, "drops_full_size_packets", report.DropsFullSize())
-		d.core.SetPathFaults(report.IsIsolated, report.DropsFullSize())
+	if report.IsIsolated != previous.IsIsolated {
+		d.node.logger.Warn("direct reachability of the majority changed", "is_isolated", report.IsIsolated)
+		d.core.SetIsolated(report.IsIsolated)
+	}
+	if report.DropsFullSize() != previous.DropsFullSize() {
+		d.node.logger.Warn("the path MTU changed", "splits_datagrams", report.DropsFullSize())
+		d.transport.SetSplitting(report.DropsFullSize())
 	}
 }
 
@@ -79,11 +101,13 @@ func setMemberPeers(input *reachability.Input, view *placement.View, self model.
 	}
 }
 
-// setHeardPeers offers the peers of paths, which are in arbitrary order.
+// setHeardPeers offers the peers that were heard on paths, which are in arbitrary order.
 func setHeardPeers(input *reachability.Input, paths []transport.Path) {
-	peers := make([]*model.Peer, len(paths))
-	for index, path := range paths {
-		peers[index] = path.Peer
+	var peers []*model.Peer
+	for _, path := range paths {
+		if path.IsHeard {
+			peers = append(peers, path.Peer)
+		}
 	}
 	input.PeerCount = len(peers)
 	input.SamplePeers = func(count int) []*model.Peer { return peers[:min(count, len(peers))] }

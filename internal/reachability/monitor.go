@@ -20,8 +20,6 @@ const (
 	// The interval grows with the view, so that a whole mesh sends at most ten routine probes a second.
 	minInterval       = 10 * time.Second
 	intervalPerMember = 100 * time.Millisecond
-	// maxFaultInterval bounds how long a repaired fault of this device stays in the report.
-	maxFaultInterval = 30 * time.Second
 	// isolationRetention outlasts the pause between the eviction of an isolated device and its next
 	// admission. After it, nothing shows that the unreachable members still run.
 	isolationRetention = 30 * time.Second
@@ -101,10 +99,7 @@ func (m *Monitor) Advance(input Input) []Request {
 
 func (m *Monitor) getDelay(input Input) time.Duration {
 	interval := max(minInterval, time.Duration(input.PeerCount)*intervalPerMember)
-	switch {
-	case m.report.DropsFullSize() || m.report.IsAddressUnreachable():
-		interval = min(interval, maxFaultInterval)
-	case input.IsSuspicious:
+	if input.IsSuspicious {
 		interval /= suspicionDivisor
 	}
 	return time.Duration((0.5 + m.phase) * float64(interval))

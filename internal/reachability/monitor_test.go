@@ -97,7 +97,7 @@ func TestOutageOfDeviceIsNoFinding(t *testing.T) {
 	}
 }
 
-func TestFaultIsBlamedOnDeviceOnlyIfMostPathsHaveIt(t *testing.T) {
+func TestFaultIsBlamedOnDeviceUnlessOnePeerExplainsIt(t *testing.T) {
 	for _, option := range []transport.Probe{transport.ProbeFullSize, transport.ProbeListedAddress} {
 		for _, faultyCount := range []int{1, 6} {
 			report := newTestMesh(6, 1, func(index int, probe transport.Probe) bool { return index >= faultyCount || probe&option == 0 }).runTicks(300)
@@ -118,7 +118,7 @@ func TestLossyLinkIsNeverBlamed(t *testing.T) {
 		random := rand.New(rand.NewPCG(2, 0))
 		m := newTestMesh(peerCount, 1, func(int, transport.Probe) bool { return random.IntN(3) > 0 })
 		for range 20000 {
-			if report := m.runTicks(1); report.IsIsolated || report.DropsFullSize() || report.IsAddressUnreachable() {
+			if report := m.runTicks(1); report.IsIsolated || report.IsAddressUnreachable() {
 				t.Fatalf("%d peers: report at %v is %+v", peerCount, m.input.Now, report)
 			}
 		}

@@ -31,8 +31,8 @@ type Report struct {
 // HasFindings reports whether any check failed.
 func (r *Report) HasFindings() bool { return len(r.listDevices()) > 0 }
 
-// DropsFullSize reports whether the fault of FullSize lies with this device, because most of its paths have it.
-func (r *Report) DropsFullSize() bool { return len(r.FullSize.Failed) > r.FullSize.PassedCount }
+// DropsFullSize reports whether FullSize fails on more paths than the fault of one peer explains.
+func (r *Report) DropsFullSize() bool { return len(r.FullSize.Failed) > min(r.FullSize.PassedCount, 1) }
 
 // IsAddressUnreachable reports whether most peers cannot reach the address that the view lists.
 func (r *Report) IsAddressUnreachable() bool {

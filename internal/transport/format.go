@@ -19,6 +19,9 @@ const (
 	kindData      = 0xC1
 	kindHandshake = 0xC2
 	kindRejection = 0xC3
+	// kindSplittingData is kindData from a sender that asks for large datagrams in pieces.
+	kindSplittingData = 0xC4
+	kindPiece         = 0xC5
 
 	prefixSize     = 2
 	tagSize        = chacha20poly1305.Overhead
@@ -41,14 +44,18 @@ type meshTag [meshTagSize]byte
 
 // dataHeader is the authenticated plaintext part of a data datagram.
 type dataHeader struct {
-	mesh     meshTag
-	sender   processID
-	epoch    uint32 // of the sender's view
-	sequence uint64
+	mesh        meshTag
+	sender      processID
+	epoch       uint32 // of the sender's view
+	sequence    uint64
+	isSplitting bool
 }
 
 func (h *dataHeader) encode(data []byte) {
 	data[0], data[1] = kindData, WireVersion
+	if h.isSplitting {
+		data[0] = kindSplittingData
+	}
 	copy(data[2:6], h.mesh[:])
 	copy(data[6:22], h.sender.device[:])
 	binary.BigEndian.PutUint64(data[22:], uint64(h.sender.incarnation))
@@ -61,10 +68,11 @@ func decodeDataHeader(data []byte) (header dataHeader, isValid bool) {
 		return dataHeader{}, false
 	}
 	return dataHeader{
-		mesh:     meshTag(data[2:6]),
-		sender:   processID{model.DeviceID(data[6:22]), model.Incarnation(binary.BigEndian.Uint64(data[22:]))},
-		epoch:    binary.BigEndian.Uint32(data[30:]),
-		sequence: binary.BigEndian.Uint64(data[34:]),
+		mesh:        meshTag(data[2:6]),
+		sender:      processID{model.DeviceID(data[6:22]), model.Incarnation(binary.BigEndian.Uint64(data[22:]))},
+		epoch:       binary.BigEndian.Uint32(data[30:]),
+		sequence:    binary.BigEndian.Uint64(data[34:]),
+		isSplitting: data[0] == kindSplittingData,
 	}, true
 }
 

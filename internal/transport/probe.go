@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -45,7 +46,7 @@ func (t *Transport) SendProbe(to *model.Peer, probe Probe) {
 	}
 }
 
-// sendProbeFrame uses a datagram of its own, whose size then depends only on the options in body[0].
+// sendProbeFrame uses a datagram of its own and never splits it, so its size depends only on the options in body[0].
 func (t *Transport) sendProbeFrame(s *session, path route, kind frameKind, body []byte) {
 	size := len(body)
 	if Probe(body[0])&ProbeFullSize != 0 {
@@ -54,7 +55,8 @@ func (t *Transport) sendProbeFrame(s *session, path route, kind frameKind, body 
 	p := newPacket(path, classControl, dataHeaderSize)
 	padded := p.appendFrame(kind, Control, size)
 	clear(padded[copy(padded, body):])
-	t.sealPacket(s, p)
+	t.encryptPacket(s, p)
+	t.sealed[classControl].push(p)
 }
 
 // handleProbe reports whether the frame is well formed.
@@ -106,8 +108,10 @@ type Path struct {
 	Peer *model.Peer
 	// LocalAddress is that datagram's destination. It is valid only for a wildcard socket on Linux.
 	LocalAddress netip.Addr
-	// IsHeard means that a datagram arrived within the period. Otherwise datagrams were only sent.
+	// IsHeard means that a datagram arrived at most one period before the last use.
 	IsHeard bool
+	// UnansweredTime has passed since the first send after that datagram. It restarts every few seconds.
+	UnansweredTime time.Duration
 }
 
 // ListPaths returns up to limit arbitrary paths that were used within the last period.
@@ -120,7 +124,10 @@ func (t *Transport) ListPaths(period time.Duration, limit int) (paths []Path) {
 			break
 		}
 		if now-s.lastUsedAt <= period && s.supersededAt == 0 {
-			paths = append(paths, Path{Peer: s.peer, LocalAddress: s.localAddress, IsHeard: s.peer != nil && now-s.lastReceivedAt <= period})
+			paths = append(paths, Path{
+				Peer: s.peer, LocalAddress: s.localAddress, IsHeard: s.peer != nil && s.lastUsedAt-s.lastReceivedAt <= period,
+				UnansweredTime: now - cmp.Or(s.unansweredSince, now),
+			})
 		}
 	}
 	return paths

@@ -69,8 +69,10 @@ func (t *Transport) handleDatagram(d datagram, now time.Duration) {
 		return
 	}
 	switch d.data[0] {
-	case kindData:
+	case kindData, kindSplittingData:
 		t.handleData(d, now)
+	case kindPiece:
+		t.handlePiece(d, now)
 	case kindHandshake:
 		t.handleHandshake(d, now)
 	case kindRejection:
@@ -127,6 +129,9 @@ func (t *Transport) openData(s *session, header *dataHeader, d datagram, now tim
 	}
 	s.nextEpoch = max(s.nextEpoch, uint64(header.epoch)+1)
 	t.recordReceipt(s, header.sequence, d.route, now)
+	if header.sequence == s.window.highest {
+		s.isSplitting = header.isSplitting
+	}
 	if s.supersededAt != 0 && now-s.supersededAt > maxPacketLifetime {
 		s.supersededAt = 0
 	}

@@ -142,17 +142,26 @@ func (t *Transport) sealOpenPackets() {
 }
 
 func (t *Transport) sealPacket(s *session, p *packet) {
+	t.encryptPacket(s, p)
+	if p.size > MaxPieceSize && (t.isSplitting || s.isSplitting) {
+		t.splitPacket(p)
+	} else {
+		t.sealed[p.class].push(p)
+	}
+}
+
+func (t *Transport) encryptPacket(s *session, p *packet) {
 	header := dataHeader{
-		mesh:     meshTag(t.meshID[:]),
-		sender:   processID{t.device.ID, t.incarnation},
-		epoch:    t.view.epoch,
-		sequence: t.allocateSequence(s),
+		mesh:        meshTag(t.meshID[:]),
+		sender:      processID{t.device.ID, t.incarnation},
+		epoch:       t.view.epoch,
+		sequence:    t.allocateSequence(s),
+		isSplitting: t.isSplitting,
 	}
 	header.encode(p.data[:])
 	frames := p.data[dataHeaderSize:p.size]
 	s.aead.Seal(frames[:0], t.buildNonce(s.direction, header.sequence), frames, p.data[:dataHeaderSize])
 	p.size += tagSize
-	t.sealed[p.class].push(p)
 }
 
 // unlockAndTransmit hands the sealed packets to the link in order of priority, outside the mutex.

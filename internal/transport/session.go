@@ -56,6 +56,7 @@ type session struct {
 	peer    *model.Peer
 	// localAddress is the destination of that datagram. A stateful firewall accepts replies from no other address.
 	localAddress netip.Addr
+	isSplitting  bool // as that datagram asked
 
 	lastUsedAt      time.Duration
 	lastReceivedAt  time.Duration

@@ -41,10 +41,12 @@ type Transport struct {
 	view        view
 	sessionTable
 	handshakeTable
-	retained   [channelCount]retainedMessages
-	reassembly reassemblyTable
-	lossRate   lossEstimate
-	echoes     []Echo // not yet taken
+	retained    [channelCount]retainedMessages
+	reassembly  reassemblyTable
+	lossRate    lossEstimate
+	isSplitting bool
+	pieces      pieceTable
+	echoes      []Echo // not yet taken
 
 	unflushed []*session // sessions that may have an open packet
 	sealed    [classCount]packetList
