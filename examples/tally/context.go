@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"hash/fnv"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,6 +21,16 @@ type contextChecker struct {
 	tableRowCount int
 	// firstWords has the first cell of each stageWord, and the first unit, of each column.
 	firstWords map[wordKey]cellReference
+	// firstAreas has the first area of each site in each column.
+	firstAreas map[areaKey]areaReference
+}
+
+// areaKey is a hash, so that 20,000 sites fit a job's memory.
+type areaKey uint64
+
+type areaReference struct {
+	hash      uint32
+	rowNumber int32
 }
 
 // stageWord marks rows whose positive quantities do not add up to anything.
@@ -91,13 +103,16 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 		if text == "" {
 			continue
 		}
+		err := c.checkQualifier(h, other, index, text, r)
+		if err != nil {
+			return err
+		}
 		if isPackSize(other, text) {
 			if !getWordKind(r.name.Unit).has(measureWord) { // kilograms add up however they are packed
 				r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
 			}
 			continue
 		}
-		var err error
 		if startsWithNumber(text) {
 			err = checkOtherNumber(h, other, index, text, r)
 		} else {
@@ -108,6 +123,39 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 		}
 	}
 	return nil
+}
+
+// checkQualifier refuses a row that differs from those that it would be summed with in its currency or its site's area.
+func (c *contextChecker) checkQualifier(h *header, other column, index int, text string, r *record) error {
+	switch {
+	case other.isCurrency:
+		isOfPrice := slices.ContainsFunc(h.columns, func(c column) bool { return c.role == moneyRole && !c.isCurrency || c.mayBeMoney })
+		if r.name.Unit == "" && !isOfPrice {
+			return fmt.Errorf("it has no unit, but %s says %q; title that column \"unit\" if the quantities are money, and \"other\" if not", h.describeColumn(index), text)
+		}
+		if !isOfPrice && !getWordKind(r.name.Unit).has(anyUnitName) && !areSameUnit(r.name.Unit, text) {
+			return fmt.Errorf("it has the unit %q, and %s says %q; put the currency in the unit, or title that column \"other\"", r.name.Unit, h.describeColumn(index), text)
+		}
+	case other.isArea:
+		key, hash := areaKey(hashText(other.title+"\x00"+foldName(r.name.Site))), uint32(hashText(supply.FoldText(text)))
+		first, isKnown := c.firstAreas[key]
+		if isKnown && first.hash != hash {
+			return fmt.Errorf("%s says %q, but has another value for the site %q in row %d; give two sites different names, or title that column \"other\"",
+				h.describeColumn(index), text, r.name.Site, first.rowNumber)
+		}
+		if !isKnown && len(c.firstAreas) < maxAreaCount {
+			c.firstAreas[key] = areaReference{hash, int32(r.rowNumber)}
+		} else if !isKnown {
+			return fmt.Errorf("more than %d combinations of a site and an area column; split the file", maxAreaCount)
+		}
+	}
+	return nil
+}
+
+func hashText(text string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(text)) // never fails
+	return hash.Sum64()
 }
 
 // checkOtherNumber refuses a number that may be the real quantity.

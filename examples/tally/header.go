@@ -78,7 +78,9 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 			result.columns = append(result.columns, column{role: noRole})
 		}
 		hashtag := row.GetText(index)
-		result.columns[index] = combineColumns(result.columns[index], classifyHashtag(hashtag))
+		titled, tagged := result.columns[index], classifyHashtag(hashtag)
+		result.columns[index] = combineColumns(titled, tagged)
+		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
 	}
 	result.selectCandidates()

@@ -34,7 +34,7 @@ func newTable(h *header) *table {
 	sums := newAccumulator()
 	return &table{
 		header: h, sums: sums, summaries: summaryDetector{sums: sums, doubtfulSites: map[string]cellReference{}},
-		context: contextChecker{firstWords: map[wordKey]cellReference{}},
+		context: contextChecker{firstWords: map[wordKey]cellReference{}, firstAreas: map[areaKey]areaReference{}},
 	}
 }
 

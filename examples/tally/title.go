@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"cepheid.example/ceres/internal/supply"
 )
 
 // role is what a column holds.
@@ -52,6 +54,8 @@ type column struct {
 	isVague bool
 	// isWeight marks a quantity title such as "Weight" or "kg", which does not contradict another quantity.
 	isWeight bool
+	// isArea marks a title such as "District" or "Site code", and isCurrency one such as "Currency".
+	isArea, isCurrency bool
 	// problem says why the column cannot be used, although it competes for its role.
 	problem string
 }
@@ -100,11 +104,24 @@ func classifyTitle(title string) column {
 		return column{role: metadataRole}
 	}
 	t := newTitleWords(splitWords(title))
+	result := t.chooseRole(title)
+	result.isArea = t.isArea()
+	result.isCurrency = t.union.has(currencyWord) && t.hasOnly(currencyWord|codeWord)
+	return result
+}
+
+// isArea ignores numbers, as in "Admin 2".
+func (t titleWords) isArea() bool {
+	t = newTitleWords(slices.DeleteFunc(slices.Clone(t.words), supply.AreDigits))
+	return t.union.has(areaWord) && t.hasOnly(areaWord|codeWord|unitWord) || t.union.has(siteWord) && t.union.has(codeWord) && t.hasOnly(siteWord|codeWord)
+}
+
+func (t titleWords) chooseRole(title string) column {
 	hasSlash := strings.Contains(title, "/")
 	switch {
 	case getWordKind(strings.Join(t.words, "")).has(unitWord): // "U/M", "U.O.M." and "Unit(s)"
 		return column{role: unitRole, rank: primaryRank}
-	case t.union.has(moneyWord):
+	case t.union.has(moneyWord | currencyWord):
 		return column{role: moneyRole}
 	case t.union.has(packSizeWord) && t.union.has(unrelatedWord|anySiteWord):
 		return column{role: metadataRole} // "Qty per household"
@@ -202,7 +219,9 @@ func classifyHashtag(hashtag string) column {
 	tag, attributes := words[0], newTitleWords(words[1:])
 	switch {
 	case tag == "loc" && attributes.union.has(codeWord):
-		return column{role: siteRole, rank: codeRank}
+		return column{role: siteRole, rank: codeRank, isArea: true}
+	case getWordKind(tag).has(areaWord):
+		return column{role: noRole, isArea: true}
 	case tag == "loc" && !slices.Contains(words, "type"):
 		return column{role: siteRole, rank: primaryRank}
 	case tag == "value" && attributes.hasOnly(quantityTitleWord):
@@ -212,7 +231,7 @@ func classifyHashtag(hashtag string) column {
 		return result
 	case tag == "item" && slices.Contains(words, "num"):
 		words[slices.Index(words, "num")] = "quantity"
-	case tag != "item" && !newTitleWords(words).union.has(anyQuantityWord|unitWord|moneyWord):
+	case tag != "item" && !newTitleWords(words).union.has(anyQuantityWord|unitWord|moneyWord|currencyWord):
 		return column{role: noRole}
 	}
 	return classifyTitle(strings.Join(words, " "))

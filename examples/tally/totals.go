@@ -13,6 +13,7 @@ import (
 const (
 	maxGroupCount = 20_000
 	maxTermsSize  = 3 << 20
+	maxAreaCount  = 50_000
 	// termOverhead is the size of a term and its map entry, without its text.
 	termOverhead           = 112
 	maxCachedSpellingCount = 1024

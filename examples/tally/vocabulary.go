@@ -28,6 +28,8 @@ const (
 	scaleWord
 	packSizeWord
 	moneyWord
+	currencyWord
+	areaWord // an administrative area, which tells apart sites with one name
 	codeWord
 	unrelatedWord // makes a title name something other than a site, item or unit
 	neutralWord
@@ -66,7 +68,10 @@ var wordKinds = indexWords([]wordList{
 		"sac sacs boite boites saco sacos caja cajas caixa caixas piezas шт"},
 	{scaleWord, "thousands millions hundreds milliers milhares 000s x1000"},
 	{packSizeWord, "per multiplier size packing packaging par conditionnement por presentacion embalagem"},
-	{moneyWord, "price prices cost costs value currency paid budget usd eur gbp chf $ € £ prix cout montant valeur devise precio costo importe valor moneda preco custo moeda"},
+	{moneyWord, "price prices cost costs value paid budget usd eur gbp chf $ € £ prix cout montant valeur precio costo importe valor preco custo"},
+	{currencyWord, "currency currencies ccy devise monnaie moneda divisa moeda валюта العملة"},
+	{areaWord, "district region province state county governorate prefecture municipality oblast country adm0 adm1 adm2 adm3 admin admin0 admin1 admin2 admin3 " +
+		"departement commune pays distrito provincia departamento municipio estado pais regiao المحافظة محافظة область район"},
 	{codeWord, "id code pcode no nr num number index ref sn codigo numero"},
 	{unrelatedWord, "date day week month year time by admin administrative reporting business org organisation organization household hh family " +
 		"phone lat latitude lon longitude manager supplier vendor donor brand fournisseur proveedor fornecedor"},
