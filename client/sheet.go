@@ -45,7 +45,12 @@ const (
 	QuestionOtherSites Question = "other_sites"
 	// QuestionAlreadyCorrected is answered with Replaces set to the other correction.
 	QuestionAlreadyCorrected Question = "already_corrected"
+	// QuestionUnassigned is answered with [Client.AssignSheet]. It occurs only in a Sum, also on a duplicate.
+	QuestionUnassigned Question = "unassigned"
 )
+
+// NoDay is the day of a sheet that belongs in no day's sum.
+const NoDay = "none"
 
 // Sheet is the state of one version of a stock sheet, which is one job of the built-in tally.
 type Sheet struct {
@@ -57,6 +62,8 @@ type Sheet struct {
 	OtherID  string   `json:"other_id,omitempty"`
 	// Repeated reports that the mesh had this content before the request.
 	Repeated bool `json:"repeated,omitempty"`
+	// AssignedDay is the day that [Client.AssignSheet] gave the sheet, in place of the one in its ID.
+	AssignedDay string `json:"assigned_day,omitempty"`
 }
 
 // SheetOptions name a sheet, and hold the sender's answers to each [Question].
@@ -137,6 +144,11 @@ func (c *Client) ConfirmSheet(ctx context.Context, id string) (*Sheet, error) {
 // WithdrawSheet removes a sheet from every sum. A correction restores it.
 func (c *Client) WithdrawSheet(ctx context.Context, id string) (*Sheet, error) {
 	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/withdrawal", nil)
+}
+
+// AssignSheet puts a sheet in the sum of day, which may be [NoDay], whatever its ID.
+func (c *Client) AssignSheet(ctx context.Context, id, day string) (*Sheet, error) {
+	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/day?day="+url.QueryEscape(day), nil)
 }
 
 // GetToday returns the day in which the node counts a sheet that names none.

@@ -48,8 +48,22 @@ The cost, against a plain job that is only saved: 2.6–3.0 s against 2.3–2.7 
 - The end of the day log is one job, so one blocked shard would have stopped every sheet of the mesh. The node now uses the day that it last read, or asks.
 - The page took 82 s for 1,000 files, because every card scrolled into view and fetched its output. With only the newest doing so, and off-screen cards not laid out, it takes 15 s.
 
+## Sums that exited with 0 and were wrong
+
+An independent review found five ways, all under default settings. The options that are not in bold were rejected on paper.
+
+| Fault | Options | Why |
+| --- | --- | --- |
+| A job with its own ID, as in all of 0.1.0's documents, was in no sum. | Link it to today when it is sent; count it; **list it by its program, and report it until it is assigned** | A link costs every `tally` job two more, misses what 0.1.0 stored, and fails a committed job when its own shard is blocked. Counting would add trials and tallies of tallies. The filter needs no second scan. A rule per prefix would silently take tomorrow's `tally/camp-7/1000`, so each job has its own record. |
+| One clock a day ahead, such as a Raspberry Pi on UTC west of Greenwich in the evening, moved all later sheets into tomorrow. | Confirm every new day; compare peers' clocks; **follow only within 15 minutes of midnight, and report tomorrow's sheets** | A daily question would stop every outbox overnight. Peers' clocks need a new message. |
+| A queued file with a question about its day stayed in a connected outbox, and its sender had left. | Ask every device for its outbox; **save it without a day** | 4,000 requests per sum, of which a tenth go unanswered. |
+| An edit under an unrelated name was added to its original. | Ask whenever site and item repeat; **ask if half of the nonzero totals are equal** | The first questions every second delivery. `BenchmarkSum` took 3.1 s with the comparison and 3.2 s without, with one sheet per site. |
+| A confirmed sheet was exempt from all comparisons, so a re-saved copy counted again. A withdrawn sheet's copy took its place. | **Exempt only what the sum itself asked about; report the copy** | |
+
 ## Known gaps
 
-- A clock that is exactly one day ahead advances the mesh's day early. No sheet is lost or doubled, and each sender is shown the day, but that day's later sheets are in the next day's sum.
-- The sum cannot see another device's outbox.
+- A sheet from a clock that is a day ahead is reported only until the summing node's midnight. One from a clock that is a day behind goes into yesterday if it is the day's first. Both need the clocks of peers.
+- An edit under an unrelated name that changes most totals, such as the only one, cannot be told from a second delivery.
+- The sum cannot see the outbox of a device that is cut off.
+- Every sum transfers the outputs of all `tally` jobs whose IDs name no day, assigned or not.
 - The sum of 100,000 sheets was measured without link delay. At the 2.8 s that 1,000 take on field links with three devices, it would take some minutes, and more with groups of seven (see listing.md).

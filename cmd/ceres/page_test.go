@@ -168,6 +168,8 @@ func TestWebPage(t *testing.T) {
 	requireEqual(t, decodeJSON[client.Outbox](t, users[0].runCeres(0, "outbox", "--json").stdout).Entries[0].Sheet.Name, "cut-off.csv")
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	page.waitForState("Counted for")
+	users[1].runCeres(7, "sum")
+	users[1].runCeres(0, "assign", "none", "--prefix", "")
 	users[1].requireSum(0, "100")
 
 	page.waitForCondition(`performance.getEntriesByType("resource").every(({name}) => name.startsWith(location.origin + "/"))`)

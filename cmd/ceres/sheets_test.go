@@ -60,14 +60,14 @@ func (u user) runRemedy(text, label string) {
 func TestSheets(t *testing.T) {
 	t.Parallel()
 	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
-	for name, test := range map[string]func(t *testing.T, crew, headquarters user){
-		"day":           testDay,
-		"hand-made IDs": testHandMadeIDs,
-		"upgrade":       testUpgrade,
-		"rejected":      testRejectedJobIsShown,
+	for _, test := range []struct {
+		name string
+		run  func(t *testing.T, crew, headquarters user)
+	}{
+		{"day", testDay}, {"hand-made IDs", testHandMadeIDs}, {"upgrade", testUpgrade}, {"rejected", testRejectedJobIsShown}, {"assignment", testAssignment},
 	} {
-		t.Run(name, func(t *testing.T) {
-			test(t, user{t: t, dataDirectory: users[0].dataDirectory}, user{t: t, dataDirectory: users[1].dataDirectory})
+		t.Run(test.name, func(t *testing.T) {
+			test.run(t, user{t: t, dataDirectory: users[0].dataDirectory}, user{t: t, dataDirectory: users[1].dataDirectory})
 		})
 	}
 
@@ -145,6 +145,22 @@ func testHandMadeIDs(t *testing.T, crew, headquarters user) {
 	}
 	crew.withStdin(large).runCeres(0, "run", "tally", "-", "--id", "large/a")
 	headquarters.requireSum(0, "7", "--prefix", "large/")
+}
+
+// testAssignment starts with the jobs of the other tests, whose IDs name no day.
+func testAssignment(t *testing.T, crew, headquarters user) {
+	const day = "2020-03-03"
+	requireContains(t, headquarters.runCeres(7, "sum", day).stderr, "large/a: not counted", "names no day", "ceres assign")
+	headquarters.runCeres(0, "assign", "none", "--prefix", "")
+	headquarters.runCeres(5, "sum", day)
+
+	crew.sendFile(0, "a,b.csv", formatSheet("Camp 1", 11), "submit", "tally", "--prefix", "tally/day-3/")
+	crew.sendFile(0, "c.csv", formatSheet("Camp 2", 22), "submit", "tally", "--day", day)
+	headquarters.runCeres(7, "sum", day)
+	headquarters.runCeres(2, "assign", "3.3.2020", "tally/day-3/a,b.csv")
+	headquarters.runCeres(5, "assign", day, "tally/day-3/missing")
+	requireEqual(t, headquarters.runCeres(0, "assign", day, "--prefix", "tally/day-3/").stdout, "tally/day-3/a,b.csv\tassigned to the sum of "+day+"\n")
+	requireContains(t, headquarters.runCeres(0, "sum", day, "--csv", "items").stdout, "Rice,33,kg,2")
 }
 
 // Another release of a program is the same module with an empty custom section.

@@ -196,6 +196,22 @@ paths:
       summary: Remove a sheet from every sum, until a correction restores it.
       responses: *sheetResponses
 
+  /v1/sheets/{id}/day:
+    parameters: [*id]
+    put:
+      operationId: assignSheet
+      summary: Put a sheet in the sum of a day, whatever its ID.
+      parameters:
+        - {name: day, in: query, required: true, description: "YYYY-MM-DD, or none for no day's sum.", schema: {type: string}}
+      responses:
+        "200": *sheet
+        "400": *error
+        "401": *error
+        "403": *error
+        "404": *error
+        "429": *overloaded
+        "503": *unavailable
+
   /v1/today:
     get:
       operationId: getToday
@@ -578,9 +594,10 @@ components:
         id: {type: string}
         state: {type: string, enum: [counted, pending, queued, rejected, undecided, replaced, withdrawn, duplicate]}
         reason: {type: string, description: "Why the sheet is not counted, or what else its sender must know."}
-        question: {type: string, enum: [known_name, other_day, unknown_day, other_sites, already_corrected], description: What makes the sheet undecided.}
+        question: {type: string, enum: [known_name, other_day, unknown_day, other_sites, already_corrected, unassigned], description: What makes the sheet undecided.}
         other_id: {type: string, description: The job that the reason or the question is about.}
         repeated: {type: boolean, description: The mesh had this content before the request.}
+        assigned_day: {type: string, description: "The day, or none, to which the sheet was assigned."}
     Totals:
       type: array
       items:

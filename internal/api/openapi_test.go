@@ -102,6 +102,7 @@ func TestDescriptionMatchesServer(t *testing.T) {
 		{"POST", "/v1/sheets?wait=1s&name=stock.csv", "site,item,quantity,unit\nCamp 7,Rice,1,kg\n", 200},
 		{"GET", "/v1/sheets/a", "", 200},
 		{"PUT", "/v1/sheets/a/confirmation", "", 200},
+		{"PUT", "/v1/sheets/a/day?day=none", "", 200},
 		{"PUT", "/v1/sheets/a/withdrawal", "", 200},
 		{"GET", "/v1/today", "", 200},
 		{"GET", "/v1/sum", "", 200},

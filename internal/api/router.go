@@ -43,6 +43,7 @@ func (s *Server) buildRoutes() map[string]map[string]route {
 		"/v1/sheets/{id}":              {"GET": {roleGuest, s.limitConcurrency(s.getSheet)}},
 		"/v1/sheets/{id}/confirmation": {"PUT": {roleGuest, s.limitConcurrency(s.settleSheet(s.sheets.Confirm))}},
 		"/v1/sheets/{id}/withdrawal":   {"PUT": {roleGuest, s.limitConcurrency(s.settleSheet(s.sheets.Withdraw))}},
+		"/v1/sheets/{id}/day":          {"PUT": {roleOwner, s.limitConcurrency(s.assignSheet)}},
 		"/v1/today":                    {"GET": {roleGuest, s.getToday}},
 		"/v1/sum":                      {"GET": {roleOwner, s.limitConcurrency(s.getSum)}},
 		"/v1/policy":                   {"GET": {roleOwner, s.getPolicy}},

@@ -94,6 +94,12 @@ func (s *Server) getSheet(writer http.ResponseWriter, request request) error {
 	return writeJSON(writer, http.StatusOK, result)
 }
 
+func (s *Server) assignSheet(writer http.ResponseWriter, request request) error {
+	return s.settleSheet(func(ctx context.Context, id string) (client.Sheet, error) {
+		return s.sheets.Assign(ctx, id, request.query.Get("day"))
+	})(writer, request)
+}
+
 func (s *Server) settleSheet(settle func(ctx context.Context, id string) (client.Sheet, error)) handler {
 	return func(writer http.ResponseWriter, request request) error {
 		result, err := settle(request.Context(), request.jobID)

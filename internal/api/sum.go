@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +22,7 @@ const (
 )
 
 func (s *Server) getSum(writer http.ResponseWriter, request request) error {
-	prefix, err := s.parseSumPrefix(request)
+	day, filter, err := s.parseSumScope(request)
 	if err != nil {
 		return err
 	}
@@ -35,14 +34,22 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	}
 	defer func() { <-s.sumSlot }()
 	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
-	unsaved := s.listUnsavedSheets(prefix)
-	sum := client.Sum{Prefix: prefix, FailedShards: []client.ShardFailure{}}
-	batch := sheet.NewBatch()
-	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
-		from, err = s.addPage(request.Context(), batch, &sum, from)
-		if err != nil {
-			return err
+	unsaved := s.listUnsavedSheets(filter)
+	sum := client.Sum{Prefix: filter.Prefix, FailedShards: []client.ShardFailure{}}
+	addJobs := func(batch *sheet.Batch, filter model.ListFilter) (err error) {
+		for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = err == nil && from != (model.JobKey{}) {
+			from, err = s.addPage(request.Context(), batch, &sum, filter, from)
 		}
+		return err
+	}
+	batch := sheet.NewBatch()
+	if day == "" {
+		err = addJobs(batch, filter)
+	} else {
+		batch, err = s.sheets.CollectDay(request.Context(), day, addJobs)
+	}
+	if err != nil {
+		return err
 	}
 	sum.Sheets = batch.Resolve()
 	sum.Sites, sum.Items, err = batch.ComputeTotals(sum.Sheets)
@@ -68,34 +75,36 @@ func (s *Server) waitForSumSlot(ctx context.Context) error {
 	}
 }
 
-func (s *Server) parseSumPrefix(request request) (string, error) {
+// parseSumScope returns an empty day for the sum of a prefix.
+func (s *Server) parseSumScope(request request) (day string, filter model.ListFilter, err error) {
 	query, err := parseStrictQuery(request)
 	day, prefix := query.Get("day"), query.Get("prefix")
 	switch {
 	case err != nil:
-		return "", err
+		return "", filter, err
 	case prefix != "" && day != "":
-		return "", newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
+		return "", filter, newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
 	case prefix != "":
-		return prefix, checkPrefix(prefix)
-	case day != "":
-		return sheet.FormatDayPrefix(day)
+		return "", model.ListFilter{Prefix: prefix, IncludesOutputs: true}, checkPrefix(prefix)
+	case day == "":
+		today, err := s.sheets.GetToday(request.Context())
+		if err == nil && today.Doubt != "" {
+			err = newError(client.CodeInvalidRequest, "%s; name the day to sum", today.Doubt)
+		}
+		if err != nil {
+			return "", filter, err
+		}
+		day = today.Day
 	}
-	today, err := s.sheets.GetToday(request.Context())
-	switch {
-	case err != nil:
-		return "", err
-	case today.Doubt != "":
-		return "", newError(client.CodeInvalidRequest, "%s; name the day to sum", today.Doubt)
-	}
-	return sheet.FormatDayPrefix(today.Day)
+	filter, err = s.sheets.MakeDayFilter(day)
+	return day, filter, err
 }
 
-// listUnsavedSheets returns this device's outbox entries under prefix.
-func (s *Server) listUnsavedSheets(prefix string) []client.Sheet {
+// listUnsavedSheets returns this device's outbox entries that filter selects.
+func (s *Server) listUnsavedSheets(filter model.ListFilter) []client.Sheet {
 	sheets := []client.Sheet{}
 	for _, entry := range s.config.Outbox.List() {
-		if strings.HasPrefix(entry.ID, prefix) {
+		if filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) {
 			sheets = append(sheets, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
 		}
 	}
@@ -103,8 +112,8 @@ func (s *Server) listUnsavedSheets(prefix string) []client.Sheet {
 }
 
 // addPage adds the page at from to batch, and its failed shards to sum. It returns the start of the next page.
-func (s *Server) addPage(ctx context.Context, batch *sheet.Batch, sum *client.Sum, from model.JobKey) (model.JobKey, error) {
-	page, err := s.config.Device.ListPage(ctx, model.ListFilter{Prefix: sum.Prefix, IncludesOutputs: true}, from)
+func (s *Server) addPage(ctx context.Context, batch *sheet.Batch, sum *client.Sum, filter model.ListFilter, from model.JobKey) (model.JobKey, error) {
+	page, err := s.config.Device.ListPage(ctx, filter, from)
 	if err != nil {
 		return from, err
 	}

@@ -31,6 +31,7 @@ type rootCommand struct {
 	Submit   submitCommand   `cmd:"" group:"Jobs" help:"Submit one job per input, and return once they are saved."`
 	Correct  correctCommand  `cmd:"" group:"Jobs" help:"Replace a sheet with a corrected file."`
 	Confirm  confirmCommand  `cmd:"" group:"Jobs" help:"Count an undecided sheet as it is."`
+	Assign   assignCommand   `cmd:"" group:"Jobs" help:"Put sheets in the sum of a day, whatever their IDs."`
 	Withdraw withdrawCommand `cmd:"" group:"Jobs" help:"Remove a sheet from every sum."`
 	Sum      sumCommand      `cmd:"" group:"Jobs" help:"Add up a day's sheets, and show what was not counted."`
 	Get      getCommand      `cmd:"" group:"Jobs" help:"Write a job's committed output to stdout."`

@@ -52,7 +52,12 @@ func (a *sheetArguments) settleSheet(ctx context.Context, console *Console, sett
 	if err != nil {
 		return err
 	}
-	if a.JSON {
+	return printSheet(console, result, a.JSON)
+}
+
+// printSheet returns an error if the sheet is not settled.
+func printSheet(console *Console, result *client.Sheet, isJSON bool) (err error) {
+	if isJSON {
 		err = console.PrintJSON(result)
 	} else {
 		_, err = fmt.Fprintf(console.Stdout, "%s\t%s\n", escapeLine(result.ID), escapeLine(describeSheet(result, "")))

@@ -10,7 +10,7 @@ import (
 // idFlags choose the ID of a submitted job.
 type idFlags struct {
 	ID       jobID  `xor:"id" placeholder:"ID" help:"The job ID, for a single input. The default is derived from the input."`
-	RandomID bool   `xor:"id" name:"random-id" help:"Run the job anew, under a random ID that is in no day's sum."`
+	RandomID bool   `xor:"id" name:"random-id" help:"Run the job anew, under a random ID."`
 	Day      string `placeholder:"YYYY-MM-DD" help:"The day in whose sum a sheet counts. The default is today."`
 	Separate bool   `help:"The sheet is a different one, although an earlier sheet of the day has its name."`
 	Again    bool   `help:"Count the sheet although an identical one counts on another day."`
@@ -25,10 +25,10 @@ func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool) (bool, error
 	return areSheets, nil
 }
 
-// warnOutsideDay tells the sender of a sheet that `ceres sum` will not find it under id.
+// warnOutsideDay tells the sender of a sheet that `ceres sum` will not count it under id.
 func warnOutsideDay(console *Console, builtinName, id string) {
 	if builtinName == sheet.ProgramName && id != "" && sheet.GetDay(id) == "" {
-		console.printNotice("note: job ID %q is in no day's sum; `ceres sum --prefix` finds it", id)
+		console.printNotice("note: job ID %q names no day, so `ceres sum` reports it until `ceres assign` gives it one", id)
 	}
 }
 

@@ -43,7 +43,7 @@ func (c unsettledCounts) check(subject string) error {
 // checkSheet returns an error, with the reason and the remedy, unless the sheet from the file at path is settled.
 func checkSheet(result *client.Sheet, path string) error {
 	for _, unsettled := range unsettledStates {
-		if unsettled.state == result.State {
+		if unsettled.state == result.State && result.AssignedDay != client.NoDay {
 			return newExitError(unsettled.exitCode, "%s: %s%s", escapeLine(result.ID), describeSheet(result, path), listRemedies(result, path))
 		}
 	}
@@ -53,6 +53,12 @@ func checkSheet(result *client.Sheet, path string) error {
 // describeSheet returns a sheet's state as its sender reads it. path may be empty.
 func describeSheet(result *client.Sheet, path string) string {
 	switch {
+	case result.AssignedDay == client.NoDay:
+		return "assigned to no day's sum"
+	case result.State == client.SheetCounted && result.AssignedDay != "":
+		return "assigned to the sum of " + result.AssignedDay
+	case result.State == client.SheetCounted && sheet.GetDay(result.ID) == "":
+		return "counted under its own job ID, in no day's sum"
 	case result.State == client.SheetCounted && result.Repeated:
 		return strings.TrimSuffix("already counted; "+result.Reason, "; ")
 	case result.State == client.SheetCounted:
@@ -76,6 +82,8 @@ func listRemedies(result *client.Sheet, path string) string {
 		return "\n  If the stock is the same on both days, repeat the command with --again."
 	case result.Question == client.QuestionUnknownDay:
 		return "\n  Nothing was saved. Repeat the command with --day YYYY-MM-DD, and set the clock if it is wrong."
+	case result.Question == client.QuestionUnassigned:
+		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + "\n  To keep it out of every day: ceres assign none " + id
 	case result.State == client.SheetRejected:
 		remedies = [][2]string{{"To send a repaired file", formatCorrection(result.ID, path)}}
 	case result.State != client.SheetUndecided:
@@ -88,6 +96,8 @@ func listRemedies(result *client.Sheet, path string) string {
 		remedies = [][2]string{{"To replace that correction", formatCorrection(result.OtherID, path)}}
 	case result.Question == client.QuestionKnownName:
 		remedies = [][2]string{{"If it is a correction", formatCorrection(result.OtherID, path)}, {"If it is a different sheet", "ceres confirm " + id}}
+	case result.Question == "" && result.OtherID != "":
+		remedies = [][2]string{{"To count both", "ceres confirm " + id}, {"To count it alone", "ceres withdraw " + quoteArgument(result.OtherID)}}
 	default:
 		remedies = [][2]string{{"To count it as it is", "ceres confirm " + id}}
 	}

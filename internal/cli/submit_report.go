@@ -85,6 +85,9 @@ func (r *submitReport) countResult(result *submitResult, err error) string {
 		return "mismatch: the ID belongs to a different program or input"
 	case err != nil:
 		r.otherErr = cmp.Or(r.otherErr, err)
+		if result.Sheet != nil && result.Sheet.Question == client.QuestionUnknownDay {
+			return describeSheet(result.Sheet, result.File)
+		}
 		return "failed: " + err.Error()
 	case result.Job != nil && result.State == client.StateQueued:
 		r.queuedCount++

@@ -41,10 +41,7 @@ func (c *sumCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	// The duration grows with the batch, so the request has no timeout. The node ends it if the mesh stalls.
-	sum, err := callMesh(ctx, session, c.Timeout, func(_ context.Context, nodeClient *client.Client) (*client.Sum, error) {
-		return nodeClient.GetSum(ctx, c.Day, c.Prefix)
-	})
+	sum, err := session.getSum(ctx, c.Day, c.Prefix)
 	if err != nil {
 		return err
 	}
@@ -55,6 +52,13 @@ func (c *sumCommand) Run(ctx context.Context, console *Console) error {
 		err = errors.Join(c.writeTables(output, console, sum), output.Flush())
 	}
 	return cmp.Or(err, reportSum(console, sum))
+}
+
+func (s *session) getSum(ctx context.Context, day, prefix string) (*client.Sum, error) {
+	// The duration grows with the batch, so the request has no timeout. The node ends it if the mesh stalls.
+	return callMesh(ctx, s, s.flags.Timeout, func(_ context.Context, nodeClient *client.Client) (*client.Sum, error) {
+		return nodeClient.GetSum(ctx, day, prefix)
+	})
 }
 
 func (c *sumCommand) writeTables(output io.Writer, console *Console, sum *client.Sum) (err error) {

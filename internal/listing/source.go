@@ -2,7 +2,6 @@ package listing
 
 import (
 	"slices"
-	"strings"
 
 	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/model"
@@ -81,7 +80,7 @@ func (l *Listing) fillSegment(segment *wire.ListSegment, filter *model.ListFilte
 		isFirst = false
 		segment.ScannedCount++
 		budget.scanCount -= 1 + stored.GetSize()/scanUnitSize
-		if record := stored.DecodeRecord(); strings.HasPrefix(record.ID, filter.Prefix) {
+		if record := stored.DecodeRecord(); filter.SelectsJob(record.ID, record.Spec.Program.Digest) {
 			entry := wire.ListEntry{ID: record.ID, Spec: record.Spec, Stage: record.GetStage()}
 			if record.IsCommitted {
 				entry.Outcome = trimOutcome(record.Outcome, filter)

@@ -1,5 +1,10 @@
 package model
 
+import (
+	"slices"
+	"strings"
+)
+
 // RecordStage is how far one device's record of a job has come.
 type RecordStage uint8
 
@@ -33,6 +38,29 @@ type ListFilter struct {
 	IncludesOutputs bool   // the inline ones
 	// IsProbe lists no job, and only finds the shards that cannot answer.
 	IsProbe bool
+	// Programs adds the jobs of these programs outside Prefix, except those under
+	// ExcludedPrefixes, in which '#' stands for any digit.
+	Programs         []Digest
+	ExcludedPrefixes []string
+}
+
+// SelectsJob reports whether the listing has the job with this ID and program.
+func (f *ListFilter) SelectsJob(id string, program Digest) bool {
+	return strings.HasPrefix(id, f.Prefix) ||
+		slices.Contains(f.Programs, program) && !slices.ContainsFunc(f.ExcludedPrefixes, func(pattern string) bool { return matchPrefix(id, pattern) })
+}
+
+func matchPrefix(id, pattern string) bool {
+	if len(id) < len(pattern) {
+		return false
+	}
+	for index := range len(pattern) {
+		isDigit := id[index] >= '0' && id[index] <= '9'
+		if pattern[index] == '#' && !isDigit || pattern[index] != '#' && pattern[index] != id[index] {
+			return false
+		}
+	}
+	return true
 }
 
 // ListedJob is a job that is saved or, if Outcome is set, committed.

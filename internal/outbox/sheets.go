@@ -112,7 +112,7 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 		o.rejectEntry(entry, err.Error())
 	case err != nil:
 		return false, err
-	case result.State.IsSettled():
+	case result.State.IsSettled(), result.AssignedDay == client.NoDay:
 		err = o.finishEntry(entry)
 		return err == nil, err
 	default:

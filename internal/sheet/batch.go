@@ -17,8 +17,11 @@ type Batch struct {
 	// AcceptsAnyOutput counts a job whose output is missing or not that of tally, unless it is replaced.
 	AcceptsAnyOutput bool
 
-	lineages map[string]*lineage // by original ID
-	records  map[string]record   // by ID
+	// day is set in a day's sum, and earlyDay if a clock has begun the next day too early.
+	day, earlyDay string
+	assignments   map[string]assignment // by original ID
+	lineages      map[string]*lineage   // by original ID
+	records       map[string]record     // by ID
 	// names holds each spelling once, so that a row takes 16 bytes.
 	names       []supply.Name
 	nameIndexes map[supply.Name]int
@@ -47,23 +50,28 @@ type row struct {
 
 // NewBatch returns an empty batch.
 func NewBatch() *Batch {
-	return &Batch{lineages: map[string]*lineage{}, records: map[string]record{}, nameIndexes: map[supply.Name]int{}}
+	return &Batch{assignments: map[string]assignment{}, lineages: map[string]*lineage{}, records: map[string]record{}, nameIndexes: map[supply.Name]int{}}
 }
 
 // Add takes one job of the listing. It keeps no reference to the job's output.
 func (b *Batch) Add(job *client.ListedJob) {
 	originalID, numbers := splitRevisions(job.ID)
-	if job.Spec.Program == recordProgram && numbers == nil {
+	// The sum must not pass over an assignment whose day it cannot read yet, so that is a pending job.
+	isPendingAssignment := job.Result == nil && strings.HasPrefix(job.ID, assignmentPrefix)
+	if job.Spec.Program == recordProgram && numbers == nil && !isPendingAssignment {
 		value := record{Reason: "a question about it is being saved"}
 		if job.Result != nil {
 			_ = json.Unmarshal(job.Result.Output, &value) // without its value, a record still marks its job
 		}
 		b.records[job.ID] = value
+		if value.Day != "" {
+			b.addAssignment(job.ID, value)
+		}
 		return
 	}
 	version := &listedVersion{Sheet: client.Sheet{ID: job.ID, State: client.SheetCounted}, numbers: numbers, inputDigest: job.Spec.InputSHA256}
 	switch {
-	case job.Spec.Program == recordProgram:
+	case job.Spec.Program == recordProgram && !isPendingAssignment:
 		version.State = client.SheetWithdrawn
 	case job.Result == nil:
 		version.Sheet = makePending(job.ID)
@@ -121,6 +129,7 @@ func (b *Batch) Resolve() []client.Sheet {
 			return cmp.Or(slices.Compare(left.numbers, right.numbers), strings.Compare(left.ID, right.ID))
 		})
 	}
+	lineages, undated := b.splitByDay(lineages)
 	r := newResolver(b, lineages)
 	slices.SortFunc(lineages, r.comparePrecedence)
 	var sheets []client.Sheet
@@ -139,14 +148,18 @@ func (b *Batch) Resolve() []client.Sheet {
 			sheets = append(sheets, r.resolveLatest(l))
 		}
 	}
+	for _, l := range undated {
+		sheets = append(sheets, r.resolveUndated(l))
+	}
 	slices.SortFunc(sheets, func(left, right client.Sheet) int { return strings.Compare(left.ID, right.ID) })
 	return sheets
 }
 
 // hasMoveTarget is false only if a listing that ran during the correction has the record and not the revision.
+// An undated job moves into any day, and so out of the listing.
 func (b *Batch) hasMoveTarget(id string) bool {
 	targetID := b.records[id+movedSuffix].ID
-	return targetID == "" || b.findVersion(targetID) != nil
+	return targetID == "" || strings.HasPrefix(id, undatedPrefix) || b.findVersion(targetID) != nil
 }
 
 func (b *Batch) findVersion(id string) *listedVersion {

@@ -128,3 +128,45 @@ func BenchmarkSum(b *testing.B) {
 		f.requireSum(firstDay, "10000")
 	}
 }
+
+func TestSheetsWithEqualRowsAreReported(t *testing.T) {
+	const original = "Camp 1,Rice,100,kg\nCamp 1,Soap,7,\nCamp 1,Tent,9,\nCamp 1,Water,0,\nCamp 1,Wood,0,\n"
+	for name, test := range map[string]struct{ rows, expectedSum string }{
+		"edit":             {strings.Replace(original, "100", "80", 1), "100 undecided"},
+		"edit in capitals": {strings.ToUpper(strings.Replace(original, "100", "80", 1)), "100 undecided"},
+		"part":             {"Camp 1,Rice,100,kg\n", "100 undecided"},
+		"district's sum":   {original + "Camp 2,Rice,1,kg\nCamp 2,Soap,2,\nCamp 3,Soap,2,\nCamp 4,Soap,2,\n", "100 undecided"},
+		"next delivery":    {"Camp 1,Rice,80,kg\nCamp 1,Soap,7,\nCamp 1,Tent,2,\nCamp 1,Water,0,\nCamp 1,Wood,0,\n", "180"},
+		"other camp":       {strings.ReplaceAll(original, "Camp 1", "Camp 2"), "200"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.sendFile("counted", "stock.csv", sheettest.Header+original)
+			second := f.sendFile("counted", "from the north.csv", sheettest.Header+test.rows)
+			f.requireSum(firstDay, test.expectedSum)
+			f.confirmSheet(second.ID)
+			if sum := f.computeSum("tally/" + firstDay); strings.Contains(sum, " ") {
+				t.Errorf("after the confirmation the sum is %q; expected a complete one", sum)
+			}
+		})
+	}
+}
+
+func TestResavedCopyOfAConfirmedSheetIsReported(t *testing.T) {
+	for name, confirm := range map[string]func(f fixture){
+		"separate": func(f fixture) {
+			f.sendWithOptions("counted", client.SheetOptions{Name: "stock.csv", IsSeparate: true}, campOneEdit)
+		},
+		"confirm": func(f fixture) { f.confirmSheet(f.sendFile("undecided known_name", "stock.csv", campOneEdit).ID) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.sendFile("counted", "stock.csv", campOne)
+			confirm(f)
+			resaved := f.sendFile("counted", "b.csv", formatSheet(`"Camp 1"`, 80))
+			f.requireSum(firstDay, "180 undecided")
+			f.confirmSheet(resaved.ID)
+			f.requireSum(firstDay, "260")
+		})
+	}
+}

@@ -174,6 +174,6 @@ func (r *sending) confirmSites(ctx context.Context, revisionID string) error {
 	if !r.ChangesSites {
 		return nil
 	}
-	_, err := r.writeRecord(ctx, revisionID+confirmedSuffix, record{})
+	_, err := r.writeRecord(ctx, revisionID+confirmedSuffix, record{Question: client.QuestionOtherSites})
 	return err
 }

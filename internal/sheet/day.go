@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,30 +18,31 @@ const (
 	dayLogLifetime = time.Second
 	// maxQueuedDays bounds the age of a queued sheet's day. An older one came from a clock that has since been set.
 	maxQueuedDays = 14
+	// maxClockSkew is how long before its own midnight a node follows another into the next day.
+	maxClockSkew = 15 * time.Minute
 )
 
-// dayLog is a node's copy of the end of the day log, a sequence of records whose
+// dayLog is a node's copy of the day log, a sequence of records whose
 // last one is the mesh's current day. Devices without internet often have wrong
 // clocks, and a sheet in the batch of a wrong day would be missing from the sum unnoticed.
 type dayLog struct {
 	mutex    sync.Mutex
-	length   int
-	lastDay  string
+	days     []string
 	readTime time.Time
 }
 
-func (l *dayLog) getEnd() (length int, lastDay string, isFresh bool) {
+func (l *dayLog) getDays() (days []string, isFresh bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.length, l.lastDay, time.Since(l.readTime) < dayLogLifetime
+	return slices.Clone(l.days), time.Since(l.readTime) < dayLogLifetime
 }
 
-func (l *dayLog) setEnd(length int, lastDay string, isLast bool) {
+func (l *dayLog) setDays(days []string, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if length >= l.length {
-		l.length, l.lastDay = length, lastDay
-		if isLast {
+	if len(days) >= len(l.days) {
+		l.days = slices.Clone(days)
+		if isComplete {
 			l.readTime = time.Now()
 		}
 	}
@@ -48,18 +50,23 @@ func (l *dayLog) setEnd(length int, lastDay string, isLast bool) {
 
 func formatDayRecordID(index int) string { return indexPrefix + "day/" + strconv.Itoa(index) }
 
-// readDayLog returns the length of the log and its last day.
-func (s *Service) readDayLog(ctx context.Context) (int, string, error) {
-	length, lastDay, isFresh := s.days.getEnd()
+// readDayLog returns the days that it knows of even if it fails.
+func (s *Service) readDayLog(ctx context.Context) ([]string, error) {
+	days, isFresh := s.days.getDays()
 	for !isFresh {
-		next, err := s.readRecord(ctx, formatDayRecordID(length))
-		s.days.setEnd(length, lastDay, err == nil && next == nil)
+		next, err := s.readRecord(ctx, formatDayRecordID(len(days)))
 		if next == nil {
-			return length, lastDay, err
+			s.days.setDays(days, err == nil)
+			return days, err
 		}
-		length, lastDay = length+1, next.ID
+		days = append(days, next.ID)
 	}
-	return length, lastDay, nil
+	return days, nil
+}
+
+func isShardBlocked(err error) bool {
+	unavailable, isUnavailable := errors.AsType[*UnavailableError](err)
+	return isUnavailable && unavailable.Answer.Cause == model.CauseShardBlocked
 }
 
 // countDays returns the days from one valid date to another.
@@ -69,45 +76,65 @@ func countDays(from, to string) int {
 	return int((toTime.Unix() - fromTime.Unix()) / (24 * 60 * 60))
 }
 
-// chooseToday trusts a clock that shows the mesh's day or the next. One that is
-// a day behind is in another time zone, or slow, and follows the mesh.
-func (s *Service) chooseToday(meshDay string) client.Today {
-	clockDay := s.getClockDay()
-	switch {
-	case meshDay == "" || countDays(meshDay, clockDay) == 1:
+// chooseToday trusts a clock that shows the mesh's day, or the next unless a sender has gone back from that.
+func (s *Service) chooseToday(days []string) client.Today {
+	now := s.getTime()
+	clockDay := now.Format(time.DateOnly)
+	if len(days) == 0 {
 		return client.Today{Day: clockDay}
-	case meshDay == clockDay || countDays(meshDay, clockDay) == -1:
+	}
+	meshDay := days[len(days)-1]
+	switch {
+	case meshDay == clockDay || meshDay == now.Add(maxClockSkew).Format(time.DateOnly):
 		return client.Today{Day: meshDay}
+	case countDays(meshDay, clockDay) == 1 && !slices.Contains(days, clockDay):
+		return client.Today{Day: clockDay}
 	}
 	return client.Today{Day: clockDay, Doubt: fmt.Sprintf("the node's clock says %s, but the mesh's latest day is %s", clockDay, meshDay)}
 }
 
+// findEarlyDay returns the day after day if another clock has begun it while this one still shows day, or "".
+func (s *Service) findEarlyDay(ctx context.Context, day string) (string, error) {
+	now := s.getTime().Add(maxClockSkew)
+	if now.Format(time.DateOnly) != day {
+		return "", nil
+	}
+	days, err := s.readDayLog(ctx)
+	if isShardBlocked(err) {
+		err = nil // the listing reports that shard
+	}
+	if nextDay := now.AddDate(0, 0, 1).Format(time.DateOnly); slices.Contains(days, nextDay) {
+		return nextDay, err
+	}
+	return "", err
+}
+
 // GetToday returns the day of a sheet that names none.
 func (s *Service) GetToday(ctx context.Context) (client.Today, error) {
-	_, meshDay, err := s.readDayLog(ctx)
-	return s.chooseToday(meshDay), err
+	days, err := s.readDayLog(ctx)
+	return s.chooseToday(days), err
 }
 
 // GuessToday is GetToday from what the node last knew of the mesh.
 func (s *Service) GuessToday() client.Today {
-	_, meshDay, _ := s.days.getEnd()
-	return s.chooseToday(meshDay)
+	days, _ := s.days.getDays()
+	return s.chooseToday(days)
 }
 
 // openToday is GetToday, and makes that day the mesh's. A sender who names the clock's day ends any doubt about it.
 func (s *Service) openToday(ctx context.Context, namedDay string) (client.Today, error) {
 	for {
-		length, meshDay, err := s.readDayLog(ctx)
-		today := s.chooseToday(meshDay)
+		days, err := s.readDayLog(ctx)
+		today := s.chooseToday(days)
 		isTrusted := namedDay == today.Day || namedDay == "" && today.Doubt == ""
-		if err != nil || today.Day == meshDay || !isTrusted {
+		if err != nil || len(days) > 0 && today.Day == days[len(days)-1] || !isTrusted {
 			return today, err
 		}
-		appended, err := s.writeRecord(ctx, formatDayRecordID(length), record{ID: today.Day})
+		appended, err := s.writeRecord(ctx, formatDayRecordID(len(days)), record{ID: today.Day})
 		if err != nil {
 			return today, err
 		}
-		s.days.setEnd(length+1, appended.ID, true)
+		s.days.setDays(append(days, appended.ID), true)
 	}
 }
 
@@ -115,9 +142,9 @@ func (s *Service) openToday(ctx context.Context, namedDay string) (client.Today,
 func (r *sending) chooseDay(ctx context.Context, queuedDay string) (doubt string, err error) {
 	today, err := r.openToday(ctx, r.Day)
 	// The end of the log is one job, whose blocked shard must not stop every sheet of the mesh.
-	if unavailable, isUnavailable := errors.AsType[*UnavailableError](err); isUnavailable && unavailable.Answer.Cause == model.CauseShardBlocked {
+	if isShardBlocked(err) {
 		err = nil
-		if length, _, _ := r.days.getEnd(); length == 0 {
+		if days, _ := r.days.getDays(); len(days) == 0 {
 			today.Doubt = "the mesh's latest day is in a blocked shard, so the node's clock cannot be checked"
 		}
 	}

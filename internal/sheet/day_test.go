@@ -9,19 +9,39 @@ import (
 func TestNodesAgreeOnTheDay(t *testing.T) {
 	f := newFixture(t)
 	f.sendFile("counted", "a.csv", campOne)
-	f.addNode("2027-01-07").sendFile("counted", "b.csv", campTwo)
+	f.addNode(firstDay).sendFile("counted", "b.csv", campTwo)
 	f.requireSum(firstDay, "150")
 
 	afterMidnight := f.addNode(secondDay)
 	afterMidnight.sendFile("undecided repeated other_day", "a.csv", campOne)
 	afterMidnight.sendFile("counted", "a.csv", campOneEdit)
-	f.addNode(firstDay).sendFile("counted", "c.csv", formatSheet("Camp 3", 1))
-	f.requireSum(firstDay, "150")
-	f.requireSum(secondDay, "81")
+	beforeMidnight := f.addNode(firstDay)
+	beforeMidnight.setClock(firstDay + " 23:50:00")
+	beforeMidnight.sendFile("counted", "c.csv", formatSheet("Camp 3", 1))
+	beforeMidnight.requireSum(firstDay, "150")
+	beforeMidnight.requireSum(secondDay, "81")
+}
+
+func TestClockOneDayAheadMovesNoOtherSheet(t *testing.T) {
+	f := newFixture(t)
+	f.sendFile("counted", "a.csv", campOne)
+	early := f.addNode(secondDay).sendFile("counted", "b.csv", campTwo)
+	f = f.addNode(firstDay)
+	f.requireSum(firstDay, "100 undecided")
+	f.sendFile("undecided unknown_day", "c.csv", formatSheet("Camp 3", 1))
+	f.sendWithOptions("counted", client.SheetOptions{Name: "c.csv", Day: firstDay}, formatSheet("Camp 3", 1))
+	f.addNode(secondDay).sendFile("undecided unknown_day", "d.csv", formatSheet("Camp 4", 2))
+	f.addNode(firstDay).sendFile("counted", "d.csv", formatSheet("Camp 4", 2))
+	f.requireSum(firstDay, "103 undecided")
+
+	f.assignSheet(early.ID, firstDay)
+	f.sendFile("counted repeated", "b.csv", campTwo)
+	f.requireSum(firstDay, "153")
+	f.requireSum(secondDay, "0")
 }
 
 func TestWrongClockMakesTheSenderNameTheDay(t *testing.T) {
-	for _, clockDay := range []string{"1970-01-01", "2027-01-06", "2027-01-10", "2099-01-01"} {
+	for _, clockDay := range []string{"1970-01-01", "2027-01-06", "2027-01-07", "2027-01-10", "2099-01-01"} {
 		f := newFixture(t)
 		f.sendFile("counted", "a.csv", campOne)
 		wrong := f.addNode(clockDay)

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/sheet/sheettest"
 )
 
@@ -28,8 +30,16 @@ func newFixture(t testing.TB) fixture {
 func (f fixture) addNode(clockDay string) fixture {
 	f.service = NewService(f.mesh)
 	f.service.tally = newProgram(func() ([]byte, error) { return make([]byte, 2048), nil })
-	f.service.getClockDay = func() string { return clockDay }
+	f.setClock(clockDay + " 12:00:00")
 	return f
+}
+
+func (f fixture) setClock(text string) {
+	now, err := time.Parse(time.DateTime, text)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.service.getTime = func() time.Time { return now }
 }
 
 func formatSheet(site string, quantity any) string {
@@ -90,12 +100,24 @@ func (f fixture) addPlainJob(id, content string) {
 	f.mesh.SetJob(id, content, sheettest.RunTally(content))
 }
 
-// computeSum returns the total of rice under prefix, followed by the states that are not settled.
+// computeSum returns the total of rice under prefix or, for "tally/DAY", of that day, followed by the states that are not settled.
 func (f fixture) computeSum(prefix string) string {
 	f.Helper()
+	addJobs := func(batch *Batch, filter model.ListFilter) error {
+		for _, job := range f.mesh.SelectJobs(filter) {
+			batch.Add(&job)
+		}
+		return nil
+	}
 	batch := NewBatch()
-	for _, job := range f.mesh.ListJobs(prefix) {
-		batch.Add(&job)
+	var err error
+	if day := GetDay(prefix + "/"); day != "" {
+		batch, err = f.service.CollectDay(f.Context(), day, addJobs)
+	} else {
+		err = addJobs(batch, model.ListFilter{Prefix: prefix})
+	}
+	if err != nil {
+		f.Fatal(err)
 	}
 	sheets := batch.Resolve()
 	_, items, err := batch.ComputeTotals(sheets)

@@ -77,7 +77,7 @@ type Service struct {
 	device        Device
 	tally, record *program
 	installations singleflight.Group
-	getClockDay   func() string
+	getTime       func() time.Time
 	days          dayLog
 }
 
@@ -96,10 +96,10 @@ func newProgram(loadModule func() ([]byte, error)) *program {
 // NewService returns a service that reads sheets with the built-in tally.
 func NewService(device Device) *Service {
 	return &Service{
-		device:      device,
-		getClockDay: func() string { return time.Now().Format(time.DateOnly) },
-		tally:       newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
-		record:      newProgram(func() ([]byte, error) { return recordModule, nil }),
+		device:  device,
+		getTime: time.Now,
+		tally:   newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
+		record:  newProgram(func() ([]byte, error) { return recordModule, nil }),
 	}
 }
 
@@ -201,23 +201,33 @@ type record struct {
 	ID       string          `json:"id,omitempty"`
 	Question client.Question `json:"question,omitempty"`
 	Reason   string          `json:"reason,omitempty"`
+	Day      string          `json:"day,omitempty"`
 	// Nonce lets the writer of a record tell that no earlier request wrote the same value.
 	Nonce string `json:"nonce,omitempty"`
 }
 
 // formatIndexID returns the ID of the record for a key of any length.
 func formatIndexID(kind string, key ...string) string {
+	return indexPrefix + kind + "/" + hashKey(key...)
+}
+
+func hashKey(key ...string) string {
 	digest := sha256.Sum256([]byte(strings.Join(key, "\x00")))
-	return indexPrefix + kind + "/" + hex.EncodeToString(digest[:16])
+	return hex.EncodeToString(digest[:16])
 }
 
 // writeRecord returns the value of record id, which is value unless another was written first.
 func (s *Service) writeRecord(ctx context.Context, id string, value record) (*record, error) {
+	return s.submitRecord(ctx, id, value, 0)
+}
+
+// submitRecord is writeRecord, and waits for the record's outcome for up to wait.
+func (s *Service) submitRecord(ctx context.Context, id string, value record, wait time.Duration) (*record, error) {
 	input, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	saved, isOwn, err := s.submitJob(ctx, id, s.record, input, 0)
+	saved, isOwn, err := s.submitJob(ctx, id, s.record, input, wait)
 	if err != nil || isOwn {
 		return &value, err
 	}

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -16,12 +17,15 @@ type resolver struct {
 	// The counted lineages, by the digests of their versions, and by name and profile key.
 	byInput, byOutput map[string][]*lineage
 	byName            map[[2]string]*lineage
+	withdrawnByInput  map[string][]*lineage
+	rows              *rowIndex
 }
 
 func newResolver(batch *Batch, lineages []*lineage) *resolver {
 	r := &resolver{
 		Batch: batch, moveTargets: map[string]bool{}, names: map[*lineage]string{},
 		byInput: map[string][]*lineage{}, byOutput: map[string][]*lineage{}, byName: map[[2]string]*lineage{},
+		withdrawnByInput: map[string][]*lineage{}, rows: newRowIndex(batch.names),
 	}
 	for id, value := range batch.records {
 		if strings.HasSuffix(id, movedSuffix) {
@@ -35,6 +39,11 @@ func newResolver(batch *Batch, lineages []*lineage) *resolver {
 			r.names[first], r.names[l] = name, name
 		}
 		firstByName[name] = l
+		if l.getLatest().State == client.SheetWithdrawn {
+			for _, version := range l.versions {
+				r.withdrawnByInput[version.inputDigest] = append(r.withdrawnByInput[version.inputDigest], l)
+			}
+		}
 	}
 	return r
 }
@@ -45,6 +54,8 @@ func (r *resolver) comparePrecedence(left, right *lineage) int {
 		switch {
 		case l.getLatest().State != client.SheetCounted:
 			return 2
+		case r.hasAnswer(l):
+			return -1
 		case len(l.versions) == 1 && r.hasRecord(l.originalID, undecidedSuffix):
 			return 1
 		}
@@ -56,10 +67,42 @@ func (r *resolver) comparePrecedence(left, right *lineage) int {
 	)
 }
 
+// hasAnswer reports whether l is confirmed because of a question to its sender, and not one of the sum.
+// That says nothing about a sheet with the same totals, which is therefore compared with l.
+func (r *resolver) hasAnswer(l *lineage) bool {
+	return slices.ContainsFunc(l.versions, func(version *listedVersion) bool {
+		confirmation, isConfirmed := r.records[version.ID+confirmedSuffix]
+		return isConfirmed && (confirmation.Question != "" || r.hasRecord(version.ID, undecidedSuffix))
+	})
+}
+
+// resolveUndated decides about a lineage that may belong to the batch's day.
+func (r *resolver) resolveUndated(l *lineage) client.Sheet {
+	latest := l.getLatest()
+	switch other := r.findDuplicated(l); {
+	case other != nil:
+		duplicate := makeDuplicate(latest.ID, other.ID)
+		duplicate.Question, duplicate.Reason = client.QuestionUnassigned, duplicate.Reason+"; assign it to this day, or other days report it"
+		return duplicate
+	case latest.State == client.SheetPending:
+		return latest.Sheet
+	}
+	return makeUndecided(latest.ID, &record{Question: client.QuestionUnassigned, Reason: explainMissingDay(l.originalID)})
+}
+
+func makeDuplicate(id, otherID string) client.Sheet {
+	return client.Sheet{ID: id, State: client.SheetDuplicate, OtherID: otherID, Reason: "it is a copy of " + otherID}
+}
+
+// areInOneBatch is true of all lineages of a day's sum, whatever their IDs.
+func (r *resolver) areInOneBatch(left, right *lineage) bool {
+	return r.day != "" || getDirectory(left.originalID) == getDirectory(right.originalID)
+}
+
 func (r *resolver) resolveLatest(l *lineage) client.Sheet {
 	latest := l.getLatest()
 	if other := r.findDuplicated(l); other != nil {
-		return client.Sheet{ID: latest.ID, State: client.SheetDuplicate, OtherID: other.ID, Reason: "it is a copy of " + other.ID}
+		return makeDuplicate(latest.ID, other.ID)
 	}
 	if latest.State != client.SheetCounted {
 		return latest.Sheet
@@ -76,12 +119,12 @@ func (r *resolver) resolveLatest(l *lineage) client.Sheet {
 	return latest.Sheet
 }
 
-// findDuplicated returns the version of a counted sheet in the same directory of which l is a byte-identical copy.
+// findDuplicated returns the version of a counted sheet in the same batch of which l is a byte-identical copy.
 func (r *resolver) findDuplicated(l *lineage) *listedVersion {
 	input := l.getLatest().inputDigest
 	for _, other := range r.byInput[input] {
 		// A sheet that was corrected to a version that the other has replaced is not a mere copy.
-		if getDirectory(other.originalID) != getDirectory(l.originalID) || len(l.versions) > 1 && other.getLatest().inputDigest != input {
+		if !r.areInOneBatch(l, other) || len(l.versions) > 1 && other.getLatest().inputDigest != input {
 			continue
 		}
 		for _, version := range slices.Backward(other.versions) {
@@ -139,9 +182,14 @@ func (r *resolver) compareWithCounted(l *lineage) *record {
 	if question, isAsked := r.records[l.originalID+undecidedSuffix]; isAsked && len(l.versions) == 1 {
 		return &question
 	}
+	for _, other := range r.withdrawnByInput[l.getLatest().inputDigest] {
+		if len(l.versions) == 1 && len(l.getLatest().rows) > 0 && r.areInOneBatch(l, other) {
+			return &record{Reason: "it is a copy of a version of " + other.originalID + ", which was withdrawn"}
+		}
+	}
 	for _, version := range r.listOwnVersions(l) {
 		for _, other := range slices.Concat(r.byInput[version.inputDigest], r.byOutput[version.outputDigest]) {
-			if !areOnDifferentDays(l, other) && !r.hasRecord(other.getLatest().ID, confirmedSuffix) {
+			if !r.areOnDifferentDays(l, other) && (r.hasAnswer(other) || !r.hasRecord(other.getLatest().ID, confirmedSuffix)) {
 				return &record{ID: other.getLatest().ID, Reason: version.ID + " has the same totals as a version of " + other.originalID}
 			}
 		}
@@ -152,12 +200,17 @@ func (r *resolver) compareWithCounted(l *lineage) *record {
 			return &record{ID: otherID, Question: client.QuestionKnownName, Reason: "it may be an edit of " + otherID + ", which has its name"}
 		}
 	}
+	other, equalCount := r.rows.findSimilar(l, func(other *lineage) bool { return !r.areOnDifferentDays(l, other) })
+	if other != nil {
+		otherID := other.getLatest().ID
+		return &record{ID: otherID, Reason: fmt.Sprintf("%d of its %d totals are also in %s, so one may be an edit or a part of the other", equalCount, len(l.getLatest().rows), otherID)}
+	}
 	return nil
 }
 
-func areOnDifferentDays(left, right *lineage) bool {
+func (r *resolver) areOnDifferentDays(left, right *lineage) bool {
 	leftDay, rightDay := GetDay(left.originalID), GetDay(right.originalID)
-	return leftDay != "" && rightDay != "" && leftDay != rightDay
+	return r.day == "" && leftDay != "" && rightDay != "" && leftDay != rightDay
 }
 
 // listOwnVersions omits the versions without rows, and another site's sheet that replaced l by mistake and was reverted.
@@ -188,11 +241,12 @@ func (r *resolver) listNameKeys(l *lineage) [][2]string {
 func (r *resolver) registerCounted(l *lineage, isConfirmed bool) {
 	for _, version := range r.listOwnVersions(l) {
 		r.byInput[version.inputDigest] = append(r.byInput[version.inputDigest], l)
-		if !isConfirmed {
+		if !isConfirmed || r.hasAnswer(l) {
 			r.byOutput[version.outputDigest] = append(r.byOutput[version.outputDigest], l)
 		}
 	}
 	if !isConfirmed {
+		r.rows.addLineage(l)
 		for _, key := range r.listNameKeys(l) {
 			r.byName[key] = l
 		}

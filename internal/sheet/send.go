@@ -23,16 +23,29 @@ type sending struct {
 
 // Send counts a sheet or a correction, unless the mesh has it already or a person must decide about it.
 func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (client.Sheet, error) {
-	return s.SendQueued(ctx, submission, "")
+	return s.newSending(submission).sendSheet(ctx, "")
 }
 
-// SendQueued is Send for a sheet that was queued under queuedID, and so belongs to that ID's day.
-func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queuedID string) (client.Sheet, error) {
-	r := &sending{Service: s, SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+func (s *Service) newSending(submission client.SheetSubmission) *sending {
+	return &sending{Service: s, SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+}
+
+func (r *sending) sendSheet(ctx context.Context, queuedDay string) (client.Sheet, error) {
+	sheet, err := r.sendContent(ctx, queuedDay)
+	if sheet.Repeated || r.Replaces != "" {
+		sheet, err = r.addAssignedDay(ctx, sheet, err)
+	}
+	if sheet.Question == client.QuestionOtherDay && sheet.AssignedDay == r.Day {
+		sheet = client.Sheet{ID: sheet.ID, State: client.SheetCounted, Repeated: true, AssignedDay: r.Day}
+	}
+	return sheet, err
+}
+
+func (r *sending) sendContent(ctx context.Context, queuedDay string) (client.Sheet, error) {
 	var doubt string
 	var err error
 	if r.Replaces == "" {
-		doubt, err = r.chooseDay(ctx, GetDay(queuedID))
+		doubt, err = r.chooseDay(ctx, queuedDay)
 	}
 	if err == nil {
 		r.derivedID, err = formatID(r.SheetOptions, r.fingerprint)
@@ -121,7 +134,7 @@ func (r *sending) decideOriginal(ctx context.Context, h *history, isNew bool) (c
 	}
 	latest := h.getLatest()
 	if r.IsSeparate && fingerprintPattern.MatchString(latest.id) {
-		_, err = r.writeRecord(ctx, latest.id+confirmedSuffix, record{})
+		_, err = r.writeRecord(ctx, latest.id+confirmedSuffix, record{Question: client.QuestionKnownName})
 		if err != nil {
 			return client.Sheet{}, err
 		}

@@ -181,8 +181,8 @@ func TestCorrectionNamesItsCopyOnAnotherDay(t *testing.T) {
 	afterMidnight := f.addNode(secondDay)
 	mistake := afterMidnight.sendFile("counted", "stock.csv", campOneEdit)
 	afterMidnight.withdrawSheet(afterMidnight.sendCorrection("counted", original.ID, campOneEdit).OtherID)
-	f.requireSum(firstDay, "80")
-	f.requireSum(GetDay(mistake.ID), "0")
+	afterMidnight.requireSum(firstDay, "80")
+	afterMidnight.requireSum(GetDay(mistake.ID), "0")
 }
 
 func TestCorrectionNeedsItsSheet(t *testing.T) {

@@ -131,7 +131,7 @@ func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
 		return client.Sheet{}, err
 	}
 	sheet, _, err := s.describeSheet(ctx, h, 0)
-	return sheet, err
+	return s.addAssignedDay(ctx, sheet, err)
 }
 
 // describeSheet is describeVersion with the open question, if any. It also reports whether the sheet is past all questions.
@@ -179,7 +179,8 @@ func (s *Service) Confirm(ctx context.Context, id string) (client.Sheet, error) 
 	if err != nil {
 		return client.Sheet{}, err
 	}
-	return s.describeVersion(ctx, h, 0)
+	sheet, err := s.describeVersion(ctx, h, 0)
+	return s.addAssignedDay(ctx, sheet, err)
 }
 
 // withdrawalContent is the output of a withdrawal, which adds no row to a merged table.

@@ -3,7 +3,7 @@
 /** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
 /** @typedef {{id: string, state: string, receipt?: {group: string[], stored_by: string[]}, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
- * @typedef {{id: string, state: string, reason?: string, question?: string, other_id?: string, repeated?: boolean}} Sheet */
+ * @typedef {{id: string, state: string, reason?: string, question?: string, other_id?: string, repeated?: boolean, assigned_day?: string}} Sheet */
 
 const TOKEN_KEY = "ceres-token";
 

@@ -15,14 +15,15 @@ const MAX_PREVIEW_SIZE = 64 * 2 ** 10;
 
 /** @param {Sheet | undefined} result @returns {[string, string]} the text and its severity */
 function describeResult(result) {
-  const day = getDay(result?.id ?? "");
+  const day = result?.assigned_day ?? getDay(result?.id ?? "");
   switch (result?.state) {
     case undefined: return ["Not counted yet: sending…", ""];
     case "queued": return ["Not counted yet: queued, not saved. The node sends it when the mesh is available.", "warning"];
     case "pending": return ["Saved. Waiting for the result…", "warning"];
     case "committed": return ["Committed.", "ok"];
     case "counted":
-      if (!day) return ["Committed under its own job ID, and so in no day's sum.", "warning"];
+      if (!day) return ["Committed under its own job ID, and so in no day's sum until headquarters assigns it a day.", "warning"];
+      if (day === "none") return ["Not counted: it was assigned to no day's sum.", "warning"];
       return [`${result.repeated ? "Already counted" : "Counted"} for ${day}${result.reason ? `; ${result.reason}` : ""}.`, result.reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": return [`${result.repeated ? "Already sent" : "No longer counted"}: ${result.reason}.`, ""];
     case "undecided":

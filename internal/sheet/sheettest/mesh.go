@@ -136,6 +136,11 @@ func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser,
 
 // ListJobs returns the jobs under prefix in random order, with records and outputs.
 func (m *Mesh) ListJobs(prefix string) []client.ListedJob {
+	return m.SelectJobs(model.ListFilter{Prefix: prefix})
+}
+
+// SelectJobs is ListJobs for any filter.
+func (m *Mesh) SelectJobs(filter model.ListFilter) []client.ListedJob {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var jobs []client.ListedJob
@@ -146,7 +151,7 @@ func (m *Mesh) ListJobs(prefix string) []client.ListedJob {
 				Output: outcome.Output, OutputSHA256: outcome.OutputRef.Digest.String(), Failure: client.DescribeFailure("", outcome.ExitCode, string(outcome.Stderr)),
 			}
 		}
-		if strings.HasPrefix(id, prefix) {
+		if filter.SelectsJob(id, answer.Spec.Program.Digest) {
 			jobs = append(jobs, job)
 		}
 	}
