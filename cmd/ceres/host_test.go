@@ -110,6 +110,21 @@ func TestNodeStartsWithAFixedTokenMode(t *testing.T) {
 	requireContains(t, process.kill(), "other users of this device can read the token")
 }
 
+func TestDataDirectoryNameInLatin1(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	founder := user{t: t, dataDirectory: filepath.Join(root, "donn\xe9es")}
+	founder.runCeres(0, "init")
+	stopNode := founder.startNode()
+	device := founder.getStatus().DeviceID
+	requireEqual(t, founder.withStdin(tallyInput).runCeres(0, "run", "tally", "-", "--id", "job").stdout, tallyOutput)
+	stopNode()
+	// With the same variable, version 0.1.0 used this name.
+	requireNoError(t, os.Rename(founder.dataDirectory, filepath.Join(root, "donn\ufffdes")))
+	founder.startNode()
+	requireEqual(t, founder.getStatus().DeviceID, device)
+}
+
 func TestConnectionsBeyondTheOpenFileLimit(t *testing.T) {
 	t.Parallel()
 	const limit = 256

@@ -72,6 +72,7 @@ func newParser(ctx context.Context, console *Console) *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(console),
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.Vars{
 			"default_data_directory": filepath.Join(xdg.DataHome, "ceres"),
 			"default_api_address":    embedded.DefaultAPIAddress,
