@@ -196,10 +196,17 @@ func TestWrongAdvertisedAddressIsNamed(t *testing.T) {
 	}
 }
 
-func TestUnresolvedPeerNameIsReportedBesideWorkingPeer(t *testing.T) {
+// The name server never answers, and the resolver's own timeouts add up to more than conditionTimeout.
+func TestUnresolvedPeerNameDelaysNothingAndIsReported(t *testing.T) {
 	network := newFieldNetwork(t)
 	devices := append(network.startMesh(1), network.connectDevice())
-	devices[1].startNode(executable, []string{"--no-discovery", "--peer", "founder.invalid:7420", "--peer", "192.0.2.1:7420"}, nil)
+	directory := t.TempDir()
+	configPath, wrapperPath := filepath.Join(directory, "resolv.conf"), filepath.Join(directory, "ceres")
+	wrapper := fmt.Sprintf("#!/bin/sh\nexec unshare --mount sh -ec 'mount --bind %q /etc/resolv.conf; exec \"$0\" \"$@\"' %q \"$@\"\n", configPath, executable)
+	requireNoError(t, os.WriteFile(configPath, []byte("nameserver 192.0.2.1\noptions timeout:30 attempts:5\n"), 0o600))
+	requireNoError(t, os.WriteFile(wrapperPath, []byte(wrapper), 0o700))
+	devices[0].setInputRules("udp dport 53 drop")
+	devices[1].startNode(wrapperPath, []string{"--no-discovery", "--peer", "founder.invalid:7420", "--peer", "192.0.2.1:7420"}, nil)
 	waitForMesh(t, "the start", devices)
 	waitUntil(t, "status names the peer", func() bool {
 		return slices.ContainsFunc(devices[1].getStatus().Problems, func(problem client.Problem) bool {

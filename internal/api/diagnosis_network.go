@@ -35,7 +35,7 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 	if paths.IsIsolated {
 		cause, remedy = cause+", so it saves and runs nothing", remedy+"; until then, `ceres submit --queue` keeps jobs on this device"
 	}
-	addProblem("peers_unreachable", paths.RoundTrip, paths.IsIsolated || len(paths.RoundTrip.Failed) > paths.RoundTrip.PassedCount+1, cause, remedy)
+	addProblem("peers_unreachable", paths.RoundTrip, paths.IsIsolated, cause, remedy)
 	cause = fmt.Sprintf("answer small UDP packets but not those of %d bytes", transport.MaxDatagramSize)
 	if paths.DropsFullSize() {
 		cause += fmt.Sprintf(", so this device's traffic is split into pieces of %d bytes, which is slower", transport.MaxPieceSize)

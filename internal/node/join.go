@@ -93,6 +93,9 @@ func (d *driver) explainJoinFailure() string {
 	default:
 		reason = "no peer was discovered on the local network; pass --peer"
 	}
+	if advertised, _ := netip.ParseAddrPort(d.getAddress()); advertised.Addr().IsLoopback() && d.transport.LocalAddress().Addr().IsUnspecified() {
+		reason += "; no network interface is known to be connected"
+	}
 	if d.isRelocated {
 		reason += "; the data directory comes from another machine or path, so pass --moved if the original will never run again"
 	}

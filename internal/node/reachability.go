@@ -26,10 +26,20 @@ type pathChecker struct {
 	nextTickAt         time.Duration
 	traffic            transport.Counters // at the previous tick
 	fullSizeReceivedAt time.Duration
+	// isFullSizeProven means that a full-size datagram has arrived, and no fragments were lost while none did.
+	isFullSizeProven bool
 }
 
-// isSuspicious reports whether most peers in use are silent, or fragments are lost while no full-size datagram arrives.
-func (c *pathChecker) isSuspicious(paths []transport.Path, traffic transport.Counters, now time.Duration) bool {
+func (c *pathChecker) recordTraffic(traffic transport.Counters, now time.Duration) {
+	if traffic.FullSizeDatagramsReceived > c.traffic.FullSizeDatagramsReceived {
+		c.fullSizeReceivedAt, c.isFullSizeProven = now, true
+	} else if traffic.ReassemblyTimeouts > c.traffic.ReassemblyTimeouts && now-c.fullSizeReceivedAt > trafficPeriod {
+		c.isFullSizeProven = false
+	}
+	c.traffic = traffic
+}
+
+func isMostlySilent(paths []transport.Path) bool {
 	heardCount, silentCount := 0, 0
 	for _, path := range paths {
 		if path.IsHeard {
@@ -38,7 +48,7 @@ func (c *pathChecker) isSuspicious(paths []transport.Path, traffic transport.Cou
 			silentCount++
 		}
 	}
-	return silentCount > heardCount || traffic.ReassemblyTimeouts > c.traffic.ReassemblyTimeouts && now-c.fullSizeReceivedAt > trafficPeriod
+	return silentCount > heardCount
 }
 
 // checkPaths needs no timer of its own, because the core has a step in every heartbeat interval.
@@ -48,21 +58,18 @@ func (d *driver) checkPaths(now time.Duration) {
 		return
 	}
 	checker.nextTickAt = now + reachability.TickInterval
-	traffic, paths := d.transport.GetCounters(), d.transport.ListPaths(trafficPeriod, maxPathCount)
-	if traffic.FullSizeDatagramsReceived > checker.traffic.FullSizeDatagramsReceived {
-		checker.fullSizeReceivedAt = now
-	}
+	checker.recordTraffic(d.transport.GetCounters(), now)
+	paths := d.transport.ListPaths(trafficPeriod, maxPathCount)
 	quorumUntil, isMember := d.core.GetQuorumUntil()
 	input, previous := reachability.Input{Now: now, QuorumUntil: quorumUntil, Echoes: d.transport.TakeEchoes()}, checker.monitor.GetReport()
 	// A device that depends on relays is evicted and admitted repeatedly, which must not restart its survey.
 	if isMember || now < quorumUntil || previous.IsIsolated {
 		setMemberPeers(&input, d.core.GetView(), d.device.ID)
-		input.IsSuspicious = checker.isSuspicious(paths, traffic, now)
-	} else if traffic.FullSizeDatagramsReceived == 0 {
+		input.IsSuspicious = isMostlySilent(paths) || !checker.isFullSizeProven && !previous.DropsFullSize()
+	} else if !checker.isFullSizeProven || previous.DropsFullSize() {
 		// A snapshot may be stuck behind a path that drops large packets. Other joiners add no load to a mesh that is forming.
 		setHeardPeers(&input, paths)
 	}
-	checker.traffic = traffic
 
 	for _, request := range checker.monitor.Advance(input) {
 		d.transport.SendProbe(request.Peer, request.Probe)

@@ -134,6 +134,8 @@ func (m *Monitor) continueSurvey(input Input) []Request {
 	case m.report.IsIsolated:
 		// The other members' misses predate the repair.
 		m.report, m.survey = Report{}, newSurvey(input, nil)
+	default:
+		m.survey.widenIfAmbiguous(input, &report)
 	}
 	requests := m.survey.listRequests()
 	if len(requests) == 0 {

@@ -66,14 +66,14 @@ func TestIsolationIsFoundAndEnds(t *testing.T) {
 	for _, test := range []struct {
 		peerCount, reachableCount int
 		isIsolated                bool
-	}{{6, 1, true}, {6, 2, true}, {6, 3, false}, {3, 1, true}, {3, 2, false}, {2, 1, false}, {200, 4, true}, {200, 150, false}} {
+	}{{6, 1, true}, {6, 2, true}, {6, 3, false}, {3, 1, true}, {3, 2, false}, {2, 1, false}, {40, 19, true}, {40, 20, false}, {200, 4, true}, {200, 60, true}, {200, 120, false}} {
 		m := newTestMesh(test.peerCount, 1, func(index int, _ transport.Probe) bool { return index < test.reachableCount })
 		m.input.IsSuspicious = true
-		if report := m.runTicks(20); report.IsIsolated != test.isIsolated || len(report.RoundTrip.Failed) == 0 {
+		if report := m.runTicks(25); report.IsIsolated != test.isIsolated || len(report.RoundTrip.Failed) == 0 {
 			t.Errorf("%+v: report is %+v", test, report)
 		}
 		m.isEchoed = echoAll
-		if m.runTicks(2).IsIsolated || m.runTicks(40).HasFindings() {
+		if m.runTicks(4).IsIsolated || m.runTicks(40).HasFindings() {
 			t.Errorf("%+v: report after the repair is %+v", test, m.GetReport())
 		}
 	}

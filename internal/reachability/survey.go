@@ -11,6 +11,8 @@ import (
 
 const (
 	sampleSize = 16
+	// wideSampleSize replaces sampleSize once over a quarter of that sample has failed, to tell a minority from a majority.
+	wideSampleSize = 64
 	// detailedCount is the number of peers that get the checks with options, the larger of which costs 2.5 KB.
 	detailedCount = 5
 	// maxMissCount is the number of unanswered probes that fail a check. They outlast the eviction of a dead member.
@@ -41,6 +43,7 @@ type target struct {
 type survey struct {
 	targets   []*target
 	tickCount int
+	isWide    bool
 }
 
 // newSurvey probes the suspects and random other peers.
@@ -50,19 +53,24 @@ func newSurvey(input Input, suspects []model.DeviceID) *survey {
 	for _, device := range suspects {
 		peers = append(peers, input.FindPeer(device))
 	}
-	for _, peer := range append(peers, input.SamplePeers(sampleSize)...) {
-		if peer != nil && len(s.targets) < sampleSize && s.findTarget(peer.Device) == nil {
-			s.targets = append(s.targets, &target{peer: peer})
-		}
-	}
+	s.addTargets(append(peers, input.SamplePeers(sampleSize)...), sampleSize)
 	return s
 }
 
-func (s *survey) findTarget(device model.DeviceID) *target {
-	if index := slices.IndexFunc(s.targets, func(t *target) bool { return t.peer.Device == device }); index >= 0 {
-		return s.targets[index]
+// addTargets adds the new ones of peers, which may be nil, until there are count targets.
+func (s *survey) addTargets(peers []*model.Peer, count int) {
+	for _, peer := range peers {
+		if peer != nil && len(s.targets) < count && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.peer.Device == peer.Device }) {
+			s.targets = append(s.targets, &target{peer: peer})
+		}
 	}
-	return nil
+}
+
+func (s *survey) widenIfAmbiguous(input Input, report *Report) {
+	if !s.isWide && 4*len(report.RoundTrip.Failed) > sampleSize {
+		s.isWide, s.tickCount = true, 0
+		s.addTargets(input.SamplePeers(wideSampleSize), wideSampleSize)
+	}
 }
 
 // recordTick counts a miss only beside a success, so that an outage, a pause or
@@ -155,7 +163,7 @@ func (s *survey) makeReport(peerCount int) (report Report) {
 		report.IsIsolated = failedCount > 0 && 2*failedCount >= peerCount+1
 	} else {
 		// A sample needs a margin, since the device refuses all jobs on this evidence.
-		report.IsIsolated = 4*failedCount >= 3*sampleSize
+		report.IsIsolated = 8*failedCount >= 5*wideSampleSize || !s.isWide && failedCount >= sampleSize-1
 	}
 	return report
 }
