@@ -9,7 +9,7 @@ Scripts in network namespaces showed five faults, none of which appeared in `sta
 | A hotspot on an earlier interface | All five nodes advertised the hotspot. With only IPv6 link-local addresses they advertised 127.0.0.1. |
 | A contact with two addresses | Replies left from the other one, and nodes with a stateful firewall never joined. |
 | A node that reaches one of six | It claimed a majority, and each of its jobs timed out after 10 s. |
-| A worker that loses packets above 1,124 bytes | Four healthy clients with mixed sizes committed 119 jobs in 15 s, against 513 now, with waits of 9.3 s. |
+| A worker that loses packets above 1,124 bytes | Four healthy clients with mixed sizes committed 121 jobs in 15 s, against 513 now, with waits of 9.3 s. |
 | Three of nine devices vanish | 4,302 sends failed, because datagrams that wait for ARP fill the one socket's buffer. 253 of 980 jobs were missed. |
 
 Figures are single runs on a shared 32-core machine under heavy load, unless a count is given.
@@ -32,7 +32,7 @@ The probes are in the driver, not the core: packet sizes and addresses do not ex
 - The first trigger for a survey counted a peer as silent if it had been sent to but not heard in the last 3 s. An answered request at the edge of that window matched, and idle traffic was 950 B/s.
 - A miss counts only beside a success: a new quorum for plain probes, and a plain echo for the others. Otherwise every partition would end with devices that believe themselves isolated.
 - At first the finding ended with the quorum. A node behind a follower is evicted and admitted every few seconds, and showed no problem after each admission. It now outlasts the quorum by 30 s, or until echoes return.
-- 12 failures of 16 was the first threshold for a sample. A device that reaches 60% meets it in 0.5% of surveys and would then stay isolated. Now 15 of 16 decide at once, and an unclear sample grows to 64.
+- 12 failures of 16 was the first threshold for a sample. A device that reaches 60% meets it in 0.5% of surveys and would then stay isolated. Now a sample with at most one echo decides at once, and an unclear sample grows to 64.
 
 A node of 30 that reached 11 reported its error 13 s after the cut, and had a majority 1.4 s after the repair.
 
@@ -59,4 +59,4 @@ Pieces triple the loss rate of a full datagram, so they are used only on evidenc
 
 A host's share is estimated as what was sent since it was last heard, capped by `SIOCOUTQ`, which is read once in 64 KiB. No send failed in five runs. With a steady carrier no job was missed.
 
-With the submitter's carrier lost for 1.1 s, 31 to 159 jobs were still missed, which first looked like live peers being limited. The runs that were broken down showed only 429s, and a 4 MiB buffer with a short ARP queue, where the budget drops nothing, gave 150 too. They are admission's reaction to the packets lost during the outage.
+With the submitter's carrier lost for 1.1 s, 31 to 159 jobs were still missed, which first looked like live peers being limited. The run that was broken down showed only 429s, and a 4 MiB buffer with a short ARP queue, where the budget drops nothing, gave 150 too. They are admission's reaction to the packets lost during the outage.

@@ -79,6 +79,27 @@ func TestIsolationIsFoundAndEnds(t *testing.T) {
 	}
 }
 
+func TestIsolationSurvivesChurn(t *testing.T) {
+	m := newTestMesh(1000, 1, func(int, transport.Probe) bool { return false })
+	m.input.IsSuspicious = true
+	departed := map[model.DeviceID]bool{}
+	m.input.FindPeer = func(device model.DeviceID) *model.Peer {
+		if departed[device] {
+			return nil
+		}
+		return &model.Peer{Device: device}
+	}
+	m.runTicks(60)
+	for index := range 600 { // 12% a minute
+		if !m.runTicks(1).IsIsolated {
+			t.Fatalf("the isolation ended after %d s", index)
+		}
+		for _, peer := range m.input.SamplePeers(2) {
+			departed[peer.Device] = true
+		}
+	}
+}
+
 func TestOutageOfDeviceIsNoFinding(t *testing.T) {
 	m := newTestMesh(6, 1, func(int, transport.Probe) bool { return false })
 	m.hasQuorum, m.input.IsSuspicious = false, true

@@ -43,33 +43,37 @@ type target struct {
 type survey struct {
 	targets   []*target
 	tickCount int
-	isWide    bool
+	size      int
 }
 
 // newSurvey probes the suspects and random other peers.
 func newSurvey(input Input, suspects []model.DeviceID) *survey {
-	s := &survey{}
-	var peers []*model.Peer
+	s := &survey{size: sampleSize}
 	for _, device := range suspects {
-		peers = append(peers, input.FindPeer(device))
+		if peer := input.FindPeer(device); peer != nil {
+			s.targets = append(s.targets, &target{peer: peer})
+		}
 	}
-	s.addTargets(append(peers, input.SamplePeers(sampleSize)...), sampleSize)
+	s.fillSample(input)
 	return s
 }
 
-// addTargets adds the new ones of peers, which may be nil, until there are count targets.
-func (s *survey) addTargets(peers []*model.Peer, count int) {
-	for _, peer := range peers {
-		if peer != nil && len(s.targets) < count && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.peer.Device == peer.Device }) {
+// fillSample also replaces the targets that have left, so that churn does not end an isolation.
+func (s *survey) fillSample(input Input) {
+	if len(s.targets) >= min(s.size, input.PeerCount) {
+		return
+	}
+	for _, peer := range input.SamplePeers(s.size) {
+		if len(s.targets) < s.size && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.peer.Device == peer.Device }) {
 			s.targets = append(s.targets, &target{peer: peer})
 		}
 	}
 }
 
 func (s *survey) widenIfAmbiguous(input Input, report *Report) {
-	if !s.isWide && 4*len(report.RoundTrip.Failed) > sampleSize {
-		s.isWide, s.tickCount = true, 0
-		s.addTargets(input.SamplePeers(wideSampleSize), wideSampleSize)
+	if s.size == sampleSize && 4*len(report.RoundTrip.Failed) > sampleSize {
+		s.size, s.tickCount = wideSampleSize, 0
+		s.fillSample(input)
 	}
 }
 
@@ -81,6 +85,7 @@ func (s *survey) recordTick(input Input, hasNewQuorum bool) {
 		t.peer = input.FindPeer(t.peer.Device)
 	}
 	s.targets = slices.DeleteFunc(s.targets, func(t *target) bool { return t.peer == nil })
+	s.fillSample(input)
 	for _, t := range s.targets {
 		hasPlainEcho := false
 		for _, echo := range input.Echoes {
@@ -158,12 +163,14 @@ func (s *survey) makeReport(peerCount int) (report Report) {
 			report.ObservedAddress = t.observedAddress
 		}
 	}
-	failedCount := len(report.RoundTrip.Failed)
-	if len(s.targets) == peerCount {
-		report.IsIsolated = failedCount > 0 && 2*failedCount >= peerCount+1
-	} else {
-		// A sample needs a margin, since the device refuses all jobs on this evidence.
-		report.IsIsolated = 8*failedCount >= 5*wideSampleSize || !s.isWide && failedCount >= sampleSize-1
+	// A sample needs a margin, since the device refuses all jobs on this evidence.
+	switch failedCount, passedCount := len(report.RoundTrip.Failed), report.RoundTrip.PassedCount; {
+	case len(s.targets) == peerCount:
+		report.IsIsolated = 2*failedCount > peerCount
+	case s.size == sampleSize:
+		report.IsIsolated = 2*failedCount > s.size && passedCount <= 1
+	default:
+		report.IsIsolated = 2*failedCount > s.size && 3*failedCount >= 5*passedCount
 	}
 	return report
 }
