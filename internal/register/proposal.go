@@ -161,8 +161,9 @@ func (p *Proposal) Save() {
 }
 
 // Commit writes Done under the current ballot, if that holds the lease and has no outcome yet. It
-// reports false if the outcome is for another spec than the job's (J6).
-func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome) bool {
+// reports false if the outcome is for another spec than the job's (J6). An outcome from a record
+// keepsSequence, because it may have been committed before a recovery (C7).
+func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome, keepsSequence bool) bool {
 	if p.job == nil || p.done != nil && !p.isRecomputing {
 		return true
 	}
@@ -173,7 +174,9 @@ func (p *Proposal) Commit(spec model.Spec, outcome model.Outcome) bool {
 		p.finishRecomputation(outcome.OutputRef)
 		return true
 	}
-	outcome.Sequence = p.nextSequence
+	if !keepsSequence {
+		outcome.Sequence = p.nextSequence
+	}
 	p.writeDone(&outcome)
 	return true
 }

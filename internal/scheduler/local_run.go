@@ -91,7 +91,7 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	failures.streak = 0
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
-	t.outcome, t.outcomeSpec = &finished, spec
+	t.outcome, t.outcomeSpec, t.isOutcomeStored = &finished, spec, false
 	t.saving.timer.Stop()
 	if t.phase != phaseDispatched {
 		t.resumeCommit()

@@ -185,7 +185,7 @@ func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
 	t := s.addTask(key, &record.Job, roleTakeover)
 	t.saving.isConfirmed = record.Receipt != nil
 	// A Done record has no input, so if the lease shows no record, its outcome is all that can be proposed.
-	t.outcome, t.outcomeSpec = record.Outcome, record.Spec
+	t.outcome, t.outcomeSpec, t.isOutcomeStored = record.Outcome, record.Spec, true
 	// Take the lease before choosing a worker: most often the job turns out to be committed.
 	t.propose()
 }

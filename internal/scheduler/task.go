@@ -74,9 +74,11 @@ type task struct {
 	slot                      slot
 	outcome                   *model.Outcome // kept across ballots (J6)
 	outcomeSpec               model.Spec
-	leaseSeenAt               time.Duration
-	placedAt                  time.Duration // when the task began, or last had both a slot and its blobs
-	urgentAt                  time.Duration // the earliest time of the next urgent dispatch
+	// isOutcomeStored means that outcome comes from a record, and so has its Sequence.
+	isOutcomeStored bool
+	leaseSeenAt     time.Duration
+	placedAt        time.Duration // when the task began, or last had both a slot and its blobs
+	urgentAt        time.Duration // the earliest time of the next urgent dispatch
 }
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job, role role) *task {
@@ -204,6 +206,8 @@ func (t *task) checkAssignment() {
 		t.findSlot(true)
 	case t.saving.isDeferred():
 		t.reviewDeferredTask()
+	case t.slot.state == slotReserved && !t.isFetching():
+		t.findSlot(true) // It has left the queue because of the uplink.
 	}
 }
 

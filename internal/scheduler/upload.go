@@ -179,7 +179,7 @@ func (t *task) commitOutcome() bool {
 			return true
 		}
 	}
-	return t.proposal.Commit(t.outcomeSpec, *t.outcome)
+	return t.proposal.Commit(t.outcomeSpec, *t.outcome, t.isOutcomeStored)
 }
 
 func (t *task) resumeCommit() {
