@@ -48,10 +48,12 @@ func (c *checker) checkDeadline(job *jobHistory) {
 	}
 	c.report.MaxCommitDelay = max(c.report.MaxCommitDelay, committed.End-job.firstSaved.End)
 	lateIndex := slices.IndexFunc(answers, func(answer *Operation) bool {
-		// A shard that is blocked for a known cause may hide a commit that was in time.
-		isExplained := answer.Status == StatusBlocked && slices.ContainsFunc(outages, func(outage Interval) bool {
-			return outage.Start <= answer.End && answer.Start <= outage.End+CommitTimeout
-		})
+		// A shard that is blocked for a known cause, or on a device that has just been cut off, may hide a commit that was in time.
+		isRecent := func(period Interval) bool {
+			return period.Start <= answer.End && answer.Start <= period.End+CommitTimeout
+		}
+		isExplained := answer.Status == StatusBlocked && (slices.ContainsFunc(outages, isRecent) ||
+			slices.ContainsFunc(c.cuts, func(cut cut) bool { return cut.isMinority[answer.Node] && isRecent(cut.Interval) }))
 		return answer.Start > deadline && !isExplained
 	})
 	if committed.End > deadline && lateIndex < 0 {
