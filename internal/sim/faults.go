@@ -156,17 +156,22 @@ func (w *swarm) pauseDevice(d *device) {
 }
 
 func (w *swarm) cutOff(side slotFilter) {
-	isOneWay := w.random.drawChance(0.25)
-	if isOneWay && w.random.drawChance(0.5) {
+	// The checks go on for the side that is not named, so that must be the larger one.
+	if devices := w.listDevices(); 2*len(slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return !side.matches(d.slot) })) > len(devices) {
 		side = side.invert()
 	}
-	w.startPartition(side, isOneWay, w.drawFaultLength())
+	w.startCut(side, w.random.drawChance(0.25), w.drawFaultLength())
 }
 
 // cutOffMinority cuts side off for duration, in both directions or either one.
 func (w *swarm) cutOffMinority(side slotFilter, duration time.Duration) {
-	cut := w.startPartition(side, w.random.drawChance(0.5), duration)
-	if cut.isOneWay && w.random.drawChance(0.5) {
+	w.startCut(side, w.random.drawChance(0.5), duration)
+}
+
+// startCut is startPartition with a random direction for a one-way cut.
+func (w *swarm) startCut(side slotFilter, isOneWay bool, duration time.Duration) {
+	cut := w.startPartition(side, isOneWay, duration)
+	if isOneWay && w.random.drawChance(0.5) {
 		cut.reverse()
 	}
 }

@@ -105,14 +105,14 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 	if !w.restoreMesh() {
 		return
 	}
-	devices := w.listReachableDevices()
+	// A revoked device is in neither history, and could join the second from outside its side.
+	devices := slices.DeleteFunc(w.listReachableDevices(), func(d *device) bool { return d.isRevoked })
+	for _, d := range removeDevices(w.listDevices(), devices...) {
+		w.crashDevice(d)
+	}
 	maxCount := len(devices) - getClearMajoritySize(len(w.latestView.Members))
 	if maxCount < 1 {
 		return
-	}
-	// A revoked device is in neither history, and could join the second from outside its side.
-	for _, d := range removeDevices(w.listDevices(), devices...) {
-		w.crashDevice(d)
 	}
 	order(devices)
 	count := 1 + w.random.IntN(maxCount)

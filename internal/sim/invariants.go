@@ -133,6 +133,15 @@ func (j *trackedJob) findWrite(ballot model.Ballot, isDone bool) *write {
 	return nil
 }
 
+// isPreservedBy reports whether record, which may be nil, is at least as late as every confirmed write of j, and of the latest epoch.
+func (j *trackedJob) isPreservedBy(record *model.Record) bool {
+	if record == nil {
+		return false
+	}
+	held := summarizeRecord(record)
+	return !slices.ContainsFunc(j.writes, func(w write) bool { return held.isBefore(&w) && (w.isConfirmed || w.ballot.Epoch > held.ballot.Epoch) })
+}
+
 // observeWrite checks that a version has only one value (J2).
 func (s *simulation) observeWrite(job *trackedJob, record *model.Record) {
 	observed := summarizeRecord(record)

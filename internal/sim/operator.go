@@ -114,12 +114,14 @@ func (s *simulation) verifyRecovery() {
 	}
 }
 
-// giveUpLostState forgets what a recovery may lose: the views and the jobs of which no reachable device has the final value.
+// giveUpLostState forgets what a recovery may lose: the views that no reachable device has, and each job
+// that none holds as committed and no reachable member of its group holds with its latest write.
 func (s *simulation) giveUpLostState() {
-	survivors, epoch := s.listReachableProcesses(), model.Epoch(0)
+	survivors, epoch := slices.DeleteFunc(s.listReachableProcesses(), func(p *process) bool { return !isJoined(p) }), model.Epoch(0)
 	s.jobs = slices.DeleteFunc(s.jobs, func(job *trackedJob) bool {
 		job.isGivenUp = !slices.ContainsFunc(survivors, func(p *process) bool {
-			return p.device.readRecord(job.key).GetStage() == model.StageCommitted
+			record := p.device.readRecord(job.key)
+			return record.GetStage() == model.StageCommitted || p.core.GetView().GetGroup(job.key.GetShard()).FindDevice(p.device.id) >= 0 && job.isPreservedBy(record)
 		})
 		if job.isGivenUp {
 			s.applyExemption(exemptionGivenUp, job.isSaved)
@@ -128,7 +130,7 @@ func (s *simulation) giveUpLostState() {
 		return job.isGivenUp
 	})
 	for _, p := range survivors {
-		if isJoined(p) && p.core.GetView().Epoch > epoch {
+		if p.core.GetView().Epoch > epoch {
 			s.latestView, epoch = p.core.GetView(), p.core.GetView().Epoch
 		}
 	}

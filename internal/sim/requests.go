@@ -50,9 +50,6 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 	if payload != nil {
 		expected := s.computeResult(payload.Spec)
 		operation.Kind, operation.Spec, operation.ExpectedResult = history.KindSubmit, fingerprintSpec(payload.Spec), fingerprintResult(&expected)
-		if s.executor.hasTwoArchitectures && !expected.OutputRef.IsInline() {
-			operation.ExpectedResult = history.Fingerprint{}
-		}
 		operation.MinRunTime = s.executor.minRunTime
 	}
 	job.firstSlot = cmp.Or(job.firstSlot, p.device.slot)
@@ -144,13 +141,14 @@ func fingerprintSpec(spec model.Spec) history.Fingerprint {
 	return history.MakeFingerprint(spec.Program.Digest[:], spec.Input.Digest[:])
 }
 
+// fingerprintResult omits the last byte of the output's digest, which depends on the worker's architecture.
 func fingerprintResult(outcome *model.Outcome) history.Fingerprint {
 	status := binary.BigEndian.AppendUint32([]byte{byte(outcome.Limit)}, outcome.ExitCode)
-	return history.MakeFingerprint(status, outcome.OutputRef.Digest[:], outcome.Output, outcome.Stderr)
+	return history.MakeFingerprint(status, outcome.OutputRef.Digest[:len(model.Digest{})-1], outcome.Output, outcome.Stderr)
 }
 
 func fingerprintOutcome(outcome *model.Outcome) history.Outcome {
 	result := fingerprintResult(outcome)
 	counters := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, outcome.Sequence), outcome.CPUMillis)
-	return history.Outcome{Result: result, Whole: history.MakeFingerprint(slices.Concat(result[:], outcome.Worker[:], outcome.ExecutionID[:], counters))}
+	return history.Outcome{Result: result, Whole: history.MakeFingerprint(slices.Concat(result[:], outcome.OutputRef.Digest[:], outcome.Worker[:], outcome.ExecutionID[:], counters))}
 }

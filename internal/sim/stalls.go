@@ -179,7 +179,8 @@ func (r region) findEpochExemption(shard model.Shard, epoch model.Epoch) Exempti
 	switch size := len(group.Members); {
 	case 2*originalCount > size || 2*sourceCount > size && sourceCount >= min(size-restoredCount, size/2+2):
 		return ""
-	case 2*currentCount > size:
+	case 2*currentCount > size && (restoredCount > 0 || r.hasHalfOfGroupFailed(shard, epoch, isMissing) ||
+		slices.ContainsFunc(group.Members, func(member *model.Member) bool { return isMissing(member.Device) })):
 		return exemptionBareGroupMajority
 	case r.hasHalfOfGroupFailed(shard, epoch, isMissing):
 		return exemptionShardBlocked
