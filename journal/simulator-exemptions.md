@@ -43,5 +43,12 @@ A million random seeds were clean while restored backups forked a real mesh and 
 | 1 in 40,000 | After a mild recovery, a source made a committed record uncommitted while a transfer was past the uncommitted ones. The receiver became a voter without it. | That voids the transfer. |
 | 1 in 25,000, biased | The only fast worker once reported a queue of 23 minutes, which drained in 4 s. Nobody asked it again, and the others refused every new job. | A device with no unknown worker to probe asks one that seems too busy. |
 | 1 in 25,000, biased | `recover` on a restored device met a higher promise of its own earlier process, took it for a clone and stepped down, so the command timed out. | A leader with an amendment goes on. |
+| 1 in 100,000 | An outcome that was committed again after a recovery got another `Sequence`. Clients do not see that field, but its replicas differed. | A takeover keeps the stored one. |
+| 1 in 300,000 | An unsaved job left the run queue because a large output waited for the uplink, and nothing put it back. It renewed its lease for ever. | The periodic check queues it again. |
 
 "Biased" searches ran on a copy of the source with one group of probabilities raised: episodes, or recoveries and copies, or crashes on unequal workers. That raised the lost witness from 1 in 15,000 seeds to 1 in 1,000, so a fix could be confirmed in a minute.
+
+## Found and not fixed
+
+- Two members of a group of three had disks that took over 60 s to sync. They answered heartbeats, so they stayed in the group and a saved job missed its deadline (1 in 300,000 seeds). A member should stop answering rounds while a sync is overdue.
+- After the mild step had trusted restored copies, the group ran a job again before two former holders had offered its committed record. They then set theirs aside as superseded (seen once).
