@@ -9,10 +9,11 @@ import tempfile
 from pathlib import Path
 
 from .checker import Checker, run_checks
-from .faults import DEFAULT_FAULTS, OTHER_FAULTS, FaultInjector
+from .field_faults import FieldFaultInjector
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
 from .recorder import Recorder
+from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
 
 
 def read_endpoints(path: Path) -> dict[str, str]:
@@ -46,12 +47,12 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         print(f"{len(recorder.tokens)} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(recorder.generate_load(options.rate))
-        await FaultInjector(mesh, options.seed, options.partition_duration).run(options.faults, options.duration)
+        injector = FieldFaultInjector(mesh, options.seed, options.partition_duration)
+        await run_faults(injector, options.faults, options.duration)
         load.cancel()
         print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
         await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
-        for node, status in zip(mesh.nodes, await asyncio.gather(*(recorder.get_status(node.endpoint) for node in mesh.nodes))):
-            mesh.report_health(f"node-{node.index}", "has_fork is true" if status.get("has_fork") else "")
+        await injector.check_no_fork()
         await mesh.stop_nodes(mesh.nodes)
     finally:
         mesh.kill_all()

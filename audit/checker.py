@@ -3,9 +3,9 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from .history import Call, Entry, ExecutionCount, Fault, HealthCheck, Listing
+from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
 
 COMMIT_DEADLINE_S = 60
 MAX_EXECUTIONS_PER_JOB = 1.05
@@ -48,10 +48,25 @@ def get_state_rank(call: Call) -> int | None:
     return STATE_RANKS.get(call.described_state or state)
 
 
+def remove_answer(call: Call) -> Call:
+    return Call(
+        call.operation, call.job_id, call.endpoint, call.start, call.end,
+        submitted_spec=call.submitted_spec, expected_result=call.expected_result,
+    )  # fmt: skip
+
+
 class Checker:
     def __init__(self, entries: list[Entry]) -> None:
         self.entries = entries
-        self.calls = [entry for entry in entries if isinstance(entry, Call)]
+        self.forks = [entry for entry in entries if isinstance(entry, Fork)]
+        self.all_calls = [entry for entry in entries if isinstance(entry, Call)]
+        self.void_calls = [call for call in self.all_calls if self.is_void(call)]
+        # A void answer can end a client's polling, and a void submission may still reach the larger side.
+        unpolled_ids = {call.job_id for call in self.void_calls if call.result}
+        self.calls = [
+            remove_answer(call) if self.is_void(call) else replace(call, is_poll=False) if call.job_id in unpolled_ids else call
+            for call in self.all_calls
+        ]
         self.faults = sorted((entry for entry in entries if isinstance(entry, Fault)), key=lambda fault: fault.start)
         calls_by_id: dict[str, list[Call]] = defaultdict(list)
         for call in self.calls:
@@ -59,8 +74,11 @@ class Checker:
         self.jobs = [JobHistory(calls) for calls in calls_by_id.values()]
         self.saved_jobs = [job for job in self.jobs if job.acknowledgements]
 
+    def is_void(self, call: Call) -> bool:
+        return any(fork.includes_answer(call.endpoint, call.start, call.end) for fork in self.forks)
+
     def check_receipts(self) -> Cases:
-        for call in self.calls:
+        for call in self.all_calls:
             if call.group or call.stored_by or (call.operation == "put" and call.status == 202):
                 holders, group = set(call.stored_by), set(call.group)
                 is_valid = holders <= group and 2 * len(holders) > len(call.group)
@@ -140,7 +158,7 @@ class Checker:
         """Return the end of the first 60 s after the save in which a majority, with the job's shard, was available."""
         start = job.save_time
         for fault in self.faults:
-            stops_job = fault.kind == "outage" or (job.was_blocked and fault.kind.endswith("partition"))
+            stops_job = fault.kind == "outage" or (job.was_blocked and fault.kind.endswith(("partition", "absence")))
             if stops_job and fault.start < start + COMMIT_DEADLINE_S:
                 start = max(start, fault.end)
         return start + COMMIT_DEADLINE_S
@@ -180,6 +198,36 @@ class Checker:
                     if is_case:
                         yield f"{describe_call(call)} after the cut at {fault.start:.3f}" if get_state_rank(call) else None
 
+    def check_majority(self) -> Cases:
+        for fault in self.faults:
+            if fault.kind == "majority":
+                deadline, endpoints = min(fault.end, fault.start + COMMIT_DEADLINE_S), set(fault.endpoints)
+                new_commits = (call for job in self.saved_jobs if job.submit_time > fault.start for call in job.commits)
+                has_commit = any(call.end <= deadline and call.endpoint in endpoints for call in new_commits)
+                yield None if has_commit else f"{len(endpoints)} connected nodes committed no new job after {fault.start:.3f}"
+
+    def check_fork_reports(self) -> Cases:
+        for fork in self.forks:
+            for endpoint in fork.endpoints:
+                has_report = endpoint in fork.reporting_endpoints and endpoint in fork.listed_ids
+                yield None if has_report else f"{endpoint} of the smaller side has no report or no list at {fork.end:.3f}"
+            has_report = any(endpoint not in fork.endpoints for endpoint in fork.reporting_endpoints)
+            yield None if has_report else f"the larger side has no report at {fork.end:.3f}"
+            stopped = sorted(fork.listed_ids.keys() - fork.endpoints)
+            yield f"{stopped} of the larger side gave up their history" if stopped else None
+
+    def check_fork_lists(self) -> Cases:
+        """Require the ID of each void acknowledgement in a list, unless the larger side gives the same answer."""
+        answers: dict[str, set[str]] = defaultdict(set)
+        for call in self.calls:
+            answers[call.job_id].update((call.spec, call.result, call.outcome_sha256))
+        for fork in self.forks:
+            listed_ids = {job_id for job_ids in fork.listed_ids.values() for job_id in job_ids}
+            for call in self.void_calls:
+                if (call.spec or call.result) and fork.includes_answer(call.endpoint, call.start, call.end):
+                    is_shared = {call.spec, call.result, call.outcome_sha256} - {""} <= answers[call.job_id]
+                    yield None if is_shared or call.job_id in listed_ids else f"{describe_call(call)}, and no list has the ID"
+
     def check_execution_count(self) -> Cases:
         for entry in self.entries:
             if isinstance(entry, ExecutionCount) and entry.job_count:
@@ -187,7 +235,9 @@ class Checker:
 
     def check_listings(self) -> Cases:
         for entry in self.entries:
-            if isinstance(entry, Listing):
+            if isinstance(entry, Listing) and not any(
+                fork.includes_answer(endpoint, entry.start, entry.end) for fork in self.forks for endpoint in entry.endpoints
+            ):
                 counts = Counter(entry.job_ids)
                 saved_ids = {job.job_id for job in self.saved_jobs if job.save_time < entry.start}
                 for job_id in sorted(counts.keys() | saved_ids):
@@ -210,7 +260,7 @@ class Checker:
                 yield f"{describe_call(call)} with state {call.described_state}, but {conflicts[0]}" if conflicts else None
 
     def check_format(self) -> Cases:
-        for call in self.calls:
+        for call in self.all_calls:
             if call.status:
                 is_documented = call.status in (200, 202) or call.error_code in ERROR_CODES.get(call.status, ())
                 details = f"{call.error_code} {call.error_message} {call.format_error}"
@@ -222,7 +272,7 @@ class Checker:
                 yield f"{entry.subject} at {entry.time:.3f}: {entry.problem}" if entry.problem else None
 
     def summarize(self) -> str:
-        answers = Counter(call.error_code or str(call.status or "none") for call in self.calls if call.operation != "list")
+        answers = Counter(call.error_code or str(call.status or "none") for call in self.all_calls if call.operation != "list")
         polled_jobs = [job for job in self.saved_jobs if job.commits and any(call.is_poll for call in job.calls)]
         lines = [
             f"{answers.total()} requests, {len(self.jobs)} IDs, {len(self.saved_jobs)} saved jobs",
@@ -236,6 +286,14 @@ class Checker:
             if fault.kind.endswith("partition"):
                 count = sum(fault.start < job.submit_time and job.commit_time < fault.end for job in self.saved_jobs)
                 lines.append(f"{fault.kind} of {fault.end - fault.start:.0f} s: {count} new jobs committed meanwhile")
+            if fault.kind == "majority":
+                lines.append(f"majority of {len(fault.endpoints)} nodes: waited {fault.end - fault.start:.1f} s for a new commit")
+        for fork in self.forks:
+            calls = [call for call in self.void_calls if fork.includes_answer(call.endpoint, call.start, call.end)]
+            lines.append(
+                f"fork of {len(fork.endpoints)} nodes, the exception to P1 to P3: {len(calls)} void answers, "
+                f"{sum(bool(call.result) for call in calls)} with an outcome"
+            )
         lines += [
             f"without faults: {entry.execution_count} executions of {entry.job_count} jobs"
             for entry in self.entries
@@ -257,7 +315,10 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "P3 resubmission": Checker.check_resubmissions,
     "P4 deadline": Checker.check_commit_deadline,
     "P4 minority": Checker.check_minority,
+    "P4 majority": Checker.check_majority,
     "P5 executions": Checker.check_execution_count,
+    "fork report": Checker.check_fork_reports,
+    "fork list": Checker.check_fork_lists,
     "origin": Checker.check_no_invented_jobs,
     "listing": Checker.check_listings,
     "description": Checker.check_descriptions,

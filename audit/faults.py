@@ -1,25 +1,21 @@
-"""A seeded sequence of faults on a local mesh, over continuous churn."""
+"""Churn, crashes, pauses, partitions and single bad disks on a local mesh."""
 
 import asyncio
 import contextlib
 import json
 import random
-import shutil
 import signal
-import sys
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from . import guest
 from .history import Fault, get_time
 from .mesh import Mesh, Node
+from .replies import JSONObject
 
 CHURN_SHARE_PER_SECOND = 0.1 / 60
 MIN_CHURN_PER_SECOND = 0.2
 PAUSE_DURATION_S = 8
-CHURN_ONLY_DURATION_S = 12
-DEFAULT_FAULTS = ("churn", "partition", "one-way", "pause", "kill-leader", "kill-holders", "disks", "kill-all")
-OTHER_FAULTS = ("send-only", "flap", "kill-majority", "shutdown-all", "turnover", "old-disks")
 
 
 class FaultInjector:
@@ -61,14 +57,6 @@ class FaultInjector:
         yield
         self.is_churn_enabled = True
 
-    async def copy_disk(self, node: Node, destination: Path) -> None:
-        """Copy the data directory while the node is stopped by SIGSTOP, which gives the state after a crash."""
-        node.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.3)
-        shutil.rmtree(destination, ignore_errors=True)
-        await asyncio.to_thread(shutil.copytree, node.data_directory, destination)
-        node.send_signal(signal.SIGCONT)
-
     async def join_remaining_nodes(self) -> None:
         nodes = [node for node in self.mesh.nodes if not node.process]
         async with self.reserve_nodes("join-storm", nodes):
@@ -76,8 +64,8 @@ class FaultInjector:
             await self.mesh.wait_until_ready("after the join storm", nodes)
 
     async def create_backups(self, share: float = 0.02) -> None:
-        self.backups = {node: self.mesh.directory / f"backup-{node.index}" for node in self.choose_nodes(share)}
-        await asyncio.gather(*(self.copy_disk(node, path) for node, path in self.backups.items()))
+        self.backups = {node: self.mesh.get_backup_path(node, "backup") for node in self.choose_nodes(share)}
+        await self.mesh.copy_disks(list(self.backups), "backup")
 
     async def cycle_node(self, node: Node, kind: str, downtime_s: float) -> None:
         """Stop node and start it again, with the change to its disk that kind names."""
@@ -115,22 +103,25 @@ class FaultInjector:
                     cycle = self.cycle_node(node, self.generator.choice(kinds), self.generator.uniform(0, 4))
                     self.churn_tasks.add(asyncio.create_task(cycle))
 
-    async def set_drop_filter(self, nodes: list[Node], destinations: list[Node]) -> None:
-        body = json.dumps({"destinations": [node.mesh_address for node in destinations]}).encode()
+    async def put_setting(self, nodes: list[Node], path: str, setting: JSONObject) -> None:
+        body = json.dumps(setting).encode()
 
         async def set_on_node(node: Node) -> None:
             while node.process and node.process.poll() is None:
-                status = (await self.recorder.send(node.endpoint, "PUT", "/v1/faults/drop-filter", body)).status
-                if status == 204:
+                status = (await self.recorder.send(node.endpoint, "PUT", path, body)).status
+                if status in (200, 204):
                     return
                 if status != 0:
-                    raise RuntimeError(f"drop filter on {node.endpoint}: status {status}")
+                    raise RuntimeError(f"PUT {path} on {node.endpoint}: status {status}")
                 await asyncio.sleep(0.1)
 
         await asyncio.gather(*map(set_on_node, nodes))
 
+    async def set_drop_filter(self, nodes: list[Node], destinations: list[Node]) -> None:
+        await self.put_setting(nodes, "/v1/faults/drop-filter", {"destinations": [node.mesh_address for node in destinations]})
+
     async def find_leaders(self) -> list[Node]:
-        statuses = await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in self.mesh.nodes))
+        statuses = await self.mesh.get_statuses(self.mesh.nodes)
         return [node for node, status in zip(self.mesh.nodes, statuses) if status.get("leader") and not node.is_reserved]
 
     async def split_mesh(self, duration_s: float, kind: str = "partition") -> None:
@@ -234,38 +225,3 @@ class FaultInjector:
                         await self.mesh.replace_disk(node, self.backups[node])
                 await self.mesh.start_nodes(nodes)
             await self.mesh.wait_until_ready("after an outage", self.mesh.nodes, share=0.9)
-
-    async def run(self, names: list[str], duration_s: float) -> None:
-        """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
-        injectors: dict[str, Callable[[], Awaitable[None]]] = {
-            "churn": lambda: asyncio.sleep(CHURN_ONLY_DURATION_S),
-            "partition": lambda: self.split_mesh(self.partition_duration_s),
-            "one-way": lambda: self.split_mesh(self.partition_duration_s / 2, "one-way-partition"),
-            "send-only": lambda: self.split_mesh(self.partition_duration_s, "send-only-partition"),
-            "flap": self.flap_partitions,
-            "pause": self.pause_nodes,
-            "kill-leader": self.kill_leader,
-            "kill-holders": self.kill_holders,
-            "disks": self.replace_disks,
-            "turnover": lambda: self.cycle_in_batches(self.choose_nodes(0.5), "empty-disk"),
-            "old-disks": self.restore_old_disks,
-            "kill-all": lambda: self.restart_together(1, signal.SIGKILL),
-            "kill-majority": lambda: self.restart_together(0.6, signal.SIGKILL),
-            "shutdown-all": lambda: self.restart_together(1, signal.SIGTERM),
-        }
-        start = get_time()
-        await self.join_remaining_nodes()
-        await self.create_backups()
-        churn = asyncio.create_task(self.run_churn())
-        schedule = self.generator.sample(names, len(names))
-        index = 0
-        while index < len(schedule) or get_time() < start + duration_s:
-            name = schedule[index % len(schedule)]
-            print(f"{get_time() - start:6.1f} s  {name}", file=sys.stderr)
-            await injectors[name]()
-            await asyncio.sleep(1.5)
-            index += 1
-        if churn.done():
-            churn.result()
-        churn.cancel()
-        await asyncio.gather(*self.churn_tasks)

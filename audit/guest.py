@@ -57,7 +57,7 @@ def create_job(generator: random.Random, mode: Mode, input_size: int, parameter:
     if mode in LIMITS:
         result = format_result("limit_exceeded", LIMITS[mode], 0, 0, compute_sha256(b""))
     else:
-        output = data if mode == Mode.ECHO else data[:24] + struct.pack("<I", zlib.adler32(data))
+        output = data[1:2] + data[1:] if mode == Mode.ECHO else data[:24] + struct.pack("<I", zlib.adler32(data))
         exit_code = {Mode.EXIT: parameter, Mode.TRAP: TRAP_EXIT_CODE}.get(mode, 0)
         result = format_result("result", "", exit_code, len(output), compute_sha256(output))
     return Job(module, program_digest, data, format_spec(program_digest, len(data), compute_sha256(data)), result)

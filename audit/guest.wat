@@ -35,8 +35,8 @@
     (local.set $size (call $read_input))
     (local.set $mode (i32.load8_u (i32.const 64)))
     (local.set $parameter (i32.load (i32.const 65)))
-    (if (i32.eq (local.get $mode) (i32.const 1)) ;; ECHO
-      (then (call $write_output (local.get $size)) return))
+    (if (i32.eq (local.get $mode) (i32.const 1)) ;; ECHO, with the parameter's low byte first
+      (then (i32.store8 (i32.const 64) (local.get $parameter)) (call $write_output (local.get $size)) return))
     (if (i32.eq (local.get $mode) (i32.const 2)) ;; SPIN
       (then (loop $next
         (drop (call $compute_adler32 (local.get $size)))

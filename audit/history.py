@@ -49,16 +49,32 @@ class Listing:
     start: float
     end: float
     job_ids: list[str]
+    endpoints: list[str] = field(default_factory=list)
 
 
 @dataclass
 class Fault:
-    """The checker interprets the kinds partition and outage; audit/README.md defines their fields."""
+    """audit/README.md defines the kinds that the checker interprets, and their fields."""
 
     kind: str
     start: float
     end: float
     endpoints: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Fork:
+    """A second history that no device could avoid, on the smaller side's endpoints, until that side has stopped."""
+
+    start: float
+    end: float
+    endpoints: list[str]
+    # The endpoints of both sides whose status had has_fork at end, and the lists of IDs that any node had written.
+    reporting_endpoints: list[str]
+    listed_ids: dict[str, list[str]]
+
+    def includes_answer(self, endpoint: str, start: float, end: float) -> bool:
+        return endpoint in self.endpoints and start < self.end and self.start < end
 
 
 @dataclass
@@ -78,9 +94,9 @@ class HealthCheck:
     problem: str = ""
 
 
-Entry = Call | Listing | Fault | ExecutionCount | HealthCheck
+Entry = Call | Listing | Fault | Fork | ExecutionCount | HealthCheck
 ENTRY_TYPES: dict[str, type[Entry]] = {
-    entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, ExecutionCount, HealthCheck)
+    entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, Fork, ExecutionCount, HealthCheck)
 }
 
 

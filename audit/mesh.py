@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .history import HealthCheck, get_time
 from .recorder import Recorder
+from .replies import JSONObject
 
 FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%,rate=20mbit"
 MESH_PORT = 17420
@@ -26,6 +27,8 @@ class Node:
     data_directory: Path
     process: subprocess.Popen[bytes] | None = None
     is_reserved: bool = False
+    # The next start has --moved, so the node takes its directory for current, as after the restore of a disk image.
+    is_image: bool = False
 
     @property
     def endpoint(self) -> str:
@@ -53,6 +56,11 @@ class Mesh:
             Node(index, f"{subnet}.{index // 250}.{index % 250 + 1}", directory / f"node-{index}")
             for index in range(node_count)
         ]
+        # These nodes are backed up while they are the whole mesh, so their backups are a quorum of their view.
+        self.founders = self.nodes[: min(3, (node_count - 1) // 2)]
+
+    def get_backup_path(self, node: Node, name: str) -> Path:
+        return self.directory / f"{name}-{node.index}"
 
     def report_health(self, subject: str, problem: str = "") -> None:
         self.recorder.history.append(HealthCheck(get_time(), subject, problem))
@@ -66,8 +74,10 @@ class Mesh:
             f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
             f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery", "--workers=1",
             f"--emulate-link={FIELD_LINK}", f"--compile-cache-dir={self.directory}/compiled",
+            *(["--moved"] if node.is_image else []),
             *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
         ]  # fmt: skip
+        node.is_image = False
         with (self.log_directory / f"node-{node.index}.log").open("ab") as log:
             node.process = process = subprocess.Popen(
                 command, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "1"}, process_group=0
@@ -114,12 +124,38 @@ class Mesh:
         if source:
             await asyncio.to_thread(shutil.copytree, source, node.data_directory)
 
+    async def copy_disks(self, nodes: list[Node], name: str) -> None:
+        """Back up nodes while all are stopped by SIGSTOP, which gives the state after a crash."""
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.3)
+        for node in nodes:
+            shutil.rmtree(self.get_backup_path(node, name), ignore_errors=True)
+        await asyncio.gather(
+            *(asyncio.to_thread(shutil.copytree, node.data_directory, self.get_backup_path(node, name)) for node in nodes)
+        )
+        for node in nodes:
+            node.send_signal(signal.SIGCONT)
+
+    async def run_command(self, node: Node, *arguments: str) -> tuple[int, str]:
+        """Return the exit code and the output of a ceres command for node."""
+        command = [str(self.binary), *arguments, f"--data-dir={node.data_directory}"]
+        result = await asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        return result.returncode, result.stdout
+
+    async def get_statuses(self, nodes: list[Node]) -> list[JSONObject]:
+        return await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in nodes))
+
+    async def check_no_fork(self) -> None:
+        for node, status in zip(self.nodes, await self.get_statuses(self.nodes)):
+            self.report_health(f"node-{node.index}", "has_fork is true" if status.get("has_fork") else "")
+
     async def wait_until_ready(self, subject: str, nodes: list[Node], share: float = 1, timeout_s: float = 60) -> bool:
         """Wait until the given share of nodes has reported ready and a majority. A timeout is a health problem."""
         deadline = get_time() + timeout_s
         remaining = nodes
         while True:
-            statuses = await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in remaining))
+            statuses = await self.get_statuses(remaining)
             unready = [pair for pair in zip(remaining, statuses) if not (pair[1].get("ready") and pair[1]["has_majority"])]
             remaining = [node for node, _ in unready]
             if len(remaining) <= (1 - share) * len(nodes):
@@ -138,7 +174,10 @@ class Mesh:
         command = [str(self.binary), "init", f"--data-dir={founder.data_directory}"]
         (self.directory / "invite").write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
         await self.start_nodes([founder], [founder])
-        await self.start_nodes(nodes[1:], nodes[:8])
+        await self.start_nodes(self.founders[1:], self.founders)
+        await self.wait_until_ready("the founders' start", self.founders)
+        await self.copy_disks(self.founders, "founder")
+        await self.start_nodes(nodes[len(self.founders) :], nodes[:8])
         if not await self.wait_until_ready("first start", nodes, timeout_s=150):
             raise RuntimeError(f"the mesh did not start; see {self.log_directory}")
 

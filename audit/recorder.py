@@ -57,8 +57,9 @@ class Recorder:
             [
                 (Mode.DIGEST, generator.randint(1024, 16384), 0),
                 (Mode.SPIN, 1024, generator.randint(5000, 40000)),
-                (Mode.ECHO, generator.choice(BOUNDARY_SIZES), 0),
-                (Mode.ECHO, generator.randint(66000, 400000), 0),
+                (Mode.ECHO, generator.choice(BOUNDARY_SIZES), generator.randint(0, 1)),
+                # With parameter 1, the output and the input are one blob.
+                (Mode.ECHO, generator.randint(66000, 400000), generator.randint(0, 1)),
                 (Mode.EXIT, 100, generator.randint(1, 125)),
                 (Mode.TRAP, 100, 0),
                 (Mode.EXCEED_MEMORY, 100, 0),
@@ -212,6 +213,7 @@ class Recorder:
             if response.status != 200:
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
+            listing.endpoints.append(endpoint)
             page, end = json.loads(response.body), get_time()
             for job in page["jobs"]:
                 call = Call("list", job["id"], endpoint, start, end, 200 if "result" in job else 202)
@@ -223,6 +225,14 @@ class Recorder:
                 self.history.append(listing)
                 return
             query["cursor"] = page["next_cursor"]
+
+    async def wait_until_new_job_commits(self, endpoints: list[str], timeout_s: float) -> None:
+        deadline = get_time() + timeout_s
+        while get_time() < deadline:
+            job = guest.create_job(self.generator, Mode.DIGEST, 100)
+            if (await self.put_job(self.create_job_id(), job, 2, self.generator.choice(endpoints))).result:
+                return
+            await asyncio.sleep(RETRY_DELAY_S)
 
     async def get_status(self, endpoint: str) -> JSONObject:
         """Return the node's status, or an empty object if it does not answer."""

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from .checker import CHECKS, Checker, run_checks
 from .guest import compute_sha256
-from .history import Call, Entry, ExecutionCount, Fault, HealthCheck, Listing
+from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
 from .replies import JSONObject, decode_response
 from .transport import Response
 
@@ -24,6 +24,10 @@ PAYLOAD_LOST = replace(BLOCKED, start=11.5, end=11.8, error_code="payload_lost")
 DESCRIPTION = Call("description", "job", "c", 11.05, 11.1, 200, described_state="saved")
 COMMITTED_JOB: list[Entry] = [SAVE, COMMIT, FINAL_READ]
 SLOW_JOB: list[Entry] = [SAVE, LATE_POLL, FINAL_READ]
+FORK = Fork(20, 40, ["small"], ["small", "b"], {"small": ["job"]})
+UNLISTED_FORK = replace(FORK, listed_ids={"small": []})
+SECOND_OUTCOME = replace(COMMIT, endpoint="small", start=25, end=26, outcome_sha256="second outcome", execution_id="second run")
+VOID_SAVE = replace(SAVE, endpoint="small", start=25, end=26)
 
 VALID_HISTORIES: dict[str, list[Entry]] = {
     "stale answers to concurrent reads": [*COMMITTED_JOB, NOT_FOUND, replace(PENDING, start=12.5, end=20)],
@@ -39,6 +43,13 @@ VALID_HISTORIES: dict[str, list[Entry]] = {
     "lost payload of an unsaved job": [SUBMISSION, PAYLOAD_LOST],
     "unreachable payload": [*COMMITTED_JOB, PAYLOAD_LOST, Fault("partition", 11.2, 11.9, ["b"])],
     "descriptions": [*COMMITTED_JOB, DESCRIPTION, PENDING, replace(DESCRIPTION, start=14, end=15, described_state="unknown")],
+    "late commit of a shard whose devices were off": [*SLOW_JOB, BLOCKED, Fault("absence", 12, 30, ["c"])],
+    "majority that commits": [*COMMITTED_JOB, Fault("majority", 5, 14, ["b"])],
+    "listed second outcome": [*COMMITTED_JOB, FORK, SECOND_OUTCOME, replace(NOT_FOUND, endpoint="small", start=21, end=22)],
+    "listed lost job": [FORK, VOID_SAVE],
+    "shared outcome in a fork": [*COMMITTED_JOB, UNLISTED_FORK, replace(COMMIT, endpoint="small", start=25, end=26)],
+    "void submission that commits": [UNLISTED_FORK, VOID_SAVE, FINAL_READ],
+    "void listing": [*COMMITTED_JOB, FORK, Listing("j", 20, 21, [], ["b", "small"])],
     "executions at the limit": [ExecutionCount(105, 100), HealthCheck(1, "node")],
 }
 INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
@@ -65,6 +76,21 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("P4 minority", [SAVE, replace(COMMIT, cpu_ms=2000), FINAL_READ, Fault("partition", 11.5, 30, ["b"])]),
     ("P4 minority", [SUBMISSION, DESCRIPTION, FINAL_READ, Fault("partition", 9, 30, ["a", "c"])]),
     ("P4 minority", [SAVE, FINAL_READ, Fault("send-only-partition", 9, 30, ["a"])]),
+    ("P4 deadline", [*SLOW_JOB, Fault("absence", 12, 30, ["c"])]),
+    ("P4 deadline", [*SLOW_JOB, FORK]),
+    ("P4 majority", [*COMMITTED_JOB, Fault("majority", 10.5, 70, ["b"])]),
+    ("P4 majority", [*COMMITTED_JOB, Fault("majority", 5, 70, ["c"])]),
+    ("P4 majority", [*COMMITTED_JOB, Fault("majority", -50, 70, ["b"])]),
+    ("P2 outcome", [*COMMITTED_JOB, FORK, replace(SECOND_OUTCOME, endpoint="b")]),
+    ("P2 outcome", [*COMMITTED_JOB, FORK, replace(SECOND_OUTCOME, start=41, end=42)]),
+    ("P2 outcome", [*COMMITTED_JOB, FORK, replace(SECOND_OUTCOME, start=18, end=19)]),
+    ("fork report", [replace(FORK, reporting_endpoints=["small"])]),
+    ("fork report", [replace(FORK, reporting_endpoints=["b"])]),
+    ("fork report", [replace(FORK, listed_ids={})]),
+    ("fork report", [replace(FORK, listed_ids={"small": [], "b": []})]),
+    ("fork list", [*COMMITTED_JOB, UNLISTED_FORK, SECOND_OUTCOME]),
+    ("fork list", [UNLISTED_FORK, VOID_SAVE]),
+    ("listing", [*COMMITTED_JOB, FORK, Listing("j", 20, 21, [], ["b"])]),
     ("P5 executions", [ExecutionCount(106, 100)]),
     ("origin", [replace(SUBMISSION, start=300, end=301), FINAL_READ]),
     ("listing", [*COMMITTED_JOB, Listing("j", 20, 21, [])]),

@@ -1,0 +1,66 @@
+"""A seeded sequence of faults, over continuous churn."""
+
+import asyncio
+import signal
+import sys
+from collections.abc import Awaitable, Callable
+
+from .field_faults import FieldFaultInjector
+from .history import get_time
+
+CHURN_ONLY_DURATION_S = 12
+Injection = Callable[[FieldFaultInjector], Awaitable[None]]
+# These come last, because every earlier report of a fork is then a violation.
+FORK_INJECTIONS: dict[str, Injection] = {
+    "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
+    "fork-recovery": lambda injector: injector.recover_minority(),
+}
+DEFAULT_INJECTIONS: dict[str, Injection] = {
+    "churn": lambda _: asyncio.sleep(CHURN_ONLY_DURATION_S),
+    "partition": lambda injector: injector.split_mesh(injector.partition_duration_s),
+    "one-way": lambda injector: injector.split_mesh(injector.partition_duration_s / 2, "one-way-partition"),
+    "pause": lambda injector: injector.pause_nodes(),
+    "kill-leader": lambda injector: injector.kill_leader(),
+    "kill-holders": lambda injector: injector.kill_holders(),
+    "disks": lambda injector: injector.replace_disks(),
+    "kill-all": lambda injector: injector.restart_together(1, signal.SIGKILL),
+    "files-in-range": lambda injector: injector.restore_in_range(is_image=False),
+    "images-in-range": lambda injector: injector.restore_in_range(is_image=True),
+    "files-out-of-range": lambda injector: injector.restore_out_of_range(is_image=False),
+    "clones": lambda injector: injector.start_clones(),
+    "batches": lambda injector: injector.split_in_batches(),
+    "evening": lambda injector: injector.switch_off_overnight(),
+    "pause-workers": lambda injector: injector.pause_workers(),
+    "damage-outputs": lambda injector: injector.damage_outputs(),
+    **FORK_INJECTIONS,
+}
+OTHER_INJECTIONS: dict[str, Injection] = {
+    "send-only": lambda injector: injector.split_mesh(injector.partition_duration_s, "send-only-partition"),
+    "flap": lambda injector: injector.flap_partitions(),
+    "kill-majority": lambda injector: injector.restart_together(0.6, signal.SIGKILL),
+    "shutdown-all": lambda injector: injector.restart_together(1, signal.SIGTERM),
+    "turnover": lambda injector: injector.cycle_in_batches(injector.choose_nodes(0.5), "empty-disk"),
+    "old-disks": lambda injector: injector.restore_old_disks(),
+}
+DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
+
+
+async def run_faults(injector: FieldFaultInjector, names: list[str], duration_s: float) -> None:
+    """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
+    injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
+    start = get_time()
+    await injector.join_remaining_nodes()
+    await injector.create_backups()
+    churn = asyncio.create_task(injector.run_churn())
+    schedule = sorted(injector.generator.sample(names, len(names)), key=lambda name: name in FORK_INJECTIONS)
+    index = 0
+    while index < len(schedule) or get_time() < start + duration_s:
+        name = schedule[index % len(schedule)]
+        print(f"{get_time() - start:6.1f} s  {name}, at {get_time():.3f}", file=sys.stderr)
+        await injections[name](injector)
+        await asyncio.sleep(1.5)
+        index += 1
+    if churn.done():
+        churn.result()
+    churn.cancel()
+    await asyncio.gather(*injector.churn_tasks)
