@@ -27,8 +27,9 @@ func TestRevocationKeepsTwoMembers(t *testing.T) {
 				p.core.Amend(membership.Amendment{Revoked: []model.DeviceID{devices[1].id}}, func(err error) { actual = err })
 			})
 			s.runFor(5 * time.Second)
-			if !errors.Is(actual, expected) || s.latestView.PresentCount != 2 {
-				t.Errorf("%d devices: error %v and %d members; expected %v and 2", deviceCount, actual, s.latestView.PresentCount, expected)
+			if !errors.Is(actual, expected) || s.latestView.PresentCount != 2 || len(s.latestView.Members) != 2 {
+				t.Errorf("%d devices: error %v and %d of %d members present; expected %v and 2 of 2",
+					deviceCount, actual, s.latestView.PresentCount, len(s.latestView.Members), expected)
 			}
 		})
 	}
