@@ -55,14 +55,14 @@ An independent review found five ways, all under default settings. The options t
 | Fault | Options | Why |
 | --- | --- | --- |
 | A job with its own ID, as in all of 0.1.0's documents, was in no sum. | Link it to today when it is sent; count it; **list it by its program, and report it until it is assigned** | A link costs every `tally` job two more, misses what 0.1.0 stored, and fails a committed job when its own shard is blocked. Counting would add trials and tallies of tallies. The filter needs no second scan. A rule per prefix would silently take tomorrow's `tally/camp-7/1000`, so each job has its own record. |
-| One clock a day ahead, such as a Raspberry Pi on UTC west of Greenwich in the evening, moved all later sheets into tomorrow. | Confirm every new day; compare peers' clocks; **follow only within 15 minutes of midnight, and report tomorrow's sheets** | A daily question would stop every outbox overnight. Peers' clocks need a new message. |
+| One clock a day ahead, such as a Raspberry Pi on UTC west of Greenwich in the evening, moved all later sheets into tomorrow. | Confirm every new day; compare peers' clocks; **follow only within 15 minutes of midnight, and report tomorrow's sheets** | A daily question would stop every outbox overnight. Peers' clocks need a new message. The first fix compared only with the summing node's clock, and so missed a sum on the next morning. |
 | A queued file with a question about its day stayed in a connected outbox, and its sender had left. | Ask every device for its outbox; **save it without a day** | 4,000 requests per sum, of which a tenth go unanswered. |
-| An edit under an unrelated name was added to its original. | Ask whenever site and item repeat; **ask if half of the nonzero totals are equal** | The first questions every second delivery. `BenchmarkSum` took 3.1 s with the comparison and 3.2 s without, with one sheet per site. |
+| An edit under an unrelated name was added to its original. | Ask whenever site and item repeat; **ask if half of the nonzero totals are equal** | The first questions every second delivery. `BenchmarkSum` took 3.1 s with the comparison and 3.2 s without, with one sheet per site. Resolving 100,000 sheets of 40 random rows took 5.4 s in all for 300 sites and 6.3 s for one, on a loaded machine, with no false question. |
 | A confirmed sheet was exempt from all comparisons, so a re-saved copy counted again. A withdrawn sheet's copy took its place. | **Exempt only what the sum itself asked about; report the copy** | |
 
 ## Known gaps
 
-- A sheet from a clock that is a day ahead is reported only until the summing node's midnight. One from a clock that is a day behind goes into yesterday if it is the day's first. Both need the clocks of peers.
+- A sheet from a clock that is a day ahead stays in tomorrow if no other node sends or sums on that day. One from a clock that is a day behind goes into yesterday if it is the day's first. Both need the clocks of peers.
 - An edit under an unrelated name that changes most totals, such as the only one, cannot be told from a second delivery.
 - The sum cannot see the outbox of a device that is cut off.
 - Every sum transfers the outputs of all `tally` jobs whose IDs name no day, assigned or not.

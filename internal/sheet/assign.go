@@ -111,7 +111,7 @@ func (r *sending) saveUndated(ctx context.Context, id string) (client.Sheet, err
 func explainMissingDay(originalID string) string {
 	switch day := GetDay(originalID); {
 	case day != "":
-		return "a clock that is ahead of this node's put it in " + day
+		return "the clocks disagreed about the day, and one that may be ahead put it in " + day
 	case strings.HasPrefix(originalID, undatedPrefix):
 		return "it waits in a device's outbox, because its day or the sheet that it corrects is in doubt"
 	}

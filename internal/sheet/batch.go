@@ -17,11 +17,11 @@ type Batch struct {
 	// AcceptsAnyOutput counts a job whose output is missing or not that of tally, unless it is replaced.
 	AcceptsAnyOutput bool
 
-	// day is set in a day's sum, and earlyDay if a clock has begun the next day too early.
-	day, earlyDay string
-	assignments   map[string]assignment // by original ID
-	lineages      map[string]*lineage   // by original ID
-	records       map[string]record     // by ID
+	day         string                // set in a day's sum
+	earlyDays   []string              // see findEarlyDays
+	assignments map[string]assignment // by original ID
+	lineages    map[string]*lineage   // by original ID
+	records     map[string]record     // by ID
 	// names holds each spelling once, so that a row takes 16 bytes.
 	names       []supply.Name
 	nameIndexes map[supply.Name]int

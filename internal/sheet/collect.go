@@ -3,7 +3,6 @@ package sheet
 import (
 	"context"
 	"encoding/hex"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,17 +43,18 @@ func (s *Service) CollectDay(ctx context.Context, day string, addJobs func(*Batc
 	}
 	batch := NewBatch()
 	batch.day = day
-	batch.earlyDay, err = s.findEarlyDay(ctx, day)
+	batch.earlyDays, err = s.findEarlyDays(ctx, day)
 	if err == nil {
 		err = addJobs(batch, filter)
 	}
-	otherDays := map[string]bool{batch.earlyDay: true}
+	otherDays := slices.Clone(batch.earlyDays)
 	for originalID, latest := range batch.assignments {
 		if latest.day == day {
-			otherDays[GetDay(originalID)] = true
+			otherDays = append(otherDays, GetDay(originalID))
 		}
 	}
-	for _, otherDay := range slices.Sorted(maps.Keys(otherDays)) {
+	slices.Sort(otherDays)
+	for _, otherDay := range slices.Compact(otherDays) {
 		if err == nil && otherDay != "" && otherDay != day {
 			err = addJobs(batch, model.ListFilter{Prefix: ProgramName + "/" + otherDay + "/", IncludesOutputs: true})
 		}
@@ -79,10 +79,16 @@ func (b *Batch) addAssignment(recordID string, value record) {
 func (b *Batch) splitByDay(lineages []*lineage) (dated, undated []*lineage) {
 	for _, l := range lineages {
 		assigned, isAssigned := b.assignments[l.originalID]
-		switch idDay := GetDay(l.originalID); {
-		case b.day == "", assigned.day == b.day, !isAssigned && idDay == b.day:
+		day := GetDay(l.originalID)
+		if isAssigned {
+			day = assigned.day
+		} else if slices.Contains(b.earlyDays, day) && !b.hasRecord(l.originalID, datedSuffix) {
+			day = ""
+		}
+		switch {
+		case b.day == "" || day == b.day:
 			dated = append(dated, l)
-		case !isAssigned && (idDay == "" || idDay == b.earlyDay) && l.getLatest().State != client.SheetWithdrawn:
+		case day == "" && l.getLatest().State != client.SheetWithdrawn:
 			undated = append(undated, l)
 		}
 	}

@@ -68,7 +68,7 @@ func (r *sending) runCandidate(ctx context.Context, h *history, id string) (cand
 			ID: named, Question: client.QuestionKnownName, Reason: "it was sent as a correction of " + named + ", and has not replaced that sheet",
 		})
 		if err == nil {
-			candidate, _, err = r.submitJob(ctx, id, r.tally, r.Content, outcomeTimeout)
+			candidate, err = r.submitSheet(ctx, id, outcomeTimeout)
 		}
 	}
 	if err == nil {

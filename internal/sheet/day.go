@@ -93,20 +93,42 @@ func (s *Service) chooseToday(days []string) client.Today {
 	return client.Today{Day: clockDay, Doubt: fmt.Sprintf("the node's clock says %s, but the mesh's latest day is %s", clockDay, meshDay)}
 }
 
-// findEarlyDay returns the day after day if another clock has begun it while this one still shows day, or "".
-func (s *Service) findEarlyDay(ctx context.Context, day string) (string, error) {
-	now := s.getTime().Add(maxClockSkew)
-	if now.Format(time.DateOnly) != day {
-		return "", nil
-	}
+// findEarlyDays returns the days that a clock may have begun too early, as far as they concern the sum of day:
+// one from which a sender went back, and tomorrow.
+func (s *Service) findEarlyDays(ctx context.Context, day string) (earlyDays []string, err error) {
 	days, err := s.readDayLog(ctx)
 	if isShardBlocked(err) {
 		err = nil // the listing reports that shard
 	}
-	if nextDay := now.AddDate(0, 0, 1).Format(time.DateOnly); slices.Contains(days, nextDay) {
-		return nextDay, err
+	clockDay := s.getTime().Add(maxClockSkew).Format(time.DateOnly)
+	for index, begun := range days {
+		isTomorrow := day == clockDay && countDays(day, begun) == 1
+		if isTomorrow || isReverted(days, index) && (day == begun || day == days[index+1]) {
+			earlyDays = append(earlyDays, begun)
+		}
 	}
-	return "", err
+	return earlyDays, err
+}
+
+func isReverted(days []string, index int) bool {
+	return index+1 < len(days) && days[index+1] < days[index]
+}
+
+// submitSheet saves a new sheet. If a sender has gone back from its day, it
+// first marks the sheet as later than that, which those of the fast clock are not.
+func (r *sending) submitSheet(ctx context.Context, id string, wait time.Duration) (*job, error) {
+	days, _ := r.days.getDays()
+	for index, day := range days {
+		if day == GetDay(id) && isReverted(days, index) {
+			_, err := r.writeRecord(ctx, id+datedSuffix, record{})
+			if err != nil {
+				return nil, err
+			}
+			break
+		}
+	}
+	saved, _, err := r.submitJob(ctx, id, r.tally, r.Content, wait)
+	return saved, err
 }
 
 // GetToday returns the day of a sheet that names none.

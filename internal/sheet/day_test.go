@@ -34,10 +34,16 @@ func TestClockOneDayAheadMovesNoOtherSheet(t *testing.T) {
 	f.addNode(firstDay).sendFile("counted", "d.csv", formatSheet("Camp 4", 2))
 	f.requireSum(firstDay, "103 undecided")
 
+	nextMorning := f.addNode(secondDay)
+	nextMorning.sendWithOptions("counted", client.SheetOptions{Day: secondDay}, formatSheet("Camp 5", 1000))
+	nextMorning.sendFile("counted", "e.csv", formatSheet("Camp 6", 2000))
+	nextMorning.requireSum(firstDay, "103 undecided")
+	nextMorning.requireSum(secondDay, "3000 undecided")
+
 	f.assignSheet(early.ID, firstDay)
 	f.sendFile("counted repeated", "b.csv", campTwo)
-	f.requireSum(firstDay, "153")
-	f.requireSum(secondDay, "0")
+	nextMorning.requireSum(firstDay, "153")
+	nextMorning.requireSum(secondDay, "3000")
 }
 
 func TestWrongClockMakesTheSenderNameTheDay(t *testing.T) {

@@ -37,6 +37,7 @@ const (
 	indexPrefix     = "ceres/"
 	undecidedSuffix = "/undecided" // holds the question
 	confirmedSuffix = "/confirmed"
+	datedSuffix     = "/dated"
 	movedSuffix     = "/moved" // holds the ID of the version that stands for the job
 )
 

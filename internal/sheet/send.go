@@ -116,7 +116,7 @@ func (r *sending) saveOriginal(ctx context.Context, id string, isNew bool) (clie
 	}
 	isRepeated := h != nil
 	if !isRepeated {
-		saved, _, err := r.submitJob(ctx, id, r.tally, r.Content, r.Wait)
+		saved, err := r.submitSheet(ctx, id, r.Wait)
 		if err != nil {
 			return client.Sheet{}, err
 		}
