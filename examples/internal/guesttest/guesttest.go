@@ -33,6 +33,15 @@ func RunTests(m *testing.M, name string) {
 	exitOnError(checkEmbeddedModule(name, module))
 }
 
+// RunTestsOnEmbeddedModule is the body of TestMain for the built-in C guest name.
+// Its tests need no clang; .ci/run compares the module with its source.
+func RunTestsOnEmbeddedModule(m *testing.M, name string) {
+	sandbox.RunExecutorIfRequested()
+	module, err := programs.Load(name)
+	exitOnError(err)
+	runTestsOnModule(m, name, module)
+}
+
 func checkEmbeddedModule(name string, module []byte) error {
 	pinnedVersion, err := toolchain.GetPinnedGoVersion()
 	if err != nil {

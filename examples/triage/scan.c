@@ -1,0 +1,155 @@
+// Decodes the entropy-coded data of a scan (T.81, annexes F and G).
+#include "decoder.h"
+
+// Encoders write about 10 scans. Each costs time for every block, however short it is.
+enum { MAX_SCAN_COUNT = 64 };
+
+struct scan_component {
+  struct component *component;
+  const struct huffman_table *dc_table, *ac_table;
+  int16_t prediction;
+};
+
+// A scan holds the zigzag indices from first_index to last_index, without their lowest shift bits.
+// A refinement scan holds only the bit above those.
+struct scan {
+  struct photo *photo;
+  struct scan_component components[3];
+  int component_count, first_index, last_index, shift;
+  bool is_refinement;
+  struct bit_reader reader;
+  int empty_block_count;  // the rest of a run of blocks without new coefficients
+};
+
+// read_empty_block_count returns the length of a run that includes the current block.
+static int read_empty_block_count(struct scan *scan, int exponent) { return (1 << exponent) + read_bits(&scan->reader, exponent); }
+
+static void read_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block) {
+  struct photo *photo = scan->photo;
+  for (int index = MAX(1, scan->first_index); index <= scan->last_index && scan->empty_block_count == 0; index++) {
+    int symbol = read_symbol(&scan->reader, entry->ac_table), zero_count = symbol >> 4, bit_count = symbol & 15;
+    if (bit_count == 0 && zero_count < 15) {
+      scan->empty_block_count = read_empty_block_count(scan, zero_count);
+      break;
+    }
+    index += zero_count;
+    if (index > scan->last_index) exit_as_corrupt();
+    int value = read_signed(&scan->reader, bit_count);
+    if (index < photo->coefficient_count) block[index] = value * (1 << scan->shift);
+    if (entry->component == photo->components && value != 0) {
+      // The middle of the range that the missing low bits could give.
+      int64_t magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) * entry->component->quantization[index] >> 1;
+      photo->luma_energies[natural_order[index]] += (double)magnitude * magnitude;
+    }
+  }
+}
+
+// refine_until_zero adds a bit to each nonzero coefficient from index on, and skips zero_count zeros.
+// It returns the index of the next zero, or last_index + 1.
+static int refine_until_zero(struct scan *scan, int16_t *block, int index, int zero_count) {
+  for (; index <= scan->last_index; index++) {
+    if (block[index] != 0) {
+      block[index] += read_bits(&scan->reader, 1) * (block[index] > 0 ? 1 : -1) * (1 << scan->shift);
+    } else if (zero_count-- == 0) {
+      break;
+    }
+  }
+  return index;
+}
+
+static void refine_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block) {
+  int index = scan->first_index;
+  for (; index <= scan->last_index && scan->empty_block_count == 0; index++) {
+    int symbol = read_symbol(&scan->reader, entry->ac_table), zero_count = symbol >> 4, bit_count = symbol & 15;
+    if (bit_count == 0 && zero_count < 15) {
+      scan->empty_block_count = read_empty_block_count(scan, zero_count);
+      break;
+    }
+    int value = read_signed(&scan->reader, bit_count);
+    index = refine_until_zero(scan, block, index, zero_count);
+    if (bit_count > 1 || index > scan->last_index) exit_as_corrupt();
+    block[index] = value * (1 << scan->shift);
+  }
+  refine_until_zero(scan, block, index, 64);
+}
+
+static void read_block(struct scan *scan, struct scan_component *entry, int block_index) {
+  int16_t *block = entry->component->coefficients + block_index * scan->photo->coefficient_count;
+  if (scan->first_index == 0 && scan->is_refinement) {
+    block[0] |= read_bits(&scan->reader, 1) << scan->shift;
+  } else if (scan->first_index == 0) {
+    entry->prediction += read_signed(&scan->reader, read_symbol(&scan->reader, entry->dc_table) & 15);
+    block[0] = entry->prediction * (1 << scan->shift);
+  }
+  if (scan->first_index > 0 && scan->is_refinement) {
+    refine_ac_coefficients(scan, entry, block);
+  } else {
+    read_ac_coefficients(scan, entry, block);
+  }
+  if (scan->empty_block_count > 0) scan->empty_block_count--;
+}
+
+static void restart_scan(struct scan *scan, int restart_index) {
+  if (find_marker() != MARKER_FIRST_RESTART + restart_index % 8) exit_as_corrupt();
+  scan->reader.bits = scan->reader.bit_count = scan->empty_block_count = 0;
+  for (int index = 0; index < scan->component_count; index++) scan->components[index].prediction = 0;
+}
+
+// read_units decodes the minimum coded units of scan. With one component, a unit is one block.
+static void read_units(struct scan *scan, int restart_interval) {
+  const struct photo *photo = scan->photo;
+  const struct component *first = scan->components[0].component;
+  bool is_interleaved = scan->component_count > 1;
+  int units_per_row = divide_rounding_up(photo->width * (is_interleaved ? 1 : first->horizontal_sampling), 8 * photo->max_horizontal_sampling);
+  int row_count = divide_rounding_up(photo->height * (is_interleaved ? 1 : first->vertical_sampling), 8 * photo->max_vertical_sampling);
+  for (int unit = 0; unit < units_per_row * row_count; unit++) {
+    if (restart_interval > 0 && unit > 0 && unit % restart_interval == 0) restart_scan(scan, unit / restart_interval - 1);
+    for (struct scan_component *entry = scan->components; entry < scan->components + scan->component_count; entry++) {
+      const struct component *component = entry->component;
+      int width = is_interleaved ? component->horizontal_sampling : 1, height = is_interleaved ? component->vertical_sampling : 1;
+      int first_block = unit / units_per_row * height * component->blocks_per_row + unit % units_per_row * width;
+      for (int row = 0; row < height; row++) {
+        for (int column = 0; column < width; column++) read_block(scan, entry, first_block + row * component->blocks_per_row + column);
+      }
+    }
+  }
+}
+
+// add_component returns false if the frame has no component with the ID in fields.
+static bool add_component(struct scan *scan, struct decoder *decoder, const uint8_t *fields) {
+  struct component *component = scan->photo->components, *end = component + scan->photo->component_count;
+  while (component < end && component->id != fields[0]) component++;
+  if (component == end) return false;
+  struct scan_component *entry = &scan->components[scan->component_count++];
+  *entry = (struct scan_component){component, &decoder->dc_tables[fields[1] >> 4 & 3], &decoder->ac_tables[fields[1] & 3], 0};
+  bool is_first_dc_scan = scan->first_index == 0 && !scan->is_refinement;
+  if ((is_first_dc_scan && !entry->dc_table->is_defined) || (scan->last_index > 0 && !entry->ac_table->is_defined)) {
+    exit_with_error("the JPEG file has no Huffman table for component %; save it again as an ordinary JPEG", component->id);
+  }
+  if (is_first_dc_scan) {
+    component->has_dc_scan = true;
+    for (int index = 0; index < 64; index++) component->quantization[index] = decoder->quantization_tables[component->quantization_index][index];
+    if (component->quantization[0] == 0) exit_with_error("the JPEG file has no quantization table for component %", component->id);
+  }
+  return true;
+}
+
+bool read_scan(struct decoder *decoder, const uint8_t *header, int size) {
+  static struct scan scan;
+  if (size < 6 || size != 4 + 2 * header[0] || header[0] > decoder->photo.component_count) return false;
+  if (++decoder->scan_count > MAX_SCAN_COUNT) exit_with_error("the JPEG file has more than % scans", MAX_SCAN_COUNT);
+  const uint8_t *parameters = decoder->is_progressive ? header + size - 3 : (const uint8_t *)"\x00\x3f\x00";
+  scan.photo = &decoder->photo;
+  scan.first_index = parameters[0];
+  scan.last_index = parameters[1];
+  scan.is_refinement = parameters[2] >> 4 != 0;
+  scan.shift = parameters[2] & 15;
+  scan.reader.bits = scan.reader.bit_count = scan.empty_block_count = scan.component_count = 0;
+  if (scan.first_index > scan.last_index || scan.last_index > 63 || (scan.first_index > 0 && header[0] > 1)) return false;
+  for (int index = 0; index < header[0]; index++) {
+    if (!add_component(&scan, decoder, header + 1 + 2 * index)) return false;
+  }
+  bool adds_luma_energies = !scan.is_refinement && scan.components[0].component == decoder->photo.components;
+  if (scan.first_index < decoder->photo.coefficient_count || adds_luma_energies) read_units(&scan, decoder->restart_interval);
+  return true;
+}

@@ -1,0 +1,19 @@
+// Scales a photo to the size that the water network was trained on.
+#pragma once
+#include "jpeg.h"
+
+// An image holds its values by row, then column, then channel.
+struct image {
+  int width, height, channel_count;
+  float *values;
+};
+
+static inline struct image allocate_image(int width, int height, int channel_count) {
+  return (struct image){width, height, channel_count, allocate_zeroed(width * height * channel_count * sizeof(float))};
+}
+
+static inline float *get_pixel(const struct image *image, int x, int y) { return image->values + (y * image->width + x) * image->channel_count; }
+
+// make_thumbnail returns an upright YCbCr image of about 160x120 pixels, with values from -128 to 127.
+// photo must have three components, whose coefficients it overwrites.
+struct image make_thumbnail(struct photo *photo);

@@ -1,0 +1,76 @@
+// A convolutional network that classifies each 8x8 cell of a thumbnail. training/train.py defines and trains it.
+#include "water.h"
+
+// A layer is a 3x3 convolution with zero padding. input_count is a multiple of 4.
+struct layer {
+  int input_count, output_count, stride, dilation;
+  const float *scales, *biases;  // per output channel
+  const int8_t *weights;         // by output channel, row, column and input channel
+};
+
+#include "weights.h"
+
+// compute_features returns luma, two chroma channels and texture, as compute_features in training/train.py does.
+static struct image compute_features(const struct image *thumbnail) {
+  struct image features = allocate_image(thumbnail->width, thumbnail->height, 4);
+  for (int y = 0; y < features.height; y++) {
+    for (int x = 0; x < features.width; x++) {
+      const float *pixel = get_pixel(thumbnail, x, y);
+      const float *right = get_pixel(thumbnail, MIN(x + 1, features.width - 1), y), *below = get_pixel(thumbnail, x, MIN(y + 1, features.height - 1));
+      float gradient = (__builtin_fabsf(*right - *pixel) + __builtin_fabsf(*below - *pixel)) / 255;
+      float *output = get_pixel(&features, x, y);
+      output[0] = 4 * (pixel[0] + 128) / 255 - 2;
+      output[1] = 16 * pixel[1] / 255;
+      output[2] = 16 * pixel[2] / 255;
+      output[3] = 8 * __builtin_sqrtf(__builtin_sqrtf(gradient + 0.002f)) - 4;
+    }
+  }
+  return features;
+}
+
+// copy_patch copies the 3x3 pixels, dilation apart, around center_x and center_y.
+static void copy_patch(const struct image *source, int center_x, int center_y, int dilation, float *patch) {
+  for (int y = center_y - dilation; y <= center_y + dilation; y += dilation) {
+    for (int x = center_x - dilation; x <= center_x + dilation; x += dilation) {
+      bool is_inside = x >= 0 && y >= 0 && x < source->width && y < source->height;
+      for (int channel = 0; channel < source->channel_count; channel++) *patch++ = is_inside ? get_pixel(source, x, y)[channel] : 0;
+    }
+  }
+}
+
+// compute_dot_product keeps four sums, so that the additions can overlap. size is a multiple of 4.
+static float compute_dot_product(const float *first, const float *second, int size) {
+  float sums[4] = {0};
+  for (const float *end = first + size; first < end; first += 4, second += 4) {
+    for (int lane = 0; lane < 4; lane++) sums[lane] += first[lane] * second[lane];
+  }
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+
+// apply_layer follows a hidden layer with a ReLU, and adds source if it has the shape of the output.
+static struct image apply_layer(const struct layer *layer, const struct image *source, bool is_hidden) {
+  struct image output = allocate_image(source->width / layer->stride, source->height / layer->stride, layer->output_count);
+  bool is_residual = layer->stride == 1 && layer->input_count == layer->output_count;
+  int patch_size = 9 * layer->input_count;
+  float *patch = allocate_zeroed((1 + layer->output_count) * patch_size * sizeof(float)), *weights = patch + patch_size;
+  for (int index = 0; index < layer->output_count * patch_size; index++) weights[index] = layer->weights[index] * layer->scales[index / patch_size];
+  for (int y = 0; y < output.height; y++) {
+    for (int x = 0; x < output.width; x++) {
+      copy_patch(source, x * layer->stride, y * layer->stride, layer->dilation, patch);
+      for (int channel = 0; channel < layer->output_count; channel++) {
+        float value = layer->biases[channel] + compute_dot_product(patch, weights + channel * patch_size, patch_size);
+        get_pixel(&output, x, y)[channel] = (is_hidden ? MAX(0, value) : value) + (is_residual ? get_pixel(source, x, y)[channel] : 0);
+      }
+    }
+  }
+  return output;
+}
+
+double estimate_water_fraction(const struct image *thumbnail) {
+  struct image values = compute_features(thumbnail);
+  for (int index = 0; index < COUNT_OF(layers); index++) values = apply_layer(&layers[index], &values, index < COUNT_OF(layers) - 1);
+  int cell_count = values.width * values.height;
+  double sum = 0;
+  for (int index = 0; index < cell_count; index++) sum += MAX(0, MIN(0.5 + values.values[index] / 2, 1));
+  return sum / cell_count;
+}
