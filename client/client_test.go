@@ -119,3 +119,21 @@ func TestGenerateJobIDAvoidsShards(t *testing.T) {
 		ids[id] = true
 	}
 }
+
+func TestWaitEndsBeforeTheDeadlineOfTheContext(t *testing.T) {
+	waits := make(chan string, 1)
+	nodeClient := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		waits <- request.URL.Query().Get("wait")
+		writeResponse(writer, http.StatusAccepted, `{"id":"a","state":"saved"}`)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
+	defer cancel()
+	for requested, expected := range map[time.Duration]time.Duration{time.Second: time.Second, time.Hour: 90 * time.Second} {
+		if _, err := nodeClient.Submit(ctx, Submission{ID: "a", Wait: requested}); err != nil {
+			t.Fatal(err)
+		}
+		if wait, err := time.ParseDuration(<-waits); err != nil || wait > expected || wait < expected/2 {
+			t.Errorf("Wait of %v was sent as %v (%v); expected %v or a little less", requested, wait, err, expected)
+		}
+	}
+}

@@ -47,6 +47,7 @@ type Submission struct {
 	Program Program
 	Input   []byte
 	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
+	// It is shortened to end before the context's deadline. An overloaded node refuses a job that would take longer.
 	Wait time.Duration
 }
 
@@ -90,8 +91,12 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error
 
 func putSubmission[T any](ctx context.Context, c *Client, collection string, submission Submission) (*T, error) {
 	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest)
-	if submission.Wait > 0 {
-		path += "&" + formatWait(submission.Wait)
+	wait := submission.Wait
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		wait = min(wait, (time.Until(deadline) * 9 / 10).Round(time.Millisecond)) // The rest is for the answer.
+	}
+	if wait > 0 {
+		path += "&" + formatWait(wait)
 	}
 	value, err := requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
 	if submission.Program.Module == nil || !errors.Is(err, CodeProgramMissing) {

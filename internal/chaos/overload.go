@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/harness"
@@ -57,11 +58,10 @@ func runRetryStorm(ctx context.Context, r *run) error {
 	if err != nil {
 		return err
 	}
-	drainEnd := r.now()
 	if err := harness.Sleep(ctx, recoveryWindow); err != nil {
 		return err
 	}
-	recoveryTime := probes.measureRecovery(drainEnd, r.now(), func(*load.Sample) bool { return true })
+	recoveryTime := probes.measureRecovery(overload.end, r.now(), func(*load.Sample) bool { return true })
 
 	// The probe jobs execute too, but they cost almost nothing and are no part of the capacity.
 	getExecutionRate := func(phase phaseResult) float64 {
@@ -69,11 +69,25 @@ func runRetryStorm(ctx context.Context, r *run) error {
 	}
 	r.report.addFigure("peak capacity, jobs/s", capacity)
 	r.report.addFigureWithMinimum("executions under overload, % of those at the peak", 100*getExecutionRate(overload)/max(getExecutionRate(peak), 1), "T7", 90)
-	r.report.addFigure("outcomes that reached their client within 4 s under overload, % of the peak", 100*overload.outcomeRate/capacity)
+	r.report.addFigureWithMinimum("outcomes that reached their client within 4 s under overload, % of the peak", 100*overload.outcomeRate/capacity, "T7", 90)
+	minCount, meanCount := overload.countOutcomesPerNode(r.Cluster.NodeCount)
+	r.report.addFigure("those outcomes per device, mean", meanCount)
+	r.report.addFigureWithMinimum("those of the least served device, % of the mean", 100*minCount/max(meanCount, 1), "T7", 50)
 	r.report.addFigureWithMaximum("healthy devices evicted", float64(countEvictions()), "T7", 0)
 	r.report.addFigure("time to drain the saved jobs, s", overload.drainTime.Seconds())
-	r.report.addFigureWithMaximum("time from then to normal latency, s", recoveryTime.Seconds(), "T7", 5)
+	r.report.addFigureWithMaximum("time from the end of the overload to normal latency, s", recoveryTime.Seconds(), "T7", 5)
 	return r.requireProgress(ctx)
+}
+
+// countOutcomesPerNode counts the outcomes that each node returned during the measurement.
+func (p *phaseResult) countOutcomesPerNode(nodeCount int) (minCount, meanCount float64) {
+	counts := make([]float64, nodeCount)
+	for _, sample := range p.samples {
+		if sample.HasOutcome() && sample.End >= p.start && sample.End < p.end {
+			counts[sample.AnsweringNode]++
+		}
+	}
+	return slices.Min(counts), float64(p.samples.CountOutcomes(p.start, p.end)) / float64(nodeCount)
 }
 
 // watchEvictions polls the views. The returned function stops it, and returns the

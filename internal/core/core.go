@@ -114,13 +114,14 @@ func (c *Core) FinishStep() (deadline time.Duration, hasDeadline bool) {
 }
 
 // Submit submits job, whose blobs are local, and calls done exactly once. A saved job is answered after wait at the latest.
-func (c *Core) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) {
-	c.scheduler.Submit(job, wait, done)
+// A later step calls cancel if the client has gone.
+func (c *Core) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	return c.scheduler.Submit(job, wait, done)
 }
 
 // Read looks up a job and calls done exactly once. A pending job is answered after wait at the latest.
-func (c *Core) Read(id string, wait time.Duration, done func(model.Answer)) {
-	c.scheduler.Read(id, wait, done)
+func (c *Core) Read(id string, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	return c.scheduler.Read(id, wait, done)
 }
 
 // GetStatus returns this device's health.

@@ -21,7 +21,7 @@ const maxPages = 4
 
 // Reader reads single jobs, which resolves the records that a page finds unconfirmed.
 type Reader interface {
-	Read(id string, wait time.Duration, done func(model.Answer))
+	Read(id string, wait time.Duration, done func(model.Answer)) (cancel func())
 }
 
 // Listing is one device's state machine for listings: its own, and its replies to those of others.

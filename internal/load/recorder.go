@@ -61,6 +61,7 @@ type Reply struct {
 	IsMismatch bool
 	Job        *client.Job // set for StatusSaved and StatusCommitted
 	Err        error
+	Node       int
 }
 
 // IsRefusal reports whether the node answered 429 or 503.
@@ -111,7 +112,7 @@ func (r *Recorder) recordAnswer(operation *history.Operation, answer *client.Job
 			r.defects = append(r.defects, fmt.Sprintf("%v of job %q on node %d: %v", operation.Kind, operation.JobID, operation.Node, defect))
 		}
 	}
-	return Reply{Status: operation.Status, IsMismatch: operation.IsMismatch, Job: answer, Err: err}
+	return Reply{Node: operation.Node, Status: operation.Status, IsMismatch: operation.IsMismatch, Job: answer, Err: err}
 }
 
 // classifyError returns the status that err stands for, or err itself if no valid request may cause it.

@@ -22,10 +22,11 @@ const (
 // Sample is one job as its client saw it.
 type Sample struct {
 	// Start is the intended send time, and End the time of the last answer.
-	Start, End time.Duration
-	Node       int    // the first submitter, or -1
-	Worker     string // the device ID in the outcome
-	Result     Result
+	Start, End    time.Duration
+	Node          int    // the first submitter, or -1
+	AnsweringNode int    // the node that returned the outcome
+	Worker        string // the device ID in the outcome
+	Result        Result
 	// IsReadOnly is set if the client read the outcome through nodes other than Node.
 	IsReadOnly bool
 	IsPhoto    bool

@@ -50,7 +50,7 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 	}
 	n.counters.submissions.Add(1)
 	wait := submission.Wait
-	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) { d.core.Submit(job, wait, done) })
+	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) func() { return d.core.Submit(job, wait, done) })
 	return answer, job.Spec, err
 }
 
@@ -61,7 +61,7 @@ func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.An
 	}
 	n.counters.reads.Add(1)
 	d := n.driver.Load()
-	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) { d.core.Read(id, wait, done) })
+	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) func() { return d.core.Read(id, wait, done) })
 }
 
 // OpenOutput returns the verified output bytes of a committed answer.
@@ -97,10 +97,19 @@ func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadClo
 	return file, nil
 }
 
-func (d *driver) requestAnswer(ctx context.Context, size int, start func(done func(model.Answer))) (model.Answer, error) {
-	answer, err := tryCall(ctx, d, size, start)
-	if errors.Is(err, errQueueFull) {
+// requestAnswer runs start as a step, unless ctx ends first. If ctx ends later, it calls the function that start has returned.
+func (d *driver) requestAnswer(ctx context.Context, size int, start func(done func(model.Answer)) (cancel func())) (model.Answer, error) {
+	cancel := func() {} // Only steps access it.
+	answer, err := tryCall(ctx, d, size, func(done func(model.Answer)) {
+		if ctx.Err() == nil {
+			cancel = start(done)
+		}
+	})
+	switch {
+	case errors.Is(err, errQueueFull):
 		return model.Answer{Cause: model.CauseOverloaded}, nil
+	case err != nil:
+		d.loop.post(func() { cancel() })
 	}
 	return answer, err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"strconv"
@@ -153,6 +154,25 @@ func TestBufferedInputsAreBounded(t *testing.T) {
 		requireNoError(t, err)
 		if isRefused := answer.Cause == model.CauseOverloaded; isRefused != (inputSize > freeSize) {
 			t.Errorf("submission %d of %d bytes has cause %v, with %d bytes free", index, inputSize, answer.Cause, freeSize)
+		}
+	}
+}
+
+func TestEndedContextCancelsItsRequest(t *testing.T) {
+	d := &driver{node: &Node{}, context: t.Context()}
+	d.loop = startEventLoop(runFunctions, true)
+	defer d.loop.stop()
+	ctx, endContext := context.WithCancel(t.Context())
+	defer endContext()
+	startCount, cancelCount := 0, 0
+	for range 2 { // The context ends during the first request, and before the second.
+		_, err := d.requestAnswer(ctx, 0, func(func(model.Answer)) func() {
+			startCount++
+			endContext()
+			return func() { cancelCount++ }
+		})
+		if !errors.Is(err, context.Canceled) || startCount != 1 || cancelCount != 1 {
+			t.Fatalf("requestAnswer = %v after %d starts and %d cancellations; expected context.Canceled, 1 and 1", err, startCount, cancelCount)
 		}
 	}
 }

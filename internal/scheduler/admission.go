@@ -22,36 +22,55 @@ type admission struct {
 	unsavedSize int64 // of the large inputs of the admitted jobs that are not saved yet
 	// workersBusyUntil is declineMemory after the last declined job.
 	workersBusyUntil time.Duration
+	usage            usage
 }
 
 // admitJob chooses a worker for a new job, or reports that the job must be refused. Other
 // devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
-func (s *Scheduler) admitJob(job *model.Job) (choice workerChoice, isAdmitted bool) {
-	ownWait := s.executor.estimateOwnWait()
-	isQueueLong := s.isQueueLong(job)
-	if !s.hasTaskCapacity() || !s.congestion.hasCapacity() || ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
+func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (choice workerChoice, isAdmitted bool) {
+	if !s.hasTaskCapacity() {
 		return choice, false
 	}
-	if choice = s.chooseWorker(job, nil); choice.remote == nil {
-		if !s.executor.isAccepting() {
-			// Without a worker of its own a device cannot see the backlog, so it counts the jobs that it holds.
-			ownWait = time.Duration(len(s.tasks)) * unknownRunTime
-		}
-		if isQueueLong || ownWait+s.estimateOutputWait(job) > maxAdmittedWait {
-			return choice, false
-		}
+	choice, hasWorker := s.findWorkerForNewJob(job, deadline)
+	if !hasWorker {
+		s.executor.recordOverload()
+		return choice, false
 	}
-	return choice, s.canSaveInTime(job, choice)
+	return choice, s.canSaveInTime(job, choice) && s.congestion.hasCapacity()
 }
 
-func (s *Scheduler) isQueueLong(job *model.Job) bool {
-	return s.executor.estimateOwnWait() > max(maxOverloadedWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job)))
+func (s *Scheduler) findWorkerForNewJob(job *model.Job, deadline time.Duration) (choice workerChoice, hasWorker bool) {
+	ownWait, isQueueLong := s.executor.estimateOwnWait(), s.isQueueLong(job, deadline)
+	if ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
+		return choice, false
+	}
+	choice = s.chooseWorker(job, nil, deadline)
+	if choice.remote != nil {
+		return choice, true
+	}
+	if !s.executor.isAccepting() {
+		// Without a worker of its own a device cannot see the backlog, so it counts the jobs that it holds.
+		ownWait = time.Duration(len(s.tasks)) * unknownRunTime
+	}
+	return choice, !isQueueLong && ownWait+s.estimateOutputWait(job) <= maxAdmittedWait
 }
 
-// refuseDeclinedJob refuses a new job that the other workers have declined, if the local queue
+func (s *Scheduler) isQueueLong(job *model.Job, deadline time.Duration) bool {
+	if !s.executor.isAccepting() && s.executor.isOverloaded() && s.workers.hasBusyWorker() {
+		return true
+	}
+	return s.executor.estimateOwnWait() > max(maxOverloadedWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job))) ||
+		s.executor.isOverloaded() && s.executor.isAccepting() && s.wouldMissDeadline(job, deadline, true)
+}
+
+// refuseJobIfQueueIsLong refuses a new job that other workers have declined, if the local queue
 // is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
-func (t *task) refuseDeclinedJob() bool {
-	return t.isNew() && len(t.excluded) > 0 && t.scheduler.isQueueLong(t.job) && t.refuseOwner()
+func (t *task) refuseJobIfQueueIsLong() bool {
+	if !t.isNew() || !t.scheduler.isQueueLong(t.job, t.deadline) {
+		return false
+	}
+	t.scheduler.executor.recordOverload()
+	return t.refuseOwner()
 }
 
 // isNew reports whether the task's client still waits, and no earlier proposal can have written the job.

@@ -51,8 +51,11 @@ func (t *task) dispatchTo(choice workerChoice) {
 	t.scheduler.workers.recordDispatch(choice.remote, t.job, t.scheduler.executor.estimateRunTime(t.job))
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
-		IsHedging: t.isHedging(), Witness: t.scheduler.executor.failures.jobs[t.key].witness,
+		RecentJobCount: t.getRecentJobCount(), IsHedging: t.isHedging(), Witness: t.scheduler.executor.failures.jobs[t.key].witness,
 	}}
+	if t.deadline > t.env.Now() && !t.saving.isConfirmed {
+		t.remote.message.DeadlineMillis, t.remote.message.IsOverloaded = uint32((t.deadline - t.env.Now()).Milliseconds()), t.scheduler.executor.isOverloaded()
+	}
 	if choice.isUrgent {
 		t.remote.message.MaxWaitMillis = urgentWaitMillis
 	}
@@ -80,6 +83,14 @@ func (t *task) pollWorker() {
 	d.unansweredCount++
 }
 
+// abandonDispatch tells the worker that the client has gone. If that message is lost, the worker finds out after dispatcherTimeout.
+func (t *task) abandonDispatch() {
+	if t.role == roleSubmitter && !t.saving.isConfirmed && !t.isHedging() {
+		t.env.Send(&t.remote.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: t.remote.message.ID, IsAbandoned: true})
+		t.end()
+	}
+}
+
 func (t *task) replaceWorker() {
 	t.phaseTimer.Stop() // The task may now wait for an upload slot, with no worker to poll.
 	t.excluded = append(t.excluded, t.remote.worker.Device)
@@ -101,9 +112,15 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	t.scheduler.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.State == wire.DispatchDeclined {
 		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineMemory
-		t.replaceWorker()
+		if !status.ExceedsShare || !t.refuseExcessJob() {
+			t.replaceWorker()
+		}
 		return
 	}
+	if !d.isAccepted && t.scheduler.executor.isOverloaded() {
+		t.scheduler.admission.workersBusyUntil = 0
+	}
+	t.recordUsage()
 	d.isAccepted, d.unansweredCount = true, 0
 	t.scheduler.executor.releaseSavePermit(t)
 	t.env.StartTimer(&t.phaseTimer, dispatchPollInterval, t.pollWorker)
@@ -131,9 +148,14 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 			t.predecessor = message.Predecessor
 			t.propose()
 		}
-	case s.canAcceptDispatch(message) && s.register.GetCommitted(key) == nil:
+	case s.register.GetCommitted(key) != nil:
+	case s.exceedsShare(message):
+		s.env.Send(from, &wire.DispatchStatus{Key: key, ID: message.ID, State: wire.DispatchDeclined, Load: s.executor.getLoad(), ExceedsShare: true})
+		return
+	case s.canAcceptDispatch(message):
 		t = s.addTask(key, message.Job, roleRemoteWorker)
 		t.dispatchers, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, message.Predecessor
+		t.deadline = s.getDeadline(message)
 		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
 		}
@@ -146,10 +168,24 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 }
 
 func (s *Scheduler) handleDispatchPoll(from *model.Peer, poll *wire.DispatchPoll) {
-	if d := s.tasks[poll.Key].findDispatcher(poll.ID); d != nil {
+	t := s.tasks[poll.Key]
+	if d := t.findDispatcher(poll.ID); d != nil {
 		d.isHedging = poll.IsHedging
+		if poll.IsAbandoned {
+			d.heardAt = s.env.Now() - dispatcherTimeout
+			t.dropUnneededJob()
+		}
 	}
-	s.answerDispatcher(from, poll.Key, poll.ID)
+	if !poll.IsAbandoned {
+		s.answerDispatcher(from, poll.Key, poll.ID)
+	}
+}
+
+func (s *Scheduler) getDeadline(message *wire.Dispatch) time.Duration {
+	if message.DeadlineMillis == 0 {
+		return 0
+	}
+	return s.env.Now() + time.Duration(message.DeadlineMillis)*time.Millisecond
 }
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
@@ -159,6 +195,9 @@ func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 	}
 	// A job whose lease another device has held may be saved.
 	if message.Predecessor.Epoch != 0 && !hasPermit || !s.executor.failures.canRetry(message.Job) {
+		return false
+	}
+	if (message.IsOverloaded || s.executor.isOverloaded()) && message.MaxWaitMillis != urgentWaitMillis && s.wouldMissDeadline(message.Job, s.getDeadline(message), false) {
 		return false
 	}
 	load := s.executor.getLoad()

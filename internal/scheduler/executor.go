@@ -50,6 +50,7 @@ type batch struct {
 	isProgramKnown  bool
 	tasks           []*task
 	startedAt       time.Duration
+	expectedTime    time.Duration // of all its jobs, in CPU time
 	unfinishedCount int
 	cancel          func()
 }
@@ -101,20 +102,26 @@ type executor struct {
 	backlog   time.Duration // expected time of all slots
 	// ownBacklog is the expected time of the jobs that this device admitted and has not started.
 	ownBacklog time.Duration
+	// overloadedUntil is overloadPeriod after this device last refused a job for lack of workers.
+	overloadedUntil time.Duration
 
 	// slowdown is the ratio of elapsed time to CPU time in the long run that ended at slowdownAt.
-	slowdown   int
+	slowdown   float64
 	slowdownAt time.Duration
+	// pauseShare, from 0 to 1, is drawn after that run. With equal pauses, all workers would start together again.
+	pauseShare float64
 }
 
 func (e *executor) isAccepting() bool {
 	return e.env.Self.Workers > 0 && !e.isPaused && !e.failures.isSuspended() && e.getBusyTime() < maxBusyTime
 }
 
+func (e *executor) hasFreeSlot() bool { return e.slotCount < int(e.env.Self.Workers) }
+
 func (e *executor) getLoad() wire.Load {
 	return wire.Load{
 		IsAccepting: e.isAccepting() && e.env.HasMajority() && e.env.Host.HasDiskSpace(),
-		WaitMillis:  uint32(e.estimateWait().Milliseconds()),
+		WaitMillis:  uint32(e.estimateDispatchWait().Milliseconds()),
 	}
 }
 
@@ -136,11 +143,19 @@ func (e *executor) getBusyTime() time.Duration {
 
 // estimateWait returns the time until a new job would start.
 func (e *executor) estimateWait() time.Duration {
-	workers := int(e.env.Self.Workers)
-	if workers == 0 || e.slotCount < workers {
+	if e.env.Self.Workers == 0 || e.hasFreeSlot() {
 		return 0
 	}
 	return max(e.estimateDrainTime(e.backlog), e.getBusyTime())
+}
+
+// estimateDispatchWait is estimateWait for another device's job. In an overload the own jobs that it
+// would overtake do not count, because they would keep every less served device out.
+func (e *executor) estimateDispatchWait() time.Duration {
+	if !e.isOverloaded() || e.hasFreeSlot() {
+		return e.estimateWait()
+	}
+	return max(e.estimateFirstFinish()+e.estimateQueueTime(0, false), e.getBusyTime())
 }
 
 // estimateOwnWait returns the time until the waiting jobs that this device admitted have run.
@@ -151,7 +166,33 @@ func (e *executor) estimateOwnWait() time.Duration {
 
 // estimateDrainTime returns how long the workers need for jobs that take cpuTime in all.
 func (e *executor) estimateDrainTime(cpuTime time.Duration) time.Duration {
-	return cpuTime * time.Duration(e.estimateSlowdown()) / time.Duration(max(1, e.env.Self.Workers))
+	return e.estimateElapsedTime(cpuTime) / time.Duration(max(1, e.env.Self.Workers))
+}
+
+// estimateFirstFinish returns the time until a worker is free for a queued job.
+func (e *executor) estimateFirstFinish() time.Duration {
+	if len(e.running) == 0 || len(e.running) < int(e.env.Self.Workers) {
+		return 0
+	}
+	earliest := unusableWait
+	for _, b := range e.running {
+		earliest = min(earliest, b.startedAt+e.estimateElapsedTime(b.expectedTime)-e.env.Now())
+	}
+	return max(0, earliest)
+}
+
+// estimateQueueTime returns how long the workers need for the waiting jobs that precede a new one of runTime:
+// those of its own kind, and as much of the other kind as it and they take.
+func (e *executor) estimateQueueTime(runTime time.Duration, isOwn bool) time.Duration {
+	waiting := e.backlog
+	for _, b := range e.running {
+		waiting -= b.expectedTime
+	}
+	sameKind := e.ownBacklog
+	if !isOwn {
+		sameKind = waiting - e.ownBacklog
+	}
+	return e.estimateDrainTime(max(0, min(2*sameKind+runTime, waiting)))
 }
 
 // estimateWaitOf returns the time until t would start, from its position if it has one.
@@ -165,7 +206,12 @@ func (e *executor) estimateWaitOf(t *task) time.Duration {
 func (e *executor) reserve(t *task) {
 	if t.slot.state == slotNone && t.outcome == nil {
 		t.saving.cancelDeferral() // Without a slot it was not queued for a permit.
-		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
+		wait := e.estimateWait()
+		if t.role == roleRemoteWorker {
+			wait = e.estimateDispatchWait()
+		}
+		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + wait}
+		t.recordUsage()
 		e.slotCount++
 		e.backlog += t.slot.expectedTime
 		t.slot.isInOwnBacklog = t.role != roleRemoteWorker
@@ -252,6 +298,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.slot.state != slotQueued:
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
+		case t.dropUnneededJob():
 		case t.scheduler.uploads.hasWaitingOutput() && t.scheduler.estimateOutputWait(t.job) > 0:
 			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
@@ -277,6 +324,7 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 	jobs := make([]*model.Job, len(tasks))
 	for index, t := range tasks {
 		jobs[index], t.slot.batch = t.job, b
+		b.expectedTime += t.slot.expectedTime
 	}
 	_, b.isProgramKnown = e.runTimes[jobs[0].Spec.Program.Digest]
 	e.running = append(e.running, b)

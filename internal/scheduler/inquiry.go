@@ -127,6 +127,8 @@ func (q *inquiry) demoteOwner(c *client) {
 	}
 }
 
+func (q *inquiry) hasClient(c *client) bool { return q != nil && slices.Contains(q.clients, c) }
+
 func (q *inquiry) hasSubmitter() bool {
 	return q != nil && slices.ContainsFunc(q.clients, func(c *client) bool { return c.spec != nil })
 }

@@ -15,7 +15,7 @@ func (t *task) findSlot(mayMove bool) {
 		return
 	}
 	if mayMove && t.role != roleRemoteWorker {
-		if choice := t.scheduler.chooseWorkerFor(t); choice.remote != nil && (!t.saving.isDeferred() || t.acquireInputUpload(t.retry)) {
+		if choice := t.scheduler.chooseWorkerFor(t); choice.remote != nil && (!t.saving.isPending() || t.acquireInputUpload(t.retry)) {
 			t.dispatchTo(choice)
 			return
 		}

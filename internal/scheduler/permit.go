@@ -26,8 +26,9 @@ const workerSearchTime = time.Second
 type permitState uint8
 
 const (
-	permitNone     permitState = iota
-	permitDeferred             // the job should be saved, and waits for a permit
+	permitNone      permitState = iota
+	permitPostponed             // the job is queued, and its client needs no answer yet
+	permitDeferred              // the job should be saved, and waits for a permit
 	permitHeld
 )
 
@@ -42,8 +43,11 @@ type saveState struct {
 func (s *saveState) hasPermit() bool  { return s.permit == permitHeld }
 func (s *saveState) isDeferred() bool { return s.permit == permitDeferred }
 
+// isPending reports whether the job waits unsaved.
+func (s *saveState) isPending() bool { return s.permit == permitPostponed || s.isDeferred() }
+
 func (s *saveState) cancelDeferral() {
-	if s.isDeferred() {
+	if s.isPending() {
 		s.permit = permitNone
 	}
 }
@@ -125,16 +129,17 @@ func (t *task) canSaveUnplacedJob() bool {
 	return share >= 2.0/3 && float64(t.scheduler.register.GetPendingCount()+1) <= maxUnplacedJobs*share*share && t.scheduler.executor.permits.count < maxUnplacedJobs/2
 }
 
-// reviewDeferredTask ends a job that nobody waits for any more, and moves one that would wait too long.
-func (t *task) reviewDeferredTask() {
+// reviewPendingTask drops an unsaved job that is no longer needed, and moves one that would wait too long.
+func (t *task) reviewPendingTask() {
 	if q := t.scheduler.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
 		q.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
 	}
 	switch {
-	case !t.isAwaited():
-		t.proposal.Release()
-		t.end()
-	case t.role == roleRemoteWorker && t.scheduler.executor.estimateWaitOf(t) > maxRemoteWait:
+	case t.dropUnneededJob():
+	case t.saving.permit == permitPostponed && !t.scheduler.executor.isOverloaded():
+		t.excluded = nil
+		t.findSlot(true)
+	case t.saving.isDeferred() && t.role == roleRemoteWorker && t.scheduler.executor.estimateWaitOf(t) > maxRemoteWait:
 		t.declineOrigin()
 	case t.slot.state == slotNone || t.env.Now() >= t.scheduler.admission.workersBusyUntil:
 		t.excluded = nil

@@ -4,6 +4,11 @@
 //
 // For each job ID a device has at most one inquiry, which holds the waiting
 // clients, and at most one task, which drives the job to its commit.
+//
+// A task has a role and a phase (task.go), a slot in the run queue (executor.go) and
+// a save state (permit.go). Normally it is admitted, proposes, gets the lease, is
+// queued, runs and commits. It may be dropped until it is saved or starts to run
+// (deadline.go). Names such as J6 and P4 are defined in docs/protocol.md and docs/guarantees.md.
 package scheduler
 
 import (
@@ -65,14 +70,12 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 
 // Submit calls done once: when the job is committed, when it is saved and wait has
 // passed, when its ID proves to belong to another spec, or when nothing can be proven.
-func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) {
-	key := model.HashJobID(job.ID)
-	c := &client{spec: &job.Spec, done: done}
-	if s.answerLocally(key, c) {
-		return
-	}
+// A call of cancel, as a step of its own, says that the client has gone.
+func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) (cancel func()) {
+	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec, done: done}
 	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.Program.Size+job.Spec.Input.Size)*time.Second/minUploadRate
 	switch {
+	case s.answerLocally(key, c):
 	case !s.env.HasMajority():
 		s.refuseClient(c, s.getUnavailableCause())
 	case s.tasks[key] != nil:
@@ -80,24 +83,27 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 	case !s.env.Host.HasDiskSpace():
 		s.refuseClient(c, model.CauseDiskFull)
 	default:
-		choice, isAdmitted := s.admitJob(job)
+		deadline := s.makeDeadline(job, wait)
+		choice, isAdmitted := s.admitJob(job, deadline)
 		if !isAdmitted {
 			s.refuseClient(c, model.CauseOverloaded)
-			return
+			break
 		}
 		c.isOwner = true
 		s.addClient(key, c, wait, timeout)
 		t := s.addTask(key, job, roleSubmitter)
-		t.owner, t.isAdmitted = c, true
+		t.owner, t.isAdmitted, t.deadline = c, true, deadline
 		s.congestion.startJob()
 		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assign(choice)
 	}
+	return func() { s.cancelClient(key, c) }
 }
 
 // Read calls done once: when the job is committed or not found, when it is saved and wait has passed, or when nothing can be proven.
-func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer)) {
+// cancel is as in Submit.
+func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer)) (cancel func()) {
 	key, c := model.HashJobID(id), &client{done: done}
 	switch {
 	case s.answerLocally(key, c):
@@ -108,6 +114,7 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 	default:
 		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
 	}
+	return func() { s.cancelClient(key, c) }
 }
 
 // lookUpWithoutMajority briefly looks for a committed record, which is the only answer that needs no majority.

@@ -13,22 +13,23 @@ const (
 
 func (e *executor) recordSlowdown(cpuTime time.Duration, b *batch) {
 	if now := e.env.Now(); b.isProgramKnown && cpuTime >= unknownRunTime {
-		e.slowdown, e.slowdownAt = int((now-b.startedAt)/cpuTime), now
+		e.slowdown, e.slowdownAt = float64(now-b.startedAt)/float64(cpuTime), now
+		e.pauseShare = e.env.Random.Float64()
 	}
 }
 
-// estimateSlowdown returns the factor by which jobs take longer than their CPU time, because other
-// processes use the cores. Runs in progress count too: by the time that the first slow one has
+// estimateElapsedTime returns how long a run of cpuTime takes while other processes use the cores.
+// Runs in progress count too: by the time that the first slow one has
 // finished, a backlog estimated in CPU time would already exceed the 60 s of P4.
-func (e *executor) estimateSlowdown() int {
-	slowdown, now := 1, e.env.Now()
+func (e *executor) estimateElapsedTime(cpuTime time.Duration) time.Duration {
+	slowdown, now := 1.0, e.env.Now()
 	if now-e.slowdownAt < slowdownMemory {
 		slowdown = max(slowdown, e.slowdown)
 	}
 	if busyTime := e.getBusyTime(); busyTime >= minSlowdownTime {
 		if b := e.running[len(e.running)-1]; b.isProgramKnown {
-			slowdown = max(slowdown, int(busyTime/e.estimateRunTime(b.tasks[0].job)))
+			slowdown = max(slowdown, float64(busyTime)/float64(e.estimateRunTime(b.tasks[0].job)))
 		}
 	}
-	return min(slowdown, maxSlowdown)
+	return time.Duration(float64(cpuTime) * min(slowdown, maxSlowdown))
 }

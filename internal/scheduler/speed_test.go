@@ -71,8 +71,8 @@ func TestWorkerThatSeemsTooBusyIsAskedAgain(t *testing.T) {
 		for _, member := range s.env.View.Members[1:] {
 			s.workers.recordLoad(member.Device, wire.Load{IsAccepting: true, WaitMillis: waitMillis}, 0)
 		}
-		s.chooseWorker(&model.Job{}, nil)
-		s.chooseWorker(&model.Job{}, nil)
+		s.chooseWorker(&model.Job{}, nil, 0)
+		s.chooseWorker(&model.Job{}, nil, 0)
 		if counter.count != expectedCount {
 			t.Errorf("all workers have reported a wait of %d ms: %d queries; expected %d", waitMillis, counter.count, expectedCount)
 		}

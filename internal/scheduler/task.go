@@ -62,6 +62,7 @@ type task struct {
 	owner        *client // the local client that started the task, or nil
 	dispatchers  []dispatcher
 	isAdmitted   bool // counted by admission control
+	isCounted    bool // in admission.usage
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize
 
@@ -76,6 +77,8 @@ type task struct {
 	outcomeSpec               model.Spec
 	// isOutcomeStored means that outcome comes from a record, and so has its Sequence.
 	isOutcomeStored bool
+	startedAt       time.Duration
+	deadline        time.Duration // of the client that started the task, here or at the origin; 0 if none
 	leaseSeenAt     time.Duration
 	placedAt        time.Duration // when the task began, or last had both a slot and its blobs
 	urgentAt        time.Duration // the earliest time of the next urgent dispatch
@@ -83,7 +86,7 @@ type task struct {
 
 func (s *Scheduler) addTask(key model.JobKey, job *model.Job, role role) *task {
 	now := s.env.Now()
-	t := &task{scheduler: s, env: s.env, key: key, job: job, role: role, inputSize: len(job.Input), leaseSeenAt: now, placedAt: now, urgentAt: now + urgentDispatchInterval}
+	t := &task{scheduler: s, env: s.env, key: key, job: job, role: role, inputSize: len(job.Input), startedAt: now, leaseSeenAt: now, placedAt: now, urgentAt: now + urgentDispatchInterval}
 	s.tasks[key] = t
 	s.taskInputSize += t.inputSize
 	if role == roleTakeover {
@@ -158,13 +161,13 @@ func (t *task) reassignWorker() {
 	if t.role == roleRemoteWorker || t.outcome != nil || t.slot.state == slotRunning {
 		t.propose()
 	} else {
-		t.assign(t.scheduler.chooseWorker(t.job, t.excluded))
+		t.assign(t.scheduler.chooseWorker(t.job, t.excluded, t.deadline))
 	}
 }
 
 func (t *task) assign(choice workerChoice) {
 	if choice.remote == nil {
-		if t.phase == phaseProposing || !t.refuseDeclinedJob() {
+		if t.phase == phaseProposing || len(t.excluded) == 0 || !t.refuseJobIfQueueIsLong() {
 			t.propose()
 		}
 	} else if t.acquireInputUpload(t.retry) {
@@ -204,8 +207,8 @@ func (t *task) checkAssignment() {
 	case t.saving.isConfirmed || t.role == roleTakeover || t.proposal.IsRecomputing():
 		t.excluded = nil
 		t.findSlot(true)
-	case t.saving.isDeferred():
-		t.reviewDeferredTask()
+	case t.saving.isPending():
+		t.reviewPendingTask()
 	case t.slot.state == slotReserved && !t.isFetching():
 		t.findSlot(true) // It has left the queue because of the uplink.
 	}
@@ -241,6 +244,9 @@ func (t *task) OnLease(job *model.Job) {
 
 func (t *task) save() {
 	t.saving.isRequested = true
+	if t.saving.permit == permitPostponed {
+		t.saving.permit = permitNone
+	}
 	if !t.saving.isConfirmed && t.phase == phaseProposing && t.canUploadOutputInTime() && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}

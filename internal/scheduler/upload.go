@@ -152,9 +152,9 @@ func (t *task) scheduleSave() {
 	}
 	switch {
 	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching():
-		t.save()
-	case !t.saving.isConfirmed && !t.saving.isDeferred() && !t.saving.timer.IsRunning():
-		t.env.StartTimer(&t.saving.timer, delay, t.save)
+		t.saveUnlessQueued()
+	case !t.saving.isConfirmed && !t.saving.isPending() && !t.saving.timer.IsRunning():
+		t.env.StartTimer(&t.saving.timer, delay, t.saveUnlessQueued)
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	probeFanOut   = 8
 	// probeInterval is the least time between two probes. A device probes only while it looks for remote workers.
 	probeInterval = 500 * time.Millisecond
+	// overloadedProbeInterval replaces it in an overload, where probes would outnumber the messages of the jobs.
+	overloadedProbeInterval = 8 * time.Second
 	// refusalPeriod is how long a worker that was silent or not accepting jobs is skipped.
 	refusalPeriod = 3 * time.Second
 	// minRemoteGain is how much sooner a remote worker must start a job than this device, beyond twice its cost.
@@ -144,6 +146,9 @@ func (w *workerTable) probeWorkers(isFastOnly bool) {
 		return
 	}
 	w.nextProbeAt = now + probeInterval
+	if w.executor.isOverloaded() && len(w.candidates) >= probeFanOut {
+		w.nextProbeAt = now + overloadedProbeInterval
+	}
 	query := &wire.LoadQuery{SentAt: uint64(now)}
 	for range probeFanOut {
 		member := w.drawUnknownWorker(isFastOnly)
@@ -192,8 +197,9 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	return best, bestCost
 }
 
-func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID) workerChoice {
-	return s.compareWorkers(job, excluded, s.canRunJob(job, excluded, s.executor.slotCount), s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
+func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID, deadline time.Duration) workerChoice {
+	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && (!s.executor.isOverloaded() || !s.isQueueLong(job, deadline))
+	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 
 func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {

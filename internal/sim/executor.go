@@ -25,6 +25,8 @@ type executorProfile struct {
 	speeds []uint32
 	// kinds holds the equally likely kinds of a spec. By default all are kindPlain.
 	kinds []jobKind
+	// sharedCores, if set, runs the jobs of all devices, as on one test machine.
+	sharedCores *sharedCores
 	// damageProbability is that of a crash of the runtime on damagedDevice.
 	damageProbability float64
 	damagedDevice     model.DeviceID
@@ -104,7 +106,11 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (canc
 			done(p.finishRun(job, &r, isCancelled))
 		}
 	}
-	p.scheduleCallback(r.duration, finish)
+	if cores := s.executor.sharedCores; cores != nil {
+		cores.startRun(r.duration, func() { p.scheduleCallback(0, finish) })
+	} else {
+		p.scheduleCallback(r.duration, finish)
+	}
 	if s.onExecution != nil {
 		s.onExecution(p, job)
 	}

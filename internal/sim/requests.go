@@ -44,8 +44,8 @@ func (s *simulation) createPayload(job *trackedJob, program model.BlobRef, input
 }
 
 // sendRequest submits payload through p, or reads job if payload is nil. It
-// calls done outside every step, with the zero Answer if p stops first.
-func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job, wait time.Duration, done func(model.Answer)) {
+// calls done outside every step, with the zero Answer if p stops first. disconnect tells p that the client has gone.
+func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job, wait time.Duration, done func(model.Answer)) (disconnect func()) {
 	operation := history.Operation{JobID: job.id, Kind: history.KindRead, Node: p.device.slot.index, Start: s.now, End: never}
 	if payload != nil {
 		expected := s.computeResult(payload.Spec)
@@ -55,21 +55,23 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 	job.firstSlot = cmp.Or(job.firstSlot, p.device.slot)
 	r := &request{job: job, operationIndex: len(s.history.Operations), listIndex: len(p.requests), done: done}
 	s.history.Operations, p.requests = append(s.history.Operations, operation), append(p.requests, r)
+	var cancel func()
 	p.scheduleCallback(time.Microsecond, func() {
 		handleAnswer := func(answer model.Answer) {
 			p.runExclusively(func() { s.recordAnswer(p, r, answer) })
 		}
 		if payload == nil {
 			p.tracef("%s gets a read of %s (shard %d, wait %v)", p.device.name, job.id, job.key.GetShard(), wait)
-			p.core.Read(job.id, wait, handleAnswer)
+			cancel = p.core.Read(job.id, wait, handleAnswer)
 			return
 		}
 		p.tracef("%s gets a submission of %s (shard %d, spec-%x, wait %v)", p.device.name, job.id, job.key.GetShard(), payload.Spec.Input.Digest[:2], wait)
 		for _, ref := range payload.ListBlobs() {
 			p.storeBlob(ref)
 		}
-		p.core.Submit(payload, wait, handleAnswer)
+		cancel = p.core.Submit(payload, wait, handleAnswer)
 	})
+	return func() { p.scheduleCallback(2*time.Microsecond, func() { cancel() }) }
 }
 
 func (s *simulation) recordAnswer(p *process, r *request, answer model.Answer) {

@@ -184,11 +184,14 @@ func (w *swarm) sendRacingRequest(job *trackedJob, payload *model.Job, retryProb
 	if p == nil || w.hasPhaseEnded() {
 		return
 	}
-	w.sendRequest(p, job, payload, drawChoice(w.random, 0, 0, w.tick, 6*w.tick), func(model.Answer) {
+	disconnect := w.sendRequest(p, job, payload, drawChoice(w.random, 0, 0, w.tick, 6*w.tick), func(model.Answer) {
 		if w.random.drawChance(retryProbability) {
 			w.schedule(w.random.drawDuration(0, drawChoice(w.random, 0, w.tick)), func() {
 				w.sendRacingRequest(job, drawChoice(w.random, payload, nil), retryProbability)
 			})
 		}
 	})
+	if w.random.drawChance(0.1) {
+		w.schedule(w.random.drawDuration(0, drawChoice(w.random, 4*w.link.roundTripTime, 2*w.tick)), disconnect)
+	}
 }

@@ -37,7 +37,13 @@ type Dispatch struct {
 	Predecessor   model.Ballot // the sender's lease, which it gives up
 	MaxWaitMillis uint32       // the worker declines if the job would wait longer
 	IsHedging     bool         // the sender's own run goes on, and it moves the job if the worker is overdue
-	Witness       *Witness
+	// DeadlineMillis is how much longer the client waits for the outcome, or 0. If the sender
+	// (IsOverloaded) or the worker is overloaded, the worker declines a job that would be late.
+	DeadlineMillis uint32
+	IsOverloaded   bool
+	// RecentJobCount is a decaying count of the sender's jobs that workers have taken, or 0 if the job may be saved.
+	RecentJobCount uint32
+	Witness        *Witness
 }
 
 func (m *Dispatch) code(c *coder) {
@@ -46,20 +52,25 @@ func (m *Dispatch) code(c *coder) {
 	codeBallot(c, &m.Predecessor)
 	codeUint(c, &m.MaxWaitMillis)
 	codeBool(c, &m.IsHedging)
+	codeUint(c, &m.DeadlineMillis)
+	codeBool(c, &m.IsOverloaded)
+	codeUint(c, &m.RecentJobCount)
 	codeOptional(c, &m.Witness, codeWitness)
 }
 
 // DispatchPoll asks whether the worker still drives a dispatched job.
 type DispatchPoll struct {
-	Key       model.JobKey
-	ID        uint64
-	IsHedging bool // as in Dispatch
+	Key         model.JobKey
+	ID          uint64
+	IsHedging   bool // as in Dispatch
+	IsAbandoned bool // the sender's client has gone, and it expects no reply
 }
 
 func (m *DispatchPoll) code(c *coder) {
 	codeJobKey(c, &m.Key)
 	codeUint(c, &m.ID)
 	codeBool(c, &m.IsHedging)
+	codeBool(c, &m.IsAbandoned)
 }
 
 // DispatchState is a worker's relation to a dispatched job.
@@ -81,6 +92,8 @@ type DispatchStatus struct {
 	Receipt *model.Receipt // of a write that began after the dispatch
 	Spec    model.Spec     // the spec that Receipt is for
 	Witness *Witness       // only with DispatchDeclined
+	// ExceedsShare means that the worker declines because its own clients have had less worker time.
+	ExceedsShare bool
 }
 
 func (m *DispatchStatus) code(c *coder) {
@@ -88,6 +101,7 @@ func (m *DispatchStatus) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.State)
 	codeLoad(c, &m.Load)
+	codeBool(c, &m.ExceedsShare)
 	codeOptional(c, &m.Witness, codeWitness)
 	if codeOptional(c, &m.Receipt, codeReceipt); m.Receipt != nil {
 		codeSpec(c, &m.Spec)
