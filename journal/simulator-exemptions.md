@@ -51,4 +51,3 @@ A million random seeds were clean while restored backups forked a real mesh and 
 ## Found and not fixed
 
 - Two members of a group of three had disks that took over 60 s to sync. They answered heartbeats, so they stayed in the group and a saved job missed its deadline (1 in 300,000 seeds). A member should stop answering rounds while a sync is overdue.
-- After the mild step had trusted restored copies, the group ran a job again before two former holders had offered its committed record. They then set theirs aside as superseded (seen once).

@@ -210,6 +210,16 @@ I blamed the blocked shards on the churn during that time, which was wrong: with
 
 The change to elections moved the schedule of `TestEvictedSideReturnsWithinTwoViews`, which then failed: one device asked to join after the second view. That happens in 3 of 30 seeds, and in 1 of 30 before the change. The test is about the growth limit, so it now releases the join requests together, and runs ten seeds in place of one.
 
+## A recovery that did not wait for the last copy (safety)
+
+Seeds 40169465 (`confirmed-value-changed`) and 40389061 (`false-coverage`) of 600,000, at commit `b4a6918`. Every member of a group ran from a restored copy, and a committed record survived only on a copied directory, which had a new device ID. After the mild step the group covered the lost epochs from its own disks within 0.2 s. In the first seed the holder had already offered its copy, but C3 was applied before the next source was chosen. In the second it was admitted 0.6 s later. The group then ran the job again, or voted without the record.
+
+Only the unknown epochs of the severe step had waited for former holders. Now all weakened rules apply at the end of a pass, at least 5 s after the recovery, and once the current group and every member that made an offer are merged. A blocked shard resumes about 6 s later. A holder that is admitted after that is still handled by C7 alone.
+
+The same condition closes a gap that needs no recovery. A cloned first image of the founder claimed epoch 1, whose group is the founder alone, and so covered it without its writes while the current group had them. A restarted group of one now counts only after the holders.
+
+The random seeds reach these rules about once in 300,000, so they have scripted tests in `internal/repair` and no mutation.
+
 ## False alarms
 
 These failures were faults of the simulator.

@@ -140,7 +140,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	if s.verification != nil {
 		return // stopVerification resumes.
 	}
-	r.applyMajorityRule(s)
+	r.applyMajorityRule(s, 0)
 	if len(r.findUncovered(s)) == 0 {
 		r.finishCatchUp(s)
 		return
@@ -157,7 +157,11 @@ func (r *Repair) advanceCatchUp(s *shard) {
 		r.startReplay()
 	}
 	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
-		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 {
+		// A recovery can give up writes, so its rules apply only after every copy within reach has been merged.
+		if r.hasMergedHolders(s) {
+			r.applyMajorityRule(s, r.env.View.Policy.TrustedBefore)
+		}
+		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 && len(r.findUncovered(s)) > 0 {
 			// The zero ID stands for the unknown holders, so that the shard still counts as blocked.
 			c.awaited = []model.DeviceID{{}}
 			r.abandonUnknownEpochs(s)
@@ -221,7 +225,8 @@ func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.Sha
 // forgetMergedSources keeps only the copies that a rule can use. A blocked shard merges from every device that passes through its group.
 func (r *Repair) forgetMergedSources(s *shard) {
 	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known mergedSource) bool {
-		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device)
+		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device) &&
+			!slices.ContainsFunc(s.catchUp.offers, func(offer *model.Peer) bool { return offer.Device == known.device })
 	})
 }
 

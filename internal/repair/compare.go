@@ -132,7 +132,7 @@ func (r *Repair) applyComparison(l *link, peer *model.Peer, source mergedSource,
 func (r *Repair) skipSource(s *shard, device model.DeviceID) {
 	c := s.catchUp
 	c.tried = append(c.tried, device)
-	r.applyMajorityRule(s)
+	r.applyMajorityRule(s, 0)
 	if c.transfer != nil && c.transfer.device == device || len(r.findUncovered(s)) == 0 {
 		r.advanceCatchUp(s)
 	}

@@ -37,20 +37,21 @@ func (r *Repair) findSource(s *shard, device model.DeviceID, epochs model.EpochR
 	return source, source.epoch >= epochs.To && (source.droppedBefore <= epochs.From || mutation.IsRemoved(mutation.MergeSkipsDropped))
 }
 
-// applyMajorityRule implements C3 for every uncovered epoch whose group is known.
-func (r *Repair) applyMajorityRule(s *shard) {
+// applyMajorityRule implements C3 for every uncovered epoch whose group is known. The weaker rules
+// of a recovery apply to the epochs before trustedBefore.
+func (r *Repair) applyMajorityRule(s *shard, trustedBefore model.Epoch) {
 	var covered model.EpochSet
 	for _, gap := range s.state.Gaps {
 		gap.To = min(gap.To, r.env.View.Epoch)
 		for _, epochs := range r.GetCoverage(s.id).FindMissing(gap.EpochRange) {
-			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, r.env.View.Policy.TrustedBefore)}
-			if r.hasMergedMajority(s, gap, epochs) {
+			trusted := model.EpochRange{From: epochs.From, To: min(epochs.To, trustedBefore)}
+			if r.hasMergedMajority(s, gap, epochs, false) {
 				covered = covered.Add(epochs)
-			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap, trusted) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
+			} else if trusted.From < trusted.To && (r.hasMergedMajority(s, gap, trusted, true) || r.hasMergedSurvivors(s, gap.Devices, trusted)) {
 				covered = covered.Add(trusted)
 			}
 			for _, claimed := range r.listClaimedEpochs(s, epochs) {
-				if r.hasMergedClaims(s, gap.Devices, claimed) {
+				if r.hasMergedClaims(s, gap.Devices, claimed, claimed.To <= trustedBefore) {
 					covered = covered.Add(claimed)
 				}
 			}
@@ -61,8 +62,8 @@ func (r *Repair) applyMajorityRule(s *shard) {
 	}
 }
 
-func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs model.EpochRange) bool {
-	group, isTrusted := gap.Devices, epochs.To <= r.env.View.Policy.TrustedBefore
+func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs model.EpochRange, isTrusted bool) bool {
+	group := gap.Devices
 	sourceCount, originalCount, copyCount := 0, 0, 0
 	for _, device := range group {
 		switch source, isMerged := r.findSource(s, device, epochs); {
@@ -94,11 +95,25 @@ func (r *Repair) hasMergedMajority(s *shard, gap model.PastInterval, epochs mode
 }
 
 // hasMergedPresentMembers reports whether each device of group that is present in the view is merged or has dropped its copy.
+// A group of one has no second disk that would expose an old one, so the current holders are required instead.
 func (r *Repair) hasMergedPresentMembers(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+	if len(group) == 1 && !r.hasMergedHolders(s) {
+		return false
+	}
 	return !slices.ContainsFunc(group, func(device model.DeviceID) bool {
 		source, isMerged := r.findSource(s, device, epochs)
 		return !isMerged && source.droppedBefore <= epochs.From && r.env.View.FindPresentMember(device) != nil
 	})
+}
+
+// hasMergedHolders reports whether the current group is merged, and each present member that has offered its copy.
+func (r *Repair) hasMergedHolders(s *shard) bool {
+	isUnmerged := func(peer *model.Peer) bool {
+		source, _ := r.findSource(s, peer.Device, model.EpochRange{})
+		return source.epoch == 0 && r.env.View.ListsProcess(peer)
+	}
+	return !slices.ContainsFunc(s.catchUp.offers, isUnmerged) &&
+		!slices.ContainsFunc(r.env.View.GetGroup(s.id).Members, func(member *model.Member) bool { return isUnmerged(&member.Peer) })
 }
 
 // listClaimedEpochs returns the single epochs of bounds that this device or a merged source claims.
@@ -118,14 +133,14 @@ func (r *Repair) listClaimedEpochs(s *shard, bounds model.EpochRange) (claimed [
 }
 
 // hasMergedClaims reports whether two merged members of group claim epochs. One of them may be an old disk.
-func (r *Repair) hasMergedClaims(s *shard, group []model.DeviceID, epochs model.EpochRange) bool {
+func (r *Repair) hasMergedClaims(s *shard, group []model.DeviceID, epochs model.EpochRange, isTrusted bool) bool {
 	claimCount, required := 0, min(2, len(group))
 	for _, device := range group {
 		if source, isMerged := r.findSource(s, device, epochs); isMerged && len(source.claims.FindMissing(epochs)) == 0 {
 			claimCount++
 		}
 	}
-	if epochs.To <= r.env.View.Policy.TrustedBefore || mutation.IsRemoved(mutation.ClaimNeedsSecondDevice) {
+	if isTrusted || mutation.IsRemoved(mutation.ClaimNeedsSecondDevice) {
 		required = 1
 	}
 	return claimCount >= required && r.hasMergedPresentMembers(s, group, epochs)
@@ -162,7 +177,7 @@ func (r *Repair) listUnmergedDevices(s *shard) []model.DeviceID {
 // awaited copy. It also waits for the replay, and until the whole current group has been merged since the recovery.
 func (r *Repair) abandonUnknownEpochs(s *shard) {
 	policy := &r.env.View.Policy
-	if policy.AbandonedBefore == 0 || r.needsReplay(s) {
+	if policy.AbandonedBefore == 0 || r.needsReplay(s) || !r.hasMergedHolders(s) {
 		return
 	}
 	for _, member := range r.env.View.GetGroup(s.id).Members {

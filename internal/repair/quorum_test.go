@@ -43,3 +43,26 @@ func TestRestartedMinorityOfAGroupResumesWithTwoUnmarkedDisks(t *testing.T) {
 		}
 	}
 }
+
+// The founder is the whole group of epoch 1, and returns with an undetected image from before the write.
+func TestOldImageOfTheFounderDoesNotCoverItsEpochAlone(t *testing.T) {
+	m := newTestMesh(t, 1, 3, nil)
+	founder, firstView, id := m.devices[0], m.view, ledgertest.ListJobIDs(0, 1)[0]
+	founder.storeRecord(ledgertest.MakeCommitted(id, 0, 10))
+	joiner := m.addDevice()
+	m.changeView([]*testDevice{joiner}, nil, nil)
+	m.runUntilSynced()
+
+	secondView := m.view
+	founder.storage, m.view = ledgertest.NewStorage(), firstView
+	founder.restartProcess()
+	m.view = secondView
+	founder.installView(&model.Decision{Change: &model.ViewChange{}})
+	m.changeView([]*testDevice{founder}, nil, nil)
+	for deadline := m.now + blockedAfter; founder.GetCoverage(0).GetPrefixEnd() < 2 && m.now < deadline; {
+		m.step()
+	}
+	if end := founder.GetCoverage(0).GetPrefixEnd(); end < 2 || !founder.hasCommitted(id) {
+		t.Errorf("the founder covers the epochs before %d, and has the record: %t; expected at least 2 and true", end, founder.hasCommitted(id))
+	}
+}

@@ -159,3 +159,39 @@ func TestTransferIsRepeatedIfItsSourceDisputesARecord(t *testing.T) {
 		t.Errorf("the receiver is a voter with %d uncommitted records; expected the disputed one", count)
 	}
 }
+
+// The whole group runs from restored copies, and the only device with the record is admitted a second after the mild step.
+func TestMildRecoveryMergesALateHolderBeforeItCoversEpochs(t *testing.T) {
+	const restoredCount = 3
+	for name, groupSize := range map[string]int{"former holder": restoredCount, "new group member": restoredCount + 1} {
+		m := newTestMesh(t, restoredCount, groupSize, nil)
+		restored, id := slices.Clone(m.devices), ledgertest.ListJobIDs(0, 1)[0]
+		for _, d := range restored {
+			d.restartProcess()
+			d.env.RestoredBefore = m.view.Epoch + 1
+		}
+		m.changeView(restored[:1], restored[2:], restored)
+		m.changeView(restored[1:2], nil, nil)
+		for m.view.PresentCount < restoredCount {
+			m.changeView([]*testDevice{m.addDevice()}, nil, nil)
+		}
+		m.runFor(3 * blockedAfter)
+		m.changePolicy(model.Policy{TrustedBefore: m.view.Epoch + 1})
+		m.runFor(time.Second)
+
+		holder := m.addDevice()
+		for groupSize == restoredCount && m.view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{holder.env.Self}}).GetGroup(0).FindDevice(holder.env.Self.Device) >= 0 {
+			m.devices = m.devices[:restoredCount]
+			holder = m.addDevice()
+		}
+		holder.storeRecord(ledgertest.MakeCommitted(id, 0, 10))
+		holder.startHandover(holder.obtainShard(0))
+		m.changeView([]*testDevice{holder}, nil, nil)
+		m.runUntilSynced()
+		for _, d := range restored[:2] {
+			if !d.IsVoter(0) || !d.hasCommitted(id) {
+				t.Errorf("%s: a restored device is a voter: %t, and has the record: %t; expected both", name, d.IsVoter(0), d.hasCommitted(id))
+			}
+		}
+	}
+}
