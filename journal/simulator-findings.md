@@ -220,6 +220,10 @@ The same condition closes a gap that needs no recovery. A cloned first image of 
 
 The random seeds reach these rules about once in 300,000, so they have scripted tests in `internal/repair` and no mutation.
 
+## A pending severe step removed the working majority (safety)
+
+Seed 40513747 of the same search. A cut-off device was told to abandon eight of ten members, and had no quorum because the ninth was cut off from it too. The partition healed within the command's 20 s. All eight answered, and their own votes decided the view that removed them for good. The names had been checked only when the command started. The proposer now refuses the step if a named device answers phase 1.
+
 ## False alarms
 
 These failures were faults of the simulator.

@@ -120,6 +120,17 @@ func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 	return fmt.Errorf("%w: it would leave %d of %d members, and this mesh keeps at least %d; join another device first", ErrAmendmentRefused, presentCount, view.PresentCount, requiredCount)
 }
 
+// checkAbandonedAreSilent refuses a severe recovery if a device that it names has answered round (V2).
+// A partition may heal while the step is pending, and the remnant would then remove the working majority.
+func (a *pendingAmendment) checkAbandonedAreSilent(view *placement.View, round *tree.Round) error {
+	for _, device := range a.Abandoned {
+		if index, _ := view.FindMember(device); index >= 0 && round.GetMemberVotes(index).Present != 0 {
+			return fmt.Errorf("%w: device %v answers again, so it cannot be abandoned; check whether a recovery is still needed", ErrAmendmentRefused, device)
+		}
+	}
+	return nil
+}
+
 func (l *leader) finishAmendment(err error) {
 	amendment := l.amendment
 	l.amendment = nil

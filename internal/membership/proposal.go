@@ -88,6 +88,13 @@ func (l *leader) checkPhase(round *tree.Round) {
 func (l *leader) finishPhase(round *tree.Round) {
 	p, rule := l.proposal, l.getQuorumRule()
 	p.graceTimer.Stop()
+	if p.change == nil && l.amendment != nil {
+		if err := l.amendment.checkAbandonedAreSilent(l.env.View, round); err != nil {
+			l.finishAmendment(err)
+			l.startHeartbeat()
+			return
+		}
+	}
 	l.recordQuorum()
 	if p.change != nil {
 		l.decide(&model.Decision{
