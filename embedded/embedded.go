@@ -112,7 +112,7 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobOutbox, err := outbox.Open(filepath.Join(config.DataDirectory, "outbox"), device, logger)
+	jobOutbox, err := outbox.Open(filepath.Join(config.DataDirectory, outbox.DirectoryName), device, logger)
 	if err != nil {
 		return nil, errors.Join(err, device.Close())
 	}

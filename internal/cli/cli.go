@@ -36,6 +36,7 @@ type rootCommand struct {
 	Sum      sumCommand      `cmd:"" group:"Jobs" help:"Add up a day's sheets, and show what was not counted."`
 	Get      getCommand      `cmd:"" group:"Jobs" help:"Write a job's committed output to stdout."`
 	List     listCommand     `cmd:"" group:"Jobs" help:"List the jobs of the whole mesh, as text, JSON Lines or CSV."`
+	Export   exportCommand   `cmd:"" group:"Jobs" help:"Write every outcome to files, from the mesh or from data directories."`
 	Describe describeCommand `cmd:"" group:"Jobs" help:"Show what a job waits for, who stores it, and why it ran again."`
 	Outbox   outboxCommand   `cmd:"" group:"Jobs" help:"List the jobs that are queued on this device and not saved."`
 	Check    checkCommand    `cmd:"" group:"Jobs" help:"Run a job locally, without a mesh, and show its use of each limit."`

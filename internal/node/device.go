@@ -10,6 +10,7 @@ import (
 
 	"cepheid.example/ceres/internal/atomicfile"
 	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/store"
 )
@@ -27,7 +28,7 @@ type deviceRecord struct {
 }
 
 // loadDeviceRecord returns nil for a new store.
-func loadDeviceRecord(storage *store.Store) (*deviceRecord, error) {
+func loadDeviceRecord(storage machine.Storage) (*deviceRecord, error) {
 	value := storage.Get(deviceRecordKey)
 	if value == nil {
 		return nil, nil

@@ -102,7 +102,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.Exclusion, status.ForkedReplicas = d.join.getExclusion(), n.listForkedReplicas()
-	status.Superseded = n.listSupersededOutcomes()
+	status.Superseded = n.directory.listSupersededOutcomes()
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()

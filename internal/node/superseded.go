@@ -82,8 +82,8 @@ func (d *driver) writeOutput(path string, outcome *model.Outcome) error {
 	return atomicfile.Write(path, output)
 }
 
-func (n *Node) listSupersededOutcomes() SupersededOutcomes {
-	directory := n.directory.getPath(supersededName)
+func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
+	directory := d.getPath(supersededName)
 	names, _ := fs.Glob(os.DirFS(directory), "*.json") // fails only on a bad pattern
 	outcomes := SupersededOutcomes{Directory: directory, Count: len(names)}
 	for _, name := range names[:min(len(names), maxListedSupersededJobs)] {

@@ -96,8 +96,8 @@ func (s *Store) openDatabase(directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	if version > FormatVersion {
-		return fmt.Errorf("%w: format version is %d; this program reads up to %d", ErrNewerFormat, version, FormatVersion)
+	if err := checkFormatVersion(version); err != nil {
+		return err
 	}
 	defer func() {
 		if value := recover(); value != nil {
@@ -127,14 +127,33 @@ func (s *Store) openDatabase(directory string) (err error) {
 // verifyDatabase opens the database read-only, because a writable open deletes
 // the tables that a damaged MANIFEST no longer lists.
 func (s *Store) verifyDatabase(directory string) (commitCount uint64, err error) {
-	options := s.makePebbleOptions(newFailureLatch(nil))
-	options.ReadOnly = true
-	db, err := pebble.Open(directory, options)
+	db, commitCount, err := s.openVerifiedDatabase(directory)
 	if err != nil {
 		return 0, err
 	}
+	return commitCount, db.Close()
+}
+
+// openVerifiedDatabase returns the database read-only, unless its commits have a gap.
+func (s *Store) openVerifiedDatabase(directory string) (db *pebble.DB, commitCount uint64, err error) {
+	options := s.makePebbleOptions(newFailureLatch(nil))
+	options.ReadOnly = true
+	db, err = pebble.Open(directory, options)
+	if err != nil {
+		return nil, 0, err
+	}
 	commitCount, err = verifyHistory(db)
-	return commitCount, errors.Join(err, db.Close())
+	if err != nil {
+		return nil, 0, errors.Join(err, db.Close())
+	}
+	return db, commitCount, nil
+}
+
+func checkFormatVersion(version int) error {
+	if version > FormatVersion {
+		return fmt.Errorf("%w: format version is %d; this program reads up to %d", ErrNewerFormat, version, FormatVersion)
+	}
+	return nil
 }
 
 func (s *Store) makePebbleOptions(failure *failureLatch) *pebble.Options {

@@ -1,0 +1,215 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/outbox"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// MaxConcurrentOutputs bounds the outputs that an export reads and writes at once.
+const MaxConcurrentOutputs = 16
+
+// replica is what one store proves.
+type replica struct {
+	node.ReplicaPaths
+	ledger *ledger.Ledger
+	// The other fields are zero for a store that was set aside or has no view.
+	device  model.DeviceID
+	history model.History
+	// isSealed means that the device has accepted a successor of its view (V3).
+	isSealed bool
+	shards   map[model.Shard]*wire.ShardState
+}
+
+// Directories reads the data directories of one mesh, without changing them.
+type Directories struct {
+	replicas []*replica
+	stores   []*store.ReadOnlyStore
+	// blobDirectories include those of stores that cannot be read.
+	blobDirectories []string
+	meshPaths       map[identity.MeshID]string
+	// view is the latest one, or nil. recoveryEpoch is the latest Policy.TrustedBefore.
+	view          *placement.View
+	recoveryEpoch model.Epoch
+	problems      []string
+}
+
+// OpenDirectories fails if a path is no data directory, or the paths belong to several meshes.
+// A store that cannot be read is a problem of the export.
+func OpenDirectories(paths []string) (*Directories, error) {
+	d := &Directories{meshPaths: map[identity.MeshID]string{}}
+	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
+		err := d.addDirectory(path)
+		if err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
+	if len(d.meshPaths) > 1 {
+		d.Close()
+		examples := slices.Sorted(maps.Values(d.meshPaths))
+		return nil, fmt.Errorf("%s belong to different meshes; export each mesh by itself", strings.Join(examples, " and "))
+	}
+	return d, nil
+}
+
+// Close closes the stores.
+func (d *Directories) Close() {
+	for _, storage := range d.stores {
+		_ = storage.Close() // Nothing was written.
+	}
+}
+
+func (d *Directories) addProblem(format string, arguments ...any) {
+	d.problems = append(d.problems, fmt.Sprintf(format, arguments...))
+}
+
+func (d *Directories) addDirectory(path string) error {
+	replicas := node.ListReplicas(path)
+	_, storeErr := os.Stat(replicas[0].Store)
+	_, keyErr := os.Stat(filepath.Join(path, identity.DeviceFileName))
+	if len(replicas) == 1 && storeErr != nil && keyErr != nil {
+		return fmt.Errorf("%s is not a data directory: %w", path, storeErr)
+	}
+	for _, paths := range replicas {
+		d.blobDirectories = append(d.blobDirectories, paths.Blobs)
+		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths) })
+		if err != nil {
+			d.addProblem("read %s: %v", paths.Store, err)
+		}
+	}
+	if superseded := node.ListSupersededOutcomes(path); superseded.Count > 0 {
+		d.addProblem("%s holds %d outcomes that the mesh replaced after a recovery", superseded.Directory, superseded.Count)
+	}
+	queuedCount, err := outbox.CountStoredJobs(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.addProblem("read the outbox of %s: %v", path, err)
+	} else if queuedCount > 0 {
+		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, queuedCount)
+	}
+	return nil
+}
+
+func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths) error {
+	storage, err := store.OpenReadOnly(paths.Store)
+	if err != nil {
+		return err
+	}
+	r := &replica{ReplicaPaths: paths, ledger: ledger.New(storage), shards: map[model.Shard]*wire.ShardState{}}
+	d.stores, d.replicas = append(d.stores, storage), append(d.replicas, r)
+	if paths.IsSetAside {
+		return nil
+	}
+	if checkpoint := r.ledger.GetCheckpoint(); checkpoint != nil {
+		view := placement.BuildView(checkpoint, model.ShardCount)
+		for decision := r.ledger.GetDecision(view.Epoch); decision != nil; decision = r.ledger.GetDecision(view.Epoch) {
+			view = view.ApplyChange(decision.Change)
+		}
+		vote := r.ledger.GetVote()
+		r.history, r.isSealed = view.GetHistory(), vote != nil && vote.Promised.Epoch == view.Epoch && vote.Change != nil
+		r.ledger.LoadShardStates(func(shard model.Shard, state *wire.ShardState) { r.shards[shard] = state })
+		d.recoveryEpoch = max(d.recoveryEpoch, view.Policy.TrustedBefore)
+		if d.view == nil || view.Epoch > d.view.Epoch {
+			d.view = view
+		}
+	}
+	mesh, device, err := node.ReadIdentity(dataDirectory, storage)
+	if err != nil {
+		return err
+	}
+	d.meshPaths[mesh], r.device = dataDirectory, device
+	return nil
+}
+
+// Export adds every job under prefix to writer. It returns what the directories may lack: gaps and other problems.
+func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer) ([]Gap, []string, error) {
+	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
+	for _, r := range proof.forkedReplicas {
+		d.addProblem("%s has another history than the latest view, of epoch %d (a fork)", r.Store, d.view.Epoch)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(MaxConcurrentOutputs)
+	for shard := range model.Shard(model.ShardCount) {
+		if groupContext.Err() != nil {
+			break
+		}
+		copies, readReplicas := d.readShard(shard, prefix, proof)
+		proof.checkShard(shard, readReplicas)
+		for _, jobCopies := range copies {
+			for _, merged := range mergeCopies(jobCopies) {
+				group.Go(func() error { return writer.Add(d.readOutput(merged)) })
+			}
+		}
+	}
+	err := cmp.Or(group.Wait(), ctx.Err())
+	return proof.gaps.ListGaps(), d.problems, err
+}
+
+// readShard returns the copies of each job, and the replicas whose records of shard were all read.
+func (d *Directories) readShard(shard model.Shard, prefix string, proof *proof) (copies map[string][]recordCopy, readReplicas []*replica) {
+	copies = map[string][]recordCopy{}
+	for _, r := range d.replicas {
+		addRecord := func(record *model.Record, isDisputed bool) bool {
+			if strings.HasPrefix(record.ID, prefix) && !sheet.IsRecord(record.ID, record.Spec) {
+				copies[record.ID] = append(copies[record.ID], recordCopy{record, r.Store, !isDisputed && proof.isCurrent(r, shard, record)})
+			}
+			return true
+		}
+		addEntry := func(entry ledger.Entry) bool { return addRecord(entry.DecodeRecord(), false) }
+		err := node.CatchReadFailure(func() error {
+			r.ledger.ScanCommitted(shard, model.Position{}, addEntry)
+			r.ledger.ScanPending(shard, model.JobKey{}, addEntry)
+			r.ledger.ScanDisputed(shard.GetFirstKey(), func(key model.JobKey, record *model.Record) bool {
+				return key.GetShard() == shard && addRecord(record, true)
+			})
+			return nil
+		})
+		if err == nil {
+			readReplicas = append(readReplicas, r)
+		} else if problem := fmt.Sprintf("read %s: %v", r.Store, err); !slices.Contains(d.problems, problem) {
+			d.problems = append(d.problems, problem)
+		}
+	}
+	return copies, readReplicas
+}
+
+// readOutput takes a blob from the first directory that has it intact.
+func (d *Directories) readOutput(merged mergedRecord) (Entry, []byte) {
+	entry, outcome := merged.Entry, merged.outcome
+	if outcome == nil {
+		return entry, nil
+	} else if outcome.OutputRef.IsInline() {
+		return entry, outcome.Output
+	}
+	cause := "no directory has the output " + outcome.OutputRef.Digest.String()
+	for _, directory := range d.blobDirectories {
+		output, err := blob.ReadStored(directory, outcome.OutputRef)
+		if err == nil {
+			return entry, output
+		} else if !errors.Is(err, blob.ErrNotFound) {
+			cause = err.Error()
+		}
+	}
+	entry.Error = cause
+	return entry, nil
+}

@@ -1,0 +1,107 @@
+package export
+
+import (
+	"math"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
+)
+
+// proof decides what a set of replicas proves; see journal/export.md. It assumes that none
+// is an old backup, and that the other devices have not run a recovery without them.
+type proof struct {
+	view           *placement.View // the latest, or nil
+	recoveryEpoch  model.Epoch
+	forkedReplicas []*replica
+	// sharedEpoch is not later than the last view that all histories share.
+	sharedEpoch model.Epoch
+	// isFinal means that no later view has confirmed a write. unknownMembers could tell.
+	isFinal        bool
+	unknownMembers []model.DeviceID
+
+	gaps GapSet
+}
+
+func newProof(view *placement.View, recoveryEpoch model.Epoch, replicas []*replica) *proof {
+	p := &proof{view: view, recoveryEpoch: recoveryEpoch, sharedEpoch: math.MaxUint64}
+	if view == nil {
+		return p
+	}
+	isSealed := map[model.DeviceID]bool{}
+	for _, r := range replicas {
+		if r.history.Epoch == 0 {
+			continue
+		}
+		if sharedEpoch, isForked := r.history.FindFork(view.GetHistory()); isForked {
+			p.forkedReplicas, p.sharedEpoch = append(p.forkedReplicas, r), min(p.sharedEpoch, sharedEpoch)
+		} else if p.isRecent(r) {
+			isSealed[r.device] = isSealed[r.device] || r.isSealed && r.history.Epoch == view.Epoch
+		}
+	}
+	unsealedCount := 0
+	for _, member := range view.Members {
+		if sealed, isKnown := isSealed[member.Device]; !isKnown {
+			p.unknownMembers = append(p.unknownMembers, member.Device)
+		} else if !sealed {
+			unsealedCount++
+		}
+	}
+	// A successor needs a sealed majority (V1, V3), and its first holder is a member of this view.
+	p.isFinal = len(view.Members)-unsealedCount < view.GetMajoritySize() || len(p.unknownMembers) == 0
+	return p
+}
+
+// isRecent allows for a device that stopped during the last view change. An earlier view suggests a backup.
+func (p *proof) isRecent(r *replica) bool {
+	return r.history.Epoch != 0 && r.history.Epoch+1 >= p.view.Epoch
+}
+
+// isCurrent reports whether the flags of r's record hold despite every known fork (V7) and recovery (C7).
+func (p *proof) isCurrent(r *replica, shard model.Shard, record *model.Record) bool {
+	state := r.shards[shard]
+	isVerified := record.Ballot.Epoch >= p.recoveryEpoch || state != nil && state.VerifiedEpoch >= p.recoveryEpoch
+	return !r.IsSetAside && isVerified && record.Ballot.Epoch < p.sharedEpoch
+}
+
+// checkShard adds a gap unless replicas hold every confirmed write of shard.
+func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
+	if p.view == nil {
+		p.addGap(shard, CauseNoCopy, nil)
+		return
+	}
+	var coverage model.EpochSet
+	group := p.view.GetGroup(shard)
+	unreadPositions := group.GetFullMask()
+	for _, r := range replicas {
+		if state := r.shards[shard]; state != nil {
+			for _, covered := range state.Coverage {
+				coverage = coverage.Add(covered)
+			}
+			if state.InSyncSince != 0 {
+				coverage = coverage.Add(model.EpochRange{From: state.InSyncSince, To: r.history.Epoch})
+			}
+		}
+		if position := group.FindDevice(r.device); position >= 0 && p.isRecent(r) {
+			unreadPositions &^= 1 << position
+		}
+	}
+	unreadDevices := unreadPositions.SelectDevices(group.ListDevices())
+	switch {
+	case len(p.forkedReplicas) > 0:
+		p.addGap(shard, CauseFork, nil)
+	case coverage.GetPrefixEnd() < p.view.Epoch:
+		p.addGap(shard, CauseNoCopy, unreadDevices)
+	case group.IsMajority(unreadPositions):
+		p.addGap(shard, CauseFewCopies, unreadDevices)
+	case !p.isFinal:
+		p.addGap(shard, CauseLaterView, p.unknownMembers)
+	}
+}
+
+func (p *proof) addGap(shard model.Shard, cause string, devices []model.DeviceID) {
+	ids := make([]string, len(devices))
+	for index, device := range devices {
+		ids[index] = device.String()
+	}
+	p.gaps.Add(int(shard), cause, ids)
+}

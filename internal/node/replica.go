@@ -1,0 +1,60 @@
+package node
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/machine"
+	"cepheid.example/ceres/internal/model"
+)
+
+// ReplicaPaths locates a store and its blobs.
+type ReplicaPaths struct {
+	Store, Blobs string
+	// IsSetAside means that the store lost a fork or failed a check.
+	IsSetAside bool
+}
+
+// ListReplicas returns the current replica of a data directory, which may not exist, and then those that were set aside.
+func ListReplicas(path string) []ReplicaPaths {
+	directory := dataDirectory{path: path}
+	replicas := []ReplicaPaths{{Store: directory.getPath(storeName), Blobs: directory.getPath(blobsName)}}
+	for _, prefix := range []string{forkedPrefix, damagedPrefix} {
+		names, _ := fs.Glob(os.DirFS(path), prefix+"*") // fails only on a bad pattern
+		for _, name := range names {
+			aside := directory.getPath(name)
+			replicas = append(replicas, ReplicaPaths{
+				Store: filepath.Join(aside, filepath.Base(storeName)), Blobs: filepath.Join(aside, filepath.Base(blobsName)), IsSetAside: true,
+			})
+		}
+	}
+	return replicas
+}
+
+// ReadIdentity returns the mesh of a data directory, and the ID under which the device has written storage.
+// The ID is zero for a new store.
+func ReadIdentity(path string, storage machine.Storage) (mesh identity.MeshID, id model.DeviceID, err error) {
+	device, err := identity.LoadDevice(filepath.Join(path, identity.DeviceFileName))
+	if err != nil {
+		return mesh, id, err
+	}
+	record, err := loadDeviceRecord(storage)
+	if record != nil {
+		id = model.DeriveDeviceID(device.Key, record.Instance)
+	}
+	return device.Authority.MeshID(), id, err
+}
+
+// ListSupersededOutcomes describes the outcomes in a data directory that the mesh has replaced.
+func ListSupersededOutcomes(path string) SupersededOutcomes {
+	directory := dataDirectory{path: path}
+	return directory.listSupersededOutcomes()
+}
+
+// CatchReadFailure calls read, and returns the error with which a store or a ledger has panicked.
+func CatchReadFailure(read func() error) (err error) {
+	defer recoverFailure(&err)
+	return read()
+}
