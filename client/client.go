@@ -49,7 +49,7 @@ type Client struct {
 }
 
 // New returns a client of the node at address, which is HOST:PORT or a base URL.
-// It sends token to any server there, which may be a tunnel or a proxy.
+// It sends token to any server there, which may be a tunnel or a proxy. Across a network, use [NewPinned].
 func New(address, token string) *Client {
 	return newClient(address, token, new(net.Dialer).DialContext)
 }
@@ -132,7 +132,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body []b
 	request.Header["Authorization"] = []string{c.authorization}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, &ConnectionError{Err: err}
+		return nil, classifyTransportError(err)
 	}
 	return response, nil
 }

@@ -35,25 +35,40 @@ type webListener struct {
 }
 
 func listenForWeb(address, dataDirectory string, now time.Time) (*webListener, error) {
-	certificate, err := loadOrCreateCertificate(filepath.Join(dataDirectory, certificateFileName), now)
-	if err != nil {
-		return nil, err
-	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("open the web address: %w", err)
 	}
+	bound := listener.Addr().(*net.TCPAddr)
+	certificate, err := loadOrCreateCertificate(filepath.Join(dataDirectory, certificateFileName), listServedIPs(bound.IP), now)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	return &webListener{
 		Listener:    listener,
 		tlsConfig:   &tls.Config{Certificates: []tls.Certificate{certificate}},
-		address:     listener.Addr().(*net.TCPAddr),
+		address:     bound,
 		fingerprint: fmt.Sprintf("%x", sha256.Sum256(certificate.Certificate[0])),
 	}, nil
 }
 
-// loadOrCreateCertificate keeps a valid certificate across restarts, because a
-// browser asks its user about each new one. Without internet access it can only be self-signed.
-func loadOrCreateCertificate(path string, now time.Time) (tls.Certificate, error) {
+// listServedIPs returns the addresses at which a listener on listenIP is reached.
+func listServedIPs(listenIP net.IP) (ips []net.IP) {
+	if !listenIP.IsUnspecified() {
+		return []net.IP{listenIP}
+	}
+	addresses, _ := net.InterfaceAddrs() // Android refuses this, and a pinned fingerprint needs no address.
+	for _, address := range addresses {
+		if network, isIP := address.(*net.IPNet); isIP {
+			ips = append(ips, network.IP)
+		}
+	}
+	return ips
+}
+
+// loadOrCreateCertificate keeps a valid certificate across restarts and changes of ips, because
+// clients pin it and a browser asks its user about each new one. Without internet access it can only be self-signed.
+func loadOrCreateCertificate(path string, ips []net.IP, now time.Time) (tls.Certificate, error) {
 	if stored, err := tls.LoadX509KeyPair(path, path); err == nil && now.After(stored.Leaf.NotBefore) && now.Before(stored.Leaf.NotAfter) {
 		return stored, nil
 	}
@@ -62,7 +77,7 @@ func loadOrCreateCertificate(path string, now time.Time) (tls.Certificate, error
 		return tls.Certificate{}, err
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Ceres node"}, DNSNames: []string{"localhost"},
+		Subject: pkix.Name{CommonName: "Ceres node"}, DNSNames: []string{"localhost"}, IPAddresses: ips,
 		NotBefore: now.Add(-clockTolerance), NotAfter: now.Add(certificateLifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}

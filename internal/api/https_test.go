@@ -38,13 +38,13 @@ func TestSignInLinkUsesHTTPS(t *testing.T) {
 func TestCertificateIsKeptWhileValid(t *testing.T) {
 	path, now := filepath.Join(t.TempDir(), certificateFileName), time.Now()
 	requireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
-	previous, err := loadOrCreateCertificate(path, now)
+	previous, err := loadOrCreateCertificate(path, nil, now)
 	requireNoError(t, err)
 	for _, test := range []struct {
 		offset time.Duration
 		isKept bool
 	}{{time.Hour, true}, {certificateLifetime + time.Hour, false}, {0, false}} {
-		current, err := loadOrCreateCertificate(path, now.Add(test.offset))
+		current, err := loadOrCreateCertificate(path, nil, now.Add(test.offset))
 		requireNoError(t, err)
 		if isKept := bytes.Equal(current.Certificate[0], previous.Certificate[0]); isKept != test.isKept {
 			t.Errorf("at offset %v: isKept is %t; expected %t", test.offset, isKept, test.isKept)

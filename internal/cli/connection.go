@@ -24,9 +24,10 @@ type jsonFlag struct {
 // clientFlags select the node that a command talks to.
 type clientFlags struct {
 	dataDirectoryFlag
-	API       string `env:"CERES_API" placeholder:"HOST:PORT" help:"The node's API address, in place of the one in the data directory."`
-	Token     string `env:"CERES_TOKEN" placeholder:"TOKEN" help:"The token for --api. Other users can see a flag's value; prefer the variable or --token-file."`
-	TokenFile string `env:"CERES_TOKEN_FILE" type:"path" placeholder:"FILE" help:"A file that holds the token for --api."`
+	API         string `env:"CERES_API" placeholder:"HOST:PORT" help:"The node's API address, in place of the one in the data directory."`
+	Fingerprint string `env:"CERES_FINGERPRINT" placeholder:"SHA256" help:"Reach --api over HTTPS, and accept only this certificate. 'ceres web' on that node prints it."`
+	Token       string `env:"CERES_TOKEN" placeholder:"TOKEN" help:"The token for --api. Other users can see a flag's value; prefer the variable or --token-file."`
+	TokenFile   string `env:"CERES_TOKEN_FILE" type:"path" placeholder:"FILE" help:"A file that holds the token for --api."`
 	jsonFlag
 }
 
@@ -52,7 +53,10 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 		}
 		token = strings.TrimSpace(content)
 	}
-	selected := client.New(f.API, token)
+	selected, err := f.newClient(token)
+	if err != nil {
+		return nil, newUsageError("--fingerprint: %v", err)
+	}
 	// The data directory's token goes only to its own node, also if it is given as a flag.
 	localToken, _ := client.ReadToken(f.DataDirectory)
 	local, err := client.Open(f.DataDirectory)
@@ -63,6 +67,13 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 		return selected, nil
 	}
 	return nil, newUsageError("--api needs that node's token in CERES_TOKEN, --token-file or --token")
+}
+
+func (f *clientFlags) newClient(token string) (*client.Client, error) {
+	if f.Fingerprint == "" {
+		return client.New(f.API, token), nil
+	}
+	return client.NewPinned(f.API, token, f.Fingerprint)
 }
 
 // callNode makes one request that the node answers without the mesh.
@@ -78,6 +89,8 @@ func callNode[T any](ctx context.Context, flags *clientFlags, request func(*clie
 	value, err := request(nodeClient, ctx)
 	if _, isUnreachable := errors.AsType[*client.ConnectionError](err); isUnreachable {
 		err = newExitError(exitUnavailable, "%v; check that `ceres node` is running and not suspended", err)
+	} else if errors.Is(err, client.ErrUntrustedCertificate) {
+		err = newUsageError("%v; run `ceres web` on that node, and pass its fingerprint with --fingerprint", err)
 	}
 	return value, err
 }
