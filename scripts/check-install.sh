@@ -19,6 +19,11 @@ rm -rf clone
 archive=$(grep -o "ceres-.*-$(go env GOOS)-$(go env GOARCH)\.tar\.gz$" "$release_directory/SHA256SUMS")
 tar -xzf "$release_directory/$archive" -C archive --strip-components=1
 
+[[ $archive == ceres-$(archive/ceres version | cut -d' ' -f2)-* ]]
+echo "ok    the archive's binary reports the archive's version"
+"$repository_root/scripts/list-documents.sh" | (cd archive && xargs -d '\n' ls >/dev/null)
+echo "ok    the archive holds every linked document"
+
 for origin in installed archive; do
 	# With an empty environment and home directory, the demo has neither Go nor a cache.
 	env -i -C home HOME="$work_directory/home" "$work_directory/$origin/ceres" demo

@@ -12,6 +12,7 @@ if [[ ! $version =~ ^[A-Za-z0-9._+-]+$ ]]; then
 	exit 2
 fi
 commit_time=$(git log -1 --format=%ct)
+documents=$(scripts/list-documents.sh)
 
 # ARMv6 includes the Raspberry Pi 1 and Zero. TZ and umask make the archives reproducible.
 export CGO_ENABLED=0 GOARM=6 TZ=UTC LC_ALL=C
@@ -38,8 +39,9 @@ while read -r GOOS GOARCH; do
 	export GOOS GOARCH
 	name=ceres-$version-$GOOS-$GOARCH
 	contents=$staging_directory/$name
-	go build -trimpath -ldflags='-s -w' -o "$contents/" ./cmd/ceres
-	cp -r LICENSE README.md CHANGELOG.md docs "$contents"
+	go build -trimpath -ldflags="-s -w -X cepheid.example/ceres/internal/version.release=$version" -o "$contents/" ./cmd/ceres
+	cp LICENSE "$contents"
+	xargs -d '\n' cp --parents -t "$contents" <<<"$documents"
 	print_third_party_licenses >"$contents/THIRD_PARTY_LICENSES"
 	if [[ $GOOS == linux ]]; then
 		cp packaging/ceres.service "$contents"
