@@ -16,8 +16,9 @@ type Status struct {
 	BlockedShards int    `json:"blocked_shards"`
 	Executions    uint64 `json:"executions"` // sandbox runs started by this process
 
-	Member bool `json:"member"`
-	Leader bool `json:"leader"` // runs the heartbeat rounds of this epoch
+	Version string `json:"version"` // of the node's program; empty for 0.1.0
+	Member  bool   `json:"member"`
+	Leader  bool   `json:"leader"` // runs the heartbeat rounds of this epoch
 	// AbsentCount members have left or were evicted, and still count toward the majority.
 	AbsentCount int `json:"absent_count"`
 	// ResendJobIDs are the first 100 jobs that this device answered in a history that has lost a fork.

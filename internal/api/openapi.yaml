@@ -736,7 +736,7 @@ components:
       required:
         [device_id, epoch, member_count, ready, has_majority, blocked_shards, executions, member, leader, has_fork, absent_count, resend_job_ids,
          blocked_shard_ids, avoided_shard_ids, awaited_devices, held_shards, unsynced_shards, pending_records, active_tasks, mesh_address,
-         workers, running_jobs, paused, queued_jobs, free_disk_bytes, uptime_s, problems]
+         workers, running_jobs, paused, queued_jobs, free_disk_bytes, uptime_s, version, problems]
       properties:
         device_id: {$ref: "#/components/schemas/DeviceID"}
         epoch: {type: integer, format: int64}
@@ -764,6 +764,7 @@ components:
         queued_jobs: {type: integer}
         free_disk_bytes: {type: integer, format: int64}
         uptime_s: {type: integer, format: int64}
+        version: {type: string, description: The version of the node's program.}
         problems:
           type: array
           description: Root causes, the most severe first.

@@ -8,6 +8,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/version"
 )
 
 // formatShards returns the distinct shards in ascending order.
@@ -32,6 +33,7 @@ func (s *Server) getStatus(writer http.ResponseWriter, _ request) error {
 		HasMajority:     status.HasMajority,
 		BlockedShards:   len(blockedShards),
 		Executions:      status.Executions,
+		Version:         version.Get(),
 		Member:          status.IsMember,
 		Leader:          status.IsLeader,
 		HasFork:         status.HasFork || len(status.ForkedReplicas) > 0,

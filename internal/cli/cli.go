@@ -56,6 +56,8 @@ type rootCommand struct {
 	Bench   benchCommand   `cmd:"" group:"Try and test" help:"Load a mesh and check every answer."`
 	Chaos   chaosCommand   `cmd:"" group:"Try and test" help:"Inject faults into a local mesh under load and check the promises."`
 
+	Help       helpCommand               `cmd:"" help:"Explain a command, or list them all."`
+	Version    versionCommand            `cmd:"" help:"Print this program's version."`
 	Completion kongcompletion.Completion `cmd:"" help:"Set up tab completion for bash, zsh or fish."`
 }
 

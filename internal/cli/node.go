@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"cepheid.example/ceres/embedded"
+	"cepheid.example/ceres/internal/version"
 )
 
 type nodeCommand struct {
@@ -55,6 +56,7 @@ func (c *nodeCommand) Validate() error {
 func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 	tuneRuntime()
 	logger := c.newLogger(console)
+	logger.Info("starting", "version", version.Get())
 	running, err := c.startNode(logger)
 	if err != nil {
 		return err

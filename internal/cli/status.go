@@ -28,6 +28,7 @@ func (c *statusCommand) Run(ctx context.Context, console *Console) error {
 	}
 	err = console.printTable([][]string{
 		{"device", fmt.Sprintf("%s at %s, up %v", status.DeviceID, status.MeshAddress, time.Duration(status.UptimeSeconds)*time.Second)},
+		{"version", status.Version},
 		{"ready", formatBoolean(status.Ready)},
 		{"majority", formatBoolean(status.HasMajority)},
 		{"members", fmt.Sprintf("%d in epoch %d, and %d absent", status.MemberCount, status.Epoch, status.AbsentCount)},
