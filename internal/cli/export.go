@@ -130,15 +130,16 @@ func describeReport(report *export.Report) string {
 // formatRanges writes ascending numbers as in "0-3 7".
 func formatRanges(numbers []int) string {
 	var ranges []string
-	for start, end := 0, 0; start < len(numbers); start = end + 1 {
-		for end = start; end+1 < len(numbers) && numbers[end+1] == numbers[end]+1; {
-			end++
+	for len(numbers) > 0 {
+		length := 1
+		for length < len(numbers) && numbers[length] == numbers[0]+length {
+			length++
 		}
-		text := strconv.Itoa(numbers[start])
-		if end > start {
-			text += "-" + strconv.Itoa(numbers[end])
+		text := strconv.Itoa(numbers[0])
+		if length > 1 {
+			text += "-" + strconv.Itoa(numbers[length-1])
 		}
-		ranges = append(ranges, text)
+		ranges, numbers = append(ranges, text), numbers[length:]
 	}
 	return strings.Join(ranges, " ")
 }
