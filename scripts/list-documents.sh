@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Prints README.md, CHANGELOG.md, docs/ and every file that they reach through relative links. Fails on a broken link.
+# Prints LICENSE, README.md, CHANGELOG.md, docs/ and every file that they reach through relative links. Fails on a broken link.
 set -euo pipefail
 
 cd "$(dirname "$0")/.."
 declare -A is_listed
-queue=(README.md CHANGELOG.md docs)
+queue=(LICENSE README.md CHANGELOG.md docs)
 for ((index = 0; index < ${#queue[@]}; index++)); do
 	path=${queue[index]}
 	if [[ -n ${is_listed[$path]:-} ]]; then

@@ -40,7 +40,6 @@ while read -r GOOS GOARCH; do
 	name=ceres-$version-$GOOS-$GOARCH
 	contents=$staging_directory/$name
 	go build -trimpath -ldflags="-s -w -X cepheid.example/ceres/internal/version.release=$version" -o "$contents/" ./cmd/ceres
-	cp LICENSE "$contents"
 	xargs -d '\n' cp --parents -t "$contents" <<<"$documents"
 	print_third_party_licenses >"$contents/THIRD_PARTY_LICENSES"
 	if [[ $GOOS == linux ]]; then
