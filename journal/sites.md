@@ -29,3 +29,5 @@ The `headline` scenario, which has no sites, went from 207 and 458 ms to 207 and
 ## Slow links
 
 A round ends after a second, or with its view, so a member with a round trip of 1.1 s missed every one and was evicted 12 times in 90 s. Longer rounds would delay all evictions, and counting any message as a sign of life would keep a member that can only send. The leader now pings up to 32 silent members after each round. A ping waits for its view like any message, so the pong proves that both directions and the views work, however late it comes.
+
+The opposite fault showed in `partition-70-30` with 1,000 processes on a starved machine: six dead members stayed in the view for four minutes. A round without a quorum after one second cleared all silence, and a quorum at the last moment counted for none, so with slow rounds nobody was ever evicted. A simulated mesh with round trips of 700 ms does the same. Every round that reaches a quorum now counts for at least a quarter of a second, which the pings make safe.

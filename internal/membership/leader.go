@@ -246,9 +246,9 @@ func (l *leader) endHeartbeat() {
 		l.handleMissingQuorum(round)
 		return
 	}
+	l.recordSilence(round)
 	l.failedCount, l.blockedShards = 0, round.Findings.BlockedShards
 	l.accountQuorumTime()
-	l.recordSilence(round)
 	l.pingSilentMembers()
 	l.narrowAudience(round)
 	if l.isViewChangeDue(round) {
@@ -260,7 +260,6 @@ func (l *leader) endHeartbeat() {
 
 func (l *leader) handleMissingQuorum(round *tree.Round) {
 	l.setQuorum(false)
-	clear(l.silence)
 	l.failedCount++
 	l.audience, round.Audience = tree.AllMembers, tree.AllMembers
 	l.recordUnreachable(round, l.failedCount == maxFailedHeartbeats)
@@ -283,10 +282,15 @@ func (l *leader) handleMissingQuorum(round *tree.Round) {
 }
 
 // recordSilence charges the duration of a round that reached a quorum to the members that
-// missed it. A round whose quorum came late counts for less, since they may only be slow.
+// missed it. A round whose quorum came late counts for less, since they may only be slow,
+// but never for nothing, or a mesh whose rounds are all slow would keep its dead members.
 func (l *leader) recordSilence(round *tree.Round) {
-	duration := l.env.Now() - round.StartedAt
-	duration = min(duration, l.env.Tuning.HeartbeatInterval, 3*(duration-l.quorumTime))
+	interval, duration := l.env.Tuning.HeartbeatInterval, l.env.Now()-round.StartedAt
+	if l.failedCount > 0 {
+		duration = interval / 4
+	} else {
+		duration = min(duration, interval, max(3*(duration-l.quorumTime), interval/4))
+	}
 	silence := make(map[model.DeviceID]time.Duration)
 	for index, member := range l.env.View.Members {
 		if !member.IsAbsent() && round.GetMemberVotes(index).Present == 0 {

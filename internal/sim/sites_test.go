@@ -38,3 +38,20 @@ func TestIdleSitesUseLittleOfTheirBackhauls(t *testing.T) {
 		}
 	})
 }
+
+// Every round then needs longer than a heartbeat interval for its quorum.
+func TestDeadMemberIsEvictedWhileAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount = 8
+		s.formMesh(40)
+		s.link.roundTripTime = 700 * time.Millisecond
+		s.runFor(10 * time.Second)
+		dead := s.drawProcess(func(p *process) bool { return !p.core.GetStatus().IsLeader }).device
+		s.crashDevice(dead)
+		s.runFor(time.Minute)
+		if view := s.latestView; view.FindPresentMember(dead.id) != nil || view.PresentCount != 39 {
+			s.fail("no-progress", "%d members are present a minute after one of 40 has died", view.PresentCount)
+		}
+	})
+}
