@@ -48,6 +48,8 @@ type Env struct {
 	local      []wire.Envelope
 	// held has one list of outputs per unfinished Fence, oldest first.
 	held [][]func()
+	// syncTimer runs while one call of Sync is being timed.
+	syncTimer Timer
 }
 
 // Now returns the host's monotonic time.
@@ -97,6 +99,16 @@ func (e *Env) Fence() {
 			output()
 		}
 	})
+}
+
+// Sync calls done once the writes so far are durable. If that takes longer than Tuning.EvictionTimeout,
+// it sets a Fence, so that a member whose disk hangs is evicted like one that has crashed.
+func (e *Env) Sync(done func()) {
+	if !e.syncTimer.IsRunning() {
+		e.StartTimer(&e.syncTimer, e.Tuning.EvictionTimeout, e.Fence)
+		e.Storage.Sync(e.syncTimer.Stop)
+	}
+	e.Storage.Sync(done)
 }
 
 // Emit runs output, which makes state visible outside the state machines, once all fences have passed.

@@ -147,7 +147,7 @@ func (r *Register) handleAccept(from *model.Peer, accept *wire.Accept) {
 		r.env.Send(from, reply)
 		return
 	}
-	r.env.Storage.Sync(func() {
+	r.env.Sync(func() {
 		if !e.isDropped {
 			r.env.Send(from, reply)
 		}
