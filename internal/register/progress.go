@@ -22,6 +22,8 @@ type progress struct {
 	answered   model.GroupMask
 	// savedStartedAt and doneStartedAt are the starts of the first write of each phase, or 0.
 	savedStartedAt, doneStartedAt time.Duration
+	// uplinkProgressAt is when the latest blob output that preceded this job's on the uplink was confirmed.
+	uplinkProgressAt time.Duration
 	// fetching holds the positions that have begun to fetch a blob, and fetchFailed those that have failed to fetch the output.
 	fetching, fetchFailed model.GroupMask
 	lostLeaseCount        uint8
@@ -37,6 +39,16 @@ func (p *Proposal) recordAnswer(position int) {
 	}
 }
 
+// recordOutputSent restarts the transfer timeouts of the Done writes that began after that of p, whose blob output
+// has shared the uplink with theirs. Later outputs do not count, so that steady traffic hides no stall.
+func (p *Proposal) recordOutputSent() {
+	for _, other := range p.register.proposals {
+		if other.doneStartedAt >= p.doneStartedAt {
+			other.uplinkProgressAt = p.env.Now()
+		}
+	}
+}
+
 // IsStalled reports whether no majority answers the proposal, or whether its write is overdue.
 // Its Prepares may still arrive, so it keeps other proposers out until it is stopped.
 func (p *Proposal) IsStalled(isSaved bool) bool {
@@ -45,13 +57,13 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 	case p.answeredAt < cutoff:
 		return true
 	case p.IsWritingOutcome():
-		byteTime := unsavedJobByteTime
+		startedAt, byteTime := max(p.doneStartedAt, p.uplinkProgressAt), unsavedJobByteTime
 		if !p.group.IsMajority(p.done.accepted | p.fetching&^p.fetchFailed) {
-			byteTime = 0 // No transfer explains the delay.
+			startedAt, byteTime = p.doneStartedAt, 0 // No transfer explains the delay.
 		} else if isSaved {
 			byteTime = savedJobByteTime
 		}
-		return p.doneStartedAt+time.Duration(p.done.record.Outcome.OutputRef.Size)*byteTime < cutoff
+		return startedAt+time.Duration(p.done.record.Outcome.OutputRef.Size)*byteTime < cutoff
 	case p.saved != nil && !p.saved.isStopped:
 		return p.savedStartedAt+time.Duration(p.job.Spec.Program.Size+p.job.Spec.Input.Size)*unsavedJobByteTime < cutoff
 	}

@@ -196,6 +196,9 @@ func (w *write) confirm() {
 		w.driver.OnSaved(w.record.Spec, receipt)
 		return
 	}
+	if w.record.HasBlobOutput() {
+		w.recordOutputSent()
+	}
 	committed := *w.record
 	committed.IsCommitted = true
 	w.env.SendToGroup(w.group, w.accepted, &wire.Confirm{Key: w.key, Ballot: w.ballot})
