@@ -96,3 +96,17 @@ func TestLostBlobsDelayNeitherCatchUpNorHandover(t *testing.T) {
 		t.Error("a blob that has reappeared was not fetched")
 	}
 }
+
+func TestMemberVotesBeforeTheOutputOfAnUncommittedRecordWithItsInput(t *testing.T) {
+	m, founder, newcomer, shard, ids := startHandoverOfOutputs(t, 1, 40<<10)
+	record := makeUncommitted(ledgertest.MakeCommitted(ledgertest.ListJobIDs(shard, len(ids)+1)[len(ids)], 1, 80<<10))
+	record.Spec, record.KeepsInput = model.Spec{Program: testBlob, Input: testBlob}, true
+	founder.blobs, newcomer.blobs = append(founder.blobs, record.ListBlobs()...), []model.BlobRef{testBlob}
+	founder.storeRecord(record)
+	if m.runFor(10 * time.Second); !newcomer.IsVoter(shard) {
+		t.Fatal("the member waits for an output that a run can recreate")
+	}
+	if newcomer.serveFetches(founder, 10*time.Second); !newcomer.HasBlob(record.Outcome.OutputRef) {
+		t.Error("the member has not fetched the output afterwards")
+	}
+}

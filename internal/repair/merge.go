@@ -21,19 +21,18 @@ type receivedPage struct {
 	source mergedSource
 }
 
-// listAwaitedBlobs returns those of refs, the blobs of a record of page, that this device lacks and the source has.
-// An uncommitted record waits for them (C6), because the source may fail. Only the required ones must arrive.
-func (r *Repair) listAwaitedBlobs(page *wire.ShardPage, record *model.Record, refs []model.BlobRef) []model.BlobRef {
+// listAwaitedBlobs returns the required blobs of an uncommitted record of page that this device lacks and the source has (C6).
+func (r *Repair) listAwaitedBlobs(page *wire.ShardPage, record *model.Record) []model.BlobRef {
 	if record.IsCommitted {
 		return nil
 	}
-	return slices.DeleteFunc(r.records.ListMissingBlobs(refs), func(ref model.BlobRef) bool { return slices.Contains(page.LostBlobs, ref) })
+	return slices.DeleteFunc(r.records.ListMissingBlobs(record.ListRequiredBlobs()), func(ref model.BlobRef) bool { return slices.Contains(page.LostBlobs, ref) })
 }
 
 // listMissingBlobs returns the awaited blobs of the page's records that this device needs.
 func (r *Repair) listMissingBlobs(page *wire.ShardPage) (missing []model.BlobRef) {
 	for _, record := range page.Records {
-		if refs := r.listAwaitedBlobs(page, record, record.ListBlobs()); len(refs) > 0 && r.records.NeedsRecord(model.HashJobID(record.ID), record) {
+		if refs := r.listAwaitedBlobs(page, record); len(refs) > 0 && r.records.NeedsRecord(model.HashJobID(record.ID), record) {
 			missing = append(missing, refs...)
 		}
 	}
@@ -114,7 +113,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 		if !r.records.NeedsRecord(key, record) {
 			continue
 		}
-		if len(r.listAwaitedBlobs(page.ShardPage, record, record.ListRequiredBlobs())) > 0 {
+		if len(r.listAwaitedBlobs(page.ShardPage, record)) > 0 {
 			return false
 		}
 		r.records.MergeRecord(key, record)
