@@ -153,7 +153,7 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 			continue
 		}
 		// A copy from before a recovery may hold records that the group lacks (C7).
-		if !r.requireCheck(s, r.getRecoveryEpoch(), from) || r.ledger.HasDisputed(id) {
+		if !r.requireCheck(s, r.getRecoveryEpoch(), from) || r.ledger.HasDisputed(id) || r.hasPendingRecordBeforeRecovery(id) {
 			s.handover.approvals &^= 1 << position
 			continue
 		}
@@ -170,7 +170,7 @@ func (r *Repair) handleHandoverReply(from *model.Peer, senderEpoch model.Epoch, 
 		r.records.DropShard(id)
 		r.stopHandover(s)
 		r.stopVerification(s)
-		s.checkedEpoch, s.state = 0, wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}
+		s.checkedEpoch, s.checkedPrefix, s.state = 0, checkedPrefix{}, wire.ShardState{DroppedBefore: r.env.View.Epoch + 1}
 		r.storeShard(s)
 	}
 }

@@ -117,6 +117,9 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 			return false
 		}
 		r.records.MergeRecord(key, record)
+		if record.IsCommitted && record.Ballot.Epoch < t.shard.checkedPrefix.epoch {
+			t.shard.checkedPrefix = checkedPrefix{} // The record may be unverified and precede the cursor.
+		}
 		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
 			r.records.RestoreShardBlobs(t.shard.id, page.peer)
 		}

@@ -40,8 +40,9 @@ type shard struct {
 	// handover is set while this device holds a copy outside the group.
 	handover *handover
 	// verification is set while records are checked after a recovery. checkedEpoch is the epoch of the last one that finished.
-	verification *verification
-	checkedEpoch model.Epoch
+	verification  *verification
+	checkedEpoch  model.Epoch
+	checkedPrefix checkedPrefix
 	// disputeCount is the number of committed records that this process has made uncommitted.
 	disputeCount uint32
 }

@@ -29,6 +29,13 @@ type Barrier interface {
 	Request(mark model.Mark, done func(model.Epoch)) *barrier.Ticket
 }
 
+// checkedPrefix says that a shard's committed records of ballots before epoch are verified up to cursor. It outlasts
+// a verification, because one that started again in each interval might never finish under churn.
+type checkedPrefix struct {
+	epoch  model.Epoch
+	cursor model.Position
+}
+
 // verification checks a shard's committed records of ballots before epoch, one batch after another, and disputes those that a peer lacks.
 type verification struct {
 	shard *shard
@@ -36,9 +43,7 @@ type verification struct {
 	// authority has a verified copy. If it is nil, this device asks its group of intervalStart.
 	authority     *model.Peer
 	intervalStart model.Epoch
-	// unheard holds the members that some batch has ended without.
-	unheard model.GroupMask
-	ticket  *barrier.Ticket
+	ticket        *barrier.Ticket
 
 	// The following describe the batch that starts at cursor.
 	cursor       model.Position
@@ -86,6 +91,18 @@ func (r *Repair) requireCheck(s *shard, epoch model.Epoch, authority *model.Peer
 	return false
 }
 
+// hasPendingRecordBeforeRecovery reports whether a shard has an uncommitted record that the latest recovery
+// may have left on this device alone. Its takeover commits the job, or learns the outcome.
+func (r *Repair) hasPendingRecordBeforeRecovery(id model.Shard) (isFound bool) {
+	if epoch := r.getRecoveryEpoch(); epoch != 0 {
+		r.ledger.ScanPending(id, model.JobKey{}, func(entry ledger.Entry) bool {
+			isFound = entry.DecodeRecord().Ballot.Epoch < epoch
+			return !isFound
+		})
+	}
+	return isFound
+}
+
 // downgradeRecords makes the records of page uncommitted that its source has not verified and s has.
 func downgradeRecords(s *shard, page *wire.ShardPage) {
 	epoch := s.getCheckedEpoch()
@@ -117,6 +134,9 @@ func (r *Repair) startVerification(v *verification) {
 	if c := v.shard.catchUp; c != nil {
 		c.timer.Stop()
 		c.transfer = nil
+	}
+	if prefix := v.shard.checkedPrefix; prefix.epoch == v.epoch {
+		v.cursor = prefix.cursor
 	}
 	v.shard.verification = v
 	r.queueVerification(v)
@@ -167,8 +187,7 @@ func (r *Repair) sendVerifyRequest(v *verification) {
 		r.finishBatch(v)
 		return
 	case v.authority == nil && (v.replied == group.GetFullMask() || v.attemptCount > 0 && group.IsMajority(v.replied)):
-		v.unheard |= group.GetFullMask() &^ v.replied
-		r.finishBatch(v)
+		r.confirmBatch(v, group.GetFullMask()&^v.replied)
 		return
 	case v.authority == nil:
 		r.env.SendToGroup(group, group.GetFullMask()&^v.replied, v.request)
@@ -239,20 +258,28 @@ func (r *Repair) handleVerifyReply(from *model.Peer, reply *wire.VerifyReply) {
 	}
 }
 
-// finishBatch goes on with the next batch. After the last, members that were not heard are marked, as for a write (J4).
-func (r *Repair) finishBatch(v *verification) {
-	v.request = nil
-	switch {
-	case v.next != nil:
-		v.cursor = *v.next
-		r.queueVerification(v)
-	case v.unheard != 0:
-		r.releaseVerifyWindow(v)
-		// The end of the interval cancels the ticket.
-		v.ticket = r.barrier.Request(model.Mark{Shard: v.shard.id, Positions: v.unheard}, func(model.Epoch) { r.finishVerification(v) })
-	default:
-		r.finishVerification(v)
+// confirmBatch finishes the batch once the members in unheard are marked, as for a write (J4).
+func (r *Repair) confirmBatch(v *verification, unheard model.GroupMask) {
+	if unheard == 0 {
+		r.finishBatch(v)
+		return
 	}
+	v.request = nil
+	r.releaseVerifyWindow(v)
+	// The end of the interval cancels the ticket.
+	v.ticket = r.barrier.Request(model.Mark{Shard: v.shard.id, Positions: unheard}, func(model.Epoch) { r.finishBatch(v) })
+}
+
+// finishBatch goes on with the next batch, if there is one.
+func (r *Repair) finishBatch(v *verification) {
+	v.request, v.ticket = nil, nil
+	if v.next == nil {
+		r.finishVerification(v)
+		return
+	}
+	v.cursor = *v.next
+	v.shard.checkedPrefix = checkedPrefix{v.epoch, v.cursor}
+	r.queueVerification(v)
 }
 
 func (r *Repair) finishVerification(v *verification) {
