@@ -50,4 +50,3 @@ A million random seeds were clean while restored backups forked a real mesh and 
 
 ## Found and not fixed
 
-- Two members of a group of three had disks that took over 60 s to sync. They answered heartbeats, so they stayed in the group and a saved job missed its deadline (1 in 300,000 seeds). A member should stop answering rounds while a sync is overdue.
