@@ -19,7 +19,7 @@ func (d *driver) startDiscovery() {
 		Mesh: d.device.Authority.MeshID(), Device: d.device.ID, ListenAddress: d.transport.LocalAddress(), Logger: d.node.logger,
 		OnFound: func(contact model.Peer) {
 			// Posting may run a step, which calls the service.
-			go d.loop.tryPost(len(contact.Address), event{run: func() { d.core.AddContact(contact) }})
+			go d.loop.tryPost(event{size: len(contact.Address), run: func() { d.core.AddContact(contact) }})
 		},
 	})
 	if err != nil {

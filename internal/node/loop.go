@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// Messages and client requests are refused while the queue has
+	// Messages and client requests are refused while their queue has
 	// maxQueuedEvents entries or maxQueuedSize bytes. Completions are always
 	// queued; the core bounds how many it waits for.
 	maxQueuedEvents = 8192
@@ -25,6 +26,31 @@ type event struct {
 	run      func()
 	from     *model.Peer
 	envelope wire.Envelope
+	size     int // in bytes
+}
+
+type eventQueue struct {
+	events []event
+	size   int
+}
+
+func (q *eventQueue) tryPush(next event) bool {
+	if len(q.events) >= maxQueuedEvents || q.size >= maxQueuedSize {
+		return false
+	}
+	q.events, q.size = append(q.events, next), q.size+next.size
+	return true
+}
+
+// moveEvents removes the first maxCount events and appends them to batch.
+func (q *eventQueue) moveEvents(batch []event, maxCount int) []event {
+	count := min(maxCount, len(q.events))
+	for index := range count {
+		q.size -= q.events[index].size
+	}
+	batch = append(batch, q.events[:count]...)
+	q.events = slices.Delete(q.events, 0, count)
+	return batch
 }
 
 // eventLoop runs batches of events one at a time. A goroutine that posts to an
@@ -41,12 +67,14 @@ type eventLoop struct {
 	// Larger batches need fewer datagrams and wake-ups; see journal/throughput.md.
 	isPaced bool
 
-	mutex      sync.Mutex
-	queue      []event
-	spareQueue []event
-	queuedSize int
-	isRunning  bool // some goroutine has the duty to run the queue
-	isStopped  bool
+	mutex sync.Mutex
+	queue eventQueue
+	// groupRequests wait behind queue, so that a device that cannot keep up with its groups still
+	// serves its own clients and answers heartbeats. journal/deadline-admission.md has the figures.
+	groupRequests eventQueue
+	spareEvents   []event
+	isRunning     bool // some goroutine has the duty to run the queue
+	isStopped     bool
 	// resumeTime is the earliest start of the next batch, or zero.
 	resumeTime time.Time
 	idleSignal chan struct{} // closed when a batch ends after stop
@@ -80,27 +108,33 @@ func (l *eventLoop) getPacingDelayLocked() time.Duration {
 // post queues a function regardless of the queue's bounds.
 func (l *eventLoop) post(run func()) {
 	l.mutex.Lock()
-	l.enqueueAndUnlock(event{run: run})
+	l.queue.events = append(l.queue.events, event{run: run})
+	l.startAndUnlock()
 }
 
-// tryPost queues events that hold size bytes, unless the queue is full.
-func (l *eventLoop) tryPost(size int, events ...event) bool {
+// tryPost queues events, and returns the number of those that a full queue has refused.
+func (l *eventLoop) tryPost(events ...event) (refusedCount int) {
 	l.mutex.Lock()
-	if len(l.queue) >= maxQueuedEvents || l.queuedSize >= maxQueuedSize {
-		l.mutex.Unlock()
-		return false
+	for _, next := range events {
+		queue := &l.queue
+		if wire.IsGroupRequest(next.envelope.Message) {
+			queue = &l.groupRequests
+		}
+		if !queue.tryPush(next) {
+			refusedCount++
+		}
 	}
-	l.queuedSize += size
-	l.enqueueAndUnlock(events...)
-	return true
+	l.startAndUnlock()
+	return refusedCount
 }
 
-func (l *eventLoop) enqueueAndUnlock(events ...event) {
+// startAndUnlock makes sure that some goroutine runs the queued events.
+func (l *eventLoop) startAndUnlock() {
 	if l.isStopped {
+		l.queue, l.groupRequests = eventQueue{}, eventQueue{}
 		l.mutex.Unlock()
 		return
 	}
-	l.queue = append(l.queue, events...)
 	wasRunning := l.isRunning
 	l.isRunning = true
 	if wasRunning || !l.runsInline || l.getPacingDelayLocked() > 0 {
@@ -119,8 +153,8 @@ func (l *eventLoop) enqueueAndUnlock(events ...event) {
 
 // runQueueAndUnlock runs the queued events. If more have arrived, the caller must have it called again.
 func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
-	events, isHealthy := l.queue, !l.isStopped
-	l.queue, l.queuedSize = l.spareQueue, 0
+	events, isHealthy := l.groupRequests.moveEvents(l.queue.events, maxBatchSize), !l.isStopped
+	l.queue = eventQueue{events: l.spareEvents}
 	l.mutex.Unlock()
 
 	var resumeTime time.Time
@@ -134,9 +168,9 @@ func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.spareQueue, l.resumeTime = events[:0], resumeTime
+	l.spareEvents, l.resumeTime = events[:0], resumeTime
 	l.isStopped = l.isStopped || !isHealthy
-	l.isRunning = len(l.queue) > 0 && !l.isStopped
+	l.isRunning = len(l.queue.events)+len(l.groupRequests.events) > 0 && !l.isStopped
 	if l.idleSignal != nil {
 		close(l.idleSignal)
 	}

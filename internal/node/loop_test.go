@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"cepheid.example/ceres/internal/wire"
 )
 
 func runFunctions(events []event) bool {
@@ -51,7 +53,7 @@ func TestFullLoopRefusesRequestsButNotCompletions(t *testing.T) {
 		loop := startEventLoop(runFunctions, true)
 		acceptedCount, completed := 0, make(chan struct{})
 		loop.post(func() {
-			for loop.tryPost(test.eventSize, event{run: func() {}}) {
+			for loop.tryPost(event{size: test.eventSize, run: func() {}}) == 0 {
 				acceptedCount++
 			}
 			loop.post(func() { close(completed) })
@@ -86,4 +88,34 @@ func TestPacedLoopBatchesEventsUntilPacingEnds(t *testing.T) {
 			t.Errorf("batch sizes are %v; expected %v", batchSizes, expected)
 		}
 	})
+}
+
+func TestRepliesOvertakeAFullQueueOfGroupRequests(t *testing.T) {
+	var order []wire.Message
+	finished := make(chan struct{})
+	loop := startEventLoop(func(events []event) bool {
+		for _, next := range events {
+			if next.run != nil {
+				next.run()
+			} else {
+				order = append(order, next.envelope.Message)
+			}
+		}
+		if len(order) == maxQueuedEvents+1 {
+			close(finished)
+		}
+		return true
+	}, true)
+	defer loop.stop()
+	reply := &wire.Promise{}
+	loop.post(func() {
+		events := slices.Repeat([]event{{envelope: wire.Envelope{Message: &wire.Prepare{}}}}, maxQueuedEvents+1)
+		if refusedCount := loop.tryPost(append(events, event{envelope: wire.Envelope{Message: reply}})...); refusedCount != 1 {
+			t.Errorf("refusedCount is %d; expected 1", refusedCount)
+		}
+	})
+	<-finished
+	if order[0] != reply {
+		t.Errorf("the reply ran at index %d; expected 0", slices.Index(order, wire.Message(reply)))
+	}
 }

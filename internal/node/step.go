@@ -85,22 +85,21 @@ func (d *driver) setTimer(deadline, now time.Duration) {
 // handleMessages decodes on the receive goroutine, in parallel with a running batch.
 func (d *driver) handleMessages(messages []transport.Message) {
 	counters := &d.node.counters
-	events, size := d.receivedEvents[:0], 0
+	events := d.receivedEvents[:0]
 	for _, message := range messages {
 		envelope, err := wire.DecodeEnvelope(message.Payload)
 		if err != nil {
 			counters.malformedMessages.Add(1)
 			continue
 		}
-		events = append(events, event{from: message.From, envelope: envelope})
-		size += len(message.Payload)
+		events = append(events, event{from: message.From, envelope: envelope, size: len(message.Payload)})
 		if wire.IsBulk(envelope.Message) {
 			counters.repairBytesReceived.Add(uint64(len(message.Payload)))
 		}
 	}
 	counters.messagesReceived.Add(uint64(len(events)))
-	if len(events) > 0 && !d.loop.tryPost(size, events...) {
-		counters.droppedMessages.Add(uint64(len(events)))
+	if len(events) > 0 {
+		counters.droppedMessages.Add(uint64(d.loop.tryPost(events...)))
 	}
 	clear(events)
 	d.receivedEvents = events
@@ -116,7 +115,8 @@ func call[Result any](ctx context.Context, d *driver, start func(done func(Resul
 // tryCall is call for a client's request of size bytes, which a full queue refuses with errQueueFull.
 func tryCall[Result any](ctx context.Context, d *driver, size int, start func(done func(Result))) (result Result, err error) {
 	results := make(chan Result, 1)
-	if !d.loop.tryPost(size, event{run: func() { start(func(result Result) { results <- result }) }}) {
+	refusedCount := d.loop.tryPost(event{size: size, run: func() { start(func(result Result) { results <- result }) }})
+	if refusedCount > 0 {
 		return result, errQueueFull
 	}
 	return waitForResult(ctx, d, results)

@@ -19,6 +19,7 @@ type slot struct {
 	extraDelay time.Duration
 	// The link is busy until these times.
 	egressFreeTime, bulkFreeTime, blobFreeTime, ingressFreeTime time.Duration
+	processor                                                   processor
 	// blobQueue holds the transfers from this slot. The first is in progress.
 	blobQueue []*blobTransfer
 	// foregroundRunLength counts the foreground transfers since the last background one.

@@ -295,7 +295,15 @@ func (link *slot) receiveMessage(e *event) {
 		if readyTime-now > maxLinkBacklog {
 			return
 		}
-		if link.ingressFreeTime = readyTime; readyTime > now {
+		link.ingressFreeTime = readyTime
+		if link.processor.messageTime > 0 {
+			var hasRoom bool
+			readyTime, hasRoom = link.processor.reserveTime(readyTime, e.envelope.Message)
+			if !hasRoom {
+				return
+			}
+		}
+		if readyTime > now {
 			e.kind = eventMessage
 			link.lane.queue.push(readyTime, *e)
 			return

@@ -71,6 +71,17 @@ type stormPhase struct {
 	latencies     []time.Duration // never for a miss
 }
 
+func (p *stormPhase) recordOutcome(now time.Duration, origin *slot) {
+	if now >= p.start && now < p.end {
+		p.outcomeCounts[origin.index]++
+	}
+}
+
+// getMinDeviceShare returns the rate of the least served device, relative to the mean.
+func (p *stormPhase) getMinDeviceShare() float64 {
+	return float64(slices.Min(p.outcomeCounts)*len(p.outcomeCounts)) / float64(max(1, p.countOutcomes()))
+}
+
 func (p *stormPhase) countOutcomes() (total int) {
 	for _, count := range p.outcomeCounts {
 		total += count
@@ -101,9 +112,7 @@ func (s *simulation) runStormPhase(rate float64, skippedTime, duration time.Dura
 					if startTime >= phase.start {
 						phase.latencies[latencyIndex] = s.now - startTime
 					}
-					if s.now >= phase.start && s.now < phase.end {
-						phase.outcomeCounts[origin.index]++
-					}
+					phase.recordOutcome(s.now, origin)
 				case attemptCount < stormAttemptCount:
 					submit(attemptCount + 1)
 				}
@@ -119,8 +128,7 @@ func (s *simulation) runStormPhase(rate float64, skippedTime, duration time.Dura
 // stormResult holds the figures of T7.
 type stormResult struct {
 	// goodput is the share of the capacity that reached clients in time.
-	goodput float64
-	// minDeviceShare is the rate of the least served device, relative to the mean.
+	goodput        float64
 	minDeviceShare float64
 	before, after  *stormPhase
 }
@@ -137,7 +145,7 @@ func (s *simulation) runStorm() stormResult {
 	total := float64(storm.countOutcomes())
 	result := stormResult{
 		goodput:        total / (capacity * (storm.end - storm.start).Seconds()),
-		minDeviceShare: float64(slices.Min(storm.outcomeCounts)*len(s.slots)) / max(1, total),
+		minDeviceShare: storm.getMinDeviceShare(),
 		before:         before, after: after,
 	}
 	s.addNote("storm: %.1f%% of the capacity reached clients within %v; the least served device got %.0f%% of the mean of %.0f outcomes",

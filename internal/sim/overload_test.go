@@ -109,3 +109,17 @@ func TestWaitIsNoDeadlineWithoutOverload(t *testing.T) {
 		})
 	}
 }
+
+// The view is larger than Tuning.MaxFlatViewSize. In a flat one, the barrier rounds alone can saturate the slow device.
+func TestSlowProcessorServesItsOwnClients(t *testing.T) {
+	t.Parallel()
+	var minDeviceShare float64
+	scenario := &Scenario{run: func(s *simulation) {
+		s.tuning.ShardCount = 64
+		minDeviceShare = s.saturateProcessors()
+	}}
+	result := scenario.simulate(Options{Seed: 1, DeviceCount: 20, JobRate: 1000, Duration: 12 * time.Second})
+	if result.Failure != nil || minDeviceShare < 0.5 || result.HealthyEvictionCount > 0 {
+		t.Errorf("failure %v, minDeviceShare %.2f, %d healthy devices evicted; expected none, at least 0.5, and 0", result.Failure, minDeviceShare, result.HealthyEvictionCount)
+	}
+}

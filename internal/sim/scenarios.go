@@ -42,6 +42,7 @@ var Scenarios = []Scenario{
 	{"retry-storm", "five times the capacity is offered and clients retry at once", 1000, 20 * time.Second, 2000, runRetryStorm},
 	{"shared-cores", "a retry storm of 100 ms jobs with a deadline of 4 s; all workers share the cores that carry the rate", 1000, 30 * time.Second, 320, runSharedCores},
 	{"unequal-workers", "the same storm on own cores: a quarter of the devices is three times slower, and a quarter has no worker", 200, 30 * time.Second, 200, runUnequalWorkers},
+	{"unequal-processors", "a closed loop of small jobs saturates all processors, of which one is three times slower", 24, 18 * time.Second, 2000, runUnequalProcessors},
 	{"burst", "a program that was quick gets ten minutes of work for all workers within the duration", 20, time.Second, 200, runBurst},
 	{"saturation", "all devices share one deep queue that carries the rate; five times as much is offered", 200, 20 * time.Second, 400, runSaturation},
 	{"backhaul", "eight sites behind shared backhauls form a mesh; 42 jobs/s, a burst at the rate, and 42 again", 1000, 20 * time.Second, 2000, runBackhaul},
