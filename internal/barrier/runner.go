@@ -165,31 +165,16 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 	for len(r.batches) > 0 && r.batches[0].lastNumber <= batch.lastNumber {
 		r.stopOldestRound()
 	}
-	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency && !r.env.IsCongested()
-	answered := make(map[model.DeviceID]bool)
+	var served []request
+	isServed := make(map[model.DeviceID]bool)
 	// Newest first, because a device's highest sequence answers its others.
-	for _, served := range slices.Backward(r.takeRequests(func(waiting request) bool { return waiting.number <= batch.lastNumber })) {
-		if answered[served.from.Device] {
-			continue
-		}
-		answered[served.from.Device] = true
-		result := &wire.BarrierResult{Sequence: served.message.Sequence, Epoch: r.env.View.Epoch}
-		r.env.Send(served.from, result)
-		if needsRepeat && served.from.Device != r.env.Self.Device {
-			r.repeats = append(r.repeats, func() { r.env.Send(served.from, result) })
+	for _, waiting := range slices.Backward(r.takeRequests(func(waiting request) bool { return waiting.number <= batch.lastNumber })) {
+		if !isServed[waiting.from.Device] {
+			isServed[waiting.from.Device], served = true, append(served, waiting)
 		}
 	}
+	r.sendResults(served)
 	r.ScheduleRound()
-	if len(r.repeats) > 0 {
-		r.env.AdvanceTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
-	}
-}
-
-func (r *Runner) sendRepeats() {
-	for _, send := range r.repeats {
-		send()
-	}
-	r.repeats = nil
 }
 
 // takeRequests removes and returns the longest prefix of requests that match.

@@ -14,6 +14,8 @@ const (
 	maxPeriod = 1500 * time.Millisecond
 	// targetReportRate is the number of reports per second that the leader asks for.
 	targetReportRate = 400
+	// congestedReportRate replaces it from the first sign of a queue on.
+	congestedReportRate = 1200
 	// minSampleCount is the number of probes below which a period proves no congestion.
 	minSampleCount = 24
 
@@ -31,7 +33,7 @@ const (
 	maxQueueDelay     = 0.25
 	minFullQueueDelay = 0.04
 	// A limit aims at targetDelayShare of the delay that started it, and at no less than minTargetDelay.
-	targetDelayShare = 0.3
+	targetDelayShare = 0.25
 	minTargetDelay   = 0.02
 
 	// minStartRate, per second in the whole mesh, is never cut.
@@ -108,7 +110,7 @@ func (c *controller) isCongestionProven(measured measurement) bool {
 		return delay > c.targetDelay+measured.delayError || excessLoss > lossMargin+measured.lossError
 	}
 	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
-		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.smoothedLoss+3*measured.lossError+0.005
+		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.smoothedLoss+2*measured.lossError+0.005
 }
 
 func (c *controller) decideLimit() {
@@ -139,7 +141,11 @@ func (c *controller) decideLimit() {
 		c.raiseLimit(measured)
 	}
 	// Hysteresis keeps Version still under a steady load.
-	if spacing := uint32(measured.activityRate / targetReportRate); 2*spacing > 3*previous.ReportSpacing || 3*spacing < 2*previous.ReportSpacing {
+	reportRate := float64(targetReportRate)
+	if env.IsCongested() || measured.delay-c.pathDelay > minTargetDelay {
+		reportRate = congestedReportRate
+	}
+	if spacing := uint32(measured.activityRate / reportRate); 2*spacing > 3*previous.ReportSpacing || 3*spacing < 2*previous.ReportSpacing {
 		env.Congestion.ReportSpacing = spacing
 	}
 	if env.Congestion != previous {
@@ -227,6 +233,9 @@ func (c *controller) raiseLimit(measured measurement) {
 		factor := 1 + probeGrowth*float64(max(1, c.growthCount-probeCount))
 		factor = min(2, max(factor, math.Cbrt(c.capacity/max(measured.replyRate, 1))))
 		signal.RateLimit, c.lastBoundAt = encodeRate(c.period.findLimit(limit, factor, min(maxRateLimit, 2*limit))), c.env.Now()
+	case measured.replyRate > c.capacity/2 && c.capacity > 0:
+		// The mesh saves traffic while it has a limit, and might not carry this load without.
+		c.lastBoundAt = c.env.Now()
 	case c.env.Now()-c.lastBoundAt > limitLifetime:
 		signal.RateLimit = 0
 	}

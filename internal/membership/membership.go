@@ -243,6 +243,8 @@ func (m *Membership) HandleEnvelope(from *model.Peer, envelope wire.Envelope) (i
 		}
 	case *wire.BarrierRequest:
 		m.Runner.HandleRequest(from, message)
+	case *wire.BarrierResults:
+		m.Barrier.ForwardResults(message)
 	case *wire.BarrierResult:
 		m.Barrier.HandleResult(message)
 	default:

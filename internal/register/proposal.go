@@ -54,8 +54,10 @@ type attempt struct {
 	startedAt  time.Duration
 	preparedAt time.Duration // of the first Prepare, or of the latest renewal
 	retryCount int
-	responded  model.GroupMask
-	promised   model.GroupMask // since preparedAt
+	// omitted holds the members that were not sent the first Prepare.
+	omitted   model.GroupMask
+	responded model.GroupMask
+	promised  model.GroupMask // since preparedAt
 	// refused holds the members that will not grant this ballot, and leased and blocked say why.
 	refused, leased, blocked model.GroupMask
 	full                     model.GroupMask // the members whose latest reply was RefusedDiskFull
@@ -207,9 +209,30 @@ func (p *Proposal) finishRecomputation(output model.BlobRef) {
 
 func (p *Proposal) sendPrepare() {
 	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRepeat: p.retryCount > 0, Congestion: p.env.Congestion}
-	p.env.SendToGroup(p.group, p.group.GetFullMask()&^p.promised, prepare)
+	receivers := p.group.GetFullMask() &^ p.promised
+	if p.retryCount == 0 && p.env.IsCongested() {
+		p.omitted = p.selectSpareMembers()
+		receivers &^= p.omitted
+	}
+	p.env.SendToGroup(p.group, receivers, prepare)
 	hasAnyReply := func() bool { return p.register.includesOthers(p.group, p.responded) }
 	p.env.StartRetryTimer(&p.timer, p.env.StretchTimeout(p.env.RoundTrip.GetBackoff(p.retryCount)), hasAnyReply, p.handlePrepareTimeout)
+}
+
+// selectSpareMembers returns other members, suspects first, whose omission leaves one more than a majority.
+func (p *Proposal) selectSpareMembers() (spare model.GroupMask) {
+	size := len(p.group.Members)
+	first := p.env.Random.IntN(size)
+	for _, needsSuspect := range [...]bool{true, false} {
+		for offset := 0; offset < size && size-spare.Count() > size/2+2; offset++ {
+			position := (first + offset) % size
+			device := p.group.Members[position].Device
+			if _, isSuspect := p.register.suspects[device]; isSuspect == needsSuspect && device != p.env.Self.Device {
+				spare |= 1 << position
+			}
+		}
+	}
+	return spare
 }
 
 func (p *Proposal) handlePrepareTimeout() {
@@ -235,7 +258,7 @@ func (p *Proposal) renewLease() {
 
 // recordReply samples the network with each member's first reply to a ballot: unless it answers the first Prepare, that round trip was lost.
 func (p *Proposal) recordReply(position int, answersFirstPrepare bool) {
-	isFirst, monitor, device := !p.responded.Contains(position), p.register.Congestion, p.group.Members[position].Device
+	isFirst, monitor, device := !(p.responded | p.omitted).Contains(position), p.register.Congestion, p.group.Members[position].Device
 	p.responded |= 1 << position
 	if device == p.env.Self.Device {
 		return

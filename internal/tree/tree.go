@@ -132,6 +132,12 @@ func (t *Tree) isMajorityTight() bool {
 	return t.env.View.PresentCount*earlyReplyPercent < t.env.View.GetMajoritySize()*100
 }
 
+// GetSubtree returns the subtree of the member at index.
+func (t *Tree) GetSubtree(index int) int {
+	subtree, _ := t.locateMember(index)
+	return subtree
+}
+
 func (t *Tree) locateMember(index int) (subtree int, bit uint64) {
 	location := t.GetLayout().Locations[index]
 	return int(location.Subtree), 1 << location.Offset

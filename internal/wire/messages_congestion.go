@@ -1,5 +1,7 @@
 package wire
 
+import "cepheid.example/ceres/internal/model"
+
 // MaxCongestionBackoff bounds CongestionSignal.Backoff.
 const MaxCongestionBackoff = 3
 
@@ -46,4 +48,24 @@ func (m *CongestionReport) code(c *coder) {
 	} {
 		codeUint(c, field)
 	}
+}
+
+// BarrierAnswer names the BarrierRequest with Sequence from Device.
+type BarrierAnswer struct {
+	Device   model.DeviceID
+	Sequence uint64
+}
+
+// BarrierResults asks its receiver to send a BarrierResult for each of Answers.
+type BarrierResults struct {
+	Epoch   model.Epoch
+	Answers []BarrierAnswer
+}
+
+func (m *BarrierResults) code(c *coder) {
+	codeUint(c, &m.Epoch)
+	codeList(c, &m.Answers, func(c *coder, answer *BarrierAnswer) {
+		codeDevice(c, &answer.Device)
+		codeUint(c, &answer.Sequence)
+	})
 }

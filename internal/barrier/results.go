@@ -1,0 +1,70 @@
+package barrier
+
+import (
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/wire"
+)
+
+// sendResults answers served, which holds one request per device.
+func (r *Runner) sendResults(served []request) {
+	if r.env.IsCongested() && !r.tree.IsFlat() {
+		r.sendResultsBySubtree(served)
+		return
+	}
+	needsRepeat := r.tree.Latency.GetMean() >= minRepeatLatency
+	for _, waiting := range served {
+		result := r.sendResult(waiting)
+		if needsRepeat && waiting.from.Device != r.env.Self.Device {
+			r.repeats = append(r.repeats, func() { r.env.Send(waiting.from, result) })
+		}
+	}
+	if len(r.repeats) > 0 {
+		r.env.AdvanceTimer(&r.repeatTimer, repeatDelay, r.sendRepeats)
+	}
+}
+
+func (r *Runner) sendResult(waiting request) *wire.BarrierResult {
+	result := &wire.BarrierResult{Sequence: waiting.message.Sequence, Epoch: r.env.View.Epoch}
+	r.env.Send(waiting.from, result)
+	return result
+}
+
+func (r *Runner) sendRepeats() {
+	for _, send := range r.repeats {
+		send()
+	}
+	r.repeats = nil
+}
+
+// sendResultsBySubtree sends the results of each subtree through one of their receivers. That costs
+// a hop, but one datagram for each job would make the runner's backhaul the bottleneck of the mesh.
+func (r *Runner) sendResultsBySubtree(served []request) {
+	bundles := make(map[int]*wire.BarrierResults)
+	var relays []*model.Peer
+	var ordered []*wire.BarrierResults
+	for _, waiting := range served {
+		index, _ := r.env.View.FindMember(waiting.from.Device)
+		if index < 0 {
+			r.sendResult(waiting)
+			continue
+		}
+		subtree := r.tree.GetSubtree(index)
+		if bundles[subtree] == nil {
+			bundles[subtree] = &wire.BarrierResults{Epoch: r.env.View.Epoch}
+			relays, ordered = append(relays, waiting.from), append(ordered, bundles[subtree])
+		}
+		bundles[subtree].Answers = append(bundles[subtree].Answers, wire.BarrierAnswer{Device: waiting.from.Device, Sequence: waiting.message.Sequence})
+	}
+	for index, relay := range relays {
+		r.env.Send(relay, ordered[index])
+	}
+}
+
+// ForwardResults passes each of results on to its device, this one included.
+func (c *Client) ForwardResults(results *wire.BarrierResults) {
+	for _, answer := range results.Answers {
+		if _, member := c.env.View.FindMember(answer.Device); member != nil {
+			c.env.Send(&member.Peer, &wire.BarrierResult{Sequence: answer.Sequence, Epoch: results.Epoch})
+		}
+	}
+}
