@@ -31,6 +31,7 @@ type leader struct {
 	isLeading   bool
 	knownLeader *model.Member // another member whose rounds were seen last
 	timer       machine.Timer
+	pingTimer   machine.Timer
 	// nextPostponementAt is the time from which a round without a quorum restarts timer.
 	nextPostponementAt time.Duration
 

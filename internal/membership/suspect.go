@@ -11,6 +11,12 @@ const maxPingsPerHeartbeat = 32
 // pingSilentMembers asks some of the members that missed the last round directly. A round ends after one
 // heartbeat interval, or with its view, so a member behind a slow link misses all of them. Its pong has no deadline.
 func (l *leader) pingSilentMembers() {
+	l.sendPings()
+	// With one ping per heartbeat, two lost datagrams would evict the member.
+	l.env.StartTimer(&l.pingTimer, l.env.Tuning.HeartbeatInterval/2, l.sendPings)
+}
+
+func (l *leader) sendPings() {
 	if len(l.silence) == 0 {
 		return
 	}
