@@ -110,6 +110,10 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		t.env.RoundTrip.AddSample(roundTrip)
 	}
 	t.scheduler.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
+	if status.IsGroupFull {
+		t.propose()
+		return
+	}
 	if status.State == wire.DispatchDeclined {
 		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineMemory
 		if !status.ExceedsShare || !t.refuseExcessJob() {

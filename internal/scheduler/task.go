@@ -7,6 +7,7 @@ import (
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/register"
+	"cepheid.example/ceres/internal/wire"
 )
 
 const (
@@ -289,7 +290,9 @@ func (t *task) OnGroupFull(full []model.DeviceID) {
 		t.OnRefused(t.env.Tuning.LeaseDuration, nil)
 		return
 	}
-	t.returnToOrigin()
+	t.end()
+	origin := t.dispatchers[0]
+	t.env.Send(origin.peer, &wire.DispatchStatus{Key: t.key, ID: origin.id, State: wire.DispatchDeclined, Load: t.scheduler.executor.getLoad(), IsGroupFull: true})
 }
 
 // observeOnly makes the task's clients read for themselves, since this task may never write Saved.

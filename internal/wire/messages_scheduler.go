@@ -94,6 +94,8 @@ type DispatchStatus struct {
 	Witness *Witness       // only with DispatchDeclined
 	// ExceedsShare means that the worker declines because its own clients have had less worker time.
 	ExceedsShare bool
+	// IsGroupFull means that the group refused the job for disk space, as it would any other worker.
+	IsGroupFull bool
 }
 
 func (m *DispatchStatus) code(c *coder) {
@@ -102,6 +104,7 @@ func (m *DispatchStatus) code(c *coder) {
 	codeUint(c, &m.State)
 	codeLoad(c, &m.Load)
 	codeBool(c, &m.ExceedsShare)
+	codeBool(c, &m.IsGroupFull)
 	codeOptional(c, &m.Witness, codeWitness)
 	if codeOptional(c, &m.Receipt, codeReceipt); m.Receipt != nil {
 		codeSpec(c, &m.Spec)
