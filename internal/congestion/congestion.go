@@ -12,6 +12,7 @@ import (
 
 	"cepheid.example/ceres/internal/machine"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/tree"
 	"cepheid.example/ceres/internal/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 	demandTimeConstant = time.Second
 	// reportPeriod is the time that one report covers.
 	reportPeriod = 100 * time.Millisecond
-	// maxLossAge is the time, beyond four round trips, after which a loss says nothing about the present.
+	// maxLossAge is the time, beyond two round trips and one retransmission, after which a loss says nothing about the present.
 	maxLossAge = 500 * time.Millisecond
 	// refusalReporterCount is the number of devices that report in a period if all have only refused requests.
 	refusalReporterCount = 16
@@ -31,6 +32,7 @@ const (
 // Monitor is one device's part in congestion control.
 type Monitor struct {
 	env        *machine.Env
+	tree       *tree.Tree
 	controller controller
 	leader     *model.Peer // nil until a round with a quorum has arrived
 
@@ -38,6 +40,7 @@ type Monitor struct {
 	demandAt time.Duration
 
 	paths      pathTable
+	probes     map[uint64]*probe
 	queueDelay time.Duration
 
 	report      wire.CongestionReport
@@ -45,8 +48,10 @@ type Monitor struct {
 }
 
 // New returns a monitor that limits nothing yet.
-func New(env *machine.Env) *Monitor {
-	return &Monitor{env: env, controller: makeController(env), paths: pathTable{env: env, minimums: make(map[model.DeviceID]time.Duration)}}
+func New(env *machine.Env, rounds *tree.Tree) *Monitor {
+	m := &Monitor{env: env, tree: rounds, probes: make(map[uint64]*probe), paths: pathTable{env: env, minimums: make(map[model.DeviceID]pathMinimum)}}
+	m.controller = makeController(env, m.announceCut)
+	return m
 }
 
 // AdmitRequest reports whether a client's job or read may start. The decision is random, because
@@ -74,7 +79,11 @@ func getRateLimit(env *machine.Env) float64 {
 func encodeRate(rate float64) uint32 { return uint32(min(math.Ceil(rate*rateScale), math.MaxUint32)) }
 
 // CountReply records any reply of another device to a request of this one.
-func (m *Monitor) CountReply() { m.openReport().ReplyCount++ }
+func (m *Monitor) CountReply(from *model.Peer) {
+	if from.Device != m.env.Self.Device {
+		m.openReport().ReplyCount++
+	}
+}
 
 // RecordRoundTrip records that the first transmission of a request was answered by member.
 func (m *Monitor) RecordRoundTrip(member model.DeviceID, roundTrip time.Duration) {
@@ -91,7 +100,7 @@ func (m *Monitor) RecordRoundTrip(member model.DeviceID, roundTrip time.Duration
 // RecordLoss records that a member has answered a later request and not the first. A member
 // that answers nothing is no sample, so failures and partitions do not count as congestion.
 func (m *Monitor) RecordLoss(age time.Duration) {
-	if age > maxLossAge+4*m.env.RoundTrip.GetMean() {
+	if age > maxLossAge+2*m.env.RoundTrip.GetMean()+m.env.RoundTrip.GetTimeout() {
 		return
 	}
 	report := m.openReport()
@@ -101,6 +110,16 @@ func (m *Monitor) RecordLoss(age time.Duration) {
 
 // GetQueueDelay returns the smoothed time that this device's round trips spend in queues.
 func (m *Monitor) GetQueueDelay() time.Duration { return m.queueDelay }
+
+// GetPathDelay returns this device's mean round trip with empty queues.
+func (m *Monitor) GetPathDelay() time.Duration {
+	return max(m.paths.mean, m.env.RoundTrip.GetMean()-m.queueDelay)
+}
+
+// GetMinimumRoundTrip returns the round trip to member with empty queues, or 0 if it is unknown.
+func (m *Monitor) GetMinimumRoundTrip(member model.DeviceID) time.Duration {
+	return m.paths.minimums[member].roundTrip
+}
 
 func (m *Monitor) openReport() *wire.CongestionReport {
 	if !m.reportTimer.IsRunning() {
@@ -127,8 +146,7 @@ func (m *Monitor) sendReport() {
 // OnViewInstalled forgets the members that have left.
 func (m *Monitor) OnViewInstalled() { m.paths.removeDepartedMembers() }
 
-// AdoptSignal keeps signal if it is the newest. Signals spread with the jobs' own
-// messages too, because the leader's rounds are slowest when they are needed most.
+// AdoptSignal keeps signal if it is the newest.
 func (m *Monitor) AdoptSignal(signal wire.CongestionSignal) {
 	if signal.Version > m.env.Congestion.Version {
 		m.env.Congestion = signal
@@ -152,10 +170,18 @@ func (m *Monitor) ObserveRound(origin *model.Member, call *wire.Call) {
 func (m *Monitor) isLeading() bool { return m.leader != nil && m.leader.Device == m.env.Self.Device }
 
 // HandleMessage processes a message whose view is installed, and reports whether it belongs to congestion control.
-func (m *Monitor) HandleMessage(message wire.Message) bool {
-	report, isReport := message.(*wire.CongestionReport)
-	if isReport && m.isLeading() {
-		m.controller.addReport(report)
+func (m *Monitor) HandleMessage(from *model.Peer, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.CongestionReport:
+		if m.isLeading() {
+			m.controller.addReport(message)
+		}
+	case *wire.CongestionNotice:
+		m.handleNotice(message)
+	case *wire.PathProbe:
+		m.handleProbe(from, message)
+	default:
+		return false
 	}
-	return isReport
+	return true
 }

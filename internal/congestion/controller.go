@@ -8,24 +8,22 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
+// journal/congestion-control.md has the runs behind these values.
 const (
 	decisionInterval = 150 * time.Millisecond
 	// maxPeriod is the longest wait for reports, or for enough of them, beyond the queueing delay.
 	maxPeriod = 1500 * time.Millisecond
-	// targetReportRate is the number of reports per second that the leader asks for.
-	targetReportRate = 400
-	// congestedReportRate replaces it from the first sign of a queue on.
+	// The leader asks for idleReportRate reports per second, and for congestedReportRate from the first sign of a queue on.
+	idleReportRate      = 400
 	congestedReportRate = 1200
-	// minSampleCount is the number of probes below which a period proves no congestion.
-	minSampleCount = 24
+	// A period with fewer than minSampleCount probes proves nothing, and one with fullSampleCount is complete.
+	minSampleCount  = 24
+	fullSampleCount = 150
 
-	// Losses are those of a round trip. Up to ordinaryLoss is assumed to be random, and above maxRandomLoss never.
-	ordinaryLoss  = 0.02
-	maxRandomLoss = 0.4
-	// Loss above the random loss starts a limit from firstLossMargin on, and lowers it from lossMargin on.
+	// Loss above the baseline starts a limit from firstLossMargin on, and lowers it from lossMargin on.
 	firstLossMargin = 0.05
 	lossMargin      = 0.02
-	// backoffLoss is the excess loss from which the work in progress must slow down too.
+	// backoffLoss is the excess loss at a full queue from which the work in progress must slow down too.
 	backoffLoss = 0.06
 
 	// Delays are in seconds. Busy processors cause short ones too, so below maxQueueDelay a delay starts
@@ -39,53 +37,54 @@ const (
 	// minStartRate, per second in the whole mesh, is never cut.
 	minStartRate = 2
 	maxRateLimit = 1e6
-	// probeGrowth is the growth of the rate per decision near the capacity. After probeCount such steps it accelerates.
-	probeGrowth = 0.008
-	probeCount  = 24
-	// limitLifetime is how long a limit lasts that refuses nothing.
+	// growthStep is the growth of the load per decision near the capacity. After slowGrowthCount steps it accelerates.
+	growthStep      = 0.008
+	slowGrowthCount = 24
+	// backlogTime is how long the work admitted before a cut may keep a queue standing.
+	backlogTime = 3 * time.Second
+	// limitLifetime is how long a limit lasts that refuses nothing under a light load.
 	limitLifetime = 3 * time.Second
 )
 
 // controller sets Env.Congestion on the leader.
 type controller struct {
-	env   *machine.Env
-	timer machine.Timer
+	env         *machine.Env
+	announceCut func()
+	timer       machine.Timer
 
-	period period
+	period   period
+	baseline baseline
+	episode  episode
 	// cutVersion is the Version of the latest cut. Until most reports have it, isAwaitingFeedback is set.
 	cutVersion         uint32
 	cutAt              time.Duration
 	isAwaitingFeedback bool
-	episode            episode
 
-	// capacity is a reply rate just below congestion, or is 0.
-	capacity    float64
-	growthCount int // since the last cut
-	lastBoundAt time.Duration
-	targetDelay float64
-	// randomLoss and pathDelay have proved not to depend on the load, as on a poor radio or after a change of route.
-	randomLoss, pathDelay float64
-	// smoothedLoss is an average over about 2,000 probes without congestion.
-	smoothedLoss float64
+	// capacity is a reply rate just below congestion, or is 0. Unlike the start rate, it includes any backlog.
+	capacity float64
+	// isLoadDependent means that a binding limit has ended the loss, since the mesh was last without a limit.
+	isLoadDependent bool
+	targetDelay     float64
+	growthCount     int // since the last cut
+	neededAt        time.Duration
 }
 
-// episode is a run of congested periods.
+// episode is a run of periods of which none was free of congestion.
 type episode struct {
-	cutCount int
-	// firstLimit is the value of RateLimit before it.
-	firstLimit uint32
-	// busiest is its measurement with the most replies.
-	busiest, latest measurement
+	cutCount    int
+	fullQueueAt time.Duration // 0 if no period had both loss and delay
+	latest      measurement
+	experiment  experiment
 }
 
-func makeController(env *machine.Env) controller {
-	return controller{env: env, randomLoss: ordinaryLoss, smoothedLoss: ordinaryLoss, targetDelay: minFullQueueDelay, lastBoundAt: env.Now()}
+func makeController(env *machine.Env, announceCut func()) controller {
+	return controller{env: env, announceCut: announceCut, baseline: baseline{loss: ordinaryLoss, smoothedLoss: ordinaryLoss}, targetDelay: minFullQueueDelay}
 }
 
 func (c *controller) start() {
 	if !c.timer.IsRunning() {
-		c.period = period{startedAt: c.env.Now()}
-		c.env.StartTimer(&c.timer, decisionInterval, c.decideLimit)
+		c.period, c.neededAt = period{startedAt: c.env.Now()}, c.env.Now()
+		c.env.StartTimer(&c.timer, decisionInterval, c.checkPeriod)
 	}
 }
 
@@ -94,103 +93,132 @@ func (c *controller) addReport(report *wire.CongestionReport) {
 		signal.Version = report.Version + 1 // An earlier leader's signal must not outrank this one's.
 	}
 	c.start()
-	if report.Version >= c.cutVersion {
-		c.period.informedCount++
-	}
-	c.period.addReport(report)
+	c.period.addReport(report, report.Version >= c.cutVersion)
 }
 
-// isCongestionProven reports whether measured calls for a cut.
-func (c *controller) isCongestionProven(measured measurement) bool {
-	delay, excessLoss := measured.delay-c.pathDelay, measured.loss-c.randomLoss
-	switch {
-	case c.period.sampleCount < minSampleCount:
-		return false
-	case c.env.IsCongested():
-		return delay > c.targetDelay+measured.delayError || excessLoss > lossMargin+measured.lossError
-	}
-	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
-		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.smoothedLoss+2*measured.lossError+0.005
+func (c *controller) getTimeout() time.Duration {
+	return maxPeriod + time.Duration(2*max(0, c.episode.latest.delay)*float64(time.Second))
 }
 
-func (c *controller) decideLimit() {
+func (c *controller) checkPeriod() {
 	env, now := c.env, c.env.Now()
 	if c.period.reportCount > 0 || env.IsCongested() {
-		env.StartTimer(&c.timer, decisionInterval, c.decideLimit)
+		env.StartTimer(&c.timer, decisionInterval, c.checkPeriod)
 	}
-	measured, previous := c.period.makeMeasurement(now), env.Congestion
-	timeout := maxPeriod + time.Duration(2*c.episode.latest.delay*float64(time.Second))
-	if c.isAwaitingFeedback {
-		// One cut per feedback delay.
-		c.isAwaitingFeedback = 3*c.period.informedCount <= 2*c.period.reportCount && now-c.cutAt < timeout
-		c.episode.addMeasurement(measured)
-		c.period = period{startedAt: now}
-		return
-	}
-	isDoubtful := measured.delay-c.pathDelay > c.targetDelay/2 || measured.loss > c.randomLoss+lossMargin
+	previous, measured := env.Congestion, c.period.makeMeasurement(now)
 	switch {
-	case c.isCongestionProven(measured):
-		c.handleCongestion(measured)
-	case (isDoubtful || c.episode.cutCount > 0) && c.period.sampleCount < 8*minSampleCount && now-c.period.startedAt < timeout &&
-		(isDoubtful || c.period.sampleCount < minSampleCount):
-		return
-	case isDoubtful && c.period.sampleCount >= minSampleCount:
+	case c.isAwaitingFeedback:
+		c.awaitFeedback()
+	case c.decideLimit(measured):
+		c.publishSignal(previous, measured)
 	default:
-		c.episode = episode{}
-		c.learnBaselines(measured)
-		c.raiseLimit(measured)
-	}
-	// Hysteresis keeps Version still under a steady load.
-	reportRate := float64(targetReportRate)
-	if env.IsCongested() || measured.delay-c.pathDelay > minTargetDelay {
-		reportRate = congestedReportRate
-	}
-	if spacing := uint32(measured.activityRate / reportRate); 2*spacing > 3*previous.ReportSpacing || 3*spacing < 2*previous.ReportSpacing {
-		env.Congestion.ReportSpacing = spacing
-	}
-	if env.Congestion != previous {
-		env.Congestion.Version++
-	}
-	if c.isAwaitingFeedback {
-		c.cutVersion, c.cutAt = env.Congestion.Version, now
+		return
 	}
 	c.period = period{startedAt: now}
 }
 
-func (c *controller) handleCongestion(measured measurement) {
+// awaitFeedback discards the periods after a cut until most devices know of it.
+func (c *controller) awaitFeedback() {
+	age := c.env.Now() - c.cutAt
+	c.isAwaitingFeedback = 3*c.period.informedCount <= 2*c.period.reportCount && age < c.getTimeout()
+	if c.isAwaitingFeedback && age >= 2*decisionInterval {
+		c.announceCut()
+	}
+}
+
+// decideLimit reports false if the period must gather more samples first.
+func (c *controller) decideLimit(measured measurement) bool {
+	isComplete := measured.sampleCount >= fullSampleCount || c.env.Now()-c.period.startedAt >= c.getTimeout()
+	isProven := c.isCongestionProven(measured, isComplete)
+	isDoubtful := c.baseline.getExcessDelay(measured) > c.targetDelay/2+measured.delayError || c.baseline.getExcessLoss(measured) > lossMargin
+	// After a cut for loss, only a complete period shows that the loss has gone.
+	isEpisodeOpen := c.episode.cutCount > 0 && (measured.sampleCount < 2*minSampleCount || !c.baseline.hasQueue(c.episode.latest))
+	switch {
+	case !isProven && !isComplete && (isDoubtful || isEpisodeOpen):
+		return false
+	case !isProven && (!isDoubtful || measured.sampleCount < minSampleCount):
+		c.episode = episode{}
+		c.baseline.follow(measured, c.period.hasRefusals)
+		c.raiseLimit(measured)
+	case (isProven || c.episode.cutCount > 0) && c.concludeExperiment(measured):
+	case isProven:
+		c.cutLimit(measured)
+	default:
+		c.baseline.follow(measured, c.period.hasRefusals)
+		c.env.Congestion.Backoff /= 2
+	}
+	return true
+}
+
+func (c *controller) publishSignal(previous wire.CongestionSignal, measured measurement) {
+	signal, reportRate := &c.env.Congestion, float64(idleReportRate)
+	if c.env.IsCongested() || c.baseline.getExcessDelay(measured) > minTargetDelay {
+		reportRate = congestedReportRate
+	}
+	// Hysteresis keeps Version still under a steady load.
+	if spacing := uint32(measured.activityRate / reportRate); 2*spacing > 3*signal.ReportSpacing || 3*spacing < 2*signal.ReportSpacing {
+		signal.ReportSpacing = spacing
+	}
+	signal.IsLossy = c.env.IsCongested() && max(c.baseline.loss, c.episode.latest.loss) > ordinaryLoss+backoffLoss
+	if *signal != previous {
+		signal.Version++
+	}
+	if c.isAwaitingFeedback {
+		c.cutVersion, c.cutAt = signal.Version, c.env.Now()
+		c.announceCut()
+	}
+}
+
+// isCongestionProven reports whether measured calls for a cut. Far below the capacity that takes as much evidence as a first cut.
+func (c *controller) isCongestionProven(measured measurement, isComplete bool) bool {
+	delay, excessLoss := c.baseline.getExcessDelay(measured), c.baseline.getExcessLoss(measured)
+	switch {
+	case measured.sampleCount < minSampleCount:
+		return false
+	case c.env.IsCongested() && (measured.replyRate > c.capacity/2 || c.episode.cutCount > 0):
+		confidence := 4.0
+		if isComplete {
+			confidence = 1.5
+		}
+		return delay > c.targetDelay+confidence*measured.delayError || excessLoss > lossMargin+confidence*measured.lossError
+	}
+	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
+		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005
+}
+
+// concludeExperiment undoes the cuts that have not helped, and reports whether it did.
+func (c *controller) concludeExperiment(measured measurement) bool {
+	e, signal := &c.episode.experiment, &c.env.Congestion
+	e.addMeasurement(measured, signal.RateLimit)
+	if c.baseline.hasFullQueue(measured) {
+		c.episode.fullQueueAt = c.env.Now()
+	}
+	isBacklogLikely := c.episode.fullQueueAt != 0 && c.env.Now()-c.episode.fullQueueAt < backlogTime
+	if !e.isIndependentOfLoad(measured, &c.baseline, c.isLoadDependent || isBacklogLikely) {
+		return false
+	}
+	c.baseline.adopt(max(measured.loss, e.reference.loss), measured.delay)
+	signal.RateLimit, signal.Backoff = e.limit, 0
+	if !c.isLoadDependent {
+		c.capacity = max(c.capacity, 2*e.reference.replyRate)
+	}
+	c.episode = episode{}
+	return true
+}
+
+func (c *controller) cutLimit(measured measurement) {
 	e, signal := &c.episode, &c.env.Congestion
-	delay, excessLoss := measured.delay-c.pathDelay, max(0, measured.loss-c.randomLoss)
-	wasCongested := c.env.IsCongested()
-	if !wasCongested {
-		c.targetDelay = max(minTargetDelay, targetDelayShare*min(delay, maxQueueDelay))
-	}
-	if e.cutCount == 0 {
-		e.firstLimit = signal.RateLimit
-	}
-	e.addMeasurement(measured)
-	isDraining := measured.delay < 0.85*e.latest.delay && excessLoss < backoffLoss
-	e.latest = measured
-	c.lastBoundAt, c.growthCount = c.env.Now(), 0
-	if e.isIndependentOfLoad(measured) {
-		signal.RateLimit, signal.Backoff = e.firstLimit, 0
-		c.randomLoss, c.smoothedLoss, c.pathDelay, c.episode = max(ordinaryLoss, measured.loss), measured.loss, measured.delay, episode{}
-		return
-	}
+	delay, excessLoss := c.baseline.getExcessDelay(measured), c.baseline.getExcessLoss(measured)
+	isDraining := delay > c.targetDelay && measured.delay < 0.85*e.latest.delay && excessLoss < backoffLoss
+	e.latest, c.neededAt, c.growthCount = measured, c.env.Now(), 0
 	if isDraining {
 		return
 	}
-	// A round trip may cross two congested links.
-	factor := min(math.Sqrt(1-excessLoss), max(0.7, 1-0.1*delay/c.targetDelay))
-	factor = math.Pow(factor, float64(min(max(e.cutCount, 1), 4)))
-	if !wasCongested {
-		// The first signs understate an overload, and it has left a backlog. The missing replies show its size.
-		repliesPerJob := 2 * float64(len(c.env.View.GetGroup(0).Members)-1)
-		factor, c.capacity = 0.6*min(1, measured.replyRate/(repliesPerJob*max(measured.startRate, minStartRate))), 0.7*measured.replyRate
+	factor := c.computeCutFactor(measured)
+	if !c.env.IsCongested() {
+		c.targetDelay, c.capacity = max(minTargetDelay, targetDelayShare*min(delay, maxQueueDelay)), 0.7*measured.replyRate
 	} else if e.cutCount == 0 {
-		c.capacity = max(0.8*c.capacity, 0.8*measured.replyRate)
-	}
-	if excessLoss > backoffLoss {
-		signal.Backoff = min(signal.Backoff+1, wire.MaxCongestionBackoff)
+		c.capacity = 0.8 * max(c.capacity, measured.replyRate)
 	}
 	e.cutCount++
 	c.isAwaitingFeedback = true
@@ -198,45 +226,52 @@ func (c *controller) handleCongestion(measured measurement) {
 		factor = min(1, max(factor, 0.02, minStartRate/measured.startRate))
 		signal.RateLimit = encodeRate(c.period.findLimit(limit, factor, min(limit, maxRateLimit)))
 	}
-}
-
-func (e *episode) addMeasurement(measured measurement) {
-	if measured.replyRate > e.busiest.replyRate {
-		e.busiest = measured
+	// A backoff hides late losses, so loss that may be random gets none.
+	isBacklogged := measured.replyRate > 2*c.getRepliesPerJob()*measured.startRate
+	isSevere := excessLoss > backoffLoss && (c.baseline.hasQueue(measured) || isBacklogged) || measured.loss > maxRandomLoss || delay > maxQueueDelay
+	if isSevere && c.env.IsCongested() {
+		signal.Backoff = min(signal.Backoff+1, wire.MaxCongestionBackoff)
 	}
 }
 
-// isIndependentOfLoad reports whether the cuts have failed to help. A congested link stays
-// full while the load falls, so half as many replies with the same loss and delay have another cause.
-func (e *episode) isIndependentOfLoad(measured measurement) bool {
-	isIdle := measured.replyRate < e.busiest.replyRate/3 && e.cutCount > 2 || measured.startRate <= minStartRate && e.cutCount > 8
-	return isIdle && measured.loss <= maxRandomLoss &&
-		math.Abs(measured.loss-e.busiest.loss) <= e.busiest.loss/4+2*measured.lossError &&
-		math.Abs(measured.delay-e.busiest.delay) <= e.busiest.delay/4+minTargetDelay
+func (c *controller) getRepliesPerJob() float64 {
+	return 2 * float64(max(1, len(c.env.View.GetGroup(0).Members)-1))
 }
 
-// learnBaselines lowers the loss and delay that count as independent of the load.
-func (c *controller) learnBaselines(measured measurement) {
-	c.smoothedLoss += (measured.loss - c.smoothedLoss) * min(0.25, float64(c.period.sampleCount)/2000)
-	c.randomLoss = max(ordinaryLoss, min(c.randomLoss, 1.1*c.smoothedLoss))
-	if c.period.timedCount >= minSampleCount {
-		c.pathDelay = max(0, min(c.pathDelay, measured.delay+measured.delayError))
+// computeCutFactor returns the share of the started jobs and reads that the next limit should admit.
+func (c *controller) computeCutFactor(measured measurement) float64 {
+	replyShare := min(1, measured.replyRate/(c.getRepliesPerJob()*max(measured.startRate, minStartRate)))
+	if !c.env.IsCongested() || c.episode.cutCount == 0 && !c.period.hasRefusals && replyShare < 0.6 {
+		// The first signs understate an overload, and it has left a backlog. The missing replies show its size.
+		return 0.6 * replyShare
 	}
+	delay, excessLoss, cutCount := c.baseline.getExcessDelay(measured), c.baseline.getExcessLoss(measured), c.episode.cutCount
+	// A round trip may cross two congested links.
+	factor := min(math.Sqrt(1-excessLoss), max(0.7, 1-0.1*delay/c.targetDelay))
+	if cutCount > 1 || cutCount == 1 && !c.baseline.hasQueue(measured) && excessLoss > backoffLoss {
+		// Small cuts would take long to show whether the load is the cause at all.
+		return min(0.6, math.Pow(factor, float64(min(cutCount, 4))))
+	}
+	return factor
 }
 
 func (c *controller) raiseLimit(measured measurement) {
-	signal, limit := &c.env.Congestion, getRateLimit(c.env)
+	signal, limit, now := &c.env.Congestion, getRateLimit(c.env), c.env.Now()
 	signal.Backoff /= 2
 	switch {
-	case c.period.hasRefusals && c.env.IsCongested():
+	case !c.env.IsCongested():
+		c.isLoadDependent = false
+	case c.period.hasRefusals:
+		c.isLoadDependent = c.isLoadDependent || measured.sampleCount >= fullSampleCount && measured.loss < ordinaryLoss+lossMargin
 		c.growthCount++
-		factor := 1 + probeGrowth*float64(max(1, c.growthCount-probeCount))
-		factor = min(2, max(factor, math.Cbrt(c.capacity/max(measured.replyRate, 1))))
-		signal.RateLimit, c.lastBoundAt = encodeRate(c.period.findLimit(limit, factor, min(maxRateLimit, 2*limit))), c.env.Now()
-	case measured.replyRate > c.capacity/2 && c.capacity > 0:
+		factor := max(1+growthStep*float64(max(1, c.growthCount-slowGrowthCount)), math.Cbrt(c.capacity/max(measured.replyRate, 1)))
+		signal.RateLimit, c.neededAt = encodeRate(c.period.findLimit(limit, min(2, factor), min(maxRateLimit, 2*limit))), now
+	case c.capacity > 0 && measured.replyRate > c.capacity/2:
 		// The mesh saves traffic while it has a limit, and might not carry this load without.
-		c.lastBoundAt = c.env.Now()
-	case c.env.Now()-c.lastBoundAt > limitLifetime:
+		c.neededAt, c.capacity = now, c.capacity*(1+growthStep)
+	case now-c.neededAt > limitLifetime:
 		signal.RateLimit = 0
+	case c.capacity > 0:
+		signal.RateLimit = encodeRate(min(maxRateLimit, 2*limit))
 	}
 }

@@ -12,10 +12,15 @@ import (
 // distant members have replied too, and the queues of a burst have been noticed.
 const meanPathDelay = 3 * time.Second
 
+// minimumLifetime lets a minimum follow a change of route. It does not run out while the mesh has a limit.
+const minimumLifetime = 15 * time.Second
+
+type pathMinimum struct{ roundTrip, measuredAt time.Duration }
+
 // pathTable holds round trips with empty queues, so that distance does not count as congestion.
 type pathTable struct {
 	env      *machine.Env
-	minimums map[model.DeviceID]time.Duration
+	minimums map[model.DeviceID]pathMinimum
 	// mean stands for the members without a minimum, which in a large mesh are most. It is 0 until known.
 	mean        time.Duration
 	sampleCount int
@@ -27,13 +32,16 @@ type pathTable struct {
 
 // addSample returns the round trip that was expected of member, or 0 if that is unknown.
 func (t *pathTable) addSample(member model.DeviceID, roundTrip time.Duration) (expected time.Duration) {
+	now := t.env.Now()
 	if minimum, isKnown := t.minimums[member]; isKnown {
-		t.minimums[member] = min(minimum, roundTrip)
-		return max(1, min(minimum, roundTrip))
+		if roundTrip <= minimum.roundTrip || now-minimum.measuredAt > minimumLifetime && !t.env.IsCongested() {
+			t.minimums[member] = pathMinimum{roundTrip, now}
+		}
+		return max(1, min(minimum.roundTrip, roundTrip))
 	}
 	// A first sample from behind a queue would hide that queue.
 	if !t.env.IsCongested() {
-		t.minimums[member] = roundTrip
+		t.minimums[member] = pathMinimum{roundTrip, now}
 		t.pendingSum, t.pendingCount = t.pendingSum+roundTrip, t.pendingCount+1
 		t.env.AdvanceTimer(&t.timer, meanPathDelay, t.updateMean)
 	}
@@ -52,6 +60,6 @@ func (t *pathTable) updateMean() {
 // removeDepartedMembers keeps the table within the size of the view.
 func (t *pathTable) removeDepartedMembers() {
 	if view := t.env.View; len(t.minimums) > len(view.Members) {
-		maps.DeleteFunc(t.minimums, func(device model.DeviceID, _ time.Duration) bool { return view.FindPresentMember(device) == nil })
+		maps.DeleteFunc(t.minimums, func(device model.DeviceID, _ pathMinimum) bool { return view.FindPresentMember(device) == nil })
 	}
 }

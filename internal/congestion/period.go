@@ -29,7 +29,7 @@ type period struct {
 // demandSample stands for startCount jobs and reads of devices to which clients offered demand per second.
 type demandSample struct{ startCount, demand float64 }
 
-func (p *period) addReport(report *wire.CongestionReport) {
+func (p *period) addReport(report *wire.CongestionReport, isInformed bool) {
 	weight := float64(report.WeightPercent) / 100
 	p.startCount += weight * float64(report.StartCount)
 	p.activityCount += weight * float64(max(1, report.StartCount))
@@ -43,6 +43,9 @@ func (p *period) addReport(report *wire.CongestionReport) {
 	}
 	p.sampleCount += int(report.ProbeCount)
 	p.reportCount++
+	if isInformed {
+		p.informedCount++
+	}
 	p.hasRefusals = p.hasRefusals || report.RefusalCount > 0
 	if report.StartCount > 0 && report.Demand > 0 && len(p.demands) < maxDemandSamples {
 		p.demands = append(p.demands, demandSample{weight * float64(report.StartCount), float64(report.Demand) / rateScale})
@@ -54,7 +57,8 @@ type measurement struct {
 	startRate, replyRate, activityRate float64
 	loss, delay                        float64
 	// These are the standard errors of loss and delay.
-	lossError, delayError float64
+	lossError, delayError   float64
+	sampleCount, timedCount int
 }
 
 func (p *period) makeMeasurement(now time.Duration) measurement {
@@ -63,6 +67,7 @@ func (p *period) makeMeasurement(now time.Duration) measurement {
 	delay := p.delaySum / max(1, p.delayCount)
 	variance := max(0, p.delaySquareSum/max(1, p.delayCount)-delay*delay)
 	return measurement{
+		sampleCount: p.sampleCount, timedCount: p.timedCount,
 		startRate: p.startCount / seconds, replyRate: p.replyCount / seconds, activityRate: p.activityCount / seconds,
 		loss: loss, delay: delay,
 		delayError: math.Sqrt(variance / float64(max(1, p.timedReportCount))),

@@ -62,8 +62,9 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	if env.Logger == nil {
 		env.Logger = slog.New(slog.DiscardHandler)
 	}
-	c := &Core{env: env, ledger: ledger.New(storage), congestion: congestion.New(env)}
+	c := &Core{env: env, ledger: ledger.New(storage)}
 	c.membership = membership.New(env, c.ledger, config.Views, viewListener{c})
+	c.congestion = congestion.New(env, c.membership.Tree)
 	c.register = register.New(env, c.ledger, c.membership.Barrier, c.congestion)
 	c.repair = repair.New(env, c.ledger, c.register, c.membership.Barrier)
 	c.scheduler = scheduler.New(env, c.register)
@@ -102,7 +103,7 @@ func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.listing.HandleMessage(from, envelope.Epoch, envelope.Message) &&
-		!c.congestion.HandleMessage(envelope.Message) &&
+		!c.congestion.HandleMessage(from, envelope.Message) &&
 		!c.describer.HandleMessage(from, envelope.Message) {
 		c.scheduler.HandleMessage(from, envelope.Message)
 	}

@@ -210,7 +210,7 @@ func (p *Proposal) finishRecomputation(output model.BlobRef) {
 func (p *Proposal) sendPrepare() {
 	prepare := &wire.Prepare{Key: p.key, Ballot: p.ballot, Predecessor: p.predecessor, IsRepeat: p.retryCount > 0, Congestion: p.env.Congestion}
 	receivers := p.group.GetFullMask() &^ p.promised
-	if p.retryCount == 0 && p.env.IsCongested() {
+	if p.retryCount == 0 && p.env.IsCongested() && !p.env.Congestion.IsLossy {
 		p.omitted = p.selectSpareMembers()
 		receivers &^= p.omitted
 	}
@@ -263,7 +263,7 @@ func (p *Proposal) recordReply(position int, answersFirstPrepare bool) {
 	if device == p.env.Self.Device {
 		return
 	}
-	monitor.CountReply()
+	monitor.CountReply(&p.group.Members[position].Peer)
 	if isFirst && answersFirstPrepare {
 		monitor.RecordRoundTrip(device, p.env.Now()-p.startedAt)
 	} else if isFirst {

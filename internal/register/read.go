@@ -40,6 +40,7 @@ type readAttempt struct {
 func (r *Register) StartRead(key model.JobKey, done func(model.Answer)) *Read {
 	read := &Read{register: r, key: key, done: done}
 	r.reads[key] = read
+	r.Congestion.SampleRead()
 	read.restart()
 	return read
 }

@@ -172,10 +172,12 @@ func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, mess
 	case *wire.Confirm:
 		r.handleConfirm(from, message)
 	case *wire.Committed:
+		r.Congestion.CountReply(from)
 		r.learnCommitted(model.HashJobID(message.Record.ID), message.Record, from)
 	case *wire.ReadRequest:
 		r.handleReadRequest(from, senderEpoch, message)
 	case *wire.ReadReply:
+		r.Congestion.CountReply(from)
 		if read := r.reads[message.Key]; read != nil {
 			read.handleReply(from, message)
 		}

@@ -80,6 +80,12 @@ func (w *write) sendAccepts() {
 			return
 		}
 	}
+	for position, member := range w.group.Members {
+		// The timeout follows the mean over all members, so a distant one cannot have replied yet.
+		if w.sendCount > 0 && w.env.Now()-w.startedAt < w.register.Congestion.GetMinimumRoundTrip(member.Device) {
+			missing &^= 1 << position
+		}
+	}
 	accept := &wire.Accept{Record: w.record}
 	if position := w.group.FindDevice(w.inputSource); position >= 0 && !w.record.IsDone() {
 		accept.Uploaders = 1 << position

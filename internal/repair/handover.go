@@ -73,7 +73,7 @@ func (r *Repair) sendHandoverQueries() {
 		if h == nil || h.isKept || h.dueAt > now+tuning.HandoverDelay/4 {
 			continue
 		}
-		h.dueAt = now + tuning.HandoverDelay<<min(h.queryCount/2, 1)
+		h.dueAt = now + r.env.StretchTimeout(tuning.HandoverDelay<<min(h.queryCount/2, 1))
 		h.queryCount++
 		for position, member := range r.env.View.GetGroup(s.id).Members {
 			// On a low disk, a repeated approval completes a majority that was gathered while there was space.

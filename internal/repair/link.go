@@ -106,6 +106,9 @@ func compareUrgency(left, right *transfer) int { return cmp.Compare(right.urgenc
 
 func (r *Repair) sendRequests() {
 	window := windowPageCount * r.env.Tuning.RepairPageSize
+	if r.env.IsCongested() {
+		window = r.env.Tuning.RepairPageSize
+	}
 	if r.windowUsage >= window {
 		return
 	}
@@ -171,7 +174,7 @@ func (r *Repair) transmitRequest(l *link) {
 
 func (r *Repair) computeReplyTimeout(attemptCount, size int) time.Duration {
 	allowance := replyAllowance + time.Duration(size)*byteAllowance
-	return max(r.env.RoundTrip.GetBackoff(attemptCount), r.replyLatency.GetBackoff(attemptCount)) + allowance*time.Duration(min(attemptCount, maxSendAttempts))
+	return r.env.StretchTimeout(max(r.env.RoundTrip.GetBackoff(attemptCount), r.replyLatency.GetBackoff(attemptCount))) + allowance*time.Duration(min(attemptCount, maxSendAttempts))
 }
 
 // hedgeTransfers moves the shards that have received nothing yet from l to their next source, once per catch-up.

@@ -43,9 +43,8 @@ func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGat
 // queues. If so, it lowers the limit, at most once per round trip.
 func (c *congestionGate) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
-	queueDelay := c.register.Congestion.GetQueueDelay()
-	pathDelay := max(0, roundTrip.GetMean()-queueDelay)
-	if queueDelay <= pathDelay+congestionDelay && c.register.GetBarrierDelay() <= 4*pathDelay+barrierCongestionDelay {
+	queueDelay, pathDelay := c.register.Congestion.GetQueueDelay(), c.register.Congestion.GetPathDelay()
+	if queueDelay <= pathDelay+congestionDelay && c.register.GetBarrierDelay() <= 6*pathDelay+barrierCongestionDelay {
 		if now-c.lastCutAt > congestionMemory {
 			c.limit = maxAdmissionLimit
 		}

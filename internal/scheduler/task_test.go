@@ -40,7 +40,7 @@ func makeScheduler(self model.Member) (*Scheduler, *fakeDriver) {
 		Host: driver, Storage: driver, Tuning: machine.DefaultTuning(), Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 		Self: &self, View: placement.BuildView(snapshot, model.ShardCount), IsMember: true, QuorumUntil: time.Hour,
 	}
-	return New(env, register.New(env, ledger.New(driver), barrier.NewClient(env, nil), congestion.New(env))), driver
+	return New(env, register.New(env, ledger.New(driver), barrier.NewClient(env, nil), congestion.New(env, nil))), driver
 }
 
 func TestDeclinedJobWaitsForTheUplinkWithoutPolling(t *testing.T) {

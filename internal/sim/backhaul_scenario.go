@@ -58,6 +58,10 @@ func runBackhaul(s *simulation) {
 	s.runBackhaulLoad("burst", s.options.JobRate, duration)
 	s.runBackhaulLoad("settling", ordinaryRate, settlingTime)
 	s.runBackhaulLoad("afterwards", ordinaryRate, duration)
+	s.finishBackhaulScenario()
+}
+
+func (s *simulation) finishBackhaulScenario() {
 	s.runFor(clientWait)
 	s.noteBackhaulPhases()
 	// The verification reads every ID back at once.

@@ -31,6 +31,8 @@ var faultKinds = []func(*swarm){
 	(*swarm).pauseRandomWorkers,
 	func(w *swarm) { w.revokeDevice(w.drawDevice()) },
 	(*swarm).trustRestartedDisks,
+	(*swarm).signalCongestion,
+	(*swarm).signalCongestion,
 }
 
 // faultClasses lists the sets of messages that a link fault may select.

@@ -80,7 +80,7 @@ func classifyMessage(message wire.Message) (class messageClass, key model.JobKey
 		return classBarrierReply, key
 	case *wire.BarrierRequest:
 		return classBarrierCall, key
-	case *wire.BarrierResult:
+	case *wire.BarrierResult, *wire.BarrierResults:
 		return classBarrierReply, key
 	case *wire.Prepare:
 		return classPrepare, typed.Key

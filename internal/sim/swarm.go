@@ -95,6 +95,7 @@ func (w *swarm) drawEnvironment() int {
 		longDelayProbability: drawChoice(random, 0, 0, 0.01, 0.1), longDelay: w.tick * drawChoice[time.Duration](random, 1, 4, 12),
 		bitsPerSecond: drawChoice[int64](random, 0, 0, 0, 0, 0, 0, 20e6, 4e6),
 	}
+	w.drawFieldLinks()
 	s.options.IsEncoding = random.drawChance(0.1) || s.options.IsEncoding
 	s.executor = executorProfile{
 		workerCount: drawChoice(random, 1, 2, 4), maxRunTime: drawChoice(random, time.Millisecond, w.tick/10, w.tick),

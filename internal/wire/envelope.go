@@ -35,7 +35,7 @@ var messagePrototypes = []Message{
 	&ListRequest{}, &ListReply{}, &DescribeRequest{}, &DescribeReply{}, &SilentMembers{},
 	&IntervalQuery{}, &IntervalReply{}, &HistoryNotice{}, &CloneNotice{}, &RecoveryRequest{}, &Ping{},
 	&VerifyRequest{}, &VerifyReply{},
-	&CongestionReport{}, &BarrierResults{},
+	&CongestionReport{}, &PathProbe{}, &CongestionNotice{}, &BarrierResults{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint8 {

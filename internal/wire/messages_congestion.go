@@ -13,6 +13,8 @@ type CongestionSignal struct {
 	RateLimit uint32
 	// Backoff is the number of times that retransmission timeouts are doubled.
 	Backoff uint8
+	// IsLossy means that requests need their spare copies even under RateLimit.
+	IsLossy bool
 	// ReportSpacing is the number of jobs and reads that one CongestionReport should stand for.
 	ReportSpacing uint32
 }
@@ -22,7 +24,20 @@ func codeCongestionSignal(c *coder, signal *CongestionSignal) {
 	codeUint(c, &signal.RateLimit)
 	codeUint(c, &signal.Backoff)
 	c.require(signal.Backoff <= MaxCongestionBackoff, "a backoff within its limit")
+	codeBool(c, &signal.IsLossy)
 	codeUint(c, &signal.ReportSpacing)
+}
+
+// CongestionNotice spreads a new CongestionSignal at once.
+type CongestionNotice struct {
+	Signal CongestionSignal
+	// IsForRelay asks the receiver to pass Signal on to its subtree.
+	IsForRelay bool
+}
+
+func (m *CongestionNotice) code(c *coder) {
+	codeCongestionSignal(c, &m.Signal)
+	codeBool(c, &m.IsForRelay)
 }
 
 // CongestionReport tells the leader what a device has measured in one short period.
@@ -48,6 +63,18 @@ func (m *CongestionReport) code(c *coder) {
 	} {
 		codeUint(c, field)
 	}
+}
+
+// PathProbe is returned to its sender with IsReply set.
+type PathProbe struct {
+	ID                uint64
+	IsRepeat, IsReply bool
+}
+
+func (m *PathProbe) code(c *coder) {
+	codeUint(c, &m.ID)
+	codeBool(c, &m.IsRepeat)
+	codeBool(c, &m.IsReply)
 }
 
 // BarrierAnswer names the BarrierRequest with Sequence from Device.
