@@ -1,6 +1,9 @@
 // A convolutional network that classifies each 8x8 cell of a thumbnail. training/train.py defines and trains it.
 #include "water.h"
 
+// Sharpens the probabilities, so that many doubtful cells of a dry photo do not add up to a pond.
+enum { LOGIT_FACTOR = 2 };
+
 // A layer is a 3x3 convolution with zero padding. input_count is a multiple of 4.
 struct layer {
   int input_count, output_count, stride, dilation;
@@ -66,11 +69,18 @@ static struct image apply_layer(const struct layer *layer, const struct image *s
   return output;
 }
 
+// compute_sigmoid approximates exp(x) by (1 + x / 1024) ^ 1024.
+static double compute_sigmoid(double x) {
+  double odds = 1 + MAX(-30, MIN(x, 30)) / 1024;
+  for (int index = 0; index < 10; index++) odds *= odds;
+  return odds / (1 + odds);
+}
+
 double estimate_water_fraction(const struct image *thumbnail) {
   struct image values = compute_features(thumbnail);
   for (int index = 0; index < COUNT_OF(layers); index++) values = apply_layer(&layers[index], &values, index < COUNT_OF(layers) - 1);
   int cell_count = values.width * values.height;
   double sum = 0;
-  for (int index = 0; index < cell_count; index++) sum += MAX(0, MIN(0.5 + values.values[index] / 2, 1));
+  for (int index = 0; index < cell_count; index++) sum += compute_sigmoid(LOGIT_FACTOR * values.values[index]);
   return sum / cell_count;
 }

@@ -23,6 +23,7 @@ from torch.nn import functional
 
 THUMBNAIL_AREA: int = 160 * 120
 CELL_SIZE: int = 8
+LOGIT_FACTOR: int = 2
 CROP_SIZE: int = 96
 BATCH_SIZE: int = 32
 DRY_LABEL: int = 0
@@ -64,11 +65,12 @@ SOURCES: dict[str, Source] = {
 LAYERS: list[Layer] = [
     Layer(4, 16, 2, 1),
     Layer(16, 32, 2, 1),
-    Layer(32, 48, 2, 1),
-    Layer(48, 48, 1, 1),
-    Layer(48, 48, 1, 2),
-    Layer(48, 48, 1, 3),
-    Layer(48, 1, 1, 1),
+    Layer(32, 32, 1, 1),
+    Layer(32, 64, 2, 1),
+    Layer(64, 64, 1, 1),
+    Layer(64, 64, 1, 2),
+    Layer(64, 64, 1, 3),
+    Layer(64, 1, 1, 1),
 ]
 
 
@@ -167,7 +169,7 @@ def estimate_water_fraction(network: Network, example: Example) -> float:
     scale = math.sqrt(THUMBNAIL_AREA / (example.photo.width * example.photo.height))
     width, height = (CELL_SIZE * round(side * scale / CELL_SIZE) for side in example.photo.size)
     rgb, _ = stack_examples([Example(example.photo.resize((width, height), Image.Resampling.BOX), example.mask)])
-    return (0.5 + network(compute_features(rgb)) / 2).clamp(0, 1).mean().item()
+    return (LOGIT_FACTOR * network(compute_features(rgb))).sigmoid().mean().item()
 
 
 def print_validation(network: Network, data_directory: Path) -> None:
