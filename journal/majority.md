@@ -41,7 +41,7 @@ In the `partitions` scenario at 600 devices, p99 on the larger side of a 60/40 c
 
 ## Newcomers
 
-With the window alone, 9 newcomers at a site of 11 would at once displace the 9 that had just moved away, although the field then has 29. Removals are therefore limited to 1.5 times field churn. A strict limit would stall a mesh whose devices are all replaced within a minute, as the `churn` scenario does at its end, so it is lifted below two thirds present. In about 1 of 3,000 random seeds this leaves a clear majority of the field with a bare one of the view.
+With the window alone, 9 newcomers at a site of 11 would at once displace the 9 that had just moved away, although the field then has 29. Removals are therefore limited to 1.5 times field churn. A strict limit would stall a mesh whose devices are all replaced within a minute, as the `churn` scenario does at its end, so it was at first lifted below two thirds present. That broke P4 in 2 of 600,000 seeds, and in a script 8 of 18 devices kept a quorum, so the limit is now strict. A mesh of 9 that replaces a device every 15 s then loses its quorum; at 30 s it does not.
 
 ## Wrong guesses
 

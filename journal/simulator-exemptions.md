@@ -47,7 +47,3 @@ A million random seeds were clean while restored backups forked a real mesh and 
 | 1 in 300,000 | An unsaved job left the run queue because a large output waited for the uplink, and nothing put it back. It renewed its lease for ever. | The periodic check queues it again. |
 
 "Biased" searches ran on a copy of the source with one group of probabilities raised: episodes, or recoveries and copies, or crashes on unequal workers. That raised the lost witness from 1 in 15,000 seeds to 1 in 1,000, so a fix could be confirmed in a minute.
-
-## Found and not fixed
-
-- Newcomers that displace absent members faster than field churn can break P4 (2 in 600,000 seeds: 40184453 and 40380277 at commit `b4a6918`). V6 lifts its limit on removals below two thirds present. If the removed devices return during a partition, a clear majority of the field is no quorum of the view. In a script that replaced 8 of 10 devices in 12 s and then started them again, a side of 8 kept its quorum and the side of 10 had none. Without the lift the view kept 17 members, and 3,000 seeds were clean. But a mesh of 9 in which one device was replaced every 15 s then lost its quorum for good, although all 9 were connected; at 30 s it did not. The check is right, and has no exemption for this.

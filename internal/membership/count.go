@@ -15,8 +15,6 @@ const (
 	minViewSize = 2
 	// removalsPerCensusStep is the share of the view that the leader removes in one census step. At 30 s it is 1.5 times field churn.
 	removalsPerCensusStep = 0.075
-	// minPresentShare lifts that limit while newcomers replace members faster than field churn does.
-	minPresentShare = 2.0 / 3
 )
 
 // countKeeper is the leader's part of V6: it lets the majority count fall no faster than
@@ -68,7 +66,7 @@ func (l *leader) computeMinCount(presentCount int) int {
 
 // selectRemovals returns those of the absent candidates that leave a next view of size members, presentCount of them present.
 func (l *leader) selectRemovals(candidates []*model.Member, size, presentCount int) []*model.Member {
-	allowed := max(int(l.count.removalTime/l.getRemovalCost()), size-int(float64(presentCount)/minPresentShare))
+	allowed := int(l.count.removalTime / l.getRemovalCost())
 	if mutation.IsRemoved(mutation.CountKeepsAbsent) {
 		allowed = size
 	}
