@@ -60,10 +60,10 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	headquarters.requireSum(0, "150")
 
 	page.submitFile("stock.csv", "", formatSheet("Camp 1", 80))
-	page.waitForState("Not counted yet")
+	page.waitForState("Not counted yet: it has the name of")
 	headquarters.requireSum(7, "150")
 	page.runActions(chromedp.Reload())
-	page.waitForState("Not counted yet")
+	page.waitForState("Not counted yet: it has the name of")
 	page.checkLayout("question")
 	page.pressButton("It is a correction")
 	page.waitForState("Counted for")
