@@ -43,4 +43,13 @@ Refusing everything is the only exact rule, but a crew that pauses its three dev
 | Limit 6, up to 10 devices | 10 devices saved 12 jobs of 5 s; two seeds of ten missed 60 s |
 | The limit also shrinks with the share | 43 s at worst; 32 s up to 7 devices. Chosen. |
 
-Permits bounded the processor time of saved jobs, but not their uploads. Eight workers saved 32 jobs with outputs of 8 MiB, which need nearly two minutes of a field link. Jobs are now saved only while such outputs fit in 20 s. That rests on the program's last output, so the first burst of an unknown program is not bounded.
+Permits bounded the processor time of saved jobs, but not their uploads. Eight workers saved 32 jobs with outputs of 8 MiB, which need nearly two minutes of a field link. A first rule saved jobs only while outputs like the program's last one fit in 20 s. It failed with no fault at all. Five processes with 8 workers each, on field links, got a burst of jobs with incompressible outputs of 7.5 MB (60 of a new program, or 40 of a known one; one run each, on a loaded machine):
+
+| Rule, each with those above it | New: saved, latest commit | Known |
+| --- | --- | --- |
+| The first rule | 60, 203 s | 30, 128 s |
+| An unknown output counts as 8 MiB; the backlog counts once per group member, who all forward it; a job without room waits in the permit queue, and a saved one keeps its position | 60, over 200 s | 16, 126 s |
+| A dispatch no longer gives an unsaved job a permit beyond that | 12, over 75 s | 10, over 75 s |
+| The outputs of saved jobs leave first (chosen) | 7, 32 s | 13, 59 s |
+
+The first part of the second row alone made small jobs miss P4, because refused jobs stayed ahead of saved ones in the run queue. The price is that a worker saves only two jobs of a new program until its first run ends.

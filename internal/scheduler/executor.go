@@ -299,7 +299,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
 		case t.dropUnneededJob():
-		case t.scheduler.uploads.hasWaitingOutput() && t.scheduler.estimateOutputWait(t.job) > 0:
+		case !t.saving.hasPermit() && t.scheduler.uploads.hasWaitingOutput() && t.scheduler.estimateOutputWait(t.job) > 0:
 			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
@@ -335,10 +335,10 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		}
 		e.freeSlot(tasks[index])
 		if err == nil {
-			e.releaseSavePermit(tasks[index])
 			e.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
 			e.recordSlowdown(time.Duration(outcome.CPUMillis)*time.Millisecond, b)
 			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
+			e.releaseSavePermit(tasks[index])
 		}
 		tasks[index].finishRun(jobs[index].Spec, outcome, err)
 		e.startRuns()

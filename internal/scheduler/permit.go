@@ -58,6 +58,8 @@ type savePermits struct {
 	count int
 	// deferred holds the tasks that wait for a permit, oldest first. Outdated entries are skipped.
 	deferred []*task
+	// awaitsUplink means that the oldest of them waits for the outputs before it, even if a permit is free.
+	awaitsUplink bool
 }
 
 // getSavePermitsPerWorker returns 4 at the reference speed, and 0 on a slow device, whose jobs run unsaved.
@@ -87,13 +89,35 @@ func (e *executor) releaseSavePermit(t *task) {
 	}
 	t.saving.permit = permitNone
 	e.permits.count--
-	for len(e.permits.deferred) > 0 && e.hasFreeSavePermit() {
+	e.grantDeferredPermits()
+}
+
+// admitSave reports whether the workers and the uplink both have room for t as a saved job.
+func (e *executor) admitSave(t *task) bool {
+	e.permits.awaitsUplink = !t.canUploadOutputInTime()
+	return !e.permits.awaitsUplink && e.hasFreeSavePermit()
+}
+
+// grantDeferredPermits serves the deferred tasks in order, and reports whether none is left.
+func (e *executor) grantDeferredPermits() bool {
+	for len(e.permits.deferred) > 0 {
 		next := e.permits.deferred[0]
-		e.permits.deferred[0], e.permits.deferred = nil, e.permits.deferred[1:]
 		if next.saving.isDeferred() && next.slot.state != slotNone {
+			if !e.admitSave(next) {
+				return false
+			}
 			e.grantSavePermit(next)
 			e.env.StartTimer(&next.saving.timer, 0, next.save)
 		}
+		e.permits.deferred[0], e.permits.deferred = nil, e.permits.deferred[1:]
+	}
+	return true
+}
+
+// reviewDispatchPermit returns the permit that a dispatch reserved, if the job proves unsaved and the uplink has no room for it.
+func (t *task) reviewDispatchPermit() {
+	if t.saving.hasPermit() && !t.saving.isRequested && !t.mayBeSaved() && !t.canUploadOutputInTime() {
+		t.scheduler.executor.releaseSavePermit(t)
 	}
 }
 
@@ -106,10 +130,12 @@ func (t *task) mayBeSaved() bool {
 // when a permit is free or, without a slot, when it next looks for a worker.
 func (t *task) acquireSavePermit() bool {
 	hasSlot := t.slot.state != slotNone
+	isQueueEmpty := t.scheduler.executor.grantDeferredPermits()
 	switch {
 	case t.outcome != nil:
-		return true
-	case t.saving.hasPermit(), t.mayBeSaved(), hasSlot && t.scheduler.executor.hasFreeSavePermit():
+		return t.saving.hasPermit() || t.mayBeSaved() || t.canUploadOutputInTime()
+	case t.saving.hasPermit(), t.mayBeSaved():
+	case hasSlot && isQueueEmpty && t.scheduler.executor.admitSave(t):
 	case !hasSlot && !t.scheduler.workers.hasBusyWorker() && !t.scheduler.executor.failures.needsFastWorker(t.job) && t.canSaveUnplacedJob():
 	default:
 		if hasSlot && !t.saving.isDeferred() {
@@ -131,6 +157,10 @@ func (t *task) canSaveUnplacedJob() bool {
 
 // reviewPendingTask drops an unsaved job that is no longer needed, and moves one that would wait too long.
 func (t *task) reviewPendingTask() {
+	t.scheduler.executor.grantDeferredPermits() // The uplink may have room again.
+	if t.saving.hasPermit() {
+		return
+	}
 	if q := t.scheduler.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
 		q.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
 	}

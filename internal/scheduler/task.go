@@ -235,6 +235,7 @@ func (t *task) OnLease(job *model.Job) {
 		return
 	}
 	t.deferToStableWorkers()
+	t.reviewDispatchPermit()
 	if t.saving.isRequested {
 		t.save()
 	}
@@ -248,7 +249,7 @@ func (t *task) save() {
 	if t.saving.permit == permitPostponed {
 		t.saving.permit = permitNone
 	}
-	if !t.saving.isConfirmed && t.phase == phaseProposing && t.canUploadOutputInTime() && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
+	if !t.saving.isConfirmed && t.phase == phaseProposing && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
 		t.proposal.Save()
 	}
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -92,5 +93,16 @@ func TestTakeoverLimitIsLiftedWithoutClients(t *testing.T) {
 	}
 	if s.recoveryCount != jobCount {
 		t.Errorf("recoveryCount is %d; expected %d", s.recoveryCount, jobCount)
+	}
+}
+
+func TestOutputsOfSavedJobsLeaveFirst(t *testing.T) {
+	s, _ := makeScheduler(model.Member{Workers: 1})
+	uploads := make([]upload, 5)
+	for index, priority := range []uploadPriority{priorityInput, priorityInput, priorityUnsavedOutput, prioritySavedOutput, prioritySavedOutput} {
+		s.uploads.acquire(&uploads[index], model.MaxOutputSize, priority, nil)
+	}
+	if expected := []*upload{&uploads[3], &uploads[4], &uploads[2], &uploads[1]}; !slices.Equal(s.uploads.waiting, expected) {
+		t.Errorf("the waiting uploads are %v; expected %v", s.uploads.waiting, expected)
 	}
 }

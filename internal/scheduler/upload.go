@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved, and all outputs of saved jobs to be sent.
+	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
 	maxUploadBacklog = 20 * time.Second
+	// maxOutputBacklog is the longest time in which the outputs of saved jobs must be expected to reach their groups.
+	maxOutputBacklog = 30 * time.Second
 	// An upload stops counting as active after uploadTimeoutFactor times its expected time
 	// plus minUploadTimeout, so that one unreachable group does not stall the queue.
 	uploadTimeoutFactor = 2
@@ -22,10 +24,19 @@ const (
 	saveDelayDivisor = 3
 )
 
+// uploadPriority orders the waiting uploads. Only a saved job has a deadline.
+type uploadPriority uint8
+
+const (
+	priorityInput uploadPriority = iota
+	priorityUnsavedOutput
+	prioritySavedOutput
+)
+
 // upload is a task's claim on this device's uplink.
 type upload struct {
 	size      uint32 // 0 without a claim
-	isOutput  bool
+	priority  uploadPriority
 	isActive  bool
 	startedAt time.Duration
 	start     func()
@@ -59,8 +70,7 @@ func (q *uploadQueue) canStart(size uint32) bool {
 func (q *uploadQueue) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
 
 // acquire reports whether u may upload now. Otherwise it calls start once u may.
-// Outputs go first, because their jobs may be saved already.
-func (q *uploadQueue) acquire(u *upload, size uint32, isOutput bool, start func()) bool {
+func (q *uploadQueue) acquire(u *upload, size uint32, priority uploadPriority, start func()) bool {
 	if !q.isLarge(size) || u.isActive {
 		return true
 	}
@@ -68,9 +78,9 @@ func (q *uploadQueue) acquire(u *upload, size uint32, isOutput bool, start func(
 	if u.size != 0 {
 		return false
 	}
-	u.size, u.isOutput = size, isOutput
+	u.size, u.priority = size, priority
 	index := len(q.waiting)
-	for isOutput && index > 0 && !q.waiting[index-1].isOutput {
+	for index > 0 && q.waiting[index-1].priority < priority {
 		index--
 	}
 	if index == 0 && q.canStart(size) {
@@ -138,7 +148,7 @@ func (t *task) isInputLocal() bool {
 
 // acquireInputUpload reports whether the input may leave this device now. Otherwise it calls start once it may.
 func (t *task) acquireInputUpload(start func()) bool {
-	return !t.isInputLocal() || t.scheduler.uploads.acquire(&t.inputUpload, t.scheduler.getUploadSize(t.job), false, start)
+	return !t.isInputLocal() || t.scheduler.uploads.acquire(&t.inputUpload, t.scheduler.getUploadSize(t.job), priorityInput, start)
 }
 
 // scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
@@ -158,12 +168,21 @@ func (t *task) scheduleSave() {
 	}
 }
 
-// canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the
-// saved jobs before it are like its program's last. Otherwise the job runs unsaved.
+// canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the saved
+// jobs before it are like its program's last, or the largest if there is none. Each member forwards the outputs
+// of its groups, so the backlog counts once per member, as if they all had one like it.
 func (t *task) canUploadOutputInTime() bool {
-	q, size := &t.scheduler.uploads, t.scheduler.executor.outputSizes[t.job.Spec.Program.Digest]
-	return !q.isLarge(size) || t.saving.hasPermit() || t.mayBeSaved() ||
-		q.estimateTime(q.activeSize+q.waitingSize+int64(t.scheduler.executor.permits.count+1)*int64(size)) <= maxUploadBacklog
+	q := &t.scheduler.uploads
+	size, isKnown := t.scheduler.executor.outputSizes[t.job.Spec.Program.Digest]
+	if !isKnown {
+		size = model.MaxOutputSize
+	}
+	if !q.isLarge(size) {
+		return true
+	}
+	backlog := q.activeSize + q.waitingSize + int64(t.scheduler.executor.permits.count)*int64(size)
+	memberCount := len(t.env.View.GetGroup(t.key.GetShard()).Members)
+	return q.estimateTime(int64(size)+int64(memberCount)*backlog) <= maxOutputBacklog
 }
 
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports
@@ -175,7 +194,11 @@ func (t *task) commitOutcome() bool {
 		} else if !t.inputUpload.isActive {
 			t.scheduler.uploads.release(&t.inputUpload)
 		}
-		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, true, t.resumeCommit) {
+		priority := priorityUnsavedOutput
+		if t.mayBeSaved() {
+			priority = prioritySavedOutput
+		}
+		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, priority, t.resumeCommit) {
 			return true
 		}
 	}
@@ -194,7 +217,9 @@ func (t *task) releaseUploads() {
 	t.scheduler.uploads.release(&t.outputUpload)
 }
 
-func (q *uploadQueue) hasWaitingOutput() bool { return len(q.waiting) > 0 && q.waiting[0].isOutput }
+func (q *uploadQueue) hasWaitingOutput() bool {
+	return len(q.waiting) > 0 && q.waiting[0].priority != priorityInput
+}
 
 // estimateOutputWait returns how long the job's output would wait for the uplink, if it is like its program's last.
 func (s *Scheduler) estimateOutputWait(job *model.Job) time.Duration {

@@ -15,7 +15,10 @@ func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
 		s.formMesh(10)
 		s.runFor(2 * time.Second)
 		for _, d := range s.listDevices() {
-			d.process.executorPausedUntil = never // No run finishes before the power cut.
+			// A worker saves only two jobs of a program whose output size it has yet to learn.
+			job := s.createJob()
+			s.requestAnswer(d.process, job, s.createPayload(job, sharedProgram, 8), time.Minute)
+			d.process.executorPausedUntil = never // No further run finishes before the power cut.
 		}
 		for range 40 {
 			job := s.createJob()
