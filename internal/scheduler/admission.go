@@ -22,7 +22,9 @@ type admission struct {
 	unsavedSize int64 // of the large inputs of the admitted jobs that are not saved yet
 	// workersBusyUntil is declineMemory after the last declined job.
 	workersBusyUntil time.Duration
-	usage            usage
+	// meshOverloadedUntil is overloadPeriod after another overloaded device last declined a job. A queue is then no longer due to chance.
+	meshOverloadedUntil time.Duration
+	usage               usage
 }
 
 // admitJob chooses a worker for a new job, or reports that the job must be refused. Other
@@ -59,7 +61,11 @@ func (s *Scheduler) isQueueLong(job *model.Job, deadline time.Duration) bool {
 	if !s.executor.isAccepting() && s.executor.isOverloaded() && s.workers.hasBusyWorker() {
 		return true
 	}
-	return s.executor.estimateOwnWait() > max(maxOverloadedWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job))) ||
+	maxWait := maxOverloadedWait
+	if s.env.Now() >= s.admission.meshOverloadedUntil {
+		maxWait = max(maxWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job)))
+	}
+	return s.executor.estimateOwnWait() > maxWait ||
 		s.executor.isOverloaded() && s.executor.isAccepting() && s.wouldMissDeadline(job, deadline, true)
 }
 

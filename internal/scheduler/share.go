@@ -65,6 +65,7 @@ func (s *Scheduler) exceedsShare(message *wire.Dispatch) bool {
 
 // refuseExcessJob handles a decline with ExceedsShare, which further workers would repeat. It reports whether that ended the task.
 func (t *task) refuseExcessJob() bool {
+	t.scheduler.admission.meshOverloadedUntil = t.env.Now() + overloadPeriod
 	e := &t.scheduler.executor
 	if !e.isAccepting() {
 		e.recordOverload() // It has no queue of its own that would show it.

@@ -222,6 +222,7 @@ func runRetryStorm(s *simulation) {
 		startTime := stormStart + time.Duration(index)*s.options.Duration
 		s.noteLatency(fmt.Sprintf("in phase %d, at %g times the capacity", index+1, factor), startTime, startTime+s.options.Duration)
 	}
+	s.noteLatency(fmt.Sprintf("from %v after the storm", stormRecoveryTime), stormStart+3*s.options.Duration+stormRecoveryTime, never)
 }
 
 func runChurn(s *simulation) {
