@@ -12,6 +12,12 @@ import (
 // diskCheckInterval is how often a device with kept former shards checks whether it needs their space.
 const diskCheckInterval = 30 * time.Second
 
+// A device sends queryBatchSize HandoverQuery messages at once, on average queryBatchInterval apart.
+const (
+	queryBatchSize     = 32
+	queryBatchInterval = time.Second
+)
+
 // maxDroppedRecords bounds the records that one step deletes, beyond the shard that passes the bound.
 const maxDroppedRecords = 1 << 14
 
@@ -60,6 +66,9 @@ func (r *Repair) ReleaseFormerShards() {
 }
 
 func (r *Repair) sendHandoverQueries() {
+	if r.handoverPacingTimer.IsRunning() {
+		return // sendQueryBatches schedules the next pass.
+	}
 	now, tuning := r.env.Now(), &r.env.Tuning
 	needsSpace := r.env.Host.IsDiskLow()
 	queries := make(map[model.DeviceID]*wire.HandoverQuery)
@@ -86,10 +95,22 @@ func (r *Repair) sendHandoverQueries() {
 			queries[member.Device].Shards = append(queries[member.Device].Shards, s.id)
 		}
 	}
-	for _, member := range targets {
+	r.sendQueryBatches(targets, queries)
+}
+
+// sendQueryBatches paces the queries of one pass. After a mesh has formed, its first members
+// ask nearly everyone, and a burst of that size overflows a backhaul's queue in every pass.
+func (r *Repair) sendQueryBatches(targets []*model.Member, queries map[model.DeviceID]*wire.HandoverQuery) {
+	count := min(len(targets), queryBatchSize)
+	for _, member := range targets[:count] {
 		slices.Sort(queries[member.Device].Shards)
 		queries[member.Device].Shards = slices.Compact(queries[member.Device].Shards)
 		r.env.Send(&member.Peer, queries[member.Device])
+	}
+	if count < len(targets) {
+		delay := r.env.StretchTimeout(queryBatchInterval/2 + r.env.DrawDuration(queryBatchInterval))
+		r.env.StartTimer(&r.handoverPacingTimer, delay, func() { r.sendQueryBatches(targets[count:], queries) })
+		return
 	}
 	r.scheduleHandovers()
 }

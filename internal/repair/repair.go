@@ -77,8 +77,8 @@ type Repair struct {
 	replyLatency  machine.Estimator
 	sendTimer     machine.Timer
 
-	formerShards  []*shard
-	handoverTimer machine.Timer
+	formerShards                       []*shard
+	handoverTimer, handoverPacingTimer machine.Timer
 
 	waitingVerifications []*verification
 	verifyWindowUsage    int
