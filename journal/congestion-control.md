@@ -1,0 +1,92 @@
+# Congestion control on shared backhauls
+
+Figures are simulated unless they say otherwise, from `ceres-sim run backhaul` with seed 1. Seeds differ by about 5%.
+
+## The two collapses
+
+With 1,000 devices in 8 sites of 10 Mbit/s, 40 of a burst of 2,000 jobs/s committed, and 8 of 41 afterwards. Forming took 71 s with 37% of the datagrams dropped.
+
+- **The burst.** A queue of 100 ms is full long before a round trip grows by the 250 ms that admission looked for, and a window of one job for each of 1,000 devices is too much anyway. Loss made writes mark members, the marks made rounds large, and a tail-drop queue drops large datagrams first. Barriers then stalled, and every waiting job renewed its lease each second: 425 `Prepare`s per commit. After the burst, rounds alone took 4.4 Mbit/s.
+- **Forming** was rounds, views and joins ([sites.md](sites.md)), and handover queries (below).
+
+## Roofline
+
+A job sends five messages to or from 6.1 remote members, 820 bytes in all with headers, and four barrier datagrams: 5.4 KB. Eight links of 10 Mbit/s carry 1,850 jobs/s, or 1,700 with Ethernet headers. Under a limit the floor is 4.6 KB, or 2,150 jobs/s. The burst reaches about two thirds of that: links are 80 to 90% used, and the first seconds are spent on retransmissions. Shorter headers (89 of each datagram's bytes) and a `Confirm` without the full ballot were not tried.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A window or rate per device, from its own loss | Not built. A device with one job a second has six samples, and cannot tell 5% loss from 1%. |
+| Token buckets under a shared rate | Not built. 4,000 full buckets are a burst of 4,000 jobs. |
+| Sequence gaps in the transport | Not built. Two of 1,000 devices talk every 35 s, so a gap shows that late. |
+| Counters in the replies to rounds | Not built. Relays repeat their replies, and rounds stall first. |
+| **Sampled reports to the leader; one rate per device, applied as a probability** | Chosen. |
+
+## Steps
+
+300 devices on 6 Mbit/s, which carry about 900 jobs/s. Goodput at 1,000, 2,000 and 8,000 offered:
+
+| Version | Goodput |
+| --- | --- |
+| Loss as the signal, carried by rounds (14,000 offered in the last) | 131, 33, 0 |
+| Subtrees within sites, backoff, longer leases, single barrier messages | 680, 177, 40 |
+| Delay as the first signal; the limit also on `Prepare` and `Promise`; one query before a takeover | 788, 709, 171 |
+| One cut per feedback delay; capacity in replies per second | 810, 765, 203 |
+| Jobs without a lease are refused; smaller changes to the cuts; the final subtrees | 781, 862, 634 |
+
+My first guess was that closing admission would be enough. It was not: with nothing admitted, the backlog kept the links full for over 15 s. My second was that loss is the natural signal. It shows two round trips late, and small `Prepare`s see 3% where 4% of all datagrams are dropped in each direction. Delay showed after 0.4 s.
+
+At 1,000 devices, relayed barrier results, five `Prepare`s and three times the reports took the burst from 1,167 to 1,404 jobs/s. At 14,000 offered, sending each cut to every subtree took two seeds from 771 and 1,199 to 1,331 and 1,323.
+
+Each part removed by itself, at 200 devices, 5 Mbit/s and 4,000 jobs/s for 15 s, seeds 1 and 2:
+
+| Removed | Jobs/s |
+| --- | --- |
+| Nothing | 711, 693 |
+| The leader's limit | 21, 11 |
+| Refusing jobs without a lease | 594, 554 |
+| Backoff of timeouts | 759, 627 |
+| Sending cuts to every subtree | 766, 706 |
+| Five `Prepare`s | 672, 673 |
+| Relayed barrier results | 723, 717 |
+| One query before a takeover | 754, 632 |
+
+Only the limit and the refusal of jobs without a lease stand out from the noise at this size.
+
+## Random loss and distance
+
+The test is an experiment: if the same loss or delay remains with far fewer replies, it is not the load. It took longest to get right.
+
+| Attempt | Result |
+| --- | --- |
+| Conclude after any two similar periods | Learned a draining backlog as random loss of 25 to 40%, and opened the limit again. Loss with delay now never counts, and a limit that has helped needs eight periods. |
+| Five `Prepare`s and backoff under any limit | Both hide losses, so every cut seemed to help: at 15% loss and a quarter of the capacity, as few as 35% of the jobs were admitted. |
+| Count late losses under backoff | Old ballots reported 100% loss on an empty network. |
+| Drop the learned loss at once when a period is clean | A burst's first replies precede its first losses, and erased it: 25 jobs/s instead of 87 at 10% loss. |
+| Timeouts of `Accept` as a second loss signal | No gain with short queues, and 51 to 87 jobs/s instead of 84 to 109 with a satellite site. Removed. |
+| Ignore round trips that waited for a view | No gain with a satellite, and one seed stayed at 18% after a change of route. Removed. |
+
+The cases of `congestion_test.go` have 64 devices on links that carry about 160 jobs/s. Goodput after the onset, seeds 1 to 5:
+
+| Network | Jobs/s |
+| --- | --- |
+| Ten times the capacity | 117 to 123 |
+| A queue of 5 s | 100 to 111 |
+| Bursty loss of 3% | 98 to 111 |
+| Random loss of 10% | 80 to 103 |
+| One site behind a satellite | 60 to 105 |
+| A queue of 15 ms (two datagrams) | 24 to 56 |
+
+When loss rises to 15% at a quarter of the capacity, 47 to 89% of the next 20 s of jobs commit, and then all. I set the tests' bounds below these values; my first bounds failed in 4 of 70 runs.
+
+## Handover queries
+
+With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members offer thousands of shards to nearly everyone in one burst, which overflowed the queue in every pass: 60% of all datagrams were dropped 20 s after forming. They now send 32 a second. That took the drops to 0% and the goodput to all 200; at 800 offered, from 208 to 263.
+
+## What remains
+
+- Very short queues: the loss of large datagrams is not measured.
+- One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
+- With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.
+- The limit is one for the whole mesh, so one narrow site slows all. Traffic without jobs or reads causes no limit.
