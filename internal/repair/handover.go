@@ -15,7 +15,7 @@ const diskCheckInterval = 30 * time.Second
 // A device sends queryBatchSize HandoverQuery messages at once, on average queryBatchInterval apart.
 const (
 	queryBatchSize     = 32
-	queryBatchInterval = time.Second
+	queryBatchInterval = 200 * time.Millisecond
 )
 
 // maxDroppedRecords bounds the records that one step deletes, beyond the shard that passes the bound.
