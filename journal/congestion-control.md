@@ -82,7 +82,13 @@ When loss rises to 15% at a quarter of the capacity, 47 to 89% of the next 20 s 
 
 ## Handover queries
 
-With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members offer thousands of shards to nearly everyone in one burst, which overflowed the queue in every pass: 60% of all datagrams were dropped 20 s after forming. They now send 32 a second. That took the drops to 0% and the goodput to all 200; at 800 offered, from 208 to 263.
+With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members offer thousands of shards to nearly everyone in one burst, which overflowed the queue in every pass: 60% of all datagrams were dropped 20 s after forming. They now send 32 at a time.
+
+| Pause between batches | Forming | Dropped at 42 jobs/s | Goodput at 200 and 800 offered | 1,000 devices on 10 Mbit/s at 42 jobs/s |
+| --- | --- | --- | --- | --- |
+| None | 30 s | 60% | 139, 208 | 0.72 Mbit/s, 6.8% dropped |
+| 1 s | 26 s | 0% | 201, 263 | 1.69 Mbit/s |
+| **200 ms** | 42 s | 0.2% | 198, 297 | 0.37 Mbit/s |
 
 ## What remains
 
