@@ -2,7 +2,6 @@ package test
 
 import (
 	"testing"
-	"time"
 
 	"cepheid.example/ceres/internal/harness"
 )
@@ -25,9 +24,11 @@ func TestClearMajorityResumesAfterEveningShutdown(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 9, 7)
 	all := commitJobs(t, nodes[0].GetEndpoint().Client, "before/", 50)
-	for _, node := range nodes {
+	for index, node := range nodes {
 		requireNoError(t, node.Shutdown())
-		time.Sleep(time.Second)
+		if 2*(len(nodes)-index-1) > len(nodes) {
+			requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+		}
 	}
 
 	// The three that were switched off last, and know the most, stay off.
