@@ -138,7 +138,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	c := s.catchUp
 	c.transfer = nil
 	if s.verification != nil {
-		return // stopVerification resumes.
+		return // The end of the verification resumes the catch-up.
 	}
 	r.applyMajorityRule(s, 0)
 	if len(r.findUncovered(s)) == 0 {

@@ -132,6 +132,9 @@ func (r *Repair) updateVerification(s *shard) {
 // startVerification suspends the catch-up, which could add records behind the cursor.
 func (r *Repair) startVerification(v *verification) {
 	if c := v.shard.catchUp; c != nil {
+		if c.transfer != nil {
+			c.tried = slices.DeleteFunc(c.tried, func(device model.DeviceID) bool { return device == c.transfer.device })
+		}
 		c.timer.Stop()
 		c.transfer = nil
 	}
@@ -153,14 +156,27 @@ func (r *Repair) releaseVerifyWindow(v *verification) {
 	r.env.AdvanceTimer(&r.verifyTimer, 0, r.sendVerifyRequests)
 }
 
+func (r *Repair) removeVerification(v *verification) {
+	v.shard.verification = nil
+	v.ticket.Cancel()
+	r.releaseVerifyWindow(v)
+}
+
 func (r *Repair) stopVerification(s *shard) {
 	if v := s.verification; v != nil {
-		s.verification = nil
-		v.ticket.Cancel()
-		r.releaseVerifyWindow(v)
+		r.removeVerification(v)
 		if s.catchUp != nil {
 			r.retryCatchUp(s)
 		}
+	}
+}
+
+// skipAuthority ends a verification that has timed out. The catch-up continues its pass, because a new one would select the same source.
+func (r *Repair) skipAuthority(v *verification) {
+	r.removeVerification(v)
+	if c := v.shard.catchUp; c != nil {
+		c.tried = append(c.tried, v.authority.Device)
+		r.env.StartTimer(&c.timer, 0, func() { r.advanceCatchUp(v.shard) })
 	}
 }
 
@@ -194,7 +210,7 @@ func (r *Repair) sendVerifyRequest(v *verification) {
 	case v.attemptCount < maxSendAttempts:
 		r.env.Send(v.authority, v.request)
 	default:
-		r.stopVerification(v.shard)
+		r.skipAuthority(v)
 		return
 	}
 	v.attemptCount++
