@@ -24,7 +24,9 @@ const (
 	minRemoteGain = 50 * time.Millisecond
 	// unknownWorkerPenalty makes an untried worker a worse choice than a known free one.
 	unknownWorkerPenalty = 100 * time.Millisecond
-	unusableWait         = time.Hour
+	// witnessPenalty ranks the witness of a job's failure behind other workers, because a second failure there confirms nothing (O2).
+	witnessPenalty = 2 * maxRemoteWait
+	unusableWait   = time.Hour
 )
 
 type candidate struct {
@@ -167,7 +169,7 @@ func (w *workerTable) probeWorkers(isFastOnly bool) {
 func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, maxWait time.Duration) (best *model.Member, bestCost time.Duration) {
 	isFastOnly := w.requiresFastRemote(job)
 	w.probeWorkers(isFastOnly)
-	now := w.env.Now()
+	now, witness := w.env.Now(), w.executor.failures.getFailure(job).witness
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
 		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) {
@@ -179,6 +181,9 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 			cost += time.Duration(job.Spec.Program.Size) * machine.ByteTransferTime / 8
 		}
 		cost += w.estimateSpeedPenalty(c.member, job)
+		if witness != nil && witness.Device == c.member.Device {
+			cost += witnessPenalty
+		}
 		if c.skippedUntil != 0 && maxWait > maxRemoteWait {
 			cost += maxWait // A rare urgent dispatch is not spent on a worker that refused last time.
 		}
