@@ -22,3 +22,16 @@ A fix renumbers the seeds, so a seed that passes afterwards proves nothing. Each
 ## Left
 
 A verification batch that a member does not answer waits for one reply timeout. Intervals that are all shorter than that make no progress: the scripted test fails with intervals of 0.5 s and passes with 1.5 s. Production views are normally at least a second apart, and its batches hold 257 records.
+
+## Repeated choices at f2f47ce
+
+In two seeds a retry made the same useless choice each time. Both tests fail without their rule.
+
+| Seed | Cause | Rule | Test |
+| --- | --- | --- | --- |
+| 50082507 | A job crashed the runtime on two workers. Each holder knew one witness (O2) and sent the job back to that very device, its nearest worker, so the two reports never met. | The witness ranks behind other workers. It is not excluded, since a second run on the only worker may succeed. | `TestCrashedJobReturnsToItsWitnessOnlyIfNoOtherWorkerAccepts` |
+| 50011967 | The only verified member of a group answered comparisons but received no `VerifyRequest`. Each timeout started a new pass of the catch-up, which selected it again. | The pass continues with the next source. | `TestCatchUpSkipsSourcesThatAnswerNoVerifyRequest` |
+
+**Open: 50059343.** After a power loss, the group had merged six of the seven copies of an epoch. The seventh device lost every message above 1,000 bytes, so it stayed in the view and could not send a record with a 2,000-byte input. C3 waits for every restarted member in the view, and the shard stayed blocked. The check is right: P4 exempts only a shard whose holders are all cut off.
+
+The real transport splits datagrams on such a path, which the simulator does not model. But any member that answers heartbeats and never delivers its copy has the same effect. A timeout in C3 was not tried: with three old disks, that copy can be the only one with a confirmed write. The safer rule is to evict such a member, so that the view records its absence.
