@@ -267,6 +267,9 @@ func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 		t.dispatchers[0].evidence = &answer
 		t.sendStatus(&t.dispatchers[0])
 	}
+	if t.outputUpload.isWaiting() {
+		t.resumeCommit() // The output now has prioritySavedOutput.
+	}
 }
 
 // OnRefused implements register.Driver.

@@ -43,6 +43,8 @@ type upload struct {
 	timer     machine.Timer
 }
 
+func (u *upload) isWaiting() bool { return u.size != 0 && !u.isActive }
+
 // uploadQueue orders the large inputs and outputs that originate on this device.
 type uploadQueue struct {
 	env                     *machine.Env
@@ -70,9 +72,13 @@ func (q *uploadQueue) canStart(size uint32) bool {
 func (q *uploadQueue) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
 
 // acquire reports whether u may upload now. Otherwise it calls start once u may.
+// A waiting upload is queued again if priority is higher than its own.
 func (q *uploadQueue) acquire(u *upload, size uint32, priority uploadPriority, start func()) bool {
 	if !q.isLarge(size) || u.isActive {
 		return true
+	}
+	if u.priority < priority {
+		q.release(u)
 	}
 	u.start = start
 	if u.size != 0 {
