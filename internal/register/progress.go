@@ -9,10 +9,10 @@ import (
 const (
 	// stallMargin is how long beyond one lease a proposal may wait for its group. It outlasts an eviction or a change of leader.
 	stallMargin = 6 * time.Second
-	// savedJobByteTime (2.7 Mbit/s) is the time per byte of a saved job's output. After 8 MiB it still leaves time for a takeover (P4).
-	savedJobByteTime = 3 * time.Microsecond
-	// unsavedJobByteTime (256 kbit/s) applies before the job is saved, when no other device could take it over.
-	unsavedJobByteTime = 32 * time.Microsecond
+	// byteTime (256 kbit/s) is the transfer time per byte. It is far below a link's rate, because other workers may share a backhaul.
+	byteTime = 32 * time.Microsecond
+	// maxSavedTransferTime limits that time for a saved job's output, to leave time for a takeover (P4). It is 8 MiB at 2.7 Mbit/s.
+	maxSavedTransferTime = 25 * time.Second
 )
 
 // progress is the state that spans a proposal's ballots and shows whether its job advances.
@@ -57,15 +57,16 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 	case p.answeredAt < cutoff:
 		return true
 	case p.IsWritingOutcome():
-		startedAt, byteTime := max(p.doneStartedAt, p.uplinkProgressAt), unsavedJobByteTime
 		if !p.group.IsMajority(p.done.accepted | p.fetching&^p.fetchFailed) {
-			startedAt, byteTime = p.doneStartedAt, 0 // No transfer explains the delay.
-		} else if isSaved {
-			byteTime = savedJobByteTime
+			return p.doneStartedAt < cutoff // No transfer explains the delay.
 		}
-		return startedAt+time.Duration(p.done.record.Outcome.OutputRef.Size)*byteTime < cutoff
+		transferTime := time.Duration(p.done.record.Outcome.OutputRef.Size) * byteTime
+		if isSaved {
+			transferTime = min(transferTime, maxSavedTransferTime)
+		}
+		return max(p.doneStartedAt, p.uplinkProgressAt)+transferTime < cutoff
 	case p.saved != nil && !p.saved.isStopped:
-		return p.savedStartedAt+time.Duration(p.job.Spec.Program.Size+p.job.Spec.Input.Size)*unsavedJobByteTime < cutoff
+		return p.savedStartedAt+time.Duration(p.job.Spec.Program.Size+p.job.Spec.Input.Size)*byteTime < cutoff
 	}
 	return false
 }
