@@ -18,13 +18,14 @@ const (
 )
 
 // countKeeper is the leader's part of V6: it lets the majority count fall no faster than
-// field churn explains. Both durations advance only while rounds reach a quorum.
+// field churn explains.
 type countKeeper struct {
-	// censusTime has not yet been added to the view's census.
-	censusTime time.Duration
-	// removalTime is the budget for removing absent members.
-	removalTime time.Duration
+	// censusTime has not yet been added to the view's census. It advances only while rounds reach a quorum.
+	censusTime  time.Duration
 	accountedAt time.Duration
+	// budgetEmptyAt is the time from which the removal budget accrues. Every device
+	// accounts for every decided removal, so that a change of leader does not refill it.
+	budgetEmptyAt time.Duration
 }
 
 // getRemovalCost returns the budget that the removal of one absent member takes.
@@ -32,14 +33,15 @@ func (l *leader) getRemovalCost() time.Duration {
 	return time.Duration(float64(l.env.Tuning.CensusInterval) / removalsPerCensusStep / float64(len(l.env.View.Members)))
 }
 
-func (l *leader) getMaxRemovalTime() time.Duration {
-	return max(l.env.Tuning.CensusInterval, l.getRemovalCost())
+// getRemovalBudget starts at 0, because a new process does not know of earlier removals.
+func (l *leader) getRemovalBudget() time.Duration {
+	return min(l.env.Now()-max(l.count.budgetEmptyAt, l.joiner.startedAt), max(l.env.Tuning.CensusInterval, l.getRemovalCost()))
 }
 
 // accountQuorumTime is called after each heartbeat with a quorum. A longer gap was a pause or had none.
 func (l *leader) accountQuorumTime() {
 	elapsed := min(l.env.Now()-l.count.accountedAt, 2*l.env.Tuning.HeartbeatInterval)
-	l.count = countKeeper{l.count.censusTime + elapsed, min(l.count.removalTime+elapsed, l.getMaxRemovalTime()), l.env.Now()}
+	l.count.censusTime, l.count.accountedAt = l.count.censusTime+elapsed, l.env.Now()
 }
 
 func (l *leader) getCensusStepCount() uint32 {
@@ -49,7 +51,7 @@ func (l *leader) getCensusStepCount() uint32 {
 // accountChange spends the time that a decided change has used.
 func (l *leader) accountChange(change *model.ViewChange) {
 	l.count.censusTime = max(0, l.count.censusTime-time.Duration(change.CensusStepCount)*l.env.Tuning.CensusInterval)
-	l.count.removalTime = max(0, l.count.removalTime-time.Duration(len(change.Removed))*l.getRemovalCost())
+	l.count.budgetEmptyAt = l.env.Now() - max(0, l.getRemovalBudget()-time.Duration(len(change.Removed))*l.getRemovalCost())
 }
 
 // computeMinCount returns the size below which the next view must not fall if presentCount of its members are present.
@@ -66,7 +68,7 @@ func (l *leader) computeMinCount(presentCount int) int {
 
 // selectRemovals returns those of the absent candidates that leave a next view of size members, presentCount of them present.
 func (l *leader) selectRemovals(candidates []*model.Member, size, presentCount int) []*model.Member {
-	allowed := int(l.count.removalTime / l.getRemovalCost())
+	allowed := int(l.getRemovalBudget() / l.getRemovalCost())
 	if mutation.IsRemoved(mutation.CountKeepsAbsent) {
 		allowed = size
 	}

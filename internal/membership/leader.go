@@ -177,7 +177,7 @@ func (l *leader) becomeCandidate() {
 }
 
 func (l *leader) startLeading() {
-	l.count, l.audience = countKeeper{removalTime: l.getMaxRemovalTime(), accountedAt: l.env.Now()}, tree.AllMembers
+	l.count.censusTime, l.count.accountedAt, l.audience = 0, l.env.Now(), tree.AllMembers
 	if l.env.HasMajority() {
 		l.audience = tree.PresentMembers
 	}

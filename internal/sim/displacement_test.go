@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/membership"
 )
 
 // Eight of ten devices are replaced within 12 s. They return beside the other two, out of range of the newcomers.
@@ -27,6 +29,31 @@ func TestNewcomersDoNotDisplaceMembersFasterThanFieldChurn(t *testing.T) {
 		s.runFor(time.Minute)
 		if newcomers[0].process.core.GetStatus().HasMajority {
 			t.Errorf("%d of %d devices have a quorum", len(newcomers), len(s.listDevices()))
+		}
+	})
+}
+
+// Five of 21 devices are replaced at once. Each amendment then starts another leader.
+func TestLeaderChangesDoNotRefillTheRemovalBudget(t *testing.T) {
+	t.Parallel()
+	const deviceCount, replacedCount, maxRemovalCount = 21, 5, 2
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(deviceCount)
+		s.runFor(time.Minute)
+		originals := slices.Clone(s.listDevices())
+		for _, d := range originals[deviceCount-replacedCount:] {
+			s.crashDevice(d)
+		}
+		s.runFor(8 * time.Second)
+		s.startJoinStorm(replacedCount, time.Second)
+		s.runFor(4 * time.Second)
+		for _, d := range originals[:replacedCount] {
+			d.process.amend(membership.Amendment{TrustsRestarted: true})
+			s.runFor(time.Second)
+		}
+		if actual := deviceCount + replacedCount - len(s.latestView.Members); actual < 1 || actual > maxRemovalCount {
+			t.Errorf("%d members were removed within 9 s; expected 1 to %d", actual, maxRemovalCount)
 		}
 	})
 }
