@@ -37,6 +37,9 @@ func (s *simulation) observeView(p *process, view *placement.View) {
 		s.checkEvictions(s.latestView, view)
 	}
 	s.updateField(s.latestView, view)
+	if s.latestView != nil && len(view.Policy.RevokedKeys) > len(s.latestView.Policy.RevokedKeys) {
+		s.giveUpJobsOfRevokedHolders(&view.Policy)
+	}
 	s.latestView, s.viewHashes = view, append(s.viewHashes, view.Hash)
 	s.recentViews = append(s.recentViews[max(0, len(s.recentViews)-maxRecentViews):], view)
 	for _, shard := range view.ChangedShards {

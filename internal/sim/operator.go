@@ -107,6 +107,9 @@ func (s *simulation) verifyRecovery() {
 			s.giveUpLostState()
 		}
 		s.recoverMesh(isSevere)
+		for _, job := range s.jobs {
+			job.holders = nil
+		}
 	}
 	if recoveryCount > 0 {
 		s.hasRecovered = true
@@ -118,23 +121,40 @@ func (s *simulation) verifyRecovery() {
 // that none holds as committed and no reachable member of its group holds with its latest write.
 func (s *simulation) giveUpLostState() {
 	survivors, epoch := slices.DeleteFunc(s.listReachableProcesses(), func(p *process) bool { return !isJoined(p) }), model.Epoch(0)
-	s.jobs = slices.DeleteFunc(s.jobs, func(job *trackedJob) bool {
-		job.isGivenUp = !slices.ContainsFunc(survivors, func(p *process) bool {
+	for _, job := range s.jobs {
+		for _, p := range survivors {
 			record := p.device.readRecord(job.key)
-			return record.GetStage() == model.StageCommitted || p.core.GetView().GetGroup(job.key.GetShard()).FindDevice(p.device.id) >= 0 && job.isPreservedBy(record)
-		})
-		if job.isGivenUp {
-			s.applyExemption(exemptionGivenUp, job.isSaved)
-			s.exemptForever(job)
+			if record.GetStage() == model.StageCommitted || p.core.GetView().GetGroup(job.key.GetShard()).FindDevice(p.device.id) >= 0 && job.isPreservedBy(record) {
+				job.holders = append(job.holders, p.device.id)
+			}
 		}
-		return job.isGivenUp
-	})
+	}
+	s.giveUpJobs(func(job *trackedJob) bool { return len(job.holders) == 0 })
 	for _, p := range survivors {
 		if p.core.GetView().Epoch > epoch {
 			s.latestView, epoch = p.core.GetView(), p.core.GetView().Epoch
 		}
 	}
 	s.forgetViewsAfter(epoch)
+}
+
+// giveUpJobsOfRevokedHolders follows a revocation that was accepted before a recovery and is decided during it.
+func (s *simulation) giveUpJobsOfRevokedHolders(policy *model.Policy) {
+	s.giveUpJobs(func(job *trackedJob) bool {
+		return len(job.holders) > 0 && !slices.ContainsFunc(job.holders, func(id model.DeviceID) bool { return !policy.IsRevoked(id) })
+	})
+}
+
+// giveUpJobs ends all checks of the jobs for which isLost is true.
+func (s *simulation) giveUpJobs(isLost func(*trackedJob) bool) {
+	s.jobs = slices.DeleteFunc(s.jobs, func(job *trackedJob) bool {
+		job.isGivenUp = isLost(job)
+		if job.isGivenUp {
+			s.applyExemption(exemptionGivenUp, job.isSaved)
+			s.exemptForever(job)
+		}
+		return job.isGivenUp
+	})
 }
 
 // recoverMesh applies one recovery step through a listed device. If isSevere, it abandons the devices that

@@ -18,6 +18,8 @@ type trackedJob struct {
 	isSaved, isCommitted bool
 	// isGivenUp is set once a recovery may have lost the job. Nothing more is checked of it.
 	isGivenUp bool
+	// holders are the devices that held the job when the running recovery started.
+	holders   []model.DeviceID
 	firstSlot *slot   // of the first request
 	writes    []write // seen on the network
 }
