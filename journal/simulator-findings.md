@@ -224,6 +224,18 @@ The random seeds reach these rules about once in 300,000, so they have scripted 
 
 Seed 40513747 of the same search. A cut-off device was told to abandon eight of ten members, and had no quorum because the ninth was cut off from it too. The partition healed within the command's 20 s. All eight answered, and their own votes decided the view that removed them for good. The names had been checked only when the command started. The proposer now refuses the step if a named device answers phase 1.
 
+## Each election refilled the removal budget (liveness)
+
+Seed 50184967 of 300,000, at commit `f2f47ce`. Three elections removed three absent members of about 25 within 4 s, although V6 allows one per 16 s at that size: each new leader started with a full budget. The three returned during a partition. Their side had 16 of the 29 devices that had ever joined, but only 13 of the view's 26.
+
+Every device now charges each decided removal to a budget that elections leave alone, and a new process starts with none. In `TestLeaderChangesDoNotRefillTheRemovalBudget`, five elections removed 4 or 5 members before, and at most 2 now. An empty budget for each new leader was not tried: frequent elections would stop all removals.
+
+## A revocation that a recovery decided (check)
+
+Seed 50110061 of the same search, `false-coverage`. Four of five group members ran from backups older than a committed job, so P1 did not apply. A revocation of the fifth had been accepted when the mesh lost its quorum. The recovery's first view had to adopt it (V1), and no device may read from a revoked one.
+
+The check never counts a revoked device as a holder, but it had listed the holders before that view. It now keeps that list, and gives up a job when a view of the recovery revokes all of them. One remaining holder still makes the record mandatory.
+
 ## False alarms
 
 These failures were faults of the simulator.
