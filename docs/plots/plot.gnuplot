@@ -5,15 +5,6 @@ set key autotitle columnhead top left
 set grid
 set logscale xy 2
 
-set output "load.svg"
-set xlabel "Offered jobs per second"
-set ylabel "Submission to outcome, ms"
-set xrange [400:10000]
-set yrange [125:12000]
-set xtics (500, 1000, 2000, 4000, 8000)
-set ytics (125, 250, 500, 1000, 2500, 5000, "miss" 10000)
-plot "load.csv" using 1:4 with linespoints pt 7 title "p99", "" using 1:3 with linespoints pt 7 title "p90", "" using 1:2 with linespoints pt 7 title "p50"
-
 set output "scale.svg"
 set xlabel "Devices, one per machine"
 set ylabel "Saturated jobs per second"
