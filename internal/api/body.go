@@ -50,6 +50,16 @@ func (s *Server) readBody(request request) (body []byte, release func(), err err
 	return body, release, nil
 }
 
+// readProgramAndInput returns the program parameter and the body of a request. The caller calls release as for readBody.
+func (s *Server) readProgramAndInput(request request) (program model.Digest, input []byte, release func(), err error) {
+	program, err = parseProgramDigest(request.query)
+	if err != nil {
+		return program, nil, nil, err
+	}
+	input, release, err = s.readBody(request)
+	return program, input, release, err
+}
+
 // bufferedBody is a body that readBody has charged already.
 type bufferedBody struct {
 	io.Reader
@@ -59,11 +69,7 @@ type bufferedBody struct {
 // deriveJobID gives a request the job ID of its program and body.
 func (s *Server) deriveJobID(handle handler) handler {
 	return func(writer http.ResponseWriter, request request) error {
-		program, err := parseProgramDigest(request.query)
-		if err != nil {
-			return err
-		}
-		input, release, err := s.readBody(request)
+		program, input, release, err := s.readProgramAndInput(request)
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,7 @@ func diagnoseProblems(status *node.Status, view node.View, queuedCount, rejected
 // the symptoms of the later ones.
 func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 	awaited := describeAwaitedDevices(labelDevices(status.AwaitedDevices, view))
+	count := status.MemberCount + status.AbsentCount
 	problem := client.Problem{Severity: client.SeverityError}
 	switch {
 	case status.IsAbandoned:
@@ -92,7 +93,6 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 		problem.Cause = "this device is not a member of the mesh: " + cmp.Or(status.JoinError, "no member has admitted it yet")
 		problem.Remedy = "check that a member is running and that UDP traffic to its mesh port passes; across routers, or with --no-discovery, start the node with --peer HOST:PORT"
 	case !status.IsMember || !status.HasMajority:
-		count := status.MemberCount + status.AbsentCount
 		problem.Code = "no_majority"
 		problem.Cause = fmt.Sprintf("this device cannot reach a majority of the %d members, so it saves and commits nothing%s", count, awaited)
 		problem.Remedy = remedyNoMajority + "; until then, `ceres submit --queue` keeps jobs on this device; if they will never return, see `ceres recover`"
@@ -112,8 +112,7 @@ func diagnoseMesh(status *node.Status, view node.View) []client.Problem {
 		problem.Code, problem.Severity = "catching_up", client.SeverityWarning
 		problem.Cause = fmt.Sprintf("this device is still copying %d of its %d shards", status.UnsyncedShards, status.HeldShards)
 		problem.Remedy = "wait; submissions and reads already work"
-	case status.AbsentCount > 0 && 5*status.MemberCount < 3*(status.MemberCount+status.AbsentCount):
-		count := status.MemberCount + status.AbsentCount
+	case status.AbsentCount > 0 && 5*status.MemberCount < 3*count:
 		problem.Code, problem.Severity = "thin_majority", client.SeverityWarning
 		problem.Cause = fmt.Sprintf("only %d of the %d members are present, and the mesh stops with fewer than %d", status.MemberCount, count, count/2+1)
 		problem.Remedy = "start or reconnect the devices that `ceres peers` shows as absent, or join new ones"

@@ -17,11 +17,7 @@ func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
 }
 
 func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) error {
-	program, err := parseProgramDigest(request.query)
-	if err != nil {
-		return err
-	}
-	input, release, err := s.readBody(request)
+	program, input, release, err := s.readProgramAndInput(request)
 	if err != nil {
 		return err
 	}
