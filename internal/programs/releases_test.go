@@ -1,0 +1,25 @@
+package programs_test
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/programs"
+)
+
+func TestFindNameKnowsOnlyBuiltInModules(t *testing.T) {
+	expectedNames := map[string]string{"sha256:cf13c6c61b66f7cb36b28785587be1b4adf75a6eb5eacb1dc572c4d1922296e7": "tally", "": ""}
+	for _, program := range programs.List() {
+		module, err := programs.Load(program.Name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectedNames[model.MakeBlobRef(module).Digest.String()] = program.Name
+		expectedNames[model.MakeBlobRef(append(module, 0)).Digest.String()] = ""
+	}
+	for digest, expected := range expectedNames {
+		if name := programs.FindName(digest); name != expected {
+			t.Errorf("FindName(%q) = %q; expected %q", digest, name, expected)
+		}
+	}
+}
