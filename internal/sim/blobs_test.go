@@ -47,16 +47,6 @@ func (s *simulation) replaceGroup() {
 	}
 }
 
-func runOnSeeds(t *testing.T, run func(*simulation)) { runOnSeedCount(t, 10, run) }
-
-func runOnSeedCount(t *testing.T, seedCount uint64, run func(*simulation)) {
-	for seed := range seedCount {
-		if failure := (&Scenario{run: run}).simulate(Options{Seed: seed}).Failure; failure != nil {
-			t.Errorf("seed %d: %v", seed, failure)
-		}
-	}
-}
-
 func TestShardTakesJobsWhileItsOutputsAreCopied(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		s.commitJobsWithOutputs(7, 60)

@@ -35,9 +35,7 @@ func TestListingCompletesUnderLoadAndChurn(t *testing.T) {
 		}
 		s.finishScenario()
 	}}
-	if failure := scenario.simulate(Options{Seed: 1, IsEncoding: true}).Failure; failure != nil {
-		t.Fatal(failure)
-	}
+	runScenarioOnSeeds(t, &scenario, Options{Seed: 1, IsEncoding: true}, 1)
 }
 
 // BenchmarkListing reports the simulated time to list 4,096 shards over field links.

@@ -9,13 +9,6 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-func requireNoFailure(t *testing.T, run func(*simulation)) {
-	t.Helper()
-	if failure := (&Scenario{run: run}).simulate(Options{Seed: 1}).Failure; failure != nil {
-		t.Fatal(failure)
-	}
-}
-
 func TestRevocationKeepsTwoMembers(t *testing.T) {
 	for deviceCount, expected := range map[int]error{2: membership.ErrAmendmentRefused, 3: nil} {
 		requireNoFailure(t, func(s *simulation) {

@@ -37,10 +37,6 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 				s.fail("no-progress", "%d of %d jobs committed, in %d executions", s.statistics.commitCount, len(s.jobs), s.history.ExecutionCount)
 			}
 		}}
-		for seed := range uint64(20) {
-			if failure := scenario.simulate(Options{Seed: seed}).Failure; failure != nil {
-				t.Errorf("%s, seed %d: %v", name, seed, failure)
-			}
-		}
+		t.Run(name, func(t *testing.T) { runScenarioOnSeeds(t, scenario, Options{}, 20) })
 	}
 }
