@@ -37,6 +37,8 @@ type ListedResult struct {
 	Output       []byte `json:"output,omitzero"`
 	OutputSize   int    `json:"output_size"`
 	OutputSHA256 string `json:"output_sha256"`
+	// Stderr is set for a job that succeeded, if outputs were requested.
+	Stderr string `json:"stderr,omitempty"`
 	// Failure is the whole reason why the job did not succeed, and so is not counted.
 	Failure string `json:"failure,omitempty"`
 }

@@ -192,7 +192,7 @@ func (d *summaryDetector) parseLabel(text string) totalLabel {
 		last--
 	}
 	// The subject keeps the punctuation and the neutral words of a name such as "Camp A".
-	subject := supply.FoldText(text[strings.Index(text, t.words[first]) : strings.LastIndex(text, t.words[last])+len(t.words[last])])
+	subject := supply.FoldName(text[strings.Index(text, t.words[first]) : strings.LastIndex(text, t.words[last])+len(t.words[last])])
 	return totalLabel{text: text, subject: subject, isCertain: d.sums.sites.byFolded[subject] != nil || d.sums.items.byFolded[subject] != nil}
 }
 

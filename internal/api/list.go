@@ -127,7 +127,7 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 				Failure: outcome.DescribeFailure(),
 			}
 			if includesOutputs {
-				listed.Result.Output = outcome.Output
+				listed.Result.Output, listed.Result.Stderr = outcome.Output, outcome.Stderr
 			}
 		}
 		converted.Jobs[index] = listed

@@ -24,7 +24,7 @@ func (b *replyBudget) isSpent() bool { return b.size <= 0 || b.scanCount <= 0 }
 func estimateEntrySize(entry *wire.ListEntry) int {
 	size := entryOverhead + len(entry.ID)
 	if entry.Outcome != nil {
-		size += len(entry.Outcome.Output)
+		size += len(entry.Outcome.Output) + len(entry.Outcome.Stderr)
 	}
 	return size
 }
@@ -35,8 +35,11 @@ func trimOutcome(outcome *model.Outcome, filter *model.ListFilter) *model.Outcom
 		return nil
 	}
 	trimmed := *outcome
-	if trimmed.Stderr = nil; !filter.IncludesOutputs {
+	if !filter.IncludesOutputs {
 		trimmed.Output = nil
+	}
+	if !filter.IncludesOutputs || outcome.ExitCode != 0 || outcome.Limit != model.LimitNone {
+		trimmed.Stderr = nil
 	}
 	return &trimmed
 }

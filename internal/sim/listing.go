@@ -80,7 +80,7 @@ func (l *listing) recordPage(p *process, from model.JobKey, startTime time.Durat
 			operation.Status, operation.ReportedSpec = history.StatusSaved, fingerprintSpec(entry.Spec)
 			l.markSaved(job)
 			if entry.Outcome != nil {
-				// A listing omits stderr, which the fingerprint covers.
+				// A listing can omit stderr, which the fingerprint covers.
 				outcome := *entry.Outcome
 				outcome.Stderr = l.computeResult(entry.Spec).Stderr
 				operation.Status, operation.Outcome = history.StatusCommitted, fingerprintOutcome(&outcome)

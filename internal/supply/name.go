@@ -3,6 +3,8 @@ package supply
 import (
 	"cmp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -14,7 +16,62 @@ type Name struct {
 
 // Fold returns the key under which all spellings of the name are summed.
 func (n Name) Fold() Name {
-	return Name{FoldText(EscapeFormula(n.Site)), FoldText(EscapeFormula(n.Item)), FoldText(EscapeFormula(n.Unit))}
+	return Name{FoldName(n.Site), FoldName(n.Item), FoldName(n.Unit)}
+}
+
+// FoldName returns the comparison key of a site, item or unit. It ignores letter
+// case, Unicode form, spaces and punctuation, except where these are part of a
+// number: 1.5, 15, 1/5, .5, 5%, 5" and 5' all differ.
+func FoldName(name string) string {
+	key := make([]byte, 0, 64)
+	// separator stands for the ignored characters since lastKept, and is 0 if there are none.
+	var previous, lastKept, separator rune
+	for _, character := range FoldText(name) {
+		character = normalizePunctuation(character)
+		isDigit := unicode.IsDigit(character)
+		switch {
+		case isDigit || isSignificant(character) || (character == '"' || character == '\'') && unicode.IsDigit(lastKept) && separator == 0:
+			if isDigit && separator != 0 && unicode.IsDigit(lastKept) {
+				key = utf8.AppendRune(key, separator)
+			} else if isDigit && previous == '.' && separator == leadingPoint {
+				key = append(key, "0."...)
+			}
+			key, lastKept, separator = utf8.AppendRune(key, character), character, 0
+		case character == '\'' && previous == '\'' && lastKept == '\'':
+			key[len(key)-1] = '"' // 2'' is 2 inches
+		case character == '.' && (previous == ' ' || previous == '(' || previous == 0):
+			separator = leadingPoint
+		case character == ',' && separator == 0:
+			separator = '.'
+		case separator == 0 || separator == ' ':
+			separator = character
+		}
+		previous = character
+	}
+	return string(key)
+}
+
+// leadingPoint is the separator for a period that starts a word, as in ".5 l" and not in "No.5".
+const leadingPoint = '·'
+
+func isSignificant(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsSymbol(character) || character == '%' ||
+		character > unicode.MaxASCII && !unicode.In(character, unicode.P, unicode.Z, unicode.Cc, unicode.Cf)
+}
+
+// normalizePunctuation maps typographic quotes to ASCII, and word separators to a space.
+func normalizePunctuation(character rune) rune {
+	switch character {
+	case '‘', '’', '′', 'ʼ', '`':
+		return '\''
+	case '“', '”':
+		return '"'
+	case '-', '_', '‐', '–', '—', '\t', '\n', '\r':
+		return ' '
+	case '⁄':
+		return '/'
+	}
+	return character
 }
 
 // CompareNames orders names by site, item and unit.
@@ -23,6 +80,7 @@ func CompareNames(a, b Name) int {
 }
 
 // FoldText maps the spellings that differ in letter case, Unicode form or final punctuation to one.
+// Names are compared with FoldName.
 func FoldText(text string) string {
 	if !IsASCII(text) {
 		text = strings.ToUpper(norm.NFKC.String(text))

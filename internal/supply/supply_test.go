@@ -3,7 +3,10 @@ package supply
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
+
+	"cepheid.example/ceres/internal/model"
 )
 
 func TestEscapeFormula(t *testing.T) {
@@ -45,5 +48,39 @@ func TestParseTotalsRejectsOtherOutput(t *testing.T) {
 		if totals, err := ParseTotals([]byte(output)); err == nil {
 			t.Errorf("%q gave %v; expected an error", output, totals)
 		}
+	}
+}
+
+func TestFoldName(t *testing.T) {
+	groupIndexes := map[string]int{}
+	for groupIndex, spellings := range [][]string{
+		{"Camp 7", "camp7", "CAMP-7", "Camp #7.", " Camp_7 ", "Camp – 7", "Ｃａｍｐ\u00a0７", "Camp.7", "Camp (7)"},
+		{"St. Mary's", "St Marys", "st.mary’s"}, {"São Bento", "SA\u0303O-BENTO"},
+		{"1.5 l", "1,5L", "1.5-l"}, {"15 l"}, {"1/5 l", "1 / 5 l"}, {"1-5 l", "1 5 l", "1 - 5 l"}, {".5 l", "0.5 l"}, {"5 l"},
+		{"water .5 l", "Water (0,5 L)"}, {"water 5 l", "water,5 l"}, {"1 1/2"}, {"11/2"},
+		{`2" pipe`, "2” pipe", "2'' pipe", "2″ pipe"}, {"2' pipe"}, {"2 pipe"},
+		{"chlorine 5%", "Chlorine 5 %"}, {"chlorine 5"}, {"blood O+"}, {"blood O-"}, {"kit <5"}, {"kit >5"}, {"कल"}, {"कुल"}, {"", "-"},
+	} {
+		key := FoldName(spellings[0])
+		if otherIndex, isUsed := groupIndexes[key]; isUsed {
+			t.Errorf("%q has the key %q of group %d", spellings[0], key, otherIndex)
+		}
+		groupIndexes[key] = groupIndex
+		for _, spelling := range spellings[1:] {
+			if actual := FoldName(spelling); actual != key {
+				t.Errorf("%q has the key %q; expected %q", spelling, actual, key)
+			}
+		}
+	}
+}
+
+func TestOmissionsRoundTrip(t *testing.T) {
+	const releasedStderr = "tally: note: skipped the sheet's own totals in row 4, 5\ntally: note: skipped the worksheet \"A\"\n"
+	omissions := ParseOmissions(releasedStderr)
+	if stderr, err := FormatOmissions(omissions); len(omissions) != 2 || stderr != releasedStderr || err != nil {
+		t.Errorf("%q gave %q, %v; expected %q", omissions, stderr, err, releasedStderr)
+	}
+	if _, err := FormatOmissions([]Omission{Omission(strings.Repeat("a", model.MaxStderrSize-len(omissionPrefix)))}); err == nil {
+		t.Error("a list above model.MaxStderrSize gave no error")
 	}
 }

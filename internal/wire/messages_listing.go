@@ -39,7 +39,7 @@ type ListEntry struct {
 	ID      string
 	Spec    model.Spec
 	Stage   model.RecordStage
-	Outcome *model.Outcome // for StageCommitted; without Stderr
+	Outcome *model.Outcome // for StageCommitted; without the Stderr of a failure
 }
 
 func codeRecordStage(c *coder, stage *model.RecordStage) {
