@@ -14,7 +14,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/programs/toolchain"
 )
@@ -50,7 +52,16 @@ func embedProgram(program programs.Program, goVersion string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeEmbeddedFile(program.Name+".wasm.gz", module), writeEmbeddedFile(program.Name+".sample.gz", sample))
+	return errors.Join(writeEmbeddedFile(program.Name+".wasm.gz", module), writeEmbeddedFile(program.Name+".sample.gz", sample), recordDigest(program.Name, module))
+}
+
+// recordDigest lets later builds recognize the jobs that module has run.
+func recordDigest(name string, module []byte) error {
+	digests, digest := programs.ListDigests(name), model.MakeBlobRef(module).Digest.String()
+	if slices.Contains(digests, digest) {
+		return nil
+	}
+	return os.WriteFile(filepath.Join("embedded", name+".digests"), []byte(strings.Join(append(digests, digest), "\n")+"\n"), 0o644)
 }
 
 func writeEmbeddedFile(name string, content []byte) error {

@@ -15,7 +15,7 @@ import (
 
 //go:generate go run generate.go
 
-//go:embed embedded/*.gz
+//go:embed embedded/*.gz embedded/*.digests
 var embeddedFiles embed.FS
 
 // Program describes a built-in guest.

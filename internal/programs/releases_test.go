@@ -1,6 +1,7 @@
 package programs_test
 
 import (
+	"slices"
 	"testing"
 
 	"cepheid.example/ceres/internal/model"
@@ -14,7 +15,11 @@ func TestFindNameKnowsOnlyBuiltInModules(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		expectedNames[model.MakeBlobRef(module).Digest.String()] = program.Name
+		digest := model.MakeBlobRef(module).Digest.String()
+		if !slices.Contains(programs.ListDigests(program.Name), digest) {
+			t.Errorf("embedded/%s.digests lacks %s, so the next release would not recognize it; run go generate", program.Name, digest)
+		}
+		expectedNames[digest] = program.Name
 		expectedNames[model.MakeBlobRef(append(module, 0)).Digest.String()] = ""
 	}
 	for digest, expected := range expectedNames {
