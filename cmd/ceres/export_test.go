@@ -40,7 +40,7 @@ func (u user) runExport(expectedExitCode int, arguments ...string) exportResult 
 	directory := u.t.TempDir()
 	stderr := u.runCeres(expectedExitCode, append([]string{"export", directory}, arguments...)...).stderr
 	exported := exportResult{decodeJSON[export.Report](u.t, readFile(u.t, directory, export.ReportName)), map[string][]export.Entry{}, stderr}
-	requireEqual(u.t, exported.report.Complete, expectedExitCode == 0)
+	requireEqual(u.t, exported.report.Complete, expectedExitCode == 0 || expectedExitCode == 3)
 	for line := range strings.Lines(readFile(u.t, directory, export.IndexName)) {
 		entry := decodeJSON[export.Entry](u.t, line)
 		exported.entries[entry.ID] = append(exported.entries[entry.ID], entry)

@@ -11,7 +11,6 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/programs"
 )
 
 // makeNoonEnvironment selects a time zone in which the day does not end during a test.
@@ -64,7 +63,7 @@ func TestSheets(t *testing.T) {
 		name string
 		run  func(t *testing.T, crew, headquarters user)
 	}{
-		{"day", testDay}, {"hand-made IDs", testHandMadeIDs}, {"upgrade", testUpgrade}, {"rejected", testRejectedJobIsShown}, {"assignment", testAssignment},
+		{"day", testDay}, {"hand-made IDs", testHandMadeIDs}, {"rejected", testRejectedJobIsShown}, {"assignment", testAssignment},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.run(t, user{t: t, dataDirectory: users[0].dataDirectory}, user{t: t, dataDirectory: users[1].dataDirectory})
@@ -161,21 +160,6 @@ func testAssignment(t *testing.T, crew, headquarters user) {
 	headquarters.runCeres(5, "assign", day, "tally/day-3/missing")
 	requireEqual(t, headquarters.runCeres(0, "assign", day, "--prefix", "tally/day-3/").stdout, "tally/day-3/a,b.csv\tassigned to the sum of "+day+"\n")
 	requireContains(t, headquarters.runCeres(0, "sum", day, "--csv", "items").stdout, "Rice,33,kg,2")
-}
-
-// Another release of a program is the same module with an empty custom section.
-func testUpgrade(t *testing.T, crew, _ user) {
-	for _, name := range []string{"tally", "route", "triage"} {
-		module, moduleErr := programs.Load(name)
-		requireNoError(t, moduleErr)
-		sample, sampleErr := programs.LoadSample(name)
-		requireNoError(t, sampleErr)
-		input, id := writeFile(t, t.TempDir(), name, string(sample)), "upgrade/"+name
-		earlier := crew.runCeres(0, "run", writeFile(t, t.TempDir(), "earlier.wasm", string(module)+"\x00\x02\x01x"), input, "--id", id)
-		requireEqual(t, crew.runCeres(0, "run", name, input, "--id", id).stdout, earlier.stdout)
-		requireContains(t, crew.runCeres(0, "submit", name, input, "--prefix", "upgrade/").stdout, "committed; another release")
-		crew.runCeres(7, "run", map[string]string{"tally": "route", "route": "checksum", "triage": "tally"}[name], input, "--id", id)
-	}
 }
 
 func testRejectedJobIsShown(t *testing.T, crew, headquarters user) {

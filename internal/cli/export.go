@@ -12,7 +12,6 @@ import (
 	"unicode/utf8"
 
 	"cepheid.example/ceres/internal/export"
-	"cepheid.example/ceres/internal/sheet"
 )
 
 type exportCommand struct {
@@ -25,7 +24,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Writes each output to a file, each job to a line of jobs.jsonl, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete.
+	return `Writes each output to a file, each job to a line of jobs.jsonl, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete and no job in it has failed.
 
 Examples:
 
@@ -69,6 +68,9 @@ func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source
 		if c.JSON {
 			return console.PrintJSON(entry)
 		}
+		if failure := entry.Outcome.DescribeFailure(); failure != "" {
+			console.printNotice("%s: %s", escapeLine(entry.ID), escapeLine(failure))
+		}
 		_, err := fmt.Fprintf(console.Stdout, "%s\t%s\t%s\n", escapeLine(entry.ID), entry.State, escapeLine(entry.File+entry.Error))
 		return err
 	})
@@ -84,7 +86,10 @@ func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source
 		return errors.Join(exportErr, err)
 	}
 	console.printNotice("%d committed jobs in %s", report.CommittedCount, escapeLine(c.OutputDirectory))
-	if report.Complete {
+	if report.Complete && report.FailedCount > 0 {
+		return newExitError(exitJobFailed, "the export is complete, but %d of its jobs have failed; %s has each one's exit code and stderr",
+			report.FailedCount, filepath.Join(c.OutputDirectory, export.IndexName))
+	} else if report.Complete {
 		return nil
 	}
 	exitCode := exitUnavailable
@@ -109,6 +114,7 @@ func describeReport(report *export.Report) string {
 		{report.UnconfirmedCount, "records are not known to be confirmed"},
 		{report.MissingOutputCount, "outputs are missing"},
 		{report.PendingCount, "jobs are saved and have no outcome"},
+		{report.FailedCount, "committed jobs have failed"},
 	} {
 		if line.count > 0 {
 			fmt.Fprintf(&text, "\n  %d %s", line.count, line.description)
@@ -147,9 +153,9 @@ func formatRanges(numbers []int) string {
 // chooseExtension never returns the extension of a format that a browser or a shell runs.
 func chooseExtension(output []byte) string {
 	switch {
-	case isOutcomeOf(sheet.ProgramName, output, ""):
+	case bytes.HasPrefix(output, []byte("site,item,quantity,unit\n")):
 		return ".csv"
-	case isOutcomeOf("route", output, ""):
+	case bytes.HasPrefix(output, []byte(`{"type":"FeatureCollection"`)):
 		return ".geojson"
 	case !utf8.Valid(output) || bytes.IndexByte(output, 0) >= 0:
 		return ".bin"

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -106,24 +105,16 @@ func (s *session) getJob(ctx context.Context, id string, wait time.Duration) (*c
 	})
 }
 
-// submitJob also accepts a job that another release of the built-in program builtinName has run on the same input.
+// submitJob also accepts a job with the same input and an earlier release of the built-in program builtinName.
 func (s *session) submitJob(ctx context.Context, submission client.Submission, builtinName string, timeout time.Duration) (*client.Job, error) {
 	job, err := callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Job, error) {
 		return nodeClient.Submit(ctx, submission)
 	})
 	mismatch, isResponse := errors.AsType[*client.Error](err)
-	if !isResponse || mismatch.Job == nil || builtinName == "" || !hasInput(mismatch.Job, submission.Input) {
-		return job, err
+	if isResponse && mismatch.Job != nil && isBuiltinJob(mismatch.Job, builtinName, submission.Input) {
+		return s.getJob(ctx, submission.ID, submission.Wait)
 	}
-	existing, readErr := s.getJob(ctx, submission.ID, pollDuration)
-	if readErr != nil || existing.Outcome == nil {
-		return nil, cmp.Or(readErr, err)
-	}
-	output, readErr := s.readOutput(ctx, existing)
-	if readErr != nil || !isOutcomeOf(builtinName, output, existing.Outcome.Stderr) {
-		return nil, cmp.Or(readErr, err)
-	}
-	return existing, nil
+	return job, err
 }
 
 func (s *session) readOutput(ctx context.Context, job *client.Job) ([]byte, error) {

@@ -81,11 +81,14 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 		return err
 	}
 	result.Job = job
-	if job.Outcome != nil && job.Spec.Program != b.program.Digest {
+	if job.State != client.StateQueued && job.Spec.Program != b.program.Digest {
 		result.note = describeOtherRelease(b.builtinName, job)
 	}
-	if failure := job.Outcome.DescribeFailure(); failure != "" && b.builtinName == sheet.ProgramName {
-		result.verdict = checkSheet(&client.Sheet{ID: job.ID, State: client.SheetRejected, Reason: failure}, result.File)
+	if job.Outcome != nil {
+		result.verdict = checkCounted(job.Outcome)
+	}
+	if result.verdict != nil && b.builtinName == sheet.ProgramName {
+		result.verdict = checkSheet(&client.Sheet{ID: job.ID, State: client.SheetRejected, Reason: job.Outcome.DescribeFailure()}, result.File)
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ type submitReport struct {
 	stdout    io.Writer
 
 	mutex           sync.Mutex
-	savedCount      int
+	savedCount      int // without the jobs that are known to have failed
+	pendingCount    int // of savedCount
 	queuedCount     int
 	mismatchCount   int
 	notCountedCount int
@@ -93,14 +94,7 @@ func (r *submitReport) countResult(result *submitResult, err error) string {
 		r.queuedCount++
 		return "queued, not saved"
 	}
-	r.savedCount++
-	if result.verdict != nil {
-		r.notCountedCount++
-		if chooseExitCode(result.verdict) == exitSpecMismatch {
-			r.mismatchErr = cmp.Or(r.mismatchErr, result.verdict)
-		}
-		r.otherErr = cmp.Or(r.otherErr, result.verdict)
-	}
+	r.countSavedJob(result)
 	var description string
 	switch {
 	case result.Job != nil && result.Receipt != nil:
@@ -117,6 +111,22 @@ func (r *submitReport) countResult(result *submitResult, err error) string {
 	return strings.TrimSuffix(description+"; "+result.note, "; ")
 }
 
+func (r *submitReport) countSavedJob(result *submitResult) {
+	r.otherErr = cmp.Or(r.otherErr, result.verdict)
+	switch chooseExitCode(result.verdict) {
+	case exitJobFailed, exitLimitExceeded:
+		return
+	case exitSpecMismatch:
+		r.mismatchErr = cmp.Or(r.mismatchErr, result.verdict)
+	}
+	r.savedCount++
+	if result.verdict != nil {
+		r.notCountedCount++
+	} else if result.Job != nil && result.State == client.StateSaved {
+		r.pendingCount++
+	}
+}
+
 // finishReport returns the error that sets the exit code. A mismatch or an
 // undecided sheet ranks first, because repeating the command cannot resolve it.
 func (r *submitReport) finishReport() error {
@@ -128,6 +138,9 @@ func (r *submitReport) finishReport() error {
 			r.itemCount, r.savedCount, r.queuedCount, r.mismatchCount, r.itemCount-r.savedCount-r.queuedCount-r.mismatchCount)
 		if r.notCountedCount > 0 {
 			r.console.printNotice("%d of the saved jobs are not counted", r.notCountedCount)
+		}
+		if r.pendingCount > 0 {
+			r.console.printNotice("%d of the saved jobs have no outcome yet and may still fail; `ceres list` shows their outcomes", r.pendingCount)
 		}
 	}
 	err := cmp.Or(r.mismatchErr, r.otherErr)

@@ -47,6 +47,7 @@ type Report struct {
 	Complete           bool     `json:"complete"`
 	Prefix             string   `json:"prefix"`
 	CommittedCount     int      `json:"committed_count"`
+	FailedCount        int      `json:"failed_count"` // of CommittedCount
 	PendingCount       int      `json:"pending_count"`
 	UnconfirmedCount   int      `json:"unconfirmed_count"`
 	ConflictCount      int      `json:"conflict_count"`
@@ -158,6 +159,9 @@ func (r *Report) countEntry(entry *Entry) {
 	switch entry.State {
 	case client.StateCommitted:
 		r.CommittedCount++
+		if entry.Outcome.DescribeFailure() != "" {
+			r.FailedCount++
+		}
 	case client.StateSaved:
 		r.PendingCount++
 	case StateConflict:
