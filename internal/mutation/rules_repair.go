@@ -4,6 +4,7 @@ package mutation
 var (
 	ClaimNeedsNoMark        = defineRule("C3-claim-needs-no-mark")
 	ClaimNeedsSecondDevice  = defineRule("C3-claim-needs-second-device")
+	MergeAwaitsPresent      = defineRule("C3-restarted-awaits-present")
 	RestoreIsRemembered     = defineRule("C3-restore-is-remembered")
 	RecoveryVerifiesRecords = defineRule("C7-recovery-verifies-records")
 )

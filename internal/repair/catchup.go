@@ -33,6 +33,8 @@ type catchUp struct {
 	transfer  *transfer
 	awaited   []model.DeviceID
 	timer     machine.Timer
+	// connectedAt is the start of the catch-up, or its last step without a quorum or without disk space.
+	connectedAt time.Duration
 	// isRequested means that a job or a read waits for the shard, and hasStalledJob that a saved job may.
 	isRequested, hasStalledJob bool
 	// lacksSpace means that the latest page, or the prospect of one, did not fit on the disk.
@@ -65,7 +67,7 @@ func (r *Repair) startCatchUp(s *shard) {
 		if len(r.findUncovered(s)) == 0 {
 			return
 		}
-		s.catchUp = &catchUp{startedAt: r.env.Now()}
+		s.catchUp = &catchUp{startedAt: r.env.Now(), connectedAt: r.env.Now()}
 		r.catchUpCount++
 	}
 	r.retryCatchUp(s)
@@ -139,6 +141,9 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	c.transfer = nil
 	if s.verification != nil {
 		return // The end of the verification resumes the catch-up.
+	}
+	if !r.env.HasQuorum() || c.lacksSpace {
+		c.connectedAt = r.env.Now()
 	}
 	r.applyMajorityRule(s, 0)
 	if len(r.findUncovered(s)) == 0 {

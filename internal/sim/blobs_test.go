@@ -9,26 +9,6 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-// requestAnswer submits payload, or reads job if payload is nil, through p.
-func (s *simulation) requestAnswer(p *process, job *trackedJob, payload *model.Job, wait time.Duration) (answer model.Answer) {
-	isAnswered := false
-	s.sendRequest(p, job, payload, wait, func(received model.Answer) { answer, isAnswered = received, true })
-	if !s.runUntil(wait+history.CommitTimeout, func() bool { return isAnswered }) {
-		s.fail("no-progress", "a request for %s has no answer", job.id)
-	}
-	return answer
-}
-
-func (s *simulation) commitNewJob(wait time.Duration) (*trackedJob, *model.Outcome) {
-	job := s.createJob()
-	answer := s.requestAnswer(s.drawProcess(isReachable), job, s.createPayload(job, sharedProgram, 8), wait)
-	if answer.State != model.StateCommitted {
-		s.fail("no-progress", "job %s has state %d and cause %d after %v", job.id, answer.State, answer.Cause, wait)
-		return job, &model.Outcome{}
-	}
-	return job, answer.Outcome
-}
-
 func (s *simulation) destroyBlob(ref model.BlobRef) {
 	for _, d := range s.listDevices() {
 		s.damagedCopies[ref.Digest] = append(s.damagedCopies[ref.Digest], d.id)
