@@ -14,6 +14,8 @@ type listing struct {
 	filter   model.ListFilter
 	pageSize int
 	onEnd    func(isComplete bool)
+	// hasFailover repeats a page through another device if its process stops or has never been a member.
+	hasFailover bool
 }
 
 // startListings runs listings for duration, in most runs.
@@ -31,11 +33,27 @@ func (l *listing) requestPage(from model.JobKey, isComplete bool) {
 		l.onEnd(false)
 		return
 	}
-	startTime := l.now
+	startTime, isAnswered := l.now, false
+	var watchProcess func()
+	watchProcess = func() {
+		switch {
+		case isAnswered || !l.hasFailover:
+		case p.isStopped:
+			l.requestPage(from, isComplete)
+		default:
+			l.schedule(time.Second, watchProcess)
+		}
+	}
+	watchProcess()
 	p.scheduleCallback(time.Microsecond, func() {
 		l.tracef("%s gets a listing of %+v from key %x", p.device.name, l.filter, from)
 		p.core.ListPage(l.filter, from, l.pageSize, func(page model.ListPage) {
 			l.tracef("%s LISTS %d jobs up to key %x, cause %d, failures %v", p.device.name, len(page.Jobs), page.Next, page.Cause, page.Failures)
+			isAnswered = true
+			if l.hasFailover && page.Cause == model.CauseNotMember && p.firstEpoch == 0 {
+				l.schedule(time.Microsecond, func() { l.requestPage(from, isComplete) })
+				return
+			}
 			isComplete = isComplete && page.Cause == model.CauseNone && len(page.Failures) == 0
 			if page.Cause == model.CauseNone && !p.device.isForked {
 				l.recordPage(p, from, startTime, &page)

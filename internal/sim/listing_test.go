@@ -11,7 +11,7 @@ import (
 // measureListing returns the simulated time of one listing, and fails the run unless that is complete.
 func (s *simulation) measureListing(pageSize int) (elapsed time.Duration) {
 	startTime := s.now
-	l := &listing{simulation: s, filter: model.ListFilter{IncludesOutputs: true}, pageSize: pageSize, onEnd: func(isComplete bool) {
+	l := &listing{simulation: s, filter: model.ListFilter{IncludesOutputs: true}, pageSize: pageSize, hasFailover: true, onEnd: func(isComplete bool) {
 		if elapsed = s.now - startTime; !isComplete {
 			s.fail("no-progress", "the listing is incomplete")
 		}

@@ -33,8 +33,14 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 			starveExecutors(s)
 			s.startLoad(s.getMixedLoad(), 5*time.Second)
 			s.runFor(2 * time.Minute)
-			if s.history.ExecutionCount == 0 || s.statistics.commitCount < len(s.jobs) {
-				s.fail("no-progress", "%d of %d jobs committed, in %d executions", s.statistics.commitCount, len(s.jobs), s.history.ExecutionCount)
+			// A job that waits for a save permit commits too, although its client may have given up.
+			for _, job := range s.jobs {
+				if !s.hasCommittedCopy(job) || job.isSaved && !job.isCommitted {
+					s.fail("no-progress", "job %s has not committed, after %d executions of %d jobs", job.id, s.history.ExecutionCount, len(s.jobs))
+				}
+			}
+			if s.history.ExecutionCount == 0 {
+				s.fail("set-up", "no job was executed")
 			}
 		}}
 		t.Run(name, func(t *testing.T) { runScenarioOnSeeds(t, scenario, Options{}, 20) })
