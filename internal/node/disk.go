@@ -51,12 +51,12 @@ func (m *diskMonitor) getRepairMargin() int64 {
 // getLowMargin is above the repair margin, so that outputs leave room for the records that a vote needs.
 func (m *diskMonitor) getLowMargin() int64 { return m.getRepairMargin() + m.reserve/4 }
 
-// isLow reports whether caches and former shards must go, and no further output may be copied.
-func (m *diskMonitor) isLow() bool {
+// isLow reports whether, after pendingSize further bytes, caches and former shards must go, and no further output may be copied.
+func (m *diskMonitor) isLow(pendingSize int64) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.refresh()
-	return m.freeSize <= m.getLowMargin()
+	return m.freeSize-pendingSize <= m.getLowMargin()
 }
 
 // claim accounts for size bytes that are about to be written, or fails with

@@ -11,7 +11,7 @@ func TestRepairStopsBeforeJobsAreRefused(t *testing.T) {
 		monitor := &diskMonitor{measuredAt: time.Now().Add(time.Hour), freeSize: 2 * reserve, reserve: reserve}
 		h := host{&driver{disk: monitor}}
 		const pageSize = 64 << 10
-		for !h.IsDiskLow() {
+		for !h.IsDiskLow(0) {
 			if !h.ClaimRepairSpace(pageSize, false) {
 				t.Fatalf("with a reserve of %d bytes, records are refused before outputs", reserve)
 			}

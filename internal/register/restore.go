@@ -215,7 +215,7 @@ func (r *Register) startRestores(q *restoreQueue) {
 func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
 		// Committed outputs must leave the remaining space to jobs.
-		canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow())
+		canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.restorer.getActiveSize()+sumBlobSizes(missing)))
 		if refs = missing; !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
 		}
@@ -224,11 +224,23 @@ func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	return refs
 }
 
-func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
-	size := 0
+// getActiveSize returns the size of the fetches in progress, which no measurement of the disk shows yet.
+func (r *restorer) getActiveSize() (size int) {
+	for index := range r.queues {
+		size += r.queues[index].activeSize
+	}
+	return size
+}
+
+func sumBlobSizes(refs []model.BlobRef) (size int) {
 	for _, ref := range refs {
 		size += int(ref.Size)
 	}
+	return size
+}
+
+func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
+	size := sumBlobSizes(refs)
 	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
 	s.pass.activeCount++
 	sources := slices.Clone(s.sources)

@@ -20,7 +20,9 @@ func (p *process) getFreeSize() int {
 
 func (p *process) HasDiskSpace() bool { return p.getFreeSize() > 0 }
 
-func (p *process) IsDiskLow() bool { return p.getFreeSize() <= p.device.getReserve()/2 }
+func (p *process) IsDiskLow(pendingSize int) bool {
+	return p.getFreeSize()-pendingSize <= p.device.getReserve()/2
+}
 
 func (p *process) ClaimRepairSpace(_ int, canUseReserve bool) bool {
 	if canUseReserve {
