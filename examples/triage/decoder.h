@@ -16,11 +16,13 @@ enum {
   MARKER_QUANTIZATION = 0xdb,
   MARKER_RESTART_INTERVAL = 0xdd,
   MARKER_EXIF = 0xe1,
+  MARKER_ADOBE = 0xee,
 };
 
 struct decoder {
   struct photo photo;
   bool is_progressive;
+  bool is_untransformed;  // an Adobe segment says that the components are not YCbCr
   int restart_interval, scan_count;
   uint16_t quantization_tables[4][64];  // in zigzag order; all 0 until defined
   struct huffman_table dc_tables[4], ac_tables[4];

@@ -1,105 +1,83 @@
 #include "exif.h"
 
-// Each GPS coordinate follows its reference: N, S, E, W, or 1 or 3 for a negative altitude.
+#include "tiff.h"
+
 enum {
   TAG_ORIENTATION = 0x112,
   TAG_GPS_DIRECTORY = 0x8825,
   TAG_LATITUDE_REFERENCE = 1,
+  TAG_LATITUDE = 2,
   TAG_LONGITUDE_REFERENCE = 3,
+  TAG_LONGITUDE = 4,
   TAG_ALTITUDE_REFERENCE = 5,
+  TAG_ALTITUDE = 6,
   TAG_STATUS = 9,
+  TAG_MEASURE_MODE = 10,
+  TAG_MAP_DATUM = 18,
 };
 
-// The layout of a directory entry.
-enum { ENTRY_COUNT_OFFSET = 4, ENTRY_VALUE_OFFSET = 8, ENTRY_SIZE = 12 };
-
-static uint32_t read_integer(const struct photo *photo, const uint8_t *data, int size) {
-  uint32_t value = 0;
-  for (int index = 0; index < size; index++) value = value << 8 | data[photo->exif[0] == 'M' ? index : size - 1 - index];
-  return value;
+// read_degrees sums the degrees, minutes and seconds of field. It returns NaN if a part is invalid,
+// if minutes or seconds exceed 60, or if they follow a fraction, which may already include them.
+static double read_degrees(struct field field) {
+  double degrees = read_number(field, 0, 3), minutes = read_number(field, 1, 3), seconds = read_number(field, 2, 3);
+  bool is_ambiguous = (degrees != __builtin_floor(degrees) && minutes + seconds > 0) || (minutes != __builtin_floor(minutes) && seconds > 0);
+  return is_ambiguous || minutes > 60 || seconds > 60 ? __builtin_nan("") : degrees + minutes / 60 + seconds / 3600;
 }
 
-// resolve_offset returns the size bytes at the offset that encoded_offset holds, or NULL.
-static const uint8_t *resolve_offset(const struct photo *photo, const uint8_t *encoded_offset, int size) {
-  int64_t offset = read_integer(photo, encoded_offset, 4);
-  return offset + size <= photo->exif_size ? photo->exif + offset : NULL;
+static bool matches_hemisphere(struct field field, const char *name) { return matches_text(field, name) || matches_text(field, (char[]){name[0], 0}); }
+
+// read_sign returns 1, -1, or NaN if field names neither hemisphere.
+static double read_sign(struct field field, const char *positive_name, const char *negative_name) {
+  return matches_hemisphere(field, positive_name) ? 1 : matches_hemisphere(field, negative_name) ? -1 : __builtin_nan("");
 }
 
-// find_directory returns NULL unless the whole directory is in the segment.
-static const uint8_t *find_directory(const struct photo *photo, const uint8_t *encoded_offset) {
-  const uint8_t *directory = resolve_offset(photo, encoded_offset, 2);
-  return directory == NULL ? NULL : resolve_offset(photo, encoded_offset, 2 + ENTRY_SIZE * read_integer(photo, directory, 2));
-}
+// is_in_range is false for NaN.
+static bool is_in_range(double value, double minimum, double maximum) { return value >= minimum && value <= maximum; }
 
-static const uint8_t *find_root_directory(const struct photo *photo) { return photo->exif_size < 8 ? NULL : find_directory(photo, photo->exif + 4); }
+static bool is_integer_in_range(double value, int minimum, int maximum) { return is_in_range(value, minimum, maximum) && value == (int)value; }
 
-// find_entry returns NULL if directory is NULL or lacks tag.
-static const uint8_t *find_entry(const struct photo *photo, const uint8_t *directory, uint32_t tag) {
-  for (uint32_t index = 0; directory != NULL && index < read_integer(photo, directory, 2); index++) {
-    const uint8_t *entry = directory + 2 + ENTRY_SIZE * index;
-    if (read_integer(photo, entry, 2) == tag) return entry;
-  }
+static bool is_empty_or_equal(struct field field, const char *expected) { return matches_text(field, "") || matches_text(field, expected); }
+
+// parse_altitude returns a warning, or NULL.
+static const char *parse_altitude(const struct directory *gps, struct position *position) {
+  struct field altitude = find_field(gps, TAG_ALTITUDE), reference_field = find_field(gps, TAG_ALTITUDE_REFERENCE);
+  if (!altitude.is_present) return NULL;
+  if (!is_empty_or_equal(find_field(gps, TAG_MEASURE_MODE), "3")) return "no altitude: GPSMeasureMode is not 3, a three-dimensional fix";
+  double reference = reference_field.is_present ? read_number(reference_field, 0, 1) : 0;
+  if (!is_integer_in_range(reference, 0, 3)) return "no altitude: GPSAltitudeRef is not 0, 1, 2 or 3";
+  position->altitude = read_number(altitude, 0, 1) * (reference == 1 || reference == 3 ? -1 : 1);
+  // The range excludes sentinels such as 65535, and a negative numerator stored as unsigned.
+  if (!is_in_range(position->altitude, -1000, 20000)) return "no altitude: GPSAltitude is malformed or not from -1000 to 20000 m";
+  if (position->altitude == 0) return "no altitude: GPSAltitude is 0, which cameras write for an unknown altitude";
+  position->has_altitude = true;
   return NULL;
-}
-
-// read_value returns the integer of size bytes that tag holds, or 0.
-static uint32_t read_value(const struct photo *photo, const uint8_t *directory, int tag, int size) {
-  const uint8_t *entry = find_entry(photo, directory, tag);
-  return entry == NULL ? 0 : read_integer(photo, entry + ENTRY_VALUE_OFFSET, size);
-}
-
-// read_sexagesimal sums the count rationals of tag, each in 60ths of the one before. It returns -1 unless all are finite.
-static double read_sexagesimal(const struct photo *photo, const uint8_t *directory, int tag, uint32_t count) {
-  const uint8_t *entry = find_entry(photo, directory, tag);
-  if (entry == NULL || read_integer(photo, entry + ENTRY_COUNT_OFFSET, 4) != count) return -1;
-  const uint8_t *data = resolve_offset(photo, entry + ENTRY_VALUE_OFFSET, 8 * count);
-  if (data == NULL) return -1;
-  double sum = 0;
-  for (double divisor = 1; count > 0; count--, data += 8, divisor *= 60) {
-    double denominator = read_integer(photo, data + 4, 4);
-    if (denominator == 0) return -1;
-    sum += read_integer(photo, data, 4) / denominator / divisor;
-  }
-  return sum;
-}
-
-// read_coordinate returns false if the coordinate is missing, exceeds limit or has neither of the two hemispheres.
-static bool read_coordinate(const struct photo *photo, const uint8_t *gps, int reference_tag, const char *hemispheres, double limit, double *degrees) {
-  double magnitude = read_sexagesimal(photo, gps, reference_tag + 1, 3);
-  char hemisphere = read_value(photo, gps, reference_tag, 1);
-  *degrees = hemisphere == hemispheres[0] ? magnitude : -magnitude;
-  return magnitude >= 0 && magnitude <= limit && (hemisphere == hemispheres[0] || hemisphere == hemispheres[1]);
 }
 
 // parse_position returns a warning, or NULL.
-static const char *parse_position(const struct photo *photo, struct position *position) {
-  const uint8_t *root = find_root_directory(photo), *gps_entry = find_entry(photo, root, TAG_GPS_DIRECTORY);
-  if (photo->exif == NULL || (root != NULL && gps_entry == NULL)) return NULL;
-  const uint8_t *gps = root == NULL ? NULL : find_directory(photo, gps_entry + ENTRY_VALUE_OFFSET);
-  if (gps == NULL) return "the EXIF data is malformed";
-  if (find_entry(photo, gps, TAG_LATITUDE_REFERENCE + 1) == NULL) return NULL;
-  if (!read_coordinate(photo, gps, TAG_LATITUDE_REFERENCE, "NS", 90, &position->latitude)) {
-    return "the latitude or its hemisphere is missing, or it exceeds 90 degrees";
-  }
-  if (!read_coordinate(photo, gps, TAG_LONGITUDE_REFERENCE, "EW", 180, &position->longitude)) {
-    return "the longitude or its hemisphere is missing, or it exceeds 180 degrees";
-  }
-  if ((position->latitude == 0 && position->longitude == 0) || read_value(photo, gps, TAG_STATUS, 1) == 'V') return "the camera had no GPS fix";
-  double altitude = read_sexagesimal(photo, gps, TAG_ALTITUDE_REFERENCE + 1, 1);
-  uint32_t reference = read_value(photo, gps, TAG_ALTITUDE_REFERENCE, 1);
+static const char *parse_position(const struct directory *gps, struct position *position) {
+  if (gps->is_malformed) return "no position: the EXIF data is malformed";
+  struct field latitude = find_field(gps, TAG_LATITUDE), longitude = find_field(gps, TAG_LONGITUDE), datum = find_field(gps, TAG_MAP_DATUM);
+  if (!latitude.is_present && !longitude.is_present) return NULL;
+  position->latitude = read_degrees(latitude) * read_sign(find_field(gps, TAG_LATITUDE_REFERENCE), "NORTH", "SOUTH");
+  position->longitude = read_degrees(longitude) * read_sign(find_field(gps, TAG_LONGITUDE_REFERENCE), "EAST", "WEST");
+  bool has_fix = is_empty_or_equal(find_field(gps, TAG_STATUS), "A") && (position->latitude != 0 || position->longitude != 0);
+  if (!has_fix) return "no position: the camera had no GPS fix";
+  if (!is_in_range(position->latitude, -90, 90)) return "no position: GPSLatitude or GPSLatitudeRef is missing, malformed or out of range";
+  if (!is_in_range(position->longitude, -180, 180)) return "no position: GPSLongitude or GPSLongitudeRef is missing, malformed or out of range";
+  if (!is_empty_or_equal(datum, "WGS84") && !matches_text(datum, "WGS1984")) return "no position: GPSMapDatum is not WGS 84";
   position->is_known = true;
-  position->has_altitude = altitude >= 0;
-  position->altitude = reference == 1 || reference == 3 ? -altitude : altitude;
-  return NULL;
+  return parse_altitude(gps, position);
 }
 
 const struct position *read_position(const struct photo *photo) {
   static struct position position;
-  position.warning = parse_position(photo, &position);
+  struct directory root = find_root_directory(photo->exif, photo->exif_size), gps = find_subdirectory(&root, TAG_GPS_DIRECTORY);
+  position.warning = parse_position(&gps, &position);
   return &position;
 }
 
 int read_orientation(const struct photo *photo) {
-  uint32_t orientation = read_value(photo, find_root_directory(photo), TAG_ORIENTATION, 2);
-  return orientation >= 1 && orientation <= 8 ? orientation : 1;
+  struct directory root = find_root_directory(photo->exif, photo->exif_size);
+  double orientation = read_number(find_field(&root, TAG_ORIENTATION), 0, 1);
+  return is_integer_in_range(orientation, 1, 8) ? orientation : 1;
 }

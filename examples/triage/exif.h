@@ -6,7 +6,7 @@ struct position {
   bool is_known, has_altitude;
   double latitude, longitude;
   double altitude;      // metres above sea level or the ellipsoid
-  const char *warning;  // why the position is unusable, or NULL; it needs no JSON escaping
+  const char *warning;  // why the position or altitude is omitted, or NULL; it needs no JSON escaping
 };
 
 const struct position *read_position(const struct photo *photo);

@@ -8,6 +8,8 @@ enum {
   MAX_DETAILED_BLOCK_COUNT = 60000,
 };
 
+static const char COLOUR_SPACE_ERROR[] = "the JPEG file is RGB or CMYK, not YCbCr or greyscale; save it again as an ordinary JPEG";
+
 uint8_t natural_order[64];
 
 static void initialize_natural_order(void) {
@@ -71,9 +73,7 @@ static bool read_frame(struct photo *photo, const uint8_t *segment, int size) {
   photo->component_count = segment[5];
   int64_t pixel_count = (int64_t)photo->width * photo->height;
   if (segment[0] != 8) exit_with_error("the JPEG file has % bits per sample; expected 8", segment[0]);
-  if (photo->component_count != 1 && (photo->component_count != 3 || segment[6] == 'R')) {
-    exit_with_error("the JPEG file is RGB or CMYK, not YCbCr or greyscale; save it again as an ordinary JPEG");
-  }
+  if (photo->component_count != 1 && (photo->component_count != 3 || segment[6] == 'R')) exit_with_error(COLOUR_SPACE_ERROR);
   if (pixel_count == 0 || pixel_count > MAX_PIXEL_COUNT) {
     exit_with_error("the photo has %x% pixels; expected 1 to %", photo->width, photo->height, MAX_PIXEL_COUNT);
   }
@@ -147,6 +147,9 @@ static bool handle_segment(struct decoder *decoder, uint8_t marker, const uint8_
     case MARKER_EXIF:
       copy_exif(&decoder->photo, segment, size);
       return true;
+    case MARKER_ADOBE:
+      if (size >= 12 && has_prefix(segment, size, "Adobe")) decoder->is_untransformed = segment[11] == 0;
+      return true;
     default:
       return true;
   }
@@ -176,6 +179,7 @@ struct photo *decode_photo(void) {
   }
   struct photo *photo = &decoder.photo;
   if (photo->component_count == 0) exit_with_error("the JPEG file has no image");
+  if (photo->component_count == 3 && decoder.is_untransformed) exit_with_error(COLOUR_SPACE_ERROR);
   for (int index = 0; index < photo->component_count; index++) {
     if (!photo->components[index].has_dc_scan) exit_with_error("the JPEG file has no scan of component %", photo->components[index].id);
   }

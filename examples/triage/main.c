@@ -41,7 +41,7 @@ static void print_position(const struct position *position) {
     print_text(STDOUT, ",\"position\":null");
   }
   if (position->warning != NULL) {
-    print_text(STDOUT, ",\"warning\":\"no position: ");
+    print_text(STDOUT, ",\"warning\":\"");
     print_text(STDOUT, position->warning);
     print_text(STDOUT, "\"");
   }
@@ -51,8 +51,8 @@ void _start(void) {
   struct photo *photo = decode_photo();
   print_member("{\"width\":", photo->width, 0);
   print_member(",\"height\":", photo->height, 0);
-  if (photo->component_count == 3) {
-    struct image thumbnail = make_thumbnail(photo);
+  struct image thumbnail = make_thumbnail(photo);
+  if (has_colour(&thumbnail)) {
     print_member(",\"water_fraction\":", estimate_water_fraction(&thumbnail), 3);
   } else {
     print_text(STDOUT, ",\"water_fraction\":null");

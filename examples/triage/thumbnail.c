@@ -76,7 +76,7 @@ struct image make_thumbnail(struct photo *photo) {
   bool reverses_rows = orientation == 3 || orientation == 4 || orientation == 6 || orientation == 7;
   int column_count = scale_side(photo->width, photo->height), row_count = scale_side(photo->height, photo->width);
   struct image thumbnail = allocate_image(is_transposed ? row_count : column_count, is_transposed ? column_count : row_count, 3);
-  for (int channel = 0; channel < 3; channel++) {
+  for (int channel = 0; channel < photo->component_count; channel++) {
     convert_to_samples(&photo->components[channel], photo->coefficient_count);
     for (int row = 0; row < row_count; row++) {
       for (int column = 0; column < column_count; column++) {
@@ -87,4 +87,12 @@ struct image make_thumbnail(struct photo *photo) {
     }
   }
   return thumbnail;
+}
+
+bool has_colour(const struct image *thumbnail) {
+  for (int index = 0; index < thumbnail->width * thumbnail->height; index++) {
+    const float *pixel = thumbnail->values + 3 * index;
+    if (__builtin_fabsf(pixel[1]) >= 1 || __builtin_fabsf(pixel[2]) >= 1) return true;
+  }
+  return false;
 }

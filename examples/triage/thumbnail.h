@@ -15,5 +15,8 @@ static inline struct image allocate_image(int width, int height, int channel_cou
 static inline float *get_pixel(const struct image *image, int x, int y) { return image->values + (y * image->width + x) * image->channel_count; }
 
 // make_thumbnail returns an upright YCbCr image of about 160x120 pixels, with values from -128 to 127.
-// photo must have three components, whose coefficients it overwrites.
+// It overwrites the coefficients of photo.
 struct image make_thumbnail(struct photo *photo);
+
+// has_colour is false for a greyscale photo, whether it is stored with one component or three.
+bool has_colour(const struct image *thumbnail);

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -33,13 +34,24 @@ func RunTests(m *testing.M, name string) {
 	exitOnError(checkEmbeddedModule(name, module))
 }
 
-// RunTestsOnEmbeddedModule is the body of TestMain for the built-in C guest name.
-// Its tests need no clang; .ci/run compares the module with its source.
-func RunTestsOnEmbeddedModule(m *testing.M, name string) {
+// RunCTests is the body of TestMain for the built-in C guest name. The bytes of
+// a build depend on the clang version, so only .ci/run compares it with the embedded module.
+func RunCTests(m *testing.M, name, sourceDirectory string) {
 	sandbox.RunExecutorIfRequested()
-	module, err := programs.Load(name)
+	module, err := loadCModule(name, sourceDirectory)
 	exitOnError(err)
 	runTestsOnModule(m, name, module)
+}
+
+func loadCModule(name, sourceDirectory string) ([]byte, error) {
+	for _, tool := range []string{"clang", "wasm-ld"} {
+		_, err := exec.LookPath(tool)
+		if err != nil {
+			log.Printf("testing the embedded %s module instead of its source: %v", name, err)
+			return programs.Load(name)
+		}
+	}
+	return toolchain.CompileModule(sourceDirectory, "")
 }
 
 func checkEmbeddedModule(name string, module []byte) error {

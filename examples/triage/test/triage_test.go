@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"image"
 	"image/color"
 	"image/draw"
@@ -29,10 +28,11 @@ const (
 	markerStartOfScan  = 0xda
 	markerQuantization = 0xdb
 	markerExif         = 0xe1
+	markerAdobe        = 0xee
 	markerComment      = 0xfe
 )
 
-func TestMain(m *testing.M) { guesttest.RunTestsOnEmbeddedModule(m, "triage") }
+func TestMain(m *testing.M) { guesttest.RunCTests(m, "triage", "..") }
 
 // drawScene returns green land, in cells of random luma, whose left part is smooth muddy water. The
 // land's luma is averaged over blurLength pixels of each row.
@@ -88,7 +88,7 @@ type report struct {
 	Warning       string
 	Position      *struct {
 		Latitude, Longitude float64
-		Altitude            float64 `json:"altitude_m"`
+		Altitude            *float64 `json:"altitude_m"`
 	}
 }
 
@@ -148,7 +148,7 @@ func TestOrientationIsApplied(t *testing.T) {
 	draw.Draw(upright, image.Rect(0, 0, width, 80), image.NewUniform(color.RGBA{130, 165, 210, 255}), image.Point{}, draw.Src)
 	expected := *runTriage(t, encodeJPEG(t, upright)).WaterFraction
 	// Each function maps a pixel of upright to the stored pixel (Exif 3.0, Orientation).
-	for orientation, mapPixel := range map[byte]func(x, y int) (int, int){
+	for orientation, mapPixel := range map[int64]func(x, y int) (int, int){
 		2: func(x, y int) (int, int) { return width - 1 - x, y },
 		3: func(x, y int) (int, int) { return width - 1 - x, height - 1 - y },
 		4: func(x, y int) (int, int) { return x, height - 1 - y },
@@ -167,10 +167,23 @@ func TestOrientationIsApplied(t *testing.T) {
 				stored.Set(storedX, storedY, upright.At(x, y))
 			}
 		}
-		exif := append([]byte("Exif\x00\x00MM\x00*\x00\x00\x00\x08\x00\x01\x01\x12\x00\x03\x00\x00\x00\x01\x00"), orientation, 0, 0)
-		if actual := *runTriage(t, insertSegments(encodeJPEG(t, stored), markerExif, exif, 1)).WaterFraction; math.Abs(actual-expected) > 0.003 {
-			t.Errorf("orientation %d gave water_fraction %v; expected %v", orientation, actual, expected)
+		for _, fieldType := range []uint16{typeShort, typeLong} {
+			exif := encodeExif("MM", []field{makeField(tagOrientation, fieldType, orientation)})
+			actual := *runTriage(t, insertSegments(encodeJPEG(t, stored), markerExif, exif, 1)).WaterFraction
+			if math.Abs(actual-expected) > 0.003 {
+				t.Errorf("orientation %d of type %d gave water_fraction %v; expected %v", orientation, fieldType, actual, expected)
+			}
 		}
+	}
+}
+
+func TestGreyscaleInThreeComponentsHasNoWaterFraction(t *testing.T) {
+	grey, scene := image.NewGray(image.Rect(0, 0, 64, 64)), image.NewRGBA(image.Rect(0, 0, 64, 64))
+	draw.Draw(grey, grey.Rect, drawScene(64, 64, 0.5, 3, 1), image.Point{}, draw.Src)
+	draw.Draw(scene, scene.Rect, grey, image.Point{}, draw.Src)
+	result := runTriage(t, encodeJPEG(t, scene))
+	if result.WaterFraction != nil {
+		t.Errorf("water_fraction is %v; expected null", *result.WaterFraction)
 	}
 }
 
@@ -231,11 +244,7 @@ func TestPositions(t *testing.T) {
 		{readFixture(t, "grey"), ""},
 		{insertSegments(sample, markerExif, []byte("Exif\x00\x00MM\x00*\xff\xff\xff\xff"), 1), "no position: the EXIF data is malformed"},
 	} {
-		result := runTriage(t, test.input)
-		actual := result.Warning
-		if p := result.Position; p != nil {
-			actual = fmt.Sprint(p.Latitude, p.Longitude, p.Altitude)
-		}
+		actual := formatPosition(runTriage(t, test.input))
 		if actual != test.expected {
 			t.Errorf("position is %q; expected %q", actual, test.expected)
 		}
@@ -265,6 +274,7 @@ func TestInvalidPhotos(t *testing.T) {
 		"arithmetic":                         replaceAt(frameIndex+1, 0xc9),
 		"12 bits":                            replaceAt(frameIndex+4, 12),
 		"65535x65535 pixels":                 replaceAt(frameIndex+5, 0xff, 0xff, 0xff, 0xff),
+		"not YCbCr":                          insertSegments(valid, markerAdobe, []byte("Adobe\x00\x64\x00\x00\x00\x00\x00"), 1),
 		"RGB or CMYK":                        replaceAt(frameIndex+10, 'R'),
 		"malformed segment with marker 0xc0": replaceAt(frameIndex+11, 0),
 	} {
