@@ -8,6 +8,12 @@ import (
 // maxSnapDistance is how far, in metres, the start or end may be from a road.
 const maxSnapDistance = 1000
 
+// maxPathLength is how much nearer, in metres, the start or end may be to a path than to a road of the profile.
+const maxPathLength = 100
+
+// roadHalfWidth is how far, in metres, from the centre line of a road a point is still on it.
+const roadHalfWidth = 5
+
 // endpoint is the start or the end of the route.
 type endpoint struct {
 	role      string
@@ -16,6 +22,10 @@ type endpoint struct {
 	vertex    int32   // the nearest position on a road, or -1 if the profile has no road
 	offset    float64 // metres from position to vertex
 	connector int32   // the segment from position to vertex
+	// isInserted is set if vertex splits a segment of the map.
+	isInserted bool
+	// maxOffset is the offset beyond which a road that is closed to the profile is the access to position.
+	maxOffset float64
 }
 
 // snapEndpoints gives each endpoint a vertex and a connector. Floods are ignored, because
@@ -39,17 +49,22 @@ func (r *request) snapEndpoints() {
 
 func (r *request) snapEndpoint(e *endpoint) {
 	n, plane := r.network, newLocalPlane(e.position)
-	e.vertex, e.offset = -1, math.Inf(1)
+	e.vertex, e.offset, e.maxOffset = -1, math.Inf(1), math.Inf(1)
 	nearestFraction, nearestScore := 0.0, math.Inf(1)
 	for vertex, flags := range n.flags {
-		if flags&segmentOpen == 0 {
+		if flags&segmentRoad == 0 {
 			continue
 		}
 		fraction, score := plane.findNearest(n.positions[vertex], n.positions[vertex+1])
 		if n.layers[vertex] != 0 && score > positionTolerance {
 			score += maxSnapDistance // a bridge or tunnel cannot be entered from the side
 		}
-		if score < nearestScore {
+		switch {
+		case flags&(segmentOpen|segmentStreet) == segmentStreet:
+			e.maxOffset = min(e.maxOffset, score+positionTolerance)
+		case flags&segmentOpen == 0: // most buildings are nearer to a path than to their street
+			e.maxOffset = min(e.maxOffset, score+maxPathLength)
+		case score < nearestScore:
 			e.vertex, nearestFraction, nearestScore = int32(vertex), fraction, score
 		}
 	}
@@ -64,6 +79,7 @@ func (r *request) snapEndpoint(e *endpoint) {
 	vertex := e.vertex + 1
 	if nearest != n.positions[vertex] {
 		r.splitSegment(e.vertex, nearest)
+		e.isInserted = true
 	}
 	e.vertex = vertex
 }
@@ -71,10 +87,22 @@ func (r *request) snapEndpoint(e *endpoint) {
 // splitSegment inserts a vertex at p after vertex, and renumbers the references to later vertices.
 func (r *request) splitSegment(vertex int32, p position) {
 	r.network.insertVertex(vertex+1, p, r.network.flags[vertex], r.network.layers[vertex])
-	for index := range r.floods {
-		if vertices := &r.floods[index].vertices; vertices.first > vertex {
-			*vertices = vertexRange{vertices.first + 1, vertices.end + 1}
+	shiftRange := func(vertices *vertexRange) {
+		if vertices.first > vertex {
+			vertices.first++
 		}
+		if vertices.end > vertex {
+			vertices.end++
+		}
+	}
+	for index := range r.floods {
+		shiftRange(&r.floods[index].vertices)
+	}
+	for index := range r.markers {
+		shiftRange(&r.markers[index].vertices)
+	}
+	for index := range r.dividers {
+		shiftRange(&r.dividers[index].vertices)
 	}
 	for index := range r.endpoints {
 		if r.endpoints[index].vertex > vertex {
@@ -96,5 +124,14 @@ func (r *request) checkEndpoint(e endpoint) error {
 	case e.offset > maxSnapDistance:
 		return fmt.Errorf("the %s is %.0f m from the nearest road for the profile %q; the limit is %d m, and positions are [longitude, latitude]", e.role, e.offset, profileName, maxSnapDistance)
 	}
-	return nil
+	var cause string
+	if crossed, isCrossed := r.findDivider(e); isCrossed {
+		cause = "is beyond the water or barrier of " + crossed.source.formatPath()
+	} else if e.offset > e.maxOffset {
+		cause = "is on or near a road that is closed to the profile"
+	} else {
+		return nil
+	}
+	return fmt.Errorf("%w: the %s %s; the nearest position on a road for the profile %q is %s, %.0f m away",
+		errNoRoute, e.role, cause, profileName, r.network.positions[e.vertex].appendJSON(nil), e.offset)
 }

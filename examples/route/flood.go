@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // Distances in metres.
@@ -50,10 +51,12 @@ type blocker struct {
 	// isAttached is true of the vertices that are joined to a road through shared positions.
 	isAttached []bool
 	edgeBuffer []int32
+	// hasPolygonMatch is set once blockPolygon has marked a segment.
+	hasPolygonMatch bool
 }
 
 func (r *request) blockSegments(junctionLinks []int32) error {
-	if len(r.floods)+len(r.barriers) == 0 {
+	if len(r.floods)+len(r.barriers)+len(r.markers) == 0 {
 		return nil
 	}
 	b := &blocker{network: r.network, endpoints: r.endpoints, isAttached: r.network.findAttachedVertices(junctionLinks), index: buildIndex(r.network)}
@@ -62,6 +65,9 @@ func (r *request) blockSegments(junctionLinks []int32) error {
 			b.blockBarrier(next.position)
 		}
 	}
+	r.markers = slices.DeleteFunc(r.markers, func(m marker) bool {
+		return m.barrierMask != 0 && (m.barrierMask>>r.profileIndex&1 == 0 || m.kind == shapePoint && b.isOnRoad(b.positions[m.vertices.first]))
+	})
 	for _, next := range r.floods {
 		var err error
 		switch next.kind {
@@ -102,6 +108,11 @@ func (b *blocker) visitWithin(centre position, radius float64, visit func(vertex
 			visit(vertex, distance)
 		}
 	})
+}
+
+func (b *blocker) isOnRoad(p position) (isOnRoad bool) {
+	b.visitWithin(p, barrierTolerance, func(segment int32, _ float64) { isOnRoad = isOnRoad || b.flags[segment]&segmentConnector == 0 })
+	return isOnRoad
 }
 
 func (b *blocker) blockBarrier(p position) {

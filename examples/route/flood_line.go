@@ -33,10 +33,7 @@ type corridorMatch struct {
 // may be a road of the map, a more or less accurate copy of one, or a stroke across one.
 func (b *blocker) blockLine(vertices vertexRange) error {
 	line := b.getPositions(vertices)
-	length := 0.0
-	for index, to := range line[1:] {
-		length += measureDistance(line[index], to)
-	}
+	length := measureLength(line)
 	if length < exactTolerance && !b.isAttached[vertices.first] {
 		return b.blockPoint(line[0], 0)
 	}
@@ -54,11 +51,15 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 		if !isAttached || b.matchCorridor(line, length, wide, 0).parallelLength > length/4 {
 			corridors = append(corridors, wide)
 		}
-	} else if deviation > roundingTolerance {
-		uncertainty = min(2*deviation+1, positionTolerance)
-		corridors[0] = makeCorridor(uncertainty, uncertainty)
-		if deviation > copyTolerance { // the nearest road may not be the one that was copied
+	} else {
+		if deviation > roundingTolerance {
+			uncertainty = min(2*deviation+1, positionTolerance)
+			corridors[0] = makeCorridor(uncertainty, uncertainty)
+		}
+		// Unless the line also has its ends on vertices of the nearest road, another road may have been copied.
+		if deviation > copyTolerance || max(maxTrims[0], maxTrims[1]) > copyTolerance+exactTolerance {
 			corridors[0].width = positionTolerance
+			b.blockShortSegments(line)
 		}
 	}
 	var match corridorMatch
@@ -82,6 +83,30 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 		return fmt.Errorf("a flooded line is near a road but neither crosses it nor follows it within %d m; move it onto the road, or draw a Polygon", positionTolerance)
 	}
 	return nil
+}
+
+// blockShortSegments blocks the segments at each inexact end of line that are wholly within positionTolerance
+// of line. A copy that is displaced along its road ends before the road's last segments.
+func (b *blocker) blockShortSegments(line []position) {
+	isNearLine := func(p position) bool {
+		plane := newLocalPlane(p)
+		for index, to := range line[1:] {
+			if _, distance := plane.findNearest(line[index], to); distance <= positionTolerance {
+				return true
+			}
+		}
+		return false
+	}
+	for _, end := range [...]position{line[0], line[len(line)-1]} {
+		if b.measureVertexDistance(end) <= roundingTolerance {
+			continue
+		}
+		b.visitWithin(end, positionTolerance, func(vertex int32, _ float64) {
+			if b.flags[vertex]&(segmentConnector|segmentFlooded) == 0 && isNearLine(b.positions[vertex]) && isNearLine(b.positions[vertex+1]) {
+				b.flags[vertex] |= segmentFlooded
+			}
+		})
+	}
 }
 
 // measureRoadDistance returns the distance from p to the nearest open road, or infinity beyond radius.

@@ -64,6 +64,7 @@ func (b *blocker) blockSubtree(level, slot int, polygon clippedPolygon) {
 			node.isFlooded = node.isFlooded && b.index.levels[level-1][child].isFlooded
 		} else if vertex := int32(b.index.segments[child]); b.flags[vertex]&segmentFlooded != 0 || b.touchesPolygon(polygon, vertex) {
 			b.flags[vertex] |= segmentFlooded
+			b.hasPolygonMatch = true
 		} else {
 			node.isFlooded = false
 		}

@@ -83,7 +83,7 @@ func TestMarkings(t *testing.T) {
 		`"flooded":"no"`, `"flooded":null`, `"flooded":""`, `"status":"not flooded"`, `"status":"open"`, `"flood_depth":0`,
 		`"hazard_type":"flood"`, `"source":"flood survey"`, `"flood_prone":"yes"`, `"name":"Flood Street"`, `"flooded":false,"note":"flooded last week"`,
 	} {
-		expectSteps(t, properties, encodeInput(properties), directSteps)
+		expectSteps(t, properties, encodeInput(`"highway":"primary",`+properties), directSteps)
 	}
 	for _, properties := range []string{
 		`"flooded":"partly"`, `"flooded":2`, `"flooded":{"depth":1}`, `"floded":true`, `"flood_level":"high"`, `"status":"partly flooded"`,
@@ -117,6 +117,15 @@ func TestCopyAmongOtherRoads(t *testing.T) {
 	road := encodeFeature("MultiLineString", "[[[0,0],[0.00005,0],[0.004,0]],[[0.00005,0],[0.00005,-0.001]]]", "")
 	flood := encodeFlood("LineString", "[[0,0],[0.002,0.00008],[0.004,0]]")
 	expectSteps(t, "short first segment", encodeRequest(point{0, 0.001}, point{0.00005, -0.001}, road, detourRoad, flood), noRoute)
+}
+
+func TestDisplacedCopies(t *testing.T) {
+	// The copy of a 9 m bridge is exactly on a parallel road, 9 m to the north.
+	bridge := encodeFeature("MultiLineString", "[[[0,0],[0.002,0]],[[0.002,0],[0.00208,0]],[[0.00208,0],[0.004,0]],[[0.0015,0.00008],[0.0025,0.00008]]]", `"highway":"primary"`)
+	expectSteps(t, "copy on another road", encodeRequest(west, east, bridge, detourRoad, encodeFlood("LineString", "[[0.00204,0.00008],[0.00212,0.00008]]")), detourSteps)
+	// The first 7 m of the flooded road join two other roads, and its copy begins 10 m along it.
+	roads := encodeFeature("MultiLineString", "[[[0,0.001],[0,0]],[[0,0],[0.00006,0],[0.004,0]],[[0.00006,0],[0.00006,-0.001]]]", "")
+	expectSteps(t, "copy displaced along the road", encodeRequest(point{0, 0.001}, point{0.00006, -0.001}, roads, encodeFlood("LineString", "[[0.00009,0],[0.00409,0]]")), noRoute)
 }
 
 func TestAmbiguousFloodPositions(t *testing.T) {

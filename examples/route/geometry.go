@@ -37,6 +37,8 @@ func (p position) appendJSON(text []byte) []byte {
 	return append(text, ']')
 }
 
+func (p position) getSortKey() int64 { return int64(p.longitude)<<32 + int64(p.latitude) }
+
 // subtract returns the offset from origin to p. It cannot overflow.
 func (p position) subtract(origin position) (x, y int64) {
 	return int64(p.longitude) - int64(origin.longitude), int64(p.latitude) - int64(origin.latitude)
@@ -54,6 +56,13 @@ func measureDistance(a, b position) float64 {
 	sinX, sinY := math.Sin(float64(x)*radiansPerUnit/2), math.Sin(float64(y)*radiansPerUnit/2)
 	cosines := math.Cos(float64(a.latitude)*radiansPerUnit) * math.Cos(float64(b.latitude)*radiansPerUnit)
 	return 2 * earthRadius * math.Asin(math.Sqrt(min(1, sinY*sinY+cosines*sinX*sinX)))
+}
+
+func measureLength(line []position) (length float64) {
+	for index := 1; index < len(line); index++ {
+		length += measureDistance(line[index-1], line[index])
+	}
+	return length
 }
 
 // localPlane is an equirectangular projection to metres, accurate near its origin.

@@ -74,18 +74,18 @@ func (j jsonReader) readDocument(document *feature) error {
 func (j jsonReader) finishCollection(members tagList, hasExplicitFeature bool) error {
 	// A road export may be named after the disaster, as in "beira_flood_roads".
 	name := members.getValue("name")
-	isNamedAsFlood := containsAny(name, floodAdjectives) || mentionsFlood(name) && !j.collectionHasRoadClasses
-	j.collectionHasRoadClasses = false
+	isNamedAsFlood := containsAny(name, floodAdjectives) || hasWord(name, damageWords) || (mentionsFlood(name) || mentionsObstacle(name)) && j.collectionRoadCount == 0
+	j.resetCollection()
 	isMarked := slices.ContainsFunc(members, func(member tag) bool { return floodWords[normalizeWord(member.key)] && trueValues[member.value] })
 	if isMarked || isNamedAsFlood && !hasExplicitFeature {
-		return errors.New(`the collection is marked or named as a flood; give each of its features "flooded": true or false`)
+		return errors.New(`the collection is marked or named as a flood or an obstacle; give each of its features "flooded": true or false`)
 	}
 	return errors.Join(checkRemark(members.getValue("remark")), j.setProfile(members), j.resolveNodes())
 }
 
 func (j jsonReader) readFeatures(readFeature func(*feature) error) error {
 	var next feature
-	j.collectionHasRoadClasses = false
+	j.resetCollection()
 	return j.readArray(func(index int) error {
 		j.resetFeature(&next, featureLocation{j.documentCount, int32(index)})
 		err := readFeature(&next)
@@ -156,6 +156,9 @@ func (j jsonReader) readTag(tags *tagList, key string) error {
 			return err
 		}
 	case '[':
+		if key == "@relations" || key == "relations" {
+			return j.readMemberships()
+		}
 		var values []string
 		err = j.readArray(func(int) error {
 			if kind := j.decoder.PeekKind(); kind == '[' || kind == '{' || len(values) == maxTagCount {

@@ -100,7 +100,9 @@ func parseTagMarking(candidate tag, tags tagList) (marking, error) {
 	key, value := normalizeWord(candidate.key), candidate.value
 	// A shop or a camp that is closed, or a lake that has water, blocks no road.
 	canBlockRoad := func() bool { return tags.getRoadClass() != "" || !tags.hasFeatureKey() && !tags.isEndpoint() }
-	isClosure := func(word string) bool { return closureWords[word] && canBlockRoad() }
+	isClosure := func(word string) bool {
+		return closureWords[word] && (key == "blocked" && !tags.isEndpoint() || canBlockRoad())
+	}
 	var isTrue, isFalse bool
 	switch {
 	case floodWords[key] || isClosure(key) || key == "water" && trueValues[value] && canBlockRoad():

@@ -29,6 +29,10 @@ const (
 	segmentFloodLine
 	segmentFloodEdge
 	segmentFlooded
+	// segmentStreet is a road of a class for vehicles, whether or not the profile may use it.
+	segmentStreet
+	// segmentOutline belongs to a marker, a divider, or a way that a relation may make a divider.
+	segmentOutline
 	// vertexBarrier can be reached but not passed.
 	vertexBarrier
 	// vertexUnresolved holds an OpenStreetMap node ID instead of a position.
@@ -92,12 +96,16 @@ func (n *network) markLine(line vertexRange, flags vertexFlags, layer int8) {
 	}
 }
 
-// selectProfile leaves the directions of one profile in segmentOpen, and removes the segments that have excludedFlags.
+func (n *network) markOutline(line vertexRange) {
+	n.markLine(line, segmentOutline, n.layers[line.first])
+}
+
+// selectProfile leaves the directions of one profile in segmentOpen, and removes the roads that have excludedFlags.
 func (n *network) selectProfile(profileIndex int, excludedFlags vertexFlags) {
 	for vertex, flags := range n.flags {
 		n.flags[vertex] = flags&^(segmentRoad-1) | flags>>(2*profileIndex)&segmentOpen
 		if flags&excludedFlags != 0 {
-			n.flags[vertex] = 0
+			n.flags[vertex] = segmentOutline
 		}
 	}
 }
@@ -129,7 +137,7 @@ func (n *network) linkJunctions() []int32 {
 		if p.longitude == 180*unitsPerDegree {
 			p.longitude = -p.longitude // GeoJSON cuts lines at the antimeridian
 		}
-		return int64(p.longitude)<<32 + int64(p.latitude)
+		return p.getSortKey()
 	}
 	links, order := make([]int32, len(n.positions)), make([]int32, 0, len(n.positions))
 	for vertex := range n.countVertices() {
@@ -158,6 +166,40 @@ func (n *network) linkJunctions() []int32 {
 		order = order[count:]
 	}
 	return links
+}
+
+// closeDuplicateSegments closes each segment with the positions of a closed street, so that a restricted copy of a road has effect.
+func (n *network) closeDuplicateSegments() {
+	getKeys := func(vertex int32) (low, high int64) {
+		a, b := n.positions[vertex].getSortKey(), n.positions[vertex+1].getSortKey()
+		return min(a, b), max(a, b)
+	}
+	compareSegments := func(a, b int32) int {
+		lowA, highA := getKeys(a)
+		lowB, highB := getKeys(b)
+		return cmp.Or(cmp.Compare(lowA, lowB), cmp.Compare(highA, highB))
+	}
+	// hasClosedHash spares most segments the binary search.
+	hasClosedHash := make([]bool, 1<<18)
+	getHash := func(vertex int32) uint64 {
+		low, high := getKeys(vertex)
+		return uint64(low+high) * 0x9e3779b97f4a7c15 >> (64 - 18)
+	}
+	var closed []int32
+	for vertex := range n.countVertices() {
+		if n.flags[vertex]&(segmentStreet|segmentOpen) == segmentStreet {
+			closed, hasClosedHash[getHash(vertex)] = append(closed, vertex), true
+		}
+	}
+	slices.SortFunc(closed, compareSegments)
+	for vertex := range n.countVertices() {
+		if len(closed) == 0 || n.flags[vertex]&segmentOpen == 0 || !hasClosedHash[getHash(vertex)] {
+			continue
+		}
+		if _, isFound := slices.BinarySearchFunc(closed, vertex, compareSegments); isFound {
+			n.flags[vertex] &^= segmentOpen
+		}
+	}
 }
 
 // isGradeSeparated reports whether, among vertices at one position, two lines on different layers both continue.

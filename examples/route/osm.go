@@ -11,7 +11,7 @@ import (
 
 // osmElement has the attributes of a node, way or relation of OSM XML or Overpass JSON, as text.
 type osmElement struct {
-	kind, id, longitude, latitude string
+	kind, id, longitude, latitude, role string
 }
 
 func (e *osmElement) setAttribute(name, value string) {
@@ -20,6 +20,8 @@ func (e *osmElement) setAttribute(name, value string) {
 		e.kind = value
 	case "id", "ref":
 		e.id = value
+	case "role":
+		e.role = value
 	case "lon":
 		e.longitude = value
 	case "lat":
@@ -32,10 +34,10 @@ type osmNode struct {
 	position position
 }
 
-func parseNodeID(text string) (int64, error) {
+func parseElementID(text string) (int64, error) {
 	id, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("the node ID %.40q is not an integer", text)
+		return 0, fmt.Errorf("the ID %.40q is not an integer", text)
 	}
 	return id, nil
 }
@@ -46,7 +48,7 @@ func (d *documentReader) appendWayNode(node osmElement) error {
 	if node.longitude != "" {
 		return d.appendPosition(node.longitude, node.latitude)
 	}
-	id, err := parseNodeID(cmp.Or(node.id, "0"))
+	id, err := parseElementID(cmp.Or(node.id, "0"))
 	if err != nil {
 		return err
 	}
@@ -56,8 +58,14 @@ func (d *documentReader) appendWayNode(node osmElement) error {
 // addElement adds an element whose tags, and vertices if it is a way, have been read into f.
 func (d *documentReader) addElement(f *feature, element osmElement) error {
 	hasTags := len(f.tags) > 0
+	if element.kind == "relation" {
+		err := d.addRelation(f.tags, f.location, f.members)
+		if err != nil {
+			return err
+		}
+	}
 	if element.kind == "node" && element.longitude != "" {
-		id, idErr := parseNodeID(element.id)
+		id, idErr := parseElementID(element.id)
 		p, positionErr := parsePosition(element.longitude, element.latitude)
 		err := errors.Join(idErr, positionErr)
 		if err != nil {
@@ -78,6 +86,10 @@ func (d *documentReader) addElement(f *feature, element osmElement) error {
 		f.shapes = append(f.shapes, shape{vertices: vertices, kind: shapePoint})
 	case element.kind == "way" && vertices.end > vertices.first+1 && hasTags:
 		f.shapes = append(f.shapes, shape{vertices: vertices, kind: shapeLine})
+	case element.kind == "way" && vertices.end > vertices.first+1: // it may be a shore in a later relation
+		d.network.markOutline(vertices)
+		d.ways = append(d.ways, osmWay{f.tags.getOSMID(), vertices})
+		return nil
 	}
 	return d.addFeature(f)
 }
@@ -92,19 +104,34 @@ func (d *documentReader) resolveNodes() error {
 		}
 		n.flags[vertex] &^= vertexUnresolved
 		id := int64(n.positions[vertex].longitude)<<32 | int64(uint32(n.positions[vertex].latitude))
-		index, isFound := slices.BinarySearchFunc(d.nodes, id, func(node osmNode, id int64) int { return cmp.Compare(node.id, id) })
+		p, isFound := d.findNode(id)
 		previous := max(0, vertex-1)
 		switch {
 		case isFound:
-			n.positions[vertex] = d.nodes[index].position
+			n.positions[vertex] = p
 		case (n.flags[vertex]|n.flags[previous])&(segmentFloodLine|segmentFloodEdge) != 0:
 			return fmt.Errorf("a flooded way has the node %d, which the document lacks; export the ways with their nodes", id)
 		default:
 			n.positions[vertex], n.flags[vertex], n.flags[previous] = position{}, 0, 0
 		}
 	}
-	d.nodes, d.resolvedCount = nil, n.countVertices()
+	for _, next := range d.relations[d.resolvedRelationCount:] {
+		for index := range next.members {
+			if node := &next.members[index]; node.isNode && !node.hasPosition {
+				node.position, node.hasPosition = d.findNode(node.id)
+			}
+		}
+	}
+	d.nodes, d.resolvedCount, d.resolvedRelationCount = nil, n.countVertices(), len(d.relations)
 	return nil
+}
+
+func (d *documentReader) findNode(id int64) (position, bool) {
+	index, isFound := slices.BinarySearchFunc(d.nodes, id, func(node osmNode, id int64) int { return cmp.Compare(node.id, id) })
+	if !isFound {
+		return position{}, false
+	}
+	return d.nodes[index].position, true
 }
 
 // checkRemark rejects the partial result that Overpass returns after a timeout.

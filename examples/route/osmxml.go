@@ -65,6 +65,9 @@ func (x *xmlReader) startElement(start xml.StartElement) error {
 			element.setAttribute(name, attribute.Value)
 		}
 	}
+	if x.depth == 3 && start.Name.Local == "member" {
+		return x.content.appendMember(element)
+	}
 	element.kind = start.Name.Local
 	switch {
 	case x.depth == 1 && !strings.EqualFold(element.kind, "osm"):

@@ -7,6 +7,8 @@ func (j jsonReader) readElement(f *feature) error {
 		switch name {
 		case "tags":
 			return j.readTag(&f.tags, name)
+		case "members":
+			return j.readArray(func(int) error { return j.readMember(f) })
 		case "nodes", "geometry":
 			if name == "nodes" && j.network.countVertices() > f.firstVertex {
 				return j.decoder.SkipValue()
@@ -20,6 +22,15 @@ func (j jsonReader) readElement(f *feature) error {
 		return err
 	}
 	return j.addElement(f, element)
+}
+
+func (j jsonReader) readMember(f *feature) error {
+	var element osmElement
+	err := j.readObject(func(name string) error { return j.readAttribute(&element, name) })
+	if err != nil {
+		return err
+	}
+	return f.appendMember(element)
 }
 
 func (j jsonReader) readWayNode() (err error) {

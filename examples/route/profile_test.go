@@ -66,6 +66,38 @@ func TestRoadTags(t *testing.T) {
 	}
 }
 
+func TestLimitsAndConditions(t *testing.T) {
+	for openProfiles, tagLists := range map[string][]string{
+		"truck car foot": {
+			"maxweight=7.5", "maxweight:backward=2", "maxweight:bus=2", "maxweight:signed=no", "maxweight=3.5,maxweight:hgv=none", "maxlength=40 ft",
+			"maxaxleload=6", "maxspeed=2", "maxheight:lanes=2|4", "hgv:lanes=no|yes", "hgv:conditional=no @ (weight>12)", "width:shoulder=1",
+			"hgv:conditional=yes @ (Mo; Tu); destination @ We", "hazard=curve", "status=open", "damage=none", "abandoned:railway=rail",
+			"name=Broken Hill Road", "note=bridge collapsed in 2019,blocked=no", "hgv:national_network=terminal_access", "landslide_risk=high",
+		},
+		"car foot": {
+			"maxweight:hgv=3.5", "maxweightrating:hgv=3.5", "maxweight:forward=3.5", "maxheight:forward=2.2", "maxweight:conditional=3.5 @ (Nov-Apr)",
+			"maxaxleload=2", "maxbogieweight=4", "maxlength=6", "maxgcweight=5", "maxweight=8 st", "maxweight=12;3.5", "maxwidth:physical=2 m",
+			"maxweight:hgv:forward:conditional=12 @ dry; 3 @ wet", "maxweight=3.5,maxweight:conditional=none @ destination", "maxheight:lanes=2.5|2.8",
+			"oneway:hgv:conditional=-1 @ (06:00-20:00)", "hgv:conditional=yes @ (06:00-10:00); no @ (10:00-06:00)", "access:hgv=no", "trucks=no",
+			"vehicle:conditional=no @ (weight>=7.5 AND wet)", "motor_vehicle=no,motorcar=yes,goods=yes", "weight_limit=3 t", "max_height=2.5", "clearance=2.5",
+		},
+		"foot": {
+			"maxweight=light vehicles", "maxweight=3500", "maxweight=12 stone", "maxweight=0", "maxheight=below_default", "maxdraught=9", "maxaxles=1",
+			"restriction=no trucks", "vehicle:conditional=yes @ (Mo; no @ (Tu)", "oneway:conditional=yes @ Mo; -1 @ Tu",
+		},
+		"none": {
+			"destroyed:bridge=yes", "demolished:bridge=yes", "bridge=damaged", "hazard=landslide", "hazard=other", "obstacle=fallen_tree", "damage=severe",
+			"status=under repair", "estado=mau", "open=no", "note=Bridge washed out", "name=Road closed", "seasonal=dry_season", "flooded=no,landslide=yes",
+		},
+	} {
+		for _, tags := range tagLists {
+			expectProfiles(t, tags, openProfiles, encodeFeature("LineString", encodePoints(west, east), encodeTags("highway=primary,"+tags)))
+		}
+	}
+	expectProfiles(t, "thousands separator", "truck car foot", encodeFeature("LineString", encodePoints(west, east), `"highway":"primary","maxweight":"20,000 lbs"`))
+	expectProfiles(t, "restricted copy", "car foot", directRoad, encodeFeature("LineString", "[[0.002,0],[0,0]]", `"highway":"primary","maxweight":"3,5"`))
+}
+
 func TestImpliedOneway(t *testing.T) {
 	for tags, openProfiles := range map[string]string{
 		"highway=primary,junction=roundabout":           "foot",
@@ -95,7 +127,7 @@ func TestBarriers(t *testing.T) {
 	}
 	const bollard = `"barrier":"bollard"`
 	expectProfiles(t, "between vertices", "foot", directRoad, encodeFeature("Point", "[0.001,0]", bollard))
-	expectProfiles(t, "beside the road", "truck car foot", directRoad, encodeFeature("Point", "[0.001,0.00003]", bollard))
+	expectProfiles(t, "beside the road", "truck car foot", directRoad, encodeFeature("Point", "[0.001,0.00003]", bollard+`,"@id":"node/1"`))
 	for name, end := range map[string]point{"up to a barrier": {0.002, 0}, "before a barrier": {0.001, 0}} {
 		expectSteps(t, name, encodeRequest(west, end, directRoad, encodeFeature("Point", "[0.002,0]", bollard)), end[0]*1000)
 	}

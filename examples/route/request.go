@@ -14,22 +14,36 @@ const maxFloodCount = 50_000
 
 // request is the content of all documents of the input.
 type request struct {
-	network      *network
-	floods       []flood
-	barriers     []barrier
-	endpoints    [2]endpoint
-	profileIndex int
-	hasProfile   bool
+	network     *network
+	floods      []flood
+	barriers    []barrier
+	markers     []marker
+	dividers    []divider
+	ways        []osmWay
+	relations   []relation
+	memberCount int // of all relations
+	// memberships are those of the feature that is being read. relationIndexes has their relations by ID.
+	memberships     []membership
+	relationIndexes map[string]int
+	endpoints       [2]endpoint
+	profileIndex    int
+	hasProfile      bool
 	// hasRoadClasses is set if any line has a road class. Lines of unknown kind are then not roads.
 	hasRoadClasses bool
-	// collectionHasRoadClasses is the same for the features since the start or end of the last collection.
-	collectionHasRoadClasses bool
+	// collectionRoadCount is the number of lines with a road class since the start or end of the last collection.
+	collectionRoadCount int
+	// firstPendingMarker is the index of the first marker of this collection that removeExportedMarkers has not examined.
+	firstPendingMarker int
 	// explicitCount is the number of features with a marking or a role.
 	explicitCount int
 }
 
 func newRequest() *request {
-	return &request{network: newNetwork(), endpoints: [...]endpoint{{role: "start"}, {role: "end"}}}
+	return &request{network: newNetwork(), relationIndexes: map[string]int{}, endpoints: [...]endpoint{{role: "start"}, {role: "end"}}}
+}
+
+func (r *request) resetCollection() {
+	r.collectionRoadCount, r.firstPendingMarker = 0, len(r.markers)
 }
 
 // featureLocation is the index of a document in the input, and of a feature or element in the document.
@@ -76,14 +90,17 @@ type feature struct {
 	location       featureLocation
 	tags           tagList
 	shapes         []shape
+	members        []member
 	firstVertex    int32
 	isMultiPolygon bool
-	typeName       string // the GeoJSON member "type"
+	// isGeometryFirst is set if "geometry" precedes "properties", as osmium writes them.
+	isGeometryFirst bool
+	typeName        string // the GeoJSON member "type"
 }
 
 // resetFeature reuses the memory of f for the next feature.
 func (r *request) resetFeature(f *feature, location featureLocation) {
-	*f = feature{location: location, tags: f.tags[:0], shapes: f.shapes[:0], firstVertex: r.network.countVertices()}
+	*f = feature{location: location, tags: f.tags[:0], shapes: f.shapes[:0], members: f.members[:0], firstVertex: r.network.countVertices()}
 }
 
 // wrapError adds the path of the feature to err, and its name or ID if it has one.
@@ -94,88 +111,16 @@ func (f *feature) wrapError(err error) error {
 	return fmt.Errorf("%s: %w", f.location.formatPath(), err)
 }
 
-// addFeature keeps the vertices of a road or flood, and discards those of any other feature.
-func (r *request) addFeature(f *feature) error {
-	state, err := parseMarking(f.tags)
-	if err != nil {
-		return err
+// selectRoads decides whether the lines of unknown kind are roads or markers, and applies the profile.
+func (r *request) selectRoads() {
+	if r.hasRoadClasses {
+		r.network.selectProfile(r.profileIndex, segmentUnclassified)
+		return
 	}
-	if state != markingAbsent {
-		r.explicitCount++
-	}
-	err = r.addEndpoint(f)
-	if err != nil {
-		return err
-	}
-	if state == markingFlooded {
-		return r.addFloods(f)
-	}
-	isUsed := false
-	for _, next := range f.shapes {
-		if next.kind == shapePoint {
-			r.addBarrier(f.tags, r.network.positions[next.vertices.first])
-			if len(r.barriers) > maxFloodCount {
-				return fmt.Errorf("the input has more than %d barriers; clip the map", maxFloodCount)
-			}
-			continue
-		}
-		flags, err := r.classifyShape(f, next, state)
-		if err != nil {
-			return err
-		}
-		if flags != 0 {
-			r.network.markLine(next.vertices, flags, getLayer(f.tags))
-			isUsed = true
-		}
-	}
-	if !isUsed {
-		r.network.truncateVertices(f.firstVertex)
-	}
-	return nil
-}
-
-// classifyShape returns the flags of a line or ring that is not flooded, or 0 if it is not a road.
-func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags, error) {
-	const footDirections = segmentOpen << (2 * (len(profiles) - 1))
-	tags, kind := f.tags, s.kind
-	class, relationType, routeType := tags.getRoadClass(), tags.getValue("type"), tags.getValue("route")
-	switch {
-	case class != "" && kind == shapePolygon: // a square is walked along its outline
-		return segmentRoad | getRoadDirections(tags, class)&footDirections, nil
-	case relationType == "route" && routeType != "", routeType == "ferry": // a relation repeats roads without their restrictions
-		return 0, nil
-	case class != "":
-		r.hasRoadClasses, r.collectionHasRoadClasses = true, true
-		return segmentRoad | getRoadDirections(tags, class), nil
-	case tags.hasFeatureKey() || slices.ContainsFunc(tags, func(t tag) bool { return strings.HasSuffix(t.key, ":highway") }):
-		return 0, nil
-	case kind == shapePolygon:
-		// osmium export writes every area as a MultiPolygon, by default with no ID.
-		mayBeWater := slices.ContainsFunc(tags, func(t tag) bool { return mentionsFlood(t.value) || strings.Contains(t.key+" "+t.value, "water") })
-		isExported := tags.hasOSMID() || f.isMultiPolygon && r.collectionHasRoadClasses && !tags.isPlain() && !mayBeWater
-		if state == markingAbsent && !isExported {
-			return 0, errors.New(`a Polygon needs the property "flooded", true or false, unless it has an OpenStreetMap feature tag or ID (osmium export -a id)`)
-		}
-		return 0, nil
-	}
-	flags := segmentRoad | getRoadDirections(tags, "")
-	if tags.hasOSMID() || state == markingAbsent && !tags.isPlain() {
-		flags |= segmentUnclassified
-	}
-	if tags.hasOSMID() {
-		return flags, nil
-	}
-	oneway := tags.getValue("oneway")
-	if _, isKnown := parseOneway(cmp.Or(oneway, "no")); !isKnown {
-		return 0, fmt.Errorf(`the property "oneway" is %.40q; expected true, false or -1`, oneway)
-	}
-	return flags, r.network.checkShape(s)
-}
-
-func (r *request) addBarrier(tags tagList, p position) {
-	if mask := getBlockedProfiles(tags); mask != 0 {
-		r.barriers = append(r.barriers, barrier{p, mask})
-	}
+	r.markers = slices.DeleteFunc(r.markers, func(m marker) bool {
+		return !m.isObstacle && m.barrierMask == 0 && r.network.flags[m.vertices.first]&segmentRoad != 0
+	})
+	r.network.selectProfile(r.profileIndex, 0)
 }
 
 func (r *request) addEndpoint(f *feature) error {
@@ -210,6 +155,16 @@ func (r *request) setProfile(tags tagList) error {
 	return nil
 }
 
+// parseRadius returns the radius of a point in metres, or 0 if it has none.
+func parseRadius(tags tagList) (float32, error) {
+	text := cmp.Or(tags.getValue("radius"), tags.getValue("radius_m"), "0")
+	radius, err := strconv.ParseFloat(strings.TrimRight(text, " m"), 32)
+	if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange {
+		return 0, fmt.Errorf(`the property "radius" is %.40q; expected 0 to 100000 metres`, text)
+	}
+	return float32(radius), nil
+}
+
 func (r *request) addFloods(f *feature) error {
 	if len(f.shapes) == 0 {
 		return errors.New("it is marked as flooded and has no geometry; draw the flood as a Point, LineString or Polygon")
@@ -220,15 +175,14 @@ func (r *request) addFloods(f *feature) error {
 		if err != nil {
 			return err
 		}
+		r.addWay(f, next)
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
 		switch {
 		case next.kind == shapePoint:
-			text := cmp.Or(f.tags.getValue("radius"), f.tags.getValue("radius_m"), "0")
-			radius, err := strconv.ParseFloat(strings.TrimRight(text, " m"), 32)
-			if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange {
-				return fmt.Errorf(`the property "radius" is %.40q; expected 0 to 100000 metres`, text)
+			added.radius, err = parseRadius(f.tags)
+			if err != nil {
+				return err
 			}
-			added.radius = float32(radius)
 		case next.kind == shapePolygon:
 			r.network.markLine(next.vertices, segmentFloodEdge, 0)
 		case isOutline: // of an area, unless it is a copy of a roundabout, so it blocks as both

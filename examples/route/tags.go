@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -90,11 +91,13 @@ var (
 	plainKeys = makeSet("id fid oneway fill fill-opacity stroke stroke-width stroke-opacity")
 )
 
-// hasFeatureKey reports whether the first part of a key such as "building:part" is in featureKeys.
-func (t tagList) hasFeatureKey() bool {
+func (t tagList) hasFeatureKey() bool { return t.hasKeyIn(featureKeys) }
+
+// hasKeyIn reports whether the first part of a key such as "building:part" is in keys.
+func (t tagList) hasKeyIn(keys map[string]bool) bool {
 	return slices.ContainsFunc(t, func(candidate tag) bool {
 		prefix, _, _ := strings.Cut(candidate.key, ":")
-		return featureKeys[prefix] && !falseValues[candidate.value]
+		return keys[prefix] && !falseValues[candidate.value]
 	})
 }
 
@@ -120,6 +123,13 @@ func (t tagList) hasOSMID() bool {
 		}
 		return false
 	})
+}
+
+// getOSMID returns the number of an ID such as "way/7", "w7" or 7, or 0 if there is none.
+func (t tagList) getOSMID() int64 {
+	text := cmp.Or(t.getValue("@id"), t.getValue("osm_id"), t.getValue("osm_way_id"), t.getValue("osmid"), t.getValue("id"), "0")
+	id, _ := strconv.ParseInt(text[max(0, strings.IndexAny(text, "-0123456789")):], 10, 64) // 0 if malformed
+	return id
 }
 
 // getRoadClass returns the value of "highway", which Geofabrik's shapefiles call "fclass".

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// marker is a shape that may stand for an obstacle. A route that passes it is refused.
+type marker struct {
+	flood
+	// barrierMask has the profiles that a point stops. If it is not 0 and the point is on a road, the point is a barrier instead.
+	barrierMask uint8
+	isObstacle  bool
+	// mayBeExported is set if the marker is taken for a map feature when it is inside an export without IDs.
+	mayBeExported bool
+}
+
+// minExportRoadCount is the number of roads from which a collection without IDs is taken for an export.
+const minExportRoadCount = 100
+
+var (
+	// nodeKeys identify OpenStreetMap features that have none of featureKeys.
+	nodeKeys = makeSet("abandoned addr crossing demolished disused entrance fclass highway kerb noexit razed removed traffic_calming")
+	// neutralKeys say nothing about what a feature is.
+	neutralKeys = makeSet("attribution converted_by created_by crossing layer level maxspeed source")
+	placeKinds  = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island")
+	// labelKeys are those that drawing tools give to a marker.
+	labelKeys = makeSet("comment desc description label marker-color marker-size marker-symbol name note notes title")
+)
+
+// isMapFeature reports whether the tags are those of a map export, and not of a feature that a crew added.
+func (t tagList) isMapFeature() bool {
+	switch {
+	case t.isUploaded() || placeKinds[t.getValue("place")] || t.getValue("type") == "route" || t.getValue("route") == "ferry" || t.getValue("area:highway") != "":
+		return true
+	case vehicleClasses[t.getRoadClass()]: // a point with the properties of its road
+		return false
+	}
+	return t.hasKeyIn(nodeKeys) || t.hasFeatureKey() || len(t) > 0 && !slices.ContainsFunc(t, func(candidate tag) bool {
+		prefix, _, _ := strings.Cut(candidate.key, ":")
+		return !neutralKeys[prefix]
+	})
+}
+
+// isUploaded reports whether the feature is in the OpenStreetMap database. Editors give new elements negative IDs.
+func (t tagList) isUploaded() bool { return t.hasOSMID() && t.getOSMID() >= 0 }
+
+type markerKind uint8
+
+const (
+	markerNone markerKind = iota
+	markerUnknown
+	markerObstacle
+)
+
+// classifyMarker returns whether a feature other than a road with a class may stand for an obstacle. It
+// returns an error for one that a crew added and that names an obstacle, wherever it is.
+func classifyMarker(tags tagList, state marking) (markerKind, error) {
+	obstacle, hasObstacle := tags.findObstacle()
+	if !hasObstacle && !tags.isUploaded() && mentionsObstacle(tags.getValue("name")) && !tags.hasKeyIn(siteKeys) && !tags.isDeclaredPassable() {
+		return markerObstacle, nil
+	}
+	switch isMapFeature := tags.isMapFeature(); {
+	case hasObstacle && !isMapFeature:
+		return 0, fmt.Errorf(`the property %.40q is %.60q, which may mean an obstacle; add "blocked": true or false`, obstacle.key, obstacle.value)
+	case hasObstacle && (!tags.isUploaded() || tags.getValue("barrier")+tags.getRoadClass() == ""): // a mapped gate closes only its own road
+		return markerObstacle, nil
+	case !isMapFeature && state == markingAbsent:
+		return markerUnknown, nil
+	}
+	return markerNone, nil
+}
+
+func (r *request) addMarker(f *feature, s shape, kind markerKind, barrierMask uint8) error {
+	if len(r.markers) == maxFloodCount {
+		return fmt.Errorf("the input has more than %d features of unknown kind; export the map with IDs (osmium export -a id)", maxFloodCount)
+	}
+	radius, err := parseRadius(f.tags)
+	if s.kind == shapeLine && f.tags.getValue("barrier") != "" {
+		radius = exactTolerance // a fence along a road does not close it
+	}
+	hasOtherKey := slices.ContainsFunc(f.tags, func(candidate tag) bool { return !labelKeys[candidate.key] && !plainKeys[candidate.key] })
+	r.network.markOutline(s.vertices)
+	r.markers = append(r.markers, marker{flood{s.vertices, f.location, radius, s.kind}, barrierMask, kind == markerObstacle, kind != markerObstacle && (hasOtherKey || f.isGeometryFirst)})
+	if f.isMultiPolygon { // osmium writes some areas after the last road
+		r.removeExportedMarkers(f.tags)
+	}
+	return err
+}
+
+// removeExportedMarkers is called for each road. An export without IDs has features of every kind before its last road.
+func (r *request) removeExportedMarkers(roadTags tagList) {
+	if r.collectionRoadCount >= minExportRoadCount && r.firstPendingMarker < len(r.markers) && !roadTags.hasOSMID() {
+		r.firstPendingMarker += len(slices.DeleteFunc(r.markers[r.firstPendingMarker:], func(m marker) bool { return m.mayBeExported }))
+		r.markers = r.markers[:r.firstPendingMarker]
+	}
+}
+
+// checkMarkers returns an error if path or a connector passes a marker. It removes all other roads from the network.
+func (r *request) checkMarkers(path []int32) error {
+	if len(r.markers) == 0 {
+		return nil
+	}
+	n := r.network
+	for vertex, flags := range n.flags {
+		if flags&segmentConnector == 0 {
+			n.flags[vertex] &^= segmentRoad
+		}
+	}
+	for _, segment := range path {
+		n.flags[segment/2] |= segmentRoad
+	}
+	b := &blocker{network: n, index: buildIndex(n)}
+	for _, next := range r.markers {
+		if b.touchesMarker(next) {
+			return fmt.Errorf(`%s, at %s: the route passes this feature, which may be an obstacle or a restriction; add "blocked": true or false, `+
+				"or export the map with IDs (osmium export -a id) if it is part of it", next.source.formatPath(), n.positions[next.vertices.first].appendJSON(nil))
+		}
+	}
+	return nil
+}
+
+// touchesMarker reports whether an indexed segment is near a point, crosses or follows a line, or touches a ring.
+func (b *blocker) touchesMarker(m marker) (isTouched bool) {
+	positions := b.getPositions(m.vertices)
+	isComplete := !slices.ContainsFunc(b.flags[m.vertices.first:m.vertices.end-1], func(flags vertexFlags) bool { return flags&segmentOutline == 0 })
+	length := measureLength(positions)
+	switch {
+	case isComplete && isRing(positions):
+		b.markLine(m.vertices, segmentFloodEdge, 0)
+		b.blockPolygon(m.vertices)
+		return b.hasPolygonMatch
+	case length < positionTolerance:
+		b.visitWithin(positions[0], max(float64(m.radius), ambiguousDistance), func(int32, float64) { isTouched = true })
+		return isTouched
+	case !isComplete: // resolveNodes left the nodes that the export lacks at the origin
+		positions = slices.DeleteFunc(slices.Clone(positions), func(p position) bool { return p == position{} })
+		length = measureLength(positions)
+	}
+	return length > 0 && b.matchCorridor(positions, length, corridor{cmp.Or(float64(m.radius), positionTolerance), [...]float64{exactTolerance, exactTolerance}}, 0).hasSegment
+}

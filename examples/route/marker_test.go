@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"cepheid.example/ceres/examples/internal/guesttest"
+)
+
+func TestUnknownMarkersAreRefused(t *testing.T) {
+	for _, properties := range []string{
+		`"name":"Bridge washed out"`, `"name":"Road closed"`, `"hazard":"landslide"`, `"name":"Daraja limevunjika"`, `"marker-color":"#f00"`,
+		`"natural":"landslide"`, `"barrier":"debris"`, `"maxweight":3`, `"flooded":false,"name":"Landslide"`, `"route":"EN6","place":"Buzi"`,
+		`"@id":"node/-1","name":"?"`, `"@id":"node/1","man_made":"bridge","note":"collapsed"`, `"amenity":"school","note":"road closed here"`,
+	} {
+		for geometryType, coordinates := range map[string]string{"Point": "[0.002,0.0001]", "LineString": "[[0.001,-0.001],[0.001,0.001]]"} {
+			t.Run(geometryType+properties, func(t *testing.T) {
+				encodeInput := func(suffix string) []byte {
+					return encodeRequest(west, east, directRoad, detourRoad, encodeFeature(geometryType, coordinates, properties+suffix))
+				}
+				guesttest.ExpectFailure(t, encodeInput(""), 1, "features[2]")
+				expectSteps(t, "blocked", encodeInput(`,"blocked":true`), detourSteps)
+				expectSteps(t, "not blocked", encodeInput(`,"blocked":false`), directSteps)
+			})
+		}
+	}
+	for _, marker := range []string{
+		encodeFeature("Point", "[0.002,0]", ""),
+		encodeFeature("Point", "[0.002,-0.001]", `"radius":120`),
+		encodeFeature("Polygon", "["+encodeBox(-1, -1, 1, 1)+"]", `"@id":"way/1","hazard":"minefield"`),
+		encodeFeature("LineString", "[[0.001,0.00005],[0.003,0.00005]]", `"highway":"residential","status":"cortada"`),
+		encodeFeature("LineString", "[[0,0],[0.002,0]]", `"osm_id":1,"type":"restriction","restriction":"no_straight_on"`),
+	} {
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, detourRoad, marker), 1, "the route passes this feature")
+	}
+}
+
+func TestFeaturesThatAreNoMarkers(t *testing.T) {
+	for _, properties := range []string{`"amenity":"school"`, `"place":"village","name":"Buzi"`, `"@id":"node/1","name":"Summit"`, `"created_by":"JOSM"`} {
+		expectSteps(t, properties, encodeRequest(west, east, directRoad, encodeFeature("Point", "[0.002,0]", properties)), directSteps)
+	}
+	expectSteps(t, "marker on another road", encodeRequest(west, east, directRoad, detourRoad, encodeFeature("Point", "[0.002,0.002]", "")), directSteps)
+}
+
+func TestMarkersInExportWithoutIDs(t *testing.T) {
+	roads := []string{directRoad}
+	for index := range minExportRoadCount {
+		roads = append(roads, encodeFeature("LineString", fmt.Sprintf("[[%d,1],[%[1]d,2]]", index), `"highway":"primary"`))
+	}
+	node, label := []string{encodeFeature("Point", "[0.002,0]", `"fixme":"continue"`)}, []string{encodeFeature("Point", "[0.002,0]", `"name":"?"`)}
+	expectSteps(t, "node of the export", encodeRequest(west, east, slices.Concat(node, roads)...), directSteps)
+	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(label, roads)...), 1, "the route passes")
+	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(roads, node)...), 1, "the route passes")
+	guesttest.ExpectFailure(t, append([]byte(encodeCollection(node...)), encodeRequest(west, east, roads...)...), 1, "the route passes")
+}
+
+func TestUnreachableEndpoints(t *testing.T) {
+	const accessRoad, crossing = "[[0.003,0],[0.003,-0.002]]", "[[-1,-0.001],[1,-0.001]]"
+	camp := point{0.003, -0.002}
+	for _, test := range []struct {
+		coordinates, tags string
+		expectedSteps     float64
+	}{
+		{accessRoad, "highway=primary,ford=yes", noRoute},
+		{accessRoad, "highway=primary,maxweight=3", noRoute},
+		{accessRoad, "highway=path", noRoute},
+		{crossing, "waterway=river", noRoute},
+		{crossing, "natural=cliff", noRoute},
+		{crossing, "barrier=wall", noRoute},
+		{encodeBox(0, -0.0015, 0.004, -0.001), "natural=water", noRoute},
+		{crossing, "waterway=stream,tunnel=culvert", 3},
+		{crossing, "power=line", 3},
+		{"[[-1,-0.003],[1,-0.003]]", "waterway=river", 3},
+		{encodeBox(0, -0.003, 0.004, -0.001), "barrier=fence", 3},
+	} {
+		feature := encodeFeature("LineString", test.coordinates, encodeTags("@id=way/1,"+test.tags))
+		expectSteps(t, "end: "+test.tags, encodeRequest(west, camp, directRoad, feature), test.expectedSteps)
+		expectSteps(t, "start: "+test.tags, encodeRequest(camp, west, directRoad, feature), test.expectedSteps)
+	}
+	const lake = `<osm><way id="1"><nd lon="-1" lat="-0.001"/><nd lon="1" lat="-0.001"/></way>
+		<relation id="1"><member type="way" ref="1" role="outer"/><tag k="type" v="multipolygon"/><tag k="natural" v="water"/></relation></osm>`
+	expectSteps(t, "shore of a relation", append(encodeRequest(west, camp, directRoad), lake...), noRoute)
+}
