@@ -15,7 +15,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"tabs and CR", "site\titem\tamount\rA\trice\t2\rA\trice\t3\r", "A,rice,5,\n"},
 	{"case, spaces and accents", inputHeader + "São  Bento ,Rice,1\n sa\u0303o\u00a0bento,RICE.,2\n", "São Bento,Rice,3,\n"},
 	{"units are separate", "site,item,quantity,unit\nA,rice,1,kg\nA,rice,2,bags\nA,rice,3,KG\n", "A,rice,2,bags\nA,rice,4,kg\n"},
-	{"exact decimals", inputHeader + "A,oil,0.1\nA,oil,0.2\nA,oil,0.30000000000000004\n", "A,oil,0.6,\n"},
+	{"exact decimals", inputHeader + "A,oil,0.1\nA,oil,0.30000000000000004\nA,oil,0.2\n", "A,oil,0.6,\n"},
 	{"three decimals stay unambiguous", inputHeader + "A,oil,1.1250\n", "A,oil,1.1250,\n"},
 	{"grouping", inputHeader + "A,x,\"1,234,567\"\nA,x,1 000\nA,x,1'000\nA,x,\"1,00,000\"\n", "A,x,1336567,\n"},
 	{"signs", inputHeader + "A,x,(1)\nA,x,\u22122\nA,x,4-\nA,x,+0.5\n", "A,x,-6.5,\n"},
@@ -26,7 +26,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"formulas stay text", inputHeader + "=A1,@x,1\n", "'=A1,'@x,1,\n"},
 	{"formulas after a semicolon", inputHeader + "A,rice;=1+1;,5\n", "A,rice;'=1+1;,5,\n"},
 	{"other digits", inputHeader + "A,x,\u0661\u0662\u066b\u0665\nA,x,\u0967\u0966\n", "A,x,22.5,\n"},
-	{"a note of several lines", "site,item,qty,notes\nA,x,1,\"wet\nsacks, torn, open, sorted\"\nA,x,2,\n", "A,x,3,\n"},
+	{"a note of several lines", "site,item,qty,notes\nA,x,1,\"wet\nsacks, torn, open, sorted\"\nA,y,2,\n", "A,x,1,\nA,y,2,\n"},
 	{"short rows", "site,item,qty,unit,notes\nA,x,1\nA,x,2,kg\n", "A,x,1,\nA,x,2,kg\n"},
 
 	{"Units", "site,item,quantity,Units\n" + unitRows, unitTotals},
@@ -69,8 +69,8 @@ var validSheets = []struct{ name, input, expected string }{
 	{"a spreadsheet's subtotals", inputHeader + "Camp 1,x,1\nCamp 1,x,2\nCamp 1 Total,,3\n,Total x,3\nGrandTotal,,\n", "Camp 1,x,3,\n"},
 	{"totals in other languages", twoSites + "Total général,rice,150\nИтого,rice,150\nالإجمالي,rice,150\nSoma,,150\n", twoTotals},
 	{"names with the word total", inputHeader + "A,tripod,3\nA,Total station,1\nA,General supplies,4\n", "A,General supplies,4,\nA,Total station,1,\nA,tripod,3,\n"},
-	{"a site named Total, twice", inputHeader + "Total,diesel,20\nTotal,diesel,20\n", "Total,diesel,40,\n"},
-	{"places named like totals", twoSites + "Jumla,rice,7\nAll Saints,rice,157\nGrand Camp,rice,314\n", "A,rice,100,\nAll Saints,rice,157,\nB,rice,50,\nGrand Camp,rice,314,\nJumla,rice,7,\n"},
+	{"a site named Total, repeated", inputHeader + "Total,diesel,20\nTotal,diesel,20\nTotal,diesel,5\n", "Total,diesel,45,\n"},
+	{"places named like totals", twoSites + "Jumla,rice,7\nAll Saints,rice,158\nGrand Camp,rice,314\n", "A,rice,100,\nAll Saints,rice,158,\nB,rice,50,\nGrand Camp,rice,314,\nJumla,rice,7,\n"},
 }
 
 var invalidSheets = []struct{ input, message string }{
@@ -88,7 +88,7 @@ var invalidSheets = []struct{ input, message string }{
 	{"site,item,qty,Qty\n", `row 1: column 3 ("qty") and column 4 ("Qty") can both be the quantity`},
 	{inputHeader + "A,x,1\n\nA,x,12 k\n", `row 4: the quantity "12 k"`},
 	{inputHeader + "A,x,\n", "row 2: the quantity is empty"},
-	{inputHeader + "A,x,1\n,y,2\n", "row 3: the site is empty"},
+	{inputHeader + "A,x,1\nB,x,4\n,y,2\n", "row 4: the site is empty"},
 	{inputHeader + "A,x,1,5\n", "row 2: it has 4 cells"},
 	{inputHeader + "A,x,1.234\nA,x,7\n", `row 2: the quantity "1.234" is ambiguous`},
 	{"site;item;qty\nA;x;1.5\nA;x;2,5\n", `row 2 writes "1.5" in the decimal point format and row 3 writes "2,5"`},
@@ -124,8 +124,8 @@ var invalidSheets = []struct{ input, message string }{
 	{"site,item,Quantity,Received\nA,x,7,7\nA,x,10,7\n", `row 3: column 4 ("Received") has the number "7"`},
 	{"site,item,Weight,Number\nA,x,10,7\n", `row 2: column 4 ("Number") has the number "7"`},
 	{twoSites + "Average,rice,75\n", `row 4: "Average" in the site column`},
-	{"site,item,Damaged,Good\nA,x,1,70\n", `row 2: column 4 ("Good") has the number "70"`},
-	{"site,item,qty,status\nA,x,5,delivered\nA,x,9,requested\n", `row 3: column 4 ("status") says "requested", and "delivered"`},
+	{"site,item,Damaged,Good\nA,x,1,70\n", `column 3 ("Damaged") says "Damaged"`},
+	{"site,item,qty,status\nA,x,5,delivered\nA,x,9,requested\n", `row 3: column 4 ("status") says "requested"`},
 	{"site,item,qty,unit,scale\nA,x,1,kg,thousands\n", `row 2: column 5 ("scale") says "thousands"`},
 	{inputHeader + "A,x,\"5\n600\"\n", `row 2: the quantity "5 600"`},
 	{"site,item,price,amount\nA,x,7,2500\n", `column 4 ("amount") may be money`},
@@ -147,7 +147,7 @@ var invalidSheets = []struct{ input, message string }{
 	{"Figures in thousands\n" + twoSites, `the title in row 1 says "thousands"`},
 	{"site,item,qty,unit,kg/bag\nA,x,2,bags,25\nA,x,1,bags,50\n", `row 3: the pack size "50" differs from "25"`},
 	{"site,item,description,qty\nA,x,25 kg bag,2\nA,x,50kg bag,1\n", "row 3: the pack size"},
-	{"site,item,type,qty\nA,x,Received,5\nA,x,Issued,2\n", `row 3: column 3 ("type") says "Issued", and "Received" in row 2`},
+	{"site,item,type,qty\nA,x,Received,5\nA,x,Issued,2\n", `row 3: column 3 ("type") says "Issued"`},
 	{"site;item;qty;_validation_status\nA;x;1;Approved\nA;x;2;Not Approved\n", `row 3: column 4 ("_validation_status") says "Not Approved"`},
 
 	{twoSites + "Total,rice,149\n", `row 4: "Total" in the site column may mark a total`},

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"hash/fnv"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,8 +18,10 @@ type contextChecker struct {
 	titleUnit, titleScale cellReference
 	// tableRowCount counts the title rows that look like rows of another table.
 	tableRowCount int
-	// firstWords has the first cell of each stageWord, and the first unit, of each column.
-	firstWords map[wordKey]cellReference
+	// firstUnits has the first unit of each column.
+	firstUnits map[int]cellReference
+	statuses   statusChecker
+	omissions  *omissionList
 	// firstAreas has the first area of each site in each column.
 	firstAreas map[areaKey]areaReference
 }
@@ -33,14 +34,6 @@ type areaReference struct {
 	rowNumber int32
 }
 
-// stageWord marks rows whose positive quantities do not add up to anything.
-const stageWord = inflowWord | outflowWord | plannedWord
-
-type wordKey struct {
-	columnIndex int
-	kind        wordKind
-}
-
 // checkTitleRow checks a row above the header.
 func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
 	numberCount, nameCount := 0, 0
@@ -51,6 +44,9 @@ func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
 			numberCount++
 		} else if text != "" && !strings.HasSuffix(text, ":") {
 			nameCount++
+		}
+		if err := checkHeading(h, text); err != nil {
+			return fmt.Errorf("the title %w", err)
 		}
 		words := splitWords(text)
 		c.addTitleWords(words, row.Number, isUnitExpected || len(words) == 1 && index == h.getIndex(quantityRole))
@@ -92,18 +88,25 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 		return fmt.Errorf("it has no unit, but the title in row %d says %q; put units in a column \"unit\"", c.titleUnit.rowNumber, c.titleUnit.text)
 	}
 	for index, cell := range row.Cells {
-		other := column{role: noRole}
-		if index < len(h.columns) {
-			other = h.columns[index]
-		}
-		if other.role < countedRoleCount && h.getIndex(other.role) == index {
+		if h.isCountedColumn(index) || index >= len(h.columns)+len(h.untitledColumns) && (cell == "" || sheet.CleanText(cell) == "") {
 			continue
 		}
-		text := sheet.CleanText(cell)
+		if index >= maxColumnCount {
+			return fmt.Errorf("it has more than %d columns", maxColumnCount)
+		}
+		other, text := h.getColumn(index), sheet.CleanText(cell)
+		err := c.statuses.checkCell(h, row, index, text, r)
+		if err != nil {
+			return err
+		}
 		if text == "" {
 			continue
 		}
-		err := c.checkQualifier(h, other, index, text, r)
+		if !other.isListed {
+			c.omissions.addColumn(h, index)
+		}
+		r.fingerprint.addCell(other, row, index, text)
+		err = c.checkQualifier(h, other, index, text, r)
 		if err != nil {
 			return err
 		}
@@ -122,11 +125,14 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 			return err
 		}
 	}
-	return nil
+	if r.quantity.isZero() {
+		return nil
+	}
+	return checkExpiry(h, row)
 }
 
 // checkQualifier refuses a row that differs from those that it would be summed with in its currency or its site's area.
-func (c *contextChecker) checkQualifier(h *header, other column, index int, text string, r *record) error {
+func (c *contextChecker) checkQualifier(h *header, other *column, index int, text string, r *record) error {
 	switch {
 	case other.isCurrency:
 		isOfPrice := slices.ContainsFunc(h.columns, func(c column) bool { return c.role == moneyRole && !c.isCurrency || c.mayBeMoney })
@@ -137,7 +143,7 @@ func (c *contextChecker) checkQualifier(h *header, other column, index int, text
 			return fmt.Errorf("it has the unit %q, and %s says %q; put the currency in the unit, or title that column \"other\"", r.name.Unit, h.describeColumn(index), text)
 		}
 	case other.isArea:
-		key, hash := areaKey(hashText(other.title+"\x00"+foldName(r.name.Site))), uint32(hashText(supply.FoldText(text)))
+		key, hash := areaKey(extendHash(extendHash(0, other.title), supply.FoldName(r.name.Site))), uint32(extendHash(0, supply.FoldName(text)))
 		first, isKnown := c.firstAreas[key]
 		if isKnown && first.hash != hash {
 			return fmt.Errorf("%s says %q, but has another value for the site %q in row %d; give two sites different names, or title that column \"other\"",
@@ -152,26 +158,24 @@ func (c *contextChecker) checkQualifier(h *header, other column, index int, text
 	return nil
 }
 
-func hashText(text string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(text)) // never fails
-	return hash.Sum64()
-}
-
 // checkOtherNumber refuses a number that may be the real quantity.
-func checkOtherNumber(h *header, other column, index int, text string, r *record) error {
+func checkOtherNumber(h *header, other *column, index int, text string, r *record) error {
 	quantityIndex := h.getIndex(quantityRole)
-	isCandidate := other.title == "" && index == quantityIndex+1 ||
-		other.role == quantityRole && !other.isWeight && !other.mayBeMoney && text != r.quantityText ||
-		h.columns[quantityIndex].isVague && other.role != metadataRole && other.role != moneyRole && other.role > itemRole
-	if !isCandidate || !parseQuantity(text).isNumber() {
+	isCandidate := other.title == "" && index > quantityIndex ||
+		other.role == quantityRole && (!other.kind.isCounted() || (!other.isWeight || other.kind != plainKind) && !other.mayBeMoney && text != r.quantityText) ||
+		other.role == noRole && other.words.has(stateWord) && h.columns[quantityIndex].kind == plainKind ||
+		h.columns[quantityIndex].isVague && h.columns[quantityIndex].kind != stockKind && other.role != metadataRole && other.role != moneyRole && other.role > itemRole
+	if !isCandidate || other.isSuperseded || other.isLineNumber || other.words.has(ignoredWord) {
+		return nil
+	}
+	if number := parseQuantity(text); !number.isNumber() || number.isZero() && !other.kind.isCounted() {
 		return nil
 	}
 	return fmt.Errorf("%s has the number %q, so %s may not be the quantity %q; title the one to sum \"quantity\", and the other \"other\"",
 		h.describeColumn(index), text, h.describeColumn(quantityIndex), r.quantityText)
 }
 
-func (c *contextChecker) checkOtherWord(h *header, other column, index int, text string, r *record) error {
+func (c *contextChecker) checkOtherWord(h *header, other *column, index int, text string, r *record) error {
 	kind := getWordKind(text)
 	distance := index - h.getIndex(quantityRole)
 	switch {
@@ -181,34 +185,19 @@ func (c *contextChecker) checkOtherWord(h *header, other column, index int, text
 		return fmt.Errorf("it has no unit, but %s says %q; put units in a column \"unit\"", h.describeColumn(index), text)
 	case kind.has(scaleWord):
 		return fmt.Errorf("%s says %q; write the quantity in full", h.describeColumn(index), text)
-	case kind.has(cancelledWord):
-		return fmt.Errorf("%s says %q; delete the row, or clear that cell to count it", h.describeColumn(index), text)
 	case r.name.Unit == "" && kind.has(packagingWord):
-		if first := c.addWord(wordKey{index, packagingWord}, text, r.rowNumber); !areSameUnit(first.text, text) {
-			return fmt.Errorf("it has no unit, but %s says %q, and %q in row %d; put units in a column \"unit\"", h.describeColumn(index), text, first.text, first.rowNumber)
+		if c.firstUnits[index].rowNumber == 0 {
+			c.firstUnits[index] = cellReference{strings.Clone(text), r.rowNumber}
 		}
-	case kind.has(stageWord) && max(r.quantity.values[0], r.quantity.values[1]) > 0:
-		c.addWord(wordKey{index, kind & stageWord}, text, r.rowNumber)
-		for _, stage := range [...]wordKind{inflowWord, outflowWord, plannedWord} {
-			if first := c.firstWords[wordKey{index, stage}]; !kind.has(stage) && first.rowNumber != 0 {
-				return fmt.Errorf("%s says %q, and %q in row %d; send one kind of row, or write what leaves as a negative quantity",
-					h.describeColumn(index), text, first.text, first.rowNumber)
-			}
+		if first := c.firstUnits[index]; !areSameUnit(first.text, text) {
+			return fmt.Errorf("it has no unit, but %s says %q, and %q in row %d; put units in a column \"unit\"", h.describeColumn(index), text, first.text, first.rowNumber)
 		}
 	}
 	return nil
 }
 
-// addWord returns the first cell of a column that has a word of this kind.
-func (c *contextChecker) addWord(key wordKey, text string, rowNumber int) cellReference {
-	if c.firstWords[key].rowNumber == 0 {
-		c.firstWords[key] = cellReference{strings.Clone(text), rowNumber}
-	}
-	return c.firstWords[key]
-}
-
 // isPackSize reports whether a cell tells how much one unit holds.
-func isPackSize(other column, text string) bool {
+func isPackSize(other *column, text string) bool {
 	if other.role == packSizeRole {
 		return strings.ContainsFunc(text, unicode.IsDigit)
 	}

@@ -21,13 +21,21 @@ const (
 
 // header is a row of titles, a row of HXL hashtags, or one above the other.
 type header struct {
-	rowNumber   int
-	columns     []column
-	hasHashtags bool
+	rowNumber int
+	columns   []column
+	// untitledColumns follow columns, as far as a row has had cells.
+	untitledColumns []column
+	hasHashtags     bool
 	// hasNoRows means that findHeader reached the end of the sheet below a complete header.
 	hasNoRows bool
 	// candidates has, for each role, the indexes of the columns that fit it best.
 	candidates [countedRoleCount][]int
+	// isStockCard means that the quantity is a balance beside the movements that led to it.
+	isStockCard bool
+	// These indexes are -1 if there is no such column.
+	dateIndex, expiryIndex, submissionIndex int
+	// titleSite is the site of all rows, if a title names it and no column does.
+	titleSite string
 }
 
 func parseHeader(row *sheet.Row) *header {
@@ -72,7 +80,7 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 	if len(h.columns) < 2 || !slices.ContainsFunc(h.columns[1:], func(c column) bool { return c.title != "" }) {
 		h = &header{}
 	}
-	result := &header{rowNumber: cmp.Or(h.rowNumber, row.Number), columns: slices.Clone(h.columns), hasHashtags: true}
+	result := &header{rowNumber: cmp.Or(h.rowNumber, row.Number), columns: slices.Clone(h.columns), hasHashtags: true, titleSite: h.titleSite}
 	for index := range min(len(row.Cells), maxColumnCount) {
 		if index == len(result.columns) {
 			result.columns = append(result.columns, column{role: noRole})
@@ -81,6 +89,7 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 		titled, tagged := result.columns[index], classifyHashtag(hashtag)
 		result.columns[index] = combineColumns(titled, tagged)
 		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
+		result.columns[index].words = titled.words | tagged.words
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
 	}
 	result.selectCandidates()
@@ -100,11 +109,14 @@ func combineColumns(titled, tagged column) column {
 		return column{
 			title: titled.title, role: quantityRole, rank: max(titled.rank, tagged.rank), unit: cmp.Or(titled.unit, tagged.unit),
 			mayBeMoney: titled.mayBeMoney && tagged.mayBeMoney, isVague: titled.isVague && tagged.isVague, isWeight: titled.isWeight,
-			problem: cmp.Or(titled.problem, tagged.problem),
+			problem: cmp.Or(titled.problem, tagged.problem), kind: max(titled.kind, tagged.kind),
 		}
 	case tagged.role == itemRole && (titled.role == unitRole || titled.role == quantityRole && titled.rank > secondaryRank):
 		return titled // a bare #item can tag any property of an item
 	case tagged.role == quantityRole:
+		if word := findDoubtfulWord(titled.title, notStockWord); word != "" {
+			tagged.problem = describeNotStock(word)
+		}
 		// The title is unknown, but can still name a unit, as in "Menge (kg)".
 		tagged.unit = cmp.Or(tagged.unit, newTitleWords(splitWords(titled.title)).makeQuantityColumn().unit)
 		if _, remark, hasRemark := strings.Cut(strings.ReplaceAll(titled.title, "[", "("), "("); hasRemark {
@@ -131,6 +143,52 @@ func (h *header) selectCandidates() {
 		}
 		h.candidates[target] = slices.DeleteFunc(indexes, func(index int) bool { return h.columns[index].rank < minRank })
 	}
+	if stockIndex := h.findStockColumn(); stockIndex >= 0 {
+		h.candidates[quantityRole] = []int{stockIndex}
+		for index := range h.columns {
+			c := &h.columns[index]
+			c.isSuperseded = c.role == quantityRole && c.kind > remainderKind
+			h.isStockCard = h.isStockCard || c.isSuperseded && c.kind != plannedKind
+		}
+	}
+	for index := range h.columns {
+		h.columns[index].distinction = h.columns[index].getDistinction()
+	}
+	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(dateWord) && c.distinction == occasionDistinction })
+	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
+	h.submissionIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.title == "_uuid" || strings.HasSuffix(c.title, "instanceID") })
+}
+
+// getColumn returns a column, and adds untitled ones for a row that is wider than the header.
+func (h *header) getColumn(index int) *column {
+	if index < len(h.columns) {
+		return &h.columns[index]
+	}
+	for len(h.columns)+len(h.untitledColumns) <= index {
+		h.untitledColumns = append(h.untitledColumns, column{role: noRole})
+	}
+	return &h.untitledColumns[index-len(h.columns)]
+}
+
+func (h *header) getQuantityColumn() *column { return &h.columns[h.getIndex(quantityRole)] }
+
+// isCountedColumn reports whether a column is the site, item, quantity or unit.
+func (h *header) isCountedColumn(index int) bool {
+	return index < len(h.columns) && h.columns[index].role < countedRoleCount && h.getIndex(h.columns[index].role) == index
+}
+
+// checkDisplay refuses a header row that a person does not see as it is stored.
+func (h *header) checkDisplay(row *sheet.Row) error {
+	if row.IsHidden && !isHashtagRow(row) {
+		return errors.New("it is a hidden header; show it, or delete it")
+	}
+	for index := range row.Cells {
+		// A table style can put white titles on a dark background.
+		if anomalies := row.GetProperties(index).Anomalies & (sheet.StruckOut | sheet.ReformattedText); anomalies != 0 && h.isCountedColumn(index) {
+			return fmt.Errorf("%s %s", h.describeColumn(index), anomalies.Describe())
+		}
+	}
+	return nil
 }
 
 // findColumn returns the index of the column with exactly this title, or -1.
@@ -146,7 +204,9 @@ func (h *header) getIndex(target role) int {
 	return h.candidates[target][0]
 }
 
-func (h *header) hasRole(target role) bool { return h.getIndex(target) >= 0 }
+func (h *header) hasRole(target role) bool {
+	return h.getIndex(target) >= 0 || target == siteRole && h.titleSite != ""
+}
 
 // countRequiredRoles returns how many of site, item and quantity the header has.
 func (h *header) countRequiredRoles() (count int) {
@@ -209,6 +269,8 @@ func (h *header) makeMissingColumnError(target role) error {
 	allTitles, advice := strings.Join(titles, ", "), ""
 	if !utf8.ValidString(allTitles) {
 		advice = "; " + encodingAdvice
+	} else if target == siteRole && h.countRequiredRoles() == 2 {
+		advice = `; add one, or a title row "Site: NAME"`
 	}
 	return fmt.Errorf("no header row names the columns site, item and quantity: row %d (%.200q) has no column %q%s", h.rowNumber, allTitles, roleNames[target], advice)
 }
@@ -217,6 +279,7 @@ func (h *header) makeMissingColumnError(target role) error {
 // it. Failing that, it returns the row that is nearest to a header, or nil if there is no row.
 func findHeader(rows sheet.Reader) (*header, error) {
 	var best *header
+	var titleSites []string
 	previous := &header{}
 	for range maxTitleRowCount {
 		row, err := rows.ReadRow()
@@ -240,6 +303,12 @@ func findHeader(rows sheet.Reader) (*header, error) {
 			break
 		}
 		previous = parseHeader(row)
+		if len(titleSites) == 1 && !previous.hasRole(siteRole) && previous.hasRole(itemRole) {
+			previous.titleSite = titleSites[0]
+		}
+		if len(titleSites) < 2 {
+			titleSites = append(titleSites, findTitleSites(row)...)
+		}
 		if best == nil || previous.countRequiredRoles() > best.countRequiredRoles() {
 			best = previous
 		}

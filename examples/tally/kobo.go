@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -46,10 +47,12 @@ func (s *submissionSites) readSites(parent worksheet) error {
 	if err := parent.header.checkRole(siteRole); err != nil {
 		return err
 	}
-	rows, err := parent.OpenFilledRows()
+	rows, err := parent.openDisplayedRows()
 	if err != nil {
 		return err
 	}
+	var statuses statusChecker
+	var repeats repeatChecker
 	indexColumn := parent.header.findColumn("_index")
 	for {
 		row, err := rows.ReadRow()
@@ -62,8 +65,37 @@ func (s *submissionSites) readSites(parent worksheet) error {
 		if _, isRepeated := s.sites[index]; isRepeated && index != "" {
 			return fmt.Errorf("row %d: an earlier row has the same _index %.20q", row.Number, index)
 		}
-		s.sites[strings.Clone(index)] = strings.Clone(row.GetText(parent.header.getIndex(siteRole)))
+		site := readName(row, parent.header.getIndex(siteRole))
+		s.sites[strings.Clone(index)] = strings.Clone(site)
+		if row.Number > parent.header.rowNumber && site != "" {
+			err = cmp.Or(checkSubmissionRow(parent.header, row, site, &statuses), repeats.checkSubmission(parent.header, row))
+		}
+		if err != nil {
+			return fmt.Errorf("row %d: %w", row.Number, err)
+		}
 	}
+}
+
+// checkSubmissionRow applies the checks of a counted row to the submission that gives it its site.
+func checkSubmissionRow(h *header, row *sheet.Row, site string, statuses *statusChecker) error {
+	if row.IsHidden {
+		return errHiddenRow
+	}
+	if err := checkCell(siteRole, site, row.GetProperties(h.getIndex(siteRole))); err != nil {
+		return fmt.Errorf("the site %w", err)
+	}
+	// The quantities are in the repeat group, so any positive one stands for them.
+	r := record{rowNumber: row.Number, quantity: writtenQuantity{values: quantities{1, 1}}}
+	for index := range row.Cells {
+		if index == h.getIndex(siteRole) {
+			continue
+		}
+		err := statuses.checkCell(h, row, index, row.GetText(index), &r)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *submissionSites) findSite(row *sheet.Row) (string, error) {

@@ -47,8 +47,12 @@ func tallySupplies(input io.Reader, output, notes io.Writer) error {
 	if err != nil {
 		return err
 	}
-	for _, note := range result.notes {
-		fmt.Fprintln(notes, "tally: note:", note)
+	omissions, err := supply.FormatOmissions(result.omissions)
+	if err != nil {
+		return err
+	}
+	if omissions != "" {
+		fmt.Fprint(notes, omissions)
 	}
 	return supply.WriteTotals(output, result.totals)
 }

@@ -55,7 +55,7 @@ func TestLargestSheet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	input := []byte("site;item;quantity\n")
 	totals := make([]big.Rat, maxGroupCount)
-	for row := 0; len(input) < 4_400_000; row++ {
+	for row := 0; len(input) < 4_200_000; row++ {
 		index, hundredths := row*7%maxGroupCount, random.Int64N(100_000)
 		input = fmt.Appendf(input, "Camp %03d;Item %02d;%d,%02d\n", index/100, index%100, hundredths/100, hundredths%100)
 		totals[index].Add(&totals[index], big.NewRat(hundredths, 100))
@@ -69,13 +69,6 @@ func TestLargestSheet(t *testing.T) {
 		t.Errorf("output starts with %.200q; expected %.200q", output, expected)
 	}
 	guesttest.ExpectFailure(t, append(input, "Another camp;x;1\n"...), 1, "more than 20000 combinations")
-}
-
-func TestSkippedRowsAreReported(t *testing.T) {
-	const expected = "tally: note: skipped the sheet's own totals in row 4, 5\n"
-	if stderr := guesttest.RunJob(t, []byte(twoSites+"Total,rice,150\nTotal,,150\n")).Stderr; string(stderr) != expected {
-		t.Errorf("stderr is %q; expected %q", stderr, expected)
-	}
 }
 
 func TestSheetsPastALimitAreRefused(t *testing.T) {
@@ -117,7 +110,7 @@ func checkOutput(t *testing.T, input []byte) {
 	}
 	// The apostrophe before a formula can push a name over the limit, and sorting can put "Total station" below an equal sum.
 	err := tallySupplies(&output, io.Discard, io.Discard)
-	if err != nil && !strings.Contains(err.Error(), "the limit is") && !strings.Contains(err.Error(), "may mark a total") {
+	if err != nil && !strings.Contains(err.Error(), "the limit is") && !strings.Contains(err.Error(), "may mark a total") && !strings.Contains(err.Error(), "sum of other sites") {
 		t.Fatalf("the output is not valid input: %v", err)
 	}
 }

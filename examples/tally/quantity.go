@@ -41,6 +41,12 @@ type writtenQuantity struct {
 
 func (w writtenQuantity) isNumber() bool { return w.isValid[decimalPoint] || w.isValid[decimalComma] }
 
+func (w writtenQuantity) isZero() bool { return w.values == quantities{} }
+
+func (w writtenQuantity) isNegative() bool {
+	return min(w.values[decimalPoint], w.values[decimalComma]) < 0
+}
+
 // equals reports whether the cell equals sum under a mark with which it is valid.
 func (w writtenQuantity) equals(sum quantities) bool {
 	return w.isValid[decimalPoint] && w.values[decimalPoint] == sum[decimalPoint] || w.isValid[decimalComma] && w.values[decimalComma] == sum[decimalComma]
@@ -52,6 +58,9 @@ func parseQuantity(text string) (result writtenQuantity) {
 		text = strings.Map(convertDigit, text)
 	}
 	if last := len(text) - 1; last > 0 && (text[last] < '0' || text[last] > '9') {
+		if getWordKind(text).has(zeroWord) {
+			return writtenQuantity{isValid: [2]bool{true, true}}
+		}
 		if index := strings.IndexFunc(text, unicode.IsLetter); index > 0 && getWordKind(text[index:]).has(anyUnitName|unitWord) {
 			text, result.unit = strings.TrimSpace(text[:index]), text[index:]
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -14,6 +15,8 @@ import (
 
 const maxCellSize = 200
 
+var errHiddenRow = errors.New("it is hidden or filtered out; show it to count it, or delete it")
+
 // record is the cells of a row that the header gives a role.
 type record struct {
 	rowNumber    int
@@ -21,20 +24,21 @@ type record struct {
 	quantityText string
 	quantity     writtenQuantity
 	// packSize joins the row's pack sizes, which must be equal in rows that are summed.
-	packSize string
+	packSize    string
+	fingerprint fingerprint
+	// hasInheritedSite means that the site is that of the row above.
+	hasInheritedSite bool
 }
 
 func readRecord(h *header, row *sheet.Row) record {
 	r := record{
 		rowNumber:    row.Number,
-		name:         supply.Name{Site: row.GetText(h.getIndex(siteRole)), Item: row.GetText(h.getIndex(itemRole)), Unit: row.GetText(h.getIndex(unitRole))},
+		name:         supply.Name{Site: readName(row, h.getIndex(siteRole)), Item: readName(row, h.getIndex(itemRole)), Unit: row.GetText(h.getIndex(unitRole))},
 		quantityText: row.GetText(h.getIndex(quantityRole)),
 	}
 	if properties := row.GetProperties(h.getIndex(quantityRole)); properties.IsNumber {
 		r.quantity = parseStoredNumber(r.quantityText)
-		if properties.Format != nil {
-			r.quantity.unit = properties.Format.Label
-		}
+		r.quantity.unit = properties.Format.GetDisplay(r.quantityText).Label
 	} else if r.quantityText != "" && len(r.quantityText) <= maxCellSize && !strings.Contains(strings.TrimSpace(row.Cells[h.getIndex(quantityRole)]), "\n") {
 		// Two lines, 5 and 600, are not the grouped number 5 600.
 		r.quantity = parseQuantity(r.quantityText)
@@ -42,10 +46,23 @@ func readRecord(h *header, row *sheet.Row) record {
 	return r
 }
 
+// readName returns a stored number with the 15 digits that a spreadsheet shows.
+func readName(row *sheet.Row, index int) string {
+	text := row.GetText(index)
+	if !row.GetProperties(index).IsNumber {
+		return text
+	}
+	number, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return text
+	}
+	return strconv.FormatFloat(number, 'g', 15, 64)
+}
+
 // checkCells returns an error unless the record can be counted as it stands.
 func (r *record) checkCells(h *header, row *sheet.Row) error {
 	if row.IsHidden {
-		return errors.New("it is hidden or filtered out; show it to count it, or delete it")
+		return errHiddenRow
 	}
 	for target, text := range [countedRoleCount]string{r.name.Site, r.name.Item, r.quantityText, r.name.Unit} {
 		err := checkCell(role(target), text, row.GetProperties(h.getIndex(role(target))))
@@ -60,6 +77,9 @@ func (r *record) checkCells(h *header, row *sheet.Row) error {
 }
 
 func checkCell(target role, text string, properties sheet.CellProperties) error {
+	if target != quantityRole {
+		properties.Anomalies &^= sheet.MixedDigits
+	}
 	switch {
 	case text == "" && target == unitRole:
 		return nil
@@ -69,12 +89,14 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 		return fmt.Errorf("%.40q has %d bytes; the limit is %d", text, len(text), maxCellSize)
 	case !utf8.ValidString(text) || strings.Contains(text, "\ufffd"):
 		return fmt.Errorf("%q is not UTF-8; %s", text, encodingAdvice)
-	case properties.IsUncalculated:
-		return errors.New("is a formula without a saved result; recalculate the workbook in a spreadsheet program and save it")
-	case properties.IsStruckOut:
-		return fmt.Errorf("%q is struck out; delete the row, or clear the format to count it", text)
+	case properties.Anomalies&sheet.Uncalculated != 0:
+		return errors.New(properties.Anomalies.Describe())
+	case properties.Anomalies != 0:
+		return fmt.Errorf("%q %s", text, properties.Anomalies.Describe())
 	case target == quantityRole:
 		return checkQuantityCell(text, properties)
+	case properties.IsNumber && properties.Format.GetDisplay(text) != sheet.Display{}:
+		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again", text)
 	case isSpreadsheetError(text), len(text) <= len("same as above.") && getWordKind(text).has(dittoWord),
 		target != unitRole && !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }):
 		return fmt.Errorf("%q is not a name; write it out", text)
@@ -85,11 +107,17 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 }
 
 func checkQuantityCell(text string, properties sheet.CellProperties) error {
-	switch {
-	case properties.IsMerged:
+	if properties.IsMerged {
 		return errors.New("is merged with the row above; give each row its own")
-	case properties.IsNumber && properties.Format != nil && properties.Format.Kind != "":
-		return fmt.Errorf("%s is formatted as %s; enter it as a number", text, properties.Format.Kind)
+	}
+	if !properties.IsNumber {
+		return nil
+	}
+	switch display := properties.Format.GetDisplay(text); {
+	case display.Problem != "":
+		return fmt.Errorf("%s %s; set the number format to General, and check the number", text, display.Problem)
+	case display.Label != "" && !getWordKind(display.Label).has(anyUnitName|unitWord):
+		return fmt.Errorf("%s is displayed with %.40q, which is no known unit; set the number format to General, and put units in a column \"unit\"", text, display.Label)
 	}
 	return nil
 }
@@ -115,5 +143,5 @@ func (r *record) resolveUnit(titleUnit string) error {
 
 // areSameUnit ignores letter case and an English plural.
 func areSameUnit(a, b string) bool {
-	return strings.TrimSuffix(supply.FoldText(a), "s") == strings.TrimSuffix(supply.FoldText(b), "s")
+	return strings.TrimSuffix(supply.FoldName(a), "s") == strings.TrimSuffix(supply.FoldName(b), "s")
 }

@@ -3,15 +3,11 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/supply"
 )
-
-// maxListedRowCount limits the row numbers in a note.
-const maxListedRowCount = 20
 
 // totalLabel is a cell that marks its row as the sheet's own total.
 type totalLabel struct {
@@ -41,9 +37,6 @@ const (
 type summaryDetector struct {
 	sums          *accumulator
 	previousLabel totalLabel
-	// skippedRowNumbers lists the first of skippedCount total rows.
-	skippedRowNumbers []string
-	skippedCount      int
 	// doubtfulSites holds, by folded item, a counted row whose site may be a total label.
 	doubtfulSites map[string]cellReference
 }
@@ -63,10 +56,14 @@ func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record) (b
 	kind := classifyIncompleteRow(h, key, label, isSum)
 	if key.Site != "" && key.Item != "" {
 		kind = d.classifyCompleteRow(h, r, label, isSum)
+	} else if label.columnIndex == h.getIndex(quantityRole) && key.Item != "" && d.sums.items.byFolded[key.Item] == nil {
+		kind = unclearRow // a new item, such as one groundsheet for each tent above
 	}
 	switch kind {
 	case totalRow:
-		d.recordSkippedRow(row.Number, sums)
+		for _, sum := range sums {
+			sum.subtotal = quantities{}
+		}
 	case unclearRow:
 		return false, makeUnclearTotalError(h.describeColumn(label.columnIndex), label.text)
 	case doubtfulSiteRow:
@@ -99,7 +96,7 @@ func (d *summaryDetector) classifyCompleteRow(h *header, r *record, label totalL
 		} else if label.isCertain && item != nil && item.hasSum(r.quantity) {
 			return totalRow
 		}
-	case label.isCertain && isSum && slices.Contains([]int{h.getIndex(siteRole), h.getIndex(itemRole), h.getIndex(quantityRole)}, label.columnIndex):
+	case label.isCertain && isSum && slices.Contains([]int{h.getIndex(siteRole), h.getIndex(itemRole)}, label.columnIndex):
 		return totalRow
 	case !label.isCertain && !isSum && label.columnIndex != h.getIndex(siteRole):
 		return dataRow
@@ -113,9 +110,6 @@ func makeUnclearTotalError(where, text string) error {
 
 // findLabel returns the most certain label of the row.
 func (d *summaryDetector) findLabel(h *header, row *sheet.Row) (best totalLabel, isFound bool) {
-	if index := h.getIndex(quantityRole); row.GetProperties(index).IsColumnSum {
-		return totalLabel{columnIndex: index, text: "=SUM", isCertain: true}, true
-	}
 	for index, cell := range row.Cells {
 		isName := index == h.getIndex(siteRole) || index == h.getIndex(itemRole)
 		if !mayHaveTotalWord(cell, isName) {
@@ -127,18 +121,11 @@ func (d *summaryDetector) findLabel(h *header, row *sheet.Row) (best totalLabel,
 			best.columnIndex = index
 		}
 	}
+	if index := h.getIndex(quantityRole); !best.isCertain && row.GetProperties(index).IsColumnSum {
+		return totalLabel{columnIndex: index, text: "=SUM", isCertain: true}, true
+	}
 	return best, isFound
 }
-
-// labelWordSizes has, for each first byte, a bit for the size of each word of a label.
-var labelWordSizes = func() (sizes [256]uint64) {
-	for word, kind := range wordKinds {
-		if kind.has(totalWord | allWord) {
-			sizes[word[0]] |= 1 << len(word)
-		}
-	}
-	return sizes
-}()
 
 // mayHaveTotalWord is a filter that is much faster than parseLabel.
 func mayHaveTotalWord(cell string, isName bool) bool {
@@ -202,22 +189,12 @@ func (d *summaryDetector) listSums(key supply.Name, label totalLabel) []*term {
 	return slices.DeleteFunc(sums, func(sum *term) bool { return sum == nil })
 }
 
-func (d *summaryDetector) recordSkippedRow(rowNumber int, sums []*term) {
-	for _, sum := range sums {
-		sum.subtotal = quantities{}
-	}
-	d.skippedCount++
-	if d.skippedCount <= maxListedRowCount {
-		d.skippedRowNumbers = append(d.skippedRowNumbers, strconv.Itoa(rowNumber))
-	}
-}
-
 // checkDoubtfulSites refuses a site such as "Total" if another site has the same item.
 func (d *summaryDetector) checkDoubtfulSites() error {
 	var first cellReference
 	for key := range d.sums.groups {
 		site, isDoubtful := d.doubtfulSites[key.item.folded]
-		if isDoubtful && foldName(site.text) != key.site.folded && (first.rowNumber == 0 || site.rowNumber < first.rowNumber) {
+		if isDoubtful && supply.FoldName(site.text) != key.site.folded && (first.rowNumber == 0 || site.rowNumber < first.rowNumber) {
 			first = site
 		}
 	}
@@ -225,15 +202,4 @@ func (d *summaryDetector) checkDoubtfulSites() error {
 		return nil
 	}
 	return fmt.Errorf("row %d: %w", first.rowNumber, makeUnclearTotalError("the site column", first.text))
-}
-
-func (d *summaryDetector) listNotes() []string {
-	if d.skippedCount == 0 {
-		return nil
-	}
-	note := "skipped the sheet's own totals in row " + strings.Join(d.skippedRowNumbers, ", ")
-	if d.skippedCount > maxListedRowCount {
-		note += fmt.Sprintf(" and %d more", d.skippedCount-maxListedRowCount)
-	}
-	return []string{note}
 }

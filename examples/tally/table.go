@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,10 @@ type table struct {
 	header *header
 	// isBelowHeader means that no data row has followed the header yet, so hashtags may still add to it.
 	isBelowHeader bool
+	// hasStock and hasDeliveries describe the headers so far.
+	hasStock, hasDeliveries bool
+	// signatureRowNumber is that of the last signature row, or 0.
+	signatureRowNumber int
 	// submissions gives the sites of a KoboToolbox repeat group, and is nil otherwise.
 	submissions *submissionSites
 
@@ -22,20 +27,22 @@ type table struct {
 	summaries summaryDetector
 	shape     shapeChecker
 	context   contextChecker
+	repeats   repeatChecker
+	sites     siteFiller
+	omissions omissionList
 }
 
 type tableResult struct {
-	totals []supply.Total
-	notes  []string
+	totals    []supply.Total
+	omissions []supply.Omission
 }
 
 // newTable returns a table whose first header is h, as findHeader returned it.
 func newTable(h *header) *table {
 	sums := newAccumulator()
-	return &table{
-		header: h, sums: sums, summaries: summaryDetector{sums: sums, doubtfulSites: map[string]cellReference{}},
-		context: contextChecker{firstWords: map[wordKey]cellReference{}, firstAreas: map[areaKey]areaReference{}},
-	}
+	t := &table{header: h, sums: sums, summaries: summaryDetector{sums: sums, doubtfulSites: map[string]cellReference{}}}
+	t.context = contextChecker{firstUnits: map[int]cellReference{}, firstAreas: map[areaKey]areaReference{}, omissions: &t.omissions}
+	return t
 }
 
 // countRows reads the sheet from its first row.
@@ -64,7 +71,19 @@ func (t *table) getResult() (tableResult, error) {
 		return tableResult{}, err
 	}
 	mark, err := t.marks.getDecimalMark()
-	return tableResult{t.sums.listTotals(mark), t.summaries.listNotes()}, err
+	if err != nil {
+		return tableResult{}, err
+	}
+	if len(t.sums.groups) == 0 && len(t.omissions.rowNumbers[totalReason]) > 0 {
+		return tableResult{}, errors.New("every row is marked as a total of other rows; write each row's site and item without such a word")
+	}
+	err = t.repeats.checkGroups(t.sums)
+	if err != nil {
+		return tableResult{}, err
+	}
+	groups := t.sums.takeGroups()
+	err = checkUnlabelledTotals(groups, mark)
+	return tableResult{listTotals(groups, mark), t.omissions.listOmissions()}, err
 }
 
 func (t *table) addRow(row *sheet.Row) error {
@@ -72,17 +91,20 @@ func (t *table) addRow(row *sheet.Row) error {
 	switch {
 	case err != nil:
 	case row.Number < t.header.rowNumber:
+		t.omissions.addRow(titleReason, row.Number)
 		err = t.context.checkTitleRow(t.header, row)
 	case row.Number == t.header.rowNumber:
-		t.isBelowHeader = true
+		t.isBelowHeader, err = true, t.header.checkDisplay(row)
 	default:
 		r := readRecord(t.header, row)
 		if !r.quantity.isNumber() && t.replaceHeader(row) {
-			return nil
+			err = t.header.checkDisplay(row)
+			break
 		}
 		if t.isBelowHeader {
 			t.isBelowHeader = false
-			if err := t.header.checkColumns(); err != nil {
+			err = t.startSection()
+			if err != nil {
 				return err
 			}
 		}
@@ -90,6 +112,22 @@ func (t *table) addRow(row *sheet.Row) error {
 	}
 	if err != nil {
 		return fmt.Errorf("row %d: %w", row.Number, err)
+	}
+	return nil
+}
+
+// startSection checks the header, once its first data row shows that it is whole.
+func (t *table) startSection() error {
+	if err := t.header.checkColumns(); err != nil {
+		return err
+	}
+	if t.header.getQuantityKind() == deliveryKind {
+		t.hasDeliveries = true
+	} else {
+		t.hasStock = true
+	}
+	if t.hasDeliveries && t.hasStock {
+		return fmt.Errorf("row %d: one table has deliveries and another stock, which may include them; send each as its own file", t.header.rowNumber)
 	}
 	return nil
 }
@@ -107,6 +145,9 @@ func (t *table) replaceHeader(row *sheet.Row) bool {
 	default:
 		next = (&header{}).addHashtags(row)
 	}
+	if !next.hasRole(siteRole) {
+		next.titleSite = t.header.titleSite
+	}
 	// The row "Depot,Supplies,many" is data with an invalid quantity.
 	if !next.isComplete() || !next.hasItemTitleLike(t.header) {
 		return false
@@ -114,8 +155,11 @@ func (t *table) replaceHeader(row *sheet.Row) bool {
 	if t.isBelowHeader {
 		// In a header of two rows, the upper one may name the unit.
 		t.context.addTitleWords(splitWords(t.header.columns[t.header.getIndex(quantityRole)].title), t.header.rowNumber, true)
+		next.inheritQuantityKind(t.header)
+	} else {
+		t.omissions.addRow(headerReason, row.Number)
 	}
-	t.header, t.isBelowHeader, t.shape = next, true, shapeChecker{}
+	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{}
 	return true
 }
 
@@ -126,16 +170,38 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 			return err
 		}
 	}
+	if !r.quantity.isNumber() {
+		if reason, isSkipped := classifyTextRow(t.header, row); isSkipped {
+			t.omissions.addRow(reason, row.Number)
+			if reason == signatureReason {
+				t.signatureRowNumber = row.Number
+			}
+			return nil
+		}
+	}
 	isSummary, err := t.summaries.skipIfSummary(t.header, row, r)
+	if isSummary {
+		t.omissions.addRow(totalReason, row.Number)
+	}
 	if isSummary || err != nil {
 		return err
 	}
-	err = t.checkRecord(row, r)
+	if t.signatureRowNumber != 0 {
+		return fmt.Errorf("it follows the signature or date in row %d, and may belong to another count; delete either row", t.signatureRowNumber)
+	}
+	r.name.Site = cmp.Or(r.name.Site, t.header.titleSite)
+	err = t.sites.fillSite(r)
+	if err == nil {
+		err = t.repeats.checkSubmission(t.header, row)
+	}
+	if err == nil {
+		err = t.checkRecord(row, r)
+	}
 	if err != nil {
 		return err
 	}
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
-	return t.sums.addRecord(r)
+	return t.sums.addRecord(t.header, r, &t.repeats)
 }
 
 func (t *table) checkRecord(row *sheet.Row, r *record) error {

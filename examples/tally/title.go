@@ -58,6 +58,19 @@ type column struct {
 	isArea, isCurrency bool
 	// problem says why the column cannot be used, although it competes for its role.
 	problem string
+	// words is the union of the kinds of the title's words.
+	words wordKind
+	kind  quantityKind
+	// isFlag marks a title such as "Expired?" or "Arrived", whose cells can say yes or no.
+	isFlag       bool
+	isLineNumber bool
+
+	// The fields below depend on the rest of the sheet.
+	distinction distinction
+	// isSuperseded marks a quantity that is known not to be the stock, such as "Issued" on a stock card.
+	isSuperseded bool
+	// isListed means that omissionList has seen the column.
+	isListed bool
 }
 
 // titleWords is a title split into words.
@@ -73,6 +86,9 @@ func newTitleWords(words []string) titleWords {
 		t.kinds[index] = getWordKind(word)
 		if t.kinds[index].has(codeWord) && index+1 < len(words) && strings.EqualFold(words[index+1], "of") {
 			t.kinds[index] = countWord // "Number of bags"
+		}
+		if index > 0 && strings.EqualFold(word, "store") && strings.EqualFold(words[index-1], "in") {
+			t.kinds[index] = stockWord
 		}
 		t.union |= t.kinds[index]
 	}
@@ -90,22 +106,36 @@ func (t titleWords) findOtherWord(kinds wordKind) string {
 
 func (t titleWords) hasOnly(kinds wordKind) bool { return t.findOtherWord(kinds) == "" }
 
+// hasDefinite disregards the words that can be neutral, such as that of "Unit of issue".
+func (t titleWords) hasDefinite(kinds wordKind) bool {
+	return slices.ContainsFunc(t.kinds, func(kind wordKind) bool { return kind.has(kinds) && !kind.has(neutralWord) })
+}
+
 const (
 	anySiteWord     = siteWord | otherSiteWord
 	anyItemWord     = itemWord | otherItemWord
 	anyQuantityWord = quantityWord | countWord | amountWord
 	anyUnitName     = measureWord | packagingWord
+	metadataWord    = unrelatedWord | dateWord | expiryWord | personWord | lotWord | identifierWord
 	// quantityTitleWord is any word that a usable quantity title may have.
 	quantityTitleWord = anyQuantityWord | stateWord | weightWord | anyUnitName | unitWord | anyItemWord
 )
 
 func classifyTitle(title string) column {
 	if title == "#" {
-		return column{role: metadataRole}
+		return column{role: metadataRole, isLineNumber: true}
 	}
 	t := newTitleWords(splitWords(title))
 	result := t.chooseRole(title)
-	result.isArea = t.isArea()
+	result.isArea, result.words = t.isArea(), t.union
+	result.isLineNumber = t.union.has(codeWord|lineNumberWord) && t.hasOnly(codeWord|lineNumberWord) && !t.union.has(identifierWord) && !strings.EqualFold(title, "number")
+	result.isFlag = t.hasDefinite(stateWord|cancelledWord) && t.hasOnly(stateWord|cancelledWord|yesWord|noWord) && result.role != metadataRole
+	if !strings.EqualFold(strings.TrimRight(title, " 0123456789"), "other") {
+		result.words &^= ignoredWord
+	}
+	if word := findDoubtfulWord(title, notStockWord); result.role == itemRole && word != "" {
+		result.problem = describeNotStock(word)
+	}
 	result.isCurrency = t.union.has(currencyWord) && t.hasOnly(currencyWord|codeWord)
 	return result
 }
@@ -123,23 +153,25 @@ func (t titleWords) chooseRole(title string) column {
 		return column{role: unitRole, rank: primaryRank}
 	case t.union.has(moneyWord | currencyWord):
 		return column{role: moneyRole}
-	case t.union.has(packSizeWord) && t.union.has(unrelatedWord|anySiteWord):
+	case t.union.has(packSizeWord) && t.union.has(metadataWord|anySiteWord):
 		return column{role: metadataRole} // "Qty per household"
 	case t.isPackSize(hasSlash):
 		return column{role: packSizeRole}
 	case t.isUnitOfQuantity() && !strings.ContainsAny(title, "([/"):
 		return column{role: unitRole, rank: primaryRank}
+	case t.union.has(thresholdWord):
+		return column{role: metadataRole}
 	case t.union.has(quantityWord), t.union.has(countWord|amountWord) && t.hasOnly(quantityTitleWord):
 		return t.makeQuantityColumn()
-	case t.union.has(unrelatedWord):
+	case t.union.has(metadataWord):
 		return column{role: metadataRole}
-	case t.union.has(unitWord) && !t.union.has(stateWord):
+	case t.union.has(unitWord) && !t.hasDefinite(stateWord):
 		return t.makeUnitColumn()
 	case t.union.has(anyItemWord) && t.hasOnly(anyItemWord|stateWord|codeWord):
 		return column{role: itemRole, rank: t.getNameRank(itemWord)}
 	case t.union.has(anySiteWord) && t.hasOnly(anySiteWord|codeWord):
 		return column{role: siteRole, rank: t.getNameRank(siteWord)}
-	case t.union.has(stateWord|weightWord|anyUnitName) && t.hasOnly(quantityTitleWord):
+	case t.union.has(stateWord|weightWord|anyUnitName) && t.hasOnly(quantityTitleWord), strings.EqualFold(title, "in"):
 		return t.makeQuantityColumn()
 	case t.union.has(codeWord) && !strings.EqualFold(title, "number"):
 		return column{role: metadataRole}
@@ -205,7 +237,15 @@ func (t titleWords) makeQuantityColumn() column {
 	if unclearWord != "" {
 		result.problem = fmt.Sprintf(`has the word %q, which may be a unit or a scale; title it "quantity", and put units in a column "unit"`, unclearWord)
 	}
+	result.kind = t.getQuantityKind()
+	if !result.kind.isCounted() {
+		result.problem = describeNotStock(t.words[slices.IndexFunc(t.kinds, func(kind wordKind) bool { return kind.has(notStockWord) })])
+	}
 	return result
+}
+
+func describeNotStock(word string) string {
+	return fmt.Sprintf(`says %q, so it may not be stock on hand or received; send the stock in a column "stock on hand", or delete that word if it is stock`, word)
 }
 
 // classifyHashtag reads an HXL hashtag with its attributes, such as "#item +name".
@@ -216,6 +256,12 @@ func classifyHashtag(hashtag string) column {
 	if len(words) == 0 {
 		return column{role: noRole}
 	}
+	result := classifyHashtagWords(words)
+	result.words = newTitleWords(words).union
+	return result
+}
+
+func classifyHashtagWords(words []string) column {
 	tag, attributes := words[0], newTitleWords(words[1:])
 	switch {
 	case tag == "loc" && attributes.union.has(codeWord):

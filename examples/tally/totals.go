@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -15,7 +14,7 @@ const (
 	maxTermsSize  = 3 << 20
 	maxAreaCount  = 50_000
 	// termOverhead is the size of a term and its map entry, without its text.
-	termOverhead           = 112
+	termOverhead           = 128
 	maxCachedSpellingCount = 1024
 )
 
@@ -25,6 +24,8 @@ type term struct {
 	// total and subtotal are what the sheet's own total rows could show. subtotal
 	// covers the rows since the last of those. Both wrap on overflow.
 	total, subtotal quantities
+	// index is the order of first appearance. checkUnlabelledTotals sets groupCount.
+	index, groupCount int32
 }
 
 func (t *term) add(values quantities) {
@@ -58,7 +59,13 @@ func (k groupKey) getSpelling() supply.Name {
 type group struct {
 	totals quantities
 	// first is nil if the group's first row has the spelling of its terms and no pack size.
-	first *firstRow
+	first   *firstRow
+	history rowHistory
+}
+
+type keyedGroup struct {
+	groupKey
+	*group
 }
 
 type firstRow struct {
@@ -78,7 +85,9 @@ func newAccumulator() *accumulator {
 	return &accumulator{groups: map[groupKey]*group{}, sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
 }
 
-func (a *accumulator) addRecord(r *record) error {
+// addRecord adds r to its group, if repeats finds that the group's rows add up.
+func (a *accumulator) addRecord(h *header, r *record, repeats *repeatChecker) error {
+	siteCount := len(a.sites.byFolded)
 	key := groupKey{a.internTerm(a.sites, r.name.Site), a.internTerm(a.items, r.name.Item), a.internTerm(a.units, r.name.Unit)}
 	target := a.groups[key]
 	if target == nil {
@@ -101,6 +110,13 @@ func (a *accumulator) addRecord(r *record) error {
 	case r.packSize != firstPackSize:
 		return fmt.Errorf("the pack size %.40q differs from %.40q in an earlier row of this site and item; put the size in the item or the unit", r.packSize, firstPackSize)
 	}
+	err := repeats.checkRecord(h, r, target)
+	if err == nil && len(a.sites.byFolded) > siteCount {
+		err = checkSiteName(r.name.Site)
+	}
+	if err != nil {
+		return err
+	}
 	a.all.add(r.quantity.values)
 	key.site.add(r.quantity.values)
 	key.item.add(r.quantity.values)
@@ -111,10 +127,10 @@ func (a *accumulator) internTerm(terms *termIndex, spelling string) *term {
 	if result := terms.bySpelling[spelling]; result != nil {
 		return result
 	}
-	folded := foldName(spelling)
+	folded := supply.FoldName(spelling)
 	result := terms.byFolded[folded]
 	if result == nil {
-		result = &term{folded: a.keepText(folded), firstSpelling: a.keepText(spelling)}
+		result = &term{folded: a.keepText(folded), firstSpelling: a.keepText(spelling), index: int32(len(terms.byFolded))}
 		terms.byFolded[result.folded] = result
 		a.termsSize += termOverhead
 		if len(terms.bySpelling) < maxCachedSpellingCount {
@@ -124,21 +140,27 @@ func (a *accumulator) internTerm(terms *termIndex, spelling string) *term {
 	return result
 }
 
-func foldName(spelling string) string { return supply.Name{Site: spelling}.Fold().Site }
-
 // keepText copies a cell, which is a substring of input that must not stay in memory.
 func (a *accumulator) keepText(text string) string {
 	a.termsSize += len(text)
 	return strings.Clone(text)
 }
 
-func (a *accumulator) listTotals(mark decimalMark) []supply.Total {
-	keys := slices.AppendSeq(make([]groupKey, 0, len(a.groups)), maps.Keys(a.groups))
-	slices.SortFunc(keys, func(a, b groupKey) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
-	totals := make([]supply.Total, len(keys))
-	for index, key := range keys {
-		target := a.groups[key]
-		totals[index] = supply.Total{Name: key.getSpelling(), Quantity: target.totals[mark]}
+// takeGroups empties the accumulator, so that its maps do not stay in memory beside the output.
+func (a *accumulator) takeGroups() []keyedGroup {
+	groups := make([]keyedGroup, 0, len(a.groups))
+	for key, target := range a.groups {
+		groups = append(groups, keyedGroup{key, target})
+	}
+	*a = accumulator{}
+	return groups
+}
+
+func listTotals(groups []keyedGroup, mark decimalMark) []supply.Total {
+	slices.SortFunc(groups, func(a, b keyedGroup) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
+	totals := make([]supply.Total, len(groups))
+	for index, target := range groups {
+		totals[index] = supply.Total{Name: target.getSpelling(), Quantity: target.totals[mark]}
 		if target.first != nil {
 			totals[index].Name = target.first.name
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // wordKind is a set of the meanings that a word has in a title or a cell.
-type wordKind uint32
+type wordKind uint64
 
 const (
 	siteWord      wordKind = 1 << iota
@@ -20,7 +21,6 @@ const (
 	quantityWord
 	countWord
 	amountWord // a quantity or money
-	stateWord  // says which quantity
 	weightWord
 	unitWord
 	measureWord   // a unit of mass, volume or length
@@ -38,27 +38,59 @@ const (
 	allWord
 	labelFillerWord // may accompany a totalWord or an allWord
 	dittoWord
+	stockWord
+	closingWord
+	remainderWord
+	openingWord
 	inflowWord
 	outflowWord
-	plannedWord
+	needWord
+	transitWord
+	lossWord
 	cancelledWord
+	thresholdWord // a level to compare the stock with
+	statusWord    // titles a column in which every value must be understood
+	usableWord
+	yesWord
+	noWord
+	zeroWord
+	remarkWord
+	propertyWord // titles a column of yes and no that excludes no row
+	ignoredWord
+	dateWord
+	expiryWord
+	personWord
+	submissionWord
+	lotWord
+	identifierWord // a lotWord whose value identifies one consignment
+	lineNumberWord
+	categoryWord
+	categoryFillerWord
+	signedWord
+	byWord
+	signatureWord
 	unknownWord
+
+	plannedWord = needWord | transitWord
+	// stateWord says which quantity a title means.
+	stateWord = onHandWord | openingWord | inflowWord | outflowWord | plannedWord | lossWord
 )
 
-// wordKinds has English, French, Spanish and Portuguese words, and the main
+// wordLists has English, French, Spanish and Portuguese words, and the main
 // Arabic, Russian and Ukrainian ones, in lower case and without accents.
 //
 //nolint:misspell // These are not all English.
-var wordKinds = indexWords([]wordList{
+var wordLists = [...]struct {
+	kind  wordKind
+	words string
+}{
 	{siteWord, "site sites location camp lieu emplacement sitio ubicacion lugar campamento acampamento الموقع موقع المخيم место місце лагерь табір"},
-	{otherSiteWord, "loc warehouse depot facility settlement village place entrepot localite almacen bodega albergue localidad local armazem abrigo localidade المستودع склад"},
+	{otherSiteWord, "loc warehouse depot facility settlement village place center centre evacuation point centro entrepot localite almacen bodega albergue localidad local armazem abrigo localidade المستودع склад"},
 	{itemWord, "item items supply product article produit articulo producto artigo produto الصنف صنف المادة товар наименование наименування"},
 	{otherItemWord, "description commodity supplies material goods sku designation descripcion insumo descricao"},
 	{quantityWord, "quantity quantities qty qnty many much quantite quantites qte cantidad cant quantidade qtd qtde الكمية كمية количество кількість"},
 	{countWord, "count"},
 	{amountWord, "amount"},
-	{stateWord, "in out received delivered distributed issued dispatched counted available remaining stock balance hand opening closing requested ordered needed damaged " +
-		"recue recues livree distribuee disponible recibida entregada distribuida existencias recebida entregue estoque"},
 	{weightWord, "weight volume poids peso"},
 	{unitWord, "unit units uom um measure measurement unite unites mesure unidad unidades medida unidade einheit satuan birim 单位 الوحدة وحدة единица одиниця"},
 	{measureWord, "kg kgs kilo kilos kilogram kilograms kilogramme kilogrammes kilogramos g gram grams mg t mt metric ton tons tonne tonnes tonelada toneladas lb lbs oz " +
@@ -66,47 +98,107 @@ var wordKinds = indexWords([]wordList{
 	{packagingWord, "pc pcs piece pieces each ea bag bags sack sacks box boxes carton cartons case cases pack packs packet packets pallet pallets bale bales bottle bottles " +
 		"can cans tin tins jerrycan jerrycans drum drums roll rolls kit kits set sets pair pairs dozen sachet sachets tablets doses " +
 		"sac sacs boite boites saco sacos caja cajas caixa caixas piezas шт"},
-	{scaleWord, "thousands millions hundreds milliers milhares 000s x1000"},
+	{scaleWord, "thousands millions hundreds milliers milhares 000s x1000 thousand million lakh lakhs crore"},
 	{packSizeWord, "per multiplier size packing packaging par conditionnement por presentacion embalagem"},
 	{moneyWord, "price prices cost costs value paid budget usd eur gbp chf $ € £ prix cout montant valeur precio costo importe valor preco custo"},
 	{currencyWord, "currency currencies ccy devise monnaie moneda divisa moeda валюта العملة"},
 	{areaWord, "district region province state county governorate prefecture municipality oblast country adm0 adm1 adm2 adm3 admin admin0 admin1 admin2 admin3 " +
 		"departement commune pays distrito provincia departamento municipio estado pais regiao المحافظة محافظة область район"},
 	{codeWord, "id code pcode no nr num number index ref sn codigo numero"},
-	{unrelatedWord, "date day week month year time by admin administrative reporting business org organisation organization household hh family " +
-		"phone lat latitude lon longitude manager supplier vendor donor brand fournisseur proveedor fornecedor"},
-	{neutralWord, "name names of the a is are was were what which how for at on total current relief distribution delivery issue " +
+	{unrelatedWord, "admin administrative business household households hh family families phone lat latitude lon longitude"},
+	{neutralWord, "name names of the a is are was were what which how for at on in total current currently level yet relief distribution delivery issue " +
 		"nom de du des d la le les en nombre del el nome do da em اسم القياس измерения виміру"},
 	{totalWord, "total totals subtotal subtotals sum summary tot ttl σ totaal gesamtsumme totaux totale totales totais somme suma soma summe gesamt zwischensumme jumla jumlah toplam " +
 		"المجموع الاجمالي مجموع اجمالي итого всего разом всього 合计 小计 总计 合計 小計 कुल जम्मा মোট"},
 	{placeNameWord, "somme suma soma jumla"},
-	{allWord, "all both average overall combined tous toutes todos todas"},
+	{allWord, "all both average overall combined consolidated aggregate tous toutes todos todas"},
 	{labelFillerWord, "grand sub sous general geral running cumulative daily weekly monthly camps locations products los las"},
 	{dittoWord, "ditto idem same same_as_above as_above \" '' ” “ 〃 ,,"},
-	{inflowWord, "in inbound incoming received delivered receipt entree entrada"},
-	{outflowWord, "out outbound outgoing issued issue distributed dispatched sortie salida saida"},
-	{plannedWord, "planned requested ordered pledged pending needed"},
-	{cancelledWord, "cancelled canceled rejected void annule anulado cancelado validation_status_not_approved not_approved"},
-})
-
-type wordList struct {
-	kind  wordKind
-	words string
+	{stockWord, "stock stocks instock in_stock on_hand hand onhand soh inventory available counted have physical actual usable disponible disponibles existencia existencias estoque المخزون наличии наявності"},
+	{closingWord, "closing ending final"},
+	{remainderWord, "balance bal remaining left solde restant restante saldo الرصيد остаток залишок"},
+	{openingWord, "opening beginning initial previous yesterday inicial anterior"},
+	{inflowWord, "inbound received recd delivered delivery receipt receipts arrived entree entrees recu recus recue recues livre livree entrada entradas recibido recibida entregada recebido recebida entregue " +
+		"الوارد приход получено отримано"},
+	{outflowWord, "out outbound outgoing issued issue issues distributed distribution dispatched despatched sent shipped given consumed consumption used transferred returned loaned lent sold " +
+		"sortie sorties distribue distribues distribuee salida salidas distribuido distribuida enviado saida saidas موزع الموزعة расход выдано видано"},
+	{needWord, "need needs needed require required requirement requirements request requests requested requisition demand gap shortage shortfall deficit " +
+		"besoin besoins demande demandee necesidad necesidades necesario necesaria solicitado solicitada necessario necessaria مطلوب المطلوبة потребность потреба"},
+	{transitWord, "transit intransit route enroute way pipeline incoming arriving coming eta expected awaiting awaited plan planned forecast projected ordered order backorder backordered " +
+		"pledged promised pending outstanding undelivered reserved allocated allocation committed earmarked commande commandee attendu prevu prevue transito pedido pendiente previsto пути дорозі"},
+	{lossWord, "expired damaged damage spoiled spoilt rotten mouldy moldy infested contaminated broken destroyed disposed lost loss losses missing stolen looted unusable unfit unavailable " +
+		"quarantine quarantined recalled perime perimes perimee perimees endommage endommagee avarie perdu pertes vencido vencidos vencida caducado danado danificado perdido " +
+		"تالف منتهي просрочено прострочено"},
+	{cancelledWord, "cancelled canceled rejected void deleted delete removed duplicate duplicated ignore exclude excluded superseded obsolete mistake annule annulee doublon anulado cancelado duplicado"},
+	{thresholdWord, "min minimum max maximum reorder safety buffer target threshold seuil minimo"},
+	{statusWord, "status condition availability disposition movement transaction direction statut etat condicion situacion situacao الحالة статус состояние стан"},
+	{usableWord, "in ok okay good fine fair new intact sealed dry serviceable functional ready stored store storage low critical sufficient adequate enough normal surplus full " +
+		"approved validation verified checked confirmed complete completed submitted via web bon bonne neuf bueno buen nuevo bom novo جيد متوفر"},
+	{yesWord, "yes y true x ✓ ✔ oui si sim نعم да так"},
+	{noWord, "no n not none never false non pas nao لا غير не нет ні"},
+	{zeroWord, "nil none zero out_of_stock neant aucun cero ninguno nenhum"},
+	{remarkWord, "note notes remark remarks comment comments observation observations remarque remarques commentaire commentaires notas observaciones observacoes ملاحظات примечание примітка"},
+	{propertyWord, "urgent priority cold fragile perishable"},
+	{ignoredWord, "other"},
+	{dateWord, "date day week month year time timestamp today jour fecha dia التاريخ дата"},
+	{expiryWord, "expiry expiration expires exp bbd peremption vencimiento caducidad validade"},
+	{personWord, "by manager enumerator storekeeper username reporting"},
+	{submissionWord, "uuid submission version round"},
+	{lotWord, "bin shelf rack stack store room tent container owner org organisation organization source supplier vendor donor brand job fournisseur proveedor fornecedor"},
+	{identifierWord, "batch lot lote waybill grn invoice ref reference consignment shipment"},
+	{lineNumberWord, "s n sl sr serial line row"},
+	{categoryWord, "food foods nfi nfis hygiene wash sanitation shelter health medical medicines drugs nutrition education protection logistics clothing bedding kitchen household tools equipment cereals " +
+		"vivres abris sante alimentos higiene salud"},
+	{categoryFillerWord, "and non dry water other et y e"},
+	{signedWord, "counted prepared checked verified approved signed received issued compiled reported submitted reviewed authorized authorised etabli prepare verifie elaborado preparado revisado"},
+	{byWord, "by par por"},
+	{signatureWord, "signature signed sign storekeeper supervisor name date stamp firma fecha assinatura التوقيع подпись підпис"},
 }
 
-func indexWords(lists []wordList) map[string]wordKind {
-	kinds := make(map[string]wordKind, 600)
-	for _, list := range lists {
-		for word := range strings.SplitSeq(list.words, " ") {
-			kinds[word] |= list.kind
+// wordTable is an open-addressed hash table of wordLists. Every job builds it, and a map takes several times as long.
+var wordTable [2048]wordEntry
+
+type wordEntry struct {
+	word string
+	kind wordKind
+}
+
+// labelWordSizes has, for each first byte, a bit for the size of each word of a totalLabel.
+var labelWordSizes [256]uint64
+
+func init() {
+	for _, list := range &wordLists {
+		start := 0
+		for end := range len(list.words) + 1 {
+			if end < len(list.words) && list.words[end] != ' ' {
+				continue
+			}
+			word := list.words[start:end]
+			entry := findWordEntry(word)
+			entry.word, entry.kind, start = word, entry.kind|list.kind, end+1
+			if list.kind.has(totalWord | allWord) {
+				labelWordSizes[word[0]] |= 1 << len(word)
+			}
 		}
 	}
-	return kinds
+}
+
+// findWordEntry returns the entry of word, or the empty one where it belongs.
+func findWordEntry(word string) *wordEntry {
+	hash := uint(0)
+	for index := range len(word) {
+		hash = hash*31 + uint(word[index])
+	}
+	for ; ; hash++ {
+		if entry := &wordTable[hash%uint(len(wordTable))]; entry.kind == 0 || entry.word == word {
+			return entry
+		}
+	}
 }
 
 func (k wordKind) has(kinds wordKind) bool { return k&kinds != 0 }
 
-// maxWordSize is the size of the longest word in wordKinds, with room for accents.
+// maxWordSize is the size of the longest word in wordLists, with room for accents.
 const maxWordSize = 32
 
 // cachedWordKinds has recent words that are not ASCII, which are slow to normalize.
@@ -143,7 +235,7 @@ func lookUpWord(word string) wordKind {
 			key[index] = '_'
 		}
 	}
-	if kind := wordKinds[string(key)]; kind != 0 {
+	if kind := findWordEntry(string(key)).kind; kind != 0 {
 		return kind
 	}
 	return unknownWord
@@ -158,21 +250,37 @@ func removeAccents(text string) string {
 	}, norm.NFD.String(text))
 }
 
-// splitWords splits at spaces, punctuation and the capitals of camel case. A symbol such as $ or % is a word.
 func splitWords(text string) (words []string) {
-	start, previous := -1, ' '
-	for index, character := range text + " " {
-		isInWord := unicode.IsLetter(character) || unicode.IsNumber(character) || unicode.IsMark(character)
-		isCapital := unicode.IsUpper(character) && unicode.IsLower(previous) && index-start > 2 // not the M of UoM
-		if start >= 0 && (!isInWord || isCapital) {
-			words, start = append(words, text[start:index]), -1
-		}
-		if isInWord && start < 0 {
-			start = index
-		} else if character == '%' || unicode.Is(unicode.Sc, character) {
-			words = append(words, string(character))
-		}
-		previous = character
+	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+		words = append(words, word)
 	}
 	return words
+}
+
+// cutWord returns the first word, or "". Words end at spaces, punctuation and
+// the capitals of camel case. A symbol such as $ or % is a word.
+func cutWord(text string) (word, remainingText string) {
+	start, isAfterLower := -1, false
+	for index, character := range text {
+		isLower, isUpper := character >= 'a' && character <= 'z', character >= 'A' && character <= 'Z'
+		isInWord, isSymbol := isLower || isUpper || character >= '0' && character <= '9', character == '%' || character == '$'
+		if character > unicode.MaxASCII {
+			isLower, isUpper = unicode.IsLower(character), unicode.IsUpper(character)
+			isInWord, isSymbol = unicode.IsLetter(character) || unicode.IsNumber(character) || unicode.IsMark(character), unicode.Is(unicode.Sc, character)
+		}
+		switch {
+		case start >= 0 && (!isInWord || isUpper && isAfterLower && index-start > 2): // not the M of UoM
+			return text[start:index], text[index:]
+		case isSymbol:
+			end := index + utf8.RuneLen(character)
+			return text[index:end], text[end:]
+		case isInWord && start < 0:
+			start = index
+		}
+		isAfterLower = isLower
+	}
+	if start < 0 {
+		return "", ""
+	}
+	return text[start:], ""
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/supply"
 )
 
 // worksheet is a worksheet that has rows, with the row that is nearest to a header.
@@ -30,7 +31,11 @@ func (w worksheet) wrapError(err error) error { return fmt.Errorf("worksheet %.4
 // countWorkbook counts the one worksheet that has quantities. A second one may
 // be more rows, a copy or a summary, so it is an error.
 func countWorkbook(input io.Reader) (tableResult, error) {
-	worksheets, err := listWorksheets(input)
+	workbook, err := sheet.OpenWorkbook(input)
+	if err != nil {
+		return tableResult{}, err
+	}
+	worksheets, err := listWorksheets(workbook)
 	if err != nil {
 		return tableResult{}, err
 	}
@@ -51,20 +56,26 @@ func countWorkbook(input io.Reader) (tableResult, error) {
 		return tableResult{}, counted.wrapError(err)
 	}
 	for _, other := range others {
-		err = checkSkippedWorksheet(other, t)
+		err = checkSkippedWorksheet(other)
 		if err != nil {
 			return tableResult{}, other.wrapError(err)
 		}
-		result.notes = append(result.notes, fmt.Sprintf("skipped the worksheet %.40q, which has no table of quantities", other.Name))
+		result.addOmission("skipped the worksheet %.40q, which has no table of quantities", other.Name)
+	}
+	for _, name := range workbook.OtherSheetNames {
+		result.addOmission("skipped the tab %.40q, which is not a worksheet", name)
+	}
+	if counted.HasDrawings {
+		result.addOmission("did not use the comments, shapes or pictures of the worksheet %.40q", counted.Name)
 	}
 	return result, nil
 }
 
-func listWorksheets(input io.Reader) (worksheets []worksheet, err error) {
-	workbook, err := sheet.OpenWorkbook(input)
-	if err != nil {
-		return nil, err
-	}
+func (r *tableResult) addOmission(format, worksheetName string) {
+	r.omissions = append(r.omissions, supply.Omission(fmt.Sprintf(format, worksheetName)))
+}
+
+func listWorksheets(workbook *sheet.Workbook) (worksheets []worksheet, err error) {
 	for _, source := range workbook.Worksheets {
 		w := worksheet{Worksheet: source}
 		rows, err := source.OpenRows()
@@ -88,31 +99,66 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 	if w.IsHidden && w.hasQuantities() {
 		return tableResult{}, errors.New("it is hidden; show it to count it")
 	}
-	rows, err := w.OpenFilledRows()
+	if err := checkHeading(w.header, w.Name); err != nil && w.header.isComplete() {
+		return tableResult{}, fmt.Errorf("its name %w", err)
+	}
+	rows, err := w.openDisplayedRows()
 	if err != nil {
 		return tableResult{}, err
 	}
 	return t.countRows(rows)
 }
 
-// checkSkippedWorksheet refuses a worksheet that continues the table without a header.
-func checkSkippedWorksheet(w worksheet, t *table) error {
-	rows, err := w.OpenRows()
-	for rowCount := 0; err == nil && rowCount < maxTitleRowCount; rowCount++ {
-		var row *sheet.Row
-		row, err = rows.ReadRow()
-		if err != nil {
-			break
+func (w worksheet) openDisplayedRows() (sheet.Reader, error) {
+	return w.OpenDisplayedRows(func(location, text string) error {
+		if word := findDoubtfulWord(text, notStockWord|scaleWord); word != "" && w.header.hasRole(siteRole) {
+			return fmt.Errorf("%s says %q; correct the rows that it refers to, and delete it", location, word)
 		}
-		r := readRecord(t.header, row)
-		key := r.name.Fold()
-		isKnown := t.sums.sites.byFolded[key.Site] != nil || t.sums.items.byFolded[key.Item] != nil
-		if key.Site != "" && key.Item != "" && r.quantity.isNumber() && (isKnown || rowCount == 0) {
-			return fmt.Errorf("row %d: it looks like data, but has no header; move it below the other rows, or delete the worksheet", row.Number)
-		}
-	}
-	if errors.Is(err, io.EOF) {
+		return nil
+	})
+}
+
+// checkSkippedWorksheet refuses a visible worksheet that has a number beside
+// text, unless a title or a label says that the number is no quantity.
+func checkSkippedWorksheet(w worksheet) error {
+	if w.IsHidden {
 		return nil
 	}
-	return err
+	rows, err := w.OpenRows()
+	if err != nil {
+		return err
+	}
+	for {
+		row, err := rows.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if number := findUnexplainedNumber(w.header, row); number != "" {
+			return fmt.Errorf("row %d: it looks like data, with the number %.20q, but has no header; move it below the other rows, or delete the worksheet", row.Number, number)
+		}
+	}
+}
+
+func findUnexplainedNumber(h *header, row *sheet.Row) (number string) {
+	const explanationWord = metadataWord | codeWord | moneyWord | packSizeWord | weightWord | thresholdWord | submissionWord | lineNumberWord
+	label, textCount := "", 0
+	for index := range row.Cells {
+		switch text := row.GetText(index); {
+		case text == "":
+		case len(text) > maxCellSize || !startsWithNumber(text) || !row.GetProperties(index).IsNumber && !parseQuantity(text).isNumber():
+			label = text
+			textCount++
+		case row.GetProperties(index).Format.IsDate():
+		case row.Number > h.rowNumber && index < len(h.columns) && (h.columns[index].words.has(explanationWord) || h.columns[index].isLineNumber):
+		case textCount == 1 && getWordKind(label).has(dateWord|codeWord|submissionWord|unrelatedWord): // "Version: 2"
+		default:
+			number = text
+		}
+	}
+	if textCount == 0 {
+		return ""
+	}
+	return number
 }

@@ -130,7 +130,7 @@ var validWorkbooks = []struct {
 	{"a unit in the number format", makeStyledRow(kilogramStyle), "A,x,5,kg\n"},
 	{"an accounting format", makeStyledRow(accountingStyle), "A,x,5,\n"},
 	{"formulas", makeWorkbook(inputHeader + "A,x,<c><f>SUM(D2:F2)</f><v>6</v></c>\n" + `,,<c t="str"><f>T(1)</f><v></v></c>`), "A,x,6,\n"},
-	{"totals without a label", makeWorkbook(twoSites + `North,rice,<c><f t="shared" si="0">SUM($C$2:C3)</f><v>150</v></c>` + "\n" + `,,<c><f t="shared" si="0"/></c>`), twoTotals},
+	{"totals without a label", makeWorkbook(twoSites + `,rice,<c><f t="shared" si="0">SUM($C$2:C3)</f><v>150</v></c>` + "\n" + `,,<c><f t="shared" si="0"/></c>`), twoTotals},
 	{"other worksheets", newWorkbook(makeWorksheet("Read me"), "<sheetData/>", makeWorksheet(inputHeader), makeWorksheet(twoSites), makeWorksheet("item,weight\nrice,25")), twoTotals},
 	{"a KoboToolbox repeat group", newWorkbook(makeWorksheet(submissionRows), makeWorksheet(repeatHeader+"rice,60,1,Sheet1,1\nrice,40,2,Sheet1,1\nrice,50,3,Sheet1,2\n")), twoTotals},
 }
@@ -157,7 +157,7 @@ var invalidWorkbooks = []struct {
 	{makeWorkbook(twoSites).replaceText("xl/Sheet1.xml", "</row><row>", `</row><row r="7" hidden="1">`), `worksheet "Sheet1": row 7: it is hidden`},
 	{makeWorkbook(twoSites).replaceText("xl/workbook.xml", "sheetId", `state="veryHidden" sheetId`), `worksheet "Sheet1": it is hidden`},
 	{makeWorkbook(inputHeader + "A,x,<c><f>2*3</f><v/></c>"), "row 2: the quantity is a formula without a saved result"},
-	{makeWorkbook(inputHeader+"A,x,<c><f>2*3</f><v>0</v></c>").replaceText("xl/workbook.xml", "calcId", "fullCalcOnLoad"), "without a saved result"},
+	{makeWorkbook(inputHeader+"A,x,<c><f>2*3</f><v>0</v></c>").replaceText("xl/workbook.xml", "calcId", "fullCalcOnLoad"), "may be out of date"},
 	{makeWorkbook(inputHeader + `A,x,<c t="b"><v>1</v></c>`), `the quantity "true"`},
 	{makeWorkbook(inputHeader + `A,x,<c t="str"><v>1.234</v></c>`), "is ambiguous"},
 	{makeWorkbook(inputHeader+"A,x,5\nA,y,5\n", "C2:C3"), "row 3: the quantity is merged"},
@@ -192,9 +192,10 @@ func TestWorkbooksPastALimitAreRefused(t *testing.T) {
 		"longer than 256 KiB":               makeWorkbook(twoSites + strings.Repeat("a", 7<<20)),
 		"more than 2 MiB of distinct text":  makeWorkbook(twoSites).replaceText("xl/strings.xml", "<si>", strings.Repeat("<si><t>"+strings.Repeat("a", 999)+"</t></si>", 7_000)+"<si>"),
 		"more than 20000 merged cells":      makeWorkbook(twoSites, slices.Repeat([]string{"A2:A3"}, 100_000)...),
+		"more than 2000 columns":            makeWorkbook(inputHeader + `A,x,1,<c r="XFD1" t="str"><v>a</v></c>`),
 		"ZIP directory is too large":        manyParts,
 		"more than 100 worksheets":          newWorkbook(make([]string, 101)...),
-		"the workbook has more than 8 MiB ": makeWorkbook(inputHeader + strings.Repeat(`A,x,1,<c r="XFD1" t="str"><v>a</v></c>`+"\n", 10_000)),
+		"the workbook has more than 8 MiB ": makeWorkbook(inputHeader + strings.Repeat(`A,x,1,<c r="XFD1" t="str"><v> </v></c>`+"\n", 10_000)),
 	} {
 		guesttest.ExpectFailure(t, workbook.encodeFile(t), 1, message)
 	}

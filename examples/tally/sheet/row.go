@@ -36,8 +36,6 @@ type CellProperties struct {
 	IsNumber bool
 	// IsMerged means that the text is that of a merged cell that starts in an earlier row.
 	IsMerged bool
-	// IsUncalculated means that the cell is a formula whose result the file lacks.
-	IsUncalculated bool
 	// IsColumnSum means that the cell is a formula that sums a range of its own column.
 	IsColumnSum bool
 }

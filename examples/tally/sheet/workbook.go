@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -14,17 +15,22 @@ const (
 	maxSharedStringsSize = 2 << 20
 )
 
+var errManyWorksheets = errors.New("the workbook has more than " + strconv.Itoa(maxWorksheetCount) + " worksheets")
+
 // Workbook is an xlsx file (ECMA-376).
 type Workbook struct {
 	Worksheets []*Worksheet
+	// OtherSheetNames lists the tabs that have no cells, such as charts.
+	OtherSheetNames []string
 
 	archive *archive
-	styles  []Style
+	styles  styleSheet
 	// sharedText holds all shared strings; string i ends at sharedEnds[i].
-	sharedText strings.Builder
-	sharedEnds []int32
-	// hasPlaceholderResults means that the writer did not calculate formulas, and may have stored 0.
-	hasPlaceholderResults bool
+	sharedText      strings.Builder
+	sharedEnds      []int32
+	sharedAnomalies []Anomaly
+	// isCalculated means that a spreadsheet program has brought the formula results up to date.
+	isCalculated bool
 }
 
 type relationship struct {
@@ -58,11 +64,11 @@ func readRelationships(archive *archive, partName string) (relationships []relat
 			target = path.Join(directory, target)
 		}
 		switch kind := path.Base(element.getAttribute("Type")); kind {
-		case "officeDocument", "worksheet", "sharedStrings", "styles":
+		case "officeDocument", "worksheet", "sharedStrings", "styles", "comments", "drawing":
 			relationships = append(relationships, relationship{strings.Clone(element.getAttribute("Id")), strings.Clone(kind), strings.Clone(target)})
 		}
 		if len(relationships) > maxWorksheetCount+2 {
-			return fmt.Errorf("the workbook has more than %d worksheets", maxWorksheetCount)
+			return errManyWorksheets
 		}
 		return nil
 	})
@@ -82,7 +88,7 @@ func (w *Workbook) readParts(partName string) error {
 		case "sharedStrings":
 			err = w.archive.visitPart(part.partName, w.addSharedString)
 		case "styles":
-			w.styles, err = readStyles(w.archive, part.partName)
+			err = w.styles.readPart(w.archive, part.partName)
 		}
 		if err != nil {
 			return err
@@ -91,14 +97,18 @@ func (w *Workbook) readParts(partName string) error {
 	return w.archive.visitPart(partName, func(_ *xmlScanner, element tag) error {
 		switch id := element.getAttribute("id"); element.name {
 		case "calcPr":
-			w.hasPlaceholderResults = isTrue(element.getAttribute("fullCalcOnLoad"))
+			w.isCalculated = !isTrue(element.getAttribute("fullCalcOnLoad")) && !isFalse(element.getAttribute("calcCompleted")) && element.getAttribute("calcMode") != "manual"
 		case "sheet":
-			if worksheetParts[id] != "" { // otherwise it is a chart
+			if worksheetParts[id] != "" {
 				state := element.getAttribute("state")
 				w.Worksheets = append(w.Worksheets, &Worksheet{
 					Name: strings.Clone(element.getAttribute("name")), IsHidden: state != "" && state != "visible", workbook: w, partName: worksheetParts[id],
 				})
 				delete(worksheetParts, id)
+			} else if len(w.OtherSheetNames) < maxWorksheetCount {
+				w.OtherSheetNames = append(w.OtherSheetNames, strings.Clone(element.getAttribute("name")))
+			} else {
+				return errManyWorksheets
 			}
 		}
 		return nil
@@ -109,43 +119,24 @@ func (w *Workbook) addSharedString(scanner *xmlScanner, element tag) error {
 	if element.name != "si" {
 		return nil
 	}
-	text, err := readRichText(scanner, element)
+	text, anomalies, err := readRichText(scanner, element)
 	if w.sharedText.Len()+len(text)+4*len(w.sharedEnds) > maxSharedStringsSize {
 		return fmt.Errorf("the workbook has more than %d MiB of distinct text; save the worksheet as \"CSV UTF-8\"", maxSharedStringsSize>>20)
 	}
 	w.sharedText.WriteString(text)
+	w.sharedAnomalies = append(w.sharedAnomalies, anomalies)
 	w.sharedEnds = append(w.sharedEnds, int32(w.sharedText.Len()))
 	return err
 }
 
-func (w *Workbook) getSharedString(indexText string) (string, error) {
+func (w *Workbook) getSharedString(indexText string) (string, Anomaly, error) {
 	index, err := strconv.Atoi(indexText)
 	if err != nil || index < 0 || index >= len(w.sharedEnds) {
-		return "", fmt.Errorf("the workbook is damaged: it has no shared string %.20q", indexText)
+		return "", 0, fmt.Errorf("the workbook is damaged: it has no shared string %.20q", indexText)
 	}
 	start := int32(0)
 	if index > 0 {
 		start = w.sharedEnds[index-1]
 	}
-	return w.sharedText.String()[start:w.sharedEnds[index]], nil
-}
-
-// readRichText joins the runs of a string, without their phonetic readings.
-func readRichText(scanner *xmlScanner, parent tag) (string, error) {
-	var text strings.Builder
-	err := scanner.visitDescendants(parent, func(element tag) error {
-		switch element.name {
-		case "rPh":
-			return scanner.visitDescendants(element, func(tag) error { return nil })
-		case "t":
-			run, err := scanner.readText(element)
-			text.WriteString(run)
-			if text.Len() > maxRecordSize {
-				return errLongToken
-			}
-			return err
-		}
-		return nil
-	})
-	return decodeEscapes(text.String()), err
+	return w.sharedText.String()[start:w.sharedEnds[index]], w.sharedAnomalies[index], nil
 }

@@ -1,12 +1,10 @@
 package sheet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 )
 
 // maxColumnCount is the limit of the xlsx format.
@@ -16,6 +14,8 @@ const maxColumnCount = 16_384
 type Worksheet struct {
 	Name     string
 	IsHidden bool
+	// HasDrawings means that it has comments, text boxes, shapes, charts or pictures.
+	HasDrawings bool
 
 	workbook *Workbook
 	partName string
@@ -25,30 +25,36 @@ type worksheetReader struct {
 	workbook *Workbook
 	scanner  *xmlScanner
 	row      Row
-	// currentRanges span the current row, and laterRanges start after it.
-	currentRanges, laterRanges []mergedRange
-	// sharedSums has the IDs of the shared formulas that sum their own column.
-	sharedSums map[string]bool
+	// activeRanges span the current row, and laterRanges start after it.
+	activeRanges []activeRange
+	laterRanges  []cellRange
+	// sharedFormulas has, by ID, the shared formulas that are not the zero value.
+	sharedFormulas map[string]formula
 }
 
-// OpenRows returns a Reader that gives the text of a merged cell in its first row only.
+// OpenRows returns a Reader that disregards merged cells, hidden columns and conditional formats.
 func (w *Worksheet) OpenRows() (Reader, error) { return w.openReader(nil) }
 
-// OpenFilledRows returns a Reader that gives the text of a merged cell in each of its rows.
-func (w *Worksheet) OpenFilledRows() (Reader, error) {
-	ranges, err := w.readMergedRanges()
+// OpenDisplayedRows returns a Reader that gives the text of a merged cell in each of its rows, and all
+// anomalies. It first calls visitAnnotation for each comment and text box, and sets w.HasDrawings.
+func (w *Worksheet) OpenDisplayedRows(visitAnnotation func(location, text string) error) (Reader, error) {
+	layout, err := w.readLayout()
+	if err == nil && layout.hasDrawings {
+		w.HasDrawings = true
+		err = w.visitAnnotations(visitAnnotation)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return w.openReader(ranges)
+	return w.openReader(layout.ranges)
 }
 
-func (w *Worksheet) openReader(ranges []mergedRange) (Reader, error) {
+func (w *Worksheet) openReader(ranges []cellRange) (Reader, error) {
 	scanner, err := w.workbook.archive.openPart(w.partName)
 	if err != nil {
 		return nil, err
 	}
-	return &worksheetReader{workbook: w.workbook, scanner: scanner, laterRanges: ranges, sharedSums: map[string]bool{}}, nil
+	return &worksheetReader{workbook: w.workbook, scanner: scanner, laterRanges: ranges, sharedFormulas: map[string]formula{}}, nil
 }
 
 func (r *worksheetReader) ReadRow() (*Row, error) {
@@ -69,11 +75,12 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 			return nil, fmt.Errorf("row %d: %w", r.row.Number, err)
 		}
 		isBlank := AreBlank(r.row.Cells)
-		if !isBlank {
-			r.fillMergedCells()
+		if !isBlank && len(r.activeRanges)+len(r.laterRanges) > 0 {
+			r.applyRanges()
+			isBlank = AreBlank(r.row.Cells)
 		}
 		// A few bytes can refer to a distant column or a long shared string.
-		size := 2 * (len(r.currentRanges) + len(r.row.Cells))
+		size := 2 * (len(r.activeRanges) + len(r.row.Cells))
 		for _, cell := range r.row.Cells {
 			size += len(cell) / 16
 		}
@@ -92,7 +99,7 @@ func (r *worksheetReader) readCells(row tag) error {
 	if number <= r.row.Number {
 		return fmt.Errorf("the workbook is damaged: row %d follows", number)
 	}
-	r.row = Row{Number: number, IsHidden: isTrue(row.getAttribute("hidden")) || row.getAttribute("ht") == "0", Cells: r.row.Cells[:0], properties: r.row.properties[:0]}
+	r.row = Row{Number: number, IsHidden: isTrue(row.getAttribute("hidden")) || row.hasValueBelow("ht", minVisibleHeight), Cells: r.row.Cells[:0], properties: r.row.properties[:0]}
 	columnIndex := -1
 	return r.scanner.visitDescendants(row, func(element tag) error {
 		if element.name != "c" {
@@ -111,41 +118,53 @@ func (r *worksheetReader) readCells(row tag) error {
 }
 
 func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
-	var properties CellProperties
 	var text string
-	hasFormula := false
+	var anomalies Anomaly
+	var cellFormula formula
+	hasFormula, hasValue := false, false
 	err := r.scanner.visitDescendants(cell, func(element tag) (err error) {
 		switch element.name {
 		case "v":
+			hasValue = true
 			text, err = r.scanner.readText(element)
 		case "is":
-			text, err = readRichText(r.scanner, element)
+			text, anomalies, err = readRichText(r.scanner, element)
 		case "f":
 			hasFormula = true
-			properties.IsColumnSum, err = r.readFormula(element, columnIndex)
+			cellFormula, err = r.readFormula(element, columnIndex)
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if styleIndex, _ := strconv.Atoi(cmp.Or(cell.getAttribute("s"), "0")); styleIndex >= 0 && styleIndex < len(r.workbook.styles) {
-		properties.Style = r.workbook.styles[styleIndex]
+	if hasFormula && !r.workbook.isCalculated {
+		anomalies |= Stale
+	} else if cellFormula.isVolatile {
+		anomalies |= Volatile
 	}
+	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), IsColumnSum: cellFormula.isColumnSum}
 	switch kind := cell.getAttribute("t"); {
-	case hasFormula && (text == "" && kind != "str" || text == "0" && r.workbook.hasPlaceholderResults):
-		text, properties.IsUncalculated = "=", true
+	case hasFormula && text == "" && (kind != "str" || !hasValue || !r.workbook.isCalculated):
+		text, anomalies = "=", Uncalculated
 	case text == "":
 		return nil
 	case kind == "s":
-		text, err = r.workbook.getSharedString(text)
+		properties.Anomalies |= anomalies
+		text, anomalies, err = r.workbook.getSharedString(text)
 	case kind == "str":
 		text = decodeEscapes(text)
 	case kind == "b":
 		text = strconv.FormatBool(isTrue(text))
+	case kind == "d":
+		anomalies |= ReformattedText
 	case kind == "" || kind == "n":
 		properties.IsNumber = true
 	}
+	if !properties.IsNumber && properties.Format != nil && properties.Format.changesText {
+		anomalies |= ReformattedText
+	}
+	properties.Anomalies |= anomalies
 	r.setCell(columnIndex, text, properties)
 	return err
 }
@@ -155,37 +174,6 @@ func (r *worksheetReader) setCell(columnIndex int, text string, properties CellP
 		r.row.Cells, r.row.properties = append(r.row.Cells, ""), append(r.row.properties, CellProperties{})
 	}
 	r.row.Cells[columnIndex], r.row.properties[columnIndex] = text, properties
-}
-
-// readFormula reports whether a formula sums its own column. Of the cells that
-// share a formula, only the first has its text.
-func (r *worksheetReader) readFormula(element tag, columnIndex int) (isColumnSum bool, err error) {
-	formula, err := r.scanner.readText(element)
-	sharedID := element.getAttribute("si")
-	if formula == "" {
-		return r.sharedSums[sharedID], err
-	}
-	isColumnSum = sumsColumn(formula, columnIndex)
-	if isColumnSum && sharedID != "" {
-		r.sharedSums[strings.Clone(sharedID)] = true
-	}
-	return isColumnSum, err
-}
-
-// sumsColumn reports whether formula is like SUM(C2:C9) or C2+C3 for the column C.
-func sumsColumn(formula string, columnIndex int) bool {
-	referenceCount := 0
-	for operand := range strings.FieldsFuncSeq(strings.ReplaceAll(formula, "$", ""), func(r rune) bool { return strings.ContainsRune("(),+ ", r) }) {
-		first, last, isRange := strings.Cut(operand, ":")
-		firstIndex, firstRowNumber := parseReference(first)
-		lastIndex, _ := parseReference(last)
-		if isRange && firstIndex == columnIndex && lastIndex == columnIndex {
-			referenceCount += 2
-		} else if !isRange && firstIndex == columnIndex && firstRowNumber > 0 {
-			referenceCount++
-		}
-	}
-	return referenceCount >= 2
 }
 
 // parseReference parses a reference such as C7. It returns -1 or 0 for a missing or invalid column or row.

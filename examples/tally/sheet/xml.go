@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"strconv"
@@ -165,7 +166,24 @@ func (t tag) getAttribute(name string) string {
 	return ""
 }
 
-func isTrue(value string) bool { return value == "1" || value == "true" }
+// getIndex returns an integer attribute, or 0 if it is absent or invalid.
+func (t tag) getIndex(name string) int {
+	index, _ := strconv.Atoi(cmp.Or(t.getAttribute(name), "0"))
+	return index
+}
+
+// hasValueBelow reports whether an attribute is present, and is a number below limit.
+func (t tag) hasValueBelow(name string, limit float64) bool {
+	text := t.getAttribute(name)
+	if text == "" {
+		return false
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	return err == nil && value < limit
+}
+
+func isTrue(value string) bool  { return value == "1" || value == "true" }
+func isFalse(value string) bool { return value == "0" || value == "false" }
 
 var namedEntities = map[string]rune{"amp": '&', "lt": '<', "gt": '>', "quot": '"', "apos": '\''}
 
@@ -239,6 +257,11 @@ func (s *xmlScanner) visitDescendants(parent tag, visit func(tag) error) error {
 		}
 	}
 	return nil
+}
+
+// skipElement consumes an element whose start tag has just been read.
+func (s *xmlScanner) skipElement(element tag) error {
+	return s.visitDescendants(element, func(tag) error { return nil })
 }
 
 // readText returns the content of an element that has only text, and whose start tag has just been read.

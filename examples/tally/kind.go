@@ -1,0 +1,93 @@
+package main
+
+import "strings"
+
+// quantityKind is what the title of a quantity column says that it measures.
+type quantityKind uint8
+
+const (
+	plainKind quantityKind = iota
+	stockKind
+	// remainderKind is "Balance" or "Remaining": stock, unless it is what remains of an order.
+	remainderKind
+	deliveryKind
+	// The kinds from openingKind on are never counted.
+	openingKind
+	outflowKind
+	lossKind
+	plannedKind
+)
+
+func (k quantityKind) isStock() bool   { return k == stockKind || k == remainderKind }
+func (k quantityKind) isCounted() bool { return k < openingKind }
+
+func (t titleWords) getQuantityKind() quantityKind {
+	switch last := len(t.words) - 1; {
+	case t.union.has(lossWord):
+		return lossKind
+	case t.union.has(plannedWord):
+		return plannedKind
+	case t.union.has(outflowWord):
+		return outflowKind
+	case t.union.has(openingWord):
+		return openingKind
+	case t.union.has(inflowWord), last >= 0 && strings.EqualFold(t.words[last], "in"): // "Stock in", not "In stock"
+		return deliveryKind
+	case t.union.has(stockWord | closingWord):
+		return stockKind
+	case t.union.has(remainderWord):
+		return remainderKind
+	}
+	return plainKind
+}
+
+func (h *header) getQuantityKind() quantityKind {
+	if !h.hasRole(quantityRole) {
+		return plainKind
+	}
+	return h.getQuantityColumn().kind
+}
+
+// findStockColumn returns the one column of stock on hand, or -1 if there is none or another
+// quantity may change it. Movements must precede it, as on a stock card, unless it is a closing balance.
+func (h *header) findStockColumn() int {
+	var counts [plannedKind + 1]int
+	stockIndex, lastMovementIndex := -1, -1
+	for index := range h.columns {
+		c := &h.columns[index]
+		if c.role != quantityRole || c.kind == plainKind && (c.mayBeMoney || c.isWeight && c.isVague) {
+			continue
+		}
+		counts[c.kind]++
+		if c.kind.isStock() {
+			stockIndex = index
+		} else if c.kind != plannedKind {
+			lastMovementIndex = index
+		}
+	}
+	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || counts[remainderKind] > 0 && counts[plannedKind] > 0 {
+		return -1
+	}
+	hasSource := counts[openingKind]+counts[deliveryKind] > 0
+	isResult := lastMovementIndex < stockIndex || h.columns[stockIndex].words.has(closingWord) && counts[lossKind] == 0
+	if lastMovementIndex >= 0 && (!hasSource || !isResult) {
+		return -1
+	}
+	return stockIndex
+}
+
+// inheritQuantityKind applies an upper header row, in which "Needed" can span "Quantity" and "Unit".
+func (h *header) inheritQuantityKind(upper *header) {
+	quantity := h.getQuantityColumn()
+	index := min(h.getIndex(quantityRole), len(upper.columns)-1)
+	for index > 0 && upper.columns[index].title == "" {
+		index--
+	}
+	if quantity.kind != plainKind {
+		return
+	}
+	quantity.kind = upper.columns[index].kind
+	if word := findDoubtfulWord(upper.columns[index].title, notStockWord); word != "" {
+		quantity.problem = describeNotStock(word)
+	}
+}

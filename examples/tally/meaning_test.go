@@ -1,0 +1,132 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/examples/internal/guesttest"
+)
+
+func TestOrdinarySheetsNeedNoQuestion(t *testing.T) {
+	const riceTotal = "A,rice,120,\n"
+	for _, test := range []struct{ input, expected string }{
+		{"Camp: A\nItem,Quantity\nrice,120\n", riceTotal},
+		{"Stock count\nSite name:,A,Date:,8 Jan\nItem,Quantity\nrice,120\nTotal,120\n", riceTotal},
+		{inputHeader + "A,rice,1\n,oil,2\nB,rice,4\n,oil,8\n", "A,oil,2,\nA,rice,1,\nB,oil,8,\nB,rice,4,\n"},
+		{"Camp,Item,Opening balance,Received,Issued,Closing balance\nA,rice,100,50,30,120\n", riceTotal},
+		{"Camp,Item,In,Out,Losses,Balance\nA,rice,150,30,-,120\n", riceTotal},
+		{"Camp,Item,Have,Quantity needed\nA,rice,120,500\n", riceTotal},
+		{"Stock and needs\nCamp,Item,Stock level,Reorder level,Remarks\nA,rice,120,500,more needed\n", riceTotal},
+		{"S/N,Evacuation center,Item,Qty in store\n1,A,rice,120\n", riceTotal},
+		{"Distribution site,Item,Qty,Unit of issue\nA,rice,120,kg\n", "A,rice,120,kg\n"},
+		{inputHeader + "FOOD,,\nA,rice,120\n,Non-food items,\nA,soap,nil\n,,\nCounted by: storekeeper,,Signature:\n", riceTotal + "A,soap,0,\n"},
+		{"site,item,qty,Status\nA,rice,120,In good condition\nA,soap,0,Out of stock\n", riceTotal + "A,soap,0,\n"},
+		{"site,item,qty,Expired?,Urgent,Notes\nA,rice,120,no,yes,not damaged\nA,soap,1,,no,from the transit centre\n", riceTotal + "A,soap,1,\n"},
+		{"Date,site,item,Qty received\n7 Jan,A,rice,30\n8 Jan,A,rice,30\n9 Jan,A,rice,60\n", riceTotal},
+		{"Date,site,item,Batch,Expiry date,Stock on hand\n2027-01-08,A,rice,B1,2027-01,60\n2027-01-08,A,rice,B2,2028-05-01,60\n", riceTotal},
+		{inputHeader + "Camp 1,x,10\nCamp 2,x,10\nCamp 3,x,20\n", "Camp 1,x,10,\nCamp 2,x,10,\nCamp 3,x,20,\n"},
+		{inputHeader + "East,x,10\nNorth,x,10\nWest,x,20\nWest,y,3\n", "East,x,10,\nNorth,x,10,\nWest,x,20,\nWest,y,3,\n"},
+		{inputHeader + "Camp 7,oil 1.5 l,1\nCAMP-7,Oil 1.5L,2\nCamp7,oil 15 l,4\n", "Camp 7,oil 1.5 l,3,\nCamp7,oil 15 l,4,\n"},
+	} {
+		result := guesttest.RunJob(t, []byte(test.input))
+		if string(result.Output) != outputHeader+test.expected {
+			t.Errorf("%q gave %q, stderr %q; expected %q", test.input, result.Output, result.Stderr, test.expected)
+		}
+	}
+}
+
+func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
+	for title, values := range map[string][]string{
+		"Status":             {"In transit", "Distributed", "Expired", "Imeharibika", "Not available", "?"},
+		"Condition":          {"Wet", "Good, 5 damaged"},
+		"_validation_status": {"validation_status_on_hold"},
+		"Remarks":            {"on the way", "not yet received", "PÉRIMÉ", "ETA Monday"},
+		"Expired?":           {"yes", "x", "400"},
+		"Received":           {"no", "partly"},
+		"Is deleted":         {"TRUE", "1"},
+		"Issued to":          {"Block C"},
+	} {
+		for _, value := range values {
+			guesttest.ExpectFailure(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,\"%s\"\n", title, value), 1, fmt.Sprintf("row 2: column 4 (%q)", title))
+		}
+	}
+	for _, title := range []string{"Qty requested", "Quantity needed", "Qty in transit", "Expired stock", "Opening balance", "Qty distributed", "Cantidad solicitada", "#item+quantity+planned"} {
+		guesttest.ExpectFailure(t, []byte("site,item,"+title+"\nA,rice,500\n"), 1, "may not be stock on hand")
+	}
+}
+
+func TestDoubtfulSheetsAreRefused(t *testing.T) {
+	const namedSites = "North,rice,100\nSouth,rice,50\n"
+	for _, test := range []struct{ input, message string }{
+		{"Needs list\n" + twoSites, `row 1: the title says "Needs"`},
+		{"site,Items requested,qty\nA,x,1\n", `says "requested"`},
+		{"site,item,Needed\nsite,item,Qty\nA,x,1\n", `says "Needed"`},
+		{"Ort,Ware,Total gap to fill\n#loc,#item,#value\nA,x,1\n", `says "gap"`},
+		{"site,item,Ordered,Received,Balance\nA,x,9,4,5\n", "can both be the quantity"},
+		{"site,item,Stock,Issued\nA,x,9,4\n", "can both be the quantity"},
+		{"site,item,Expired,Stock\nA,x,4,9\n", "can both be the quantity"},
+		{"site,item,qty,Imefika\nA,x,1,yes\nA,y,2,no\n", `row 3: column 4 ("Imefika") says "no", and "yes" in row 2`},
+		{"site,item,qty,Arrived\nA,x,1,x\nA,y,2,\n", `row 3: column 4 ("Arrived")`},
+		{"site,item,qty,Status\nA,x,1,In stock\nA,y,2,Delivered\n", `says "Delivered", and "In stock" in row 2`},
+		{twoSites + "In transit,rice,7\n", `row 4: the site "In transit"`},
+		{twoSites + "B (expired),rice,7\n", `row 4: the site "B (expired)"`},
+		{twoSites + "EXPIRED,,\nB,oil,7\n", "row 4: "},
+		{twoSites + "ON THE TRUCK,,\nB,oil,7\n", "row 4: "},
+		{twoSites + "Date: 9 Jan,,\nB,rice,7\n", "row 5: it follows the signature or date in row 4"},
+		{twoSites + "site,item,Qty received\nB,oil,7\n", "one table has deliveries and another stock"},
+		{"Camp: A\nCamp: B\nitem,qty\nx,1\n", `has no column "site"`},
+		{"Camp: A\nitem,qty\nx,1\nCamp: B\ny,1\n", "row 4: "},
+		{inputHeader + "A,x,1\n,y,2\n\n,z,3\n", "row 5: the site is empty"},
+		{inputHeader + "A,x,1\n,y,2\nB,x,4\n,x,5\n", `row 5: row 4 also has "x" at "B"`},
+
+		{"Date,site,item,Balance\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `row 3: row 2 also has "x" at "A", with another value in column 1 ("Date")`},
+		{"Tarehe,site,item,qty\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `with another value in column 1 ("Tarehe")`},
+		{"site,item,qty,Counted by\nA,x,500,N1\nA,x,420,N2\n", `with another value in column 4`},
+		{"site,item,qty,Notes\nA,x,500,\nA,x,420,recount\n", `with another value in column 4`},
+		{"site,item,Stock on hand\nA,x,500\nA,x,420\n", "row 3: row 2 also has"},
+		{"Waybill,site,item,In,Out,Balance\nW1,A,x,9,,9\nW2,A,x,,4,5\n", "row 3: row 2 also has"},
+		{"Date,site,item,qty,Expiry\n2027-01-08,A,x,5,2026-12-31\n", `row 2: column 5 ("Expiry") is earlier`},
+		{twoSites + twoSites, "row 5: it may repeat row 2"},
+		{"Waybill,site,item,Qty received\nW1,A,x,9\nW2,A,x,4\nW2,A,x,4\n", "row 4: it may repeat row 3"},
+		{"site,item,qty,_uuid\nA,x,1,u1\nB,y,2,u1\n", `row 3: column 4 ("_uuid") says "u1": it may repeat row 2`},
+		{"Timestamp,site,item,Qty received,_uuid\n2027-01-08T09:00,A,x,1,u1\n2027-01-08T09:01,A,x,1,u2\n", "row 3: it may repeat row 2"},
+
+		{inputHeader + namedSites + "Wilaya,rice,150\n", `row 4: the quantity of "Wilaya" is the sum of other sites`},
+		{inputHeader + "Wilaya,rice,150\n" + namedSites + "East,rice,7\n", `row 2: the quantity of "Wilaya"`},
+		{inputHeader + "North,rice,100\nOffice,rice,150\nSouth,rice,50\nNorth,oil,3\nOffice,oil,3\n", `row 3: the quantity of "Office"`},
+		{inputHeader + "A,x,100\nA,x,50\nA,x,150\n", "row 4: it equals the sum of the earlier rows"},
+		{inputHeader + "All camps,,7\n", "every row is marked as a total"},
+	} {
+		guesttest.ExpectFailure(t, []byte(test.input), 1, test.message)
+	}
+}
+
+func TestOmissionsAreListed(t *testing.T) {
+	const header = "site,item,Have,Needed,Notes\n"
+	const expected = `tally: note: skipped the title in row 1
+tally: note: skipped a repeated header in row 5
+tally: note: skipped the sheet's own totals in row 7, 8
+tally: note: skipped a category heading in row 3
+tally: note: skipped a signature or date in row 9
+tally: note: did not use column 4 ("Needed"), column 5 ("Notes")
+tally: note: skipped the worksheet "Sheet2", which has no table of quantities
+`
+	rows := "Count\n" + header + "FOOD\nA,rice,100,7,dry\n" + header + "B,rice,50,8\nTotal,rice,150\nTotal,,150\nSignature:\n"
+	if stderr := guesttest.RunJob(t, newWorkbook(makeWorksheet(rows), makeWorksheet("Read me\nVersion:,2")).encodeFile(t)).Stderr; string(stderr) != expected {
+		t.Errorf("stderr is %q; expected %q", stderr, expected)
+	}
+	guesttest.ExpectFailure(t, []byte(twoSites+strings.Repeat("Total,,150\n", 1000)), 1, "the list of what is not counted exceeds 4 KiB")
+}
+
+func TestWordTableIsAtMostHalfFull(t *testing.T) {
+	wordCount := 0
+	for _, entry := range &wordTable {
+		if entry.kind != 0 {
+			wordCount++
+		}
+	}
+	if wordCount > len(wordTable)/2 {
+		t.Errorf("wordTable has %d words in %d entries; double its size", wordCount, len(wordTable))
+	}
+}

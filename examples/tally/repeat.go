@@ -1,0 +1,217 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"cepheid.example/ceres/examples/tally/sheet"
+)
+
+// distinction is what a difference in a column means for two rows of one site, item and unit.
+type distinction uint8
+
+const (
+	// unknownDistinction is a remark or an unknown column, which can say that a row does not count.
+	unknownDistinction distinction = iota
+	// lotDistinction is a batch, waybill or shelf: the rows are different goods.
+	lotDistinction
+	// occasionDistinction is a date, author or submission: the rows may count the same goods twice.
+	occasionDistinction
+	// noDistinction is a line number or a price.
+	noDistinction
+)
+
+const (
+	// maxCopyCount is the most equal rows that may be a mistake. More are a packing list.
+	maxCopyCount = 3
+	// maxIdentifierCount keeps the identifiers of lots and submissions inside a job's memory.
+	maxIdentifierCount = 50_000
+)
+
+func (c *column) getDistinction() distinction {
+	switch {
+	case c.words.has(ignoredWord), c.isLineNumber:
+		return noDistinction
+	case c.words.has(expiryWord), c.words.has(dateWord) && c.words.has(inflowWord):
+		return lotDistinction
+	case c.words.has(dateWord | personWord | submissionWord), strings.HasPrefix(c.title, "_"):
+		return occasionDistinction
+	case c.words.has(lotWord | identifierWord), c.role == siteRole, c.role == itemRole:
+		return lotDistinction
+	case c.isArea, c.role == moneyRole, c.role == packSizeRole, c.words.has(unrelatedWord | thresholdWord), c.role == quantityRole && c.isWeight:
+		return noDistinction
+	}
+	return unknownDistinction
+}
+
+// fingerprint has hashes of a row's other cells. A hash is 0 if its cells are empty.
+type fingerprint struct {
+	hashes [noDistinction]uint32
+	// dayHash covers the dates without their times.
+	dayHash       uint32
+	hasIdentifier bool
+}
+
+func (f *fingerprint) addCell(c *column, row *sheet.Row, index int, text string) {
+	if c.distinction == noDistinction {
+		return
+	}
+	f.hashes[c.distinction] = uint32(extendHash(uint64(f.hashes[c.distinction])+uint64(index), text))
+	f.hasIdentifier = f.hasIdentifier || c.words.has(identifierWord)
+	if c.words.has(dateWord) {
+		f.dayHash = uint32(extendHash(uint64(f.dayHash), getDay(row, index)))
+	}
+}
+
+// extendHash is FNV-1a without regard to ASCII letter case. hash/fnv would allocate for each cell.
+func extendHash(hash uint64, text string) uint64 {
+	const offsetBasis, prime = 14695981039346656037, 1099511628211
+	hash = (hash ^ offsetBasis) * prime
+	for index := range len(text) {
+		character := text[index]
+		if character >= 'A' && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		hash = (hash ^ uint64(character)) * prime
+	}
+	return hash ^ hash>>32
+}
+
+func combineHashes(values ...uint64) (hash uint64) {
+	for _, value := range values {
+		hash = (hash ^ value) * 0x9e3779b97f4a7c15
+		hash ^= hash >> 32
+	}
+	return hash
+}
+
+// rowHistory summarizes the rows of a group.
+type rowHistory struct {
+	firstRowNumber, lastRowNumber int32
+	// firstHashes is the first row's fingerprint, and firstContent covers that row's quantity, lot, day and remarks.
+	firstHashes  [noDistinction]uint32
+	firstContent uint32
+	// rowCount saturates above maxCopyCount.
+	rowCount                      uint8
+	hasDifferentRows, endsWithSum bool
+}
+
+// repeatChecker decides whether the rows of one site, item and unit add up.
+type repeatChecker struct {
+	// identifiers has the row number of each submission, and of each lot of the groups with several rows.
+	identifiers map[uint64]int32
+	// isLedger means that a quantity is negative. No count is, so the rows are movements.
+	isLedger bool
+	// recountError is the first error that applies unless the sheet is a ledger.
+	recountError error
+}
+
+// checkRecord checks r, which has not been added to target yet.
+func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
+	history, hashes := &target.history, r.fingerprint.hashes
+	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]),
+		uint64(hashes[lotDistinction])<<32|uint64(hashes[unknownDistinction]), uint64(r.fingerprint.dayHash)))
+	c.isLedger = c.isLedger || r.quantity.isNegative()
+	history.lastRowNumber, history.rowCount = int32(r.rowNumber), min(history.rowCount, maxCopyCount)+1
+	if history.rowCount == 1 {
+		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
+		return nil
+	}
+	history.hasDifferentRows = history.hasDifferentRows || content != history.firstContent
+	history.endsWithSum = history.rowCount > 2 && !r.quantity.isZero() && r.quantity.equals(target.totals) && hashes[lotDistinction]|r.fingerprint.dayHash == 0
+	quantity := h.getQuantityColumn()
+	isSameLot := hashes[lotDistinction] == history.firstHashes[lotDistinction]
+	difference := noDistinction
+	if hashes[occasionDistinction] != history.firstHashes[occasionDistinction] {
+		difference = occasionDistinction
+	} else if isSameLot && hashes[unknownDistinction] != history.firstHashes[unknownDistinction] {
+		difference = unknownDistinction
+	}
+	if r.hasInheritedSite && isSameLot && difference == noDistinction || quantity.kind.isStock() && (isSameLot || difference != noDistinction || h.isStockCard) {
+		return makeRecountError(h, r, history.firstRowNumber, difference)
+	}
+	// "Total received" may be cumulative.
+	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction && c.recountError == nil && !c.isLedger {
+		c.recountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, history.firstRowNumber, difference))
+	}
+	key, firstKey := content, history.firstContent
+	if quantity.kind.isStock() {
+		key, firstKey = hashes[lotDistinction], history.firstHashes[lotDistinction]
+	} else if !r.fingerprint.hasIdentifier {
+		return nil
+	}
+	if key == firstKey {
+		return makeCopyError(history.firstRowNumber)
+	}
+	return c.addIdentifier(uint64(history.firstRowNumber)<<32|uint64(key), r.rowNumber)
+}
+
+// checkSubmission refuses a second row with the same _uuid.
+func (c *repeatChecker) checkSubmission(h *header, row *sheet.Row) error {
+	identifier := row.GetText(h.submissionIndex)
+	if identifier == "" {
+		return nil
+	}
+	err := c.addIdentifier(extendHash(0, identifier), row.Number)
+	if err != nil {
+		return fmt.Errorf("%s says %.60q: %w", h.describeColumn(h.submissionIndex), identifier, err)
+	}
+	return nil
+}
+
+func (c *repeatChecker) addIdentifier(key uint64, rowNumber int) error {
+	if earlierRowNumber := c.identifiers[key]; earlierRowNumber != 0 {
+		return makeCopyError(earlierRowNumber)
+	}
+	if len(c.identifiers) == maxIdentifierCount {
+		return fmt.Errorf("more than %d submissions, batches or waybills; split the file", maxIdentifierCount)
+	}
+	if c.identifiers == nil {
+		c.identifiers = map[uint64]int32{}
+	}
+	c.identifiers[key] = int32(rowNumber)
+	return nil
+}
+
+// checkGroups returns the error, if any, that only the whole sheet shows.
+func (c *repeatChecker) checkGroups(sums *accumulator) error {
+	if c.recountError != nil && !c.isLedger {
+		return c.recountError
+	}
+	var first *rowHistory
+	for _, target := range sums.groups {
+		history := &target.history
+		isCopy := !history.hasDifferentRows && history.rowCount > 1 && history.rowCount <= maxCopyCount && target.totals != quantities{}
+		if (isCopy || history.endsWithSum) && (first == nil || history.lastRowNumber < first.lastRowNumber) {
+			first = history
+		}
+	}
+	switch {
+	case first == nil:
+		return nil
+	case first.endsWithSum:
+		return fmt.Errorf("row %d: it equals the sum of the earlier rows of its site and item; delete it if it is their total, and otherwise combine it with row %d", first.lastRowNumber, first.firstRowNumber)
+	}
+	return fmt.Errorf("row %d: %w", first.lastRowNumber, makeCopyError(first.firstRowNumber))
+}
+
+func makeCopyError(earlierRowNumber int32) error {
+	return fmt.Errorf("it may repeat row %d; delete one of them, or combine them into one row if both count", earlierRowNumber)
+}
+
+func makeRecountError(h *header, r *record, earlierRowNumber int32, difference distinction) error {
+	var columns []string
+	for index := range h.columns {
+		if difference != noDistinction && h.columns[index].distinction == difference && !h.isCountedColumn(index) && len(columns) < maxListedColumnCount {
+			columns = append(columns, h.describeColumn(index))
+		}
+	}
+	detail, advice := "", ""
+	if len(columns) > 0 {
+		detail = ", with another value in " + strings.Join(columns, " or ")
+	}
+	if h.getQuantityColumn().kind == plainKind && difference != noDistinction {
+		advice = `; if all rows are deliveries, title the quantity "quantity received"`
+	}
+	return fmt.Errorf("row %d also has %q at %q%s; keep only the row that is the stock now, or combine the rows if both count%s", earlierRowNumber, r.name.Item, r.name.Site, detail, advice)
+}

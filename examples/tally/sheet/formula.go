@@ -1,0 +1,55 @@
+package sheet
+
+import "strings"
+
+// formula is what matters of a formula's text. Formulas are not evaluated.
+type formula struct {
+	isColumnSum, isVolatile bool
+}
+
+// readFormula consumes an f element. Of the cells that share a formula, only the first has its text.
+func (r *worksheetReader) readFormula(element tag, columnIndex int) (formula, error) {
+	text, err := r.scanner.readText(element)
+	sharedID := element.getAttribute("si")
+	if text == "" {
+		return r.sharedFormulas[sharedID], err
+	}
+	result := formula{sumsColumn(text, columnIndex), isVolatile(text)}
+	if result != (formula{}) && sharedID != "" {
+		r.sharedFormulas[strings.Clone(sharedID)] = result
+	}
+	return result, err
+}
+
+// isVolatile reports whether opening the workbook can change the result. [1]Sheet1!A1 refers to another file.
+func isVolatile(formula string) bool {
+	for index := range len(formula) - 1 {
+		switch before, next := formula[:index], formula[index+1]; formula[index] {
+		case '[':
+			if next >= '1' && next <= '9' && strings.Contains(formula[index:min(len(formula), index+128)], "!") {
+				return true
+			}
+		case '(':
+			if strings.HasSuffix(before, "TODAY") || strings.HasSuffix(before, "NOW") || strings.HasSuffix(before, "RAND") || strings.HasSuffix(before, "RANDBETWEEN") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sumsColumn reports whether formula is like SUM(C2:C9) or C2+C3 for the column C.
+func sumsColumn(formula string, columnIndex int) bool {
+	referenceCount := 0
+	for operand := range strings.FieldsFuncSeq(strings.ReplaceAll(formula, "$", ""), func(r rune) bool { return strings.ContainsRune("(),+ ", r) }) {
+		first, last, isRange := strings.Cut(operand, ":")
+		firstIndex, firstRowNumber := parseReference(first)
+		lastIndex, _ := parseReference(last)
+		if isRange && firstIndex == columnIndex && lastIndex == columnIndex {
+			referenceCount += 2
+		} else if !isRange && firstIndex == columnIndex && firstRowNumber > 0 {
+			referenceCount++
+		}
+	}
+	return referenceCount >= 2
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"cepheid.example/ceres/internal/supply"
+)
+
+// sumEvidence counts the groups of a site that repeat those of other sites.
+type sumEvidence struct {
+	// sumCount groups equal a sum of several sites, and copyCount equal the only site above them.
+	sumCount, copyCount int
+	firstRowNumber      int32
+}
+
+// checkUnlabelledTotals refuses a site whose quantities are sums of other sites' quantities,
+// whatever its name. It reorders groups.
+func checkUnlabelledTotals(groups []keyedGroup, mark decimalMark) error {
+	slices.SortFunc(groups, func(a, b keyedGroup) int {
+		return cmp.Or(int(a.item.index-b.item.index), int(a.unit.index-b.unit.index), int(a.history.firstRowNumber-b.history.firstRowNumber))
+	})
+	evidence := map[*term]sumEvidence{}
+	var itemGroups []*keyedGroup
+	for index := range groups {
+		current := &groups[index]
+		if current.totals[mark] != 0 {
+			current.site.groupCount++
+			itemGroups = append(itemGroups, current)
+		}
+		if index+1 == len(groups) || groups[index+1].item != current.item || groups[index+1].unit != current.unit {
+			addSumEvidence(evidence, itemGroups, mark)
+			itemGroups = itemGroups[:0]
+		}
+	}
+	var first *term
+	for site, e := range evidence {
+		// One match among several items is chance, and one mismatch among several a slip.
+		isTotal := e.sumCount > 0 && e.sumCount+e.copyCount == int(site.groupCount) || e.sumCount > 1 && 2*e.sumCount > int(site.groupCount)
+		if isTotal && (first == nil || e.firstRowNumber < evidence[first].firstRowNumber) {
+			first = site
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return fmt.Errorf("row %d: the quantity of %q is the sum of other sites; delete its rows if they are totals, and otherwise send them as their own file",
+		evidence[first].firstRowNumber, first.firstSpelling)
+}
+
+// addSumEvidence takes the groups of one item and unit in row order. A total
+// follows its parts, or is first and precedes them, or is the sum of all others.
+func addSumEvidence(evidence map[*term]sumEvidence, groups []*keyedGroup, mark decimalMark) {
+	var total, precedingTotal supply.Quantity
+	isFirstASum := false
+	for index, current := range groups {
+		total += current.totals[mark]
+		isFirstASum = isFirstASum || index > 1 && total == 2*groups[0].totals[mark]
+	}
+	for index, current := range groups {
+		quantity := current.totals[mark]
+		isSum := index > 1 && quantity == precedingTotal || index == 0 && isFirstASum || len(groups) > 2 && 2*quantity == total
+		isCopy := index < 2 && len(groups) > 1 && quantity == groups[1-index].totals[mark]
+		// After a district of one site and its total, the next district starts at the third row.
+		isSum = isSum || index > 3 && groups[0].totals[mark] == groups[1].totals[mark] && quantity == precedingTotal-2*groups[0].totals[mark]
+		precedingTotal += quantity
+		if !isSum && !isCopy {
+			continue
+		}
+		e := evidence[current.site]
+		if neighbor := groups[max(index-1, 1-index)]; isSum && !areInOneSeries(current.site.firstSpelling, neighbor.site.firstSpelling) {
+			e.sumCount++
+			e.firstRowNumber = min(cmp.Or(e.firstRowNumber, current.history.firstRowNumber), current.history.firstRowNumber)
+		} else {
+			e.copyCount++
+		}
+		evidence[current.site] = e
+	}
+}
+
+// areInOneSeries reports whether two names differ only in a final number or letter, as "Camp 2" and "Camp 3" do.
+func areInOneSeries(a, b string) bool {
+	return supply.FoldName(trimOrdinal(a)) == supply.FoldName(trimOrdinal(b))
+}
+
+func trimOrdinal(name string) string {
+	if size := len(name); size == 1 || name[size-2] == ' ' {
+		return name[:size-1]
+	}
+	return strings.TrimRight(name, "0123456789")
+}
