@@ -166,6 +166,13 @@ func TestExport(t *testing.T) {
 	requireEqual(t, fromOne.report.CommittedCount, len(ids)+2)
 	fromAll := u.runExport(0, u.dataDirectory, users[1].dataDirectory, users[2].dataDirectory)
 	requireEqual(t, reflect.DeepEqual(fromAll.entries, fromMesh.entries), true)
+
+	for _, stopped := range users[1:] {
+		logs, _ := filepath.Glob(filepath.Join(stopped.dataDirectory, "replica/store/*.log"))
+		newestLog := logs[len(logs)-1]
+		requireNoError(t, os.Truncate(newestLog, int64(len(readFile(t, newestLog))/2)))
+	}
+	requireContains(t, u.runExport(6, u.dataDirectory, users[1].dataDirectory, users[2].dataDirectory).stderr, "lacks its latest writes", "too_few_copies")
 }
 
 func TestExportReportsDirectoriesThatDisagree(t *testing.T) {

@@ -34,7 +34,7 @@ type replica struct {
 	node.ReplicaPaths
 	ledger *ledger.Ledger
 	// The other fields are zero for a store that was set aside or has no view.
-	device  model.DeviceID
+	device  model.DeviceID // also zero if the store lacks the device's latest writes
 	history model.History
 	// isSealed means that the device has accepted a successor of its view (V3).
 	isSealed bool
@@ -137,7 +137,12 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths) 
 	if err != nil {
 		return err
 	}
-	d.meshPaths[mesh], r.device = dataDirectory, device
+	d.meshPaths[mesh] = dataDirectory
+	if storage.MayLackCommits {
+		d.addProblem("%s lacks its latest writes, because a *.log file is missing or truncated; copy the whole directory again from the stopped device", paths.Store)
+	} else {
+		r.device = device
+	}
 	return nil
 }
 

@@ -140,6 +140,7 @@ func (s *Store) commitBuffer() (err error) {
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return s.failure.report(err)
 	}
+	s.watermark.advance(s.commitCount)
 	_ = batch.Close() // only returns it to a pool
 	return nil
 }

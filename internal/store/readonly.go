@@ -6,13 +6,18 @@ import (
 	"io"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ReadOnlyStore is the state of a store after one of its commits. It changes no file and
 // takes no lock, so it works on read-only media and beside a running node. A read panics with
 // a *FatalError as in Store, also if that node has since deleted a table.
-type ReadOnlyStore struct{ store *Store }
+type ReadOnlyStore struct {
+	store *Store
+	// MayLackCommits means that the log is missing or truncated, so the store is older than its device's last state.
+	MayLackCommits bool
+}
 
 // unlockedFileSystem keeps pebble from creating its lock file.
 type unlockedFileSystem struct{ vfs.FS }
@@ -41,8 +46,26 @@ func OpenReadOnly(directory string) (opened *ReadOnlyStore, err error) {
 			opened, err = nil, classifyOpenFailure(err)
 		}
 	}()
-	s.db, _, err = s.openVerifiedDatabase(directory)
-	return &ReadOnlyStore{s}, err
+	// A running node advances the watermark, so it is read before the log.
+	expectedCount := newWatermark(s.options.FileSystem, directory).readCount()
+	s.db, s.commitCount, err = s.openVerifiedDatabase(directory)
+	if err != nil {
+		return nil, err
+	}
+	// Formats 1 and 2 have no watermark. A log has at least one commit, except just after a forced flush.
+	return &ReadOnlyStore{s, s.commitCount < expectedCount || expectedCount == 0 && !s.hasLoggedCommits()}, nil
+}
+
+// hasLoggedCommits reports whether the log holds a commit that the tables do not.
+func (s *Store) hasLoggedCommits() bool {
+	tables := s.openIterator(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	defer tables.Close()
+	var flushed history
+	if tables.SeekPrefixGE(historyKey) {
+		checkRead(flushed.MergeNewer(tables.Value()))
+	}
+	checkRead(tables.Error())
+	return flushed.last < s.commitCount
 }
 
 // Get is Store.Get.

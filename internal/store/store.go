@@ -42,6 +42,7 @@ type Store struct {
 	commitDeadline time.Duration
 	isCommitting   bool
 	commitCount    uint64 // commits in the store's lifetime; see history.go
+	watermark      *watermark
 	syncCount      uint64
 	// deletedCount weighs the keys deleted since ReclaimSpace last compacted, and hasReclaimed says that it has.
 	deletedCount atomic.Int64
@@ -142,6 +143,7 @@ func (s *Store) GetSyncCount() uint64 { return s.syncCount }
 func (s *Store) Close() error {
 	close(s.commitRequests)
 	_, _ = s.waitForCommit() // A failed commit has been reported through Options.OnFailure.
+	s.watermark.writeCount()
 	s.closeReader()
 	if s.failure.hasAbortedPebble() {
 		return nil // Pebble may hold its mutexes forever; only the end of the process releases it.
