@@ -112,6 +112,8 @@ type loadedDevice struct {
 	// unsavedRecord is set in both cases, and belongs to the batch that is running. It is saved once a
 	// view admits this process. Until then a restart finds the same case, or with Config.IsMoved none.
 	unsavedRecord *deviceRecord
+	// lacksFileIdentity means that the file system cannot tell a stamp from its copy.
+	lacksFileIdentity bool
 }
 
 func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error) {
@@ -141,14 +143,17 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
 	case loaded.isRestored:
 		l.logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
-	default:
-		err = saveDeviceRecord(l.directory, l.storage, device)
 	}
+	record, err := makeDeviceRecord(l.directory, device)
+	if err != nil {
+		return loaded, err
+	}
+	loaded.device, loaded.lacksFileIdentity = device, record.Stamp.FileIdentity == 0
 	if loaded.isRelocated || loaded.isRestored {
-		loaded.unsavedRecord, err = makeDeviceRecord(l.directory, device)
+		loaded.unsavedRecord = record
+		return loaded, nil
 	}
-	loaded.device = device
-	return loaded, err
+	return loaded, record.commit(l.directory, l.storage)
 }
 
 // loadKey returns the device's key and certificate, from the key file, its copy or the invite.

@@ -2,9 +2,7 @@ package node
 
 import (
 	"encoding/json"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -92,14 +90,7 @@ func TestSnapshotBesideItsOriginalIsANewDevice(t *testing.T) {
 	device, config := mesh.nodes[0].GetStatus().Device, mesh.stopNode(0)
 	original := config.DataDirectory
 	config.DataDirectory += "-snapshot"
-	requireNoError(t, fs.WalkDir(os.DirFS(original), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		} else if entry.IsDir() {
-			return os.Mkdir(filepath.Join(config.DataDirectory, path), 0o700)
-		}
-		return os.Link(filepath.Join(original, path), filepath.Join(config.DataDirectory, path))
-	}))
+	linkDirectory(t, original, config.DataDirectory)
 	if mesh.startNode(config).GetStatus().Device == device {
 		t.Errorf("the snapshot has the original's ID %s", device)
 	}

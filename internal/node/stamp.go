@@ -15,6 +15,8 @@ import (
 
 const (
 	stampPrefix = "stamp-"
+	// copiedStoreName has stampPrefix, so that the admission of the device deletes it.
+	copiedStoreName = replicaName + "/" + stampPrefix + "copied"
 	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
 	stampInterval = time.Minute
 	// fatTimeUnit is the resolution of birth times on FAT and exFAT.
@@ -24,11 +26,16 @@ const (
 	// timeZoneUnit divides every offset from UTC. FAT stores local time, so its times shift with the zone of the mount.
 	timeZoneUnit     = 15 * time.Minute
 	maxTimeZoneShift = 26 * time.Hour
+	// fatModificationTimeUnit is the coarsest resolution of modification times.
+	fatModificationTimeUnit = 2 * time.Second
+	// manifestMarkerPattern matches an empty file that pebble replaces whenever it opens the store.
+	manifestMarkerPattern = storeName + "/marker.manifest.*"
 )
 
 // stamp names an empty file of the replica and a property of it that copying does not
 // preserve. A restored backup has the store's record of the stamp, but another file.
 // The stamp is replaced at each start and stop and every stampInterval, so that a restore cannot skip it as unchanged.
+// A replaced stamp is extended before its deletion, which invalidates its hard links.
 type stamp struct {
 	Name string
 	// FileIdentity is 0 if the file system has no such property.
@@ -52,22 +59,48 @@ func (d *dataDirectory) createStamp() (*stamp, error) {
 	return created, nil
 }
 
-// isRestored reports whether the file of recorded is missing or a copy. Disk format 1 has no stamp, so recorded may be nil.
+// inspectFile opens path for writing, which copies the file out of an overlay's lower layer, to which each boot or container may return.
+func inspectFile(path string) (info fs.FileInfo, identity uint64, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	info, err = file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	identity, err = readFileIdentity(path)
+	return info, identity, err
+}
+
+// isRestored reports whether the file of recorded is missing, replaced or a copy. Disk format 1 has no stamp, so recorded may be nil.
 func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 	if recorded == nil {
-		return false, nil
+		return d.hasEntry(copiedStoreName), nil
 	}
-	path := d.getStampPath(recorded.Name)
-	// Opening for writing copies the file out of an overlay's lower layer, to which each boot or container may return.
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	info, identity, err := inspectFile(d.getStampPath(recorded.Name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	defer file.Close()
-	identity, err := readFileIdentity(path)
-	return !isSameFileIdentity(identity, recorded.FileIdentity), err
+	return info.Size() > 0 || !isSameFileIdentity(identity, recorded.FileIdentity), nil
+}
+
+// markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:
+// a copy that keeps an empty file's modification time gives it another birth time.
+// It must precede the opening of the store, which replaces that file.
+func (d *dataDirectory) markCopiedStore() error {
+	markers, _ := fs.Glob(os.DirFS(d.path), manifestMarkerPattern) // fails only on a bad pattern
+	if len(markers) == 0 || !isIdentityBirthTime() {
+		return nil
+	}
+	info, birthTime, err := inspectFile(d.getPath(markers[len(markers)-1]))
+	if err != nil || birthTime == 0 || info.ModTime().Sub(time.Unix(0, int64(birthTime))).Abs() <= fatModificationTimeUnit+fatTimeTolerance {
+		return err
+	}
+	return atomicfile.Write(d.getPath(copiedStoreName), nil)
 }
 
 // isSameFileIdentity compares exactly, unless both values are times with the resolution of FAT.
@@ -85,10 +118,19 @@ func (d *dataDirectory) deleteOtherStamps(current *stamp) error {
 	entries, err := os.ReadDir(d.getPath(replicaName))
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name {
-			err = errors.Join(err, os.Remove(d.getStampPath(entry.Name())))
+			path := d.getStampPath(entry.Name())
+			err = errors.Join(err, invalidateStamp(path), os.Remove(path))
 		}
 	}
 	return err
+}
+
+func invalidateStamp(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(1), file.Sync(), file.Close())
 }
 
 func (d *driver) runStampRotation() {

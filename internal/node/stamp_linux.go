@@ -5,13 +5,23 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
 
+// isIdentityBirthTime is false on Android, where this build also runs, and whose seccomp filter kills a caller of statx before version 11.
+func isIdentityBirthTime() bool {
+	_, err := os.Lstat("/system/bin/app_process")
+	return err != nil
+}
+
 // readFileIdentity returns the birth time, which no call can set. Unlike the change time
 // it survives chown, and unlike the inode number it is not reused and is stable on FAT.
 func readFileIdentity(path string) (uint64, error) {
+	if !isIdentityBirthTime() {
+		return readInodeNumber(path)
+	}
 	var status unix.Statx_t
 	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); {
 	case errors.Is(err, unix.ENOSYS), errors.Is(err, unix.EPERM), err == nil && status.Mask&unix.STATX_BTIME == 0:

@@ -1,6 +1,14 @@
 package node
 
-import "testing"
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/store"
+)
 
 // A restore in place leaves a file that the backup also has, so only a newer stamp reveals it.
 func TestBackupOfARunningDeviceExpires(t *testing.T) {
@@ -21,6 +29,66 @@ func TestBackupOfARunningDeviceExpires(t *testing.T) {
 		isRestored, err := d.node.directory.isRestored(recorded)
 		if err != nil || isRestored != expected {
 			t.Errorf("isRestored(%s) is %t with error %v; expected %t", recorded.Name, isRestored, err, expected)
+		}
+	}
+}
+
+// linkDirectory does what `cp -al` does.
+func linkDirectory(t *testing.T, source, destination string) {
+	requireNoError(t, fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if entry.IsDir() {
+			return os.Mkdir(filepath.Join(destination, path), 0o700)
+		}
+		return os.Link(filepath.Join(source, path), filepath.Join(destination, path))
+	}))
+}
+
+func TestHardLinkedBackupIsRecognized(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	config := mesh.stopNode(0)
+	backup := config.DataDirectory + "-backup"
+	linkDirectory(t, config.DataDirectory, backup)
+	mesh.nodes[0] = mesh.startNode(config)
+	mesh.waitUntilReady()
+	mesh.stopNode(0)
+	requireNoError(t, os.RemoveAll(config.DataDirectory))
+	requireNoError(t, os.Rename(backup, config.DataDirectory))
+	if !mesh.startNode(config).GetStatus().IsCopy {
+		t.Error("the restored directory counts as current")
+	}
+}
+
+func TestCopyOfAStoreWithoutAStampIsRecognized(t *testing.T) {
+	t.Parallel()
+	for _, isCopy := range []bool{false, true} {
+		mesh := startMesh(t, 1)
+		if !isIdentityBirthTime() || mesh.nodes[0].GetStatus().MissesRestores {
+			t.Skip("the file identity is no birth time")
+		}
+		config := mesh.stopNode(0)
+		storage, err := store.Open(filepath.Join(config.DataDirectory, storeName), store.Options{})
+		requireNoError(t, err)
+		record, err := loadDeviceRecord(storage)
+		requireNoError(t, err)
+		record.Stamp = nil
+		record.save(storage)
+		requireNoError(t, storage.Flush())
+		requireNoError(t, storage.Close())
+		if isCopy {
+			// The times that `cp -a` gives a backup of an hour ago.
+			for _, path := range listPaths(t, config.DataDirectory, storeName, "*") {
+				requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+			}
+		}
+		for startIndex := range 2 {
+			mesh.nodes[0] = mesh.startNode(config)
+			if actual := mesh.nodes[0].GetStatus().IsCopy; actual != isCopy {
+				t.Errorf("IsCopy at start %d is %t; expected %t", startIndex, actual, isCopy)
+			}
+			mesh.stopNode(0)
 		}
 	}
 }

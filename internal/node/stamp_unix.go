@@ -1,4 +1,4 @@
-//go:build unix && (!linux || android)
+//go:build unix
 
 package node
 
@@ -7,8 +7,7 @@ import (
 	"syscall"
 )
 
-// readFileIdentity returns the inode number. On macOS a copy can keep the birth time, and Android before 11 kills a caller of statx.
-func readFileIdentity(path string) (uint64, error) {
+func readInodeNumber(path string) (uint64, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return 0, err

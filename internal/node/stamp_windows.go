@@ -5,6 +5,8 @@ import (
 	"syscall"
 )
 
+func isIdentityBirthTime() bool { return true }
+
 // readFileIdentity returns the creation time, which copying a file does not keep by default.
 func readFileIdentity(path string) (uint64, error) {
 	info, err := os.Stat(path)

@@ -65,6 +65,8 @@ type Status struct {
 	ExecutorFailure error
 	ForkedReplicas  []ForkedReplica
 	Superseded      SupersededOutcomes
+	// MissesRestores means that a restored backup of the data directory would count as current.
+	MissesRestores bool
 }
 
 // GetStatus returns the device's health.
@@ -103,6 +105,7 @@ func (n *Node) GetStatus() Status {
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.Exclusion, status.ForkedReplicas = d.join.getExclusion(), n.listForkedReplicas()
 	status.Superseded = n.directory.listSupersededOutcomes()
+	status.MissesRestores = d.lacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
