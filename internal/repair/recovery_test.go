@@ -195,3 +195,25 @@ func TestMildRecoveryMergesALateHolderBeforeItCoversEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestSevereRecoveryDoesNotTrustALaterCopy(t *testing.T) {
+	m := newTestMesh(t, 3, 3, nil)
+	devices := slices.Clone(m.devices)
+	survivor, restored := devices[0], devices[1]
+	m.changeView(nil, devices[1:], devices[:1])
+	m.abandonDevices(devices[2:])
+	m.runFor(3 * blockedAfter)
+
+	m.devices = append(m.devices, restored)
+	restored.storage = ledgertest.NewStorage()
+	restored.restartProcess()
+	restored.env.RestoredBefore = m.view.Epoch + 1
+	m.changeView(devices[1:2], nil, nil)
+	for _, expected := range []bool{false, true} {
+		m.runFor(4 * blockedAfter)
+		if survivor.IsVoter(0) != expected {
+			t.Fatalf("IsVoter is %t in epoch %d; expected %t", !expected, m.view.Epoch, expected)
+		}
+		m.abandonDevices(devices[2:])
+	}
+}

@@ -46,16 +46,21 @@ func (s *simulation) cloneImage(original *device, content *image) {
 	s.startDevice(copied)
 }
 
+// isRecovering reports whether a mild recovery step may be in progress, whose premise is that no running disk is old.
+func (w *swarm) isRecovering() bool {
+	return w.hasRelayedStep || slices.ContainsFunc(w.recovering, func(p *process) bool { return !p.isStopped })
+}
+
 // mayRollBack enforces the fault assumption of V5 and C3 for undetected old disks in its
 // strictest form: in a whole fault phase, only one device ID runs from an old disk.
 func (w *swarm) mayRollBack(d *device) bool {
-	return !d.isDestroyed && !w.hasTrustedDisks && !w.restoresFiles && (len(w.hasOldDisk) == 0 || w.hasOldDisk[d.id])
+	return !d.isDestroyed && !w.isRecovering() && !w.restoresFiles && (len(w.hasOldDisk) == 0 || w.hasOldDisk[d.id])
 }
 
 // rollBack restores an old disk of d, if the run allows that. It allows any number of detected ones.
 func (w *swarm) rollBack(d *device) {
 	switch content := drawChoice(w.random, d.backup, d.backup, d.firstImage); {
-	case w.restoresFiles && !w.hasTrustedDisks && !d.isDestroyed && content != nil:
+	case w.restoresFiles && !w.isRecovering() && !d.isDestroyed && content != nil:
 		w.restoreImage(d, content, true)
 	case d.backup != nil && w.mayRollBack(d):
 		drawChoice(w.random, w.rollBackDevice, w.rollBackDevice, w.damageLogTail)(d)
