@@ -40,6 +40,8 @@ type stamp struct {
 	Name string
 	// FileIdentity is 0 if the file system has no such property.
 	FileIdentity uint64
+	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
+	Subvolume uint64
 }
 
 func (d *dataDirectory) getStampPath(name string) string {
@@ -56,6 +58,7 @@ func (d *dataDirectory) createStamp() (*stamp, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the stamp of the data directory: %w", err)
 	}
+	created.Subvolume = readSubvolumeID(path)
 	return created, nil
 }
 
@@ -79,13 +82,15 @@ func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 	if recorded == nil {
 		return d.hasEntry(copiedStoreName), nil
 	}
-	info, identity, err := inspectFile(d.getStampPath(recorded.Name))
+	path := d.getStampPath(recorded.Name)
+	info, identity, err := inspectFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return true, nil
 	} else if err != nil {
 		return false, err
 	}
-	return info.Size() > 0 || !isSameFileIdentity(identity, recorded.FileIdentity), nil
+	isSnapshot := recorded.Subvolume != 0 && recorded.Subvolume != readSubvolumeID(path)
+	return isSnapshot || info.Size() > 0 || !isSameFileIdentity(identity, recorded.FileIdentity), nil
 }
 
 // markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:

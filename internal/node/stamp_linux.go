@@ -31,3 +31,13 @@ func readFileIdentity(path string) (uint64, error) {
 	}
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec), nil
 }
+
+// readSubvolumeID returns 0 outside Btrfs, whose f_fsid combines the file system's UUID with the number of the subvolume.
+func readSubvolumeID(path string) uint64 {
+	var status unix.Statfs_t
+	err := unix.Statfs(path, &status)
+	if err != nil || uint32(status.Type) != unix.BTRFS_SUPER_MAGIC {
+		return 0
+	}
+	return uint64(uint32(status.Fsid.Val[0]))<<32 | uint64(uint32(status.Fsid.Val[1]))
+}

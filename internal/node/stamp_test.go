@@ -25,7 +25,9 @@ func TestBackupOfARunningDeviceExpires(t *testing.T) {
 	}
 	backedUp := readStamp()
 	requireNoError(t, d.rotateStamp())
-	for recorded, expected := range map[*stamp]bool{backedUp: true, readStamp(): false} {
+	inOtherSubvolume := readStamp()
+	inOtherSubvolume.Subvolume++
+	for recorded, expected := range map[*stamp]bool{backedUp: true, inOtherSubvolume: true, readStamp(): false} {
 		isRestored, err := d.node.directory.isRestored(recorded)
 		if err != nil || isRestored != expected {
 			t.Errorf("isRestored(%s) is %t with error %v; expected %t", recorded.Name, isRestored, err, expected)

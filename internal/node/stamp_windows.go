@@ -15,3 +15,5 @@ func readFileIdentity(path string) (uint64, error) {
 	}
 	return uint64(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()), nil
 }
+
+func readSubvolumeID(string) uint64 { return 0 }
