@@ -29,6 +29,17 @@ A committed flag is trusted under the conditions of C7, with the latest recovery
 
 Shards are merged one at a time, so memory does not grow with the history.
 
+## A missing log
+
+Pebble reads a missing or truncated log as a write that a power loss interrupted. Directories copied without `*.log` exported 10 of 200 jobs as complete.
+
+| Option | Verdict |
+| --- | --- |
+| Require a log with a commit | Misses a truncation, and is wrong just after a forced flush. Kept for the stores of earlier formats. |
+| Require the stamp that the store names | Misses up to a minute before a crash. Not built. |
+| Write the commit count to a second file with each commit | Dirties a second inode on the path of every acknowledgement. Not built. |
+| The same from a timer, 0.5 s later and without a sync | Chosen. The count follows the log's sync, so it never accuses an intact store. |
+
 ## Check
 
 Six processes with groups of three, under load, with one kill and restart and one eviction. The mesh was then stopped in three ways, and all 63 subsets of the directories were exported. A claim is an acknowledged job whose shard the export called complete; it is false if the job's outcome is absent.

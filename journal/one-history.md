@@ -17,6 +17,14 @@ There are three layers now, because each misses what the next catches.
 
 `rsync` skips a file that has not changed, so the file gets a new name at each start and stop. A backup taken during the last run of a device that then crashed, and restored in place by `rsync`, is still missed.
 
+Three kinds of backup passed that check, and each committed a second outcome with real processes.
+
+| Backup | Rejected | Chosen |
+| --- | --- | --- |
+| Hard links | A link count above 1: it flags the original, and is 1 again once the original is deleted. | Extend a stamp to one byte before deleting it, which every link sees. |
+| 0.1.0, without a stamp | Treat every such store as a copy: each upgrade would need a recovery. | Pebble creates an empty marker file at each start, so its birth and modification times agree unless it was copied. A copy that resets the modification time is missed. |
+| Btrfs snapshot | `f_fsid` on all file systems: some derive it from the device number, which can change at a boot. | `f_fsid` on Btrfs only. |
+
 A copy keeps its ID, because a false alarm on all devices must not cost more than a mild recovery. Forbidding its vote outright would have stopped a mesh of two with one restored device. So it counts, provided that the other votes meet every majority by themselves.
 
 ## 2. Look for the mesh

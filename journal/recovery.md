@@ -47,3 +47,15 @@ The last was chosen: it needs no state. The first half of the ID, which placemen
 At first they only reported an error, and a majority of them could go on as a second mesh that accepted jobs and drained their outboxes. Stopping on a plain rejection would let an outsider on the path halt any node. The refusing member knows the sender's key, so this one rejection now carries a handshake's proof.
 
 The receiver records it on disk and stops sending. Exiting was rejected: the device could no longer show its outcomes and its outbox, and a service would restart it in a loop. The price is that a mistaken severe step silences each member that later contacts the device that took it.
+
+## Which disks the mild step trusts
+
+The step first trusted every restarted disk for the earlier epochs, forever. If a shard stayed blocked and an awaited device started from a backup an hour later, a committed job got a second outcome.
+
+| Rule | Later copy | Later image |
+| --- | --- | --- |
+| Trust every disk | 10 of 10 seeds fail | Not run |
+| Except known copies that a later view admits | 0 of 10 | 10 of 10: its one claim sufficed |
+| Only processes that the step's views or earlier ones admitted (chosen) | 0 of 10 | 0 of 10 |
+
+The price is a second `ceres recover` when a late device is needed and the ordinary rules do not accept it. One step still resumes 60 devices that all run from backups. The random search had missed the fault because it forbade restores after the step; it now forbids them only while one may be in progress.
