@@ -21,12 +21,12 @@ func (d *device) readRecord(key model.JobKey) *model.Record {
 	return record
 }
 
-// readDropEpoch returns the first epoch after the last drop of shard on the disk of d, or 0.
-func (d *device) readDropEpoch(shard model.Shard) (epoch model.Epoch) {
+// readShardState returns the state of shard on the disk of d, or the zero value.
+func (d *device) readShardState(shard model.Shard) (result wire.ShardState) {
 	ledger.New(d.disk).LoadShardStates(func(stored model.Shard, state *wire.ShardState) {
 		if stored == shard {
-			epoch = state.DroppedBefore
+			result = *state
 		}
 	})
-	return epoch
+	return result
 }

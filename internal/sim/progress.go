@@ -219,7 +219,7 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 // member that is unreachable or no voter. It returns "" if there is none.
 func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
 	for _, p := range s.listReachableProcesses() {
-		if (!p.isMember() || !isJoined(p)) && !s.applyExemption(exemptionNoAddress, s.knowsNoReachablePeer(p)) {
+		if (!p.isMember() || !isJoined(p)) && !s.applyExemption(exemptionNoAddress, s.lacksAddress(p)) {
 			return p.device.name + " is not a member"
 		}
 	}

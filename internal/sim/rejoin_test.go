@@ -79,6 +79,7 @@ func TestRestartedDeviceUsesRememberedPeers(t *testing.T) {
 
 // decideView installs the successor of the latest view on devices, as if sender had announced it.
 func (s *simulation) decideView(change *model.ViewChange, sender *device, devices []*device) {
+	change.FieldSizeLimit = uint32(s.latestView.FieldSize)
 	decision := &model.Decision{ParentHash: s.latestView.GetShortHash(), Change: change}
 	injectMessage(&wire.ViewDecisions{From: s.latestView.Epoch, Decisions: []*model.Decision{decision}}, sender, devices)
 }

@@ -278,3 +278,50 @@ func TestReplacedDeviceCountsOnce(t *testing.T) {
 		})
 	}
 }
+
+// Eight of ten devices are replaced within 12 s. They return beside the other two, out of range of the newcomers.
+func TestOnlyOneSideCommitsAfterAFastTurnover(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 8
+		s.formMesh(10)
+		originals := s.listDevices()
+		for _, d := range originals[2:] {
+			s.crashDevice(d)
+			s.startNewDevice(s.addSlot())
+			s.runFor(1500 * time.Millisecond)
+		}
+		s.runFor(10 * time.Second)
+		s.requireFieldSize(len(originals), true)
+		newcomers := removeDevices(s.listDevices(), originals...)
+		s.startPartition(s.selectDevices(originals...), false, time.Hour)
+		s.startDevices(originals)
+		s.runFor(time.Minute)
+		if hasOriginalCommit, hasNewcomerCommit := s.canCommit(originals), s.canCommit(newcomers); hasOriginalCommit || !hasNewcomerCommit {
+			t.Errorf("the original devices commit: %t, and the newcomers commit: %t; expected false and true", hasOriginalCommit, hasNewcomerCommit)
+		}
+		s.finishScenario()
+		s.requireFieldSize(len(s.slots), true)
+	})
+}
+
+// Nine devices are switched off under load, and the last two stay off. A shard is blocked only if lost messages have marked two of the other three.
+func TestEveningUnderLoadBlocksFewShards(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.options.JobRate = 256, fieldJobRate
+		s.syncPeriodically()
+		s.formMesh(9)
+		s.startLoad(s.getMixedLoad(), 45*time.Second)
+		for _, d := range s.listDevices() {
+			s.runFor(5 * time.Second)
+			s.crashDevice(d)
+		}
+		s.runFor(time.Minute)
+		s.startDevices(s.listDevices()[:7])
+		s.runFor(time.Minute)
+		if share := s.measureUnavailableShare(); share > 0.02 {
+			s.fail("blocked-shard", "%.1f%% of the shards are blocked; expected at most 2%%", 100*share)
+		}
+	})
+}
