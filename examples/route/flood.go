@@ -56,17 +56,17 @@ type blocker struct {
 }
 
 func (r *request) blockSegments(junctionLinks []int32) error {
-	if len(r.floods)+len(r.barriers)+len(r.markers) == 0 {
+	r.barriers = slices.DeleteFunc(r.barriers, func(next barrier) bool { return next.profileMask>>r.profileIndex&1 == 0 })
+	r.markers = slices.DeleteFunc(r.markers, func(m marker) bool { return m.barrierMask != 0 && m.barrierMask>>r.profileIndex&1 == 0 })
+	if len(r.floods)+len(r.barriers) == 0 {
 		return nil
 	}
 	b := &blocker{network: r.network, endpoints: r.endpoints, isAttached: r.network.findAttachedVertices(junctionLinks), index: buildIndex(r.network)}
 	for _, next := range r.barriers {
-		if next.profileMask>>r.profileIndex&1 != 0 {
-			b.blockBarrier(next.position)
-		}
+		b.blockBarrier(next.position)
 	}
 	r.markers = slices.DeleteFunc(r.markers, func(m marker) bool {
-		return m.barrierMask != 0 && (m.barrierMask>>r.profileIndex&1 == 0 || m.kind == shapePoint && b.isOnRoad(b.positions[m.vertices.first]))
+		return m.barrierMask != 0 && m.kind == shapePoint && b.isOnRoad(b.positions[m.vertices.first])
 	})
 	for _, next := range r.floods {
 		var err error

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -24,7 +23,7 @@ func parsePosition(longitudeText, latitudeText string) (position, error) {
 	longitude, longitudeErr := strconv.ParseFloat(longitudeText, 64)
 	latitude, latitudeErr := strconv.ParseFloat(latitudeText, 64)
 	isInRange := math.Abs(longitude) <= 180 && math.Abs(latitude) <= 90
-	if errors.Join(longitudeErr, latitudeErr) != nil || !isInRange {
+	if longitudeErr != nil || latitudeErr != nil || !isInRange {
 		return position{}, fmt.Errorf("the position %.60q is not [longitude, latitude] in WGS 84 degrees", "["+longitudeText+","+latitudeText+"]")
 	}
 	return position{int32(math.Round(longitude * unitsPerDegree)), int32(math.Round(latitude * unitsPerDegree))}, nil
@@ -37,7 +36,12 @@ func (p position) appendJSON(text []byte) []byte {
 	return append(text, ']')
 }
 
-func (p position) getSortKey() int64 { return int64(p.longitude)<<32 + int64(p.latitude) }
+func (p position) getSortKey() int64 {
+	if p.longitude == 180*unitsPerDegree {
+		p.longitude = -p.longitude // GeoJSON cuts lines at the antimeridian
+	}
+	return int64(p.longitude)<<32 + int64(p.latitude)
+}
 
 // subtract returns the offset from origin to p. It cannot overflow.
 func (p position) subtract(origin position) (x, y int64) {

@@ -64,6 +64,9 @@ func parseMarking(tags tagList) (marking, error) {
 	result, hasUnrelatedText := markingAbsent, tags.hasOSMID() || tags.isEndpoint()
 	var ambiguous tag
 	for _, candidate := range tags {
+		if candidate.isRoutine() {
+			continue
+		}
 		next, err := parseTagMarking(candidate, tags)
 		if err != nil {
 			return 0, err

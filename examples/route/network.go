@@ -132,13 +132,6 @@ func (n *network) getDegree(vertex int32) (degree int) {
 
 // linkJunctions returns, for each vertex, the next one in a cycle of the vertices that form one junction.
 func (n *network) linkJunctions() []int32 {
-	getKey := func(vertex int32) int64 {
-		p := n.positions[vertex]
-		if p.longitude == 180*unitsPerDegree {
-			p.longitude = -p.longitude // GeoJSON cuts lines at the antimeridian
-		}
-		return p.getSortKey()
-	}
 	links, order := make([]int32, len(n.positions)), make([]int32, 0, len(n.positions))
 	for vertex := range n.countVertices() {
 		links[vertex] = vertex
@@ -147,14 +140,14 @@ func (n *network) linkJunctions() []int32 {
 		}
 	}
 	slices.SortFunc(order, func(a, b int32) int {
-		if keyA, keyB := getKey(a), getKey(b); keyA != keyB {
+		if keyA, keyB := n.positions[a].getSortKey(), n.positions[b].getSortKey(); keyA != keyB {
 			return cmp.Compare(keyA, keyB)
 		}
 		return cmp.Compare(n.layers[a], n.layers[b])
 	})
 	for len(order) > 0 {
 		count := 1
-		for count < len(order) && getKey(order[count]) == getKey(order[0]) {
+		for count < len(order) && n.positions[order[count]].getSortKey() == n.positions[order[0]].getSortKey() {
 			count++
 		}
 		isSeparated := n.isGradeSeparated(order[:count])

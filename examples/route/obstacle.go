@@ -61,7 +61,7 @@ func mentionsObstacle(text string) bool {
 func describesObstacle(candidate tag) bool {
 	key, value := candidate.key, candidate.value
 	switch {
-	case key == "@id" || key == "barrier":
+	case candidate.isRoutine() || key == "barrier":
 		return false
 	case usabilityKeys[key]:
 		return !trueValues[value]

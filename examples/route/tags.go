@@ -60,6 +60,21 @@ func (t *tagList) addEncodedTags(name, text string) error {
 	return nil
 }
 
+// isRoutine reports whether t is one of the commonest tags of an export, which need no search for floods and obstacles.
+func (t tag) isRoutine() bool {
+	switch t.key {
+	case "@id", "osm_id", "addr:city", "addr:country", "addr:housenumber", "addr:postcode", "addr:street", "created_by", "lanes", "layer", "maxspeed", "oneway", "power", "tracktype":
+		return true
+	case "bicycle", "building", "foot", "highway", "landuse", "lit", "natural", "surface":
+		switch t.value {
+		case "yes", "no", "house", "residential", "service", "track", "path", "footway", "unclassified", "tertiary", "secondary", "primary",
+			"farmland", "forest", "grass", "meadow", "tree", "asphalt", "gravel", "ground", "paved", "unpaved":
+			return true
+		}
+	}
+	return false
+}
+
 // getValue returns the value of key, or "" if it is absent.
 func (t tagList) getValue(key string) string {
 	for _, candidate := range t {
