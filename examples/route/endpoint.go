@@ -56,7 +56,8 @@ func (r *request) snapEndpoint(e *endpoint) {
 			continue
 		}
 		fraction, score := plane.findNearest(n.positions[vertex], n.positions[vertex+1])
-		if n.layers[vertex] != 0 && score > positionTolerance {
+		isClosedBridge := n.layers[vertex] > 0 && flags&segmentOpen == 0
+		if n.layers[vertex] != 0 && !isClosedBridge && score > positionTolerance {
 			score += maxSnapDistance // a bridge or tunnel cannot be entered from the side
 		}
 		switch {

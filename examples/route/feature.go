@@ -24,9 +24,9 @@ func (r *request) addFeature(f *feature) error {
 	if state == markingFlooded {
 		return r.addFloods(f)
 	}
-	kind := markerNone
-	if !f.tags.isEndpoint() && (f.tags.getRoadClass() == "" || len(f.shapes) > 0 && f.shapes[0].kind == shapePoint) {
-		kind, err = classifyMarker(f.tags, state)
+	kind, isPoint := markerNone, len(f.shapes) > 0 && f.shapes[0].kind == shapePoint
+	if !f.tags.isEndpoint() && (f.tags.getRoadClass() == "" || isPoint) {
+		kind, err = classifyMarker(f.tags, state, isPoint)
 		if err != nil {
 			return err
 		}
@@ -114,7 +114,7 @@ func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags
 	switch {
 	case class != "" && kind == shapePolygon: // a square is walked along its outline
 		return segmentRoad | getRoadDirections(tags, class)&footDirections, nil
-	case relationType == "route" && routeType != "", routeType == "ferry": // a relation repeats roads without their restrictions
+	case relationType == "route" && routeType != "": // a relation repeats roads without their restrictions
 		return 0, nil
 	case class != "":
 		r.hasRoadClasses = true
@@ -124,7 +124,9 @@ func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags
 			return segmentRoad | segmentStreet | getRoadDirections(tags, class), nil
 		}
 		return segmentRoad | getRoadDirections(tags, class), nil
-	case tags.hasFeatureKey() || slices.ContainsFunc(tags, func(t tag) bool { return strings.HasSuffix(t.key, ":highway") }):
+	case routeType == "ferry" || tags.isFormerRoad() && kind == shapeLine: // it may be the only access to an endpoint
+		return segmentRoad, nil
+	case tags.hasFeatureKey() || tags.isFormerRoad():
 		return 0, nil
 	case kind == shapePolygon:
 		// osmium export writes every area as a MultiPolygon, by default with no ID.

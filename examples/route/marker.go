@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 )
+
+// maxMarkerCount bounds the memory of the markers.
+const maxMarkerCount = 10_000
 
 // marker is a shape that may stand for an obstacle. A route that passes it is refused.
 type marker struct {
@@ -21,27 +23,24 @@ type marker struct {
 const minExportRoadCount = 100
 
 var (
-	// nodeKeys identify OpenStreetMap features that have none of featureKeys.
-	nodeKeys = makeSet("abandoned addr crossing demolished disused entrance fclass highway kerb noexit razed removed traffic_calming")
-	// neutralKeys say nothing about what a feature is.
-	neutralKeys = makeSet("attribution converted_by created_by crossing layer level maxspeed source")
-	placeKinds  = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island")
+	// fixtureKeys identify map features on or beside a road. With a name or a note, such a point may be a marker.
+	fixtureKeys   = makeSet("barrier created_by crossing kerb man_made maxspeed noexit power railway traffic_calming")
+	roadNodeKinds = makeSet(`bus_stop crossing give_way milestone mini_roundabout motorway_junction passing_place speed_camera stop
+		street_lamp traffic_signals turning_circle turning_loop`)
+	placeKinds = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island")
 	// labelKeys are those that drawing tools give to a marker.
 	labelKeys = makeSet("comment desc description label marker-color marker-size marker-symbol name note notes title")
 )
 
 // isMapFeature reports whether the tags are those of a map export, and not of a feature that a crew added.
-func (t tagList) isMapFeature() bool {
+func (t tagList) isMapFeature(isPoint bool) bool {
 	switch {
-	case t.isUploaded() || placeKinds[t.getValue("place")] || t.getValue("type") == "route" || t.getValue("route") == "ferry" || t.getValue("area:highway") != "":
+	case t.isUploaded() || t.hasKeyIn(siteKeys) || placeKinds[t.getValue("place")]:
 		return true
-	case vehicleClasses[t.getRoadClass()]: // a point with the properties of its road
-		return false
+	case isPoint:
+		return roadNodeKinds[t.getRoadClass()] || (t.hasKeyIn(fixtureKeys) || t.getValue("natural") == "tree") && !t.hasKeyIn(labelKeys)
 	}
-	return t.hasKeyIn(nodeKeys) || t.hasFeatureKey() || len(t) > 0 && !slices.ContainsFunc(t, func(candidate tag) bool {
-		prefix, _, _ := strings.Cut(candidate.key, ":")
-		return !neutralKeys[prefix]
-	})
+	return t.hasFeatureKey() || t.isFormerRoad() || t.getValue("type") == "route" || t.getValue("route") == "ferry" || len(t) == 1 && t[0].key == "source"
 }
 
 // isUploaded reports whether the feature is in the OpenStreetMap database. Editors give new elements negative IDs.
@@ -57,12 +56,14 @@ const (
 
 // classifyMarker returns whether a feature other than a road with a class may stand for an obstacle. It
 // returns an error for one that a crew added and that names an obstacle, wherever it is.
-func classifyMarker(tags tagList, state marking) (markerKind, error) {
+func classifyMarker(tags tagList, state marking, isPoint bool) (markerKind, error) {
 	obstacle, hasObstacle := tags.findObstacle()
-	if !hasObstacle && !tags.isUploaded() && mentionsObstacle(tags.getValue("name")) && !tags.hasKeyIn(siteKeys) && !tags.isDeclaredPassable() {
-		return markerObstacle, nil
+	// Only the name of a mapped thing, such as "Avalanche Creek", may have any of obstacleWords.
+	if name := tags.getValue("name"); !hasObstacle && mentionsObstacle(name) && !tags.isDeclaredPassable() {
+		isMapped := tags.hasKeyIn(siteKeys) || tags.getValue("place")+tags.getValue("waterway") != "" || tags.isUploaded() && (tags.hasFeatureKey() || tags.getValue("type") == "route")
+		obstacle, hasObstacle = tag{"name", name}, !isMapped && !roadNodeKinds[tags.getRoadClass()]
 	}
-	switch isMapFeature := tags.isMapFeature(); {
+	switch isMapFeature := tags.isMapFeature(isPoint); {
 	case hasObstacle && !isMapFeature:
 		return 0, fmt.Errorf(`the property %.40q is %.60q, which may mean an obstacle; add "blocked": true or false`, obstacle.key, obstacle.value)
 	case hasObstacle && (!tags.isUploaded() || tags.getValue("barrier")+tags.getRoadClass() == ""): // a mapped gate closes only its own road
@@ -74,8 +75,8 @@ func classifyMarker(tags tagList, state marking) (markerKind, error) {
 }
 
 func (r *request) addMarker(f *feature, s shape, kind markerKind, barrierMask uint8) error {
-	if len(r.markers) == maxFloodCount {
-		return fmt.Errorf("the input has more than %d features of unknown kind; export the map with IDs (osmium export -a id)", maxFloodCount)
+	if len(r.markers) == maxMarkerCount {
+		return fmt.Errorf("the input has more than %d features of unknown kind; export the map with IDs (osmium export -a id)", maxMarkerCount)
 	}
 	radius, err := parseRadius(f.tags)
 	if s.kind == shapeLine && f.tags.getValue("barrier") != "" {

@@ -27,6 +27,8 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 	}
 	for _, marker := range []string{
 		encodeFeature("Point", "[0.002,0]", ""),
+		encodeFeature("Point", "[0.002,0]", `"highway":"roadworks"`),
+		encodeFeature("Point", "[0.002,0]", `"barrier":"checkpoint","name":"Armed group"`),
 		encodeFeature("Point", "[0.002,-0.001]", `"radius":120`),
 		encodeFeature("Polygon", "["+encodeBox(-1, -1, 1, 1)+"]", `"@id":"way/1","hazard":"minefield"`),
 		encodeFeature("LineString", "[[0.001,0.00005],[0.003,0.00005]]", `"highway":"residential","status":"cortada"`),
@@ -65,6 +67,9 @@ func TestUnreachableEndpoints(t *testing.T) {
 		{accessRoad, "highway=primary,ford=yes", noRoute},
 		{accessRoad, "highway=primary,maxweight=3", noRoute},
 		{accessRoad, "highway=path", noRoute},
+		{accessRoad, "route=ferry", noRoute},
+		{accessRoad, "abandoned:highway=primary", noRoute},
+		{"[[0.003,0],[0.003,-0.001]]", "highway=primary,bridge=yes,maxweight=3", noRoute},
 		{crossing, "waterway=river", noRoute},
 		{crossing, "natural=cliff", noRoute},
 		{crossing, "barrier=wall", noRoute},

@@ -24,7 +24,7 @@ var (
 	}
 	// usabilityKeys close a road unless they are true, and warningKeys unless they are false.
 	usabilityKeys   = makeSet("open is_open accessible usable drivable driveable motorable transitable transitavel transitável praticable")
-	warningKeys     = makeSet("alert caution danger incident problem warning")
+	warningKeys     = makeSet("alert avoid caution danger incident problem warning")
 	otherStatusKeys = makeSet("estado etat état situacao situação passability practicability trafficability")
 	roadWords       = makeSet("road bridge street")
 	// warningHazards are values of "hazard" for a warning sign on an open road.
@@ -35,6 +35,7 @@ var (
 	openStatuses = makeSet(`open reopened clear cleared passable ok normal excellent good fair average poor operational functional
 		active existing inuse complete completed repaired yes true paved unpaved official aberta aberto abierta abierto ouvert ouverte`)
 	lifecyclePrefixes = makeSet("abandoned demolished disused razed removed ruined ruins")
+	bridgeKinds       = makeSet("aqueduct bailey bascule boardwalk cantilever covered culvert lift movable pontoon simple_brunnel suspension swing trestle viaduct yes")
 	// siteKeys identify features whose own state says nothing about a road.
 	siteKeys = makeSet("addr amenity boundary building craft entrance healthcare historic indoor leisure office public_transport shop sport tourism whitewater")
 	// referenceKeys are parts of keys whose values are names and identifiers.
@@ -114,7 +115,7 @@ func isUnusable(candidate tag) bool {
 	case "highway":
 		return candidate.value == "ford"
 	case "bridge":
-		return candidate.value == "low_water_crossing" || lifecyclePrefixes[candidate.value]
+		return !trueValues[candidate.value] && !falseValues[candidate.value] && !areAllIn(candidate.value, bridgeKinds)
 	}
 	prefix, structure, _ := strings.Cut(candidate.key, ":")
 	return (structure == "bridge" || structure == "tunnel") && lifecyclePrefixes[prefix] && !falseValues[candidate.value]

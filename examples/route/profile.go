@@ -52,8 +52,12 @@ var (
 	// openBarriers do not stop a vehicle unless an access tag says so.
 	openBarriers = makeSet("no gate lift_gate swing_gate sliding_gate entrance cattle_grid toll_booth border_control checkpoint sally_port arch kerb")
 	// solidBarriers also stop a person on foot.
-	solidBarriers = makeSet("yes wall fence hedge retaining_wall city_wall ditch debris")
-	roughSurfaces = []string{"horrible", "grade4", "grade5", "mud"}
+	solidBarriers      = makeSet("yes wall fence hedge retaining_wall city_wall ditch debris")
+	roughSurfaces      = []string{"horrible", "grade4", "grade5", "mud", "water"}
+	drivableSmoothness = makeSet("excellent very_good good intermediate bad very_bad")
+	// roadblocks close a road that has them as its own tag.
+	roadblocks         = makeSet("yes block debris log roadblock")
+	restrictionPhrases = []string{"4x4 only", "4wd only", "cars only", "foot only", "light vehicles", "no truck", "no lorr", "no heavy", "no vehicle", "weak bridge", "weight limit", "t max"}
 )
 
 func findProfile(name string) (int, error) {
@@ -77,7 +81,13 @@ func areAllIn(values string, set map[string]bool) bool {
 // excludesVehicles reports whether a tag describes a surface or a use that no vehicle profile fits.
 func excludesVehicles(candidate tag) bool {
 	switch candidate.key {
-	case "smoothness", "tracktype", "surface":
+	case "smoothness":
+		return !areAllIn(candidate.value, drivableSmoothness)
+	case "barrier":
+		return roadblocks[candidate.value]
+	case "note", "notes", "description", "comment":
+		return containsAny(candidate.value, restrictionPhrases)
+	case "tracktype", "surface":
 		return containsAny(candidate.value, roughSurfaces)
 	case "4wd_only", "area":
 		return trueValues[candidate.value]

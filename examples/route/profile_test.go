@@ -80,13 +80,15 @@ func TestLimitsAndConditions(t *testing.T) {
 			"maxweight:hgv:forward:conditional=12 @ dry; 3 @ wet", "maxweight=3.5,maxweight:conditional=none @ destination", "maxheight:lanes=2.5|2.8",
 			"oneway:hgv:conditional=-1 @ (06:00-20:00)", "hgv:conditional=yes @ (06:00-10:00); no @ (10:00-06:00)", "access:hgv=no", "trucks=no",
 			"vehicle:conditional=no @ (weight>=7.5 AND wet)", "motor_vehicle=no,motorcar=yes,goods=yes", "weight_limit=3 t", "max_height=2.5", "clearance=2.5",
+			"bridge:maxweight=3", "max_height_ft=9", "hgv_conditional=no @ wet",
 		},
 		"foot": {
 			"maxweight=light vehicles", "maxweight=3500", "maxweight=12 stone", "maxweight=0", "maxheight=below_default", "maxdraught=9", "maxaxles=1",
+			"motor_vehi=no", "one_way=-1", "smoothness=awful", "barrier=block", "note=4x4 only",
 			"restriction=no trucks", "vehicle:conditional=yes @ (Mo; no @ (Tu)", "oneway:conditional=yes @ Mo; -1 @ Tu",
 		},
 		"none": {
-			"destroyed:bridge=yes", "demolished:bridge=yes", "bridge=damaged", "hazard=landslide", "hazard=other", "obstacle=fallen_tree", "damage=severe",
+			"destroyed:bridge=yes", "demolished:bridge=yes", "bridge=damaged", "hazard=landslide", "hazard=other", "obstacle=fallen_tree", "damage=severe", "bridge=missing",
 			"status=under repair", "estado=mau", "open=no", "note=Bridge washed out", "name=Road closed", "seasonal=dry_season", "flooded=no,landslide=yes",
 		},
 	} {

@@ -9,7 +9,7 @@ import (
 )
 
 // maxMemberCount bounds the memory of the relations.
-const maxMemberCount = 30_000
+const maxMemberCount = 20_000
 
 type memberRole uint8
 

@@ -36,18 +36,27 @@ var (
 )
 
 func parseRule(candidate tag) (parsed rule, isRule bool) {
-	name, qualifiers, _ := strings.Cut(candidate.key, ":")
+	key := strings.TrimPrefix(candidate.key, "bridge:")
+	if prefix, isLaundered := strings.CutSuffix(key, "_conditional"); isLaundered { // GIS tools replace colons
+		key = prefix + ":conditional"
+	}
+	name, qualifiers, _ := strings.Cut(key, ":")
 	parsed = rule{name: name, value: candidate.value, directions: segmentOpen}
 	switch {
 	case name == "access":
-	case name == "oneway":
+	case name == "oneway" || name == "one_way":
 		parsed.kind = ruleOneway
 	case name == "restriction" || name == "restrictions" || name == "restricted":
 		parsed.kind = ruleTurn
+	case name == "motor_vehi": // truncated by a shapefile
+		parsed.name, parsed.mode = "access", "motor_vehicle"
 	case profileModes[name]:
 		parsed.name, parsed.mode = "access", name
 	case isLimitKey(name):
 		parsed.kind = ruleLimit
+		if unit := name[strings.LastIndexByte(name, '_')+1:]; weightUnits[unit]+lengthUnits[unit] > 0 { // as in "max_height_ft"
+			parsed.value = strings.TrimSuffix(parsed.value, unit) + unit
+		}
 	default:
 		return parsed, false
 	}

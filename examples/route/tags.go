@@ -116,6 +116,11 @@ func (t tagList) hasKeyIn(keys map[string]bool) bool {
 	})
 }
 
+// isFormerRoad reports whether a key has the form of "abandoned:highway".
+func (t tagList) isFormerRoad() bool {
+	return slices.ContainsFunc(t, func(candidate tag) bool { return strings.HasSuffix(candidate.key, ":highway") })
+}
+
 func (t tagList) isEndpoint() bool {
 	role := t.getValue("role")
 	return role == "start" || role == "end"
