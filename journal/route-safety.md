@@ -62,9 +62,40 @@ The test flooded one way of each of 160 routes in four cities, and compared the 
 | Simplified by 5 m | 3, 12 | 2, 6 | 0, 13 |
 | GPS trace with 5 m of noise | 1, 21 | 0, 26 | 0, 27 |
 
-The proportional width was a mistake: a copy shifted onto a parallel road left all 235 m of its own road open. Most other misses were roundabouts, whose closed copies counted only as areas. The two that remain use 6.5 m of a 1,869 m way and 13.9 m of a 513 m way. The longer routes were not examined one by one; the rules close cross streets and parallel roads within 20 m, which deleting a way does not.
+The proportional width was a mistake: a copy shifted onto a parallel road left all 235 m of its own road open. Most other misses were roundabouts, whose closed copies counted only as areas. The two that remained used 6.5 m of a 1,869 m way and 13.9 m of a 513 m way. The longer routes were not examined one by one; the rules close cross streets and parallel roads within 20 m, which deleting a way does not.
+
+Two more rules followed. A copy that is displaced along its road ends before the road does, so the segments at its ends that lie wholly within 20 m of it are now blocked. A copy can also land exactly on a parallel road, so it counts as exact only if its ends are on vertices. A new run had 480 routes in four cities. Each cell gives the routes that used the way, were longer, or were absent.
+
+| Copy | Before | After |
+| --- | --- | --- |
+| 5 decimals | 0, 16, 16 | 0, 16, 16 |
+| 4 decimals | 1, 50, 42 | 0, 98, 66 |
+| Shifted 10 m | 3, 61, 38 | 0, 102, 57 |
+| 5 m of noise | 0, 61, 41 | 0, 101, 61 |
+
+Removing 4 unsafe routes costs 192 more detours and refusals. We accept that, because an exact copy avoids the cost.
 
 160 polygons with holes gave the same routes as deleting the segments that Shapely finds in them, with the Monaco junction above joined in both.
+
+## Unknown markers and restrictions
+
+The first rules listed what blocks a road and ignored the rest, so a Point named "Bridge washed out" and `maxweight:hgv` had no effect. Now the lists say what is harmless. One parser reads `name:mode:direction:conditional` for access, one-way rules, limits and turns, and an unknown value closes the road. `motorcar` and `goods` restrict a truck but no longer admit it.
+
+No word list covers every language, so any unknown feature near the finished route is an error. Blocking it would turn a label such as "Clinic" into a silent detour, and refusing it anywhere would refuse most exports. The hard input is `osmium export` without IDs, where a map's stray nodes look like markers:
+
+| Rule | Trips refused for a marker |
+| --- | --- |
+| A list of OpenStreetMap keys | About 77 of 280 |
+| Also ignore features before the last road of a collection with 100 roads, unless they have only a label; a shorter list | 36 of 280 |
+| Also areas, and labels with `geometry` before `properties`, as osmium writes them | 0 of 420 |
+
+Features that name an obstacle are never ignored. A marker in an unlisted language that is inserted among the features of such an export can be. The phrase "do not" was a wrong guess for an obstacle: French survey points say "do not move this node".
+
+## Turn restrictions
+
+The search runs on directed segments, paired with a state of an Aho-Corasick automaton of the restricted sequences. That covers via nodes, via ways and overlapping restrictions without copying any road. Its symbols are positions, so the second copy of a way in overlapping exports is restricted too. Every way into a state adds the same length, so the distance array went, and a line of 249,000 positions takes 12.5 MiB instead of 14. U-turns are forbidden, since one at the next vertex evades any restriction.
+
+300 random grids agree with a breadth-first search over the last five nodes. On seven maps as XML, of 420 trips, 355 are unchanged and 53 had no route before either. Ten in Moscow took a forbidden turn and no longer do. One in Campo Grande avoids a junction whose restriction has only a `via` member. One in Krems is refused because it ends on a closed road.
 
 ## Time and memory
 
@@ -84,5 +115,17 @@ Three runs each in the sandbox, on a 32-core server with a load average of about
 | 160,000 road positions, 2,000 lines across the map | 2.4 | 3.2 to 3.4 | 10.5 |
 | 120,000 road positions, 49,600 points | 2.4 | 1.2 to 1.6 | 12.5 |
 | 120,000 road positions, nearly all under inexact copies | 3.6 | 4.4 to 4.6 | 12.0 |
+
+That table predates markers and turn restrictions. They grew the module from 3.53 to 3.81 MB, so North Bayreuth no longer fits whole. Medians of ten alternating runs of `ceres check route`, in CPU milliseconds, at a load average above 30:
+
+| Input | Before | After |
+| --- | --- | --- |
+| Monaco, GeoJSON | 246 | 267 |
+| Moscow, XML | 834 | 794 |
+| 4.56 MB of North Bayreuth, GeoJSON | 947 | 920 |
+| Krems, XML | 1,259 | 1,403 |
+| One line of 249,000 positions, with a marker | 1,870 | 1,964 |
+
+Single runs vary by up to a third. Collecting garbage at 50% instead of 20% while reading gave no clear gain and took one input to exactly 16 MiB, so it was dropped. Disabling inlining saved 506 bytes.
 
 Of 49 respellings of the sample, 41 gave the same route, and 8 that are not JSON or lack a coordinate were refused with the cause.
