@@ -27,7 +27,7 @@ two_views='-DBALLOTS=2 -DMARKS=0'
 one_mark='-DBALLOTS=1 -DMARKS=1'
 two_marks='-DBALLOTS=1 -DMARKS=2'
 
-# A case runs quorum.pml, lineage.pml, claims.pml or recovery.pml if its name starts with that word, and otherwise ceres.pml.
+# A case runs quorum.pml, field.pml, lineage.pml, claims.pml or recovery.pml if its name starts with that word, and otherwise ceres.pml.
 # Each case is NAME EXPECTED OPTIONS. EXPECTED is "none", a property that must be violated, or "reached".
 standard_cases="
 evict-two-ballots-read       none  $evict -DWRITERS=2 -DREADERS=1 -DDONE_ONLY
@@ -84,19 +84,18 @@ quorum-5-image               none  -DDEVICES=5 -DIMAGES=1 $two_views
 quorum-4-marks-copies        none  -DDEVICES=4 -DCOPIES=15 $two_marks
 quorum-5-marks-copies        none  -DDEVICES=5 -DCOPIES=31 -DABSENT=16 $one_mark
 quorum-5-marks-image         none  -DDEVICES=5 -DIMAGES=1 -DABSENT=16 $one_mark
+quorum-5-marks-upgraded      none  -DDEVICES=5 -DCOPIES=3 -DUPGRADED=31 $one_mark
 quorum-3-recovery            none  -DDEVICES=3 -DRECOVERY -DBALLOTS=2 -DMARKS=1
 
 quorum-without-extra-vote               ONE_VIEW        -DDEVICES=3 -DIMAGES=1 $two_views -DWITHOUT_EXTRA_VOTE
 quorum-without-copy-rule                ONE_VIEW        -DDEVICES=1 -DCOPIES=1 $two_views -DWITHOUT_COPY_RULE
 quorum-without-copy-intersection        ONE_VIEW        -DDEVICES=3 -DCOPIES=3 $two_views -DWITHOUT_COPY_INTERSECTION
-quorum-without-incomplete-flag          COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_INCOMPLETE_FLAG
-quorum-without-repeated-flag            COMPLETE_MARKS  -DDEVICES=3 $two_marks -DWITHOUT_REPEATED_FLAG
 quorum-without-stored-marks             COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_STORED_MARKS
-quorum-without-marks-all                COMPLETE_MARKS  -DDEVICES=3 $one_mark -DWITHOUT_MARKS_ALL
-quorum-without-extra-marks-vote         COMPLETE_MARKS  -DDEVICES=3 -DIMAGES=1 $one_mark -DWITHOUT_EXTRA_MARKS_VOTE
-quorum-without-copy-loses-marks         COMPLETE_MARKS  -DDEVICES=5 -DCOPIES=3 $one_mark -DWITHOUT_COPY_LOSES_MARKS
+quorum-without-marks-all                COMPLETE_MARKS  -DDEVICES=3 -DUPGRADED=7 $one_mark -DWITHOUT_MARKS_ALL
+quorum-without-extra-marks-vote         COMPLETE_MARKS  -DDEVICES=3 -DIMAGES=1 -DUPGRADED=7 $one_mark -DWITHOUT_EXTRA_MARKS_VOTE
+quorum-without-copy-loses-marks         COMPLETE_MARKS  -DDEVICES=5 -DCOPIES=3 -DUPGRADED=31 $one_mark -DWITHOUT_COPY_LOSES_MARKS
 quorum-without-restarted-skips-barrier  COMPLETE_MARKS  -DDEVICES=3 -DCOPIES=1 $one_mark -DWITHOUT_RESTARTED_SKIPS_BARRIER
-quorum-without-absent-skips-barrier     COMPLETE_MARKS  -DDEVICES=5 -DABSENT=24 $one_mark -DWITHOUT_ABSENT_SKIPS_BARRIER
+quorum-without-absent-skips-barrier     COMPLETE_MARKS  -DDEVICES=5 -DABSENT=24 -DUPGRADED=24 $one_mark -DWITHOUT_ABSENT_SKIPS_BARRIER
 quorum-without-absent-count             COMPLETE_MARKS  -DDEVICES=5 -DABSENT=24 $one_mark -DWITHOUT_ABSENT_COUNT
 
 quorum-limit-two-images                 ONE_VIEW        -DDEVICES=3 -DIMAGES=3 $two_views
@@ -106,6 +105,16 @@ quorum-limit-crossed-copies             ONE_VIEW        -DDEVICES=2 -DCOPIES=3 $
 quorum-reach-copy-vote                  reached  -DDEVICES=3 -DCOPIES=1 $two_views -DREACH=COPY_VOTE
 quorum-reach-absent-vote                reached  -DDEVICES=3 -DABSENT=4 $two_views -DREACH=ABSENT_VOTE
 quorum-reach-exact-marks                reached  -DDEVICES=3 $two_marks -DREACH=EXACT_MARKS
+
+field-all                               none           -DFOUNDERS=3
+field-without-barrier-field             NO_MINORITY    -DFOUNDERS=3 -DWITHOUT_BARRIER_FIELD
+field-without-peak                      NO_MINORITY    -DFOUNDERS=3 -DWITHOUT_PEAK
+field-without-barrier-view              QUORUMS_MEET   -DFOUNDERS=3 -DWITHOUT_BARRIER_VIEW
+field-without-connected-count           NO_OVERCOUNT   -DFOUNDERS=3 -DWITHOUT_CONNECTED_COUNT
+field-without-removal                   SPARE_VOTER    -DFOUNDERS=3 -DWITHOUT_REMOVAL
+field-limit-missing-deciders            ANY_MAJORITY   -DFOUNDERS=31
+field-reach-admission                   reached        -DFOUNDERS=3 -DREACH=ADMISSION_WITHOUT_BARRIER
+field-reach-resize                      reached        -DFOUNDERS=3 -DREACH=RESIZE_WITHOUT_BARRIER
 
 lineage-all                             none               -DEPOCHS=7
 lineage-without-branch                  FORK_FOUND         -DEPOCHS=4 -DWITHOUT_BRANCH
@@ -144,7 +153,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | lineage-* | claims-* | recovery-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | claims-* | recovery-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in

@@ -9,6 +9,7 @@
  * Parameters:
  *   DEVICES                 size of the view, 1 to 5
  *   ABSENT, COPIES, IMAGES  bit sets: the absent members, and the devices with a copy or with an image
+ *   UPGRADED                bit set: the devices whose listed process wrote store format 2, which may have only a flag for its marks
  *   BALLOTS                 number of ballots, 1 or 2; each composes its own view
  *   MARKS                   number of barriers, 0 to 2; each carries its own mark
  *   RECOVERY                the ballots use the quorum of the mild recovery step
@@ -29,6 +30,9 @@
 #endif
 #ifndef COPIES
 #define COPIES 0
+#endif
+#ifndef UPGRADED
+#define UPGRADED 0
 #endif
 #ifndef IMAGES
 #define IMAGES 0
@@ -93,26 +97,21 @@ byte decidedView, confirmedMarks, omittedMarks;
 #define CONFIRMING_MEMBERS (VIEW & ~ABSENT)
 #endif
 
-#if defined(WITHOUT_INCOMPLETE_FLAG)
-#define needsFlag(d) false
-#elif defined(WITHOUT_REPEATED_FLAG)
-#define needsFlag(d) (device[d].storedMarks == 0)
-#else
-#define needsFlag(d) true
-#endif
-
 inline countConfirmation(d, mark) {
 	confirmers[mark] = confirmers[mark] | bitOf(d);
 	confirmedMarks = confirmedMarks | (isMajority(countOf(confirmers[mark]), BARRIER_MEMBERS) << mark);
 	checkProperty(COMPLETE_MARKS, (confirmedMarks & omittedMarks) == 0)
 }
 
-/* B1, V4, V6: only the listed process of a present member confirms. V5: the flag is on disk first. */
+/* B1, V4, V6: only the listed process of a present member confirms. V5: its marks are on disk first. */
 inline confirmBarrier(d, mark) {
 	d_step {
 		mark < MARKS && contains(CONFIRMING_MEMBERS & ~confirmers[mark], d) && device[d].accepted == 0 ->
 		device[d].marks = device[d].marks | bitOf(mark);
-		device[d].isIncomplete = device[d].isIncomplete || needsFlag(d);
+		device[d].isIncomplete = contains(UPGRADED, d);
+#ifndef WITHOUT_STORED_MARKS
+		device[d].storedMarks = (device[d].isIncomplete -> 0 : device[d].marks);
+#endif
 		countConfirmation(d, mark)
 	}
 }
@@ -121,23 +120,10 @@ inline confirmAsCopy(d, mark) {
 	d_step { contains(COPIES, d) -> countConfirmation(d, mark) }
 }
 
-inline storeMarks(d) {
-	d_step {
-		device[d].isIncomplete ->
-#ifndef WITHOUT_STORED_MARKS
-		device[d].storedMarks = device[d].marks;
-#else
-		device[d].storedMarks = 0;
-#endif
-		device[d].isIncomplete = false
-	}
-}
-
 proctype runBarriers() {
 	do
 	forAnyDeviceWith(confirmBarrier, 0)
 	forAnyDeviceWith(confirmBarrier, 1)
-	forAnyDevice(storeMarks)
 #ifdef WITHOUT_RESTARTED_SKIPS_BARRIER
 	forAnyDeviceWith(confirmAsCopy, 0)
 #endif
