@@ -121,6 +121,19 @@ func (r *Register) isPayloadLost(e *entry) bool {
 	return s != nil && s.isFailing && record != nil && slices.ContainsFunc(record.ListRequiredBlobs(), r.lacksBlobFile) && (!record.IsDone() || r.lacksOutput(record))
 }
 
+// CountLostOutputs returns the number of uncommitted records without their output, in shards whose blobs could not all be fetched.
+func (r *Register) CountLostOutputs() (count int) {
+	if len(r.restorer.shards) == 0 {
+		return 0
+	}
+	for key, e := range r.entries {
+		if s := r.restorer.shards[key.GetShard()]; s != nil && s.isFailing && e.record != nil && r.lacksOutput(e.record) && r.isInGroup(s.shard) {
+			count++
+		}
+	}
+	return count
+}
+
 // lacksOutput reports whether the output of record is a blob that this device does not have.
 func (r *Register) lacksOutput(record *model.Record) bool {
 	return record.HasBlobOutput() && r.lacksBlobFile(record.Outcome.OutputRef)

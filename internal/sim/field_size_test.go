@@ -9,7 +9,7 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-const countDeviceCount = 60
+const fieldDeviceCount = 60
 
 // canCommit reports whether a new job commits through one of devices, in three attempts.
 func (s *simulation) canCommit(devices []*device) bool {
@@ -27,29 +27,29 @@ func (s *simulation) canCommit(devices []*device) bool {
 	return false
 }
 
-func (s *simulation) formCountMesh() []*device {
+func (s *simulation) formFieldMesh() []*device {
 	s.tuning.ShardCount = 8
-	s.formMesh(countDeviceCount)
+	s.formMesh(fieldDeviceCount)
 	return s.listDevices()
 }
 
 // measureAttrition switches off a tenth of the devices each minute, and returns the share that is left at the last commit.
 func (s *simulation) measureAttrition() float64 {
-	running := s.formCountMesh()
+	running := s.formFieldMesh()
 	for startTime, dueTime := s.now, time.Duration(0); ; running = running[1:] {
 		dueTime += time.Duration(float64(time.Minute) / 0.105 / float64(len(running)))
 		s.runFor(max(0, startTime+dueTime-s.now))
 		s.crashDevice(running[0])
 		if !s.canCommit(running[1:]) {
-			return float64(len(running)) / countDeviceCount
+			return float64(len(running)) / fieldDeviceCount
 		}
 	}
 }
 
 // hasMinorityCommitted moves three fifths of the devices to another site within duration.
 func (s *simulation) hasMinorityCommitted(duration time.Duration) bool {
-	const movedCount = countDeviceCount * 3 / 5
-	devices := s.formCountMesh()
+	const movedCount = fieldDeviceCount * 3 / 5
+	devices := s.formFieldMesh()
 	for count := 1; count <= movedCount; count++ {
 		s.moveDevices(devices[:count], duration/movedCount)
 	}
@@ -59,9 +59,9 @@ func (s *simulation) hasMinorityCommitted(duration time.Duration) bool {
 // measureCutUnderChurn holds a 60/40 cut for 12 minutes, and returns the share of the checks, 30 s apart, at which the larger side commits.
 func (s *simulation) measureCutUnderChurn() float64 {
 	const checkCount = 24
-	devices := s.formCountMesh()
-	s.startPartition(s.selectDevices(devices[:countDeviceCount*2/5]...), false, time.Hour)
-	s.scheduleRepeatedly(0.1*countDeviceCount*3/5/60, time.Hour, func() { s.startNewDevice(s.drawProcess(isReachable).device.slot) })
+	devices := s.formFieldMesh()
+	s.startPartition(s.selectDevices(devices[:fieldDeviceCount*2/5]...), false, time.Hour)
+	s.scheduleRepeatedly(0.1*fieldDeviceCount*3/5/60, time.Hour, func() { s.startNewDevice(s.drawProcess(isReachable).device.slot) })
 	commitCount := 0
 	for range checkCount {
 		s.runFor(30 * time.Second)
@@ -74,7 +74,7 @@ func (s *simulation) measureCutUnderChurn() float64 {
 
 // switchOffSlowly stops the devices over 40 minutes and returns them in that order.
 func (s *simulation) switchOffSlowly() []*device {
-	devices := s.formCountMesh()
+	devices := s.formFieldMesh()
 	for _, d := range devices {
 		s.crashDevice(d)
 		s.runFor(40 * time.Second)
@@ -87,8 +87,8 @@ func (s *simulation) measureMorning() float64 {
 	devices := s.switchOffSlowly()
 	for index, d := range devices {
 		s.startDevice(d)
-		if index >= countDeviceCount/2 && s.runUntil(40*time.Second, d.process.isMember) {
-			return float64(index+1) / countDeviceCount
+		if index >= fieldDeviceCount/2 && s.runUntil(40*time.Second, d.process.isMember) {
+			return float64(index+1) / fieldDeviceCount
 		}
 	}
 	return 1
@@ -110,7 +110,7 @@ func TestPartitionThatOpensOverMinutesHasNoMinorityCommit(t *testing.T) {
 			if s.hasMinorityCommitted(duration) {
 				t.Errorf("two fifths of the devices commit after the others have left within %v", duration)
 			}
-			moved := s.listDevices()[:countDeviceCount*5/8+1]
+			moved := s.listDevices()[:fieldDeviceCount*5/8+1]
 			if s.moveDevices(moved, 20*time.Second); !s.canCommit(moved) {
 				t.Errorf("more than five eighths of the devices commit nothing after they have moved within %v", duration)
 			}
@@ -142,7 +142,7 @@ func TestMinorityCommitsNothingAfterTwoCuts(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
 		const finalCount = 39
-		devices := s.formCountMesh()
+		devices := s.formFieldMesh()
 		s.moveDevices(devices[:24], 10*time.Minute)
 		s.moveDevices(devices[:finalCount], 2*time.Minute)
 		if hasMinorityCommit, hasMajorityCommit := s.canCommit(devices[finalCount:]), s.canCommit(devices[:finalCount]); hasMinorityCommit || !hasMajorityCommit {
@@ -245,8 +245,8 @@ func TestRecoveryFromADeviceThatIsNoLongerListed(t *testing.T) {
 		}
 		s.runFor(time.Minute)
 		p := morning[0].process
-		if _, listed := p.core.GetView().FindMember(p.device.id); listed != nil || len(p.core.GetStatus().AwaitedDevices) != countDeviceCount-morningCount {
-			t.Fatalf("the device has entry %v and awaits %d devices; expected no entry and %d", listed, len(p.core.GetStatus().AwaitedDevices), countDeviceCount-morningCount)
+		if _, listed := p.core.GetView().FindMember(p.device.id); listed != nil || len(p.core.GetStatus().AwaitedDevices) != fieldDeviceCount-morningCount {
+			t.Fatalf("the device has entry %v and awaits %d devices; expected no entry and %d", listed, len(p.core.GetStatus().AwaitedDevices), fieldDeviceCount-morningCount)
 		}
 		err := membership.ErrAmendmentTimeout
 		s.callCore(p, func(done func()) {
