@@ -4,7 +4,7 @@
 
 The view shrank as fast as devices fell silent. With 20 devices that moved to a second site in four batches, 9 s apart, the 3 that stayed committed and the connected 17 could not. Twelve devices that were switched off one by one left a view of two, so ten of them could do nothing in the morning, and the last two had collected every shard.
 
-## Options
+## First design: a count that follows the field
 
 All keep an evicted member in the count as absent. They differ in when it is removed.
 
@@ -13,13 +13,13 @@ All keep an evicted member in the count as absent. They differ in when it is rem
 | Remove at a fixed rate, 10% of the count a minute | Rejected by calculation. The budget also "explains" a part of a faster loss: if 60% leave over 3.5 minutes, the count is at 70% by then, and the 40% that stay keep a majority. |
 | Charge each departure to a token bucket when it happens, and keep the unexplained ones | The same flaw, with more state. |
 | Remove after five minutes of absence | Rejected by calculation. Under field churn with new devices the count is 1.5 times the field, so the larger side of a 60/40 cut has 40% of it. |
-| The count is the most that were present at once in a trailing window | Chosen. Under churn newcomers replace the absent, so the count equals the field. A loss of 10% a minute leaves 56% of a window of five and a half minutes, and a loss of half within the window stops the mesh. The window's length is thus the boundary between churn and a partition. |
+| The count is the most that were present at once in a trailing window | Chosen at first. Under churn newcomers replace the absent, so the count equals the field. A loss of 10% a minute leaves 56% of a window of five and a half minutes, and a loss of half within the window stops the mesh. The window's length is thus the boundary between churn and a partition. |
 
 Time is agreed, because leaders change: each view change carries the 30 s steps for which its leader had a quorum. A night without a quorum ages nothing.
 
-## Settings
+### Settings
 
-`go test ./internal/sim -run '^$' -bench CountSettings -benchtime 1x`: 60 simulated devices, one seed.
+`BenchmarkCountSettings` at 53b4c6b: 60 simulated devices, one seed.
 
 - *Attrition*: 10% a minute stop; the share left at the last commit.
 - *Slow cut*: 60% move away one by one within 1, 3, 5, 8 or 15 minutes; the shortest of those after which the other 40% still commit. 8 minutes is 11% a minute, and 15 minutes is 6%.
@@ -39,14 +39,53 @@ With every setting, the larger side of a 60/40 cut that was held for 12 minutes 
 
 In the `partitions` scenario at 600 devices, p99 on the larger side of a 60/40 cut was 454 ms before and 460 ms after, although a barrier now needs five sixths of that side. That took two changes, made together: rounds skip absent members, and poll a larger share of the rest. The flapping cut went from 5.4 to 8.3 s, and the send-only cut from 0.5 to 16 s. These are single runs; the latter depends on the side of the leader, and had been 13 s at 4,000 devices before.
 
-## Newcomers
+### Newcomers
 
-With the window alone, 9 newcomers at a site of 11 would at once displace the 9 that had just moved away, although the field then has 29. Removals are therefore limited to 1.5 times field churn. A strict limit would stall a mesh whose devices are all replaced within a minute, as the `churn` scenario does at its end, so it was at first lifted below two thirds present. That broke P4 in 2 of 600,000 seeds, and in a script 8 of 18 devices kept a quorum, so the limit is now strict. A mesh of 9 that replaces a device every 15 s then loses its quorum; at 30 s it does not.
+With the window alone, 9 newcomers at a site of 11 would at once displace the 9 that had just moved away, although the field then has 29. Removals are therefore limited to 1.5 times field churn. A strict limit would stall a mesh whose devices are all replaced within a minute, as the `churn` scenario does at its end, so it was at first lifted below two thirds present. That broke P4 in 2 of 600,000 seeds, and in a script 8 of 18 devices kept a quorum, so the limit became strict. A mesh of 9 that replaced a device every 15 s then lost its quorum; at 30 s it did not.
 
-## Wrong guesses
+### Wrong guesses
 
 - Absent members stood for election at first. They get no rounds, so after a heal their timers fired, and one admitted itself as leader. They are always a minority, so they are no longer candidates.
 - `peers` listed absent members among the others, with the flag that it always had. A test and the eviction check of `ceres chaos` take that list for the living, as a user's script would, so they are now a list of their own.
+
+## Second design: the field size
+
+The count failed in both directions. It forgot too soon: when 24 of 60 running devices moved away and 15 followed ten minutes later, the other 21 committed. And it was also the quorum of a view change, so absent members could deny the view that would have replaced them. Five running devices stopped for good after four replaced disks, and so did 12 of 20 under field churn.
+
+So the two quorums are now separate. Jobs need more than half of the day's peak F, which only a person lowers. A view needs only a majority of its predecessor, and may therefore be smaller than F. What remained to choose was how small. With all of F listed, a bare majority cannot replace a device that it loses. With no absent member listed, the last devices of an evening decide alone.
+
+| 60 simulated devices | Count (53b4c6b) | List all of F | List no absent member | **List 3F/4** |
+| --- | --- | --- | --- | --- |
+| Share left at the last commit under attrition | 35% | 52% | 52% | 52% |
+| A minority commits after two cuts, or after one of 15 minutes | yes | no | no | no |
+| Shards blocked for the 39 after two cuts | 100% | 0.4% | 100% | 1.6% |
+| Share that must move gradually to commit at the new site | 60 to 68% | 60% | 75% | 63% |
+| Share that the morning needs, in the worst order | 70% | 57% | 77% | 67% |
+| Minutes with a commit on the larger side of a 60/40 cut, with a tenth replaced at once each minute; 20, 60 and 600 devices | 10, 75, 100% | 10, 58, 100% | 100% | 100% |
+| The same after earlier churn | 1, 2, 0% | 2, 4, 0% | 100% | 100% |
+| Shards blocked after an evening under load, with the first 56, 70 and 80% back | 100, 91, 55% | 72, 11, 1% | 100, 100, 1% | 100, 19, 2% |
+| The same with random devices back | 54, 33, 15% | 1, 0, 0% | 27, 0, 0% | 75, 1, 0% |
+
+The benchmarks are in `internal/sim/field_benchmark_test.go`, with 1 to 10 seeds each; `MinViewShare` sets the share of F. No quorum counts as 100% blocked. The last three columns include the synced marks and the wider claims below.
+
+Three quarters is the only setting that survives both churn and the two cuts. It costs at least 95 lines more than listing no absent member, and has these drawbacks:
+
+- Between half and five eighths of the field, a majority that has moved gradually waits. The simulator counts that as `deciders-cut-off`.
+- In the worst order, a morning needs 5 of 5, 6 of 7 or 7 of 9 devices, which is one more than with the count.
+- Ten devices that are left of 30 have no view quorum, so `ceres resize` cannot help them. They need `ceres leave` beforehand.
+- Newcomers count toward F at once: 24 of 60 commit after admitting seven. The other 36 cannot, so there is still one history. The removal budget had prevented that, but it also stopped majorities, and went with its three tests.
+
+### A replaced device counted twice
+
+F was at first the peak of the present members. A replacement that joined before its predecessor's eviction raised it for a day, to 4 in a mesh of three, which then needed all three.
+
+| Option | Result |
+| --- | --- |
+| Count a member only once it has answered, or take it off at its eviction | Not built. A cut directly after an admission would leave F too low, and that is the unsafe direction. |
+| A join that raises F waits until every member has answered since its request | One silent member holds up all joiners: `single-contact` formed 1,000 devices in 45.0 s instead of 33.7 s. |
+| Admit up to the members that answered one heartbeat, plus the devices that had asked before it | Chosen. Each silent member holds up one joiner: 34.0 to 34.5 s against 32.5 to 33.7 s, on three seeds. |
+
+The first form of that rule never admitted the last joiner in 3% of the random seeds. A small mesh ended its heartbeats at the quorum, so someone always looked silent, and the joiner's backoff let its request expire before the timeout. The heartbeat now waits for all members, and an expired request keeps its age.
 
 ## Marks that survive a restart
 
@@ -54,9 +93,13 @@ Any quorum with restarted votes used to mark every member, so each shard then ne
 
 | Option | Cost |
 | --- | --- |
-| Sync the marks before each confirmation | At 2,000 jobs/s under churn nearly every round has new marks: about 20 syncs a second on every member (calculated) |
+| Sync the marks before each confirmation | Chosen in the end. We had expected 20 syncs a second on every member at 2,000 jobs/s under churn. Simulated with 200 devices and 1,000 jobs/s, p50 rose only from 200 to 203 ms. Disk wear is unmeasured. |
 | Sync the set of marked devices | 3 or 4 syncs a second (calculated) |
-| Sync a flag, and store the marks once they stop growing | Chosen: one sync in an epoch with marks. A power cut under load and churn still marks everyone. |
+| Sync a flag, and store the marks once they stop growing | Chosen at first, for its one sync in an epoch with marks. But a single marked write before a power cut marked everyone, and blocked 43 to 45% of the shards when 13 of 20 devices returned. |
+
+A view that was accepted before the cut and decided after it blocked 33 to 39%, because a device claimed only the epoch on its disk. It now claims every epoch before its admission.
+
+C3 also waited for the copy of every present member, so one that answered heartbeats but delivered nothing blocked 32 to 36%. Deleting that wait passed 25,000 seeds and was wrong: no random run has images of two devices in a group. Two that return before their eviction claim an epoch for each other, and voted without its jobs beside five running members in 3 of 10 scripted seeds. The wait is back, and skips a minority of the group after 10 s with a quorum. Those members then count as failed, so a job is lost only if half of its group has failed.
 
 ## Two of three devices
 

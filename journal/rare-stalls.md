@@ -32,6 +32,8 @@ In two seeds a retry made the same useless choice each time. Both tests fail wit
 | 50082507 | A job crashed the runtime on two workers. Each holder knew one witness (O2) and sent the job back to that very device, its nearest worker, so the two reports never met. | The witness ranks behind other workers. It is not excluded, since a second run on the only worker may succeed. | `TestCrashedJobReturnsToItsWitnessOnlyIfNoOtherWorkerAccepts` |
 | 50011967 | The only verified member of a group answered comparisons but received no `VerifyRequest`. Each timeout started a new pass of the catch-up, which selected it again. | The pass continues with the next source. | `TestCatchUpSkipsSourcesThatAnswerNoVerifyRequest` |
 
-**Open: 50059343.** After a power loss, the group had merged six of the seven copies of an epoch. The seventh device lost every message above 1,000 bytes, so it stayed in the view and could not send a record with a 2,000-byte input. C3 waits for every restarted member in the view, and the shard stayed blocked. The check is right: P4 exempts only a shard whose holders are all cut off.
+**50059343 and 60084960.** After a power loss, the group had merged six of the seven copies of an epoch. The seventh device lost every message above 1,000 bytes, so it stayed in the view and could not send a record with a 2,000-byte input. C3 waited for every restarted member in the view, and the shard stayed blocked. The check is right: P4 exempts only a shard whose holders are all cut off.
 
-The real transport splits datagrams on such a path, which the simulator does not model. But any member that answers heartbeats and never delivers its copy has the same effect. A timeout in C3 was not tried: with three old disks, that copy can be the only one with a confirmed write. The safer rule is to evict such a member, so that the view records its absence.
+The real transport splits datagrams on such a path, which the simulator does not model. But any member that answers heartbeats and never delivers its copy has the same effect. C3 now skips a minority of such members [after a timeout](majority.md#marks-that-survive-a-restart) (`TestMemberThatDeliversNoCopyBlocksNoShard`).
+
+**700004948 and 700027588.** Two members of a group of three kept restarting, and each admission made them non-voters again. A restart had reset the backoff, which was the joiner's own. The leader now keeps it, and evicts the device meanwhile (`TestRestartingMinorityDoesNotOccupyAGroup`). Keyed by device alone, it kept two clones from ever replacing each other in 2 of 5,000 seeds, so it applies only to requests from the admitted address.
