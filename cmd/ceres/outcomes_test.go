@@ -51,12 +51,12 @@ func serveCommittedJob(t *testing.T, job *client.Job) user {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case request.URL.Path == "/v1/status":
-			json.NewEncoder(writer).Encode(client.Status{Member: true, HasMajority: true})
+			_ = json.NewEncoder(writer).Encode(client.Status{Member: true, HasMajority: true})
 		case request.Method == http.MethodGet:
-			json.NewEncoder(writer).Encode(job)
+			_ = json.NewEncoder(writer).Encode(job)
 		default:
 			writer.WriteHeader(http.StatusConflict)
-			json.NewEncoder(writer).Encode(client.ErrorResponse{Error: &client.Error{Code: client.CodeSpecMismatch, Message: "mismatch"}, Job: job})
+			_ = json.NewEncoder(writer).Encode(client.ErrorResponse{Error: &client.Error{Code: client.CodeSpecMismatch, Message: "mismatch"}, Job: job})
 		}
 	}))
 	t.Cleanup(server.Close)
