@@ -7,6 +7,9 @@ import "golang.org/x/sys/unix"
 // isFileTransient reports whether the content of path may be new at each boot. On a read-only
 // root, systemd mounts a generated machine ID over the file, or writes it to an overlay in memory.
 func isFileTransient(path string) bool {
+	if isAndroid() {
+		return false
+	}
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
 		return true

@@ -10,16 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isIdentityBirthTime is false on Android, where this build also runs, and whose seccomp filter kills a caller of statx before version 11.
-func isIdentityBirthTime() bool {
+// isAndroid reports whether this Linux build runs on Android, whose seccomp filter kills a caller of statx before version 11.
+func isAndroid() bool {
 	_, err := os.Lstat("/system/bin/app_process")
-	return err != nil
+	return err == nil
 }
+
+func isIdentityBirthTime() bool { return !isAndroid() }
 
 // readFileIdentity returns the birth time, which no call can set. Unlike the change time
 // it survives chown, and unlike the inode number it is not reused and is stable on FAT.
 func readFileIdentity(path string) (uint64, error) {
-	if !isIdentityBirthTime() {
+	if isAndroid() {
 		return readInodeNumber(path)
 	}
 	var status unix.Statx_t
