@@ -84,3 +84,25 @@ func TestLostWriteIsExemptOnlyIfHalfOfItsGroupHasFailed(t *testing.T) {
 		}
 	}
 }
+
+// Twenty devices stop one after another, and some of the first start again.
+func TestLostQuorumIsClassifiedByTheField(t *testing.T) {
+	for _, test := range []struct {
+		stoppedCount, startedCount int
+		expected                   Exemption
+	}{{9, 0, ""}, {11, 0, exemptionNoFieldMajority}, {20, 10, exemptionNoMajority}, {20, 12, exemptionDecidersStopped}, {20, 14, ""}} {
+		requireNoFailure(t, func(s *simulation) {
+			s.tuning.ShardCount = 1
+			s.formMesh(20)
+			for _, d := range s.listDevices()[:test.stoppedCount] {
+				s.crashDevice(d)
+				s.runFor(10 * time.Second)
+			}
+			s.startDevices(s.listDevices()[:test.startedCount])
+			s.runFor(30 * time.Second)
+			if actual := s.getReachableRegion().findMeshExemption(); actual != test.expected {
+				t.Errorf("%d stopped and %d started: exemption is %q; expected %q", test.stoppedCount, test.startedCount, actual, test.expected)
+			}
+		})
+	}
+}
