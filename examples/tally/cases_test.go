@@ -20,7 +20,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"grouping", inputHeader + "A,x,\"1,234,567\"\nA,x,1 000\nA,x,1'000\nA,x,\"1,00,000\"\n", "A,x,1336567,\n"},
 	{"signs", inputHeader + "A,x,(1)\nA,x,\u22122\nA,x,4-\nA,x,+0.5\n", "A,x,-6.5,\n"},
 	{"exponents", inputHeader + "A,x,1.200E+03\nA,x,5E-2\n", "A,x,1200.05,\n"},
-	{"summaries and repeated headers", inputHeader + "A,x,1\n,Subtotal,1\n,,\nSite,Item,Quantity\nA,x,2\nTotal:,,3\n", "A,x,3,\n"},
+	{"summaries and repeated headers", inputHeader + "A,x,1\n,Subtotal,1\n,,\nSite,Item,Quantity\nB,x,2\nTotal:,,3\n", "A,x,1,\nB,x,2,\n"},
 	{"a site named Total", inputHeader + "Total,diesel,20\n", "Total,diesel,20,\n"},
 	{"inch mark", inputHeader + "A,2\" pipe,1\n", "A,\"2\"\" pipe\",1,\n"},
 	{"formulas stay text", inputHeader + "=A1,@x,1\n", "'=A1,'@x,1,\n"},
@@ -50,12 +50,12 @@ var validSheets = []struct{ name, input, expected string }{
 	{"equal pack sizes", "site,item,qty,unit,Pack size\nA,x,2,bags,25 kg\nA,x,1,bags,25KG\nA,y,1,bags,5 kg\n", "A,x,3,bags\nA,y,1,bags\n"},
 	{"kilograms in two pack sizes", "site,item,qty,unit,Pack size\nA,x,50,kg,25\nA,x,10,kg,5\n", "A,x,60,kg\n"},
 	{"a ledger with signs", "site,item,type,qty\nA,x,IN,5\nA,x,OUT,-2\n", "A,x,3,\n"},
-	{"joined files", "site,item,Qty (tonnes)\nA,rice,2\nqty,unit,item,site\n50,kg,rice,A\n", unitTotals},
+	{"joined files", "site,item,Qty (tonnes)\nA,rice,2\nqty,unit,item,site\n50,kg,rice,B\n", "A,rice,2,tonnes\nB,rice,50,kg\n"},
 
 	{"HXL", "Location,Item,Quantity,Unit\n#loc+name,#item+name,#value,#item+unit\n" + unitRows, unitTotals},
 	{"HXL without titles", "Stock count\n#loc +name,#item,#item+quantity,#item+unit\n" + unitRows, unitTotals},
 	{"HXL with unknown titles", "Ort,Kode,Ware,Art,Menge (kg)\n#loc+name+i_de,#loc+code,#item+name,#item+type,#value\nA,P1,x,food,2\n", "A,x,2,kg\n"},
-	{"HXL with a price", "Site,Item,Qty,Amount,\n#adm3,#item,#output,#value+usd,#date\nA,x,2,90,\nSite,Item,Qty,Amount,\n#adm3,#item,#output,#value+usd,#date\nA,x,1,9,\n", "A,x,3,\n"},
+	{"HXL with a price", "Site,Item,Qty,Amount,\n#adm3,#item,#output,#value+usd,#date\nA,x,2,90,\nSite,Item,Qty,Amount,\n#adm3,#item,#output,#value+usd,#date\nB,x,1,9,\n", "A,x,2,\nB,x,1,\n"},
 	{"KoboToolbox", "start;stock/site;stock/item;stock/quantity;stock/unit;_uuid\n2027-01-08;A;rice;50;kg;a1\n", "A,rice,50,kg\n"},
 	{"KoboToolbox labels", "\"Where/Name of the site\";\"Which item?\";\"How many were delivered?\";\"_id\";\"_index\"\n\"A\";\"x\";\"2\";\"901\";\"1\"\n", "A,x,2,\n"},
 

@@ -19,9 +19,10 @@ type contextChecker struct {
 	// tableRowCount counts the title rows that look like rows of another table.
 	tableRowCount int
 	// firstUnits has the first unit of each column.
-	firstUnits map[int]cellReference
-	statuses   statusChecker
-	omissions  *omissionList
+	firstUnits    map[int]cellReference
+	statuses      statusChecker
+	omissions     *omissionList
+	acceptedCells hashCache
 	// firstAreas has the first area of each site in each column.
 	firstAreas map[areaKey]areaReference
 }
@@ -87,6 +88,13 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 	if c.titleUnit.rowNumber != 0 && r.name.Unit == "" {
 		return fmt.Errorf("it has no unit, but the title in row %d says %q; put units in a column \"unit\"", c.titleUnit.rowNumber, c.titleUnit.text)
 	}
+	// The status of a cell depends only on its header, its text, its anomalies and the sign of the quantity.
+	rowClass := uint64(h.sectionIndex) << 32
+	if r.quantity.isZero() {
+		rowClass |= 1 << 16
+	} else if r.quantity.isNegative() {
+		rowClass |= 2 << 16
+	}
 	for index, cell := range row.Cells {
 		if h.isCountedColumn(index) || index >= len(h.columns)+len(h.untitledColumns) && (cell == "" || sheet.CleanText(cell) == "") {
 			continue
@@ -95,32 +103,19 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 			return fmt.Errorf("it has more than %d columns", maxColumnCount)
 		}
 		other, text := h.getColumn(index), sheet.CleanText(cell)
-		err := c.statuses.checkCell(h, row, index, text, r)
-		if err != nil {
-			return err
+		textHash := extendHash(uint64(index), text)
+		if key := combineHashes(textHash, rowClass|uint64(row.GetProperties(index).Anomalies)); !c.acceptedCells.hasHash(key) {
+			err := c.statuses.checkCell(h, row, index, text, r)
+			if err != nil {
+				return err
+			}
+			c.acceptedCells.addHash(key)
 		}
 		if text == "" {
 			continue
 		}
-		if !other.isListed {
-			c.omissions.addColumn(h, index)
-		}
-		r.fingerprint.addCell(other, row, index, text)
-		err = c.checkQualifier(h, other, index, text, r)
-		if err != nil {
-			return err
-		}
-		if isPackSize(other, text) {
-			if !getWordKind(r.name.Unit).has(measureWord) { // kilograms add up however they are packed
-				r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
-			}
-			continue
-		}
-		if startsWithNumber(text) {
-			err = checkOtherNumber(h, other, index, text, r)
-		} else {
-			err = c.checkOtherWord(h, other, index, text, r)
-		}
+		r.fingerprint.addCell(other, row, index, text, textHash)
+		err := c.checkOtherCell(h, row, index, text, r)
 		if err != nil {
 			return err
 		}
@@ -129,6 +124,26 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 		return nil
 	}
 	return checkExpiry(h, row)
+}
+
+func (c *contextChecker) checkOtherCell(h *header, row *sheet.Row, index int, text string, r *record) error {
+	other := h.getColumn(index)
+	if !other.isListed {
+		c.omissions.addColumn(h, index, cellReference{text, row.Number})
+	}
+	err := c.checkQualifier(h, other, index, text, r)
+	switch {
+	case err != nil:
+	case isPackSize(other, text):
+		if !getWordKind(r.name.Unit).has(measureWord) { // kilograms add up however they are packed
+			r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
+		}
+	case !startsWithNumber(text):
+		err = c.checkOtherWord(h, other, index, text, r)
+	case !row.GetProperties(index).Format.IsDate():
+		err = checkOtherNumber(h, other, index, text, r)
+	}
+	return err
 }
 
 // checkQualifier refuses a row that differs from those that it would be summed with in its currency or its site's area.
@@ -143,6 +158,10 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 			return fmt.Errorf("it has the unit %q, and %s says %q; put the currency in the unit, or title that column \"other\"", r.name.Unit, h.describeColumn(index), text)
 		}
 	case other.isArea:
+		spellingHash := extendHash(extendHash(extendHash(0, other.title), r.name.Site), text)
+		if c.acceptedCells.hasHash(spellingHash) {
+			return nil
+		}
 		key, hash := areaKey(extendHash(extendHash(0, other.title), supply.FoldName(r.name.Site))), uint32(extendHash(0, supply.FoldName(text)))
 		first, isKnown := c.firstAreas[key]
 		if isKnown && first.hash != hash {
@@ -154,6 +173,7 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 		} else if !isKnown {
 			return fmt.Errorf("more than %d combinations of a site and an area column; split the file", maxAreaCount)
 		}
+		c.acceptedCells.addHash(spellingHash)
 	}
 	return nil
 }
@@ -161,14 +181,10 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 // checkOtherNumber refuses a number that may be the real quantity.
 func checkOtherNumber(h *header, other *column, index int, text string, r *record) error {
 	quantityIndex := h.getIndex(quantityRole)
-	isCandidate := other.title == "" && index > quantityIndex ||
-		other.role == quantityRole && (!other.kind.isCounted() || (!other.isWeight || other.kind != plainKind) && !other.mayBeMoney && text != r.quantityText) ||
-		other.role == noRole && other.words.has(stateWord) && h.columns[quantityIndex].kind == plainKind ||
-		h.columns[quantityIndex].isVague && h.columns[quantityIndex].kind != stockKind && other.role != metadataRole && other.role != moneyRole && other.role > itemRole
-	if !isCandidate || other.isSuperseded || other.isLineNumber || other.words.has(ignoredWord) {
+	if !h.mayCompete(index) || text == r.quantityText && other.kind.isCounted() && !other.words.has(lossWord) && other.title != "" {
 		return nil
 	}
-	if number := parseQuantity(text); !number.isNumber() || number.isZero() && !other.kind.isCounted() {
+	if number := parseQuantity(text); !number.isNumber() || number.isZero() && other.words.has(notStockWord) {
 		return nil
 	}
 	return fmt.Errorf("%s has the number %q, so %s may not be the quantity %q; title the one to sum \"quantity\", and the other \"other\"",

@@ -103,6 +103,7 @@ func TestCellsThatMayDisplayOtherwiseAreRefused(t *testing.T) {
 		{makeWorkbook(formulaRows).replaceText("xl/workbook.xml", calculation, ""), "may be out of date"},
 		{makeWorkbook(formulaRows).replaceText("xl/workbook.xml", calculation, `<calcPr calcMode="manual"/>`), "may be out of date"},
 		{makeWorkbook(formulaRows).replaceText("xl/workbook.xml", calculation, `<calcPr calcCompleted="0"/>`), "may be out of date"},
+		{makeWorkbook(formulaRows).appendToWorksheet(`<sheetCalcPr fullCalcOnLoad="1"/>`), "may be out of date"},
 		{makeWorkbook(formulaRows).replaceText("xl/Sheet1.xml", "D2", "[1]Stock!D2"), "on another file"},
 		{makeWorkbook(formulaRows).replaceText("xl/Sheet1.xml", "D2", "(D2-TODAY())"), "depends on the time"},
 		{makeWorkbook(inputHeader + "A,small tent,20\nA,large tent,30\nA,groundsheet,<c><f>C2+C3</f><v>50</v></c>"), `row 4: "=SUM"`},

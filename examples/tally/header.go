@@ -34,6 +34,8 @@ type header struct {
 	isStockCard bool
 	// These indexes are -1 if there is no such column.
 	dateIndex, expiryIndex, submissionIndex int
+	// sectionIndex counts the earlier headers that have rows below them.
+	sectionIndex uint32
 	// titleSite is the site of all rows, if a title names it and no column does.
 	titleSite string
 }

@@ -65,7 +65,8 @@ func (h *header) findStockColumn() int {
 			lastMovementIndex = index
 		}
 	}
-	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || counts[remainderKind] > 0 && counts[plannedKind] > 0 {
+	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 ||
+		counts[plannedKind] > 0 && (counts[remainderKind] > 0 || h.columns[stockIndex].words.has(totalWord)) {
 		return -1
 	}
 	hasSource := counts[openingKind]+counts[deliveryKind] > 0
@@ -90,4 +91,23 @@ func (h *header) inheritQuantityKind(upper *header) {
 	if word := findDoubtfulWord(upper.columns[index].title, notStockWord); word != "" {
 		quantity.problem = describeNotStock(word)
 	}
+}
+
+// mayCompete reports whether the numbers of another column may be the stock, or a part of the quantity that is not.
+func (h *header) mayCompete(index int) bool {
+	other, quantity := h.getColumn(index), h.getQuantityColumn()
+	switch {
+	case other.isSuperseded, other.isLineNumber, other.isArea, other.words.has(ignoredWord), other.role <= itemRole, other.role == moneyRole:
+		return false
+	case other.role == quantityRole:
+		return quantity.isVague && quantity.kind != stockKind || other.kind != plainKind || !other.isWeight && !other.mayBeMoney
+	case other.role == metadataRole:
+		return other.words.has(lossWord)
+	case other.title == "":
+		return quantity.isVague || index > 0 // the first is a line number
+	case quantity.kind == stockKind && other.words.has(needWord|outflowWord): // "Monthly consumption"
+		return false
+	}
+	// Forms and HXL files have many other numbers, but nobody adds a recount to them.
+	return quantity.isVague && quantity.kind != stockKind || other.words.has(stateWord) || h.submissionIndex < 0 && !h.hasHashtags && other.title[0] != '_'
 }

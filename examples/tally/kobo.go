@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -54,13 +52,7 @@ func (s *submissionSites) readSites(parent worksheet) error {
 	var statuses statusChecker
 	var repeats repeatChecker
 	indexColumn := parent.header.findColumn("_index")
-	for {
-		row, err := rows.ReadRow()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	return sheet.VisitRows(rows, func(row *sheet.Row) (err error) {
 		index := row.GetText(indexColumn)
 		if _, isRepeated := s.sites[index]; isRepeated && index != "" {
 			return fmt.Errorf("row %d: an earlier row has the same _index %.20q", row.Number, index)
@@ -73,7 +65,8 @@ func (s *submissionSites) readSites(parent worksheet) error {
 		if err != nil {
 			return fmt.Errorf("row %d: %w", row.Number, err)
 		}
-	}
+		return nil
+	})
 }
 
 // checkSubmissionRow applies the checks of a counted row to the submission that gives it its site.

@@ -4,7 +4,7 @@
 // columns site, item and quantity, and optionally unit. The output is CSV with
 // the header "site,item,quantity,unit", sorted without regard to letter case.
 // Input that cannot be read with certainty gives exit code 1 and a message that
-// names the row or column.
+// names the row or column. On success, stderr lists what was not counted.
 package main
 
 import (

@@ -71,6 +71,17 @@ func TestLargestSheet(t *testing.T) {
 	guesttest.ExpectFailure(t, append(input, "Another camp;x;1\n"...), 1, "more than 20000 combinations")
 }
 
+func TestLargestFormExportFitsInMemory(t *testing.T) {
+	input := []byte("site,item,Qty received,_uuid,District\n")
+	for index := range maxIdentifierCount {
+		input = fmt.Appendf(input, "Camp %d,Rice,%d,%036d,D%d\n", index%maxGroupCount, maxIdentifierCount+index, index, index%5)
+	}
+	if rowCount := bytes.Count(guesttest.RequireOutput(t, input), []byte("\n")); rowCount != maxGroupCount+1 {
+		t.Errorf("the output has %d rows; expected %d", rowCount, maxGroupCount+1)
+	}
+	guesttest.ExpectFailure(t, append(input, "Camp 0,Rice,1,u,D0\n"...), 1, "more than 50000 submissions")
+}
+
 func TestSheetsPastALimitAreRefused(t *testing.T) {
 	var longNames strings.Builder
 	for index := range maxGroupCount {

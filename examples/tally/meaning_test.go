@@ -38,14 +38,17 @@ func TestOrdinarySheetsNeedNoQuestion(t *testing.T) {
 
 func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
 	for title, values := range map[string][]string{
-		"Status":             {"In transit", "Distributed", "Expired", "Imeharibika", "Not available", "?"},
-		"Condition":          {"Wet", "Good, 5 damaged"},
-		"_validation_status": {"validation_status_on_hold"},
-		"Remarks":            {"on the way", "not yet received", "PÉRIMÉ", "ETA Monday"},
-		"Expired?":           {"yes", "x", "400"},
-		"Received":           {"no", "partly"},
-		"Is deleted":         {"TRUE", "1"},
-		"Issued to":          {"Block C"},
+		"Status":                   {"In transit", "Distributed", "Expired", "Imeharibika", "Not available", "?", "Ready for delivery"},
+		"Condition":                {"Wet", "Good, 5 damaged"},
+		"_validation_status":       {"validation_status_on_hold"},
+		"Remarks":                  {"on the way", "not yet received", "PÉRIMÉ", "ETA Monday", "to be delivered", "do not count", "sent Camp 3", "in thousands"},
+		"Order status":             {"Confirmed"},
+		"Recount":                  {"380"},
+		"Of which spoiled by rain": {"400"},
+		"Expired?":                 {"yes", "x", "400"},
+		"Received":                 {"no", "partly"},
+		"Is deleted":               {"TRUE", "1"},
+		"Issued to":                {"Block C"},
 	} {
 		for _, value := range values {
 			guesttest.ExpectFailure(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,\"%s\"\n", title, value), 1, fmt.Sprintf("row 2: column 4 (%q)", title))
@@ -87,7 +90,14 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{"site,item,Stock on hand\nA,x,500\nA,x,420\n", "row 3: row 2 also has"},
 		{"Waybill,site,item,In,Out,Balance\nW1,A,x,9,,9\nW2,A,x,,4,5\n", "row 3: row 2 also has"},
 		{"Date,site,item,qty,Expiry\n2027-01-08,A,x,5,2026-12-31\n", `row 2: column 5 ("Expiry") is earlier`},
-		{twoSites + twoSites, "row 5: it may repeat row 2"},
+		{twoSites + "A,rice,100\n", "row 4: it may repeat row 2"},
+		{twoSites + inputHeader + "A,rice,90\n", "under another header"},
+		{"Date,site,item,qty,unit\n7 Jan,A,x,500,kg\n8 Jan,A,x,420,kgs\n", "in another unit"},
+		{"Date,site,item,qty\n7 Jan,A,x,500\n8 Jan,A,x,420\n8 Jan,B,y,-1\n", "row 3: row 2 also has"},
+		{"site,item,qty,Hali\nA,x,1,OK\nA,y,2,mbovu\n", `says "mbovu", and "OK" in row 2`},
+		{inputHeader + "A,x,many\nA,y,1\nA,,2\n", "\nrow 4: the item is empty"},
+		{inputHeader + namedSites + "District,rice,151\n", `row 4: "District" in the site column`},
+		{inputHeader + namedSites + "East,rice,7\nNorth + South,rice,150\n", `row 5: "North + South" in the site column`},
 		{"Waybill,site,item,Qty received\nW1,A,x,9\nW2,A,x,4\nW2,A,x,4\n", "row 4: it may repeat row 3"},
 		{"site,item,qty,_uuid\nA,x,1,u1\nB,y,2,u1\n", `row 3: column 4 ("_uuid") says "u1": it may repeat row 2`},
 		{"Timestamp,site,item,Qty received,_uuid\n2027-01-08T09:00,A,x,1,u1\n2027-01-08T09:01,A,x,1,u2\n", "row 3: it may repeat row 2"},
@@ -109,7 +119,7 @@ tally: note: skipped a repeated header in row 5
 tally: note: skipped the sheet's own totals in row 7, 8
 tally: note: skipped a category heading in row 3
 tally: note: skipped a signature or date in row 9
-tally: note: did not use column 4 ("Needed"), column 5 ("Notes")
+tally: note: did not use column 4 ("Needed") with "7" in row 4, column 5 ("Notes") with "dry" in row 4
 tally: note: skipped the worksheet "Sheet2", which has no table of quantities
 `
 	rows := "Count\n" + header + "FOOD\nA,rice,100,7,dry\n" + header + "B,rice,50,8\nTotal,rice,150\nTotal,,150\nSignature:\n"

@@ -24,7 +24,7 @@ const (
 var skipReasonNames = [skipReasonCount]string{"the title", "a repeated header", "the sheet's own totals", "a category heading", "a signature or date"}
 
 // maxListedColumnCount limits the columns that are named, because a form can have hundreds.
-const maxListedColumnCount = 12
+const maxListedColumnCount = 8
 
 // omissionList records what a table leaves out.
 type omissionList struct {
@@ -42,15 +42,15 @@ func (o *omissionList) addRow(reason skipReason, rowNumber int) {
 	}
 }
 
-// addColumn records a column that has content, if it is another quantity or its meaning is unknown.
-func (o *omissionList) addColumn(h *header, index int) {
+// addColumn records a column and its first cell, if it is another quantity or its meaning is unknown.
+func (o *omissionList) addColumn(h *header, index int, first cellReference) {
 	c := h.getColumn(index)
 	c.isListed = true
 	switch {
 	case c.role != quantityRole && (c.distinction != unknownDistinction || c.words.has(statusWord)) && !c.words.has(expiryWord):
-	case slices.Contains(o.columns, h.describeColumn(index)): // under an earlier header
+	case slices.ContainsFunc(o.columns, func(text string) bool { return strings.HasPrefix(text, h.describeColumn(index)+" ") }): // under an earlier header
 	case len(o.columns) < maxListedColumnCount:
-		o.columns = append(o.columns, h.describeColumn(index))
+		o.columns = append(o.columns, fmt.Sprintf("%s with %.40q in row %d", h.describeColumn(index), first.text, first.rowNumber))
 	default:
 		o.unlistedColumnCount++
 	}

@@ -23,7 +23,8 @@ func findTitleSites(row *sheet.Row) (sites []string) {
 			site, siteIndex = row.GetText(index+1), index+1
 		}
 		// "Riverside, 8 January" and "North / South" are more than one name.
-		if strings.ContainsAny(site, ":,;/|&(–—") || strings.Contains(site, " - ") || checkCell(siteRole, site, row.GetProperties(siteIndex)) != nil || row.IsHidden {
+		if strings.ContainsAny(site, ":,;/|&(–—") || strings.Contains(site, " - ") || hasWord(site, dateWord|onHandWord) ||
+			checkCell(siteRole, site, row.GetProperties(siteIndex)) != nil || row.IsHidden {
 			site = ""
 		}
 		sites = append(sites, strings.Clone(site))

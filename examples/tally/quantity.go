@@ -54,6 +54,9 @@ func (w writtenQuantity) equals(sum quantities) bool {
 
 // parseQuantity parses a number that a person typed, optionally followed by a known unit.
 func parseQuantity(text string) (result writtenQuantity) {
+	if value, isInteger := supply.ParseDigits(text, ""); isInteger { // the usual case
+		return writtenQuantity{values: quantities{value, value}, isValid: [2]bool{true, true}}
+	}
 	if !supply.IsASCII(text) {
 		text = strings.Map(convertDigit, text)
 	}
@@ -72,6 +75,9 @@ func parseQuantity(text string) (result writtenQuantity) {
 
 // parseStoredNumber parses a workbook's floating-point number, which has no ambiguous mark.
 func parseStoredNumber(text string) writtenQuantity {
+	if supply.AreDigits(text) {
+		return parseQuantity(text)
+	}
 	number, err := strconv.ParseFloat(text, 64)
 	value, isValid := parseDecimal(strconv.FormatFloat(number, 'f', -1, 64), ".", ",")
 	isValid = isValid && err == nil
@@ -98,7 +104,14 @@ func convertDigit(character rune) rune {
 
 // startsWithNumber reports whether text could be a quantity, valid or not.
 func startsWithNumber(text string) bool {
-	return strings.IndexFunc(strings.TrimLeft(text, "\"+-\u2212(., "), unicode.IsDigit) == 0
+	for _, character := range text {
+		switch character {
+		case '"', '+', '-', '\u2212', '(', '.', ',', ' ':
+		default:
+			return unicode.IsDigit(character)
+		}
+	}
+	return false
 }
 
 // cellReference is the zero value if there is no such cell.

@@ -52,37 +52,18 @@ type fingerprint struct {
 	hasIdentifier bool
 }
 
-func (f *fingerprint) addCell(c *column, row *sheet.Row, index int, text string) {
+func (f *fingerprint) addCell(c *column, row *sheet.Row, index int, text string, textHash uint64) {
 	if c.distinction == noDistinction {
 		return
 	}
-	f.hashes[c.distinction] = uint32(extendHash(uint64(f.hashes[c.distinction])+uint64(index), text))
+	f.hashes[c.distinction] = uint32(combineHashes(uint64(f.hashes[c.distinction]), textHash))
 	f.hasIdentifier = f.hasIdentifier || c.words.has(identifierWord)
 	if c.words.has(dateWord) {
-		f.dayHash = uint32(extendHash(uint64(f.dayHash), getDay(row, index)))
-	}
-}
-
-// extendHash is FNV-1a without regard to ASCII letter case. hash/fnv would allocate for each cell.
-func extendHash(hash uint64, text string) uint64 {
-	const offsetBasis, prime = 14695981039346656037, 1099511628211
-	hash = (hash ^ offsetBasis) * prime
-	for index := range len(text) {
-		character := text[index]
-		if character >= 'A' && character <= 'Z' {
-			character += 'a' - 'A'
+		if day := trimTime(text, row.GetProperties(index).IsNumber); len(day) < len(text) {
+			textHash = extendHash(uint64(index), day)
 		}
-		hash = (hash ^ uint64(character)) * prime
+		f.dayHash = uint32(combineHashes(uint64(f.dayHash), textHash))
 	}
-	return hash ^ hash>>32
-}
-
-func combineHashes(values ...uint64) (hash uint64) {
-	for _, value := range values {
-		hash = (hash ^ value) * 0x9e3779b97f4a7c15
-		hash ^= hash >> 32
-	}
-	return hash
 }
 
 // rowHistory summarizes the rows of a group.
@@ -100,7 +81,7 @@ type rowHistory struct {
 type repeatChecker struct {
 	// identifiers has the row number of each submission, and of each lot of the groups with several rows.
 	identifiers map[uint64]int32
-	// isLedger means that a quantity is negative. No count is, so the rows are movements.
+	// isLedger means that a negative quantity adds to another. No count is negative, so the rows are movements.
 	isLedger bool
 	// recountError is the first error that applies unless the sheet is a ledger.
 	recountError error
@@ -111,12 +92,12 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	history, hashes := &target.history, r.fingerprint.hashes
 	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]),
 		uint64(hashes[lotDistinction])<<32|uint64(hashes[unknownDistinction]), uint64(r.fingerprint.dayHash)))
-	c.isLedger = c.isLedger || r.quantity.isNegative()
 	history.lastRowNumber, history.rowCount = int32(r.rowNumber), min(history.rowCount, maxCopyCount)+1
 	if history.rowCount == 1 {
 		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
 		return nil
 	}
+	c.isLedger = c.isLedger || r.quantity.isNegative() || min(target.totals[decimalPoint], target.totals[decimalComma]) < 0
 	history.hasDifferentRows = history.hasDifferentRows || content != history.firstContent
 	history.endsWithSum = history.rowCount > 2 && !r.quantity.isZero() && r.quantity.equals(target.totals) && hashes[lotDistinction]|r.fingerprint.dayHash == 0
 	quantity := h.getQuantityColumn()
@@ -195,6 +176,18 @@ func (c *repeatChecker) checkGroups(sums *accumulator) error {
 	return fmt.Errorf("row %d: %w", first.lastRowNumber, makeCopyError(first.firstRowNumber))
 }
 
+// checkUnits refuses what may be a recount in another unit. The groups are sorted by name.
+func (c *repeatChecker) checkUnits(groups []*group) error {
+	for index := 1; index < len(groups) && !c.isLedger; index++ {
+		a, b := groups[index-1], groups[index]
+		if a.site == b.site && a.item == b.item && a.history.firstHashes[occasionDistinction] != b.history.firstHashes[occasionDistinction] {
+			return fmt.Errorf("row %d: row %d also has %q at %q, in another unit and from another date, person or table; keep only the row that is the stock now, or make them agree if both count",
+				b.history.firstRowNumber, a.history.firstRowNumber, a.item.firstSpelling, a.site.firstSpelling)
+		}
+	}
+	return nil
+}
+
 func makeCopyError(earlierRowNumber int32) error {
 	return fmt.Errorf("it may repeat row %d; delete one of them, or combine them into one row if both count", earlierRowNumber)
 }
@@ -209,6 +202,9 @@ func makeRecountError(h *header, r *record, earlierRowNumber int32, difference d
 	detail, advice := "", ""
 	if len(columns) > 0 {
 		detail = ", with another value in " + strings.Join(columns, " or ")
+	}
+	if difference == occasionDistinction && h.sectionIndex > 0 {
+		detail = ", under another header or on another date"
 	}
 	if h.getQuantityColumn().kind == plainKind && difference != noDistinction {
 		advice = `; if all rows are deliveries, title the quantity "quantity received"`

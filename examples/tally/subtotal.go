@@ -12,20 +12,19 @@ import (
 // sumEvidence counts the groups of a site that repeat those of other sites.
 type sumEvidence struct {
 	// sumCount groups equal a sum of several sites, and copyCount equal the only site above them.
-	sumCount, copyCount int
+	sumCount, copyCount int32
 	firstRowNumber      int32
 }
 
 // checkUnlabelledTotals refuses a site whose quantities are sums of other sites' quantities,
 // whatever its name. It reorders groups.
-func checkUnlabelledTotals(groups []keyedGroup, mark decimalMark) error {
-	slices.SortFunc(groups, func(a, b keyedGroup) int {
+func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
+	slices.SortFunc(groups, func(a, b *group) int {
 		return cmp.Or(int(a.item.index-b.item.index), int(a.unit.index-b.unit.index), int(a.history.firstRowNumber-b.history.firstRowNumber))
 	})
 	evidence := map[*term]sumEvidence{}
-	var itemGroups []*keyedGroup
-	for index := range groups {
-		current := &groups[index]
+	var itemGroups []*group
+	for index, current := range groups {
 		if current.totals[mark] != 0 {
 			current.site.groupCount++
 			itemGroups = append(itemGroups, current)
@@ -38,7 +37,7 @@ func checkUnlabelledTotals(groups []keyedGroup, mark decimalMark) error {
 	var first *term
 	for site, e := range evidence {
 		// One match among several items is chance, and one mismatch among several a slip.
-		isTotal := e.sumCount > 0 && e.sumCount+e.copyCount == int(site.groupCount) || e.sumCount > 1 && 2*e.sumCount > int(site.groupCount)
+		isTotal := e.sumCount > 0 && e.sumCount+e.copyCount == site.groupCount || e.sumCount > 1 && 2*e.sumCount > site.groupCount
 		if isTotal && (first == nil || e.firstRowNumber < evidence[first].firstRowNumber) {
 			first = site
 		}
@@ -52,7 +51,7 @@ func checkUnlabelledTotals(groups []keyedGroup, mark decimalMark) error {
 
 // addSumEvidence takes the groups of one item and unit in row order. A total
 // follows its parts, or is first and precedes them, or is the sum of all others.
-func addSumEvidence(evidence map[*term]sumEvidence, groups []*keyedGroup, mark decimalMark) {
+func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decimalMark) {
 	var total, precedingTotal supply.Quantity
 	isFirstASum := false
 	for index, current := range groups {

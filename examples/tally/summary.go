@@ -192,7 +192,7 @@ func (d *summaryDetector) listSums(key supply.Name, label totalLabel) []*term {
 // checkDoubtfulSites refuses a site such as "Total" if another site has the same item.
 func (d *summaryDetector) checkDoubtfulSites() error {
 	var first cellReference
-	for key := range d.sums.groups {
+	for _, key := range d.sums.groups {
 		site, isDoubtful := d.doubtfulSites[key.item.folded]
 		if isDoubtful && supply.FoldName(site.text) != key.site.folded && (first.rowNumber == 0 || site.rowNumber < first.rowNumber) {
 			first = site

@@ -5,10 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"slices"
 
 	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/supply"
 )
+
+// maxRowErrorCount limits the rows that one run reports, so that they fit an outcome's stderr.
+const maxRowErrorCount = 8
 
 // table counts the rows of one CSV file or worksheet.
 type table struct {
@@ -19,6 +24,8 @@ type table struct {
 	hasStock, hasDeliveries bool
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
+	// rowErrors has the errors that do not affect later rows.
+	rowErrors []error
 	// submissions gives the sites of a KoboToolbox repeat group, and is nil otherwise.
 	submissions *submissionSites
 
@@ -53,13 +60,15 @@ func (t *table) countRows(rows sheet.Reader) (tableResult, error) {
 	}
 	for {
 		row, err := rows.ReadRow()
-		if errors.Is(err, io.EOF) {
-			return t.getResult()
-		} else if err != nil {
-			return tableResult{}, err
+		if err == nil {
+			err = t.addRow(row)
 		}
-		err = t.addRow(row)
-		if err != nil {
+		switch {
+		case len(t.rowErrors) == maxRowErrorCount, len(t.rowErrors) > 0 && err != nil: // err may only follow from them
+			return tableResult{}, errors.Join(t.rowErrors...)
+		case errors.Is(err, io.EOF):
+			return t.getResult()
+		case err != nil:
 			return tableResult{}, err
 		}
 	}
@@ -82,7 +91,16 @@ func (t *table) getResult() (tableResult, error) {
 		return tableResult{}, err
 	}
 	groups := t.sums.takeGroups()
+	if len(groups) > maxGroupCount/4 {
+		// Nothing below yields to the collector, and the output needs the memory of the maps.
+		t.repeats.identifiers, t.context.firstAreas = nil, nil
+		runtime.GC()
+	}
 	err = checkUnlabelledTotals(groups, mark)
+	slices.SortFunc(groups, func(a, b *group) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
+	if err == nil && t.hasStock {
+		err = t.repeats.checkUnits(groups)
+	}
 	return tableResult{listTotals(groups, mark), t.omissions.listOmissions()}, err
 }
 
@@ -155,8 +173,10 @@ func (t *table) replaceHeader(row *sheet.Row) bool {
 	if t.isBelowHeader {
 		// In a header of two rows, the upper one may name the unit.
 		t.context.addTitleWords(splitWords(t.header.columns[t.header.getIndex(quantityRole)].title), t.header.rowNumber, true)
+		next.sectionIndex = t.header.sectionIndex
 		next.inheritQuantityKind(t.header)
 	} else {
+		next.sectionIndex = t.header.sectionIndex + 1
 		t.omissions.addRow(headerReason, row.Number)
 	}
 	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{}
@@ -190,6 +210,7 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		return fmt.Errorf("it follows the signature or date in row %d, and may belong to another count; delete either row", t.signatureRowNumber)
 	}
 	r.name.Site = cmp.Or(r.name.Site, t.header.titleSite)
+	r.fingerprint.hashes[occasionDistinction] = t.header.sectionIndex // a second table may be a second count
 	err = t.sites.fillSite(r)
 	if err == nil {
 		err = t.repeats.checkSubmission(t.header, row)
@@ -198,7 +219,8 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		err = t.checkRecord(row, r)
 	}
 	if err != nil {
-		return err
+		t.rowErrors = append(t.rowErrors, fmt.Errorf("row %d: %w", row.Number, err))
+		return nil
 	}
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
 	return t.sums.addRecord(t.header, r, &t.repeats)

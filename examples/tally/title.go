@@ -238,7 +238,9 @@ func (t titleWords) makeQuantityColumn() column {
 		result.problem = fmt.Sprintf(`has the word %q, which may be a unit or a scale; title it "quantity", and put units in a column "unit"`, unclearWord)
 	}
 	result.kind = t.getQuantityKind()
-	if !result.kind.isCounted() {
+	if word := findDoubtfulWord(strings.Join(t.words, " "), 0); word != "" {
+		result.problem = describeNotStock(word)
+	} else if !result.kind.isCounted() {
 		result.problem = describeNotStock(t.words[slices.IndexFunc(t.kinds, func(kind wordKind) bool { return kind.has(notStockWord) })])
 	}
 	return result

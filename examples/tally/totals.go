@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"cepheid.example/ceres/internal/supply"
@@ -57,15 +56,11 @@ func (k groupKey) getSpelling() supply.Name {
 
 // group is one row of the output.
 type group struct {
+	groupKey
 	totals quantities
 	// first is nil if the group's first row has the spelling of its terms and no pack size.
 	first   *firstRow
 	history rowHistory
-}
-
-type keyedGroup struct {
-	groupKey
-	*group
 }
 
 type firstRow struct {
@@ -75,24 +70,26 @@ type firstRow struct {
 
 // accumulator sums the counted rows.
 type accumulator struct {
-	groups              map[groupKey]*group
+	// groups is keyed by the indexes of the three terms.
+	groups              map[uint64]*group
 	sites, items, units *termIndex
 	all                 term
 	termsSize           int
 }
 
 func newAccumulator() *accumulator {
-	return &accumulator{groups: map[groupKey]*group{}, sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
+	return &accumulator{groups: map[uint64]*group{}, sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
 }
 
 // addRecord adds r to its group, if repeats finds that the group's rows add up.
 func (a *accumulator) addRecord(h *header, r *record, repeats *repeatChecker) error {
 	siteCount := len(a.sites.byFolded)
 	key := groupKey{a.internTerm(a.sites, r.name.Site), a.internTerm(a.items, r.name.Item), a.internTerm(a.units, r.name.Unit)}
-	target := a.groups[key]
+	termIndexes := uint64(key.site.index)<<40 | uint64(key.item.index)<<20 | uint64(key.unit.index)
+	target := a.groups[termIndexes]
 	if target == nil {
-		target = &group{}
-		a.groups[key] = target
+		target = &group{groupKey: key}
+		a.groups[termIndexes] = target
 		if r.name != key.getSpelling() || r.packSize != "" {
 			target.first = &firstRow{supply.Name{Site: a.keepText(r.name.Site), Item: a.keepText(r.name.Item), Unit: a.keepText(r.name.Unit)}, a.keepText(r.packSize)}
 			a.termsSize += termOverhead
@@ -112,7 +109,7 @@ func (a *accumulator) addRecord(h *header, r *record, repeats *repeatChecker) er
 	}
 	err := repeats.checkRecord(h, r, target)
 	if err == nil && len(a.sites.byFolded) > siteCount {
-		err = checkSiteName(r.name.Site)
+		err = checkSiteName(r.name.Site, a.sites)
 	}
 	if err != nil {
 		return err
@@ -147,17 +144,16 @@ func (a *accumulator) keepText(text string) string {
 }
 
 // takeGroups empties the accumulator, so that its maps do not stay in memory beside the output.
-func (a *accumulator) takeGroups() []keyedGroup {
-	groups := make([]keyedGroup, 0, len(a.groups))
-	for key, target := range a.groups {
-		groups = append(groups, keyedGroup{key, target})
+func (a *accumulator) takeGroups() []*group {
+	groups := make([]*group, 0, len(a.groups))
+	for _, target := range a.groups {
+		groups = append(groups, target)
 	}
 	*a = accumulator{}
 	return groups
 }
 
-func listTotals(groups []keyedGroup, mark decimalMark) []supply.Total {
-	slices.SortFunc(groups, func(a, b keyedGroup) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
+func listTotals(groups []*group, mark decimalMark) []supply.Total {
 	totals := make([]supply.Total, len(groups))
 	for index, target := range groups {
 		totals[index] = supply.Total{Name: target.getSpelling(), Quantity: target.totals[mark]}

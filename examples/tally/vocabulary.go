@@ -50,6 +50,7 @@ const (
 	cancelledWord
 	thresholdWord // a level to compare the stock with
 	statusWord    // titles a column in which every value must be understood
+	restockWord   // makes a needWord refer to other goods than the row's
 	usableWord
 	yesWord
 	noWord
@@ -105,7 +106,7 @@ var wordLists = [...]struct {
 	{areaWord, "district region province state county governorate prefecture municipality oblast country adm0 adm1 adm2 adm3 admin admin0 admin1 admin2 admin3 " +
 		"departement commune pays distrito provincia departamento municipio estado pais regiao المحافظة محافظة область район"},
 	{codeWord, "id code pcode no nr num number index ref sn codigo numero"},
-	{unrelatedWord, "admin administrative business household households hh family families phone lat latitude lon longitude"},
+	{unrelatedWord, "admin administrative business household households hh family families phone lat latitude lon longitude long lng altitude gps mobile tel contact beneficiaries people persons population"},
 	{neutralWord, "name names of the a is are was were what which how for at on in total current currently level yet relief distribution delivery issue " +
 		"nom de du des d la le les en nombre del el nome do da em اسم القياس измерения виміру"},
 	{totalWord, "total totals subtotal subtotals sum summary tot ttl σ totaal gesamtsumme totaux totale totales totais somme suma soma summe gesamt zwischensumme jumla jumlah toplam " +
@@ -117,22 +118,23 @@ var wordLists = [...]struct {
 	{stockWord, "stock stocks instock in_stock on_hand hand onhand soh inventory available counted have physical actual usable disponible disponibles existencia existencias estoque المخزون наличии наявності"},
 	{closingWord, "closing ending final"},
 	{remainderWord, "balance bal remaining left solde restant restante saldo الرصيد остаток залишок"},
-	{openingWord, "opening beginning initial previous yesterday inicial anterior"},
+	{openingWord, "opening beginning initial previous brought carried forward inicial anterior"},
 	{inflowWord, "inbound received recd delivered delivery receipt receipts arrived entree entrees recu recus recue recues livre livree entrada entradas recibido recibida entregada recebido recebida entregue " +
 		"الوارد приход получено отримано"},
 	{outflowWord, "out outbound outgoing issued issue issues distributed distribution dispatched despatched sent shipped given consumed consumption used transferred returned loaned lent sold " +
 		"sortie sorties distribue distribues distribuee salida salidas distribuido distribuida enviado saida saidas موزع الموزعة расход выдано видано"},
-	{needWord, "need needs needed require required requirement requirements request requests requested requisition demand gap shortage shortfall deficit " +
+	{needWord, "need needs needed require required requirement requirements request requests requested requisition demand gap shortage shortfall deficit wishlist wanted shopping " +
 		"besoin besoins demande demandee necesidad necesidades necesario necesaria solicitado solicitada necessario necessaria مطلوب المطلوبة потребность потреба"},
 	{transitWord, "transit intransit route enroute way pipeline incoming arriving coming eta expected awaiting awaited plan planned forecast projected ordered order backorder backordered " +
-		"pledged promised pending outstanding undelivered reserved allocated allocation committed earmarked commande commandee attendu prevu prevue transito pedido pendiente previsto пути дорозі"},
+		"due will tomorrow hold pledged promised pending outstanding undelivered reserved allocated allocation committed earmarked commande commandee attendu prevu prevue transito pedido pendiente previsto пути дорозі"},
 	{lossWord, "expired damaged damage spoiled spoilt rotten mouldy moldy infested contaminated broken destroyed disposed lost loss losses missing stolen looted unusable unfit unavailable " +
-		"quarantine quarantined recalled perime perimes perimee perimees endommage endommagee avarie perdu pertes vencido vencidos vencida caducado danado danificado perdido " +
+		"bad quarantine quarantined recalled perime perimes perimee perimees endommage endommagee avarie perdu pertes vencido vencidos vencida caducado danado danificado perdido " +
 		"تالف منتهي просрочено прострочено"},
 	{cancelledWord, "cancelled canceled rejected void deleted delete removed duplicate duplicated ignore exclude excluded superseded obsolete mistake annule annulee doublon anulado cancelado duplicado"},
 	{thresholdWord, "min minimum max maximum reorder safety buffer target threshold seuil minimo"},
-	{statusWord, "status condition availability disposition movement transaction direction statut etat condicion situacion situacao الحالة статус состояние стан"},
-	{usableWord, "in ok okay good fine fair new intact sealed dry serviceable functional ready stored store storage low critical sufficient adequate enough normal surplus full " +
+	{restockWord, "more restock restocking resupply replenish replenishment"},
+	{statusWord, "status condition quality availability disposition movement transaction direction statut etat condicion situacion situacao الحالة статус состояние стан"},
+	{usableWord, "in ok okay very good excellent working fine fair new intact sealed dry serviceable functional ready stored store storage low critical sufficient adequate enough normal surplus full " +
 		"approved validation verified checked confirmed complete completed submitted via web bon bonne neuf bueno buen nuevo bom novo جيد متوفر"},
 	{yesWord, "yes y true x ✓ ✔ oui si sim نعم да так"},
 	{noWord, "no n not none never false non pas nao لا غير не нет ні"},

@@ -128,17 +128,12 @@ func checkSkippedWorksheet(w worksheet) error {
 	if err != nil {
 		return err
 	}
-	for {
-		row, err := rows.ReadRow()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	return sheet.VisitRows(rows, func(row *sheet.Row) error {
 		if number := findUnexplainedNumber(w.header, row); number != "" {
 			return fmt.Errorf("row %d: it looks like data, with the number %.20q, but has no header; move it below the other rows, or delete the worksheet", row.Number, number)
 		}
-	}
+		return nil
+	})
 }
 
 func findUnexplainedNumber(h *header, row *sheet.Row) (number string) {

@@ -52,6 +52,8 @@ func (w *Worksheet) readLayout() (result layout, err error) {
 			return result.addRange(parseRange(element.getAttribute("ref"), 0))
 		case "conditionalFormatting":
 			return result.readConditionalFormat(scanner, element, &w.workbook.styles)
+		case "sheetCalcPr":
+			w.workbook.isCalculated = w.workbook.isCalculated && !isTrue(element.getAttribute("fullCalcOnLoad"))
 		case "drawing", "legacyDrawing":
 			result.hasDrawings = true
 		}

@@ -2,6 +2,8 @@
 package sheet
 
 import (
+	"errors"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,6 +17,22 @@ const maxRecordSize = 256 << 10
 type Reader interface {
 	// ReadRow returns the next row, valid until the next call, or io.EOF.
 	ReadRow() (*Row, error)
+}
+
+// VisitRows calls visit for each remaining row, until it returns an error.
+func VisitRows(rows Reader, visit func(*Row) error) error {
+	for {
+		row, err := rows.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = visit(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // Row is one record of a CSV file or one row of a worksheet.

@@ -97,7 +97,8 @@ func (w *Workbook) readParts(partName string) error {
 	return w.archive.visitPart(partName, func(_ *xmlScanner, element tag) error {
 		switch id := element.getAttribute("id"); element.name {
 		case "calcPr":
-			w.isCalculated = !isTrue(element.getAttribute("fullCalcOnLoad")) && !isFalse(element.getAttribute("calcCompleted")) && element.getAttribute("calcMode") != "manual"
+			w.isCalculated = !isTrue(element.getAttribute("fullCalcOnLoad")) && !isTrue(element.getAttribute("forceFullCalc")) &&
+				!isFalse(element.getAttribute("calcCompleted")) && element.getAttribute("calcMode") != "manual"
 		case "sheet":
 			if worksheetParts[id] != "" {
 				state := element.getAttribute("state")
