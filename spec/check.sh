@@ -27,7 +27,7 @@ two_views='-DBALLOTS=2 -DMARKS=0'
 one_mark='-DBALLOTS=1 -DMARKS=1'
 two_marks='-DBALLOTS=1 -DMARKS=2'
 
-# A case runs quorum.pml, field.pml, lineage.pml, claims.pml or recovery.pml if its name starts with that word, and otherwise ceres.pml.
+# A case runs the model that the first word of its name denotes, or ceres.pml if there is none.
 # Each case is NAME EXPECTED OPTIONS. EXPECTED is "none", a property that must be violated, or "reached".
 standard_cases="
 evict-two-ballots-read       none  $evict -DWRITERS=2 -DREADERS=1 -DDONE_ONLY
@@ -137,6 +137,52 @@ recovery-all                  none
 recovery-without-withholding  ONE_OUTCOME  -DWITHOUT_C7_WITHHOLDING
 recovery-without-majority     ONE_OUTCOME  -DWITHOUT_C7_MAJORITY
 recovery-without-downgrade    ONE_OUTCOME  -DWITHOUT_C7_DOWNGRADE
+
+polls-odd-view                none            -DEPOCHS=3 -DSIZES=3,4,5
+polls-even-view               none            -DEPOCHS=3 -DSIZES=4,5,6
+polls-large-change            none            -DEPOCHS=2 -DSIZES=4,6
+polls-field                   none            -DEPOCHS=2 -DSIZES=4,5 -DFIELD=6
+polls-recovery                none            -DEPOCHS=3 -DSIZES=4,4,5 -DRECOVERY=1
+polls-without-request-first   MAJORITY_SIDE   -DEPOCHS=2 -DSIZES=3,4 -DWITHOUT_REQUEST_FIRST
+polls-without-margin          MAJORITY_SIDE   -DEPOCHS=2 -DSIZES=3,4 -DWITHOUT_MARGIN
+polls-without-change-limit    MAJORITY_SIDE   -DEPOCHS=2 -DSIZES=4,6 -DWITHOUT_CHANGE_LIMIT
+polls-without-second-seal     MAJORITY_SIDE   -DEPOCHS=3 -DSIZES=4,5,6 -DWITHOUT_SECOND_SEAL
+polls-without-field-count     MAJORITY_SIDE   -DEPOCHS=2 -DSIZES=4,5 -DFIELD=6 -DWITHOUT_FIELD_COUNT
+polls-without-policy-check    RECOVERY_KNOWN  -DEPOCHS=2 -DSIZES=4,4 -DRECOVERY=1 -DWITHOUT_POLICY_CHECK
+polls-without-recovery-check  RECOVERY_KNOWN  -DEPOCHS=2 -DSIZES=4,4 -DRECOVERY=1 -DWITHOUT_RECOVERY_CHECK
+polls-reach-successor-reply   reached         -DEPOCHS=2 -DSIZES=4,5 -DREACH=SUCCESSOR_REPLY
+
+marks-all                       none           -DLAST_EPOCH=2
+marks-without-c1-opening-mark   COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_C1_OPENING_MARK
+marks-without-acceptance-order  COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_ACCEPTANCE_ORDER
+marks-without-one-epoch         COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_ONE_EPOCH
+marks-without-accept-interval   COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_ACCEPT_INTERVAL
+marks-without-last-epoch        COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_LAST_EPOCH
+marks-without-all-unmarked      COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_ALL_UNMARKED
+marks-reach-marked-write        reached        -DLAST_EPOCH=1 -DREACH=MARKED_WRITE
+marks-reach-outdated-write      reached        -DLAST_EPOCH=1 -DREACH=OUTDATED_WRITE
+
+witnesses-one-epoch                 none           -DLAST_EPOCH=0 -DIMAGES=15
+witnesses-two-epochs                none           -DLAST_EPOCH=1 -DIMAGES=7
+witnesses-three-epochs              none           -DLAST_EPOCH=2
+witnesses-mass-restart              none           -DLAST_EPOCH=1 -DMASS_RESTART -DRESTARTS=12 -DIMAGES=1 -DCOPIES=2
+witnesses-without-mark-quorum       COVERED_WRITE  -DLAST_EPOCH=0 -DWITHOUT_MARK_QUORUM
+witnesses-without-seal              COVERED_WRITE  -DLAST_EPOCH=0 -DWITHOUT_SEAL
+witnesses-without-second-seal       COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_SEAL
+witnesses-without-interval-check    COVERED_WRITE  -DLAST_EPOCH=0 -DWITHOUT_INTERVAL_CHECK
+witnesses-without-end-report        COVERED_WRITE  -DLAST_EPOCH=0 -DWITHOUT_END_REPORT
+witnesses-without-carried-mark      COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_CARRIED_MARK
+witnesses-without-implied-mark      COVERED_WRITE  -DLAST_EPOCH=0 -DWITHOUT_IMPLIED_MARK
+witnesses-without-previous-view     COVERED_WRITE  -DLAST_EPOCH=1 -DWITHOUT_PREVIOUS_VIEW
+witnesses-without-acceptance-order  COVERED_WRITE  -DLAST_EPOCH=2 -DWITHOUT_ACCEPTANCE_ORDER
+witnesses-without-running-only      COVERED_WRITE  -DLAST_EPOCH=0 -DIMAGES=3 -DWITHOUT_RUNNING_ONLY
+witnesses-without-stored-mark       COVERED_WRITE  -DLAST_EPOCH=0 -DMASS_RESTART -DRESTARTS=15 -DWITHOUT_STORED_MARK
+witnesses-without-extra-witness     COVERED_WRITE  -DLAST_EPOCH=0 -DMASS_RESTART -DIMAGES=1 -DWITHOUT_EXTRA_WITNESS
+witnesses-without-copy-rule         COVERED_WRITE  -DLAST_EPOCH=0 -DMASS_RESTART -DCOPIES=3 -DWITHOUT_COPY_RULE
+witnesses-limit-two-images          COVERED_WRITE  -DLAST_EPOCH=0 -DMASS_RESTART -DIMAGES=3
+witnesses-reach-sealed-witness      reached        -DLAST_EPOCH=1 -DREACH=SEALED_WITNESS
+witnesses-reach-late-witness        reached        -DLAST_EPOCH=1 -DREACH=LATE_WITNESS
+witnesses-reach-exact-restart       reached        -DLAST_EPOCH=1 -DMASS_RESTART -DRESTARTS=7 -DREACH=EXACT_RESTART
 "
 
 large_cases="
@@ -153,7 +199,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | field-* | lineage-* | claims-* | recovery-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in
