@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -22,7 +20,7 @@ const (
 	SheetUndecided SheetState = "undecided" // a person must answer Sheet.Question
 	SheetReplaced  SheetState = "replaced"  // by the correction Sheet.OtherID
 	SheetWithdrawn SheetState = "withdrawn"
-	SheetDuplicate SheetState = "duplicate" // of Sheet.OtherID; only in a Sum
+	SheetDuplicate SheetState = "duplicate" // a job with its own ID and the input of Sheet.OtherID
 )
 
 // IsSettled reports whether a sum is right without any further action on a sheet in this state.
@@ -35,16 +33,18 @@ type Question string
 
 // The values of Question.
 const (
-	// QuestionKnownName is answered by sending the sheet with Replaces or with IsSeparate.
-	QuestionKnownName Question = "known_name"
-	// QuestionOtherDay is answered with CountsAgain, or not at all: the sheet already counts on its first day.
-	QuestionOtherDay Question = "other_day"
-	// QuestionUnknownDay is answered with Day. The sheet is not saved, because the node's clock may be wrong.
-	QuestionUnknownDay Question = "unknown_day"
-	// QuestionOtherSites is answered with ChangesSites, or with [Client.ConfirmSheet] for a different sheet.
+	// QuestionSameSite is answered with [Client.ReplaceSheets], or with [Client.ConfirmSheet] if the sheet adds to Sheet.Others.
+	QuestionSameSite Question = "same_site"
+	// QuestionOtherSites is QuestionSameSite for a correction that lacks totals of the sheet that it names.
 	QuestionOtherSites Question = "other_sites"
-	// QuestionAlreadyCorrected is answered with Replaces set to the other correction.
+	// QuestionAlreadyCorrected is QuestionSameSite for a correction of a sheet that another one has replaced.
 	QuestionAlreadyCorrected Question = "already_corrected"
+	// QuestionOtherDay concerns a delivery whose content was sent for another day. It is answered with CountsAgain or [Client.ConfirmSheet].
+	QuestionOtherDay Question = "other_day"
+	// QuestionUnknownSite concerns a site that is not on the list. It is answered with a correction or [Client.ConfirmSheet].
+	QuestionUnknownSite Question = "unknown_site"
+	// QuestionUnknownDay is answered with Day and ConfirmsDay. The sheet is not saved.
+	QuestionUnknownDay Question = "unknown_day"
 	// QuestionUnassigned is answered with [Client.AssignSheet]. It occurs only in a Sum, also on a duplicate.
 	QuestionUnassigned Question = "unassigned"
 )
@@ -52,7 +52,15 @@ const (
 // NoDay is the day of a sheet that belongs in no day's sum.
 const NoDay = "none"
 
-// Sheet is the state of one version of a stock sheet, which is one job of the built-in tally.
+// SheetOrigin says how a sheet was sent. It is empty for a job with its own ID.
+type SheetOrigin struct {
+	Name       string    `json:"name,omitempty"` // of the file
+	SentAt     time.Time `json:"sent_at,omitzero"`
+	Device     string    `json:"device,omitempty"` // the first digits of the sending node's ID
+	IsDelivery bool      `json:"delivery,omitempty"`
+}
+
+// Sheet is the state of a stock count or a delivery, which is one job of the built-in tally.
 type Sheet struct {
 	ID    string     `json:"id"`
 	State SheetState `json:"state"`
@@ -60,21 +68,60 @@ type Sheet struct {
 	Reason   string   `json:"reason,omitempty"`
 	Question Question `json:"question,omitempty"`
 	OtherID  string   `json:"other_id,omitempty"`
+	// Others are the sheets that it must replace or add to.
+	Others []OtherSheet `json:"others,omitempty"`
 	// Repeated reports that the mesh had this content before the request.
 	Repeated bool `json:"repeated,omitempty"`
-	// AssignedDay is the day that [Client.AssignSheet] gave the sheet, in place of the one in its ID.
+	// Day is empty for a sheet without a day. AssignedDay equals it if it is not the day in the ID.
+	Day         string `json:"day,omitempty"`
 	AssignedDay string `json:"assigned_day,omitempty"`
+	SheetOrigin
+	Sites []string `json:"sites,omitempty"`
+	// Omissions name the rows and worksheets that tally left out.
+	Omissions []string `json:"omissions,omitempty"`
+	// LastDecision is the latest one that is in effect.
+	LastDecision *Decision `json:"last_decision,omitempty"`
+	// Totals is omitted in a Sum.
+	Totals []Total `json:"totals,omitempty"`
+}
+
+// OtherSheet is a sheet that a [Question] refers to.
+type OtherSheet struct {
+	ID string `json:"id"`
+	SheetOrigin
+	// Differences holds the first of DifferenceCount totals that differ, starting with those that only this sheet has.
+	Differences     []Difference `json:"differences"`
+	DifferenceCount int          `json:"difference_count"`
+}
+
+// Difference is a total in two sheets. A quantity is empty if its sheet lacks the total.
+type Difference struct {
+	Site          string `json:"site"`
+	Item          string `json:"item"`
+	Unit          string `json:"unit"`
+	Quantity      string `json:"quantity"`
+	OtherQuantity string `json:"other_quantity"`
+}
+
+// Decision is what a person has said about a sheet.
+type Decision struct {
+	ID     string `json:"id"`
+	Action string `json:"action"` // replace, replaced, confirm, withdraw, assign or delivery
 }
 
 // SheetOptions name a sheet, and hold the sender's answers to each [Question].
 type SheetOptions struct {
 	Name string `json:"name,omitempty"` // of the file
 	Day  string `json:"day,omitempty"`  // YYYY-MM-DD; the default is today
-	// Replaces makes the sheet a correction of this job, in that job's batch.
-	Replaces     string `json:"replaces,omitempty"`
-	IsSeparate   bool   `json:"separate,omitempty"`
-	CountsAgain  bool   `json:"again,omitempty"`
-	ChangesSites bool   `json:"other_sites,omitempty"`
+	// Replaces makes the sheet a correction of this job, on that job's day.
+	Replaces string `json:"replaces,omitempty"`
+	// IsDelivery makes the sheet add to the other deliveries of its sites.
+	IsDelivery bool `json:"add,omitempty"`
+	// IsSeparate makes the sheet add to all sheets that its sites have so far.
+	IsSeparate   bool `json:"separate,omitempty"`
+	CountsAgain  bool `json:"again,omitempty"`
+	ChangesSites bool `json:"other_sites,omitempty"`
+	ConfirmsDay  bool `json:"confirm_day,omitempty"`
 }
 
 // SheetSubmission is a request to count a sheet.
@@ -82,26 +129,6 @@ type SheetSubmission struct {
 	SheetOptions
 	Content []byte
 	Wait    time.Duration // for tally's outcome
-}
-
-// Total is one row of a [Sum].
-type Total struct {
-	Site       string `json:"site,omitempty"`
-	Item       string `json:"item"`
-	Quantity   string `json:"quantity"` // an exact decimal number
-	Unit       string `json:"unit"`
-	SheetCount int    `json:"sheet_count"`
-}
-
-// Sum holds the totals of a batch, and the state of each of its sheets.
-type Sum struct {
-	Prefix string `json:"prefix"`
-	// Complete is false if a sheet is not settled or a shard could not answer.
-	Complete     bool           `json:"complete"`
-	Sites        []Total        `json:"sites"` // per site, item and unit
-	Items        []Total        `json:"items"` // per item and unit, over all sites
-	Sheets       []Sheet        `json:"sheets"`
-	FailedShards []ShardFailure `json:"failed_shards"`
 }
 
 // Today is the body of GET /v1/today.
@@ -127,6 +154,7 @@ func (c *Client) postSheet(ctx context.Context, submission SheetSubmission, isQu
 		"name": {submission.Name}, "day": {submission.Day}, "replaces": {submission.Replaces}, "wait": {submission.Wait.String()},
 		"separate": {strconv.FormatBool(submission.IsSeparate)}, "again": {strconv.FormatBool(submission.CountsAgain)},
 		"other_sites": {strconv.FormatBool(submission.ChangesSites)}, "queue": {strconv.FormatBool(isQueued)},
+		"add": {strconv.FormatBool(submission.IsDelivery)}, "confirm_day": {strconv.FormatBool(submission.ConfirmsDay)},
 	}
 	return requestJSON[Sheet](ctx, c, http.MethodPost, "/v1/sheets?"+query.Encode(), submission.Content)
 }
@@ -136,12 +164,22 @@ func (c *Client) GetSheet(ctx context.Context, id string) (*Sheet, error) {
 	return requestJSON[Sheet](ctx, c, http.MethodGet, "/v1/sheets/"+escapeJobID(id), nil)
 }
 
-// ConfirmSheet makes an undecided sheet count as it is.
-func (c *Client) ConfirmSheet(ctx context.Context, id string) (*Sheet, error) {
-	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/confirmation", nil)
+// ConfirmSheet answers a sheet's open question: it counts as it is. With otherIDs, it only says that the sheet adds to those.
+func (c *Client) ConfirmSheet(ctx context.Context, id string, otherIDs ...string) (*Sheet, error) {
+	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/confirmation?"+url.Values{"other_id": otherIDs}.Encode(), nil)
 }
 
-// WithdrawSheet removes a sheet from every sum. A correction restores it.
+// ReplaceSheets makes a sheet count instead of otherIDs.
+func (c *Client) ReplaceSheets(ctx context.Context, id string, otherIDs ...string) (*Sheet, error) {
+	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/replacement?"+url.Values{"other_id": otherIDs}.Encode(), nil)
+}
+
+// UndoDecision cancels a decision about a sheet, such as its LastDecision.
+func (c *Client) UndoDecision(ctx context.Context, id, decisionID string) (*Sheet, error) {
+	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/undo?decision="+url.QueryEscape(decisionID), nil)
+}
+
+// WithdrawSheet removes a sheet from every sum. A sheet that it has replaced counts again.
 func (c *Client) WithdrawSheet(ctx context.Context, id string) (*Sheet, error) {
 	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/withdrawal", nil)
 }
@@ -154,27 +192,4 @@ func (c *Client) AssignSheet(ctx context.Context, id, day string) (*Sheet, error
 // GetToday returns the day in which the node counts a sheet that names none.
 func (c *Client) GetToday(ctx context.Context) (*Today, error) {
 	return requestJSON[Today](ctx, c, http.MethodGet, "/v1/today", nil)
-}
-
-// GetSum returns the sum of a day, or of the jobs under an ID prefix. With both empty, the day is today.
-func (c *Client) GetSum(ctx context.Context, day, prefix string) (*Sum, error) {
-	// A sum grows with its batch, so it is exempt from maxResponseSize.
-	response, err := c.openResponse(ctx, http.MethodGet, "/v1/sum?"+url.Values{"day": {day}, "prefix": {prefix}}.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		content, err := readBody(response)
-		if err != nil {
-			return nil, err
-		}
-		return nil, decodeError(c.baseURL, response, content)
-	}
-	var sum Sum
-	err = json.NewDecoder(response.Body).Decode(&sum)
-	if err != nil {
-		return nil, &ConnectionError{Err: fmt.Errorf("decode the sum: %w", err)}
-	}
-	return &sum, nil
 }

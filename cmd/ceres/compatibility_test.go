@@ -43,6 +43,8 @@ type fixtureManifest struct {
 	Unfinished map[string]string
 	// Administration is nil in an archive of a mesh that had no recovery or revocation.
 	Administration *fixtureAdministration
+	// Sums holds what the archive's release printed for each argument of `ceres sum`.
+	Sums map[string]client.Sum `json:",omitempty"`
 }
 
 type fixtureAdministration struct {

@@ -88,10 +88,11 @@ func (b browser) waitForState(text string) {
 	b.waitForText(newestCard+" .state", text)
 }
 
-// pressButton clicks the first button with label among the cards, and accepts its confirmation.
+// pressButton clicks the first visible button with label, and accepts its confirmation, whose text it keeps in window.confirmedText.
 func (b browser) pressButton(label string) {
 	b.t.Helper()
-	b.waitForCondition(fmt.Sprintf(`(window.confirm = () => true, [...document.querySelectorAll("#uploads button")].find(button => button.textContent === %q).click(), true)`, label))
+	b.waitForCondition(fmt.Sprintf(`(window.confirm = text => (window.confirmedText = text),
+		[...document.querySelectorAll("button")].find(button => button.checkVisibility() && button.textContent === %q).click(), true)`, label))
 }
 
 // checkLayout requires that the page fits a phone and a laptop without horizontal scrolling.

@@ -4,6 +4,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -73,11 +75,11 @@ func TestSheets(t *testing.T) {
 	headquarters, isolated := users[0], users[2]
 	isolateNode(t, cluster, cluster.ListNodes()[2])
 	const day = "2020-02-02"
-	queuedID, _ := isolated.sendFile(9, "stock.csv", formatSheet("Camp 8", 8), "submit", "tally", "--queue", "--day", day)
+	queuedID, _ := isolated.sendFile(9, "stock.csv", formatSheet("Camp 8", 8), "submit", "tally", "--queue", "--confirm-day", "--day", day)
 	isolated.sendFile(9, "stock.csv", formatSheet("Camp 8", 9), "correct", "--queue", queuedID)
-	isolated.sendFile(9, "carried.csv", formatSheet("Camp 9", 90), "submit", "tally", "--queue", "--day", day)
-	rejectedID, _ := isolated.sendFile(9, "bad.csv", formatSheet("Camp 10", "n/a"), "submit", "tally", "--queue", "--day", day)
-	headquarters.sendFile(0, "by hand.csv", formatSheet("Camp 9", 90), "submit", "tally", "--day", day, "--timeout", "1m")
+	isolated.sendFile(9, "carried.csv", formatSheet("Camp 9", 90), "submit", "tally", "--queue", "--confirm-day", "--day", day)
+	rejectedID, _ := isolated.sendFile(9, "bad.csv", formatSheet("Camp 10", "n/a"), "submit", "tally", "--queue", "--confirm-day", "--day", day)
+	headquarters.sendFile(0, "by hand.csv", formatSheet("Camp 9", 90), "submit", "tally", "--confirm-day", "--day", day, "--timeout", "1m")
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	waitUntil(t, "the outbox has drained", func() bool { return isolated.getStatus().QueuedJobs == 0 })
 	requireContains(t, isolated.runCeres(0, "outbox").stdout, rejectedID, "not counted", `"n/a"`)
@@ -98,25 +100,48 @@ func testDay(t *testing.T, crew, headquarters user) {
 	requireEqual(t, strings.Count(headquarters.runCeres(0, "list", "--prefix", "tally/").stdout, "\n"), 2)
 	requireEqual(t, strings.Contains(headquarters.runCeres(0, "list").stdout, "ceres/"), false)
 
-	_, edit := crew.sendFile(7, "stock (1).csv", formatSheet("Camp 1", 80), "submit", "tally")
+	editID, edit := crew.sendFile(7, "stock updated.csv", formatSheet("camp1", 80), "submit", "tally")
+	requireContains(t, edit.stderr, id+`: stock count "stock.csv", sent `, "from device "+crew.getStatus().DeviceID[:8], "Camp 1, Rice: 100 kg there, 80 kg in this sheet")
 	requireContains(t, headquarters.runCeres(7, "sum").stderr, "not counted", "1 could not be counted", "ceres confirm")
-	crew.runRemedy(edit.stderr, "If it is a correction")
+	crew.runRemedy(edit.stderr, "If it adds to it")
+	headquarters.requireSum(0, "230")
+	headquarters.runCeres(7, "undo", editID)
+	headquarters.runRemedy(edit.stderr, "If it replaces that sheet")
 	headquarters.requireSum(0, "130")
-	_, rival := crew.sendFile(7, "stock.csv", formatSheet("Camp 1", 70), "correct", id)
+	rivalID, rival := crew.sendFile(7, "stock.csv", formatSheet("Camp 1", 70), "correct", id)
 	headquarters.requireSum(7, "130")
-	crew.runRemedy(rival.stderr, "To replace that correction")
-	_, otherSites := crew.sendFile(7, "stock.csv", formatSheet("Camp 3", 3), "correct", id+"/revision-3")
-	crew.runRemedy(otherSites.stderr, "If it is a different sheet")
+	crew.runRemedy(rival.stderr, "If it replaces that sheet")
+	_, otherSites := crew.sendFile(7, "stock.csv", formatSheet("Camp 3", 3), "correct", rivalID)
+	crew.runRemedy(otherSites.stderr, "If it adds to it")
 	crew.sendFile(5, "stock.csv", formatSheet("Camp 1", 60), "correct", id+"x")
 	headquarters.requireSum(0, "123")
 
-	_, otherDay := crew.sendFile(7, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", "2020-01-01")
-	requireContains(t, otherDay.stdout, "already counted")
-	crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", "2020-01-01", "--again")
-	headquarters.requireSum(0, "50", "2020-01-01")
-
-	requireContains(t, headquarters.runCeres(0, "sum").stdout, "it was replaced by "+id+"/revision-3", "Per site", "Camp 1  Rice  70", "All sites", "Rice  123")
+	requireContains(t, headquarters.runCeres(0, "withdraw", rivalID).stderr, "Camp 1, Rice: 70 kg")
+	requireContains(t, headquarters.runCeres(0, "sum").stderr, editID+": counted; its replacement "+rivalID+" is withdrawn")
+	crew.runCeres(0, "undo", rivalID)
+	requireContains(t, headquarters.runCeres(0, "sum").stdout, "it was replaced by "+rivalID, "Per site", "Camp 1  Rice  70", "All sites", "Rice  123")
 	requireEqual(t, headquarters.runCeres(0, "sum", "--csv", "items").stdout, "item,quantity,unit,sheets\nRice,123,kg,3\n")
+	testNextDay(t, crew, headquarters)
+}
+
+func testNextDay(t *testing.T, crew, headquarters user) {
+	today, err := time.Parse(time.DateOnly, decodeJSON[client.Sum](t, headquarters.runCeres(0, "sum", "--json").stdout).Day)
+	requireNoError(t, err)
+	day := today.AddDate(0, 0, 1).Format(time.DateOnly)
+	_, mistyped := crew.sendFile(7, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", "2020-01-01")
+	requireContains(t, mistyped.stderr, "Nothing was saved", "--confirm-day")
+	_, unchanged := crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", day)
+	requireContains(t, unchanged.stdout, "counted; unchanged since "+today.Format(time.DateOnly))
+	crew.sendFile(0, "delivery.csv", formatSheet("Camp 4", 1), "submit", "tally", "--day", day, "--add")
+	_, withTotal := crew.sendFile(0, "delivery.csv", formatSheet("Camp 4", 1)+"Camp 4,Total,1,kg\n", "submit", "tally", "--day", day, "--add")
+	_, omission, _ := strings.Cut(withTotal.stdout, "counted as a delivery; ")
+	requireContains(t, omission, "total")
+	requireContains(t, headquarters.runCeres(10, "sum", day).stderr, omission, "Camp 1: it reported on", "Camp 3: it reported on", "Camp 4 is a new site")
+	headquarters.runCeres(0, "sites", "close", "camp 1", "--day", day)
+	excuse := headquarters.runCeres(0, "sites", "excuse", "Camp 3", "--day", day)
+	requireEqual(t, crew.runCeres(0, "sum", day, "--csv", "items").stdout, "item,quantity,unit,sheets,delivered\nRice,52,kg,3,2\n")
+	crew.runRemedy(excuse.stdout, "to undo")
+	headquarters.runCeres(10, "sum", day)
 }
 
 func testHandMadeIDs(t *testing.T, crew, headquarters user) {
@@ -154,7 +179,7 @@ func testAssignment(t *testing.T, crew, headquarters user) {
 	headquarters.runCeres(5, "sum", day)
 
 	crew.sendFile(0, "a,b.csv", formatSheet("Camp 1", 11), "submit", "tally", "--prefix", "tally/day-3/")
-	crew.sendFile(0, "c.csv", formatSheet("Camp 2", 22), "submit", "tally", "--day", day)
+	crew.sendFile(0, "c.csv", formatSheet("Camp 2", 22), "submit", "tally", "--confirm-day", "--day", day)
 	headquarters.runCeres(7, "sum", day)
 	headquarters.runCeres(2, "assign", "3.3.2020", "tally/day-3/a,b.csv")
 	headquarters.runCeres(5, "assign", day, "tally/day-3/missing")
@@ -183,4 +208,96 @@ func testRejectedJobIsShown(t *testing.T, crew, headquarters user) {
 	}
 	headquarters.runRemedy(headquarters.runCeres(3, "sum", "--prefix", id).stderr, "To drop it")
 	headquarters.runCeres(0, "sum", "--prefix", id)
+}
+
+func TestExportHasSumsAndStates(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	u.sendFile(0, "hilltop.csv", formatSheet("=Hilltop", 70), "submit", "tally")
+	id, _ := u.sendFile(0, "stock.csv", formatSheet("Riverside", 500), "submit", "tally")
+	photoID, _ := u.sendFile(3, "photo.jpg", "\xff\xd8", "correct", id)
+	u.sendFile(0, "stock.csv", formatSheet("Riverside", 550), "correct", id)
+	checkExport := func(expectedExitCode int, arguments ...string) {
+		t.Helper()
+		directory := t.TempDir()
+		u.runCeres(expectedExitCode, append([]string{"export", directory}, arguments...)...)
+		for name, expectedParts := range map[string][]string{
+			"items.csv": {"Rice,620,kg,2"}, "sites.csv": {"'=Hilltop,Rice,70"}, "sheets.csv": {id + ",replaced", photoID + ",replaced"},
+			"sum.json": {fmt.Sprint(`"complete":`, expectedExitCode == 0)},
+		} {
+			content, err := os.ReadFile(filepath.Join(directory, "sums", strings.Split(id, "/")[1], name))
+			requireNoError(t, err)
+			requireContains(t, string(content), expectedParts...)
+		}
+	}
+	checkExport(0)
+
+	isolateNode(t, cluster, cluster.ListNodes()[2])
+	users[2].sendFile(9, "quarry.csv", formatSheet("Quarry", 9), "submit", "tally", "--queue")
+	waitUntil(t, "the isolated device has left the view", func() bool { return u.getStatus().MemberCount == 2 })
+	requireContains(t, u.runCeres(10, "sum").stderr, "1 devices are unreachable")
+	checkExport(10)
+	directories := []string{users[0].dataDirectory, users[1].dataDirectory}
+	waitUntil(t, "the directories prove every shard", func() bool {
+		return u.runProgram(executable, append([]string{"export", t.TempDir()}, directories...)...).exitCode == 10
+	})
+	checkExport(10, directories...)
+	u.runCeres(0, "sites", "accept")
+	checkExport(0, "--prefix", id)
+}
+
+// testdata/write_sheets_fixture.py writes the archives.
+func TestSheetsOfEarlierReleasesKeepTheirStates(t *testing.T) {
+	t.Parallel()
+	paths, _ := filepath.Glob("testdata/sheets-*.zip")
+	requireEqual(t, len(paths) > 0, true)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			manifest, users := startFixtureMesh(t, path)
+			nodeClient, err := client.Open(users[0].dataDirectory)
+			requireNoError(t, err)
+			defer nodeClient.Close()
+			for scope, expected := range manifest.Sums {
+				sum := decodeJSON[client.Sum](t, users[0].runProgram(executable, "sum", "--json", scope).stdout)
+				requireEqual(t, len(sum.Sheets), len(expected.Sheets))
+				for index, listed := range sum.Sheets {
+					if released := expected.Sheets[index]; listed.ID != released.ID || listed.State != released.State {
+						t.Errorf("sum %s has %+v; expected %+v", scope, listed, released)
+					}
+					sheet, err := nodeClient.GetSheet(t.Context(), listed.ID)
+					if err != nil || sheet.State != listed.State && sheet.Day == scope {
+						t.Errorf("GetSheet returned %+v, %v; expected the state in the sum, %+v", sheet, err, listed)
+					}
+				}
+				requireEqual(t, fmt.Sprint(sum.Items), fmt.Sprint(expected.Items))
+			}
+			settleStoredSheets(t, nodeClient, "2026-12-02")
+		})
+	}
+}
+
+// settleStoredSheets requires that every question about a stored sheet has an answer, and that a new sheet is compared with the stored ones.
+func settleStoredSheets(t *testing.T, nodeClient *client.Client, day string) {
+	waitUntil(t, "every sheet is settled", func() (isSettled bool) {
+		sum, err := nodeClient.GetSum(t.Context(), day, "")
+		requireNoError(t, err)
+		for _, listed := range sum.Sheets {
+			switch {
+			case listed.State.IsSettled():
+				continue
+			case listed.State == client.SheetRejected || listed.Question == client.QuestionUnassigned:
+				_, err = nodeClient.WithdrawSheet(t.Context(), listed.ID)
+			default:
+				_, err = nodeClient.ConfirmSheet(t.Context(), listed.ID)
+			}
+			requireNoError(t, err)
+			return false
+		}
+		content := formatSheet(sum.Sites[0].Site, 1000)
+		sent, err := nodeClient.SendSheet(t.Context(), client.SheetSubmission{SheetOptions: client.SheetOptions{Day: day, ConfirmsDay: true}, Content: []byte(content), Wait: testTimeout})
+		requireNoError(t, err)
+		requireEqual(t, sent.Question, client.QuestionSameSite)
+		return true
+	})
 }

@@ -31,7 +31,10 @@ func parseSheetOptions(query url.Values) (options client.SheetOptions, isQueued 
 	if len(options.Name) > maxFileNameSize {
 		return options, false, newError(client.CodeInvalidRequest, "parameter name has %d bytes; the limit is %d", len(options.Name), maxFileNameSize)
 	}
-	for name, value := range map[string]*bool{"separate": &options.IsSeparate, "again": &options.CountsAgain, "other_sites": &options.ChangesSites, "queue": &isQueued} {
+	for name, value := range map[string]*bool{
+		"add": &options.IsDelivery, "separate": &options.IsSeparate, "again": &options.CountsAgain,
+		"other_sites": &options.ChangesSites, "confirm_day": &options.ConfirmsDay, "queue": &isQueued,
+	} {
 		*value, err = parseBoolean(query, name)
 		if err != nil {
 			return options, false, err
@@ -60,11 +63,11 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	}
 	defer release()
 	if isQueued {
-		id, err := s.config.Outbox.AddSheet(options, content)
+		queued, err := s.config.Outbox.AddSheet(options, content)
 		if err != nil {
 			return err
 		}
-		return writeJSON(writer, http.StatusOK, client.Sheet{ID: id, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"})
+		return writeJSON(writer, http.StatusOK, queued)
 	}
 	result, err := s.sheets.Send(request.Context(), client.SheetSubmission{SheetOptions: options, Content: content, Wait: wait})
 	if err != nil {
@@ -80,7 +83,7 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	if result.Question != client.QuestionUnknownDay {
 		s.recordSubmission(start, result.ID, state, failure)
 	}
-	if options.Replaces != "" || options.Day != "" || options.IsSeparate || options.CountsAgain {
+	if options.Replaces != "" || options.Day != "" || options.IsSeparate || options.CountsAgain || options.IsDelivery {
 		s.config.Outbox.TriggerFlush()
 	}
 	return writeJSON(writer, http.StatusOK, result)
@@ -94,26 +97,51 @@ func (s *Server) getSheet(writer http.ResponseWriter, request request) error {
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-func (s *Server) assignSheet(writer http.ResponseWriter, request request) error {
-	return s.settleSheet(func(ctx context.Context, id string) (client.Sheet, error) {
-		return s.sheets.Assign(ctx, id, request.query.Get("day"))
-	})(writer, request)
+func (s *Server) confirmSheet(writer http.ResponseWriter, request request) error {
+	result, err := s.sheets.Confirm(request.Context(), request.jobID, request.query["other_id"])
+	return s.writeDecided(writer, result, err)
 }
 
-func (s *Server) settleSheet(settle func(ctx context.Context, id string) (client.Sheet, error)) handler {
+func (s *Server) replaceSheets(writer http.ResponseWriter, request request) error {
+	result, err := s.sheets.Replace(request.Context(), request.jobID, request.query["other_id"])
+	return s.writeDecided(writer, result, err)
+}
+
+func (s *Server) withdrawSheet(writer http.ResponseWriter, request request) error {
+	result, err := s.sheets.Withdraw(request.Context(), request.jobID)
+	return s.writeDecided(writer, result, err)
+}
+
+func (s *Server) assignSheet(writer http.ResponseWriter, request request) error {
+	result, err := s.sheets.Assign(request.Context(), request.jobID, request.query.Get("day"))
+	return s.writeDecided(writer, result, err)
+}
+
+func (s *Server) undoDecision(writer http.ResponseWriter, request request) error {
+	result, err := s.sheets.Undo(request.Context(), request.jobID, request.query.Get("decision"), request.credential.role == roleOwner)
+	return s.writeDecided(writer, result, err)
+}
+
+func (s *Server) writeDecided(writer http.ResponseWriter, result client.Sheet, err error) error {
+	if err != nil {
+		return err
+	}
+	s.config.Outbox.TriggerFlush()
+	return writeJSON(writer, http.StatusOK, result)
+}
+
+func refuseReservedID(handle handler) handler {
 	return func(writer http.ResponseWriter, request request) error {
-		result, err := settle(request.Context(), request.jobID)
-		if err != nil {
+		if err := sheet.CheckJobID(request.jobID); err != nil {
 			return err
 		}
-		s.config.Outbox.TriggerFlush()
-		return writeJSON(writer, http.StatusOK, result)
+		return handle(writer, request)
 	}
 }
 
 // getToday also answers while the node is cut off, from what it last knew.
 func (s *Server) getToday(writer http.ResponseWriter, request request) error {
-	today := s.sheets.GuessToday()
+	today := s.sheets.GuessDay(client.SheetOptions{})
 	if s.config.Device.GetStatus().HasMajority {
 		ctx, cancel := context.WithTimeout(request.Context(), todayTimeout)
 		defer cancel()

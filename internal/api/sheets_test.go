@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 func TestSumReportsFailedShardsAndQueuedSheets(t *testing.T) {
 	f := newFixture(t)
 	f.device.operations.failures = []model.ShardFailure{{Shard: 9, Cause: model.CauseShardBlocked}}
-	queued, err := f.client.EnqueueSheet(t.Context(), client.SheetSubmission{SheetOptions: client.SheetOptions{Day: "2027-01-08"}})
+	queued, err := f.client.EnqueueSheet(t.Context(), client.SheetSubmission{SheetOptions: client.SheetOptions{Day: "2027-01-08", ConfirmsDay: true}})
 	requireNoError(t, err)
 	sum, err := f.client.GetSum(t.Context(), "2027-01-08", "")
 	requireNoError(t, err)
@@ -30,6 +31,19 @@ func TestInvalidSheetRequests(t *testing.T) {
 	f.sendRequest("GET", "/v1/sum?day=2027-01-08&prefix=a", "", 400)
 	if len(f.device.answers) > 0 {
 		t.Errorf("the invalid requests saved %d jobs; expected none", len(f.device.answers))
+	}
+}
+
+func TestReservedIDsAreRefused(t *testing.T) {
+	f := newFixture(t)
+	for _, id := range []string{"ceres/day/1", "tally/assignment/x/0", "tally/undated/a", "a/ceres/0", "a/undecided", "a/confirmed", "a/dated", "a/moved"} {
+		for _, collection := range []string{"/v1/jobs/", "/v1/outbox/"} {
+			f.sendRequest("PUT", collection+url.PathEscape(id)+"?program="+testProgram.Digest, "", 400)
+			f.sendRequest("PUT", collection+"?id="+id+"&program="+testProgram.Digest, "", 400)
+		}
+	}
+	for _, id := range []string{"ceres", "a/ceres/b", "tally/a"} {
+		f.sendRequest("PUT", "/v1/jobs/?id="+id+"&program="+testProgram.Digest, "", 202)
 	}
 }
 

@@ -3,23 +3,19 @@ package api
 import (
 	"cmp"
 	"context"
-	"io"
+	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/outbox"
 	"cepheid.example/ceres/internal/sheet"
 )
 
-const (
-	// largeOutputGroupSize bounds the outputs beyond the inline size that a sum holds in memory at once.
-	largeOutputGroupSize = 16
-	maxSumTransferTime   = 10 * time.Minute
-)
+const maxSumTransferTime = 10 * time.Minute
 
 func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	day, filter, err := s.parseSumScope(request)
@@ -35,29 +31,12 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	defer func() { <-s.sumSlot }()
 	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
 	unsaved := s.listUnsavedSheets(filter)
-	sum := client.Sum{Prefix: filter.Prefix, FailedShards: []client.ShardFailure{}}
-	addJobs := func(batch *sheet.Batch, filter model.ListFilter) (err error) {
-		for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = err == nil && from != (model.JobKey{}) {
-			from, err = s.addPage(request.Context(), batch, &sum, filter, from)
-		}
-		return err
-	}
-	batch := sheet.NewBatch()
-	if day == "" {
-		err = addJobs(batch, filter)
-	} else {
-		batch, err = s.sheets.CollectDay(request.Context(), day, addJobs)
-	}
+	sum, failures, err := s.sheets.Sum(request.Context(), day, filter.Prefix)
 	if err != nil {
 		return err
 	}
-	sum.Sheets = batch.Resolve()
-	sum.Sites, sum.Items, err = batch.ComputeTotals(sum.Sheets)
-	if err != nil {
-		return err
-	}
-	sum.Sheets = append(unsaved, sum.Sheets...)
-	sum.Complete = len(sum.FailedShards) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return !listed.State.IsSettled() })
+	sum.Sheets, sum.FailedShards = mergeUnsaved(unsaved, sum.Sheets), convertPage(&model.ListPage{Failures: failures}, false).FailedShards
+	sum.Complete = sum.Complete && len(failures) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return listed.State == client.SheetQueued })
 	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
 	return writeJSON(writer, http.StatusOK, sum)
 }
@@ -84,90 +63,63 @@ func (s *Server) parseSumScope(request request) (day string, filter model.ListFi
 		return "", filter, err
 	case prefix != "" && day != "":
 		return "", filter, newError(client.CodeInvalidRequest, "parameters day and prefix are both set; expected at most one")
+	case (prefix != "" || day == client.NoDay) && request.credential.role < roleOwner:
+		return "", filter, newError(client.CodeForbidden, "only a day's sum is open to a guest token; any other needs the node's own token")
 	case prefix != "":
 		return "", model.ListFilter{Prefix: prefix, IncludesOutputs: true}, checkPrefix(prefix)
-	case day == "":
-		today, err := s.sheets.GetToday(request.Context())
-		if err == nil && today.Doubt != "" {
-			err = newError(client.CodeInvalidRequest, "%s; name the day to sum", today.Doubt)
-		}
-		if err != nil {
-			return "", filter, err
-		}
-		day = today.Day
+	case day != client.NoDay:
+		day, err = s.chooseDay(request.Context(), day)
 	}
-	filter, err = s.sheets.MakeDayFilter(day)
-	return day, filter, err
+	return day, s.sheets.MakeDayFilter(day), err
+}
+
+// chooseDay returns today for an empty day, and refuses an invalid one.
+func (s *Server) chooseDay(ctx context.Context, day string) (string, error) {
+	if day != "" {
+		_, err := sheet.FormatDayPrefix(day)
+		return day, err
+	}
+	today, err := s.sheets.GetToday(ctx)
+	if err == nil && today.Doubt != "" {
+		err = newError(client.CodeInvalidRequest, "%s; name the day", today.Doubt)
+	}
+	return today.Day, err
 }
 
 // listUnsavedSheets returns this device's outbox entries that filter selects.
-func (s *Server) listUnsavedSheets(filter model.ListFilter) []client.Sheet {
-	sheets := []client.Sheet{}
-	for _, entry := range s.config.Outbox.List() {
-		if filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) {
-			sheets = append(sheets, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
-		}
-	}
-	return sheets
+func (s *Server) listUnsavedSheets(filter model.ListFilter) []outbox.Entry {
+	return slices.DeleteFunc(s.config.Outbox.List(), func(entry outbox.Entry) bool { return !filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) })
 }
 
-// addPage adds the page at from to batch, and its failed shards to sum. It returns the start of the next page.
-func (s *Server) addPage(ctx context.Context, batch *sheet.Batch, sum *client.Sum, filter model.ListFilter, from model.JobKey) (model.JobKey, error) {
-	page, err := s.config.Device.ListPage(ctx, filter, from)
-	if err != nil {
-		return from, err
-	}
-	if page.Cause != model.CauseNone {
-		return from, explainFailedPage(&page)
-	}
-	s.addStderr(ctx, &page)
-	converted := convertPage(&page, true)
-	sum.FailedShards = append(sum.FailedShards, converted.FailedShards...)
-	var largeJobs []*client.ListedJob
-	for index := range converted.Jobs {
-		job := &converted.Jobs[index]
-		if job.Result != nil && job.Result.Failure == "" && len(job.Result.Output) != job.Result.OutputSize {
-			largeJobs = append(largeJobs, job)
-		} else {
-			batch.Add(job)
+// mergeUnsaved omits an entry that stays in the outbox only because its saved sheet was not settled.
+func mergeUnsaved(entries []outbox.Entry, sheets []client.Sheet) []client.Sheet {
+	merged := []client.Sheet{}
+	for _, entry := range entries {
+		_, isSaved := slices.BinarySearchFunc(sheets, entry.ID, func(listed client.Sheet, id string) int { return strings.Compare(listed.ID, id) })
+		if !isSaved || entry.Sheet == nil || !strings.HasPrefix(entry.Rejection, entry.ID) {
+			merged = append(merged, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
 		}
 	}
-	for jobs := range slices.Chunk(largeJobs, largeOutputGroupSize) {
-		var group errgroup.Group
-		for _, job := range jobs {
-			group.Go(func() error {
-				output, err := s.fetchOutput(ctx, job.ID)
-				job.Result.Output = output
-				if err != nil {
-					job.Result.Failure = "its output could not be read: " + convertError(err).Message
-				}
-				return ctx.Err()
-			})
-		}
-		err = group.Wait()
-		if err != nil {
-			return from, err
-		}
-		for _, job := range jobs {
-			batch.Add(job)
-			job.Result.Output = nil
-		}
-	}
-	return page.Next, nil
+	return append(merged, sheets...)
 }
 
-func (s *Server) fetchOutput(ctx context.Context, id string) ([]byte, error) {
-	answer, err := s.config.Device.Get(ctx, id, 0)
+func (s *Server) postSiteDecision(writer http.ResponseWriter, request request) error {
+	body, release, err := s.readBody(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if answer.State != model.StateCommitted {
-		return nil, explainUnavailable(&answer)
-	}
-	reader, err := s.config.Device.OpenOutput(ctx, &answer)
+	defer release()
+	var decision client.SiteDecision
+	err = json.Unmarshal(body, &decision)
 	if err != nil {
-		return nil, err
+		return newError(client.CodeInvalidRequest, "the body is not a decision about sites: %v", err)
 	}
-	defer reader.Close()
-	return io.ReadAll(reader)
+	decision.Day, err = s.chooseDay(request.Context(), decision.Day)
+	if err == nil {
+		decision, err = s.sheets.DecideSites(request.Context(), decision, request.credential.role == roleOwner)
+	}
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, decision)
 }

@@ -18,11 +18,11 @@ type assignCommand struct {
 	Day    string   `arg:"" help:"The day, as YYYY-MM-DD, or none."`
 	IDs    []string `arg:"" optional:"" name:"id" sep:"none" help:"The sheets' job IDs."`
 	Prefix *string  `placeholder:"TEXT" help:"Assign each sheet whose ID starts with this and that the day's sum reports as having no day."`
-	meshFlags
+	removalFlags
 }
 
 func (*assignCommand) Help() string {
-	return `Every sum is incomplete while a tally job has an ID that names no day. The day "none" keeps a sheet out of all days. Assigning a sheet again moves it, and "ceres sum --prefix" ignores assignments.
+	return `Every sum is incomplete while a tally job has an ID that names no day. The day "none" keeps a sheet out of all days. Assigning a sheet again moves it.
 
 Examples:
 
@@ -46,6 +46,12 @@ func (c *assignCommand) Run(ctx context.Context, console *Console) error {
 	if c.Prefix != nil {
 		ids, err = c.listUnassigned(ctx, session)
 	}
+	if err != nil {
+		return err
+	}
+	err = c.confirmRemoval(ctx, console, session, c.IDs, func(sheet *client.Sheet) bool {
+		return sheet.Day != c.Day && sheet.Day != "" && sheet.Day != client.NoDay
+	})
 	if err != nil {
 		return err
 	}

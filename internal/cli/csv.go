@@ -30,6 +30,13 @@ func (w *csvWriter) writeRow(cells []string) error {
 	return w.rows.Write(cells)
 }
 
+func (w *csvWriter) writeTable(rows [][]string) error {
+	for _, row := range rows {
+		_ = w.writeRow(row) // flushRows returns the first error
+	}
+	return w.flushRows()
+}
+
 func (w *csvWriter) flushRows() error {
 	w.rows.Flush()
 	return w.rows.Error()

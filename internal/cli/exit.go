@@ -19,6 +19,7 @@ const (
 	exitSpecMismatch  = 7
 	exitPending       = 8
 	exitQueued        = 9
+	exitSilentSites   = 10
 	exitInterrupted   = 130
 )
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/export"
 )
 
@@ -24,7 +25,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Writes each output to a file, each job to a line of jobs.jsonl, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete and no job in it has failed.
+	return `Writes each output to a file, each job to a line of jobs.jsonl, each day's totals and sheet states to sums/, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete and no job in it has failed.
 
 Examples:
 
@@ -43,6 +44,7 @@ func (c *exportCommand) Validate() error {
 // exportSource adds the jobs under prefix to writer, and returns what it may have missed.
 type exportSource interface {
 	Export(ctx context.Context, prefix string, writer *export.Writer) (gaps []export.Gap, problems []string, err error)
+	SumDay(ctx context.Context, day string) (*client.Sum, error)
 }
 
 func (c *exportCommand) Run(ctx context.Context, console *Console) error {
@@ -64,7 +66,9 @@ func (c *exportCommand) Run(ctx context.Context, console *Console) error {
 const offlineExportHint = "Without a majority, name the data directories that are left: ceres export OUTPUT_DIRECTORY DATA_DIRECTORY..."
 
 func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source exportSource) error {
+	sums := &sumExport{source: source, sheetIDs: map[string]bool{}}
 	writer, err := export.NewWriter(c.OutputDirectory, chooseExtension, func(entry *export.Entry) error {
+		sums.noteEntry(entry)
 		if c.JSON {
 			return console.PrintJSON(entry)
 		}
@@ -78,6 +82,9 @@ func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source
 		return newUsageError("%v", err)
 	}
 	gaps, problems, exportErr := source.Export(ctx, c.Prefix, writer)
+	if exportErr == nil {
+		exportErr = sums.writeSums(ctx, c.Prefix, writer)
+	}
 	if exportErr != nil {
 		gaps, problems = export.MakeEndedEarlyGaps(), append(problems, exportErr.Error())
 	}
@@ -100,6 +107,9 @@ func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source
 		exitCode = exitSpecMismatch
 	case len(gaps)+len(problems)+report.UnconfirmedCount+report.MissingOutputCount == 0:
 		exitCode = exitPending
+		if report.PendingCount == 0 {
+			return sums.incompleteErr
+		}
 	}
 	return newExitError(exitCode, "the export may be incomplete; see %s%s", filepath.Join(c.OutputDirectory, export.ReportName), describeReport(report))
 }
@@ -126,6 +136,9 @@ func describeReport(report *export.Report) string {
 		if deviceCount := len(gap.Devices); deviceCount > 0 {
 			fmt.Fprintf(&text, "\n    %d devices may hold them, such as %s", deviceCount, strings.Join(gap.Devices[:min(deviceCount, maxPrintedDevices)], " "))
 		}
+	}
+	for _, day := range report.IncompleteDays {
+		fmt.Fprintf(&text, "\n  the sum of %s is incomplete", day)
 	}
 	for _, problem := range report.Problems {
 		text.WriteString("\n  " + problem)

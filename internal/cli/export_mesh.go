@@ -54,6 +54,11 @@ func (e *meshExport) Export(ctx context.Context, prefix string, writer *export.W
 	}
 }
 
+// SumDay implements exportSource.
+func (e *meshExport) SumDay(ctx context.Context, day string) (*client.Sum, error) {
+	return e.getSum(ctx, day, "")
+}
+
 // listProblems names the jobs that this device knew at the start and a listing may lack.
 func (e *meshExport) listProblems() (problems []string) {
 	if e.status.QueuedJobs > 0 {

@@ -9,18 +9,20 @@ import (
 
 // idFlags choose the ID of a submitted job.
 type idFlags struct {
-	ID       jobID  `xor:"id" placeholder:"ID" help:"The job ID, for a single input. The default is derived from the input."`
-	RandomID bool   `xor:"id" name:"random-id" help:"Run the job anew, under a random ID."`
-	Day      string `placeholder:"YYYY-MM-DD" help:"The day in whose sum a sheet counts. The default is today."`
-	Separate bool   `help:"The sheet is a different one, although an earlier sheet of the day has its name."`
-	Again    bool   `help:"Count the sheet although an identical one counts on another day."`
+	ID         jobID  `xor:"id" placeholder:"ID" help:"The job ID, for a single input. The default is derived from the input."`
+	RandomID   bool   `xor:"id" name:"random-id" help:"Run the job anew, under a random ID."`
+	Day        string `placeholder:"YYYY-MM-DD" help:"The day in whose sum a sheet counts. The default is today."`
+	ConfirmDay bool   `help:"Accept a --day that is not yesterday, today or tomorrow."`
+	Add        bool   `help:"The sheet is a delivery, which adds to the other deliveries of its sites."`
+	Separate   bool   `help:"The sheet adds to all sheets that its sites have on that day."`
+	Again      bool   `help:"Count a delivery although the same file was sent for another day."`
 }
 
 // selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.
 func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool) (bool, error) {
 	areSheets := builtinName == sheet.ProgramName && f.ID == "" && !f.RandomID && !hasPrefix
-	if !areSheets && (f.Day != "" || f.Separate || f.Again) {
-		return false, newUsageError("--day, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
+	if !areSheets && f.makeSheetOptions("") != (client.SheetOptions{}) {
+		return false, newUsageError("--day, --add, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
 	}
 	return areSheets, nil
 }
@@ -33,7 +35,7 @@ func warnOutsideDay(console *Console, builtinName, id string) {
 }
 
 func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
-	options := client.SheetOptions{Day: f.Day, IsSeparate: f.Separate, CountsAgain: f.Again}
+	options := client.SheetOptions{Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
 	if path != "" && path != stdinPath {
 		options.Name = filepath.Base(path)
 	}

@@ -67,6 +67,7 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || isMerged}, 0
 	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
 		state, isResolved := states[job.ID]
+		delete(states, job.ID)
 		switch {
 		// A job that arrived after the first pass may be the correction of one that is listed.
 		case omitsReplaced && (!isResolved || state.State == client.SheetReplaced || state.State == client.SheetWithdrawn):
@@ -82,6 +83,11 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		}
 		return writer.writeJob(job)
 	})
+	for _, state := range states {
+		if isMerged && state.State == client.SheetPending { // an unfinished upload or record, which is no listed job
+			writer.leaveOut(&state)
+		}
+	}
 	console.hasPrintedJSON = jobCount > 0
 	if err = errors.Join(err, writer.flushRows(), output.Flush()); err != nil {
 		return fmt.Errorf("the listing is incomplete after %d jobs: %w", jobCount, err)
@@ -118,21 +124,25 @@ func (r *listRun) visitJobs(ctx context.Context, options client.ListOptions, vis
 	return nil
 }
 
-// resolveSheets returns the state of each job under prefix. Only with outputs does it compare sheets by their content.
-func (r *listRun) resolveSheets(ctx context.Context, prefix string, includesOutputs bool) (map[string]client.Sheet, error) {
-	batch := sheet.NewBatch()
-	batch.AcceptsAnyOutput = true
-	options := client.ListOptions{Prefix: prefix, IncludesOutputs: includesOutputs, IncludesRecords: true}
-	err := r.visitJobs(ctx, options, func(job *client.ListedJob) error {
-		err := r.loadOutput(ctx, options, job)
-		batch.Add(job)
-		return err
-	})
+// resolveSheets returns the state of each job under prefix. Only with readsLargeOutputs does it know the sites of every sheet.
+func (r *listRun) resolveSheets(ctx context.Context, prefix string, readsLargeOutputs bool) (map[string]client.Sheet, error) {
+	records := sheet.NewRecords()
+	records.AcceptsAnyOutput = true
+	for _, inputPrefix := range sheet.ListInputPrefixes(prefix) {
+		err := r.visitJobs(ctx, client.ListOptions{Prefix: inputPrefix, IncludesOutputs: true, IncludesRecords: true}, func(job *client.ListedJob) error {
+			err := r.loadOutput(ctx, client.ListOptions{IncludesOutputs: readsLargeOutputs}, job)
+			records.Add(job)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	states := map[string]client.Sheet{}
-	for _, state := range batch.Resolve() {
+	for _, state := range records.Resolve(prefix).ListSheets(prefix) {
 		states[state.ID] = state
 	}
-	return states, err
+	return states, nil
 }
 
 // loadOutput verifies the job's output, and fetches one that is too large for a page.

@@ -124,7 +124,7 @@ func (w *jobWriter) parseOutput(result *client.ListedResult) ([][]string, error)
 }
 
 func (w *jobWriter) leaveOut(state *client.Sheet) {
-	w.console.printNotice("left out %q: %s", state.ID, escapeLine(describeSheet(state, "")))
+	w.console.printNotice("left out %q: %s", state.ID, escapeLine(describeSheet(state)))
 	w.unsettled.add(state.State)
 }
 

@@ -93,7 +93,7 @@ func (c *runCommand) runSheet(ctx context.Context, console *Console, session *se
 	if err != nil || !result.State.IsSettled() {
 		return cmp.Or(err, checkSheet(result, c.Input))
 	}
-	console.printNotice("%s: %s", escapeLine(result.ID), escapeLine(describeSheet(result, c.Input)))
+	console.printNotice("%s: %s", escapeLine(result.ID), escapeLine(describeSheet(result)))
 	return nil
 }
 

@@ -43,69 +43,120 @@ func (c unsettledCounts) check(subject string) error {
 // checkSheet returns an error, with the reason and the remedy, unless the sheet from the file at path is settled.
 func checkSheet(result *client.Sheet, path string) error {
 	for _, unsettled := range unsettledStates {
-		if unsettled.state == result.State && result.AssignedDay != client.NoDay {
-			return newExitError(unsettled.exitCode, "%s: %s%s", escapeLine(result.ID), describeSheet(result, path), listRemedies(result, path))
+		if unsettled.state == result.State && result.Day != client.NoDay {
+			return newExitError(unsettled.exitCode, "%s: %s%s%s", escapeLine(result.ID), describeSheet(result), describeOthers(result), listRemedies(result, path))
 		}
 	}
 	return nil
 }
 
-// describeSheet returns a sheet's state as its sender reads it. path may be empty.
-func describeSheet(result *client.Sheet, path string) string {
+// describeSheet returns a sheet's state as its sender reads it.
+func describeSheet(result *client.Sheet) string {
+	notes := append([]string{describeState(result)}, result.Omissions...)
+	if result.State == client.SheetCounted && result.Reason != "" {
+		notes = slices.Insert(notes, 1, result.Reason)
+	}
+	return strings.Join(notes, "; ")
+}
+
+func describeState(result *client.Sheet) string {
 	switch {
-	case result.AssignedDay == client.NoDay:
+	case result.State == client.SheetCounted && result.Day == client.NoDay:
 		return "assigned to no day's sum"
 	case result.State == client.SheetCounted && result.AssignedDay != "":
 		return "assigned to the sum of " + result.AssignedDay
-	case result.State == client.SheetCounted && sheet.GetDay(result.ID) == "":
+	case result.State == client.SheetCounted && result.Day == "":
 		return "counted under its own job ID, in no day's sum"
-	case result.State == client.SheetCounted && result.Repeated:
-		return strings.TrimSuffix("already counted; "+result.Reason, "; ")
 	case result.State == client.SheetCounted:
-		return strings.TrimSuffix("counted; "+result.Reason, "; ")
+		return map[bool]string{true: "already "}[result.Repeated] + "counted" + map[bool]string{true: " as a delivery"}[result.IsDelivery]
 	case result.State == client.SheetDuplicate:
 		return "found twice: " + result.Reason
-	case result.Question == client.QuestionOtherDay:
-		return strings.TrimPrefix(result.Reason, "it is ")
-	case result.Repeated && result.State.IsSettled():
-		return fmt.Sprintf("already sent, and %s; to restore it, run `%s`", result.Reason, formatCorrection(result.OtherID, path))
+	case result.Repeated && result.State == client.SheetReplaced:
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres replace %s %s`", result.Reason, quoteArgument(result.ID), quoteArgument(result.OtherID))
+	case result.Repeated && result.State == client.SheetWithdrawn:
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres undo %s`", result.Reason, quoteArgument(result.ID))
 	}
 	return notCountedPrefix + result.Reason
+}
+
+// describeOthers returns the sheets that a question refers to, with the totals that differ, each on a new line.
+func describeOthers(result *client.Sheet) string {
+	var text strings.Builder
+	if len(result.Others) > 0 && !result.SentAt.IsZero() {
+		text.WriteString("\n  This sheet" + escapeLine(describeOrigin(result.SheetOrigin)))
+	}
+	for _, other := range result.Others {
+		fmt.Fprintf(&text, "\n  %s%s", escapeLine(other.ID), escapeLine(describeOrigin(other.SheetOrigin)))
+		for _, difference := range other.Differences {
+			text.WriteString("\n    " + escapeLine(fmt.Sprintf("%s, %s: %s there, %s in this sheet", difference.Site, difference.Item,
+				formatQuantity(difference.OtherQuantity, difference.Unit), formatQuantity(difference.Quantity, difference.Unit))))
+		}
+		if omittedCount := other.DifferenceCount - len(other.Differences); omittedCount > 0 {
+			fmt.Fprintf(&text, "\n    and %d more differences", omittedCount)
+		} else if other.DifferenceCount == 0 {
+			text.WriteString("\n    the same totals")
+		}
+	}
+	return text.String()
+}
+
+func formatQuantity(quantity, unit string) string {
+	if quantity == "" {
+		return "none"
+	}
+	return strings.TrimSpace(quantity + " " + unit)
+}
+
+func describeOrigin(origin client.SheetOrigin) string {
+	if origin.SentAt.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(": %s %q, sent %s from device %s", describeKind(origin), origin.Name, formatSendTime(origin), origin.Device)
+}
+
+func describeKind(origin client.SheetOrigin) string {
+	if origin.IsDelivery {
+		return "delivery"
+	}
+	return "stock count"
+}
+
+func formatSendTime(origin client.SheetOrigin) string {
+	if origin.SentAt.IsZero() {
+		return ""
+	}
+	return origin.SentAt.Format("2006-01-02 15:04")
 }
 
 // listRemedies returns the commands that settle a sheet, each on a new line.
 func listRemedies(result *client.Sheet, path string) string {
 	id := quoteArgument(result.ID)
-	var remedies [][2]string
+	var remedies []string
 	switch {
-	case result.Question == client.QuestionOtherDay:
-		return "\n  If the stock is the same on both days, repeat the command with --again."
 	case result.Question == client.QuestionUnknownDay:
-		return "\n  Nothing was saved. Repeat the command with --day YYYY-MM-DD, and set the clock if it is wrong."
+		return "\n  Nothing was saved. Repeat the command with --day YYYY-MM-DD --confirm-day, and set the clock if it is wrong."
 	case result.Question == client.QuestionUnassigned:
 		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + "\n  To keep it out of every day: ceres assign none " + id
 	case result.State == client.SheetRejected:
-		remedies = [][2]string{{"To send a repaired file", formatCorrection(result.ID, path)}}
+		remedies = []string{"To send a repaired file: " + formatCorrection(result.ID, path)}
 	case result.State != client.SheetUndecided:
 		return ""
-	case result.Question == client.QuestionOtherSites && path != "":
-		remedies = [][2]string{{"If that is intended", formatCorrection(result.OtherID, path) + " --other-sites"}, {"If it is a different sheet", "ceres confirm " + id}}
-	case result.Question == client.QuestionOtherSites:
-		return fmt.Sprintf("\n  If that is intended: ceres confirm %s\n  To restore the earlier sheet: %s", id, formatCorrection(result.ID, path))
-	case result.Question == client.QuestionAlreadyCorrected && path != "":
-		remedies = [][2]string{{"To replace that correction", formatCorrection(result.OtherID, path)}}
-	case result.Question == client.QuestionKnownName:
-		remedies = [][2]string{{"If it is a correction", formatCorrection(result.OtherID, path)}, {"If it is a different sheet", "ceres confirm " + id}}
-	case result.Question == "" && result.OtherID != "":
-		remedies = [][2]string{{"To count both", "ceres confirm " + id}, {"To count it alone", "ceres withdraw " + quoteArgument(result.OtherID)}}
+	case len(result.Others) > 0:
+		var otherIDs []string
+		for _, other := range result.Others {
+			otherIDs = append(otherIDs, quoteArgument(other.ID))
+		}
+		arguments := id + " " + strings.Join(otherIDs, " ")
+		remedies = []string{"If it replaces that sheet: ceres replace " + arguments, "If it adds to it: ceres confirm " + arguments}
+		if len(otherIDs) > 1 {
+			remedies = []string{"If it replaces them (omit those that it does not): ceres replace " + arguments, "If it adds to them: ceres confirm " + arguments}
+		}
+	case result.Question == client.QuestionUnknownSite:
+		remedies = []string{"If the name is misspelt: " + formatCorrection(result.ID, path), "If it is another site: ceres confirm " + id}
 	default:
-		remedies = [][2]string{{"To count it as it is", "ceres confirm " + id}}
+		remedies = []string{"To count it as it is: ceres confirm " + id}
 	}
-	var text strings.Builder
-	for _, remedy := range append(remedies, [2]string{"To drop it", "ceres withdraw " + id}) {
-		fmt.Fprintf(&text, "\n  %s: %s", remedy[0], remedy[1])
-	}
-	return text.String()
+	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id), "\n  ")
 }
 
 func formatCorrection(id, path string) string {

@@ -24,6 +24,7 @@ Examples:
 
 	ceres submit tally *.csv
 	ceres submit tally *.csv --queue
+	ceres submit tally waybill-12.csv --add
 	ceres submit triage photos/*.jpg --prefix triage/flight-4/`
 }
 

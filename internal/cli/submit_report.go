@@ -87,7 +87,7 @@ func (r *submitReport) countResult(result *submitResult, err error) string {
 	case err != nil:
 		r.otherErr = cmp.Or(r.otherErr, err)
 		if result.Sheet != nil && result.Sheet.Question == client.QuestionUnknownDay {
-			return describeSheet(result.Sheet, result.File)
+			return describeSheet(result.Sheet)
 		}
 		return "failed: " + err.Error()
 	case result.Job != nil && result.State == client.StateQueued:
@@ -102,7 +102,7 @@ func (r *submitReport) countResult(result *submitResult, err error) string {
 		description = fmt.Sprintf("%s in epoch %d by %d of %d devices: %s",
 			result.State, receipt.Epoch, len(receipt.StoredBy), len(receipt.Group), strings.Join(abbreviateDeviceIDs(receipt.StoredBy), " "))
 	case result.Sheet != nil:
-		description = describeSheet(result.Sheet, result.File)
+		description = describeSheet(result.Sheet)
 	case result.Outcome.DescribeFailure() != "":
 		description = notCountedPrefix + result.Outcome.DescribeFailure()
 	default:

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
+	"strings"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 type sumCommand struct {
@@ -20,7 +23,7 @@ type sumCommand struct {
 }
 
 func (*sumCommand) Help() string {
-	return `Writes three tables: each sheet with its state, the totals per site and item, and the totals per item over all sites. Use the totals only if the exit code is 0. Otherwise stderr names each sheet that is missing from them, and the command that settles it.
+	return `Writes three tables: each sheet with its state, the totals per site and item, and the totals per item over all sites. Use the totals only if the exit code is 0. Otherwise stderr names each sheet and each site that is missing from them, and the command that settles it.
 
 Examples:
 
@@ -62,33 +65,70 @@ func (s *session) getSum(ctx context.Context, day, prefix string) (*client.Sum, 
 }
 
 func (c *sumCommand) writeTables(output io.Writer, console *Console, sum *client.Sum) (err error) {
-	sheetRows := [][]string{{"job_id", "state", "reason"}}
-	for _, listed := range sum.Sheets {
-		sheetRows = append(sheetRows, []string{listed.ID, string(listed.State), listed.Reason})
-	}
-	siteRows := [][]string{{"site", "item", "quantity", "unit", "sheets"}}
-	for _, total := range sum.Sites {
-		siteRows = append(siteRows, []string{total.Site, total.Item, total.Quantity, total.Unit, strconv.Itoa(total.SheetCount)})
-	}
-	itemRows := [][]string{siteRows[0][1:]}
-	for _, total := range sum.Items {
-		itemRows = append(itemRows, []string{total.Item, total.Quantity, total.Unit, strconv.Itoa(total.SheetCount)})
-	}
+	tables := makeSumTables(sum)
 	if c.CSV != "" {
-		writer := newCSVWriter(output, console)
-		for _, row := range map[string][][]string{"sheets": sheetRows, "sites": siteRows, "items": itemRows}[c.CSV] {
-			err = cmp.Or(err, writer.writeRow(row))
-		}
-		return cmp.Or(err, writer.flushRows())
+		return newCSVWriter(output, console).writeTable(tables[c.CSV])
 	}
-	for _, table := range []struct {
-		title string
-		rows  [][]string
-	}{{"Sheets", sheetRows}, {"\nPer site", siteRows}, {"\nAll sites", itemRows}} {
-		fmt.Fprintln(output, table.title)
-		err = cmp.Or(err, (&Console{Stdout: output}).printTable(table.rows))
+	for _, table := range [][2]string{{"Sheets", "sheets"}, {"\nPer site", "sites"}, {"\nAll sites", "items"}} {
+		fmt.Fprintln(output, table[0])
+		err = cmp.Or(err, (&Console{Stdout: output}).printTable(tables[table[1]]))
 	}
 	return err
+}
+
+// makeSumTables returns the tables sheets, sites and items. The last two have the column delivered if the sum has deliveries.
+func makeSumTables(sum *client.Sum) map[string][][]string {
+	tables := map[string][][]string{"sheets": {{"job_id", "state", "reason", "kind", "sent", "sites", "left_out"}}}
+	for _, listed := range sum.Sheets {
+		tables["sheets"] = append(tables["sheets"], []string{
+			listed.ID, string(listed.State), listed.Reason, describeKind(listed.SheetOrigin), formatSendTime(listed.SheetOrigin),
+			sheet.JoinSites(listed.Sites), strings.Join(listed.Omissions, "; "),
+		})
+	}
+	header := []string{"site", "item", "quantity", "unit", "sheets"}
+	if slices.ContainsFunc(sum.Sites, func(total client.Total) bool { return total.Delivered != "" }) {
+		header = append(header, "delivered")
+	}
+	for firstColumn, totals := range [][]client.Total{sum.Sites, sum.Items} {
+		rows := [][]string{header[firstColumn:]}
+		for _, total := range totals {
+			row := []string{total.Site, total.Item, total.Quantity, total.Unit, strconv.Itoa(total.SheetCount), cmp.Or(total.Delivered, "0")}
+			rows = append(rows, row[firstColumn:len(header)])
+		}
+		tables[header[firstColumn]+"s"] = rows
+	}
+	return tables
+}
+
+// checkSites returns an error, with the remedies, if a site may be missing from the sum.
+func checkSites(sum *client.Sum) error {
+	var text strings.Builder
+	for _, report := range sum.SiteReports {
+		if report.State == client.SiteSilent {
+			fmt.Fprintf(&text, "\n  %s: %s", escapeLine(report.Site), report.Reason)
+		}
+	}
+	switch {
+	case text.Len() > 0:
+		return newExitError(exitSilentSites, "the sum is incomplete, because sites are silent:%s\n"+
+			"  If a site sends nothing that day: ceres sites excuse --day %s SITE\n  If it sends no more sheets: ceres sites close --day %[2]s SITE", &text, sum.Day)
+	case sum.UnreachableDevices > 0:
+		return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable, and may hold sheets\n"+
+			"  To name the sites that must report: ceres sites expect --day %s SITE...\n  If no site is missing: ceres sites accept --day %[2]s", sum.UnreachableDevices, sum.Day)
+	}
+	return nil
+}
+
+// checkSum returns an error if the totals may be incomplete.
+func checkSum(sum *client.Sum) error {
+	failures, counts := map[int]client.ShardFailure{}, unsettledCounts{}
+	for _, failure := range sum.FailedShards {
+		failures[failure.Shard] = failure
+	}
+	for _, listed := range sum.Sheets {
+		counts.add(listed.State)
+	}
+	return errors.Join(describeFailures(failures), counts.check("the sum"), checkSites(sum))
 }
 
 // reportSum writes what the totals lack to stderr, and returns an error if they may be incomplete.
@@ -99,16 +139,24 @@ func reportSum(console *Console, sum *client.Sum) error {
 		err := checkSheet(&listed, "")
 		if err != nil {
 			console.printNotice("%s", escapeText(err.Error()))
+		} else if listed.State == client.SheetCounted && (listed.Reason != "" || listed.Omissions != nil) {
+			console.printNotice("%s: %s", escapeLine(listed.ID), escapeLine(describeSheet(&listed)))
+		}
+	}
+	for _, report := range sum.SiteReports {
+		if report.State == client.SiteNew {
+			console.printNotice("%s is a new site; if the name is misspelt, correct its sheet", escapeLine(report.Site))
+		}
+	}
+	for _, decision := range sum.SiteDecisions {
+		if decision.Day == sum.Day {
+			console.printNotice("%s", describeSiteDecision(&decision))
 		}
 	}
 	settledCount := counts[client.SheetCounted] + counts[client.SheetReplaced] + counts[client.SheetWithdrawn] + counts[client.SheetDuplicate]
 	console.printNotice("%s: %d counted, %d replaced, %d withdrawn, %d found twice, %d could not be counted", escapeLine(sum.Prefix),
 		counts[client.SheetCounted], counts[client.SheetReplaced], counts[client.SheetWithdrawn], counts[client.SheetDuplicate], len(sum.Sheets)-settledCount)
-	failures := map[int]client.ShardFailure{}
-	for _, failure := range sum.FailedShards {
-		failures[failure.Shard] = failure
-	}
-	err := errors.Join(describeFailures(failures), counts.check("the sum"))
+	err := checkSum(sum)
 	if err == nil && len(sum.Sheets) == 0 {
 		return newExitError(exitNotFound, "no sheet's job ID starts with %q; name another day, as in `ceres sum 2027-01-08`", sum.Prefix)
 	}

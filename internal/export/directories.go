@@ -11,9 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/blob"
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/ledger"
@@ -52,12 +54,15 @@ type Directories struct {
 	view          *placement.View
 	recoveryEpoch model.Epoch
 	problems      []string
+	sheets        *sheet.Records
+	resolveSheets func() *sheet.Resolution
 }
 
 // OpenDirectories fails if a path is no data directory, or the paths belong to several meshes.
 // A store that cannot be read is a problem of the export.
 func OpenDirectories(paths []string) (*Directories, error) {
-	d := &Directories{meshPaths: map[identity.MeshID]string{}}
+	d := &Directories{meshPaths: map[identity.MeshID]string{}, sheets: sheet.NewRecords()}
+	d.resolveSheets = sync.OnceValue(func() *sheet.Resolution { return d.sheets.Resolve("") })
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
 		err := d.addDirectory(path)
 		if err != nil {
@@ -161,13 +166,43 @@ func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer)
 		copies, readReplicas := d.readShard(shard, prefix, proof)
 		proof.checkShard(shard, readReplicas)
 		for _, jobCopies := range copies {
-			for _, merged := range mergeCopies(jobCopies) {
-				group.Go(func() error { return writer.Add(d.readOutput(merged)) })
-			}
+			group.Go(func() error { return d.exportJob(jobCopies, prefix, writer) })
 		}
 	}
 	err := cmp.Or(group.Wait(), ctx.Err())
 	return proof.gaps.ListGaps(), d.problems, err
+}
+
+// exportJob writes a job under prefix, and keeps one that a sum depends on.
+func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writer) error {
+	for index, merged := range mergeCopies(copies) {
+		entry, output := d.readOutput(merged)
+		if sheet.IsResolverInput(entry.ID, entry.Spec.Program) && (index == 0 || entry.State == client.StateCommitted) {
+			d.sheets.AddOutcome(entry.ID, copies[0].Spec, merged.outcome, output)
+		}
+		if !strings.HasPrefix(entry.ID, prefix) || sheet.IsRecord(entry.ID, copies[0].Spec) {
+			continue
+		}
+		err := writer.Add(entry, output)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SumDay returns a day's sum over the jobs that Export has read.
+func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
+	conditions := sheet.Conditions{}
+	if d.view != nil {
+		// A device that the last view lacks may have queued a sheet, unless its directory is here.
+		devices := map[model.DeviceID]bool{{}: true}
+		for _, r := range d.replicas {
+			devices[r.device] = true
+		}
+		conditions.UnreachableCount = max(0, d.view.FieldSize-max(d.view.PresentCount, len(devices)-1))
+	}
+	return d.resolveSheets().SumDay(day, conditions)
 }
 
 // readShard returns the copies of each job, and the replicas whose records of shard were all read.
@@ -175,7 +210,7 @@ func (d *Directories) readShard(shard model.Shard, prefix string, proof *proof) 
 	copies = map[string][]recordCopy{}
 	for _, r := range d.replicas {
 		addRecord := func(record *model.Record, isDisputed bool) bool {
-			if strings.HasPrefix(record.ID, prefix) && !sheet.IsRecord(record.ID, record.Spec) {
+			if strings.HasPrefix(record.ID, prefix) || sheet.IsResolverInput(record.ID, record.Spec.Program.Digest.String()) {
 				copies[record.ID] = append(copies[record.ID], recordCopy{record, r.Store, !isDisputed && proof.isCurrent(r, shard, record)})
 			}
 			return true

@@ -19,6 +19,7 @@ const (
 	IndexName       = "jobs.jsonl"
 	ReportName      = "report.json"
 	outputsName     = "outputs"
+	sumsName        = "sums"
 	unconfirmedName = "unconfirmed"
 )
 
@@ -43,7 +44,7 @@ type Entry struct {
 
 // Report says what an export may lack.
 type Report struct {
-	// Complete means that every saved job has its one committed outcome in the export.
+	// Complete means that every saved job has its one committed outcome in the export, and every day's sum is complete.
 	Complete           bool     `json:"complete"`
 	Prefix             string   `json:"prefix"`
 	CommittedCount     int      `json:"committed_count"`
@@ -52,6 +53,7 @@ type Report struct {
 	UnconfirmedCount   int      `json:"unconfirmed_count"`
 	ConflictCount      int      `json:"conflict_count"`
 	MissingOutputCount int      `json:"missing_output_count"`
+	IncompleteDays     []string `json:"incomplete_days,omitempty"`
 	MissingShards      []Gap    `json:"missing_shards"`
 	Problems           []string `json:"problems"`
 }
@@ -74,6 +76,7 @@ type Writer struct {
 	mutex       sync.Mutex
 	index       *os.File
 	directories map[string]bool
+	failedIDs   map[string]bool
 	report      Report
 }
 
@@ -96,7 +99,7 @@ func NewWriter(directory string, chooseExtension func(output []byte) string, onE
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{root: root, chooseExtension: chooseExtension, onEntry: onEntry, directories: map[string]bool{}}
+	w := &Writer{root: root, chooseExtension: chooseExtension, onEntry: onEntry, directories: map[string]bool{}, failedIDs: map[string]bool{}}
 	w.index, err = w.createFile(IndexName)
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
@@ -135,6 +138,9 @@ func (w *Writer) Add(entry Entry, output []byte) error {
 		w.directories[path.Dir(entry.File)], w.directories[path.Dir(path.Dir(entry.File))] = true, true
 	}
 	w.report.countEntry(&entry)
+	if entry.State == client.StateCommitted && entry.Outcome.DescribeFailure() != "" {
+		w.failedIDs[entry.ID] = true
+	}
 	return w.onEntry(&entry)
 }
 
@@ -159,9 +165,6 @@ func (r *Report) countEntry(entry *Entry) {
 	switch entry.State {
 	case client.StateCommitted:
 		r.CommittedCount++
-		if entry.Outcome.DescribeFailure() != "" {
-			r.FailedCount++
-		}
 	case client.StateSaved:
 		r.PendingCount++
 	case StateConflict:
@@ -174,11 +177,31 @@ func (r *Report) countEntry(entry *Entry) {
 	}
 }
 
+// AddSumFile writes one file of a day's sum.
+func (w *Writer) AddSumFile(day, name string, content []byte) error {
+	directory := path.Join(sumsName, day)
+	w.directories[sumsName], w.directories[directory] = true, true
+	return w.writeOutput(path.Join(directory, name), content)
+}
+
+// ReportSum enters a sum into the report. A rejected sheet that is replaced or withdrawn no longer counts as a failed job.
+func (w *Writer) ReportSum(sum *client.Sum) {
+	if !sum.Complete && sum.Day != client.NoDay {
+		w.report.IncompleteDays = append(w.report.IncompleteDays, sum.Day)
+	}
+	for _, sheet := range sum.Sheets {
+		if sheet.State.IsSettled() {
+			delete(w.failedIDs, sheet.ID)
+		}
+	}
+}
+
 // Finish makes all files durable, writes the report last, and closes the writer.
 func (w *Writer) Finish(prefix string, gaps []Gap, problems []string) (*Report, error) {
 	report := &w.report
 	report.Prefix, report.MissingShards, report.Problems = prefix, append([]Gap{}, gaps...), append([]string{}, problems...)
-	report.Complete = len(gaps)+len(problems)+report.PendingCount+report.UnconfirmedCount+report.ConflictCount+report.MissingOutputCount == 0
+	report.FailedCount = len(w.failedIDs)
+	report.Complete = len(report.IncompleteDays)+len(gaps)+len(problems)+report.PendingCount+report.UnconfirmedCount+report.ConflictCount+report.MissingOutputCount == 0
 	content, err := json.MarshalIndent(report, "", " ")
 	err = errors.Join(err, w.index.Sync(), w.index.Close(), w.root.Close())
 	for directory := range w.directories {

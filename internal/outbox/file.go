@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
@@ -35,8 +36,9 @@ type header struct {
 
 type queuedSheet struct {
 	client.SheetOptions
-	// Sequence orders the sheets of one outbox, because an edit must follow the sheet whose name it has.
+	// Sequence orders the sheets of one outbox, because a correction must follow the sheet that it replaces.
 	Sequence uint64
+	Time     time.Time `json:",omitzero"`
 }
 
 func formatJobFileName(id string) string {
@@ -51,7 +53,7 @@ func formatProgramFileName(program model.BlobRef) string {
 func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec}
 	if entry.Sheet != nil {
-		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence}
+		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.queueTime}
 	}
 	encoded, err := json.Marshal(fields)
 	return append(formatHeaderLine(encoded), input...), err

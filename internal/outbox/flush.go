@@ -12,6 +12,7 @@ import (
 
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/sheet"
 )
 
 // maxConcurrentSubmissions also bounds the memory of a flush, at 8 MiB each.
@@ -72,6 +73,11 @@ func (o *Outbox) flushEntries(ctx context.Context) {
 func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	// An earlier release may have queued a reserved ID.
+	if err := sheet.CheckJobID(entry.ID); err != nil {
+		o.rejectEntry(entry, err.Error())
+		return nil
 	}
 	answer, err := o.submitEntry(ctx, entry)
 	switch {

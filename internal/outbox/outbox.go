@@ -40,7 +40,6 @@ var (
 // Device is the part of [node.Node] that an outbox uses.
 type Device interface {
 	sheet.Device
-	GetStatus() node.Status
 	OpenProgram(digest model.Digest) (io.ReadCloser, error)
 }
 
@@ -53,9 +52,10 @@ type Entry struct {
 	Rejection string
 	// Sheet is set for a sheet, which the node's own tally reads, so Spec has no
 	// program. Its Rejection is why it does not count, and ends once that is settled.
-	Sheet    *client.SheetOptions
-	fileName string
-	sequence uint64
+	Sheet     *client.SheetOptions
+	fileName  string
+	sequence  uint64
+	queueTime time.Time
 }
 
 // Outbox is safe for concurrent use.
@@ -119,7 +119,7 @@ func (o *Outbox) loadEntry(fileName string) error {
 	decoded, err := decodeHeader(fileName, file)
 	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, fileName: fileName}
 	if decoded.Sheet != nil {
-		entry.Sheet, entry.sequence = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence
+		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
 		o.lastSequence = max(o.lastSequence, entry.sequence)
 	}
 	if err != nil {

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,35 +29,36 @@ const (
 // GetSheetService returns the service that sends the queued sheets.
 func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
-// AddSheet is Add for a sheet, and returns the ID that the sheet will have. A
-// repetition changes nothing, unless it brings an answer to a question.
-func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (string, error) {
-	dated := options
-	dated.Day = cmp.Or(options.Day, o.sheets.GuessToday().Day)
+// AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
+// or a question about the day that options name. A repetition with equal options changes nothing.
+func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.Sheet, error) {
+	day, dated := o.sheets.GuessDay(options), options
+	dated.Day = day.Day
 	sheetID, err := sheet.DeriveID(dated, content)
-	if err != nil {
-		return "", err
+	if err != nil || options.Day != "" && options.Replaces == "" && day.Doubt != "" {
+		return client.Sheet{ID: sheetID, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, err
 	}
+	options.ConfirmsDay = options.Day != "" // that day may be long past when the mesh returns
+	queued := client.Sheet{ID: sheetID, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"}
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
 	id := sheetID
-	if existing := o.entries[id]; existing != nil && existing.Sheet != nil && options.Replaces != "" && existing.Sheet.Replaces != options.Replaces {
-		// The content is also queued for another purpose, as when a correction restores a queued original.
-		id = fmt.Sprintf("%s+%08x", id, crc32.ChecksumIEEE([]byte(options.Replaces)))
-	}
-	o.lastSequence++
-	entry := &Entry{ID: id, Spec: model.Spec{Input: model.MakeBlobRef(content)}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence}
 	switch existing := o.entries[id]; {
 	case existing == nil:
 	case existing.Sheet == nil:
-		return "", fmt.Errorf("%w: %q", ErrSpecMismatch, id)
-	case options.IsSeparate || options.CountsAgain || options.ChangesSites || options.Day != existing.Sheet.Day:
-		entry.sequence = existing.sequence
+		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
+	case options == client.SheetOptions{Name: options.Name}, options == *existing.Sheet && (options.Replaces == "" || existing.sequence == o.lastSequence):
+		return queued, nil
 	default:
-		return sheetID, nil
+		// The content is queued again with an answer, or as a correction that restores it.
+		id = fmt.Sprintf("%s+%d", id, o.lastSequence)
+	}
+	o.lastSequence++
+	entry := &Entry{
+		ID: id, Spec: model.Spec{Input: model.MakeBlobRef(content)}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(),
 	}
 	_, err = o.storeEntry(entry, nil, content)
-	return sheetID, err
+	return queued, err
 }
 
 // flushSheets sends the sheets with one name, and their corrections, in the order in which they were queued.
@@ -87,7 +88,7 @@ func (o *Outbox) groupSheets(includesUnsettled bool) map[string][]*Entry {
 	groups := map[string][]*Entry{}
 	for _, entry := range slices.SortedFunc(maps.Values(o.entries), func(a, b *Entry) int { return cmp.Compare(a.sequence, b.sequence) }) {
 		if entry.Sheet != nil && (entry.Rejection == "" || includesUnsettled) {
-			name := sheet.FoldName(cmp.Or(entry.Sheet.Replaces, entry.ID))
+			name, _, _ := strings.Cut(entry.ID, "@")
 			groups[name] = append(groups[name], entry)
 		}
 	}
@@ -100,7 +101,8 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	var result client.Sheet
 	err = cmp.Or(ctx.Err(), err)
 	if err == nil {
-		result, err = o.sheets.SendQueued(ctx, client.SheetSubmission{SheetOptions: *entry.Sheet, Content: content, Wait: sheetWait}, entry.ID)
+		queued := sheet.Queued{ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime}
+		result, err = o.sheets.SendQueued(ctx, client.SheetSubmission{SheetOptions: *entry.Sheet, Content: content, Wait: sheetWait}, queued)
 	}
 	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
 	switch {
@@ -112,7 +114,7 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 		o.rejectEntry(entry, err.Error())
 	case err != nil:
 		return false, err
-	case result.State.IsSettled(), result.AssignedDay == client.NoDay:
+	case result.State.IsSettled(), result.Day == client.NoDay:
 		err = o.finishEntry(entry)
 		return err == nil, err
 	default:

@@ -16,29 +16,27 @@ import (
 
 type meshDevice struct{ *sheettest.Mesh }
 
-func (meshDevice) GetStatus() node.Status { return node.Status{HasDiskSpace: true} }
-
 func (meshDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
 	return nil, node.ErrUnknownProgram
 }
 
 func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row string) string {
 	t.Helper()
-	id, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"))
+	queued, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return id
+	return queued.ID
 }
 
 func requireCountedOutputs(t *testing.T, device meshDevice, expectedRows ...string) {
 	t.Helper()
-	batch := sheet.NewBatch()
-	for _, job := range device.ListJobs("tally/") {
-		batch.Add(&job)
+	sum, _, err := sheet.NewService(device).Sum(t.Context(), "", "tally/")
+	if err != nil {
+		t.Fatal(err)
 	}
 	var rows []string
-	for _, listed := range batch.Resolve() {
+	for _, listed := range sum.Sheets {
 		if answer, _ := device.Get(context.Background(), listed.ID, 0); listed.State == client.SheetCounted {
 			rows = append(rows, strings.TrimSpace(strings.TrimPrefix(string(answer.Outcome.Output), sheettest.Header)))
 		}
@@ -80,11 +78,11 @@ func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 	rejected := addSheet(t, outbox, client.SheetOptions{Name: "bad.csv"}, "B,Rice,many,kg")
 	outbox.flushSheets(t.Context(), false)
 	requireCounts(t, outbox, 0, 2)
-	if entries := outbox.List(); !strings.Contains(entries[0].Rejection, `"many"`) || !strings.Contains(entries[1].Rejection, "it has the name of") {
+	if entries := outbox.List(); !strings.Contains(entries[0].Rejection, `"many"`) || !strings.Contains(entries[1].Rejection, "already is a stock count") {
 		t.Fatalf("entries are %+v; expected tally's reason and the question", entries)
 	}
 
-	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit)
+	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit, nil)
 	_, withdrawErr := outbox.sheets.Withdraw(t.Context(), rejected)
 	if confirmErr != nil || withdrawErr != nil {
 		t.Fatal(confirmErr, withdrawErr)
@@ -92,4 +90,23 @@ func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 	outbox.flushSheets(t.Context(), true)
 	requireCounts(t, outbox, 0, 0)
 	requireCountedOutputs(t, device, "A,Rice,100,kg", "A,Rice,80,kg")
+}
+
+func TestQueuedAnswersApplyInOrder(t *testing.T) {
+	device := meshDevice{sheettest.NewMesh()}
+	outbox := openOutbox(t, t.TempDir(), device)
+	first := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	second := addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
+	addSheet(t, outbox, client.SheetOptions{Replaces: second}, "A,Rice,100,kg")
+	addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,5,kg")
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv", IsSeparate: true}, "A,Rice,5,kg")
+	mistyped, err := outbox.AddSheet(client.SheetOptions{Day: "2001-01-01"}, nil)
+	if err != nil || mistyped.Question != client.QuestionUnknownDay {
+		t.Fatalf("AddSheet returned %+v, %v; expected the question %s", mistyped, err, client.QuestionUnknownDay)
+	}
+	outbox.flushSheets(t.Context(), true)
+	outbox.flushSheets(t.Context(), true)
+	requireCounts(t, outbox, 0, 0)
+	requireCountedOutputs(t, device, "A,Rice,5,kg", "A,Rice,80,kg")
 }

@@ -1,96 +1,206 @@
 package sheet
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/programs"
 )
 
-// releasedTallyDigests are the SHA-256 digests of tally in earlier releases, whose jobs a mesh may still hold.
-// Add each release when tally first changes after it.
-var releasedTallyDigests = map[string]string{
-	"0.1.0": "cf13c6c61b66f7cb36b28785587be1b4adf75a6eb5eacb1dc572c4d1922296e7",
+const (
+	// pendingRecordWait is how long one page of a listing waits for the values of saved records.
+	pendingRecordWait = 2 * time.Second
+	// maxConcurrentListings is half of what a node admits.
+	maxConcurrentListings = 2
+)
+
+// indexPrefixes start the records that only help a sender find other sheets. No state depends on them.
+var indexPrefixes = []string{contentIndexPrefix, siteIndexPrefix, indexPrefix + "name/"}
+
+var tallyPrograms = programs.ListDigests(ProgramName)
+
+// IsResolverInput reports whether the sum of some day may depend on a job, given the digest of its program.
+func IsResolverInput(id, program string) bool {
+	return GetDay(id) != "" || program == recordProgram || slices.Contains(tallyPrograms, program)
 }
 
-// MakeDayFilter selects the jobs of a day, and the sheets and records whose IDs name no day.
-func (s *Service) MakeDayFilter(day string) (model.ListFilter, error) {
-	prefix, err := FormatDayPrefix(day)
-	if err != nil {
-		return model.ListFilter{}, err
+// ListInputPrefixes returns the ID prefixes of the jobs on which the states of the sheets under prefix depend.
+func ListInputPrefixes(prefix string) []string {
+	if dayPrefix := dayPattern.FindString(prefix); dayPrefix != "" || prefix != "" && strings.HasPrefix(ProgramName+"/", getDirectory(prefix)) {
+		return []string{cmp.Or(dayPrefix, prefix), siteDecisionLog}
 	}
-	digest, err := s.tally.getDigest()
-	filter := model.ListFilter{
-		Prefix: prefix, IncludesOutputs: true,
-		Programs: []model.Digest{digest, recordDigest}, ExcludedPrefixes: []string{indexPrefix, ProgramName + "/####-##-##/"},
-	}
-	for _, text := range releasedTallyDigests {
-		released, _ := hex.DecodeString(text) // a constant
-		filter.Programs = append(filter.Programs, model.Digest(released))
-	}
-	return filter, err
+	return []string{prefix}
 }
 
-// CollectDay returns the batch of a day's sum. addJobs must add to the batch all jobs that the filter selects.
-func (s *Service) CollectDay(ctx context.Context, day string, addJobs func(*Batch, model.ListFilter) error) (*Batch, error) {
-	filter, err := s.MakeDayFilter(day)
+// collector fills Records from listings.
+type collector struct {
+	*Service
+	records    *Records
+	listedDays []string
+	failures   []model.ShardFailure // guarded by records.mutex
+}
+
+// Sum returns the sum of day or, if that is empty, of the jobs under prefix. It lacks the jobs of the failed shards.
+func (s *Service) Sum(ctx context.Context, day, prefix string) (sum *client.Sum, failures []model.ShardFailure, err error) {
+	c := &collector{Service: s, records: NewRecords()}
+	if day == "" {
+		sum, err = c.sumPrefix(ctx, prefix)
+	} else {
+		sum, err = c.sumDay(ctx, day)
+	}
+	return sum, c.failures, err
+}
+
+func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, error) {
+	err := runConcurrently(ListInputPrefixes(prefix), func(_ int, prefix string) error { return c.addListing(ctx, model.ListFilter{Prefix: prefix}) })
 	if err != nil {
 		return nil, err
 	}
-	batch := NewBatch()
-	batch.day = day
-	batch.earlyDays, err = s.findEarlyDays(ctx, day)
+	resolution := c.records.Resolve(prefix)
+	sum := &client.Sum{Prefix: prefix, Sheets: resolution.ListSheets(prefix)}
+	c.repairIndex(ctx, resolution, sum.Sheets)
+	return sum, resolution.addTotals(sum)
+}
+
+// sumDay lists day, and earlier days until one of them has sheets.
+func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error) {
+	status := c.device.GetStatus()
+	conditions := Conditions{ClockDay: c.getTime().Add(maxClockSkew).Format(time.DateOnly), UnreachableCount: max(0, status.FieldSize-status.MemberCount)}
+	entries, err := c.refreshLog(ctx, &c.days)
+	if ignoreBlockedShard(err) != nil {
+		return nil, err
+	}
+
+	days := []string{day, findDayBefore(listDays(entries), day)}
+	for {
+		err = c.addDays(ctx, days)
+		if err != nil {
+			return nil, err
+		}
+		resolution, knownDays := c.records.Resolve(""), c.records.ListDays()
+		previousDay := resolution.findPreviousDay(day)
+		days = listEarlyDays(listDays(c.records.logs[dayLog]), day, conditions.ClockDay)
+		if unlistedDay := findDayBefore(slices.DeleteFunc(knownDays, c.isListed), day); unlistedDay > previousDay || !c.isListed(previousDay) {
+			days = append(days, unlistedDay)
+		}
+		days = slices.DeleteFunc(days, c.isListed)
+		if len(days) == 0 {
+			sum, err := resolution.SumDay(day, conditions)
+			c.repairIndex(ctx, resolution, sum.Sheets)
+			return sum, err
+		}
+	}
+}
+
+func findDayBefore(days []string, day string) (latestDay string) {
+	for _, other := range days {
+		if other < day && day != client.NoDay {
+			latestDay = max(latestDay, other)
+		}
+	}
+	return latestDay
+}
+
+func (c *collector) isListed(day string) bool { return day == "" || slices.Contains(c.listedDays, day) }
+
+// addDays lists the sheets of days, and of the days from which sheets were assigned to them.
+// The first listing includes the sheets and records whose IDs name no day.
+func (c *collector) addDays(ctx context.Context, days []string) error {
+	for len(days) > 0 {
+		var filters []model.ListFilter
+		for ; len(days) > 0 && len(filters) < maxConcurrentListings; days = days[1:] {
+			if len(c.listedDays) == 0 {
+				filters, c.listedDays = append(filters, c.MakeDayFilter(days[0])), append(c.listedDays, days[0])
+			} else if !c.isListed(days[0]) {
+				filters, c.listedDays = append(filters, model.ListFilter{Prefix: ProgramName + "/" + days[0] + "/"}), append(c.listedDays, days[0])
+			}
+		}
+		err := runConcurrently(filters, func(_ int, filter model.ListFilter) error { return c.addListing(ctx, filter) })
+		if err != nil {
+			return err
+		}
+		for _, assignment := range c.records.listAssignments() {
+			if isDay(assignment.Day) && c.isListed(assignment.Day) && !c.isListed(GetDay(assignment.ID)) {
+				days = append(days, GetDay(assignment.ID))
+			}
+		}
+	}
+	return nil
+}
+
+// MakeDayFilter selects the jobs of a day, which may be [client.NoDay], and the sheets and records whose IDs name no day.
+func (s *Service) MakeDayFilter(day string) model.ListFilter {
+	prefix, _ := FormatDayPrefix(day)
+	tally, _ := s.tally.getReference() // the module is embedded
+	filter := model.ListFilter{
+		Prefix: cmp.Or(prefix, undatedPrefix), Programs: []model.Digest{tally.Digest, recordDigest}, ExcludedPrefixes: append(slices.Clip(indexPrefixes), ProgramName+"/####-##-##/"),
+	}
+	for _, text := range tallyPrograms {
+		released, _ := hex.DecodeString(strings.TrimPrefix(text, "sha256:")) // the list is embedded
+		filter.Programs = append(filter.Programs, model.Digest(released))
+	}
+	return filter
+}
+
+// addListing parses each page while it requests the next one.
+func (c *collector) addListing(ctx context.Context, filter model.ListFilter) error {
+	filter.IncludesOutputs = true
+	page, err := c.device.ListPage(ctx, filter, model.JobKey{})
+	for isLast := false; err == nil && !isLast; {
+		if page.Cause != model.CauseNone {
+			return &UnavailableError{model.Answer{Cause: page.Cause}}
+		}
+		current := page
+		isLast = current.Next == model.JobKey{}
+		err = runSteps(func() error { return c.addPage(ctx, current) }, func() (err error) {
+			if !isLast {
+				page, err = c.device.ListPage(ctx, filter, current.Next)
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// addPage reads what a listing omits: the message of a failure, a large output, and the value of a record that is about to commit.
+func (c *collector) addPage(ctx context.Context, page model.ListPage) error {
+	c.records.mutex.Lock()
+	c.failures = append(c.failures, page.Failures...)
+	c.records.mutex.Unlock()
+	var partialJobs []model.ListedJob
+	for _, listed := range page.Jobs {
+		switch outcome := listed.Outcome; {
+		case outcome == nil && listed.Spec.Program.Digest != recordDigest:
+			c.records.AddOutcome(listed.ID, listed.Spec, nil, nil)
+		case outcome != nil && outcome.ExitCode == 0 && outcome.OutputRef.IsInline():
+			c.records.AddOutcome(listed.ID, listed.Spec, outcome, outcome.Output)
+		default:
+			partialJobs = append(partialJobs, listed)
+		}
+	}
+	deadline := time.Now().Add(pendingRecordWait)
+	return runConcurrently(partialJobs, func(_ int, listed model.ListedJob) error {
+		saved, err := c.readJob(ctx, listed.ID, max(0, time.Until(deadline)))
+		if saved != nil {
+			err = c.addJob(ctx, c.records, saved)
+		}
+		if saved == nil || err != nil {
+			c.records.addJob(&tallyJob{id: listed.ID, state: client.SheetPending, reason: "its outcome cannot be read now"}, nil)
+		}
+		return ctx.Err()
+	})
+}
+
+func (s *Service) addJob(ctx context.Context, records *Records, saved *job) error {
+	output, err := s.readOutput(ctx, saved)
 	if err == nil {
-		err = addJobs(batch, filter)
+		records.AddOutcome(saved.id, saved.Spec, saved.Outcome, output)
 	}
-	otherDays := slices.Clone(batch.earlyDays)
-	for originalID, latest := range batch.assignments {
-		if latest.day == day {
-			otherDays = append(otherDays, GetDay(originalID))
-		}
-	}
-	slices.Sort(otherDays)
-	for _, otherDay := range slices.Compact(otherDays) {
-		if err == nil && otherDay != "" && otherDay != day {
-			err = addJobs(batch, model.ListFilter{Prefix: ProgramName + "/" + otherDay + "/", IncludesOutputs: true})
-		}
-	}
-	return batch, err
-}
-
-// assignment is the latest assignment record of a sheet.
-type assignment struct {
-	index int
-	day   string
-}
-
-func (b *Batch) addAssignment(recordID string, value record) {
-	index, _ := strconv.Atoi(recordID[strings.LastIndexByte(recordID, '/')+1:])
-	if latest, isKnown := b.assignments[value.ID]; !isKnown || index > latest.index {
-		b.assignments[value.ID] = assignment{index, value.Day}
-	}
-}
-
-// splitByDay returns the lineages of the batch's day, and those that may belong to it. It drops those of other days.
-func (b *Batch) splitByDay(lineages []*lineage) (dated, undated []*lineage) {
-	for _, l := range lineages {
-		assigned, isAssigned := b.assignments[l.originalID]
-		day := GetDay(l.originalID)
-		if isAssigned {
-			day = assigned.day
-		} else if slices.Contains(b.earlyDays, day) && !b.hasRecord(l.originalID, datedSuffix) {
-			day = ""
-		}
-		switch {
-		case b.day == "" || day == b.day:
-			dated = append(dated, l)
-		case day == "" && l.getLatest().State != client.SheetWithdrawn:
-			undated = append(undated, l)
-		}
-	}
-	return dated, undated
+	return err
 }

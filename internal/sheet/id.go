@@ -2,9 +2,11 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,30 +18,23 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/supply"
 )
 
 const (
 	// ProgramName is the built-in program that reads sheets.
 	ProgramName = "tally"
 
-	revisionSeparator = "/revision-"
-	maxNameSize       = 100
-	// idFingerprintSize is the number of hexadecimal digits that tell apart the sheets with one name on one day.
+	maxNameSize = 100
+	// idFingerprintSize is the number of hexadecimal digits that tell apart the sheets of one day.
 	idFingerprintSize = 12
 )
 
 var (
-	dayPattern         = regexp.MustCompile(`^` + ProgramName + `/\d{4}-\d\d-\d\d/`)
-	fingerprintPattern = regexp.MustCompile(`@[0-9a-f]{` + strconv.Itoa(idFingerprintSize) + `}$`)
-	copyNumberPattern  = regexp.MustCompile(`\s*\(\d+\)(\.\w+)?$`)
-	// copyPattern matches what a browser, a file manager or a person appends to the name of a copy or a correction.
-	copyPattern = regexp.MustCompile(`(?:\.(?:csv|tsv|txt|xlsx)|\s*\(\d+\)|[/ _.-]+(?:copy|corrected|correction|fixed|final|new|rev[a-z]{0,6}|v)[ _.-]*\d*|[\s/]+)+$`)
-	// misspeltRevisionPattern matches the end of an ID that was probably meant as a correction.
-	misspeltRevisionPattern = regexp.MustCompile(`(?i)/\s*revis[a-z]*[ _.-]*\d+\s*$`)
+	dayPattern        = regexp.MustCompile(`^` + ProgramName + `/\d{4}-\d\d-\d\d/`)
+	copyNumberPattern = regexp.MustCompile(`\s*\(\d+\)(\.\w+)?$`)
 )
 
-// FormatDayPrefix returns the start of the job IDs in a day's batch.
+// FormatDayPrefix returns the start of the job IDs of a day.
 func FormatDayPrefix(day string) (string, error) {
 	_, err := time.Parse(time.DateOnly, day)
 	if err != nil {
@@ -60,13 +55,12 @@ func formatID(options client.SheetOptions, fingerprint string) (string, error) {
 		prefix, err := FormatDayPrefix(options.Day)
 		return prefix + cleanName(options.Name) + suffix, err
 	}
-	original, _ := splitRevisions(options.Replaces)
-	id := fingerprintPattern.ReplaceAllString(original, "") + suffix
-	if model.ValidateJobID(options.Replaces) != nil || len(id)+len(undecidedSuffix) > model.MaxJobIDSize {
-		return "", newError(client.CodeInvalidRequest, "job ID %q cannot be corrected; expected UTF-8 of at most %d bytes",
-			options.Replaces, model.MaxJobIDSize-len(suffix)-len(undecidedSuffix))
+	originalID, _ := splitRevisions(options.Replaces)
+	stem, _ := cutFingerprint(originalID)
+	if model.ValidateJobID(stem+suffix) != nil {
+		return "", newError(client.CodeInvalidRequest, "job ID %q cannot be corrected; expected UTF-8 of at most %d bytes", options.Replaces, model.MaxJobIDSize-len(suffix))
 	}
-	return id, nil
+	return stem + suffix, nil
 }
 
 // cleanName returns a file name as one path segment that needs no quoting in a shell.
@@ -89,54 +83,60 @@ func computeFingerprint(content []byte) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// cutRevision splits "ID/revision-N". Any other ID has the number 0.
-func cutRevision(id string) (stem string, number uint64, isRevision bool) {
-	index := strings.LastIndex(id, revisionSeparator)
-	if index < 0 {
-		return id, 0, false
+// cutFingerprint splits "STEM@FINGERPRINT". Any other ID is its own stem.
+func cutFingerprint(id string) (stem, fingerprint string) {
+	index := len(id) - idFingerprintSize - 1
+	if index < 0 || id[index] != '@' || strings.Trim(id[index+1:], "0123456789abcdef") != "" {
+		return id, ""
 	}
-	number, err := strconv.ParseUint(id[index+len(revisionSeparator):], 10, 64)
-	if err != nil {
-		return id, 0, false
-	}
-	return id[:index], number, true
+	return id[:index], id[index+1:]
 }
 
-// splitRevisions returns the original ID and the revision numbers, of which a hand-made ID may have several.
-func splitRevisions(id string) (original string, numbers []uint64) {
-	stem, number, isRevision := cutRevision(id)
-	if !isRevision {
-		return id, nil
-	}
-	original, numbers = splitRevisions(stem)
-	return original, append(numbers, number)
-}
-
-func formatRevisionID(stem string, number uint64) string {
-	return stem + revisionSeparator + strconv.FormatUint(number, 10)
-}
-
-// GetDay is empty for an ID outside the batch of any day.
+// GetDay returns the day that a job ID names, or "".
 func GetDay(id string) string {
 	return strings.Trim(strings.TrimPrefix(dayPattern.FindString(id), ProgramName), "/")
 }
 
-// getDirectory returns the original ID up to its last slash. In a day's batch that is the day's prefix.
+// getDirectory returns the prefix of the ID's day, or else the original ID up to its last slash.
 func getDirectory(id string) string {
-	if prefix := dayPattern.FindString(id); prefix != "" {
-		return prefix
-	}
-	original, _ := splitRevisions(id)
-	return original[:strings.LastIndexByte(original, '/')+1]
+	originalID, _ := splitRevisions(id)
+	return cmp.Or(dayPattern.FindString(id), originalID[:strings.LastIndexByte(originalID, '/')+1])
 }
 
-// FoldName returns the same key for the IDs of a file, its copies and its misnamed corrections.
-// It is empty for a sheet that was sent without a name.
-func FoldName(id string) string {
-	original, _ := splitRevisions(id)
-	name := fingerprintPattern.ReplaceAllString(original, "")
-	if name != original && name == getDirectory(original) {
-		return ""
+// formatSheetLog returns the name of a sheet's log. It omits the file's name, so equal content has one log per day.
+func formatSheetLog(id string) string {
+	if _, fingerprint := cutFingerprint(id); fingerprint != "" && dayPattern.MatchString(id) {
+		id = getDirectory(id) + "@" + fingerprint
 	}
-	return copyPattern.ReplaceAllString(supply.FoldText(name), "")
+	const maxStemSize = 200
+	if len(id) > maxStemSize {
+		id = strings.ToValidUTF8(id[:maxStemSize], "") + hashKey(id)
+	}
+	return id + sheetLogSuffix
+}
+
+// cutLogIndex splits the ID of a log's entry into the log's name and the index. The index of any other ID is -1.
+func cutLogIndex(id string) (log string, index int) {
+	start := strings.LastIndexByte(id, '/') + 1
+	number, err := strconv.ParseUint(id[start:], 10, 31)
+	if err != nil {
+		return id, -1
+	}
+	return id[:start], int(number)
+}
+
+func hashKey(key ...string) string {
+	digest := sha256.Sum256([]byte(strings.Join(key, "\x00")))
+	return hex.EncodeToString(digest[:16])
+}
+
+// CheckJobID refuses the IDs under which this or an earlier release stores records.
+func CheckJobID(id string) error {
+	log, index := cutLogIndex(id)
+	if index >= 0 && strings.HasSuffix(log, sheetLogSuffix) ||
+		slices.ContainsFunc([]string{indexPrefix, assignmentPrefix, undatedPrefix}, func(prefix string) bool { return strings.HasPrefix(id, prefix) }) ||
+		slices.ContainsFunc([]string{undecidedSuffix, confirmedSuffix, datedSuffix, movedSuffix}, func(suffix string) bool { return strings.HasSuffix(id, suffix) }) {
+		return newError(client.CodeInvalidRequest, "job ID %q is reserved for the records of sheets; choose another ID", id)
+	}
+	return nil
 }

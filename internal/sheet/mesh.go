@@ -1,28 +1,26 @@
-// Package sheet counts each stock sheet once, on top of the mesh's one outcome per job ID.
+// Package sheet counts stock sheets by one rule: a site has one sheet a day,
+// unless a person has said that another one adds to it.
 //
-// A sheet is a job of the built-in tally with the ID tally/DAY/NAME@FINGERPRINT,
-// and its corrections are ID/revision-N. Everything else is a record: a job that
-// copies a short text, and so a value that can be written once. Every step is
-// idempotent, so a request that fails halfway is completed by repeating it on any node.
+// A sheet is a job of the built-in tally. Everything else is a record: a job that
+// copies a short text, and so a value that is written once. The records NAME0,
+// NAME1, ... form an append-only log, and each sheet has a log of its decisions.
 //
-// [Service] applies the rules when a sheet is sent, so that the sender can answer
-// for it. [Batch] applies them to a listing, whatever route its jobs took.
+// [Records.Resolve] is the pure function from jobs and records to states. A sum gives
+// it a listing, and a request about one sheet the part that this sheet's state depends on.
+// A request that fails halfway leaves a question or nothing, and any node can repeat it.
 package sheet
 
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	_ "embed"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"cepheid.example/ceres/client"
@@ -31,18 +29,11 @@ import (
 	"cepheid.example/ceres/internal/programs"
 )
 
-// The IDs of records. Those with a suffix are about the job whose ID precedes
-// it, and are in that job's batch, so that one listing finds both.
 const (
-	indexPrefix     = "ceres/"
-	undecidedSuffix = "/undecided" // holds the question
-	confirmedSuffix = "/confirmed"
-	datedSuffix     = "/dated"
-	movedSuffix     = "/moved" // holds the ID of the version that stands for the job
+	// outcomeTimeout bounds the wait for an outcome without which a request cannot continue.
+	outcomeTimeout        = 10 * time.Second
+	maxConcurrentRequests = 32
 )
-
-// outcomeTimeout bounds the wait for an outcome without which a request cannot continue.
-const outcomeTimeout = 10 * time.Second
 
 //go:generate wat2wasm record.wat -o record.wasm
 
@@ -60,54 +51,58 @@ type Device interface {
 	Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error)
 	Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error)
 	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
+	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
+	GetStatus() node.Status
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.
 type UnavailableError struct{ Answer model.Answer }
 
-func (e *UnavailableError) Error() string {
-	return fmt.Sprintf("the mesh is unavailable (cause %d)", e.Answer.Cause)
-}
+func (e *UnavailableError) Error() string { return "the mesh is unavailable" }
 
 func newError(code client.Code, format string, arguments ...any) error {
 	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// Service keeps no state of a sheet, and is safe for concurrent use.
+// Service is safe for concurrent use.
 type Service struct {
-	device        Device
-	tally, record *program
-	installations singleflight.Group
-	getTime       func() time.Time
-	days          dayLog
+	device              Device
+	tally, record       *program
+	installations       singleflight.Group
+	getTime             func() time.Time
+	days, siteDecisions cachedLog
+	imports             importCache
 }
 
 type program struct {
-	loadModule func() ([]byte, error)
-	getDigest  func() (model.Digest, error)
+	loadModule   func() ([]byte, error)
+	getReference func() (model.BlobRef, error)
 }
 
 func newProgram(loadModule func() ([]byte, error)) *program {
-	return &program{loadModule: loadModule, getDigest: sync.OnceValues(func() (model.Digest, error) {
+	return &program{loadModule: loadModule, getReference: sync.OnceValues(func() (model.BlobRef, error) {
 		module, err := loadModule()
-		return model.MakeBlobRef(module).Digest, err
+		return model.MakeBlobRef(module), err
 	})}
 }
 
 // NewService returns a service that reads sheets with the built-in tally.
 func NewService(device Device) *Service {
 	return &Service{
-		device:  device,
-		getTime: time.Now,
-		tally:   newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
-		record:  newProgram(func() ([]byte, error) { return recordModule, nil }),
+		device:        device,
+		getTime:       time.Now,
+		days:          cachedLog{name: dayLog, lifetime: time.Second},
+		siteDecisions: cachedLog{name: siteDecisionLog},
+		imports:       importCache{byDay: map[string]*importedDay{}},
+		tally:         newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
+		record:        newProgram(func() ([]byte, error) { return recordModule, nil }),
 	}
 }
 
-// IsRecord reports whether a job is the bookkeeping of this package. A withdrawal is a revision, and not a record.
+// IsRecord reports whether a job is the bookkeeping of this package.
 func IsRecord(id string, spec model.Spec) bool {
-	_, _, isRevision := cutRevision(id)
-	return spec.Program.Digest == recordDigest && !isRevision
+	_, revisionNumbers := splitRevisions(id)
+	return spec.Program.Digest == recordDigest && revisionNumbers == nil
 }
 
 // job is a job that is saved or committed.
@@ -116,10 +111,7 @@ type job struct {
 	model.Answer
 }
 
-func (j *job) isPending() bool    { return j.Outcome == nil }
-func (j *job) isWithdrawal() bool { return j.Spec.Program.Digest == recordDigest }
-func (j *job) isRejected() bool   { return j.Outcome != nil && DescribeFailure(j.Outcome) != "" }
-func (j *job) hasTotals() bool    { return !j.isPending() && !j.isWithdrawal() && !j.isRejected() }
+func (j *job) isPending() bool { return j.Outcome == nil }
 
 // DescribeFailure returns the whole reason why a job did not succeed, or "" if it did.
 func DescribeFailure(outcome *model.Outcome) string {
@@ -128,9 +120,6 @@ func DescribeFailure(outcome *model.Outcome) string {
 
 // readJob returns nil if the job was never saved.
 func (s *Service) readJob(ctx context.Context, id string, wait time.Duration) (*job, error) {
-	if len(id) > model.MaxJobIDSize {
-		return nil, nil
-	}
 	answer, err := s.device.Get(ctx, id, wait)
 	return convertAnswer(id, answer, err)
 }
@@ -161,16 +150,16 @@ func (s *Service) requireOutcome(ctx context.Context, saved *job) (*job, error) 
 
 // submitJob returns the job that holds id, and whether it has the submitted spec.
 func (s *Service) submitJob(ctx context.Context, id string, program *program, input []byte, wait time.Duration) (*job, bool, error) {
-	digest, err := program.getDigest()
+	module, err := program.getReference()
 	if err != nil {
 		return nil, false, err
 	}
 	submit := func() (model.Answer, model.Spec, error) {
-		return s.device.Submit(ctx, node.Submission{ID: id, Program: digest, Input: bytes.NewReader(input), InputSize: int64(len(input)), Wait: wait})
+		return s.device.Submit(ctx, node.Submission{ID: id, Program: module.Digest, Input: bytes.NewReader(input), InputSize: int64(len(input)), Wait: wait})
 	}
 	answer, spec, err := submit()
 	if errors.Is(err, node.ErrUnknownProgram) {
-		_, err, _ = s.installations.Do(digest.String(), func() (any, error) {
+		_, err, _ = s.installations.Do(module.Digest.String(), func() (any, error) {
 			module, err := program.loadModule()
 			if err != nil {
 				return nil, err
@@ -188,8 +177,11 @@ func (s *Service) submitJob(ctx context.Context, id string, program *program, in
 	return saved, answer.Spec == spec, err
 }
 
-func (s *Service) readOutput(ctx context.Context, committed *job) ([]byte, error) {
-	reader, err := s.device.OpenOutput(ctx, &committed.Answer)
+func (s *Service) readOutput(ctx context.Context, saved *job) ([]byte, error) {
+	if saved.isPending() {
+		return nil, nil
+	}
+	reader, err := s.device.OpenOutput(ctx, &saved.Answer)
 	if err != nil {
 		return nil, err
 	}
@@ -197,61 +189,19 @@ func (s *Service) readOutput(ctx context.Context, committed *job) ([]byte, error
 	return io.ReadAll(reader)
 }
 
-// record is the value of a record. Its fields are stored in the mesh, so their JSON names never change.
-type record struct {
-	ID       string          `json:"id,omitempty"`
-	Question client.Question `json:"question,omitempty"`
-	Reason   string          `json:"reason,omitempty"`
-	Day      string          `json:"day,omitempty"`
-	// Nonce lets the writer of a record tell that no earlier request wrote the same value.
-	Nonce string `json:"nonce,omitempty"`
-}
-
-// formatIndexID returns the ID of the record for a key of any length.
-func formatIndexID(kind string, key ...string) string {
-	return indexPrefix + kind + "/" + hashKey(key...)
-}
-
-func hashKey(key ...string) string {
-	digest := sha256.Sum256([]byte(strings.Join(key, "\x00")))
-	return hex.EncodeToString(digest[:16])
-}
-
-// writeRecord returns the value of record id, which is value unless another was written first.
-func (s *Service) writeRecord(ctx context.Context, id string, value record) (*record, error) {
-	return s.submitRecord(ctx, id, value, 0)
-}
-
-// submitRecord is writeRecord, and waits for the record's outcome for up to wait.
-func (s *Service) submitRecord(ctx context.Context, id string, value record, wait time.Duration) (*record, error) {
-	input, err := json.Marshal(value)
-	if err != nil {
-		return nil, err
+// runConcurrently calls run for each item, and returns the first error.
+func runConcurrently[T any](items []T, run func(index int, item T) error) error {
+	group, failure := errgroup.WithContext(context.Background())
+	group.SetLimit(maxConcurrentRequests)
+	for index, item := range items {
+		if failure.Err() == nil {
+			group.Go(func() error { return run(index, item) })
+		}
 	}
-	saved, isOwn, err := s.submitJob(ctx, id, s.record, input, wait)
-	if err != nil || isOwn {
-		return &value, err
-	}
-	return s.decodeRecord(ctx, saved)
+	return group.Wait()
 }
 
-// readRecord returns nil if record id was never written.
-func (s *Service) readRecord(ctx context.Context, id string) (*record, error) {
-	saved, err := s.readJob(ctx, id, 0)
-	if saved == nil {
-		return nil, err
-	}
-	return s.decodeRecord(ctx, saved)
-}
-
-func (s *Service) decodeRecord(ctx context.Context, saved *job) (*record, error) {
-	committed, err := s.requireOutcome(ctx, saved)
-	if err != nil {
-		return nil, err
-	}
-	var value record
-	if !IsRecord(committed.id, committed.Spec) || json.Unmarshal(committed.Outcome.Output, &value) != nil {
-		return nil, newError(client.CodeInvalidRequest, "job ID %q is reserved for a sheet's record, but holds another job", committed.id)
-	}
-	return &value, nil
+// runSteps runs independent steps concurrently.
+func runSteps(steps ...func() error) error {
+	return runConcurrently(steps, func(_ int, step func() error) error { return step() })
 }

@@ -2,253 +2,298 @@ package sheet
 
 import (
 	"cmp"
-	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"cepheid.example/ceres/client"
 )
 
-// resolver decides about the latest version of each lineage, given the lineages that it has counted before.
-type resolver struct {
-	*Batch
-	moveTargets map[string]bool
-	names       map[*lineage]string // the folded names that several lineages share
-	// The counted lineages, by the digests of their versions, and by name and profile key.
-	byInput, byOutput map[string][]*lineage
-	byName            map[[2]string]*lineage
-	withdrawnByInput  map[string][]*lineage
-	rows              *rowIndex
+// version is a sheet with the effect of its log.
+type version struct {
+	*tallyJob
+	entries []record // all, with the undone ones
+	sent    record   // the entry with actionSend, which an imported job lacks
+	// order decides which of two conflicting sheets is asked about. It comes from clocks, so no total depends on it.
+	order                            int64
+	day, legacyGroup                 string
+	isDelivery, isWithdrawn, isDated bool
+	targetIDs, successorIDs          []string
+	answeredIDs                      []string // the keys of addsTo since the last actionReplace
+	addsTo                           map[string]bool
+	confirmedQuestions               []client.Question
+	question, repetition, decision   *record
+	duplicatedID, aliasedID          string
+
+	// scope is shared by the sheets that are summed together.
+	scope string
+	// head is the sheet that counts instead of it, and lineage holds it and the sheets whose head it is.
+	head     *version
+	lineage  []*version
+	relative *version // its parent in a union-find forest
 }
 
-func newResolver(batch *Batch, lineages []*lineage) *resolver {
-	r := &resolver{
-		Batch: batch, moveTargets: map[string]bool{}, names: map[*lineage]string{},
-		byInput: map[string][]*lineage{}, byOutput: map[string][]*lineage{}, byName: map[[2]string]*lineage{},
-		withdrawnByInput: map[string][]*lineage{}, rows: newRowIndex(batch.names),
+func (v *version) applyEntry(entry *record) {
+	switch entry.Action {
+	case actionSend:
+		v.sent, v.order, v.isDelivery, v.targetIDs = *entry, entry.Time.UnixMicro(), entry.IsDelivery, entry.Others
+	case actionReorder:
+		v.order = entry.Time.UnixMicro()
+	case actionRepeat:
+		v.repetition = entry
+	case actionName:
+	case actionAsk:
+		v.question = entry
+	case actionDuplicate:
+		v.duplicatedID = cmp.Or(entry.Others...)
+	case actionMove:
+		v.aliasedID = cmp.Or(entry.Others...)
+	case actionImport:
+		v.legacyGroup, v.order, v.targetIDs = entry.legacyGroup, math.MinInt64, entry.Others
+	default:
+		v.applyDecision(entry)
 	}
-	for id, value := range batch.records {
-		if strings.HasSuffix(id, movedSuffix) {
-			r.moveTargets[value.ID] = true
+	v.day, v.isDated = cmp.Or(entry.Day, v.day), v.isDated || entry.IsDated || entry.Day != ""
+}
+
+func (v *version) applyDecision(entry *record) {
+	v.decision = entry
+	switch entry.Action {
+	case actionReplace:
+		v.targetIDs, v.successorIDs, v.answeredIDs = slices.Concat(v.targetIDs, entry.Others), nil, nil
+		v.isWithdrawn, v.question, v.duplicatedID = false, nil, ""
+	case actionReplaced:
+		v.successorIDs = append(v.successorIDs, entry.Others...)
+	case actionConfirm:
+		v.confirmedQuestions, v.answeredIDs, v.question = append(v.confirmedQuestions, entry.Question), append(v.answeredIDs, entry.Others...), nil
+		if v.addsTo == nil {
+			v.addsTo = map[string]bool{}
+		}
+		for _, id := range entry.Others {
+			v.addsTo[id] = true
+		}
+	case actionWithdraw:
+		v.isWithdrawn = true
+	case actionAssign:
+		v.order = entry.Time.UnixMicro()
+	case actionDelivery:
+		v.isDelivery = true
+	}
+}
+
+// isLive reports whether v has totals that nobody has withdrawn.
+func (v *version) isLive() bool {
+	return v.state == client.SheetCounted && !v.isWithdrawn && v.duplicatedID == "" && v.aliasedID == ""
+}
+
+func (v *version) isImported() bool { return v.sent.Action == "" }
+
+func compareOrder(left, right *version) int {
+	return cmp.Or(cmp.Compare(left.order, right.order), cmp.Compare(len(left.id), len(right.id)), strings.Compare(left.id, right.id))
+}
+
+// Resolution holds the state of every sheet in a set of [Records].
+type Resolution struct {
+	records  *Records
+	versions map[string]*version
+	// claims holds the live sheets that are not replaced, in the order of their arrival at the site.
+	claims    map[siteKey][]claim
+	families  map[*version][]*version // the same sheets, by findFamily
+	siteLists map[string]*siteList    // by day
+}
+
+type siteKey struct {
+	scope, site string
+	isDelivery  bool
+}
+
+// claim is a sheet at one site, where it has the position of first.
+type claim struct{ sheet, first *version }
+
+// findFirstAt returns the earliest sheet of v's kind at site among v and those that it replaces.
+func (v *version) findFirstAt(site string) *version {
+	first := v
+	for _, member := range v.lineage[1:] {
+		if member.isDelivery == v.isDelivery && member.hasSite(site) && compareOrder(member, first) < 0 {
+			first = member
 		}
 	}
-	firstByName := map[string]*lineage{}
-	for _, l := range lineages {
-		name := FoldName(l.originalID)
-		if first := firstByName[name]; first != nil && name != "" {
-			r.names[first], r.names[l] = name, name
-		}
-		firstByName[name] = l
-		if l.getLatest().State == client.SheetWithdrawn {
-			for _, version := range l.versions {
-				r.withdrawnByInput[version.inputDigest] = append(r.withdrawnByInput[version.inputDigest], l)
-			}
-		}
-	}
-	return r
+	return first
 }
 
-// comparePrecedence puts first the lineage that counts if two are the same sheet.
-func (r *resolver) comparePrecedence(left, right *lineage) int {
-	rank := func(l *lineage) int {
-		switch {
-		case l.getLatest().State != client.SheetCounted:
-			return 2
-		case r.hasAnswer(l):
-			return -1
-		case len(l.versions) == 1 && r.hasRecord(l.originalID, undecidedSuffix):
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(
-		cmp.Compare(rank(left), rank(right)), cmp.Compare(len(right.versions), len(left.versions)),
-		cmp.Compare(len(left.originalID), len(right.originalID)), strings.Compare(left.originalID, right.originalID),
-	)
+// Resolve is a pure function of the added jobs, in any order. prefix is that of a sum by IDs, or empty.
+func (r *Records) Resolve(prefix string) *Resolution {
+	return r.resolveWithImports(r.importJobs(prefix), prefix)
 }
 
-// hasAnswer reports whether l is confirmed because of a question to its sender, and not one of the sum.
-// That says nothing about a sheet with the same totals, which is therefore compared with l.
-func (r *resolver) hasAnswer(l *lineage) bool {
-	return slices.ContainsFunc(l.versions, func(version *listedVersion) bool {
-		confirmation, isConfirmed := r.records[version.ID+confirmedSuffix]
-		return isConfirmed && (confirmation.Question != "" || r.hasRecord(version.ID, undecidedSuffix))
-	})
-}
-
-// resolveUndated decides about a lineage that may belong to the batch's day.
-func (r *resolver) resolveUndated(l *lineage) client.Sheet {
-	latest := l.getLatest()
-	switch other := r.findDuplicated(l); {
-	case other != nil:
-		duplicate := makeDuplicate(latest.ID, other.ID)
-		duplicate.Question, duplicate.Reason = client.QuestionUnassigned, duplicate.Reason+"; assign it to this day, or other days report it"
-		return duplicate
-	case latest.State == client.SheetPending:
-		return latest.Sheet
-	}
-	return makeUndecided(latest.ID, &record{Question: client.QuestionUnassigned, Reason: explainMissingDay(l.originalID)})
-}
-
-func makeDuplicate(id, otherID string) client.Sheet {
-	return client.Sheet{ID: id, State: client.SheetDuplicate, OtherID: otherID, Reason: "it is a copy of " + otherID}
-}
-
-// areInOneBatch is true of all lineages of a day's sum, whatever their IDs.
-func (r *resolver) areInOneBatch(left, right *lineage) bool {
-	return r.day != "" || getDirectory(left.originalID) == getDirectory(right.originalID)
-}
-
-func (r *resolver) resolveLatest(l *lineage) client.Sheet {
-	latest := l.getLatest()
-	if other := r.findDuplicated(l); other != nil {
-		return makeDuplicate(latest.ID, other.ID)
-	}
-	if latest.State != client.SheetCounted {
-		return latest.Sheet
-	}
-	isConfirmed := slices.ContainsFunc(l.versions, func(version *listedVersion) bool { return r.hasRecord(version.ID, confirmedSuffix) })
-	question := r.checkRevisions(l)
-	if question == nil && !isConfirmed {
-		question = r.compareWithCounted(l)
-	}
-	if question != nil {
-		return makeUndecided(latest.ID, question)
-	}
-	r.registerCounted(l, isConfirmed)
-	return latest.Sheet
-}
-
-// findDuplicated returns the version of a counted sheet in the same batch of which l is a byte-identical copy.
-func (r *resolver) findDuplicated(l *lineage) *listedVersion {
-	input := l.getLatest().inputDigest
-	for _, other := range r.byInput[input] {
-		// A sheet that was corrected to a version that the other has replaced is not a mere copy.
-		if !r.areInOneBatch(l, other) || len(l.versions) > 1 && other.getLatest().inputDigest != input {
-			continue
-		}
-		for _, version := range slices.Backward(other.versions) {
-			if version.inputDigest == input {
-				return version
-			}
-		}
-	}
-	return nil
-}
-
-// checkRevisions returns a question if the latest version may not be meant to replace the earlier ones.
-func (r *resolver) checkRevisions(l *lineage) *record {
-	latest := l.getLatest()
+// findScope returns what a sheet has in common with those that it is summed with: its day, the sum's prefix, or its directory.
+func findScope(id, day, prefix string) string {
 	switch {
-	case r.hasRecord(latest.ID, confirmedSuffix):
-		return nil
-	case l.versions[0].numbers != nil && !r.hasRecord(l.versions[0].ID, confirmedSuffix):
-		return &record{Reason: "it corrects " + l.originalID + ", which does not exist"}
-	case len(l.versions) == 1 && misspeltRevisionPattern.MatchString(latest.ID):
-		return &record{Reason: "its ID looks like a correction, but does not end in " + revisionSeparator + "N"}
-	case len(l.versions) == 1:
-		return nil
+	case isDay(day):
+		return day
+	case prefix != "" && strings.HasPrefix(id, prefix):
+		return prefix + "*"
 	}
-	if previous := l.versions[len(l.versions)-2]; r.areRivals(previous, latest) {
-		return &record{ID: previous.ID, Question: client.QuestionAlreadyCorrected, Reason: "it and " + previous.ID + " are two corrections of one sheet"}
-	}
-	var baseline *listedVersion
-	for _, version := range l.versions {
-		if version.outputDigest != "" && (baseline == nil || r.hasRecord(version.ID, confirmedSuffix)) {
-			baseline = version
-		}
-	}
-	if baseline == nil || latest.outputDigest == "" {
-		return nil
-	}
-	if change := describeSiteChange(r.makeProfile(latest), r.makeProfile(baseline), baseline.ID); change != "" {
-		return &record{ID: baseline.ID, Question: client.QuestionOtherSites, Reason: change}
-	}
-	return nil
+	return getDirectory(id) + "*"
 }
 
-// areRivals reports whether the sender of one revision cannot have seen the other. Only hand-made IDs can be such.
-func (r *resolver) areRivals(previous, latest *listedVersion) bool {
-	if len(previous.numbers) != len(latest.numbers) {
-		return len(previous.numbers) > len(latest.numbers)
+func (r *Records) resolveWithImports(imported map[string][]record, prefix string) *Resolution {
+	resolution := &Resolution{
+		records: r, versions: r.makeVersions(imported),
+		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
 	}
-	last := len(latest.numbers) - 1
-	isByCommand := r.moveTargets[previous.ID] || previous.State == client.SheetWithdrawn
-	return slices.Equal(previous.numbers, latest.numbers) || isByCommand && latest.numbers[last] != previous.numbers[last]+1
-}
-
-// compareWithCounted returns a question if l may be a counted sheet in another form.
-func (r *resolver) compareWithCounted(l *lineage) *record {
-	if question, isAsked := r.records[l.originalID+undecidedSuffix]; isAsked && len(l.versions) == 1 {
-		return &question
-	}
-	for _, other := range r.withdrawnByInput[l.getLatest().inputDigest] {
-		if len(l.versions) == 1 && len(l.getLatest().rows) > 0 && r.areInOneBatch(l, other) {
-			return &record{Reason: "it is a copy of a version of " + other.originalID + ", which was withdrawn"}
+	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
+	sentByInput := map[[2]string]string{}
+	for _, v := range slices.Backward(versions) {
+		v.scope, v.lineage = findScope(v.id, v.day, prefix), []*version{v}
+		if len(imported) > 0 && !v.isImported() {
+			sentByInput[[2]string{v.scope, v.spec.InputSHA256}] = v.id
 		}
 	}
-	for _, version := range r.listOwnVersions(l) {
-		for _, other := range slices.Concat(r.byInput[version.inputDigest], r.byOutput[version.outputDigest]) {
-			if !r.areOnDifferentDays(l, other) && (r.hasAnswer(other) || !r.hasRecord(other.getLatest().ID, confirmedSuffix)) {
-				return &record{ID: other.getLatest().ID, Reason: version.ID + " has the same totals as a version of " + other.originalID}
+	for _, v := range versions {
+		if v.isImported() && v.targetIDs == nil {
+			v.duplicatedID = cmp.Or(v.duplicatedID, sentByInput[[2]string{v.scope, v.spec.InputSHA256}])
+		}
+		if original := resolution.versions[v.duplicatedID]; original == nil || original.scope != v.scope {
+			v.duplicatedID = ""
+		}
+	}
+	for _, v := range versions {
+		for _, id := range v.targetIDs {
+			if target := resolution.versions[id]; target != nil && !slices.Contains(v.answeredIDs, id) && target.findFamily() != v.findFamily() {
+				v.findFamily().relative = target.findFamily()
+			}
+		}
+		// Sheets that replace each other have no head, and so are in conflict.
+		if head := resolution.findHead(v, map[*version]bool{}); head != nil && resolution.findHead(head, map[*version]bool{}) == nil {
+			v.head, head.lineage = head, append(head.lineage, v)
+		}
+	}
+	resolution.addClaims(versions)
+	return resolution
+}
+
+func (r *Records) makeVersions(imported map[string][]record) map[string]*version {
+	versions := make(map[string]*version, len(r.jobs))
+	for id, job := range r.jobs {
+		versions[id] = &version{tallyJob: job, entries: slices.Clip(imported[id])}
+	}
+	for log, entries := range r.logs {
+		for _, entry := range entries {
+			if versions[entry.ID] == nil && entry.Action == actionSend {
+				versions[entry.ID] = &version{tallyJob: &tallyJob{id: entry.ID, state: client.SheetPending, reason: "its upload has not finished; send the file again, or withdraw it"}}
+			}
+			if v := versions[entry.ID]; v != nil && strings.HasSuffix(log, sheetLogSuffix) {
+				v.entries = append(v.entries, entry)
 			}
 		}
 	}
-	for _, key := range r.listNameKeys(l) {
-		if other := r.byName[key]; other != nil {
-			otherID := other.getLatest().ID
-			return &record{ID: otherID, Question: client.QuestionKnownName, Reason: "it may be an edit of " + otherID + ", which has its name"}
-		}
-	}
-	other, equalCount := r.rows.findSimilar(l, func(other *lineage) bool { return !r.areOnDifferentDays(l, other) })
-	if other != nil {
-		otherID := other.getLatest().ID
-		return &record{ID: otherID, Reason: fmt.Sprintf("%d of its %d totals are also in %s, so one may be an edit or a part of the other", equalCount, len(l.getLatest().rows), otherID)}
-	}
-	return nil
-}
-
-func (r *resolver) areOnDifferentDays(left, right *lineage) bool {
-	leftDay, rightDay := GetDay(left.originalID), GetDay(right.originalID)
-	return r.day == "" && leftDay != "" && rightDay != "" && leftDay != rightDay
-}
-
-// listOwnVersions omits the versions without rows, and another site's sheet that replaced l by mistake and was reverted.
-func (r *resolver) listOwnVersions(l *lineage) []*listedVersion {
-	var versions []*listedVersion
-	for index, version := range l.versions {
-		isOuter := index == 0 || version == l.getLatest()
-		if len(version.rows) > 0 && (isOuter || r.makeProfile(version).resembles(r.makeProfile(l.getLatest()))) {
-			versions = append(versions, version)
+	for _, v := range versions {
+		v.day, v.order = GetDay(v.id), math.MaxInt64
+		entries := listEffective(v.entries)
+		for index := range entries {
+			v.applyEntry(&entries[index])
 		}
 	}
 	return versions
 }
 
-func (r *resolver) listNameKeys(l *lineage) [][2]string {
-	name, isShared := r.names[l]
-	if !isShared || len(l.getLatest().rows) == 0 {
-		return nil
+// findHead follows the first replacement of v that leads to a live sheet. An imported revision replaces even without totals.
+func (r *Resolution) findHead(v *version, visited map[*version]bool) *version {
+	visited[v] = true
+	for _, id := range v.successorIDs {
+		successor := r.versions[id]
+		if successor == nil || visited[successor] {
+			continue
+		}
+		if head := r.findHead(successor, visited); head != nil {
+			return head
+		}
+		if successor.isLive() || successor.isImported() && !successor.isWithdrawn {
+			return successor
+		}
 	}
-	var keys [][2]string
-	for _, key := range r.makeProfile(l.getLatest()).listKeys(len(l.getLatest().rows)) {
-		keys = append(keys, [2]string{name, key})
-	}
-	return keys
+	return nil
 }
 
-// registerCounted makes l known to the lineages after it. A confirmed one raises no question about them.
-func (r *resolver) registerCounted(l *lineage, isConfirmed bool) {
-	for _, version := range r.listOwnVersions(l) {
-		r.byInput[version.inputDigest] = append(r.byInput[version.inputDigest], l)
-		if !isConfirmed || r.hasAnswer(l) {
-			r.byOutput[version.outputDigest] = append(r.byOutput[version.outputDigest], l)
+func (r *Resolution) addClaims(versions []*version) {
+	for _, v := range versions {
+		if !v.isLive() || v.head != nil {
+			continue
+		}
+		r.families[v.findFamily()] = append(r.families[v.findFamily()], v)
+		for _, site := range v.sites {
+			key := siteKey{v.scope, site, v.isDelivery}
+			r.claims[key] = append(r.claims[key], claim{v, v.findFirstAt(site)})
 		}
 	}
-	if !isConfirmed {
-		r.rows.addLineage(l)
-		for _, key := range r.listNameKeys(l) {
-			r.byName[key] = l
+	for _, claims := range r.claims {
+		slices.SortFunc(claims, func(left, right claim) int { return compareOrder(left.first, right.first) })
+	}
+}
+
+// areAdded reports whether a person has said that one sheet adds to the other, or has said so of
+// sheets that they replace. Only sheets for which isRelevant is true are considered.
+func areAdded(left, right *version, isRelevant func(*version) bool) bool {
+	for _, a := range left.lineage {
+		for _, b := range right.lineage {
+			isAdded := a.addsTo[b.id] || b.addsTo[a.id] || a.legacyGroup != "" && a.legacyGroup == b.legacyGroup ||
+				!isDay(left.scope) && (a.addsTo[anySheet] || b.addsTo[anySheet])
+			if isAdded && isRelevant(a) && isRelevant(b) {
+				return true
+			}
 		}
 	}
+	return false
+}
+
+// findFamily returns the representative of the sheets that are connected with v by intended replacements.
+func (v *version) findFamily() *version {
+	if v.relative == nil {
+		return v
+	}
+	v.relative = v.relative.findFamily()
+	return v.relative
+}
+
+// isMeantToReplace reports whether v or a sheet that it replaces names other or a sheet that it replaces, and no later answer says otherwise.
+func isMeantToReplace(v, other *version) bool {
+	return slices.ContainsFunc(v.lineage, func(member *version) bool {
+		return slices.ContainsFunc(other.lineage, func(target *version) bool { return slices.Contains(member.targetIDs, target.id) }) &&
+			!slices.ContainsFunc(other.lineage, func(target *version) bool {
+				return slices.Contains(member.answeredIDs, target.id) || slices.Contains(v.answeredIDs, target.id)
+			})
+	})
+}
+
+// listRivals returns the other versions of v's sheet that are not replaced, and for which v must answer.
+func (r *Resolution) listRivals(v *version) []*version {
+	return slices.DeleteFunc(slices.Clone(r.families[v.findFamily()]), func(other *version) bool {
+		return other == v || !isMeantToReplace(v, other) &&
+			(compareOrder(other, v) > 0 || isMeantToReplace(other, v) || areAdded(v, other, func(*version) bool { return true }))
+	})
+}
+
+// listConflicts applies the rule. It returns the sheets that v must replace or add to, and stops
+// once it has maxCount. With includesLater it also returns those that must answer for v.
+func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool) []*version {
+	others, isListed := r.listRivals(v), map[*version]bool{v: true}
+	for _, other := range others {
+		isListed[other] = true
+	}
+	for _, site := range v.sites {
+		first := v.findFirstAt(site)
+		for _, isDelivery := range []bool{false, true} {
+			for _, other := range r.claims[siteKey{v.scope, site, isDelivery}] {
+				if isDelivery && v.isDelivery || len(others) >= maxCount || !includesLater && compareOrder(other.first, first) > 0 {
+					break
+				}
+				if !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(site) }) {
+					others, isListed[other.sheet] = append(others, other.sheet), true
+				}
+			}
+		}
+	}
+	return others
 }

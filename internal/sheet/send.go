@@ -1,263 +1,268 @@
 package sheet
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
 )
 
-// maxIndexedSites bounds the records that one sheet writes to find earlier sheets
-// with its name. The sum compares all sites.
-const maxIndexedSites = 8
+// indexingTimeout is how long a node waits to index a sheet whose sender has not waited for tally.
+const indexingTimeout = time.Minute
 
 // sending is one call of Send.
 type sending struct {
-	*Service
+	*request
 	client.SheetSubmission
 	fingerprint string
-	derivedID   string
+	queuedDay   string
+	isNew       bool // this call wrote the first entry of the sheet's log
 }
 
-// Send counts a sheet or a correction, unless the mesh has it already or a person must decide about it.
+func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
+	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+}
+
+// Send saves a sheet or a correction, unless its day has that content already, and returns its state.
 func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (client.Sheet, error) {
-	return s.newSending(submission).sendSheet(ctx, "")
+	return s.newSending(ctx, submission).sendSheet()
 }
 
-func (s *Service) newSending(submission client.SheetSubmission) *sending {
-	return &sending{Service: s, SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+// Queued identifies an entry of an outbox.
+type Queued struct {
+	ID    string // names the sheet's day
+	Token string // calls with one token decide nothing twice
+	Time  time.Time
 }
 
-func (r *sending) sendSheet(ctx context.Context, queuedDay string) (client.Sheet, error) {
-	sheet, err := r.sendContent(ctx, queuedDay)
-	if sheet.Repeated || r.Replaces != "" {
-		sheet, err = r.addAssignedDay(ctx, sheet, err)
+// SendQueued is Send for a sheet whose sender may have left. A file that Send
+// would not save is therefore saved without a day, which every sum reports.
+func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queued Queued) (client.Sheet, error) {
+	r := s.newSending(ctx, submission)
+	r.token, r.queuedDay, r.startTime = queued.Token, GetDay(queued.ID), cmp.Or(queued.Time, r.startTime)
+	undatedID := undatedPrefix + cleanName(r.queuedDay+" "+cmp.Or(cleanName(r.Name), "unnamed")) + "@" + r.fingerprint[:idFingerprintSize]
+	r.loadSheets(undatedID)
+	undated := r.versions[undatedID]
+	if undated != nil && undated.decision != nil {
+		return s.Get(ctx, undatedID)
 	}
-	if sheet.Question == client.QuestionOtherDay && sheet.AssignedDay == r.Day {
-		sheet = client.Sheet{ID: sheet.ID, State: client.SheetCounted, Repeated: true, AssignedDay: r.Day}
+	sheet, err := r.sendSheet()
+	switch {
+	case errors.Is(err, client.CodeNotFound):
+		sheet.Reason = "it was queued as a correction of " + r.Replaces + ", which does not exist"
+	case err != nil || sheet.Question != client.QuestionUnknownDay:
+		if err == nil && undated != nil {
+			r.appendToSheet(undatedID, record{Action: actionMove, Others: []string{sheet.ID}})
+		}
+		return sheet, cmp.Or(err, r.err)
+	}
+	r.err, r.Replaces = nil, ""
+	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
+	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
+}
+
+func (r *sending) sendSheet() (client.Sheet, error) {
+	tally, err := r.tally.getReference()
+	if size := int(tally.Size) + len(r.Content); err == nil && size > model.MaxPayloadSize {
+		err = fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, size, model.MaxPayloadSize)
+	}
+	if err != nil || r.err != nil {
+		return client.Sheet{}, cmp.Or(err, r.err)
+	}
+	if r.Replaces != "" {
+		return r.sendCorrection()
+	}
+	day, err := r.openDay(r.ctx, r.SheetOptions, r.queuedDay)
+	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
+	if err != nil || idErr != nil || day.Doubt != "" {
+		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
+	}
+	return r.saveSheet(record{ID: id})
+}
+
+// sendCorrection gives the file the day and the kind of the sheet that it replaces.
+func (r *sending) sendCorrection() (client.Sheet, error) {
+	_, r.err = formatID(r.SheetOptions, r.fingerprint)
+	r.Replaces = r.findSheet(r.Replaces)
+	if r.err != nil {
+		return r.finish()
+	}
+	target, sent := r.versions[r.Replaces], record{Others: []string{r.Replaces}}
+	r.IsDelivery, sent.IsDated = r.IsDelivery || target.isDelivery, target.isDated
+	if target.day != GetDay(target.id) {
+		sent.Day = target.day
+	}
+	sent.ID, r.err = formatID(r.SheetOptions, r.fingerprint)
+	if target.state == client.SheetRejected && target.outputDigest != "" {
+		r.err = newError(client.CodeInvalidRequest, "job %q is not a sheet: %s", target.id, target.reason)
+	}
+	return r.saveSheet(sent)
+}
+
+// saveSheet writes the first entry of the sheet's log, the job, the site index and the sender's answers, in this order.
+func (r *sending) saveSheet(sent record) (client.Sheet, error) {
+	r.claimContent(sent)
+	isRepeated := r.records.jobs[r.id] != nil
+	r.runTally()
+	if r.err != nil {
+		return r.finish()
+	}
+	if v := r.getSheet(); v.state == client.SheetRejected && r.prepareRerun(v) {
+		return r.sendCorrection()
+	}
+	if r.IsDelivery && !r.getSheet().isDelivery {
+		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
+	}
+	isFirst := r.updateIndex(r.id, r.isNew)
+	if !isFirst || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).entries) > 0 {
+		r.loadNeighbors()
+	}
+	r.orderAfterNeighbors()
+	r.applyAnswers()
+	sheet, err := r.finish()
+	sheet.Repeated = isRepeated
+	if sheet.State == client.SheetPending && r.isNew {
+		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id)
 	}
 	return sheet, err
 }
 
-func (r *sending) sendContent(ctx context.Context, queuedDay string) (client.Sheet, error) {
-	var doubt string
-	var err error
-	if r.Replaces == "" {
-		doubt, err = r.chooseDay(ctx, queuedDay)
+// claimContent sets r.id to the sheet that has the content on its day, and loads that unless it is new.
+func (r *sending) claimContent(sent record) {
+	day, log := GetDay(sent.ID), formatSheetLog(sent.ID)
+	if legacyID := r.getUnindexedSheets(day).idsByLog[log]; legacyID != "" || r.err != nil {
+		r.openSheet(legacyID)
+		return
+	}
+	entries, _ := r.days.getEntries()
+	days := listDays(entries)
+	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
+	sent.Name, sent.Device = r.Name, r.getDeviceName()
+	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
+	var claimed, first record
+	steps := []func() error{r.loadSiteDecisions, func() (err error) {
+		claimed, err = r.writeRecord(r.ctx, log+"0", sent)
+		return err
+	}}
+	if day != "" || sent.Day != "" {
+		steps = append(steps, func() (err error) {
+			first, err = r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: sent.ID})
+			return err
+		})
+	}
+	if day != "" && !slices.Contains(days, day) {
+		steps = append(steps, func() error { return r.announceDay(sent.ID, day) })
+	}
+	r.err = runSteps(steps...)
+	r.id, r.isNew = cmp.Or(claimed.ID, sent.ID), claimed.Token == sent.Token
+	r.isLoaded[r.id] = r.isNew
+	r.records.addEntries(log, claimed)
+	r.loadSheets(r.id)
+	if claimed.ID == "" { // a foreign job has the first index
+		r.appendToSheet(r.id, sent)
+	}
+	r.linkTargets(claimed.Others)
+	if r.err == nil && first.ID != "" && formatSheetLog(first.ID) != log {
+		r.noteRepetition(first.ID)
+	}
+}
+
+// noteRepetition records that another day has the content, before the sheet can count.
+func (r *sending) noteRepetition(firstID string) {
+	entries, err := r.readLog(r.ctx, formatSheetLog(firstID), 0)
+	r.err = err
+	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
+	r.appendToSheet(r.id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
+}
+
+// runTally waits for the outcome if an answer of the sender depends on it.
+func (r *sending) runTally() {
+	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
+		return
+	}
+	saved, _, err := r.submitJob(r.ctx, r.id, r.tally, r.Content, r.Wait)
+	if err == nil && (r.Replaces != "" || r.IsSeparate) {
+		saved, err = r.requireOutcome(r.ctx, saved)
 	}
 	if err == nil {
-		r.derivedID, err = formatID(r.SheetOptions, r.fingerprint)
+		err = r.addJob(r.ctx, r.records, saved)
 	}
-	switch {
-	case err != nil:
-		return client.Sheet{}, err
-	case r.Replaces != "":
-		return r.sendCorrection(ctx)
-	case doubt != "":
-		return r.askForDay(ctx, doubt)
-	}
-	return r.sendOriginal(ctx)
+	r.err = err
+	r.resolveRecords()
 }
 
-// claimContent returns the job ID under which the content was first sent, and
-// whether this call is that first time. With a directory, only that batch is considered.
-func (r *sending) claimContent(ctx context.Context, directory string) (id string, isNew bool, err error) {
-	proposal := record{ID: r.derivedID, Nonce: rand.Text()}
-	first, err := r.writeRecord(ctx, formatIndexID("content", r.fingerprint, directory), proposal)
-	if err != nil {
-		return "", false, err
+// prepareRerun turns the request into a correction of a sheet that only another release of tally has rejected.
+func (r *sending) prepareRerun(rejected *version) bool {
+	tally, _ := r.tally.getReference() // sendSheet has checked the error
+	fingerprint := hashKey(r.fingerprint, rejected.spec.Program)
+	rerunID, _ := formatID(client.SheetOptions{Replaces: rejected.id}, fingerprint)
+	isSettled := rejected.isWithdrawn || rejected.head != nil && !slices.Contains(rejected.successorIDs, rerunID)
+	if isSettled || rejected.spec.Program == tally.Digest.String() {
+		return false
 	}
-	return first.ID, *first == proposal, nil
+	r.fingerprint, r.Replaces = fingerprint, rejected.id
+	return true
 }
 
-func (r *sending) sendOriginal(ctx context.Context) (client.Sheet, error) {
-	id, isNew, err := r.claimContent(ctx, "")
-	if err != nil {
-		return client.Sheet{}, err
+// orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.
+func (r *sending) orderAfterNeighbors() {
+	if r.err != nil || !r.isNew {
+		return
 	}
-	directory := getDirectory(r.derivedID)
-	if getDirectory(id) == directory {
-		return r.saveOriginal(ctx, id, isNew)
-	}
-	repetition, err := r.readRecord(ctx, formatIndexID("content", r.fingerprint, directory))
-	if err != nil {
-		return client.Sheet{}, err
-	}
-	if repetition == nil && !r.CountsAgain {
-		first, err := r.saveOriginal(ctx, id, false)
-		if err != nil || first.State == client.SheetRejected || first.State == client.SheetUndecided {
-			return first, err
-		}
-		if first.State != client.SheetWithdrawn {
-			return client.Sheet{
-				ID: first.ID, State: client.SheetUndecided, Question: client.QuestionOtherDay, OtherID: first.ID, Repeated: true,
-				Reason: fmt.Sprintf("it is already counted as %s, and not again on %s", first.ID, r.Day),
-			}, nil
+	order := r.getSheet().order
+	for _, other := range r.listConflicts(r.getSheet(), math.MaxInt, true) {
+		if other.order < math.MaxInt64 {
+			order = max(order, other.order+1)
 		}
 	}
-	id, isNew, err = r.claimContent(ctx, directory)
-	if err != nil {
-		return client.Sheet{}, err
-	}
-	return r.saveOriginal(ctx, id, isNew)
-}
-
-// saveOriginal makes sure that job id, which the content index names, is saved, and returns its state.
-func (r *sending) saveOriginal(ctx context.Context, id string, isNew bool) (client.Sheet, error) {
-	var h *history
-	var err error
-	if !isNew {
-		h, err = r.loadHistory(ctx, id)
-		if ignoreNotFound(err) != nil {
-			return client.Sheet{}, err
-		}
-	}
-	isRepeated := h != nil
-	if !isRepeated {
-		saved, err := r.submitSheet(ctx, id, r.Wait)
-		if err != nil {
-			return client.Sheet{}, err
-		}
-		h = &history{versions: []*job{saved}, nextID: formatRevisionID(id, 2)}
-	}
-	sheet, err := r.decideOriginal(ctx, h, isNew)
-	sheet.Repeated = sheet.Repeated || isRepeated
-	return sheet, err
-}
-
-func (r *sending) decideOriginal(ctx context.Context, h *history, isNew bool) (client.Sheet, error) {
-	err := r.rerunAfterUpgrade(ctx, h)
-	if err != nil {
-		return client.Sheet{}, err
-	}
-	latest := h.getLatest()
-	if r.IsSeparate && fingerprintPattern.MatchString(latest.id) {
-		_, err = r.writeRecord(ctx, latest.id+confirmedSuffix, record{Question: client.QuestionKnownName})
-		if err != nil {
-			return client.Sheet{}, err
-		}
-	}
-	sheet, isDecided := describeOutcome(latest), false
-	if !isNew {
-		sheet, isDecided, err = r.describeSheet(ctx, h, r.Wait)
-	}
-	isOriginal := fingerprintPattern.MatchString(latest.id)
-	if err != nil || !isOriginal || sheet.State == client.SheetPending || sheet.State == client.SheetUndecided {
-		return sheet, err
-	}
-	question, err := r.findNamesake(ctx, h.getLatest())
-	if err != nil || question == nil || isDecided || r.IsSeparate {
-		return sheet, err
-	}
-	if question.Question == "" {
-		// The file was saved again without a change, which gives a workbook other bytes.
-		_, err = r.writeRecord(ctx, latest.id+movedSuffix, *question)
-		if err == nil {
-			sheet, err = r.Get(ctx, question.ID)
-		}
-		sheet.Repeated = true
-		return sheet, err
-	}
-	question, err = r.writeRecord(ctx, latest.id+undecidedSuffix, *question)
-	if err != nil {
-		return sheet, err
-	}
-	return makeUndecided(latest.id, question), nil
-}
-
-// rerunAfterUpgrade adds a revision with the same content, if only other releases of tally have rejected it.
-func (r *sending) rerunAfterUpgrade(ctx context.Context, h *history) error {
-	digest, err := r.tally.getDigest()
-	latest := h.getLatest()
-	hasRun := slices.ContainsFunc(h.versions[h.namedIndex:], func(version *job) bool { return version.Spec.Program.Digest == digest })
-	if err != nil || hasRun || !latest.isRejected() || latest.Spec.Input != h.getNamed().Spec.Input {
-		return err
-	}
-	rerun, isOwn, err := r.submitJob(ctx, h.nextID, r.tally, r.Content, r.Wait)
-	if err != nil {
-		return err
-	}
-	if isOwn {
-		h.namedIndex = len(h.versions)
-	}
-	h.versions = append(h.versions, rerun)
-	return nil
-}
-
-// findNamesake enters a committed sheet into the name index. It returns a
-// question if the sheet may be an edit of an earlier one with its name, and only
-// that one's ID if both have the same totals.
-func (r *sending) findNamesake(ctx context.Context, own *job) (*record, error) {
-	name := FoldName(own.id)
-	if name == "" {
-		return nil, nil
-	}
-	first, err := r.writeRecord(ctx, formatIndexID("name", name), record{ID: own.id})
-	if err != nil || first.ID == own.id || !own.hasTotals() {
-		return nil, err
-	}
-	totals, err := r.readTotals(ctx, own)
-	if err != nil {
-		return nil, err
-	}
-	ownProfile := makeProfile(totals)
-	keys := ownProfile.listKeys(maxIndexedSites)
-	// A sheet that holds its last key has passed. Sending it again must not raise a question, whatever the others have become.
-	last, err := r.readRecord(ctx, formatIndexID("name", name, keys[len(keys)-1]))
-	if err != nil || last != nil && last.ID == own.id {
-		return nil, err
-	}
-	question, err := r.compareNamesake(ctx, own, ownProfile, first.ID)
-	for _, key := range keys {
-		if err != nil || question != nil {
-			break
-		}
-		question, err = r.claimNameKey(ctx, own, ownProfile, name, key)
-	}
-	return question, err
-}
-
-// claimNameKey passes over the holders of a key that no longer resemble the sheet, such as withdrawn ones.
-func (r *sending) claimNameKey(ctx context.Context, own *job, ownProfile profile, key ...string) (*record, error) {
-	for {
-		holder, err := r.writeRecord(ctx, formatIndexID("name", key...), record{ID: own.id})
-		if err != nil || holder.ID == own.id {
-			return nil, err
-		}
-		question, err := r.compareNamesake(ctx, own, ownProfile, holder.ID)
-		if err != nil || question != nil {
-			return question, err
-		}
-		key = append(key, holder.ID)
+	if order > r.getSheet().order {
+		r.appendToSheet(r.id, record{Action: actionReorder, Time: time.UnixMicro(order).UTC()})
 	}
 }
 
-func (r *sending) compareNamesake(ctx context.Context, own *job, ownProfile profile, otherID string) (*record, error) {
-	h, err := r.loadHistory(ctx, otherID)
-	if err != nil {
-		return nil, ignoreNotFound(err)
+func (r *sending) applyAnswers() {
+	if r.err != nil {
+		return
 	}
-	other, err := r.requireOutcome(ctx, h.getLatest())
-	if err != nil || other.isWithdrawal() || other.Spec.Input == own.Spec.Input {
-		return nil, err
+	own := r.getSheet()
+	if r.Replaces == r.id && own.isWithdrawn {
+		r.appendToSheet(r.id, r.makeDecision(actionReplace, ""))
+	} else if r.Replaces != "" && r.Replaces != r.id {
+		// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
+		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry record) bool {
+			isEarlier := entry.Device == r.getDeviceName() && entry.Time.Before(r.startTime)
+			return !isEarlier && (entry.Action == actionWithdraw || entry.Action == actionReplaced || entry.Action == actionUndo)
+		})
+		r.replaceSheets([]string{r.Replaces}, func(target *version) bool {
+			return !isOutdated && (r.ChangesSites || own.state != client.SheetCounted || !target.isLive() || !r.records.dropsTotals(own.tallyJob, target.tallyJob))
+		})
 	}
-	question := &record{ID: other.id, Question: client.QuestionKnownName, Reason: "it has the name of " + other.id + ", which tally rejected"}
-	switch {
-	case other.isRejected():
-		return question, nil
-	case other.Outcome.OutputRef == own.Outcome.OutputRef:
-		return &record{ID: other.id}, nil
+	if r.CountsAgain && own.repetition != nil && !slices.Contains(own.confirmedQuestions, client.QuestionOtherDay) {
+		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
 	}
-	totals, err := r.readTotals(ctx, other)
-	if err != nil {
-		return nil, err
+	own = r.getSheet()
+	if r.IsSeparate && own.isLive() && own.head == nil {
+		var otherIDs []string
+		for _, other := range r.listConflicts(own, math.MaxInt, true) {
+			otherIDs = append(otherIDs, other.id)
+		}
+		if own.question != nil {
+			otherIDs = append(otherIDs, own.question.Others...)
+		}
+		r.confirmAddition(otherIDs)
 	}
-	otherProfile := makeProfile(totals)
-	if !ownProfile.resembles(otherProfile) {
-		return nil, nil
-	}
-	question.Reason = fmt.Sprintf("it has the name of %s (sites: %s), with other content", other.id, describeDifference(otherProfile.sites, nil))
-	return question, nil
+}
+
+// indexWhenCommitted may fail, because a sum repairs the index.
+func (s *Service) indexWhenCommitted(ctx context.Context, id string) {
+	r := s.newRequest(ctx)
+	r.err = r.loadJob(id, indexingTimeout)
+	r.updateIndex(r.findSheet(id), false)
 }

@@ -3,7 +3,11 @@
 /** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
 /** @typedef {{id: string, state: string, receipt?: {group: string[], stored_by: string[]}, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
- * @typedef {{id: string, state: string, reason?: string, question?: string, other_id?: string, repeated?: boolean, assigned_day?: string}} Sheet */
+ * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
+ *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, totals?: Total[]}} Sheet */
+/** @typedef {{name?: string, sent_at?: string, device?: string, delivery?: boolean}} Origin */
+/** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
+/** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
 
 const TOKEN_KEY = "ceres-token";
 

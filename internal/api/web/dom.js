@@ -1,5 +1,11 @@
 // DOM helpers. Text enters the page only through textContent, so it is never parsed as HTML.
 
+const DOUBLE_TAP_MS = 700;
+const DOUBLE_TAP_PIXELS = 30;
+
+/** @type {MouseEvent | undefined} */
+let lastTap;
+
 /** @param {string} id @returns {HTMLElement} */
 export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
@@ -25,4 +31,29 @@ export function handleSubmit(id, handle) {
     event.preventDefault();
     handle();
   });
+}
+
+/** @param {string} label @param {() => void} handle @returns {HTMLElement} */
+export function createButton(label, handle) {
+  const button = createElement("button", label);
+  button.addEventListener("click", (event) => {
+    // The second tap of a double tap would hit whichever button has replaced the first.
+    const isSecondTap = event.detail > 0 && lastTap !== undefined && event.timeStamp - lastTap.timeStamp < DOUBLE_TAP_MS &&
+      Math.hypot(event.screenX - lastTap.screenX, event.screenY - lastTap.screenY) < DOUBLE_TAP_PIXELS;
+    lastTap = event;
+    if (!isSecondTap) handle();
+  });
+  return button;
+}
+
+/** @param {string} tag @param {string} className @param {HTMLElement[]} children @returns {HTMLElement} */
+export function createContainer(tag, className, children) {
+  const container = createElement(tag, "", className);
+  container.append(...children);
+  return container;
+}
+
+/** @param {string[]} header @param {string[][]} rows @returns {HTMLElement} */
+export function createTable(header, rows) {
+  return createContainer("table", "", [header, ...rows].map((row) => createContainer("tr", "", row.map((cell) => createElement(row === header ? "th" : "td", cell)))));
 }

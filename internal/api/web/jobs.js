@@ -1,8 +1,11 @@
 // The forms that submit and find jobs.
-import { requestJson } from "./api.js";
+import { formatIdQuery, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
+import { getSum, matchesQuery } from "./sum.js";
 import { SHEET_PROGRAM } from "./transfer.js";
 import { addUpload, restoreUploads } from "./uploads.js";
+
+const MAX_FOUND_COUNT = 10;
 
 /** @returns {string} */
 const generateJobId = () => Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -14,10 +17,12 @@ function submitFiles() {
   const id = getInput("job-id").value.trim();
   showText("form-error", id && files.length > 1 ? `A job ID names one job, but ${files.length} files are selected.` : "");
   if (id && files.length > 1) return;
+  const answers = { day: getInput("day").value, add: String(getInput("delivery").checked) };
   for (const file of files) {
-    addUpload({ program, id, answers: { day: getInput("day").value } }, file, program ? undefined : getInput("module").files?.[0]);
+    addUpload({ program, id, answers: { ...answers } }, file, program ? undefined : getInput("module").files?.[0]);
   }
   for (const field of ["input", "job-id", "day"]) getInput(field).value = "";
+  getInput("delivery").checked = false;
 }
 
 /** @returns {void} */
@@ -25,7 +30,7 @@ function showProgramFields() {
   const program = getInput("program").value;
   getElement("module-field").hidden = program !== "";
   getInput("module").required = program === "";
-  getElement("day-field").hidden = getElement("today").hidden = program !== SHEET_PROGRAM;
+  getElement("day-field").hidden = getElement("delivery-field").hidden = getElement("today").hidden = program !== SHEET_PROGRAM;
 }
 
 /** The node chooses the day, because phones differ in their time zones and clocks. @returns {Promise<void>} */
@@ -40,6 +45,21 @@ export function showJob(id) {
   addUpload({ id });
 }
 
+/** Shows the job with the ID query, or else the sheets of today whose ID, name or site contains it.
+ * @param {string} query @returns {Promise<void>} */
+async function findJobs(query) {
+  showText("lookup-state", "Searching…");
+  try {
+    const isJob = await requestJson(`/v1/jobs/${formatIdQuery(query)}`).then(() => true, (error) => error.status !== 404);
+    const found = isJob ? [{ id: query }] : (await getSum("")).sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query));
+    for (const { id } of found.slice(0, MAX_FOUND_COUNT)) showJob(id);
+    const summary = found.length > MAX_FOUND_COUNT ? `${MAX_FOUND_COUNT} of ${found.length} matching sheets are shown.` : "";
+    showText("lookup-state", found.length > 0 ? summary : "No sheet of today has this name or site, and a job with this ID was never saved.");
+  } catch (error) {
+    showText("lookup-state", `Error: ${/** @type {Error} */ (error).message}`);
+  }
+}
+
 /** @param {{name: string, description: string}[]} builtinPrograms @returns {void} */
 export function initializeJobs(builtinPrograms) {
   getElement("program").append(
@@ -50,7 +70,7 @@ export function initializeJobs(builtinPrograms) {
   getElement("input").addEventListener("change", () => showToday().catch(console.error));
   getElement("random-id").addEventListener("click", () => (getInput("job-id").value = generateJobId()));
   handleSubmit("submit-form", submitFiles);
-  handleSubmit("lookup-form", () => showJob(getInput("lookup-id").value.trim()));
+  handleSubmit("lookup-form", () => findJobs(getInput("lookup-id").value.trim()));
   showToday().catch(console.error);
   restoreUploads();
 }

@@ -14,14 +14,11 @@ const REQUEST_TIMEOUT_MS = 200_000;
 /** @template T @param {string} method @param {string} path @param {ArrayBuffer} [body] @returns {Promise<T>} */
 const callNode = (method, path, body) => requestJson(path, { method, body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
-/** @param {string} id @returns {string | undefined} */
-export const getDay = (id) => /^tally\/([\d-]{10})\//.exec(id)?.[1];
-
 /** @param {string} id @returns {Promise<Sheet>} */
 export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}`);
 
-/** @param {string} id @param {"confirmation" | "withdrawal"} action @returns {Promise<Sheet>} */
-export const settleSheet = (id, action) => callNode("PUT", `/v1/sheets//${action}${formatIdQuery(id)}`);
+/** @param {string} id @param {string} action @param {string[][]} [parameters] @returns {Promise<Sheet>} */
+export const decideSheet = (id, action, parameters) => callNode("PUT", `/v1/sheets//${action}${formatIdQuery(id)}&${new URLSearchParams(parameters)}`);
 
 /** Returns a job's state in the form of a sheet's. @param {Job} job @returns {Promise<Sheet>} */
 async function describeJob({ id, outcome }) {
@@ -57,7 +54,7 @@ async function sendContent(upload, isQueued) {
 async function isInOutbox(id) {
   /** @type {{entries: Job[]}} */
   const { entries } = await callNode("GET", "/v1/outbox");
-  return entries.some((entry) => entry.id === id && entry.state === "queued");
+  return entries.some((entry) => entry.id.startsWith(id) && entry.state === "queued");
 }
 
 /** @param {Upload} upload @returns {Promise<Sheet>} */
@@ -65,10 +62,10 @@ export async function advanceUpload(upload) {
   const { result } = upload;
   if (!upload.content) return readJob(upload.id);
   if (result?.state === "queued" && (await isInOutbox(result.id))) return result;
-  if (result && isSheet(upload) && !upload.answers.replaces) {
-    // A sheet that the mesh has taken keeps its day, which may be over by now. Without its job, the next request finds out why.
-    const taken = await getSheet(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
-    if (taken) upload.answers.day = getDay(taken.id) ?? "";
+  if (result && isSheet(upload)) {
+    // Without a sheet that the outbox has saved, the next request finds out why.
+    const saved = await getSheet(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+    if (saved) return { ...saved, repeated: result.repeated };
   }
   try {
     const sent = await sendContent(upload, false);

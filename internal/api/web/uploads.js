@@ -3,7 +3,7 @@ import { ApiError } from "./api.js";
 import { renderCard } from "./card.js";
 import { getElement, showText } from "./dom.js";
 import { deleteUpload, loadUploads, storeUpload } from "./storage.js";
-import { advanceUpload, getSheet, settleSheet } from "./transfer.js";
+import { advanceUpload, getSheet } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {object} Upload
@@ -19,6 +19,7 @@ import { advanceUpload, getSheet, settleSheet } from "./transfer.js";
 
 const MAX_FINISHED_COUNT = 50;
 const MAX_CONCURRENT_UPLOADS = 3;
+const MAX_REFRESHED_COUNT = 6;
 const MAX_RETRY_DELAY_MS = 8000;
 // An expired token is replaced by signing in again.
 const RETRIED_STATUS_CODES = [0, 401, 429, 503];
@@ -32,6 +33,8 @@ const unstored = new Set();
 const lanes = Array.from({ length: MAX_CONCURRENT_UPLOADS }, () => Promise.resolve());
 let requestCount = 0;
 let uploadCount = 0;
+/** @type {WeakMap<Upload, number>} */
+const refreshTimes = new WeakMap();
 
 /** @param {Upload} upload @returns {boolean} */
 const hasResult = ({ result }) => result !== undefined && !["pending", "queued"].includes(result.state);
@@ -45,7 +48,7 @@ function showUpload(upload) {
     cards.set(upload, document.createElement("section"));
     getElement("uploads").prepend(/** @type {HTMLElement} */ (cards.get(upload)));
   }
-  renderCard(/** @type {HTMLElement} */ (cards.get(upload)), upload, { resend, settle, addUpload, removeUpload });
+  renderCard(/** @type {HTMLElement} */ (cards.get(upload)), upload, { resend, decide, addUpload, removeUpload });
 }
 
 /** @param {Upload} upload @returns {Promise<void>} */
@@ -90,22 +93,29 @@ async function driveUpload(upload) {
     else await saveUpload(upload);
     if (!hasResult(upload)) await new Promise((resolve) => setTimeout(resolve, delay));
   }
-  if (upload.answers.replaces) await refreshSheets(upload);
+  if (upload.answers.replaces) await refreshSheets();
 }
 
-/** Rereads the sheets that a correction or a withdrawal, here or elsewhere, may have changed.
- * @param {Upload} [current] @returns {Promise<void>} */
-async function refreshSheets(current) {
-  for (const upload of cards.keys()) {
-    const { result } = upload;
-    // Only the response to an upload has these questions.
-    const isOwnQuestion = result?.question !== undefined && result.question !== "known_name";
-    if (upload === current || !result || !SHEET_STATES.includes(result.state) || isOwnQuestion) continue;
-    const latest = await getSheet(result.id).catch(() => result);
-    if (upload.result !== result || !cards.has(upload) || (latest.state === result.state && latest.id === result.id)) continue;
-    upload.result = latest;
-    await saveUpload(upload);
-  }
+/** @param {Upload} upload @returns {Promise<void>} */
+async function refreshSheet(upload) {
+  const result = /** @type {Sheet} */ (upload.result);
+  refreshTimes.set(upload, performance.now());
+  /** @type {Sheet} */
+  const latest = await getSheet(result.id).catch((error) => (
+    error.status === 404 ? { id: result.id, state: "refused", reason: "the mesh no longer has this sheet; send it again" } : result));
+  if (latest.state === result.state) latest.repeated = result.repeated;
+  if (upload.result !== result || !cards.has(upload) || JSON.stringify(latest) === JSON.stringify(result)) return;
+  upload.result = latest;
+  await saveUpload(upload);
+}
+
+/** Rereads the sheets that were read longest ago, because a decision on any device can change them. @returns {Promise<void>} */
+export async function refreshSheets() {
+  // The state of a job with its own ID takes a listing, so it is read only once.
+  const sheets = [...cards.keys()].filter((upload) => (
+    SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day" && (upload.result?.sent_at || !refreshTimes.has(upload))));
+  sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0));
+  await Promise.all(sheets.slice(0, MAX_REFRESHED_COUNT).map(refreshSheet));
 }
 
 /** @param {Upload} upload @param {Record<string, string>} answers @returns {Promise<void>} */
@@ -115,15 +125,15 @@ async function resend(upload, answers) {
   await driveUpload(upload);
 }
 
-/** @param {Upload} upload @param {"confirmation" | "withdrawal"} action @returns {Promise<void>} */
-async function settle(upload, action) {
+/** @param {Upload} upload @param {() => Promise<Sheet>} request @returns {Promise<void>} */
+async function decide(upload, request) {
   try {
-    Object.assign(upload, { result: await settleSheet(upload.result?.id ?? "", action), problem: "" });
+    Object.assign(upload, { result: await request(), problem: "" });
   } catch (error) {
     upload.problem = /** @type {Error} */ (error).message;
   }
   await saveUpload(upload);
-  await refreshSheets(upload);
+  await refreshSheets();
 }
 
 /** @param {Partial<Upload>} fields @param {File} [file] @param {File} [moduleFile] @returns {Promise<void>} */
@@ -158,5 +168,5 @@ export async function restoreUploads() {
     if (expired.has(upload)) removeUpload(upload);
     else showUpload(upload);
   }
-  await Promise.all([refreshSheets(), ...uploads.filter((upload) => !hasResult(upload)).map(driveUpload)]);
+  await Promise.all(uploads.filter((upload) => !hasResult(upload)).map(driveUpload));
 }

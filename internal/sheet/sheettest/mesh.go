@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/supply"
@@ -30,6 +29,8 @@ type Mesh struct {
 
 	// BlockedPrefix, if set, makes the reads of job IDs that start with it fail as in a blocked shard.
 	BlockedPrefix string
+
+	UnreachableCount, ListingCount int
 
 	mutex    sync.Mutex
 	programs map[model.Digest]model.BlobRef
@@ -98,9 +99,10 @@ func RunTally(content string) *model.Outcome {
 	return &model.Outcome{Output: output.Bytes(), OutputRef: model.MakeBlobRef(output.Bytes())}
 }
 
-// SetJob stores a job of another release of tally. It is pending if outcome is nil.
-func (m *Mesh) SetJob(id, content string, outcome *model.Outcome) {
+// SetJob stores a job of the program with digest ("sha256:HEX"). It is pending if outcome is nil.
+func (m *Mesh) SetJob(id, digest, content string, outcome *model.Outcome) {
 	answer := model.Answer{State: model.StateCommitted, Outcome: outcome, Spec: model.Spec{Input: model.MakeBlobRef([]byte(content))}}
+	_, _ = hex.Decode(answer.Spec.Program.Digest[:], []byte(strings.TrimPrefix(digest, "sha256:"))) // an invalid one names no program
 	if outcome == nil {
 		answer.State = model.StateSaved
 	}
@@ -134,26 +136,20 @@ func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser,
 	return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
 }
 
-// ListJobs returns the jobs under prefix in random order, with records and outputs.
-func (m *Mesh) ListJobs(prefix string) []client.ListedJob {
-	return m.SelectJobs(model.ListFilter{Prefix: prefix})
+// GetStatus returns a status with UnreachableCount missing devices.
+func (m *Mesh) GetStatus() node.Status {
+	return node.Status{Status: model.Status{FieldSize: m.UnreachableCount}, HasDiskSpace: true}
 }
 
-// SelectJobs is ListJobs for any filter.
-func (m *Mesh) SelectJobs(filter model.ListFilter) []client.ListedJob {
+// ListPage returns all selected jobs, in random order.
+func (m *Mesh) ListPage(_ context.Context, filter model.ListFilter, _ model.JobKey) (page model.ListPage, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var jobs []client.ListedJob
+	m.ListingCount++
 	for id, answer := range m.jobs {
-		job := client.ListedJob{ID: id, Spec: client.Spec{Program: answer.Spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(answer.Spec.Input.Digest[:])}}
-		if outcome := answer.Outcome; outcome != nil {
-			job.Result = &client.ListedResult{
-				Output: outcome.Output, OutputSHA256: outcome.OutputRef.Digest.String(), Failure: client.DescribeFailure("", outcome.ExitCode, string(outcome.Stderr)),
-			}
-		}
 		if filter.SelectsJob(id, answer.Spec.Program.Digest) {
-			jobs = append(jobs, job)
+			page.Jobs = append(page.Jobs, model.ListedJob{ID: id, Spec: answer.Spec, Outcome: answer.Outcome})
 		}
 	}
-	return jobs
+	return page, nil
 }

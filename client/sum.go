@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// Total is one row of a [Sum].
+type Total struct {
+	Site       string `json:"site,omitempty"`
+	Item       string `json:"item"`
+	Quantity   string `json:"quantity"` // an exact decimal number
+	Unit       string `json:"unit"`
+	SheetCount int    `json:"sheet_count"`
+	// Delivered is the part of Quantity that comes from deliveries.
+	Delivered string `json:"delivered,omitempty"`
+}
+
+// SiteState says whether a site has a sheet on a day.
+type SiteState string
+
+// The values of SiteState.
+const (
+	SiteReported SiteState = "reported"
+	SiteNew      SiteState = "new"    // has reported, and only other sites were expected
+	SiteSilent   SiteState = "silent" // makes the sum incomplete
+	SiteExcused  SiteState = "excused"
+	SiteClosed   SiteState = "closed"
+)
+
+// SiteReport is the state of a site that has a sheet or was expected to.
+type SiteReport struct {
+	Site   string    `json:"site"`
+	State  SiteState `json:"state"`
+	Reason string    `json:"reason,omitempty"`
+}
+
+// Sum holds the totals of a day or an ID prefix, and the state of each of its sheets.
+type Sum struct {
+	Prefix string `json:"prefix"`
+	Day    string `json:"day,omitempty"`
+	// Complete is false if a sheet is not settled, a site is silent, UnreachableDevices is positive or a shard could not answer.
+	Complete    bool         `json:"complete"`
+	Sites       []Total      `json:"sites"` // per site, item and unit
+	Items       []Total      `json:"items"` // per item and unit, over all sites
+	Sheets      []Sheet      `json:"sheets"`
+	SiteReports []SiteReport `json:"site_reports,omitempty"`
+	// UnreachableDevices is set only if no site is expected, so that nothing else shows a missing sheet.
+	UnreachableDevices int `json:"unreachable_devices,omitempty"`
+	// SiteDecisions are those that apply to Day.
+	SiteDecisions []SiteDecision `json:"site_decisions,omitempty"`
+	// Days lists the days that may have sheets.
+	Days         []string       `json:"days,omitempty"`
+	FailedShards []ShardFailure `json:"failed_shards"`
+}
+
+// SiteAction is the kind of a [SiteDecision].
+type SiteAction string
+
+// The values of SiteAction.
+const (
+	SiteExpect SiteAction = "expect" // puts Sites on the list, from Day on
+	SiteClose  SiteAction = "close"  // stops expecting Sites, from Day on
+	SiteExcuse SiteAction = "excuse" // Day is complete without Sites
+	SiteAccept SiteAction = "accept" // Day is complete although devices are unreachable
+	SiteUndo   SiteAction = "undo"   // cancels the decision ID
+)
+
+// SiteDecision changes which sites a day's sum waits for.
+type SiteDecision struct {
+	// ID is chosen by the node if it is empty. A repetition with the same ID changes nothing.
+	ID     string     `json:"id,omitempty"`
+	Action SiteAction `json:"action"`
+	Day    string     `json:"day,omitempty"` // the default is today
+	Sites  []string   `json:"sites,omitempty"`
+}
+
+// DecideSites records a decision, and returns it with its ID and day.
+func (c *Client) DecideSites(ctx context.Context, decision SiteDecision) (*SiteDecision, error) {
+	body, err := json.Marshal(decision)
+	if err != nil {
+		return nil, err
+	}
+	return requestJSON[SiteDecision](ctx, c, http.MethodPost, "/v1/site-decisions", body)
+}
+
+// GetSum returns the sum of a day, or of the jobs under an ID prefix. With both empty, the day is today.
+func (c *Client) GetSum(ctx context.Context, day, prefix string) (*Sum, error) {
+	// A sum grows with its batch, so it is exempt from maxResponseSize.
+	response, err := c.openResponse(ctx, http.MethodGet, "/v1/sum?"+url.Values{"day": {day}, "prefix": {prefix}}.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		content, err := readBody(response)
+		if err != nil {
+			return nil, err
+		}
+		return nil, decodeError(c.baseURL, response, content)
+	}
+	var sum Sum
+	err = json.NewDecoder(response.Body).Decode(&sum)
+	if err != nil {
+		return nil, &ConnectionError{Err: fmt.Errorf("decode the sum: %w", err)}
+	}
+	return &sum, nil
+}

@@ -1,0 +1,110 @@
+// A sheet's state, its question and the buttons that decide about it, for an upload's card and for the day's sum.
+import { createButton, createContainer, createElement, createTable } from "./dom.js";
+import { decideSheet, getSheet } from "./transfer.js";
+
+/** @typedef {import("./api.js").Sheet} Sheet */
+/** @typedef {import("./api.js").OtherSheet} OtherSheet */
+/** @typedef {(request: () => Promise<Sheet>) => void} Decide runs a request and shows its result */
+
+const MAX_NAMED_SITES = 3;
+const MAX_CONFIRMED_TOTALS = 15;
+/** @type {Record<string, string>} */
+const UNDO_LABELS = {
+  replace: "Undo the replacement", replaced: "Undo the replacement", confirm: "Undo the answer", withdraw: "Undo the withdrawal", delivery: "It is no delivery",
+};
+
+/** @param {string} quantity @param {string} unit @returns {string} */
+export const formatQuantity = (quantity, unit) => (quantity ? `${quantity} ${unit}`.trim() : "none");
+
+/** @param {Sheet | OtherSheet} sheet @returns {string} */
+export const getName = ({ name, id }) => name ?? id;
+
+/** Shows the time on the sending node's clock, because phones differ in their time zones.
+ * @param {import("./api.js").Origin & {sites?: string[]}} sheet @returns {string} */
+function describeOrigin({ sites = [], sent_at: sentAt, device, delivery }) {
+  const siteNames = sites.slice(0, MAX_NAMED_SITES).join(", ") + (sites.length > MAX_NAMED_SITES ? ` and ${sites.length - MAX_NAMED_SITES} more` : "");
+  const sending = sentAt ? [delivery ? "delivery" : "stock count", sentAt.slice(0, 16).replace("T", " "), `device ${device}`] : [];
+  return [siteNames, ...sending].filter(Boolean).join(" · ");
+}
+
+/** @param {Sheet | undefined} sheet @returns {[string, string]} the text and its severity */
+function describeState(sheet) {
+  const reason = sheet?.reason?.replace(/tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g, (_, day, name) => (day === sheet.day ? name : `${name} on ${day}`));
+  switch (sheet?.state) {
+    case undefined: return ["Not counted yet: sending…", ""];
+    case "queued": return ["Not counted yet: queued, not saved. The node sends it when the mesh is available.", "warning"];
+    case "pending": return [reason ? `Not counted yet: ${reason}.` : "Saved. Waiting for the result…", "warning"];
+    case "committed": return ["Committed.", "ok"];
+    case "counted":
+      if (!sheet.day) return ["Committed under its own job ID, and so in no day's sum until headquarters assigns it a day.", "warning"];
+      if (sheet.day === "none") return ["Not counted: it was assigned to no day's sum.", "warning"];
+      return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
+    case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
+    case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
+    default: return [`Not counted: ${reason}`, "error"];
+  }
+}
+
+/** @param {Sheet} sheet @param {OtherSheet[]} others @param {string} pronoun @param {Decide} decide @returns {HTMLElement} */
+function createAnswers(sheet, others, pronoun, decide) {
+  const parameters = others.map(({ id }) => ["other_id", id]);
+  return createContainer("div", "controls", [
+    createButton(`It replaces ${pronoun}`, () => decide(() => decideSheet(sheet.id, "replacement", parameters))),
+    createButton(`It adds to ${pronoun}`, () => decide(() => decideSheet(sheet.id, "confirmation", parameters))),
+  ]);
+}
+
+/** @param {Sheet} sheet @param {OtherSheet} other @param {Decide} decide @returns {HTMLElement} */
+function createComparison(sheet, other, decide) {
+  const rows = other.differences.map(({ site, item, unit, ...difference }) => (
+    [`${site}, ${item}`, formatQuantity(difference.other_quantity, unit), formatQuantity(difference.quantity, unit)]));
+  const omittedCount = other.difference_count - rows.length;
+  return createContainer("div", "comparison", [
+    createElement("h3", `Other sheet: ${getName(other)}`),
+    createElement("p", describeOrigin(other), "hint"),
+    rows.length > 0 ? createTable(["Differences", "That one", "This one"], rows) : createElement("p", "Both have the same totals."),
+    createElement("p", omittedCount > 0 ? `${omittedCount} more totals differ.` : "", "hint"),
+    createAnswers(sheet, [other], "that one", decide),
+  ]);
+}
+
+/** @param {Sheet | undefined} sheet @param {Decide} decide @returns {HTMLElement[]} */
+export function createState(sheet, decide) {
+  const [text, severity] = describeState(sheet);
+  const state = Object.assign(createElement("p", text, `notice state ${severity}`), { role: "status" });
+  if (!sheet) return [state];
+  const others = sheet.others ?? [];
+  return [
+    createElement("p", describeOrigin(sheet), "hint origin"),
+    state,
+    ...(sheet.omissions ?? []).map((omission) => createElement("p", `Left out: ${omission}`, "notice warning")),
+    ...others.map((other) => createComparison(sheet, other, decide)),
+    ...(others.length > 1 ? [createAnswers(sheet, others, "all of them", decide)] : []),
+  ];
+}
+
+/** Shows the totals that leave the sum with sheet id, and asks. @param {string} id @returns {Promise<boolean>} */
+async function confirmRemoval(id) {
+  const sheet = await getSheet(id);
+  if (sheet.state !== "counted") return true;
+  const lines = (sheet.totals ?? []).map(({ site, item, quantity, unit }) => `${site}, ${item}: ${formatQuantity(quantity, unit)}`);
+  if (lines.length > MAX_CONFIRMED_TOTALS) lines.splice(MAX_CONFIRMED_TOTALS, Infinity, `and ${lines.length - MAX_CONFIRMED_TOTALS} more`);
+  return confirm([`These totals of ${getName(sheet)} leave the sum, for everyone:`, ...lines].join("\n"));
+}
+
+/** @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */
+export function createDecisionButtons({ id, state, question, repeated, other_id: otherId = "", last_decision: decision }, decide) {
+  /** @param {string} label @param {string} action @param {string[][]} [parameters] @param {string} [removedId] @returns {HTMLElement} */
+  const offerDecision = (label, action, parameters, removedId) => createButton(label, () => (
+    decide(async () => (!removedId || (await confirmRemoval(removedId)) ? decideSheet(id, action, parameters) : getSheet(id)))));
+  const buttons = [];
+  if (state === "undecided" && [undefined, "other_day", "unknown_site"].includes(question)) {
+    buttons.push(offerDecision({ other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it", "confirmation"));
+  }
+  if (state === "replaced") buttons.push(offerDecision("Restore this file", "replacement", [["other_id", otherId]], otherId));
+  // The card of a repetition shows another upload's sheet, so withdrawing it would not remove a copy.
+  if (repeated && state === "counted") return buttons;
+  if (decision && UNDO_LABELS[decision.action]) buttons.push(offerDecision(UNDO_LABELS[decision.action], "undo", [["decision", decision.id]]));
+  if (["counted", "undecided", "rejected"].includes(state)) buttons.push(offerDecision("Withdraw", "withdrawal", [], id));
+  return buttons;
+}

@@ -1,0 +1,147 @@
+// The day's sum: what it lacks, its totals and its sheets.
+import { requestJson } from "./api.js";
+import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
+import { createDecisionButtons, createState, formatQuantity, getName } from "./sheet.js";
+
+/** @typedef {import("./api.js").Sheet} Sheet */
+/** @typedef {import("./api.js").Total} Total */
+/** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
+/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number,
+ *   site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
+
+const MAX_SHOWN_COUNT = 100;
+const MIN_PAUSE_MS = 2000;
+// A sum reads every job of the mesh. The pause between two, as a multiple of the last one's duration, bounds that load.
+const PAUSE_FACTOR = 20;
+const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
+
+/** @type {Sum | undefined} */
+let shownSum;
+let nextLoadTime = 0;
+let loadCount = 0;
+
+/** @param {string} day empty for today @returns {Promise<Sum>} */
+export const getSum = (day) => requestJson(`/v1/sum?day=${day}`);
+
+/** @param {(string | undefined)[]} texts @param {string} query @returns {boolean} */
+export const matchesQuery = (texts, query) => texts.some((text) => text?.toLowerCase().includes(query.trim().toLowerCase()));
+
+/** @param {() => Promise<unknown>} request @returns {Promise<void>} */
+async function decide(request) {
+  showText("sum-error", await request().then(() => "", (error) => `Error: ${error.message}`));
+  await loadSum();
+}
+
+/** @param {string} text @param {string} severity @param {string} label @param {SiteDecision} decision @returns {HTMLElement} */
+function createSiteNotice(text, severity, label, decision) {
+  const button = createButton(label, () => decide(() => requestJson("/v1/site-decisions", { method: "POST", body: JSON.stringify(decision) })));
+  return createContainer("div", `notice site ${severity}`, [createElement("span", text), button]);
+}
+
+/** @param {Sum} sum @returns {HTMLElement[]} */
+function createSiteNotices({ day, unreachable_devices: unreachableCount, site_reports: reports = [], site_decisions: decisions = [] }) {
+  const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
+  return [
+    ...(unreachableCount ? [createSiteNotice(`Unreachable devices, which may hold sheets: ${unreachableCount}.`, "warning", "No site is missing", { action: "accept", day })] : []),
+    ...reports.filter(({ state }) => state === "silent").map(({ site, reason }) => (
+      createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
+    ...decisions.filter(({ action }) => action === "excuse" || action === "accept").map(({ id, sites }) => (
+      createSiteNotice(sites ? `Excused for this day: ${sites.join(", ")}.` : "Unreachable devices are accepted.", "", "Undo", { action: "undo", day, id }))),
+    ...(newSites.length > 0 ? [createElement("p", `New sites, unless misspelt: ${newSites.join(", ")}.`, "notice")] : []),
+  ];
+}
+
+/** @param {Sheet} sheet @returns {HTMLElement} */
+function createSheetCard(sheet) {
+  const controls = createContainer("div", "controls", createDecisionButtons(sheet, decide));
+  return createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(sheet, decide), controls, createElement("p", sheet.id, "hint job-id")]);
+}
+
+/** @template T @param {string} id @param {T[]} items @param {(items: T[]) => HTMLElement[]} create @returns {void} */
+function showFirstItems(id, items, create) {
+  const omitted = items.length > MAX_SHOWN_COUNT ? [createElement("p", `${items.length - MAX_SHOWN_COUNT} more; use the filter to find them.`, "hint")] : [];
+  getElement(id).replaceChildren(...create(items.slice(0, MAX_SHOWN_COUNT)), ...omitted);
+}
+
+/** @param {Total[]} totals @returns {HTMLElement[]} */
+function createTotals(totals) {
+  const header = ["Item", "Total", ...(totals.some(({ delivered }) => delivered) ? ["Of that, delivered"] : [])];
+  return [createTable(header, totals.map(({ site, item, quantity, unit, delivered }) => (
+    [site ? `${site}, ${item}` : item, formatQuantity(quantity, unit), formatQuantity(delivered ?? "", unit)].slice(0, header.length))))];
+}
+
+/** @param {Sum} sum @returns {string} */
+function describeSum(sum) {
+  if (sum.complete) return sum.sheets.length > 0 ? `The sum of ${sum.day} is complete.` : `${sum.day} has no sheets yet.`;
+  const counts = Object.entries({
+    "sheets not counted": sum.sheets.filter(({ state }) => !SETTLED_STATES.includes(state)).length,
+    "silent sites": sum.site_reports?.filter(({ state }) => state === "silent").length,
+    "unreachable devices": sum.unreachable_devices,
+    "shards without an answer": sum.failed_shards.length,
+  }).filter(([, count]) => count);
+  return `The sum of ${sum.day} is incomplete (${counts.map(([name, count]) => `${name}: ${count}`).join(", ")}). Do not use its totals yet.`;
+}
+
+/** @returns {void} */
+function renderSum() {
+  const sum = shownSum;
+  getElement("sum-content").hidden = !sum;
+  if (!sum) return;
+  const query = getInput("sum-filter").value;
+  const sheets = sum.sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query));
+  /** @param {Sheet[]} shown @returns {HTMLElement[]} */
+  const createCards = (shown) => shown.map(createSheetCard);
+  showText("sum-state", describeSum(sum), `notice ${sum.complete ? "ok" : "error"}`);
+  getElement("sum-sites").replaceChildren(...createSiteNotices(sum));
+  showFirstItems("sum-questions", sheets.filter(({ state }) => !SETTLED_STATES.includes(state)), createCards);
+  showFirstItems("sum-items", sum.items.filter(({ item }) => matchesQuery([item], query)), createTotals);
+  showFirstItems("sum-site-totals", sum.sites.filter(({ site, item }) => matchesQuery([site, item], query)), createTotals);
+  const hasNote = (/** @type {Sheet} */ { state, reason, omissions }) => Number(state === "counted" && Boolean(reason || omissions));
+  showFirstItems("sum-sheets", sheets.filter(({ state }) => SETTLED_STATES.includes(state)).sort((left, right) => hasNote(right) - hasNote(left)), createCards);
+}
+
+/** @returns {Promise<void>} */
+async function loadSum() {
+  const [loadNumber, startTime] = [++loadCount, performance.now()];
+  nextLoadTime = Infinity;
+  /** @type {Sum | Error} */
+  const result = await getSum(getInput("sum-day").value).catch((error) => error);
+  if (loadNumber !== loadCount) return;
+  nextLoadTime = performance.now() + Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * (performance.now() - startTime));
+  if (result instanceof Error) return clearSum(`The sum is unavailable: ${result.message}.`, "error");
+  showText("sum-time", `As of ${new Date().toLocaleTimeString()}.`);
+  if (JSON.stringify(result) === JSON.stringify(shownSum)) return;
+  shownSum = result;
+  renderSum();
+}
+
+/** @param {string} text @param {string} severity @returns {void} */
+function clearSum(text, severity) {
+  shownSum = undefined;
+  showText("sum-state", text, `notice ${severity}`);
+  renderSum();
+}
+
+/** Loads the sum again if it is displayed and its pause is over. @returns {Promise<void>} */
+export async function refreshSum() {
+  if (!getElement("sum").hidden && performance.now() >= nextLoadTime) await loadSum();
+}
+
+/** @param {boolean} isSum @returns {Promise<void>} */
+async function selectTab(isSum) {
+  getElement("sum").hidden = !isSum;
+  getElement("send").hidden = isSum;
+  getElement("sum-tab").ariaPressed = String(isSum);
+  getElement("send-tab").ariaPressed = String(!isSum);
+  if (!isSum) return;
+  clearSum("Adding up…", "");
+  await loadSum();
+}
+
+/** @returns {void} */
+export function initializeSum() {
+  getElement("send-tab").addEventListener("click", () => selectTab(false));
+  getElement("sum-tab").addEventListener("click", () => selectTab(true));
+  getElement("sum-day").addEventListener("change", () => selectTab(true));
+  getElement("sum-filter").addEventListener("input", renderSum);
+}

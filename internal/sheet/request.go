@@ -1,0 +1,221 @@
+package sheet
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/client"
+)
+
+// request reads the jobs and records on which one sheet's state depends, and appends
+// to their logs. After the first error its methods do nothing, and finish returns that error.
+type request struct {
+	*Service
+	*Resolution
+	ctx context.Context
+	err error
+	id  string // of the sheet
+	// token starts the token of each decision, so a request that is repeated with it decides nothing twice.
+	token     string
+	startTime time.Time // or when it was queued
+	isLoaded  map[string]bool
+	imported  map[string][]record
+	// isListed holds the days that the request has listed. If isListingReused is set, an earlier listing is enough.
+	isListed        map[string]bool
+	isListingReused bool
+}
+
+// MakeToken returns a new ID for a decision or a queued sheet.
+func MakeToken() string { return strings.ToLower(rand.Text()[:10]) }
+
+func hasToken(entries []record, token string) bool {
+	return token != "" && slices.ContainsFunc(entries, func(entry record) bool { return entry.Token == token && entry.Action != actionSend })
+}
+
+func hasEntry(entries []record, entry record) bool {
+	return slices.ContainsFunc(entries, func(other record) bool { return other.Token == entry.Token && other.Action == entry.Action })
+}
+
+func (s *Service) newRequest(ctx context.Context) *request {
+	return &request{
+		Service: s, Resolution: &Resolution{records: NewRecords()}, ctx: ctx, token: MakeToken(), startTime: s.getTime(),
+		isLoaded: map[string]bool{"": true}, imported: map[string][]record{}, isListed: map[string]bool{},
+	}
+}
+
+func (s *Service) getDeviceName() string { return s.device.GetStatus().Device.String()[:8] }
+
+func (r *request) getSheet() *version { return r.versions[r.id] }
+
+func (r *request) resolveRecords() { r.Resolution = r.records.resolveWithImports(r.imported, "") }
+
+// loadSheets reads the sheets ids, and all that they replace or are replaced by.
+func (r *request) loadSheets(ids ...string) {
+	for r.err == nil && len(ids) > 0 {
+		var newIDs []string
+		for _, id := range ids {
+			if !r.isLoaded[id] {
+				r.isLoaded[id], newIDs = true, append(newIDs, id)
+			}
+		}
+		r.err = runConcurrently(newIDs, func(_ int, id string) error {
+			err := runSteps(func() error { return r.loadJob(id, 0) }, func() error { return r.loadLog(id) })
+			if err == nil && r.records.needsImport(id) {
+				err = r.loadLog(id) // its sender may have written both between the two reads
+			}
+			return err
+		})
+		ids = nil
+		for _, id := range newIDs {
+			if r.err == nil && r.records.needsImport(id) && IsResolverInput(id, r.records.jobs[id].spec.Program) {
+				r.importJob(id, cmp.Or(GetDay(id), client.NoDay))
+			}
+			for _, entry := range slices.Concat(r.imported[id], r.records.logs[formatSheetLog(id)]) {
+				if entry.Action != actionConfirm && entry.Action != actionRepeat {
+					ids = append(ids, entry.Others...)
+				}
+			}
+		}
+	}
+	r.resolveRecords()
+}
+
+func (r *request) loadJob(id string, wait time.Duration) error {
+	saved, err := r.readJob(r.ctx, id, wait)
+	if saved == nil {
+		return err
+	}
+	return r.addJob(r.ctx, r.records, saved)
+}
+
+func (r *request) loadLog(id string) error {
+	entries, err := r.readLog(r.ctx, formatSheetLog(id), 0)
+	r.records.addEntries(formatSheetLog(id), entries...)
+	return err
+}
+
+func (r *request) loadSiteDecisions() error {
+	entries, err := r.refreshLog(r.ctx, &r.siteDecisions)
+	r.records.addEntries(siteDecisionLog, entries...)
+	return ignoreBlockedShard(err)
+}
+
+// importJob takes the entries of job id from the listing of its day, which an earlier release may have assigned.
+func (r *request) importJob(id, day string) {
+	isReusable := r.isListingReused || r.records.jobs[id].isLegacy()
+	listing, err := r.loadImports(r.ctx, day, func(cached *importedDay) bool {
+		_, hasJob := cached.entries[id]
+		return r.isListed[day] || hasJob && isReusable
+	})
+	r.err, r.isListed[day] = err, r.isListed[day] || !isReusable
+	if err != nil {
+		return
+	}
+	entries := listing.entries[id]
+	r.imported[id] = entries
+	if len(entries) > 0 && isDay(entries[0].legacyGroup) && entries[0].legacyGroup != day {
+		r.importJob(id, entries[0].legacyGroup)
+	}
+}
+
+// findSheet loads a sheet, and returns its ID, which differs if id is an alias or has the sheet's fingerprint under another name.
+func (r *request) findSheet(id string) string {
+	r.loadSheets(id)
+	if entries := r.records.logs[formatSheetLog(id)]; r.records.jobs[id] == nil && len(entries) > 0 {
+		id = cmp.Or(entries[len(entries)-1].ID, id)
+		r.loadSheets(id)
+	}
+	for range len(r.versions) {
+		if v := r.versions[id]; v != nil {
+			id = cmp.Or(v.aliasedID, id)
+		}
+	}
+	if r.err == nil && r.versions[id] == nil {
+		r.err = newError(client.CodeNotFound, "no sheet has the job ID %q", id)
+	}
+	return id
+}
+
+// getUnindexedSheets returns the imported jobs of a day that did not begin under this release.
+func (r *request) getUnindexedSheets(day string) *importedDay {
+	entries, _ := r.days.getEntries()
+	isEntry := func(entry record) bool { return entry.ID == day }
+	if !slices.ContainsFunc(entries, isEntry) && isDay(day) {
+		entries, _ = r.refreshLog(r.ctx, &r.days) // without it, the day is listed
+	}
+	index := slices.IndexFunc(entries, isEntry)
+	if r.err != nil || index >= 0 && entries[index].Action == actionOpen && !r.isListed[day] {
+		return &importedDay{}
+	}
+	imported, err := r.loadImports(r.ctx, cmp.Or(day, client.NoDay), func(*importedDay) bool { return true })
+	r.err = ignoreBlockedShard(err)
+	return cmp.Or(imported, &importedDay{})
+}
+
+// loadNeighbors reads the other sheets of the sheet's sites.
+func (r *request) loadNeighbors() {
+	if r.err != nil {
+		return
+	}
+	v := r.getSheet()
+	ids, err := r.findNeighbors(r.ctx, v)
+	r.err = err
+	unindexed := r.getUnindexedSheets(v.day)
+	for _, site := range v.sites {
+		ids = append(ids, unindexed.idsBySite[[2]string{v.scope, site}]...)
+	}
+	r.isListingReused = true
+	r.loadSheets(ids...)
+}
+
+// openSheet loads all that the state of sheet id depends on.
+func (r *request) openSheet(id string) *request {
+	r.err = cmp.Or(r.err, r.loadSiteDecisions())
+	r.id = r.findSheet(id)
+	r.loadNeighbors()
+	return r
+}
+
+// appendToSheet appends entry to the log of sheet id, unless that has one with its action and token.
+func (r *request) appendToSheet(id string, entry record) {
+	log := formatSheetLog(id)
+	entries := r.records.logs[log]
+	if r.err != nil || hasEntry(entries, entry) {
+		return
+	}
+	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getDeviceName()
+	entry, r.err = r.appendEntry(r.ctx, log, entry, outcomeTimeout)
+	r.records.addEntries(log, entry)
+	r.resolveRecords()
+}
+
+// makeDecision returns an entry whose token is the same in each repetition of the request.
+func (r *request) makeDecision(action string, question client.Question, otherIDs ...string) record {
+	return record{Action: action, Token: hashKey(r.token, action, string(question))[:10], Question: question, Others: otherIDs}
+}
+
+// updateIndex enters a sheet under its current day and kind.
+func (r *request) updateIndex(id string, isNew bool) (isFirst bool) {
+	if r.err == nil {
+		isFirst, r.err = r.indexSheet(r.ctx, r.versions[id], isNew)
+	}
+	return isFirst
+}
+
+// finish returns the sheet's state with its totals.
+func (r *request) finish() (client.Sheet, error) {
+	if r.err != nil {
+		return client.Sheet{}, r.err
+	}
+	sheet := r.describeState(r.getSheet(), math.MaxInt)
+	for _, row := range r.getSheet().rows {
+		name := r.records.names[row.nameIndex]
+		sheet.Totals = append(sheet.Totals, client.Total{Site: name.Site, Item: name.Item, Unit: name.Unit, Quantity: row.quantity.String(), SheetCount: 1})
+	}
+	return sheet, nil
+}
