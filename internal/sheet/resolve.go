@@ -152,7 +152,7 @@ func (r *Records) resolveWithImports(imported map[string][]record, prefix string
 		}
 	}
 	for _, v := range versions {
-		if v.isImported() && v.targetIDs == nil {
+		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
 			v.duplicatedID = cmp.Or(v.duplicatedID, sentByInput[[2]string{v.scope, v.spec.InputSHA256}])
 		}
 		if original := resolution.versions[v.duplicatedID]; original == nil || original.scope != v.scope {

@@ -114,7 +114,8 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if r.err != nil {
 		return r.finish()
 	}
-	if v := r.getSheet(); v.state == client.SheetRejected && r.prepareRerun(v) {
+	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
+		r.fingerprint, r.Replaces = fingerprint, r.id
 		return r.sendCorrection()
 	}
 	if r.IsDelivery && !r.getSheet().isDelivery {
@@ -198,17 +199,17 @@ func (r *sending) runTally() {
 	r.resolveRecords()
 }
 
-// prepareRerun turns the request into a correction of a sheet that only another release of tally has rejected.
-func (r *sending) prepareRerun(rejected *version) bool {
+// chooseRerunFingerprint returns the fingerprint under which the content runs again as a correction of v, or "".
+// That happens if another release of tally has run v, and has rejected it or the sender names it.
+func (r *sending) chooseRerunFingerprint(v *version) string {
 	tally, _ := r.tally.getReference() // sendSheet has checked the error
-	fingerprint := hashKey(r.fingerprint, rejected.spec.Program)
-	rerunID, _ := formatID(client.SheetOptions{Replaces: rejected.id}, fingerprint)
-	isSettled := rejected.isWithdrawn || rejected.head != nil && !slices.Contains(rejected.successorIDs, rerunID)
-	if isSettled || rejected.spec.Program == tally.Digest.String() {
-		return false
+	fingerprint := hashKey(r.fingerprint, v.spec.Program)
+	rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
+	isNeeded := (v.state == client.SheetRejected || r.Replaces == v.id) && !v.isWithdrawn && v.head == nil
+	if v.spec.Program == tally.Digest.String() || !isNeeded && (v.head == nil || !slices.Contains(v.successorIDs, rerunID)) {
+		return ""
 	}
-	r.fingerprint, r.Replaces = fingerprint, rejected.id
-	return true
+	return fingerprint
 }
 
 // orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.
