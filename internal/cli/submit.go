@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/model"
 )
 
@@ -70,15 +71,15 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if c.Concurrency == 0 {
 		return newUsageError("--concurrency is 0; expected at least 1")
 	}
-	program, err := c.loadProgram()
-	if err != nil {
-		return err
-	}
 	items, err := c.listItems()
 	if err != nil {
 		return err
 	}
 	areSheets, err := c.selectsSheets(c.getBuiltinName(), c.Prefix != nil)
+	var program client.Program
+	if err == nil && !areSheets { // The node reads a sheet with its own tally.
+		program, err = c.loadProgram()
+	}
 	if err != nil {
 		return err
 	}

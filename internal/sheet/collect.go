@@ -32,8 +32,8 @@ func IsResolverInput(id, program string) bool {
 
 // ListInputPrefixes returns the ID prefixes of the jobs on which the states of the sheets under prefix depend.
 func ListInputPrefixes(prefix string) []string {
-	if dayPrefix := dayPattern.FindString(prefix); dayPrefix != "" || prefix != "" && strings.HasPrefix(ProgramName+"/", getDirectory(prefix)) {
-		return []string{cmp.Or(dayPrefix, prefix), siteDecisionLog}
+	if strings.HasPrefix(prefix, ProgramName) {
+		return []string{cmp.Or(dayPattern.FindString(prefix), prefix), siteDecisionLog}
 	}
 	return []string{prefix}
 }
@@ -91,11 +91,39 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 		}
 		days = slices.DeleteFunc(days, c.isListed)
 		if len(days) == 0 {
+			resolution, err = c.addAbsentSites(ctx, resolution, day)
+			if err != nil {
+				return nil, err
+			}
 			sum, err := resolution.SumDay(day, conditions)
 			c.repairIndex(ctx, resolution, sum.Sheets)
 			return sum, err
 		}
 	}
+}
+
+// addAbsentSites reads the earlier sheets of the open sites that have none on day or the previous day.
+func (c *collector) addAbsentSites(ctx context.Context, resolution *Resolution, day string) (*Resolution, error) {
+	expected, present := resolution.findExpectedSites(day), resolution.findLatestSheets(day, day)
+	var searches []*version
+	for id, entries := range c.records.logs {
+		first, site := entries[0], cmp.Or(entries[0].Sites...)
+		if strings.HasPrefix(id, firstSheetPrefix) && isDay(day) && first.Day < day && !c.isListed(first.Day) &&
+			first.Day > max(expected[site].day, present[site].day, resolution.getSiteList(day).closingDays[site]) {
+			searches = append(searches, &version{tallyJob: &tallyJob{sites: first.Sites}, scope: first.Day})
+		}
+	}
+	if len(searches) == 0 || len(c.failures) > 0 {
+		return resolution, nil
+	}
+	r, ids := c.newRequest(ctx), make([][]string, len(searches))
+	r.records, r.isListingReused = c.records, true
+	r.err = runConcurrently(searches, func(index int, search *version) (err error) {
+		ids[index], err = c.findNeighbors(ctx, search)
+		return err
+	})
+	r.loadSheets(slices.Concat(ids...)...)
+	return c.records.Resolve(""), r.err
 }
 
 func findDayBefore(days []string, day string) (latestDay string) {
@@ -139,7 +167,8 @@ func (s *Service) MakeDayFilter(day string) model.ListFilter {
 	prefix, _ := FormatDayPrefix(day)
 	tally, _ := s.tally.getReference() // the module is embedded
 	filter := model.ListFilter{
-		Prefix: cmp.Or(prefix, undatedPrefix), Programs: []model.Digest{tally.Digest, recordDigest}, ExcludedPrefixes: append(slices.Clip(indexPrefixes), ProgramName+"/####-##-##/"),
+		Prefix: cmp.Or(prefix, undatedPrefix), Programs: []model.Digest{tally.Digest, recordDigest},
+		ExcludedPrefixes: append(slices.Clip(indexPrefixes), ProgramName+"/####-##-##/", firstSheetPrefix+hashKey(day)),
 	}
 	for _, text := range tallyPrograms {
 		released, _ := hex.DecodeString(strings.TrimPrefix(text, "sha256:")) // the list is embedded

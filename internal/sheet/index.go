@@ -17,7 +17,9 @@ import (
 
 const indexRepairTimeout = 3 * time.Second
 
-func formatFirstSheetID(scope, site string) string { return siteIndexPrefix + hashKey(scope, site) }
+func formatFirstSheetID(scope, site string) string {
+	return firstSheetPrefix + hashKey(scope) + "/" + hashKey(site)
+}
 
 func formatSiteLog(key siteKey) string {
 	return siteIndexPrefix + hashKey(key.scope, key.site, strconv.FormatBool(key.isDelivery)) + "/"
@@ -28,7 +30,7 @@ func (s *Service) indexSheet(ctx context.Context, v *version, isNew bool) (isFir
 	var hasEarlier atomic.Bool
 	err = runConcurrently(v.sites, func(_ int, site string) error {
 		entry, log := record{ID: v.id}, formatSiteLog(siteKey{v.scope, site, v.isDelivery})
-		first, err := s.writeRecord(ctx, formatFirstSheetID(v.scope, site), entry)
+		first, err := s.writeRecord(ctx, formatFirstSheetID(v.scope, site), record{ID: v.id, Day: v.day, Sites: []string{site}})
 		if err != nil || first.ID == v.id {
 			return err
 		}

@@ -110,7 +110,7 @@ func (l *legacyComparer) judgeChain(c *chain) *record {
 	var keys []string
 	if question == nil && isCompared {
 		nameKeys := l.listNameKeys(c)
-		question, keys = l.compareChain(c, jobs, nameKeys), append(nameKeys, listComparedSites(latest, true)...)
+		question, keys = l.compareChain(c, jobs, nameKeys), slices.Concat(nameKeys, listComparedSites(latest, true))
 	}
 	if question != nil {
 		return question

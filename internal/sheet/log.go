@@ -18,6 +18,7 @@ const (
 	siteDecisionLog    = indexPrefix + "site-decision/"
 	contentIndexPrefix = indexPrefix + "content/"
 	siteIndexPrefix    = indexPrefix + "site/"
+	firstSheetPrefix   = indexPrefix + "first/"
 	sheetLogSuffix     = "/ceres/"
 	// assignmentPrefix starts the records that tell every sum that Day has sheets under the prefix of ID.
 	assignmentPrefix = ProgramName + "/assignment/"

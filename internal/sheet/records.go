@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -100,7 +101,7 @@ func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.jobs[added.id], added.rows = added, make([]row, len(totals))
-	isKnownSite := map[string]bool{}
+	siteNames := map[string]string{}
 	for index, total := range totals {
 		nameIndex, isKnown := r.nameIndexes[total.Name]
 		if !isKnown {
@@ -108,11 +109,12 @@ func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
 			r.nameIndexes[total.Name], r.names, r.keys = nameIndex, append(r.names, total.Name), append(r.keys, total.Fold())
 		}
 		added.rows[index] = row{nameIndex, total.Quantity}
-		if site := r.keys[nameIndex].Site; !isKnownSite[site] {
-			isKnownSite[site], added.sites, added.siteNames = true, append(added.sites, site), append(added.siteNames, r.names[nameIndex].Site)
-		}
+		siteNames[r.keys[nameIndex].Site] = r.names[nameIndex].Site
 	}
-	slices.Sort(added.sites)
+	added.sites = slices.Sorted(maps.Keys(siteNames))
+	for _, site := range added.sites {
+		added.siteNames = append(added.siteNames, siteNames[site])
+	}
 }
 
 func (r *Records) addRecord(listed *client.ListedJob) {

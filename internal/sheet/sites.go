@@ -64,18 +64,18 @@ func (r *Resolution) listUnknownSites(v *version) []string {
 
 // presence is what a site has sent on a day, or is expected to.
 type presence struct {
-	name, reason  string
-	hasStockCount bool
+	name, day, reason string
+	hasStockCount     bool
 }
 
-func (r *Resolution) findPresentSites(day string) map[string]presence {
-	sites, names := map[string]presence{}, map[string]string{}
-	for index, key := range r.records.keys {
-		names[key.Site] = min(cmp.Or(names[key.Site], r.records.names[index].Site), r.records.names[index].Site)
-	}
-	for key := range r.claims {
-		if key.scope == day {
-			sites[key.site] = presence{names[key.site], "it reported on " + day, sites[key.site].hasStockCount || !key.isDelivery}
+// findLatestSheets returns what each site has sent on its latest day from firstDay to lastDay.
+func (r *Resolution) findLatestSheets(firstDay, lastDay string) map[string]presence {
+	sites := map[string]presence{}
+	for key, claims := range r.claims {
+		known, first := sites[key.site], claims[0].sheet
+		if isDay(key.scope) && key.scope >= firstDay && key.scope <= lastDay && (key.scope > known.day || key.scope == known.day && !key.isDelivery) {
+			index, _ := slices.BinarySearch(first.sites, key.site)
+			sites[key.site] = presence{first.siteNames[index], key.scope, "it reported on " + key.scope, !key.isDelivery}
 		}
 	}
 	return sites
@@ -91,29 +91,23 @@ func (r *Resolution) findPreviousDay(day string) (previousDay string) {
 	return previousDay
 }
 
-// findExpectedSites returns the listed sites, and those that reported or were excused on the previous day with sheets.
+// findExpectedSites returns the listed sites, and those that have reported since they were
+// last closed. After a day with only deliveries, a site is expected on just the next day with sheets.
 func (r *Resolution) findExpectedSites(day string) map[string]presence {
-	list, expected := r.getSiteList(day), map[string]presence{}
-	if previousDay := r.findPreviousDay(day); previousDay != "" {
-		expected = r.findPresentSites(previousDay)
-		for site, name := range r.getSiteList(previousDay).excused {
-			if !expected[site].hasStockCount {
-				expected[site] = presence{name, "it was excused only for " + previousDay, true}
-			}
-		}
-		maps.DeleteFunc(expected, func(site string, _ presence) bool {
-			return list.closingDays[site] >= previousDay && list.closingDays[site] < day
-		})
-	}
+	list, previousDay := r.getSiteList(day), r.findPreviousDay(day)
+	expected := r.findLatestSheets("", previousDay)
+	maps.DeleteFunc(expected, func(site string, latest presence) bool {
+		return list.closingDays[site] >= latest.day || !latest.hasStockCount && latest.day < previousDay
+	})
 	for site, name := range list.listed {
-		expected[site] = presence{name, "it is on the list of sites", true}
+		expected[site] = presence{name, day, "it is on the list of sites", true}
 	}
 	return expected
 }
 
 // addSiteReports compares the sites of the sum's day with the expected ones.
 func (r *Resolution) addSiteReports(sum *client.Sum, unreachableCount int) {
-	list, present, expected := r.getSiteList(sum.Day), r.findPresentSites(sum.Day), r.findExpectedSites(sum.Day)
+	list, present, expected := r.getSiteList(sum.Day), r.findLatestSheets(sum.Day, sum.Day), r.findExpectedSites(sum.Day)
 	sum.SiteDecisions = list.decisions
 	if len(expected) == 0 && !list.acceptsAbsence {
 		sum.UnreachableDevices = unreachableCount
@@ -125,7 +119,7 @@ func (r *Resolution) addSiteReports(sum *client.Sum, unreachableCount int) {
 		_, isExpected := expected[site]
 		report := client.SiteReport{Site: sites[site].name, State: client.SiteSilent}
 		switch {
-		case !isExpected && len(expected) > 0:
+		case !isExpected && len(expected) > 0 && list.closingDays[site] != sum.Day:
 			report.State = client.SiteNew
 		case isPresent && (actual.hasStockCount || !sites[site].hasStockCount):
 			report.State = client.SiteReported
