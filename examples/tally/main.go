@@ -38,7 +38,7 @@ func main() {
 
 // tallySupplies writes the totals of input to output, and what it skipped to notes.
 func tallySupplies(input io.Reader, output, notes io.Writer) error {
-	buffered := bufio.NewReader(input)
+	buffered := bufio.NewReaderSize(input, 512)
 	countInput := countCSV
 	if signature, _ := buffered.Peek(4); string(signature) == "PK\x03\x04" {
 		countInput = countWorkbook
@@ -59,9 +59,10 @@ func tallySupplies(input io.Reader, output, notes io.Writer) error {
 
 // countCSV chooses the delimiter that gives the most complete header.
 func countCSV(input io.Reader) (tableResult, error) {
-	text := bufio.NewReaderSize(sheet.DecodeText(input), maxPreambleSize)
-	preamble, err := text.Peek(maxPreambleSize)
-	if err != nil && !errors.Is(err, io.EOF) {
+	text := sheet.DecodeText(input)
+	// A buffer of maxPreambleSize would take a tenth of a small sheet's time.
+	preamble, err := io.ReadAll(io.LimitReader(text, maxPreambleSize))
+	if err != nil {
 		return tableResult{}, err
 	}
 	if bytes.IndexByte(preamble, 0) >= 0 {
@@ -84,5 +85,5 @@ func countCSV(input io.Reader) (tableResult, error) {
 	if best == nil {
 		return tableResult{}, errors.New("the input is empty: no header row names the columns site, item and quantity")
 	}
-	return newTable(best).countRows(sheet.NewCSVReader(text, bestDelimiter))
+	return newTable(best).countRows(sheet.NewCSVReader(io.MultiReader(bytes.NewReader(preamble), text), bestDelimiter))
 }

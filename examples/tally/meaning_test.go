@@ -132,7 +132,7 @@ tally: note: skipped the worksheet "Sheet2", which has no table of quantities
 func TestWordTableIsAtMostHalfFull(t *testing.T) {
 	wordCount := 0
 	for _, entry := range &wordTable {
-		if entry.kind != 0 {
+		if entry.size != 0 {
 			wordCount++
 		}
 	}

@@ -142,6 +142,9 @@ func classifyTitle(title string) column {
 
 // isArea ignores numbers, as in "Admin 2".
 func (t titleWords) isArea() bool {
+	if !t.union.has(areaWord | codeWord) {
+		return false
+	}
 	t = newTitleWords(slices.DeleteFunc(slices.Clone(t.words), supply.AreDigits))
 	return t.union.has(areaWord) && t.hasOnly(areaWord|codeWord|unitWord) || t.union.has(siteWord) && t.union.has(codeWord) && t.hasOnly(siteWord|codeWord)
 }

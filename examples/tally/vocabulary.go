@@ -157,46 +157,41 @@ var wordLists = [...]struct {
 	{signatureWord, "signature signed sign storekeeper supervisor name date stamp firma fecha assinatura التوقيع подпись підпис"},
 }
 
-// wordTable is an open-addressed hash table of wordLists. Every job builds it, and a map takes several times as long.
-var wordTable [2048]wordEntry
+// wordTable is an open-addressed hash table with an entry for each word of each
+// list. Every job builds it, so it is small and needs no allocation or comparison.
+var wordTable [4096]wordEntry
 
+// wordEntry is a substring of wordLists. Its size is 0 if the entry is empty.
 type wordEntry struct {
-	word string
-	kind wordKind
+	offset          uint16
+	size, listIndex uint8
 }
 
 // labelWordSizes has, for each first byte, a bit for the size of each word of a totalLabel.
 var labelWordSizes [256]uint64
 
 func init() {
-	for _, list := range &wordLists {
-		start := 0
+	for listIndex, list := range &wordLists {
+		start, hash := 0, uint(0)
 		for end := range len(list.words) + 1 {
 			if end < len(list.words) && list.words[end] != ' ' {
+				hash = extendWordHash(hash, list.words[end])
 				continue
 			}
-			word := list.words[start:end]
-			entry := findWordEntry(word)
-			entry.word, entry.kind, start = word, entry.kind|list.kind, end+1
-			if list.kind.has(totalWord | allWord) {
-				labelWordSizes[word[0]] |= 1 << len(word)
+			for getWordEntry(hash).size != 0 {
+				hash++
 			}
+			*getWordEntry(hash) = wordEntry{uint16(start), uint8(end - start), uint8(listIndex)}
+			if list.kind.has(totalWord | allWord) {
+				labelWordSizes[list.words[start]] |= 1 << (end - start)
+			}
+			start, hash = end+1, 0
 		}
 	}
 }
 
-// findWordEntry returns the entry of word, or the empty one where it belongs.
-func findWordEntry(word string) *wordEntry {
-	hash := uint(0)
-	for index := range len(word) {
-		hash = hash*31 + uint(word[index])
-	}
-	for ; ; hash++ {
-		if entry := &wordTable[hash%uint(len(wordTable))]; entry.kind == 0 || entry.word == word {
-			return entry
-		}
-	}
-}
+func extendWordHash(hash uint, character byte) uint { return (hash + uint(character)) * 613 }
+func getWordEntry(hash uint) *wordEntry             { return &wordTable[hash%uint(len(wordTable))] }
 
 func (k wordKind) has(kinds wordKind) bool { return k&kinds != 0 }
 
@@ -230,17 +225,26 @@ func getWordKind(word string) wordKind {
 func lookUpWord(word string) wordKind {
 	// This runs for most cells of a sheet, and a key on the stack needs no allocation.
 	key := append(make([]byte, 0, maxWordSize), strings.TrimRight(word, ".:")...)
+	hash := uint(0)
 	for index, character := range key {
 		if character >= 'A' && character <= 'Z' {
 			key[index] += 'a' - 'A'
 		} else if character == ' ' {
 			key[index] = '_'
 		}
+		hash = extendWordHash(hash, key[index])
 	}
-	if kind := findWordEntry(string(key)).kind; kind != 0 {
-		return kind
+	var kinds wordKind
+	for ; getWordEntry(hash).size != 0; hash++ {
+		entry := getWordEntry(hash)
+		if list := &wordLists[entry.listIndex]; list.words[entry.offset:][:entry.size] == string(key) {
+			kinds |= list.kind
+		}
 	}
-	return unknownWord
+	if kinds == 0 {
+		return unknownWord
+	}
+	return kinds
 }
 
 func removeAccents(text string) string {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"cepheid.example/ceres/internal/supply"
 )
 
 const (
@@ -53,7 +55,10 @@ func (f *NumberFormat) GetDisplay(storedNumber string) Display {
 	if f == nil {
 		return Display{}
 	}
-	number, _ := strconv.ParseFloat(storedNumber, 64)
+	number := 1.0 // stands for any positive integer, which saves parsing it
+	if storedNumber == "" || storedNumber[0] == '0' || !supply.AreDigits(storedNumber) {
+		number, _ = strconv.ParseFloat(storedNumber, 64)
+	}
 	section := &f.zero
 	if number > 0 {
 		section = &f.positive
