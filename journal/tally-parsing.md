@@ -24,13 +24,62 @@ The word lists are model-written, and no speaker has checked those that are not 
 | --- | --- |
 | Skip any row with the word "total" | The fuel company, and a surveyor's "Total station" |
 | Skip any row that equals the sum above it | Three camps with 10, 10 and 20 |
-| Require both, and refuse a row with only the label (chosen) | A total row with no known label and no formula, such as `Camp 1+2,Rice,150`, which is counted as a site |
+| Require both, and refuse a row with only the label (chosen) | A total row with no known label and no formula, such as `Wilaya,Rice,150`, which would be counted as a site |
+
+For that last case, a site is refused if each of its quantities equals a sum of other sites, or several and most of them do. One match among several items is taken for chance. Three camps with 10, 10 and 20 of their only item get a question, unless their names are a series such as `Camp 1` to `Camp 3`. An unlabelled total that is miscalculated, or that also has an item of its own, is still counted.
 
 Wrong guesses:
 
 - I added the Swahili *jumla*, the Portuguese *soma* and the French *somme* as labels. They are also a district of Nepal, a town and a département. They now matter only if the row equals a sum, and then give an error.
 - "General" and "grand" as labels by themselves caught "General supplies" and "Grand Camp".
 - The sum of all rows first sufficed to skip a row, which would drop `Total,diesel,20` below `A,rice,20`.
+
+## What is stock
+
+The second version knew which column held a quantity, but not of what. It summed `Quantity needed`, expired rows and the balances of two dates. Only four stage words and "cancelled" were doubted.
+
+| Where the meaning is | A list of bad words | Accepting only what is understood | Chosen |
+| --- | --- | --- | --- |
+| Quantity title | Misses the next synonym | Few titles mean stock or received | The second |
+| `Status`, `Condition`, or any column with `OK` or `In stock` | Passed `Wet` and Swahili | Asks about `Used` and `N/A` | The second |
+| A heading between rows | Misses `ON THE TRUCK` | Asks about an unusual category | The second |
+| Numbers under an unknown title | Passed `Recount` and `8 Jan` | One retitled column | The second |
+| Remarks and titles | Misses unknown wording | Would refuse nearly every remark, and teach crews to retitle the column unread | The first, and the note quotes the first remark |
+
+Two rows of one site and item are where a recount hides. They add only if every column in which they differ is understood, so a date column in an unknown language gives a question too. Rows with no other column still add, because that is what the program is documented to do. Two or three equal rows are a question; more are taken for a packing list.
+
+Wrong guesses:
+
+- Any negative quantity first made the sheet a ledger. One stray -1 then switched off the check of dates. It must now offset another row of its item.
+- `Balance` beside `Ordered` and `Received` is what is still owed, and `Stock` left of `Issued` may be the opening stock. Both stay questions.
+- A formula that sums its column marked a total, which dropped one groundsheet per tent, `=C2+C3`.
+- The word search first refused "running out", "used clothing" and "two-way radio".
+
+What is left out goes to stderr. Extra rows or columns on stdout would break every program that reads the four documented columns, and the outcomes of earlier releases already have their notes on stderr.
+
+## What a workbook displays
+
+Rendering each number format would settle nothing, because nobody knows whether 2,500 displayed as 2.5 means the one or the other. So the parser accepts one run of digit placeholders with a known unit, checks that it does not round this value, and refuses the rest. Conditional formats and formulas are not evaluated: a rule that can strike out or hide a counted cell is refused whether or not it applies. A stale result in a workbook that claims to be calculated is not noticed.
+
+181 format codes (built in, from 89 public workbooks of readxl, tidyxl and libhxl, and model-written) with 7 values each, against what LibreOffice displays:
+
+| Version | Equal | Refused | Different, with exit code 0 |
+| --- | --- | --- | --- |
+| Refusing known bad formats | 548 | 364 | 348 |
+| Accepting understood formats | 465 | 795 | 0 |
+
+## The time of one small sheet
+
+Medians of 1,500 interleaved runs of the sample on a loaded machine, where the version without these checks takes 3.2 to 3.5 ms. Alternating whole benchmarks varied by 50%, and showed nothing.
+
+| Change | Against that version |
+| --- | --- |
+| The checks above, and twice the words in a table of strings | +6 to +9% |
+| No 64 KiB buffer for the preamble | +2 to +5% |
+| And a table of 4-byte entries, built without comparisons | -2 to +2% |
+| Not setting the collector's limits, or not yielding to it | No gain |
+
+Starting Go takes 2.0 ms of that. A large sheet with remarks and districts was 40% slower until repeated cells were examined once.
 
 ## xlsx
 
@@ -43,7 +92,7 @@ Times are CPU time in the sandbox, on a shared 32-core AMD EPYC with a load aver
 
 A spreadsheet library was not tried: the common ones are built on `encoding/xml`. ZIP and CSV remain the standard library's. Merged ranges follow the rows in the file, so a worksheet is inflated twice, and the first pass only searches for a string.
 
-The module grew from 3.06 MB to 3.95 MB, which lowers the largest input from 5.3 MB to 4.4 MB. Turning inlining off made it larger, 4.31 MB against 4.01 MB. Getting the room back would need hand-written ZIP and CSV readers and no `fmt`; a sheet of 180,000 rows did not seem worth that.
+The module grew from 3.06 MB to 3.95 MB, which lowers the largest input from 5.3 MB to 4.4 MB; the checks of meaning and display made it 4.17 MB and 4.2 MB. Turning inlining off made it larger, 4.31 MB against 4.01 MB. Getting the room back would need hand-written ZIP and CSV readers and no `fmt`; a sheet of 180,000 rows did not seem worth that.
 
 Three alternating runs, 0.1.0 against this version: a 4.1 MB CSV file takes 1.0 to 1.8 s against 1.9 to 2.3 s, and the sample 1.9 to 2.8 ms against 3.4 to 4.2 ms. A worksheet of 42,000 rows takes 1.8 to 2.8 s. One that inflates to 1 GiB is refused in 6 to 9 ms.
 
