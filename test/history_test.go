@@ -1,11 +1,8 @@
 package test
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -105,14 +102,14 @@ func TestOldImagesFindTheRunningMesh(t *testing.T) {
 	}
 }
 
-func TestSmallerHistoryStopsAndListsItsJobs(t *testing.T) {
+func TestSmallerHistoryStopsAndItsJobsCommitAgain(t *testing.T) {
 	t.Parallel()
 	cluster, early, later, committed := restoreEarlyMembers(t, 2)
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(early, harness.DropBothWays, 0)))
 	startAsImages(t, cluster, early)
 	waitForMemberCount(t, early[0], 2)
 	runChecksum(t, early[0], "tally", "second")
-	runChecksum(t, early[0], "camp\n9", "only here")
+	uncontested := runChecksum(t, early[0], "camp\n9", "only here")
 
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	requireOutcomeOnAll(t, cluster, committed)
@@ -120,21 +117,13 @@ func TestSmallerHistoryStopsAndListsItsJobs(t *testing.T) {
 		t.Error("no member of the larger history reports the fork")
 	}
 	for _, node := range early {
-		expected := []string{"camp\n9", "tally"}
+		expected := []string{"tally"}
 		status := decodeSuccess[client.Status](t, runOnNode(t, node, "", 0, []string{"status", "--json"}))
-		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "forked-*", "job-ids.json"))
-		if !status.HasFork || !slices.Equal(status.ResendJobIDs, expected) || len(paths) != 1 {
-			t.Fatalf("%v reports fork %t with jobs %q in %q; expected %q in one file", node, status.HasFork, status.ResendJobIDs, paths, expected)
-		}
-		var listed []string
-		content, err := os.ReadFile(paths[0])
-		requireNoError(t, err)
-		requireNoError(t, json.Unmarshal(content, &listed))
-		if !slices.Equal(listed, expected) {
-			t.Errorf("%s lists %q; expected %q", paths[0], listed, expected)
+		if !status.HasFork || !slices.Equal(status.ResendJobIDs, expected) || !hasProblem(t, node, "superseded") {
+			t.Errorf("%v reports fork %t and the superseded jobs %q; expected true and %q", node, status.HasFork, status.ResendJobIDs, expected)
 		}
 	}
-	requireOutcomeOnAll(t, cluster, runChecksum(t, early[0], "camp\n9", "only here"))
+	requireOutcomeOnAll(t, cluster, uncontested)
 }
 
 func TestBootsOfOneImageFormOneMesh(t *testing.T) {
@@ -185,6 +174,41 @@ func TestRemnantCannotDisableTheMajority(t *testing.T) {
 		if hasLost := len(status.ResendJobIDs) > 0; hasLost != (node == remnant) || hasProblem(t, node, "abandoned") {
 			t.Errorf("%v has the problems %+v; expected only the remnant to lose its history", node, status.Problems)
 		}
+	}
+}
+
+// A convoy of 6 is switched off, and the camp of 3 abandons it. The convoy starts out of range and returns.
+func TestCampAndConvoyKeepAllJobs(t *testing.T) {
+	t.Parallel()
+	for name, isConvoyIdle := range map[string]bool{"the convoy is idle": true, "the convoy commits a job": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, nodes := startGroupedCluster(t, 9, 7)
+			requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+			camp, convoy := nodes[:3], nodes[3:]
+			harness.KillNodes(convoy)
+			runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+			jobs, winner := []*client.Job{runChecksum(t, camp[0], "camp", "camp")}, camp[0]
+			requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+			requireNoError(t, cluster.StartNodes(t.Context(), convoy))
+			waitForMemberCount(t, convoy[0], len(convoy))
+			if !isConvoyIdle {
+				jobs, winner = append(jobs, runChecksum(t, convoy[0], "convoy", "convoy")), convoy[0]
+			}
+			before, err := winner.GetStatus(t.Context())
+			requireNoError(t, err)
+
+			requireNoError(t, cluster.SetPartition(t.Context(), nil))
+			waitForMemberCount(t, winner, len(nodes))
+			for _, job := range jobs {
+				requireOutcomeOnAll(t, cluster, job)
+			}
+			after, err := winner.GetStatus(t.Context())
+			requireNoError(t, err)
+			if after.DeviceID != before.DeviceID {
+				t.Errorf("%v has given up its history; expected that one to go on", winner)
+			}
+		})
 	}
 }
 

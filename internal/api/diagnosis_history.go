@@ -7,31 +7,27 @@ import (
 	"cepheid.example/ceres/internal/node"
 )
 
-// maxResendIDs bounds the job IDs in a status. The files that its problems name have all of them.
-const maxResendIDs = 100
-
 const forkCause = "some devices have had another history of this mesh, after a backup was restored or `ceres recover` ran out of its range"
 
-// diagnoseHistory reports the forks that this device has won or lost, and the outcomes that a recovery has cost it.
+// diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	if status.HasFork && status.HasMajority {
 		problems = append(problems, client.Problem{
 			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side goes on",
-			Remedy: "have the crews of those devices send their jobs again; `ceres status` there lists them",
+			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict",
 		})
 	}
-	for _, replica := range status.ForkedReplicas {
+	if status.HasDisputes {
 		problems = append(problems, client.Problem{
-			Code: "fork", Severity: client.SeverityError,
-			Cause: fmt.Sprintf("this device belonged to another history of the mesh, which was the smaller one and has stopped; its answers for %d jobs do not count%s",
-				len(replica.JobIDs), quoteFirstIDs(replica.JobIDs)),
-			Remedy: fmt.Sprintf("send the jobs in %s again, which is harmless for those that the mesh has, and repeat any revocation made on that side; then delete that file", replica.ListPath),
+			Code: "merging", Severity: client.SeverityWarning,
+			Cause:  "this device holds jobs from a fork or from before `ceres recover` that the mesh has not committed again yet; they may read as not found until then",
+			Remedy: "keep this device running and in range, and do not send those jobs again",
 		})
 	}
 	if superseded := status.Superseded; superseded.Count > 0 {
 		problems = append(problems, client.Problem{
 			Code: "superseded", Severity: client.SeverityError,
-			Cause:  fmt.Sprintf("after `ceres recover`, the mesh has committed other outcomes for %d jobs that this device held%s", superseded.Count, quoteFirstIDs(superseded.JobIDs)),
+			Cause:  fmt.Sprintf("after a fork or `ceres recover`, the mesh has committed other outcomes for %d jobs that this device held%s", superseded.Count, quoteFirstIDs(superseded.JobIDs)),
 			Remedy: fmt.Sprintf("the mesh's outcomes count; check any decision that used the earlier ones in %s, and then delete that directory", superseded.Directory),
 		})
 	}
@@ -47,13 +43,4 @@ func quoteFirstIDs(ids []string) string {
 		return fmt.Sprintf(", among them %q", ids[:maxCount])
 	}
 	return fmt.Sprintf(": %q", ids)
-}
-
-// listResendIDs returns the first job IDs whose answers a lost fork has voided.
-func listResendIDs(status *node.Status) []string {
-	ids := []string{}
-	for _, replica := range status.ForkedReplicas {
-		ids = append(ids, replica.JobIDs[:min(len(replica.JobIDs), maxResendIDs-len(ids))]...)
-	}
-	return ids
 }

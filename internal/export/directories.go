@@ -50,7 +50,7 @@ type Directories struct {
 	// blobDirectories include those of stores that cannot be read.
 	blobDirectories []string
 	meshPaths       map[identity.MeshID]string
-	// view is the latest one, or nil. recoveryEpoch is the latest Policy.TrustedBefore.
+	// view is the latest one, or nil. recoveryEpoch is the latest Policy.GetVerificationEpoch.
 	view          *placement.View
 	recoveryEpoch model.Epoch
 	problems      []string
@@ -133,7 +133,7 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths) 
 		vote := r.ledger.GetVote()
 		r.history, r.isSealed = view.GetHistory(), vote != nil && vote.Promised.Epoch == view.Epoch && vote.Change != nil
 		r.ledger.LoadShardStates(func(shard model.Shard, state *wire.ShardState) { r.shards[shard] = state })
-		d.recoveryEpoch = max(d.recoveryEpoch, view.Policy.TrustedBefore)
+		d.recoveryEpoch = max(d.recoveryEpoch, view.Policy.GetVerificationEpoch())
 		if d.view == nil || view.Epoch > d.view.Epoch {
 			d.view = view
 		}

@@ -1,51 +1,122 @@
 package ledger
 
 import (
-	"slices"
-
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
 )
 
-// CopySharedRecords copies to target what may predate a fork after sharedEpoch (V7), without any coverage, and
-// calls finishShard after each shard that has any. It returns, sorted, the IDs of the jobs that the other history may lack.
-//
-// The exact epoch of the fork is not known, so committed records of sharedEpoch and the next
-// become uncommitted. They commit again unless the other history has a later ballot.
-func (l *Ledger) CopySharedRecords(target *Ledger, sharedEpoch model.Epoch, finishShard func() error) (ids []string, err error) {
-	for shard := range model.Shard(model.ShardCount) {
-		copiedCount := 0
-		copyRecord := func(entry Entry) bool {
-			record := entry.DecodeRecord()
-			if record.Ballot.Epoch >= sharedEpoch {
-				ids, record.IsCommitted = append(ids, record.ID), false
-			}
-			switch {
-			case record.Ballot.Epoch > sharedEpoch+1:
-				return true
-			case record.IsCommitted:
-				target.PutCommitted(entry.Position.Key, record)
-			default:
-				target.PutPending(entry.Position.Key, record)
-			}
-			copiedCount++
-			return true
-		}
-		l.ScanPending(shard, model.JobKey{}, copyRecord)
-		l.ScanCommitted(shard, model.Position{}, copyRecord)
-		if copiedCount == 0 {
-			continue
-		}
-		target.PutShardState(shard, &wire.ShardState{})
-		if err := finishShard(); err != nil {
-			return nil, err
-		}
+// maxUnflushedRecords bounds the records that LeaveHistory rewrites between two flushes, beyond the shard that passes the bound.
+const maxUnflushedRecords = 4096
+
+// GetConfirmedEpoch returns the highest ballot epoch of a write that this device knows to be confirmed in its history, or 0 (V7).
+func (l *Ledger) GetConfirmedEpoch() model.Epoch {
+	if l.confirmedEpoch == nil {
+		l.confirmedEpoch = getValue(l, wire.SequenceFormat, []byte{prefixConfirmed})
 	}
-	slices.Sort(ids)
-	return ids, nil
+	if l.confirmedEpoch == nil {
+		l.confirmedEpoch = new(uint64)
+	}
+	return model.Epoch(*l.confirmedEpoch)
 }
 
-// HasRecords reports whether shard has a committed or an uncommitted record.
+// RaiseConfirmedEpoch makes GetConfirmedEpoch at least epoch.
+func (l *Ledger) RaiseConfirmedEpoch(epoch model.Epoch) {
+	if epoch > l.GetConfirmedEpoch() {
+		l.putConfirmedEpoch(epoch)
+	}
+}
+
+func (l *Ledger) putConfirmedEpoch(epoch model.Epoch) {
+	l.confirmedEpoch = new(uint64(epoch))
+	setValue(l, wire.SequenceFormat, []byte{prefixConfirmed}, l.confirmedEpoch)
+}
+
+// PutLostFork records that no process may run on this ledger before LeaveHistory has finished.
+func (l *Ledger) PutLostFork(fork *model.LostFork) {
+	setValue(l, wire.LostForkFormat, []byte{prefixLostFork}, fork)
+}
+
+// GetLostFork returns the argument of PutLostFork until LeaveHistory has finished, and otherwise nil.
+func (l *Ledger) GetLostFork() *model.LostFork {
+	return getValue(l, wire.LostForkFormat, []byte{prefixLostFork})
+}
+
+// LeaveHistory turns the ledger into that of a new device of the history that goes on: it keeps every record,
+// unverified (C7), and no view, vote or coverage. After a crash it may be repeated from any call of flush.
+func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
+	unflushedCount := 0
+	l.deleteRange([]byte{prefixShardState}, []byte{prefixShardState + 1})
+	for shard := range model.Shard(model.ShardCount) {
+		if !l.HasRecords(shard) {
+			continue
+		}
+		l.PutShardState(shard, &wire.ShardState{})
+		unflushedCount += l.disputeForkedRecords(shard, fork.SharedEpoch)
+		if unflushedCount < maxUnflushedRecords {
+			continue
+		}
+		unflushedCount = 0
+		err := flush()
+		if err != nil {
+			return err
+		}
+	}
+	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixLostFork} {
+		l.deleteRange([]byte{prefix}, []byte{prefix + 1})
+	}
+	l.PutCheckpoint(fork.Snapshot)
+	l.PutMarks(&wire.StoredMarks{Epoch: fork.Snapshot.Epoch})
+	l.putConfirmedEpoch(0)
+	return flush()
+}
+
+// disputeForkedRecords disputes the records of shard that are uncommitted or later than the fork, and returns their number.
+// A ballot that only the lost history may have issued becomes the zero ballot, which every write of the other overrides.
+//
+// The histories may differ in the view after sharedEpoch. Only one of them has then confirmed writes in it, so the ballots of those are valid in both.
+func (l *Ledger) disputeForkedRecords(shard model.Shard, sharedEpoch model.Epoch) int {
+	var disputed, pending, committed []*model.Record
+	l.scanShardDisputes(shard, func(data []byte) bool {
+		disputed = append(disputed, decodeValue(wire.RecordFormat, data))
+		return true
+	})
+	l.ScanPending(shard, model.JobKey{}, func(entry Entry) bool {
+		pending = append(pending, entry.DecodeRecord())
+		return true
+	})
+	isForked := func(record *model.Record) bool {
+		return record.Ballot.Epoch >= sharedEpoch+model.ForkEpochMargin || record.Ballot.Epoch > sharedEpoch && !record.IsCommitted
+	}
+	l.ScanCommitted(shard, model.Position{}, func(entry Entry) bool {
+		if record := entry.DecodeRecord(); isForked(record) {
+			committed = append(committed, record)
+		}
+		return true
+	})
+	putDisputed := func(record *model.Record) {
+		if isForked(record) {
+			record.Ballot, record.Receipt = model.Ballot{}, nil
+		}
+		l.putDisputed(record)
+	}
+	for _, record := range pending {
+		if isForked(record) {
+			l.DeletePending(model.HashJobID(record.ID))
+		}
+		putDisputed(record)
+	}
+	// An earlier dispute has the same key as its pending record, and must keep its committed flag.
+	for _, record := range disputed {
+		putDisputed(record)
+	}
+	for _, record := range committed {
+		l.removeCommitted(model.HashJobID(record.ID), record)
+		putDisputed(record)
+	}
+	return len(disputed) + len(pending) + len(committed)
+}
+
+// HasRecords reports whether shard has a committed, an uncommitted or a disputed record.
 func (l *Ledger) HasRecords(shard model.Shard) (hasRecords bool) {
 	stopAtFirst := func(Entry) bool {
 		hasRecords = true
@@ -53,5 +124,5 @@ func (l *Ledger) HasRecords(shard model.Shard) (hasRecords bool) {
 	}
 	l.ScanPending(shard, model.JobKey{}, stopAtFirst)
 	l.ScanCommitted(shard, model.Position{}, stopAtFirst)
-	return hasRecords
+	return hasRecords || l.HasDisputed(shard)
 }

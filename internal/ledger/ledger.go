@@ -4,7 +4,7 @@
 //	c SHARD SEQUENCE KEY  committed record
 //	i KEY                 sequence of a committed record
 //	b KEY                 blob output of a committed record
-//	q KEY EXECUTION       record that was committed before a recovery, and is proposed again
+//	q KEY EXECUTION       record from before a recovery or from a lost fork, which is proposed again
 //	s SHARD               summary of the committed records below a sequence
 //	h SHARD               coverage
 //	v                     view checkpoint
@@ -12,6 +12,8 @@
 //	a                     vote on the next view
 //	m                     marks of the installed view
 //	r                     epoch that admitted the directory after its last restore
+//	w                     epoch of the latest write that is known to be confirmed
+//	f                     lost fork, until the ledger has left its history
 //
 // Integers in keys are big-endian, so that keys sort by them.
 package ledger
@@ -37,6 +39,8 @@ const (
 	prefixVote       = 'a'
 	prefixRestore    = 'r'
 	prefixMarks      = 'm'
+	prefixConfirmed  = 'w'
+	prefixLostFork   = 'f'
 )
 
 // IndexPrefix starts the key that is looked up for every new job, and is then absent.
@@ -46,6 +50,8 @@ const IndexPrefix = prefixIndex
 type Ledger struct {
 	storage   machine.Storage
 	summaries map[model.Shard]*shardSummary
+	// confirmedEpoch caches the value of prefixConfirmed; nil until it is read.
+	confirmedEpoch *uint64
 }
 
 // New returns the ledger in storage.

@@ -24,6 +24,7 @@ type ledgerModel struct {
 	ledger             *Ledger
 	ids                []string
 	committed, pending map[model.JobKey]*model.Record
+	confirmedEpoch     model.Epoch
 }
 
 func (m *ledgerModel) drawJob(t *rapid.T) (string, model.JobKey) {
@@ -39,6 +40,7 @@ func (m *ledgerModel) PutCommitted(t *rapid.T) {
 	sequence := rapid.SampledFrom([]uint64{0, 1, 2, 255, 256, 1 << 40}).Draw(t, "sequence")
 	m.committed[key] = ledgertest.MakeCommitted(id, sequence, rapid.SampledFrom([]int{20, model.MaxInlineSize + 1}).Draw(t, "size"))
 	m.ledger.PutCommitted(key, m.committed[key])
+	m.confirmedEpoch = max(m.confirmedEpoch, m.committed[key].Ballot.Epoch)
 }
 
 func (m *ledgerModel) PutPending(t *rapid.T) {
@@ -79,7 +81,10 @@ func (m *ledgerModel) Check(t *rapid.T) {
 	if !maps.Equal(blobs, expectedBlobs) {
 		t.Fatalf("output blobs are %v; expected %v", blobs, expectedBlobs)
 	}
-	expectedKeyCount := len(m.pending) + 2*len(m.committed) + len(blobs)
+	if actual := m.ledger.GetConfirmedEpoch(); actual != m.confirmedEpoch {
+		t.Fatalf("the confirmed epoch is %d; expected %d", actual, m.confirmedEpoch)
+	}
+	expectedKeyCount := len(m.pending) + 2*len(m.committed) + len(blobs) + min(1, int(m.confirmedEpoch))
 	for _, shard := range testShards {
 		m.checkPending(t, shard)
 		expectedKeyCount += min(1, m.checkCommitted(t, shard))

@@ -42,6 +42,9 @@ func makeCommittedKey(shard model.Shard, position model.Position) []byte {
 // PutPending stores an uncommitted record.
 func (l *Ledger) PutPending(key model.JobKey, record *model.Record) {
 	setValue(l, wire.RecordFormat, makeJobKey(prefixPending, key), record)
+	if record.Receipt != nil {
+		l.RaiseConfirmedEpoch(record.Receipt.Epoch)
+	}
 }
 
 // DeletePending removes an uncommitted record.
@@ -99,6 +102,7 @@ func (l *Ledger) PutCommitted(key model.JobKey, record *model.Record) {
 		setValue(l, wire.BlobRefFormat, makeJobKey(prefixBlob, key), &outcome.OutputRef)
 	}
 	l.addToSummary(summary, model.Position{Sequence: outcome.Sequence, Key: key})
+	l.RaiseConfirmedEpoch(record.Ballot.Epoch)
 }
 
 // ScanCommitted visits the committed records of shard in position order.

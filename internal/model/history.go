@@ -43,7 +43,10 @@ type History struct {
 	Lineage Lineage
 }
 
-// FindFork reports whether neither history is a prefix of the other. If so, it returns the last epoch that they may share.
+// ForkEpochMargin is the distance from the result of FindFork to the first epoch in which the histories certainly differ.
+const ForkEpochMargin = 2
+
+// FindFork reports whether neither history is a prefix of the other. If so, it returns the last epoch that they certainly share.
 func (h History) FindFork(other History) (sharedEpoch Epoch, isForked bool) {
 	shorter, longer := h, other
 	if shorter.Epoch > longer.Epoch {
@@ -59,7 +62,7 @@ func (h History) FindFork(other History) (sharedEpoch Epoch, isForked bool) {
 		return 0, false
 	}
 	firstEpoch := min(shorter.Epoch+1, findFirstOwnBranch(shorter, longer), findFirstOwnBranch(longer, shorter))
-	return firstEpoch - min(firstEpoch, 2), true
+	return firstEpoch - min(firstEpoch, ForkEpochMargin), true
 }
 
 // findFirstOwnBranch returns the epoch of the first branch of history that other lacks, or the epoch after history.
@@ -70,16 +73,4 @@ func findFirstOwnBranch(history, other History) Epoch {
 		}
 	}
 	return history.Epoch + 1
-}
-
-// Fork describes a history that has lost against another (V7).
-type Fork struct {
-	// SharedEpoch is not later than the last common view. The other history may lack any job from then on.
-	SharedEpoch Epoch
-	// LostBranchHash is the last branch of the history that lost.
-	LostBranchHash uint64
-	// Witness is a member of the other history.
-	Witness Peer
-	// FormerAddresses belong to some members of the history that lost, which may not know it yet.
-	FormerAddresses []string
 }

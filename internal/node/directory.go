@@ -16,10 +16,9 @@ const (
 	// replicaName holds the store and the blobs, so that one rename sets both aside.
 	replicaName    = "replica"
 	storeName      = replicaName + "/store"
-	nextStoreName  = storeName + "-next" // see copySharedRecords
 	blobsName      = replicaName + "/blobs"
 	damagedPrefix  = "damaged-"
-	forkedPrefix   = "forked-"
+	forkedPrefix   = "forked-" // only release 0.2.0 wrote these
 	supersededName = "superseded"
 	compiledName   = "compiled"
 	peersName      = "peers"
@@ -62,11 +61,6 @@ func (d *dataDirectory) hasEntry(name string) bool {
 
 // openStore opens the store, and makes the directory entries above it durable.
 func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
-	if !d.hasEntry(storeName) && d.hasEntry(nextStoreName) {
-		if err := os.Rename(d.getPath(nextStoreName), d.getPath(storeName)); err != nil {
-			return nil, err
-		}
-	}
 	opened, err := store.Open(d.getPath(storeName), options)
 	if err != nil {
 		return nil, err

@@ -63,7 +63,6 @@ type Status struct {
 	Exclusion error
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
-	ForkedReplicas  []ForkedReplica
 	Superseded      SupersededOutcomes
 	// MissesRestores means that a restored backup of the data directory would count as current.
 	MissesRestores bool
@@ -103,7 +102,7 @@ func (n *Node) GetStatus() Status {
 		DatagramDrops:       traffic.Drops,
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
-	status.Exclusion, status.ForkedReplicas = d.join.getExclusion(), n.listForkedReplicas()
+	status.Exclusion = d.join.getExclusion()
 	status.Superseded = n.directory.listSupersededOutcomes()
 	status.MissesRestores = d.lacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()

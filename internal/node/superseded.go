@@ -17,11 +17,13 @@ import (
 // maxListedSupersededJobs bounds the files that a status reads.
 const maxListedSupersededJobs = 100
 
-// supersededOutcome is the content of a JSON file in supersededName. The file beside it holds the output, unless this device lacked that.
-type supersededOutcome struct {
-	JobID    string `json:"id"`
-	Program  string `json:"program"`
-	Input    string `json:"input"`
+// supersededJob is the content of a JSON file in supersededName. The file beside it holds the output, or the
+// input of a job that was only saved, unless this device lacked that.
+type supersededJob struct {
+	JobID   string `json:"id"`
+	Program string `json:"program"`
+	Input   string `json:"input"`
+	// The remaining fields are zero for a job without an outcome.
 	Output   string `json:"output"`
 	Limit    string `json:"limit,omitempty"`
 	ExitCode uint32 `json:"exit_code"`
@@ -29,7 +31,7 @@ type supersededOutcome struct {
 	Worker   string `json:"worker"`
 }
 
-// SupersededOutcomes describes the outcomes of this device that the mesh has replaced after a recovery, until the operator deletes them.
+// SupersededOutcomes describes the outcomes of this device that the mesh has replaced after a recovery or a fork, until the operator deletes them.
 type SupersededOutcomes struct {
 	Directory string
 	Count     int
@@ -44,42 +46,49 @@ func (h host) KeepSuperseded(record *model.Record, done func(error)) {
 }
 
 func (d *driver) writeSuperseded(record *model.Record) error {
-	directory, outcome := d.node.directory.getPath(supersededName), record.Outcome
-	stem := filepath.Join(directory, hex.EncodeToString(outcome.ExecutionID[:]))
+	directory := d.node.directory.getPath(supersededName)
 	err := errors.Join(os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.node.directory.path))
 	if err != nil {
 		return err
 	}
-	err = d.writeOutput(stem+".output", outcome)
-	if err != nil {
-		return fmt.Errorf("keep the output of job %q: %w", record.ID, err)
+	job := supersededJob{JobID: record.ID, Program: record.Spec.Program.Digest.String(), Input: record.Spec.Input.Digest.String()}
+	var stem string
+	if outcome := record.Outcome; outcome != nil {
+		job.Output, job.Limit, job.ExitCode = outcome.OutputRef.Digest.String(), outcome.Limit.String(), outcome.ExitCode
+		job.Stderr, job.Worker = string(outcome.Stderr), outcome.Worker.String()
+		stem = filepath.Join(directory, hex.EncodeToString(outcome.ExecutionID[:]))
+		err = d.writePayload(stem+".output", outcome.OutputRef, outcome.Output)
+	} else {
+		name := model.HashJobID(job.JobID + job.Program + job.Input)
+		stem = filepath.Join(directory, hex.EncodeToString(name[:]))
+		err = d.writePayload(stem+".input", record.Spec.Input, record.Input)
 	}
-	description, err := json.MarshalIndent(supersededOutcome{
-		JobID: record.ID, Program: record.Spec.Program.Digest.String(), Input: record.Spec.Input.Digest.String(), Output: outcome.OutputRef.Digest.String(),
-		Limit: outcome.Limit.String(), ExitCode: outcome.ExitCode, Stderr: string(outcome.Stderr), Worker: outcome.Worker.String(),
-	}, "", "  ")
+	if err != nil {
+		return fmt.Errorf("keep the payload of job %q: %w", record.ID, err)
+	}
+	description, err := json.MarshalIndent(job, "", "  ")
 	if err != nil {
 		return err
 	}
 	return atomicfile.Write(stem+".json", description)
 }
 
-// writeOutput writes nothing if this device has no intact copy of a blob output.
-func (d *driver) writeOutput(path string, outcome *model.Outcome) error {
-	if outcome.OutputRef.IsInline() {
-		return atomicfile.Write(path, outcome.Output)
+// writePayload writes inline if ref is inline, and nothing if this device has no intact copy of a blob.
+func (d *driver) writePayload(path string, ref model.BlobRef, inline []byte) error {
+	if ref.IsInline() {
+		return atomicfile.Write(path, inline)
 	}
-	blobPath, err := d.blobs.GetPath(outcome.OutputRef)
+	blobPath, err := d.blobs.GetPath(ref)
 	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	output, err := os.ReadFile(blobPath)
+	content, err := os.ReadFile(blobPath)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, output)
+	return atomicfile.Write(path, content)
 }
 
 func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
@@ -87,7 +96,7 @@ func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
 	names, _ := fs.Glob(os.DirFS(directory), "*.json") // fails only on a bad pattern
 	outcomes := SupersededOutcomes{Directory: directory, Count: len(names)}
 	for _, name := range names[:min(len(names), maxListedSupersededJobs)] {
-		var description supersededOutcome
+		var description supersededJob
 		content, _ := os.ReadFile(filepath.Join(directory, name))
 		if json.Unmarshal(content, &description) == nil { // Count still reports an unreadable file.
 			outcomes.JobIDs = append(outcomes.JobIDs, description.JobID)

@@ -12,8 +12,9 @@ import (
 	"cepheid.example/ceres/internal/wire"
 )
 
-// A recovery may give up epochs or trust an old disk, after which jobs can commit again. So a copy's
-// committed records of earlier ballots count only once the shard's group is known to hold them (C7).
+// A recovery may give up epochs or trust an old disk, and a history that wins a fork may have started from old disks. Jobs can then
+// commit again, and this package calls both a recovery. So a copy's committed records of earlier ballots
+// count only once the shard's group is known to hold them (C7).
 
 const (
 	// A request lists at most Tuning.RepairKeyCount/verifyBatchDivisor outcomes, and all in flight about Tuning.RepairKeyCount.
@@ -59,7 +60,7 @@ func (r *Repair) getRecoveryEpoch() model.Epoch {
 	if r.env.View == nil || mutation.IsRemoved(mutation.RecoveryVerifiesRecords) {
 		return 0
 	}
-	return r.env.View.Policy.TrustedBefore
+	return r.env.View.Policy.GetVerificationEpoch()
 }
 
 func (r *Repair) isVerified(id model.Shard) bool {

@@ -75,6 +75,9 @@ func runLateReturn(s *simulation) {
 
 func (p *process) KeepSuperseded(record *model.Record, done func(error)) {
 	p.device.supersededIDs = append(p.device.supersededIDs, record.ID)
+	if f := p.simulation.fork; f != nil {
+		f.superseded = append(f.superseded, record)
+	}
 	p.scheduleCallback(p.simulation.syncTime, func() { done(nil) })
 }
 

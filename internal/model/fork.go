@@ -1,0 +1,71 @@
+package model
+
+import (
+	"cmp"
+	"slices"
+)
+
+// MaxForkRecords bounds Policy.Forks; the oldest record is forgotten.
+const MaxForkRecords = 64
+
+// Rank decides which of two histories goes on (V7).
+type Rank struct {
+	HasWrites  bool // the history has confirmed a write since the fork
+	FieldSize  uint32
+	BranchHash uint64
+}
+
+// Compare orders ranks by HasWrites, FieldSize and BranchHash.
+func (r Rank) Compare(other Rank) int {
+	switch {
+	case r.HasWrites == other.HasWrites:
+		return cmp.Or(cmp.Compare(r.FieldSize, other.FieldSize), cmp.Compare(r.BranchHash, other.BranchHash))
+	case r.HasWrites:
+		return 1
+	}
+	return -1
+}
+
+// ForkRecord says that a history has met another.
+type ForkRecord struct {
+	ID    uint64 // see History.ComputeForkID
+	Epoch Epoch  // of the view that added the record
+	// Rank is nil while the other history cannot win. It never changes afterwards, so both sides compare the same two ranks.
+	Rank *Rank
+}
+
+// ComputeForkID names the fork that FindFork has found after sharedEpoch. It is symmetric, and later views do not change it.
+func (h History) ComputeForkID(other History, sharedEpoch Epoch) uint64 {
+	ownHash, _ := h.Lineage.GetBranchHash(sharedEpoch + ForkEpochMargin)
+	otherHash, _ := other.Lineage.GetBranchHash(sharedEpoch + ForkEpochMargin)
+	return ownHash ^ otherHash ^ uint64(sharedEpoch)
+}
+
+// FindFork returns the index in Forks of the record of id, or -1.
+func (p *Policy) FindFork(id uint64) int {
+	return slices.IndexFunc(p.Forks, func(record ForkRecord) bool { return record.ID == id })
+}
+
+// FindForkRank returns the recorded rank in the fork of id, or nil. The policy may be nil.
+func (p *Policy) FindForkRank(id uint64) *Rank {
+	if p == nil || p.FindFork(id) < 0 {
+		return nil
+	}
+	return p.Forks[p.FindFork(id)].Rank
+}
+
+// GetVerificationEpoch returns the epoch of the latest recovery or fork record, or 0. Committed records of earlier ballots need C7.
+func (p *Policy) GetVerificationEpoch() Epoch {
+	if len(p.Forks) == 0 {
+		return p.TrustedBefore
+	}
+	return max(p.TrustedBefore, p.Forks[len(p.Forks)-1].Epoch)
+}
+
+// LostFork is what a device needs to move from its history to the one that goes on (V7).
+type LostFork struct {
+	SharedEpoch Epoch     // see History.FindFork
+	Snapshot    *Snapshot // a view of the history that goes on
+	// Addresses belong to a member of that history and to some of the other, which may not know the result yet.
+	Addresses []string
+}
