@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/wire"
 )
@@ -45,12 +47,13 @@ func (l *Ledger) GetLostFork() *model.LostFork {
 // unverified (C7), and no view, vote or coverage. After a crash it may be repeated from any call of flush.
 func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 	unflushedCount := 0
-	l.deleteRange([]byte{prefixShardState}, []byte{prefixShardState + 1})
 	for shard := range model.Shard(model.ShardCount) {
-		if !l.HasRecords(shard) {
+		state := getValue(l, wire.ShardStateFormat, makeShardKey(prefixShardState, shard))
+		if state == nil && !l.HasRecords(shard) {
 			continue
 		}
-		l.PutShardState(shard, &wire.ShardState{})
+		state = cmp.Or(state, &wire.ShardState{})
+		l.PutShardState(shard, &wire.ShardState{DroppedBefore: min(state.DroppedBefore, fork.SharedEpoch+model.ForkEpochMargin)})
 		unflushedCount += l.disputeForkedRecords(shard, fork.SharedEpoch)
 		if unflushedCount < maxUnflushedRecords {
 			continue
@@ -61,7 +64,7 @@ func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 			return err
 		}
 	}
-	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixLostFork} {
+	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixBranchCoverage, prefixLostFork} {
 		l.deleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
 	l.PutCheckpoint(fork.Snapshot)

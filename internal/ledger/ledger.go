@@ -14,6 +14,8 @@
 //	r                     epoch that admitted the directory after its last restore
 //	w                     epoch of the latest write that is known to be confirmed
 //	f                     lost fork, until the ledger has left its history
+//	o                     device ID and coverage from before the last lost fork
+//	g EPOCH               coverage from before a branch or a recovery
 //
 // Integers in keys are big-endian, so that keys sort by them.
 package ledger
@@ -27,20 +29,22 @@ import (
 )
 
 const (
-	prefixPending    = 'p'
-	prefixCommitted  = 'c'
-	prefixIndex      = 'i'
-	prefixBlob       = 'b'
-	prefixDisputed   = 'q'
-	prefixSummary    = 's'
-	prefixShardState = 'h'
-	prefixCheckpoint = 'v'
-	prefixDecision   = 'd'
-	prefixVote       = 'a'
-	prefixRestore    = 'r'
-	prefixMarks      = 'm'
-	prefixConfirmed  = 'w'
-	prefixLostFork   = 'f'
+	prefixPending        = 'p'
+	prefixCommitted      = 'c'
+	prefixIndex          = 'i'
+	prefixBlob           = 'b'
+	prefixDisputed       = 'q'
+	prefixSummary        = 's'
+	prefixShardState     = 'h'
+	prefixCheckpoint     = 'v'
+	prefixDecision       = 'd'
+	prefixVote           = 'a'
+	prefixRestore        = 'r'
+	prefixMarks          = 'm'
+	prefixConfirmed      = 'w'
+	prefixLostFork       = 'f'
+	prefixFormerDevice   = 'o'
+	prefixBranchCoverage = 'g'
 )
 
 // IndexPrefix starts the key that is looked up for every new job, and is then absent.
@@ -106,7 +110,7 @@ func (l *Ledger) deleteRange(start, end []byte) {
 
 // MeasureProtocolState returns the bytes of all keys and values that do not belong to a record.
 func (l *Ledger) MeasureProtocolState() (size int) {
-	for _, prefix := range []byte{prefixSummary, prefixShardState, prefixCheckpoint, prefixDecision, prefixVote, prefixMarks} {
+	for _, prefix := range []byte{prefixSummary, prefixShardState, prefixCheckpoint, prefixDecision, prefixVote, prefixMarks, prefixFormerDevice, prefixBranchCoverage} {
 		l.storage.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
 			size += len(key) + len(value)
 			return true

@@ -183,7 +183,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 }
 
 // chooseSource returns the most promising source that this pass has not tried, or nil: members of
-// the latest uncovered intervals, then former holders that offered the shard, then the current group.
+// the latest uncovered intervals, then former holders that offered the shard, then the current group, then successors.
 func (r *Repair) chooseSource(s *shard) *model.Peer {
 	c, view := s.catchUp, r.env.View
 	isUsable := func(device model.DeviceID) bool {
@@ -209,7 +209,7 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 			return &member.Peer
 		}
 	}
-	return nil
+	return r.chooseSuccessor(s, isUsable)
 }
 
 // completeTransfer applies C2 after all records of source have been merged. State was read first.
@@ -230,7 +230,7 @@ func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.Sha
 // forgetMergedSources keeps only the copies that a rule can use. A blocked shard merges from every device that passes through its group.
 func (r *Repair) forgetMergedSources(s *shard) {
 	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known mergedSource) bool {
-		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device) &&
+		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device) && !s.isInGapGroup(known.former.ID) &&
 			!slices.ContainsFunc(s.catchUp.offers, func(offer *model.Peer) bool { return offer.Device == known.device })
 	})
 }

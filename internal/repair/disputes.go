@@ -66,7 +66,7 @@ func (r *Repair) isTakeoverDue(record *model.Record) bool {
 func (r *Repair) checkDisputes() {
 	from := r.nextDispute
 	var records []*model.Record
-	r.nextDispute = model.JobKey{}
+	r.nextDispute, r.hasWithheldRecord = model.JobKey{}, r.hasWithheldRecord && from != model.JobKey{}
 	r.ledger.ScanDisputed(from, func(key model.JobKey, record *model.Record) bool {
 		if len(records) == maxCheckedDisputes {
 			r.nextDispute = key
@@ -82,11 +82,15 @@ func (r *Repair) checkDisputes() {
 		case committed == nil && r.isTakeoverDue(record):
 			r.records.MergeRecord(key, makeUncommitted(record))
 		case committed == nil:
+			r.hasWithheldRecord = r.hasWithheldRecord || r.records.NeedsRecord(key, makeUncommitted(record))
 		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID):
 			r.endDispute(record)
 		default:
 			superseded = append(superseded, record)
 		}
+	}
+	if r.nextDispute == (model.JobKey{}) && !r.hasWithheldRecord {
+		r.adoptFormerDevice()
 	}
 	if !r.isKeepingSuperseded {
 		r.keepSuperseded(superseded)

@@ -213,7 +213,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 	// A busy source must not be asked again, because it would send the page twice.
 	latency := r.env.Now() - l.attempts[answered].sentAt
 	r.replyLatency.AddSample(latency)
-	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch, restoredBefore: reply.RestoredBefore}
+	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch, restoredBefore: reply.RestoredBefore, former: reply.Former}
 	r.applyComparison(l, from, source, reply)
 	transfers := l.inFlight
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)

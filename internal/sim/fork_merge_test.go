@@ -10,6 +10,14 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
+func (s *simulation) abandonDevices(proposer *device, abandoned []*device) {
+	var recovery membership.Amendment
+	for _, d := range abandoned {
+		recovery.Abandoned = append(recovery.Abandoned, d.id)
+	}
+	s.applyAmendment(proposer, recovery)
+}
+
 // recoverSurvivors switches off 12 of 20 devices behind a cut, and lets the other 8 abandon them.
 func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 	const deviceCount, survivorCount = 20, 8
@@ -23,11 +31,7 @@ func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 	survivors, lost = s.listDevices()[:survivorCount], s.listDevices()[survivorCount:]
 	s.crashDevices(lost)
 	s.startFork(s.selectDevices(survivors...))
-	var recovery membership.Amendment
-	for _, d := range lost {
-		recovery.Abandoned = append(recovery.Abandoned, d.id)
-	}
-	s.applyAmendment(survivors[0], recovery)
+	s.abandonDevices(survivors[0], lost)
 	s.runFor(30 * time.Second)
 	return survivors, lost
 }
@@ -182,5 +186,40 @@ func TestImagesThatWinGainTheJobsFromBeforeTheFork(t *testing.T) {
 		s.submitJobsToSecondHistory(images[0], 1, 8, clientWait, history.StatusCommitted)
 		s.healFork()
 		s.requireWinners(images)
+	})
+}
+
+// The whole group of a shard is on the side that loses, so the other history waits for device IDs that no longer exist.
+func TestShardThatOnlyTheLosingSideHeldNeedsNoRecovery(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 4
+		s.executor.blobOutputThreshold, s.executor.blobSize = 64, 64<<10
+		s.formMesh(20)
+		for range 20 {
+			s.commitNewJob(clientWait)
+		}
+		remnant := s.listGroupDevices(s.latestView.GetGroup(0))
+		others := removeDevices(s.listDevices(), remnant...)
+		for range drawChoice(s.random, 0, 3, forgottenViewCount) {
+			s.restartDevice(others[0])
+			s.runFor(5 * time.Second)
+		}
+		s.startFork(s.selectDevices(remnant...))
+		s.abandonDevices(remnant[0], others)
+		s.runFor(30 * time.Second)
+		s.submitJobsToSecondHistory(remnant[0], 20, 8, clientWait, history.StatusCommitted)
+		for range 20 {
+			job := s.createJob()
+			s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+		}
+		s.runFor(3 * time.Second)
+		if s.countBlockedShards() == 0 {
+			s.fail("set-up", "no shard is blocked in the first history")
+		}
+
+		s.healFork()
+		s.hasRecovered = true // No blocked shard is exempt.
+		s.requireWinners(others)
 	})
 }

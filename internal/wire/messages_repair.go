@@ -115,6 +115,7 @@ type SyncReply struct {
 	FormerMemberEpoch model.Epoch
 	// RestoredBefore is the source's machine.Env.RestoredBefore.
 	RestoredBefore model.Epoch
+	Former         FormerDevice
 	Pages          []ShardPage
 	Matches        []ShardMatch
 	// StalledShards are the compared shards with an uncommitted record of an earlier interval.
@@ -126,6 +127,7 @@ func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.MemberSince)
 	codeUint(c, &m.FormerMemberEpoch)
 	codeUint(c, &m.RestoredBefore)
+	codeFormerDevice(c, &m.Former)
 	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
 		codeShardPage(c, page, &previous)
