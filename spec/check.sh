@@ -122,11 +122,11 @@ lineage-without-branch-hash             FORK_FOUND         -DEPOCHS=4 -DWITHOUT_
 lineage-without-parent-hash             FORK_FOUND         -DEPOCHS=4 -DWITHOUT_PARENT_HASH
 lineage-without-common-epoch            NO_FALSE_FORK      -DEPOCHS=4 -DWITHOUT_COMMON_EPOCH
 lineage-without-epoch-margin            SHARED_EPOCH       -DEPOCHS=4 -DWITHOUT_EPOCH_MARGIN
-lineage-without-tie-by-hash             ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_TIE_BY_HASH
-lineage-without-absent-rank             LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_ABSENT_RANK
-lineage-without-silent-exclusion        LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_SILENT_EXCLUSION
-lineage-without-winner-majority         LARGER_SIDE_STAYS  -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
-lineage-reach-member-stops              reached            -DEPOCHS=1 -DREACH=MEMBER_STOPS
+lineage-without-recorded-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_RECORDED_RANK
+lineage-without-accepted-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_ACCEPTED_RANK
+lineage-without-writes-rank             IDLE_NEVER_WINS    -DEPOCHS=1 -DWITHOUT_WRITES_RANK
+lineage-without-winner-majority         WINNER_WORKS       -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
+lineage-reach-side-stops                reached            -DEPOCHS=1 -DREACH=SIDE_STOPS
 
 claims-all                    none
 claims-without-second-claim   FRESH_READ   -DWITHOUT_C3_SECOND_CLAIM

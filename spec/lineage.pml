@@ -11,11 +11,12 @@
 
 #define FORK_FOUND        1 /* Two diverged histories are told apart once side 1 has its branch, before which it confirms nothing. */
 #define NO_FALSE_FORK     2 /* A history is never a fork of its own prefix. */
-#define SHARED_EPOCH      4 /* The epoch from which a device lists its jobs is not after the last common view. */
-#define ONE_SIDE_STOPS    8 /* Members of only one side stop. */
-#define LARGER_SIDE_STAYS 16 /* A member stops only for a side that works and has at least as many devices. */
+#define SHARED_EPOCH      4 /* The last common view is the shared epoch or the next, which decides the ballots that a device keeps. */
+#define ONE_SIDE_STOPS    8 /* At most one side loses a majority of its devices to the other. */
+#define IDLE_NEVER_WINS   16 /* A side that had confirmed a write when they met does not stop for one that has not. */
+#define WINNER_WORKS      32 /* No side stops for one that has had no majority since they met. */
 
-#define MEMBER_STOPS 1
+#define SIDE_STOPS 1
 
 #include "common.pml"
 
@@ -97,65 +98,107 @@ proctype compareHistories() {
 		findFork();
 		checkProperty(FORK_FOUND, !(hasDiverged && canConfirm) || isForked);
 		checkProperty(NO_FALSE_FORK, hasDiverged || !isForked);
-		checkProperty(SHARED_EPOCH, !isForked || sharedEpoch <= commonEpoch)
+		checkProperty(SHARED_EPOCH, !isForked || sharedEpoch <= commonEpoch && commonEpoch <= sharedEpoch + 1)
 	}
 }
 
-/* The views of two forked sides. Side 1 has the higher branch hash, and has run a severe recovery. */
-#define MAX_DEVICES 5
-byte deviceCount[2];  /* Devices that have been present in the side's history since the fork. */
-byte presentCount[2]; /* Those that its last view lists as present. */
-byte silentCount;     /* Devices of side 0 that the recovery has not abandoned. They stay a minority of its view. */
-bool hasMajority[2];
+/*
+ * Two forked sides of three devices. Their ranks keep changing, and notices are delayed and repeated.
+ * Single devices lose their quorum on both sides, and all devices do on at most one.
+ */
+#define ALL_DEVICES 7
+#define NO_RANK     255
 
-#if defined(WITHOUT_ABSENT_RANK)
-#define rankOf(side) presentCount[side]
-#elif defined(WITHOUT_SILENT_EXCLUSION)
-#define rankOf(side) (deviceCount[side] + (side) * silentCount)
+bool hadWrites[2], hasWrites[2], hasQuorum[2], hasHadMajority[2];
+bool isLarger; /* Side 0 has the higher field size. */
+byte proposedRank[2] = NO_RANK; /* The value of the view that records the side's rank. */
+byte accepted[2], moved[2]; /* Sets of devices. */
+byte outageSide;
+
+/* The latest notice of each side with a majority. */
+byte noticeCurrentRank[2] = NO_RANK, noticeRecordedRank[2] = NO_RANK;
+
+/* Side 1 has the higher branch hash. */
+#ifdef WITHOUT_WRITES_RANK
+#define makeRank(side, writes) ((side) == 0 -> 2 * isLarger : 1)
 #else
-#define rankOf(side) deviceCount[side]
+#define makeRank(side, writes) (4 * (writes) + ((side) == 0 -> 2 * isLarger : 1))
 #endif
+#define currentRank(side) makeRank(side, hasWrites[side])
+/* A device without a quorum has missed the latest writes, and device 0 all of them. */
+#define staleRank(side, device) makeRank(side, hadWrites[side] && (device) != 0)
 
-inline chooseSizes(side) {
-	select(count : 1 .. MAX_DEVICES); deviceCount[side] = count;
-	select(count : deviceCount[side] / 2 + 1 .. deviceCount[side]); presentCount[side] = count;
-	select(count : 0 .. 1); hasMajority[side] = count
-}
+#define hasStopped(side)  isMajority(countOf(moved[side]), ALL_DEVICES)
+#define isDecided(side)   isMajority(countOf(accepted[side]), ALL_DEVICES)
+#define hasMajority(side) (hasQuorum[side] && !hasStopped(side))
 
 #ifdef WITHOUT_WINNER_MAJORITY
-#define canWin(side) true
+#define canWin(side) (moved[side] != ALL_DEVICES)
 #else
-#define canWin(side) hasMajority[side]
+#define canWin(side) hasMajority(side)
 #endif
 
-/* The removed rule lets a member lose a tie if it sees no majority, as any member does after a restart. */
-#ifdef WITHOUT_TIE_BY_HASH
-#define losesTie(side) true
+#ifdef WITHOUT_ACCEPTED_RANK
+#define hasAccepted(side, device) false
 #else
-#define losesTie(side) ((side) == 0)
+#define hasAccepted(side, device) contains(accepted[side], device)
 #endif
 
-inline stopMember(side) {
-	d_step {
-		canWin(1 - side) && (rankOf(1 - side) > rankOf(side) || rankOf(1 - side) == rankOf(side) && losesTie(side)) ->
-		reachStep(MEMBER_STOPS);
-		stoppedSides = stoppedSides | bitOf(side);
-		checkProperty(ONE_SIDE_STOPS, countOf(stoppedSides) == 1);
-		checkProperty(LARGER_SIDE_STAYS, hasMajority[1 - side] && deviceCount[side] <= deviceCount[1 - side])
+#define isAbove(rank, ownRank) ((rank) != NO_RANK && (rank) > (ownRank))
+
+/* forkGuard.isOutrankedBy. */
+#ifdef WITHOUT_RECORDED_RANK
+#define isOutranked(side, device) isAbove(noticeCurrentRank[1 - side], currentRank(side))
+#else
+#define isRecordOutranked(side) isAbove(noticeRecordedRank[1 - side], proposedRank[side])
+#define isOutranked(side, device) (isDecided(side) && isRecordOutranked(side) || (!hasMajority(side) || moved[side] == 0) && \
+	(hasAccepted(side, device) -> isRecordOutranked(side) : isAbove(noticeCurrentRank[1 - side], staleRank(side, device))))
+#endif
+
+inline stepDevice(device, side) {
+	if
+	:: d_step { proposedRank[side] != NO_RANK && !contains(moved[side], device) -> accepted[side] = accepted[side] | bitOf(device) }
+	:: d_step {
+		!contains(moved[side], device) && isOutranked(side, device) ->
+		moved[side] = moved[side] | bitOf(device);
+		if
+		:: hasStopped(side) ->
+			reachStep(SIDE_STOPS);
+			checkProperty(ONE_SIDE_STOPS, !hasStopped(1 - side));
+			checkProperty(IDLE_NEVER_WINS, !hadWrites[side] || hasWrites[1 - side]);
+			checkProperty(WINNER_WORKS, hasHadMajority[1 - side])
+		:: else
+		fi
 	}
+	fi
+}
+
+inline stepSide(side) {
+	if
+	:: d_step { !hasStopped(side) -> hasQuorum[side] = true; hasHadMajority[side] = true }
+	:: d_step { side == outageSide -> hasQuorum[side] = false }
+	:: d_step { canWin(side) -> noticeCurrentRank[side] = currentRank(side); noticeRecordedRank[side] = (isDecided(side) -> proposedRank[side] : NO_RANK) }
+	:: d_step { hasMajority(side) -> hasWrites[side] = true }
+	:: d_step { hasMajority(side) -> isLarger = !isLarger }
+	:: d_step { hasMajority(side) && proposedRank[side] == NO_RANK -> proposedRank[side] = currentRank(side) }
+	:: stepDevice(0, side)
+	:: stepDevice(1, side)
+	:: stepDevice(2, side)
+	fi
 }
 
 proctype exchangeNotices() {
-	byte count, stoppedSides;
+	byte choice;
 
 	atomic {
-		chooseSizes(0);
-		chooseSizes(1);
-		select(count : 0 .. minOf(deviceCount[0], deviceCount[1] - 1)); silentCount = count
+		select(outageSide : 0 .. 1);
+		select(choice : 0 .. 3);
+		hadWrites[0] = contains(choice, 0); hasWrites[0] = hadWrites[0];
+		hadWrites[1] = contains(choice, 1); hasWrites[1] = hadWrites[1]
 	}
 	do
-	:: stopMember(0)
-	:: stopMember(1)
+	:: stepSide(0)
+	:: stepSide(1)
 	od
 }
 
