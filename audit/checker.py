@@ -210,14 +210,14 @@ class Checker:
         for fork in self.forks:
             for endpoint in fork.endpoints:
                 has_report = endpoint in fork.reporting_endpoints and endpoint in fork.listed_ids
-                yield None if has_report else f"{endpoint} of the smaller side has no report or no list at {fork.end:.3f}"
+                yield None if has_report else f"{endpoint} of the smaller side has no report or has not rejoined at {fork.end:.3f}"
             has_report = any(endpoint not in fork.endpoints for endpoint in fork.reporting_endpoints)
             yield None if has_report else f"the larger side has no report at {fork.end:.3f}"
             stopped = sorted(fork.listed_ids.keys() - fork.endpoints)
             yield f"{stopped} of the larger side gave up their history" if stopped else None
 
     def check_fork_lists(self) -> Cases:
-        """Require the ID of each void acknowledgement in a list, unless the larger side gives the same answer."""
+        """Require the same answer as each void acknowledgement from the merged mesh, or another one and the ID in a list."""
         answers: dict[str, set[str]] = defaultdict(set)
         for call in self.calls:
             answers[call.job_id].update((call.spec, call.result, call.outcome_sha256))
@@ -226,7 +226,8 @@ class Checker:
             for call in self.void_calls:
                 if (call.spec or call.result) and fork.includes_answer(call.endpoint, call.start, call.end):
                     is_shared = {call.spec, call.result, call.outcome_sha256} - {""} <= answers[call.job_id]
-                    yield None if is_shared or call.job_id in listed_ids else f"{describe_call(call)}, and no list has the ID"
+                    is_conflict = call.job_id in listed_ids and any(answers[call.job_id])
+                    yield None if is_shared or is_conflict else f"{describe_call(call)}, which is neither kept nor a listed conflict"
 
     def check_execution_count(self) -> Cases:
         for entry in self.entries:

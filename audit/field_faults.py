@@ -13,6 +13,7 @@ from .checker import COMMIT_DEADLINE_S
 from .faults import PAUSE_DURATION_S, FaultInjector
 from .history import Fork, get_time
 from .mesh import Node
+from .replies import JSONObject
 
 EVICTION_DELAY_S = 6
 # The share of the nodes at the second site after each batch.
@@ -29,8 +30,10 @@ def list_endpoints(nodes: list[Node]) -> list[str]:
     return [node.endpoint for node in nodes]
 
 
-def find_fork_lists(node: Node) -> list[Path]:
-    return list(node.data_directory.glob("forked-*/job-ids.json"))
+def has_merged(status: JSONObject, former_status: JSONObject) -> bool:
+    """Report whether a node has rejoined as a new device, and has committed or listed all its jobs."""
+    is_merging = any(problem["code"] == "merging" for problem in status.get("problems", []))
+    return bool(status.get("ready")) and status["device_id"] != former_status.get("device_id") and not is_merging
 
 
 class FieldFaultInjector(FaultInjector):
@@ -106,9 +109,10 @@ class FieldFaultInjector(FaultInjector):
             await self.cut_off(founders)
             await self.send_jobs_through(founders, self.partition_duration_s)
             self.record_fault("fork-images" if is_image else "files-out-of-range-partition", start, founders)
-            await self.set_drop_filter(self.mesh.nodes, [])
             if is_image:
-                await self.record_fork(start, founders)
+                await self.heal_fork(start, founders)
+            else:
+                await self.set_drop_filter(self.mesh.nodes, [])
 
     async def recover_minority(self) -> None:
         """Run the severe recovery step on a cut-off remnant: first without --force if that must be refused."""
@@ -131,22 +135,26 @@ class FieldFaultInjector(FaultInjector):
             self.mesh.report_health("recover with --force", output[-500:] if exit_code else "")
             await self.send_jobs_through(remnant, self.partition_duration_s / 2)
             self.record_fault("fork-recovery", start, remnant)
-            await self.set_drop_filter(self.mesh.nodes, [])
-            await self.record_fork(start, remnant)
+            await self.heal_fork(start, remnant)
 
-    async def record_fork(self, start: float, smaller_side: list[Node]) -> None:
-        """Wait until smaller_side has written its lists, record every report, and delete the lists as a crew does."""
+    async def heal_fork(self, start: float, smaller_side: list[Node]) -> None:
+        """Wait until smaller_side has joined the larger, record every report, and delete the conflicts as a crew does."""
         self.has_injected_fork = True
-        deadline = get_time() + COMMIT_DEADLINE_S
-        while not all(map(find_fork_lists, smaller_side)) and get_time() < deadline:
+        former_statuses = dict(zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes)))
+        await self.set_drop_filter(self.mesh.nodes, [])
+        deadline, unmerged = get_time() + COMMIT_DEADLINE_S, smaller_side
+        while unmerged and get_time() < deadline:
             await asyncio.sleep(0.1)
+            statuses = await self.mesh.get_statuses(unmerged)
+            unmerged = [node for node, status in zip(unmerged, statuses) if not has_merged(status, former_statuses[node])]
         fork = Fork(start, get_time(), list_endpoints(smaller_side), [], {})
-        await self.mesh.wait_until_ready("after a fork", smaller_side)
         for node, status in zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes)):
             if status.get("has_fork"):
                 fork.reporting_endpoints.append(node.endpoint)
-            for path in find_fork_lists(node):
-                fork.listed_ids.setdefault(node.endpoint, []).extend(json.loads(path.read_text()))
+            paths = list(node.data_directory.glob("superseded/*.json"))
+            if paths or status.get("device_id") != former_statuses[node].get("device_id"):
+                fork.listed_ids[node.endpoint] = [json.loads(path.read_text())["id"] for path in paths]
+            for path in paths:
                 path.unlink()
         self.recorder.history.append(fork)
 

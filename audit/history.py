@@ -64,12 +64,12 @@ class Fault:
 
 @dataclass
 class Fork:
-    """A second history that no device could avoid, on the smaller side's endpoints, until that side has stopped."""
+    """A second history that no device could avoid, on the smaller side's endpoints, until its jobs are merged."""
 
     start: float
     end: float
     endpoints: list[str]
-    # The endpoints of both sides whose status had has_fork at end, and the lists of IDs that any node had written.
+    # The endpoints of both sides whose status had has_fork at end, and the superseded IDs of each node that rejoined.
     reporting_endpoints: list[str]
     listed_ids: dict[str, list[str]]
 
