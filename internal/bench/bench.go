@@ -223,6 +223,10 @@ func (r *runner) startFaults(ctx context.Context) *errgroup.Group {
 		r.recording.KillCount, err = r.cluster.RunChurn(ctx, r.config.Churn)
 		return err
 	})
+	faults.Go(func() error {
+		r.cluster.RunStalls(ctx)
+		return nil
+	})
 	if r.config.Fault == FaultNone {
 		return faults
 	}

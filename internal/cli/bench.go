@@ -76,6 +76,7 @@ type benchCommand struct {
 
 	Churn         float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
 	ChurnReturns  float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
+	Unequal       bool          `group:"Faults" help:"Unequal devices: 15% of the nodes take 20 to 100 ms to sync, and every node stalls for 300 ms about once a minute."`
 	Fault         bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause" help:"Kill or pause one node that receives no requests: ${enum}."`
 	FaultAt       time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
 	PauseDuration time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
@@ -134,7 +135,7 @@ func (c *benchCommand) Validate() error {
 		{c.Zipf >= 0 && c.Zipf < 1, "--zipf must be at least 0 and below 1"},
 		{isShare(c.LargeShare) && isShare(c.ComputeShare) && isShare(c.ChurnReturns), "--large-share, --compute-share and --churn-returns must be between 0 and 1"},
 		{c.Churn >= 0 && c.Churn <= 10, "--churn must be between 0 and 10"},
-		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && c.Sites == 0, "--churn, --fault and --sites need a local mesh, not --endpoints-file"},
+		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && !c.Unequal && c.Sites == 0, "--churn, --unequal, --fault and --sites need a local mesh, not --endpoints-file"},
 		{c.Backhaul == 0 || isValidBackhaul(c.Backhaul), errBackhaulRate.Error()},
 		{c.Backhaul == 0 || c.Sites > 1 && c.InviteFile == "", "--backhaul needs 2 or more --sites, and no --invite-file"},
 		{!hasFault || c.Nodes > 1 && c.Churn == 0 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, no --churn, and --fault-at below --duration"},
@@ -202,7 +203,7 @@ func (c *benchCommand) buildClusterConfig() harness.Config {
 		defaultLink = siteLink
 	}
 	config := c.buildConfig(c.Nodes, defaultLink)
-	config.BackhaulRate = 1e6 * c.Backhaul
+	config.BackhaulRate, config.HasUnequalDevices, config.HasPrivateCaches = 1e6*c.Backhaul, c.Unequal, true
 	config.SiteCount, config.Host, config.BasePort, config.InviteFile, config.Peers = c.Sites, c.ListenHost, c.BasePort, c.InviteFile, c.Peer
 	return config
 }

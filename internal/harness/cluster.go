@@ -48,6 +48,10 @@ type Config struct {
 	Workers int
 	// Link is the value of --emulate-link.
 	Link string
+	// HasUnequalDevices gives 15% of the nodes disks that take 20 to 100 ms to sync, and enables RunStalls.
+	HasUnequalDevices bool
+	// HasPrivateCaches makes each node compile programs itself, as a real device does. Otherwise they share one cache.
+	HasPrivateCaches bool
 	// SiteCount spreads the nodes over address ranges. Each node's range is added to
 	// Link as "local", so that Link's remote-* keys apply between sites.
 	SiteCount int

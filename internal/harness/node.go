@@ -169,14 +169,20 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	arguments := []string{
 		"node", "--data-dir", node.DataDirectory, "--invite-file", c.GetInviteFile(), "--no-discovery", "--fault-injection",
 		"--listen", node.Address, "--api", net.JoinHostPort(c.addresses.getLoopbackHost(node.Index), "0"),
-		"--workers", strconv.Itoa(c.GetWorkersPerNode()), "--compile-cache-dir", filepath.Join(c.directory, "cache"),
+		"--workers", strconv.Itoa(c.GetWorkersPerNode()),
+	}
+	if !c.config.HasPrivateCaches {
+		arguments = append(arguments, "--compile-cache-dir", filepath.Join(c.directory, "cache"))
 	}
 	link := c.config.Link
+	if c.hasSlowDisk(node) {
+		link += "," + slowDisk
+	}
 	if c.addresses.siteCount > 1 {
-		link = strings.TrimPrefix(link+",local="+c.addresses.getSiteRange(node.Site), ",")
+		link += ",local=" + c.addresses.getSiteRange(node.Site)
 	}
 	if link != "" {
-		arguments = append(arguments, "--emulate-link", link)
+		arguments = append(arguments, "--emulate-link", strings.TrimPrefix(link, ","))
 	}
 	for _, address := range slices.Concat(c.config.Peers, c.pickContacts(node)) {
 		arguments = append(arguments, "--peer", address)

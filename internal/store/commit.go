@@ -116,6 +116,9 @@ func (s *Store) commitBuffer() (err error) {
 	if s.committing.size == 0 {
 		return nil
 	}
+	if s.options.DelaySync != nil {
+		s.options.DelaySync()
+	}
 	defer func() {
 		// Pebble reports a failed write or sync by a panic or through Logger.Fatalf.
 		if value := recover(); value != nil {
