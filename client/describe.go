@@ -38,6 +38,8 @@ type DescribedDevice struct {
 	Record string `json:"record"`
 	// Activity is "none", "waiting", "dispatched", "unplaced", "fetching", "queued", "running" or "committing".
 	Activity string `json:"activity"`
+	// Phases is set if the device drives the job, or it is among the last 1,024 that the device has driven.
+	Phases []Phase `json:"phases,omitempty"`
 }
 
 // Lease is the unexpired right to run a job that the most group members report.

@@ -26,6 +26,23 @@ type Job struct {
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Outcome is set for StateCommitted.
 	Outcome *Outcome `json:"outcome,omitempty"`
+	// Phases is set for StateCommitted if a submission with IncludesPhases started the job.
+	Phases []Phase `json:"phases,omitempty"`
+}
+
+// Phase is the time that a job has waited for one thing, such as its lease. docs/api.md lists the names.
+type Phase struct {
+	Name   string  `json:"name"`
+	Millis float64 `json:"ms"`
+}
+
+// FormatPhases returns phases as one line of text.
+func FormatPhases(phases []Phase) string {
+	parts := make([]string, len(phases))
+	for index, phase := range phases {
+		parts[index] = fmt.Sprintf("%s %.1f", phase.Name, phase.Millis)
+	}
+	return strings.Join(parts, ", ") + " ms"
 }
 
 // Spec identifies the program and input that a job ID is bound to.

@@ -49,6 +49,8 @@ type Submission struct {
 	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
 	// It is shortened to end before the context's deadline. An overloaded node refuses a job that would take longer.
 	Wait time.Duration
+	// IncludesPhases asks for Job.Phases.
+	IncludesPhases bool
 }
 
 // DeriveJobID returns an ID that depends only on the program and the input, so that sending them again runs nothing twice.
@@ -97,6 +99,9 @@ func putSubmission[T any](ctx context.Context, c *Client, collection string, sub
 	}
 	if wait > 0 {
 		path += "&" + formatWait(wait)
+	}
+	if submission.IncludesPhases {
+		path += "&phases=true"
 	}
 	value, err := requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
 	if submission.Program.Module == nil || !errors.Is(err, CodeProgramMissing) {

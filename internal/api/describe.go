@@ -63,7 +63,7 @@ func convertReports(devices []model.DeviceReport) []client.DescribedDevice {
 		report := cmp.Or(device.Report, &model.JobReport{})
 		converted[index] = client.DescribedDevice{
 			DeviceID: device.Peer.Device.String(), Address: device.Peer.Address, InGroup: device.IsInGroup, Replied: device.Report != nil,
-			Voter: report.IsVoter, Record: stageNames[report.Stage], Activity: activityNames[report.Activity],
+			Voter: report.IsVoter, Record: stageNames[report.Stage], Activity: activityNames[report.Activity], Phases: convertPhases(report.Phases),
 		}
 	}
 	return converted

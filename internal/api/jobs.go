@@ -60,10 +60,18 @@ func (s *Server) submitJob(request request) (*client.Job, error) {
 		return nil, explainUnavailable(&answer)
 	}
 	job, err := s.convertAnswer(request.Context(), request.jobID, &answer)
-	if err == nil && answer.Spec != spec {
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Spec != spec:
 		return nil, newSpecMismatch(job, convertSpec(spec))
+	case answer.Phases != nil:
+		s.metrics.phases.addJob(answer.Phases)
 	}
-	return job, err
+	if query.Get("phases") == "true" {
+		job.Phases = convertPhases(answer.Phases)
+	}
+	return job, nil
 }
 
 func newSpecMismatch(existing *client.Job, submitted client.Spec) error {

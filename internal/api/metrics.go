@@ -12,6 +12,7 @@ import (
 
 type metrics struct {
 	handler           http.Handler
+	phases            *phaseCollector
 	errors            *prometheus.CounterVec
 	submissionSeconds map[client.State]prometheus.Observer
 }
@@ -22,13 +23,14 @@ func newMetrics(server *Server) *metrics {
 		Name: "ceres_submission_duration_seconds", Help: "Time from a submission to its answer, by the state in the answer.",
 		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, 30, 60},
 	}, []string{"state"})
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(errors, submissionSeconds, deviceCollector{server},
+	registry, phases := prometheus.NewRegistry(), &phaseCollector{}
+	registry.MustRegister(errors, phases, submissionSeconds, deviceCollector{server},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return &metrics{
 		// A gzip writer would cost each node about 1 MiB for a 10 KB response.
 		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}),
 		errors:  errors,
+		phases:  phases,
 		submissionSeconds: map[client.State]prometheus.Observer{
 			client.StateSaved:     submissionSeconds.WithLabelValues(string(client.StateSaved)),
 			client.StateCommitted: submissionSeconds.WithLabelValues(string(client.StateCommitted)),
@@ -76,7 +78,6 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("reads", "Reads through this device.", status.Reads)
 	emitCounter("executions", "Sandbox runs started.", status.Executions)
 	emitCounter("execution_failures", "Sandbox runs in which the device failed, not the job.", status.ExecutionFailures)
-	emitCounter("messages_sent", "Protocol messages sent.", status.MessagesSent)
 	emitCounter("messages_received", "Protocol messages received.", status.MessagesReceived)
 	emitCounter("malformed_messages", "Authenticated messages that did not decode.", status.MalformedMessages)
 	emitCounter("dropped_messages", "Messages refused by the full event queue.", status.DroppedMessages)
@@ -90,8 +91,13 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitCounter("repaired_bytes", "Bytes of the records that repair has added.", status.RepairedBytes)
 	emitCounter("store_syncs", "Disk syncs of the record store.", status.StoreSyncs)
 	emitCounter("views_installed", "Views installed.", status.ViewsInstalled)
-	drops := prometheus.NewDesc("ceres_datagram_drops_total", "Mesh datagrams discarded, by cause.", []string{"cause"}, nil)
-	for cause, count := range status.DatagramDrops {
-		output <- prometheus.MustNewConstMetric(drops, prometheus.CounterValue, float64(count), cause)
+	emitCounters := func(name, help, label string, values map[string]uint64) {
+		description := prometheus.NewDesc("ceres_"+name+"_total", help, []string{label}, nil)
+		for labelValue, value := range values {
+			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labelValue)
+		}
 	}
+	emitCounters("messages_sent", "Protocol messages sent, second copies included, by type.", "type", status.MessagesSent)
+	emitCounters("message_bytes_sent", "Encoded size of those messages, by type.", "type", status.MessageBytesSent)
+	emitCounters("datagram_drops", "Mesh datagrams discarded, by cause.", "cause", status.DatagramDrops)
 }

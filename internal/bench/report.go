@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/history"
 	"cepheid.example/ceres/internal/load"
@@ -52,6 +53,10 @@ type Report struct {
 	ViolationCount int `json:"violations"`
 	KillCount      int `json:"churn_kills"`
 
+	// Phases holds the mean time per phase of all jobs, and SlowestPhases that of the slowest 1%.
+	Phases        []client.Phase `json:"phases"`
+	SlowestPhases []client.Phase `json:"slowest_phases"`
+
 	ExecutionsPerJob        float64               `json:"executions_per_job"`
 	CPUMillisPerJob         float64               `json:"cpu_ms_per_job"` // nodes and executors
 	ExecutorCPUMillisPerJob float64               `json:"executor_cpu_ms_per_job"`
@@ -89,6 +94,8 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 		DurationSeconds: r.Duration.Seconds(),
 		JobsPerSecond:   float64(r.Samples.CountOutcomes(start, end)) / r.Duration.Seconds(),
 		Latency:         samples.Summarize(r.Timeout),
+		Phases:          samples.ComputeMeanPhases(1),
+		SlowestPhases:   samples.ComputeMeanPhases(0.01),
 		KillCount:       r.KillCount,
 		ReadySeconds:    r.ReadyTime.Seconds(),
 		Verdict: load.Verdict{
@@ -152,6 +159,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "%d nodes, %g s: %.1f jobs/s\n", r.NodeCount, r.DurationSeconds, r.JobsPerSecond)
 	fmt.Fprintf(&text, "latency    p50 %.1f ms, p90 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms (a miss counts as the timeout)\n",
 		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
+	fmt.Fprintf(&text, "mean job   %s\nslowest 1%% %s\n", client.FormatPhases(r.Phases), client.FormatPhases(r.SlowestPhases))
 	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
 	if photos := r.Photos; photos != nil {
 		fmt.Fprintf(&text, "photos     %d, %d missed; saved p50 %.0f ms, p99 %.0f ms, max %.0f ms; outcome p50 %.0f ms, p99 %.0f ms\n", photos.Outcome.JobCount, photos.Outcome.MissedCount,

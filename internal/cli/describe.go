@@ -74,6 +74,11 @@ func summarizeDescription(description *client.Description) [][]string {
 		rows = append(rows, []string{"lease", fmt.Sprintf("held by %.8s for %d ms more, granted by %d members (ballot %d.%d)",
 			lease.Holder, lease.RemainingMillis, lease.GrantedBy, lease.Epoch, lease.Round)})
 	}
+	for _, device := range description.Devices {
+		if len(device.Phases) > 0 {
+			rows = append(rows, []string{fmt.Sprintf("time on %.8s", device.DeviceID), client.FormatPhases(device.Phases)})
+		}
+	}
 	for _, takeover := range description.Takeovers {
 		format := "%v ago: %.8s handed the job to %.8s (seen by %d)"
 		if takeover.Lapsed {

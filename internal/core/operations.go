@@ -17,7 +17,7 @@ func (c *Core) Describe(id string, done func(model.JobDescription)) {
 
 func (c *Core) makeJobReport(key model.JobKey) model.JobReport {
 	report := c.register.MakeReport(key)
-	report.Activity = c.scheduler.GetActivity(key)
+	report.Activity, report.Phases = c.scheduler.GetActivity(key), c.scheduler.FindPhaseTimes(key)
 	return report
 }
 

@@ -103,8 +103,12 @@ func (d *Describer) addReport(c *collection, device model.DeviceID, report *mode
 		return
 	}
 	c.description.Devices[index].Report = report
-	if _, holder := d.env.View.FindMember(report.Promised.Device); report.LeaseMillis > 0 && holder != nil && c.addDevice(&holder.Peer) {
-		d.env.Send(&holder.Peer, c.request)
+	workerID := report.Worker
+	if report.LeaseMillis > 0 {
+		workerID = report.Promised.Device
+	}
+	if _, worker := d.env.View.FindMember(workerID); worker != nil && c.addDevice(&worker.Peer) {
+		d.env.Send(&worker.Peer, c.request)
 	}
 	if !slices.ContainsFunc(c.description.Devices, func(known model.DeviceReport) bool { return known.Report == nil }) {
 		d.finishCollection(c)

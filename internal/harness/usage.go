@@ -17,7 +17,7 @@ import (
 // finalSampleTimeout bounds how long the last sample of a process delays its kill.
 const finalSampleTimeout = 2 * time.Second
 
-// Keys of Usage.Counters: the nodes' metric names without "ceres_" and "_total".
+// Keys of Usage.Counters: the nodes' metric names without "ceres_" and "_total". A metric with one label also has a key NAME/VALUE for each value.
 const (
 	CounterExecutions          = "executions"
 	CounterDatagramsSent       = "datagrams_sent"
@@ -177,6 +177,9 @@ func (e *Endpoint) readCounters(ctx context.Context, timeout time.Duration) (map
 		if isOwn && isCounter {
 			for _, metric := range family.GetMetric() {
 				counters[name] += metric.GetCounter().GetValue()
+				if labels := metric.GetLabel(); len(labels) == 1 {
+					counters[name+"/"+labels[0].GetValue()] = metric.GetCounter().GetValue()
+				}
 			}
 		}
 	}

@@ -191,7 +191,7 @@ func (s *session) awaitCommit(ctx context.Context, endpoint *harness.Endpoint, j
 func (s *session) finishSample(result Result, reply *Reply) Sample {
 	sample := Sample{End: s.driver.Recorder.Now(), Result: result}
 	if reply.Status == history.StatusCommitted {
-		sample.Worker, sample.AnsweringNode = reply.Job.Outcome.Worker, reply.Node
+		sample.Worker, sample.AnsweringNode, sample.Phases = reply.Job.Outcome.Worker, reply.Node, parsePhases(reply.Job.Phases)
 	}
 	return sample
 }

@@ -75,7 +75,7 @@ func (r *Recorder) Submit(ctx context.Context, endpoint *harness.Endpoint, id st
 		JobID: id, Kind: history.KindSubmit, Node: endpoint.NodeIndex, Start: r.Now(),
 		Spec: job.spec, ExpectedResult: job.expectedResult, MinRunTime: job.minRunTime,
 	}
-	answer, err := endpoint.Client.Submit(ctx, client.Submission{ID: id, Program: job.program, Input: job.input, Wait: wait})
+	answer, err := endpoint.Client.Submit(ctx, client.Submission{ID: id, Program: job.program, Input: job.input, Wait: wait, IncludesPhases: true})
 	return r.recordAnswer(&operation, answer, err)
 }
 

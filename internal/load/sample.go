@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"cepheid.example/ceres/internal/model"
 )
 
 // Result is how a job ended for its client.
@@ -32,6 +34,8 @@ type Sample struct {
 	IsPhoto    bool
 	// SavedAt is the time of the first answer that showed the job saved or committed, or 0.
 	SavedAt time.Duration
+	// Phases is what AnsweringNode has reported.
+	Phases model.PhaseTimes
 }
 
 // HasOutcome reports whether the client received the committed outcome.

@@ -32,6 +32,8 @@ type JobReport struct {
 	LeaseMillis    uint32 // the remaining lease of Promised's proposer
 	Takeovers      []Takeover
 	Activity       Activity
+	Phases         *PhaseTimes // nil unless the device drives the job, or has lately
+	Worker         DeviceID    // of a committed record
 }
 
 // DeviceReport is the reply of one device to a request for a JobReport.

@@ -31,6 +31,7 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		return model.Answer{}, model.Spec{}, fmt.Errorf("%w: %w", ErrInvalidJobID, err)
 	}
 	d := n.driver.Load()
+	receivedAt := time.Now()
 	program, err := d.findProgram(ctx, submission.Program)
 	if err != nil {
 		return model.Answer{}, model.Spec{}, err
@@ -49,9 +50,24 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		defer d.blobs.Pin(job.Spec.Input)()
 	}
 	n.counters.submissions.Add(1)
-	wait := submission.Wait
-	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) func() { return d.core.Submit(job, wait, done) })
+	answer, err := d.submitJob(ctx, job, submission.Wait, receivedAt)
 	return answer, job.Spec, err
+}
+
+// submitJob passes job to the core, and adds the time outside it to the answer's phases.
+func (d *driver) submitJob(ctx context.Context, job *model.Job, wait time.Duration, receivedAt time.Time) (model.Answer, error) {
+	var submittedAt time.Time
+	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) func() {
+		submittedAt = time.Now()
+		return d.core.Submit(job, wait, done)
+	})
+	if answer.Phases != nil {
+		phases := *answer.Phases
+		phases.AddTime(model.PhaseAnswer, max(0, time.Since(submittedAt)-phases.ComputeTotal()))
+		phases.AddTime(model.PhaseIntake, submittedAt.Sub(receivedAt))
+		answer.Phases = &phases
+	}
+	return answer, err
 }
 
 // Get reads a job, and waits up to wait for its outcome.

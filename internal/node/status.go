@@ -19,9 +19,10 @@ import (
 type Counters struct {
 	Submissions         uint64
 	Reads               uint64
-	Executions          uint64 // sandbox runs started
-	ExecutionFailures   uint64 // runs in which the device failed, not the job
-	MessagesSent        uint64
+	Executions          uint64            // sandbox runs started
+	ExecutionFailures   uint64            // runs in which the device failed, not the job
+	MessagesSent        map[string]uint64 // by type
+	MessageBytesSent    map[string]uint64
 	MessagesReceived    uint64
 	MalformedMessages   uint64
 	DroppedMessages     uint64 // refused by the full event queue
@@ -38,9 +39,10 @@ type Counters struct {
 }
 
 type counters struct {
-	submissions, reads, executions, executionFailures                  atomic.Uint64
-	messagesSent, messagesReceived, malformedMessages, droppedMessages atomic.Uint64
-	viewsInstalled, repairBytesReceived                                atomic.Uint64
+	submissions, reads, executions, executionFailures    atomic.Uint64
+	sent                                                 messageCounters
+	messagesReceived, malformedMessages, droppedMessages atomic.Uint64
+	viewsInstalled, repairBytesReceived                  atomic.Uint64
 }
 
 // Status is the health of a device.
@@ -88,7 +90,8 @@ func (n *Node) GetStatus() Status {
 		Reads:               n.counters.reads.Load(),
 		Executions:          n.counters.executions.Load(),
 		ExecutionFailures:   n.counters.executionFailures.Load(),
-		MessagesSent:        n.counters.messagesSent.Load(),
+		MessagesSent:        n.counters.sent.counts.makeMap(),
+		MessageBytesSent:    n.counters.sent.sizes.makeMap(),
 		MessagesReceived:    n.counters.messagesReceived.Load(),
 		MalformedMessages:   n.counters.malformedMessages.Load(),
 		DroppedMessages:     n.counters.droppedMessages.Load(),

@@ -23,10 +23,10 @@ func TestNothingIsSentAfterACloneIsReported(t *testing.T) {
 	d := startMesh(t, 1).nodes[0].driver.Load()
 	results := make(chan uint64, 1)
 	d.loop.post(func() {
-		sentCount := d.node.counters.messagesSent.Load()
+		sentCount := d.node.counters.sent.counts.makeMap()["ViewRequest"]
 		host{d}.OnDeviceCloned()
 		host{d}.Send(&model.Peer{Address: d.getAddress()}, wire.Envelope{Message: &wire.ViewRequest{}})
-		results <- d.node.counters.messagesSent.Load() - sentCount
+		results <- d.node.counters.sent.counts.makeMap()["ViewRequest"] - sentCount
 	})
 	if sentCount := <-results; sentCount != 0 {
 		t.Errorf("sent %d messages after %v; expected 0", sentCount, context.Cause(d.context))

@@ -39,7 +39,10 @@ func (r *Register) recordTakeover(e *entry, ballot, predecessor model.Ballot) {
 // MakeReport returns what this device's acceptor knows about a job.
 func (r *Register) MakeReport(key model.JobKey) model.JobReport {
 	shard, now := key.GetShard(), r.env.Now()
-	report := model.JobReport{IsVoter: r.coverage.IsVoter(shard), AwaitedDevices: r.coverage.ListAwaitedDevices(shard), Stage: r.GetCommitted(key).GetStage()}
+	report := model.JobReport{IsVoter: r.coverage.IsVoter(shard), AwaitedDevices: r.coverage.ListAwaitedDevices(shard)}
+	if record := r.GetCommitted(key); record != nil {
+		report.Stage, report.Worker = record.GetStage(), record.Outcome.Worker
+	}
 	if e := r.entries[key]; e != nil {
 		report.Stage, report.Promised, report.LeaseMillis = e.record.GetStage(), e.promised, uint32(max(0, e.leaseUntil-now).Milliseconds())
 	}

@@ -84,6 +84,9 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 
 func (q *inquiry) answer(c *client, answer model.Answer) {
 	c.timer.Stop()
+	if !c.isOwner {
+		answer.Phases = nil
+	}
 	c.isOwner = false
 	q.scheduler.clientCount--
 	q.clients = slices.DeleteFunc(q.clients, func(other *client) bool { return other == c })

@@ -10,6 +10,7 @@ import (
 
 // findSlot queues the leased job here or, if mayMove, hands it to a better worker.
 func (t *task) findSlot(mayMove bool) {
+	t.OnPhase(model.PhaseQueue)
 	if t.role == roleRemoteWorker && !t.canRunHere() {
 		t.declineOrigin()
 		return
@@ -89,6 +90,7 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		return
 	}
 	failures.streak = 0
+	t.OnPhase(model.PhaseWrite)
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
 	t.outcome, t.outcomeSpec, t.isOutcomeStored = &finished, spec, false

@@ -117,4 +117,10 @@ func (m *DescribeReply) code(c *coder) {
 	})
 	codeUint(c, &report.Activity)
 	c.require(report.Activity <= model.ActivityCommitting, "a known activity")
+	codeOptional(c, &report.Phases, func(c *coder, times *model.PhaseTimes) {
+		for phase := range times {
+			codeUint(c, &times[phase])
+		}
+	})
+	codeDevice(c, &report.Worker)
 }
