@@ -59,6 +59,7 @@ type benchCommand struct {
 	Duration       time.Duration       `group:"Load" default:"10s" help:"Length of the measurement."`
 	Warmup         time.Duration       `group:"Load" default:"2s" help:"Load before the measurement, checked but left out of the figures."`
 	Timeout        time.Duration       `group:"Load" default:"10s" help:"Time after which a job counts as missed."`
+	Program        string              `group:"Load" default:"checksum" enum:"checksum,tally" help:"Program of the jobs with --input-size: checksum on random bytes, or tally on generated sheets that no day's sum counts."`
 	InputSize      bench.SizeRange     `group:"Load" default:"1KiB" help:"Input size in bytes, KiB or MiB, or a uniform range such as 1KiB-16KiB."`
 	LargeShare     float64             `group:"Load" placeholder:"SHARE" help:"Share of jobs, 0 to 1, with an input of --large-size."`
 	LargeSize      bench.Size          `group:"Load" default:"7.9MiB" help:"Size of a large input."`
@@ -132,6 +133,7 @@ func (c *benchCommand) Validate() error {
 		{c.Rate >= 0 && c.Rate <= maxBenchRate, fmt.Sprintf("--rate must be between 0 and %d", maxBenchRate)},
 		{c.Concurrency >= 0 && c.Concurrency <= load.MaxJobsInFlight, fmt.Sprintf("--concurrency must be between 0 and %d", load.MaxJobsInFlight)},
 		{c.Duration > 0 && c.Timeout > 0 && c.Warmup >= 0, "--duration and --timeout must be positive, and --warmup not negative"},
+		{c.Program != "tally" || c.InputSize.Max <= load.MaxSheetSize, fmt.Sprintf("--program tally needs an --input-size of at most %d bytes", load.MaxSheetSize)},
 		{c.Zipf >= 0 && c.Zipf < 1, "--zipf must be at least 0 and below 1"},
 		{isShare(c.LargeShare) && isShare(c.ComputeShare) && isShare(c.ChurnReturns), "--large-share, --compute-share and --churn-returns must be between 0 and 1"},
 		{c.Churn >= 0 && c.Churn <= 10, "--churn must be between 0 and 10"},
@@ -214,7 +216,7 @@ func (c *benchCommand) buildLoadConfig() load.Config {
 		Timeout: c.Timeout, RefusalRetryCount: c.RefusalRetries,
 		Workload: load.Workload{
 			MinInputSize: int(c.InputSize.Min), MaxInputSize: int(c.InputSize.Max), LargeShare: c.LargeShare, LargeInputSize: int(c.LargeSize),
-			Photos: c.buildPhotos(), MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max,
+			Photos: c.buildPhotos(), MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max, RunsTally: c.Program == "tally",
 		},
 	}
 	if c.Rate == 0 && c.Concurrency == 0 {

@@ -63,6 +63,8 @@ func fingerprintOutcome(outcome *client.Outcome) history.Outcome {
 type Workload struct {
 	// MinInputSize and MaxInputSize bound the uniform size of a checksum job's random input.
 	MinInputSize, MaxInputSize int
+	// RunsTally replaces those jobs by tally on sheets of that size, at most MaxSheetSize.
+	RunsTally bool
 	// LargeShare of the jobs have an input of LargeInputSize bytes instead.
 	LargeShare     float64
 	LargeInputSize int
@@ -91,7 +93,7 @@ func MakeComputeWorkload(computeTime time.Duration) Workload {
 }
 
 // Generator makes jobs with the built-in guests. It is safe for concurrent use.
-type Generator struct{ checksum, spin client.Program }
+type Generator struct{ checksum, spin, tally client.Program }
 
 // NewGenerator loads the guests.
 func NewGenerator() (*Generator, error) {
@@ -103,7 +105,11 @@ func NewGenerator() (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Generator{checksum: client.NewProgram(checksum), spin: client.NewProgram(spin)}, nil
+	tally, err := loadTallyCopy()
+	if err != nil {
+		return nil, err
+	}
+	return &Generator{checksum: client.NewProgram(checksum), spin: client.NewProgram(spin), tally: tally}, nil
 }
 
 // GenerateJob returns a job of workload with new data.
@@ -117,7 +123,10 @@ func (g *Generator) GenerateJob(workload *Workload) *Job {
 	}
 	size := workload.MinInputSize + rand.IntN(workload.MaxInputSize-workload.MinInputSize+1)
 	if draw < workload.ComputeShare+workload.LargeShare {
-		size = workload.LargeInputSize
+		return g.generateChecksumJob(workload.LargeInputSize)
+	}
+	if workload.RunsTally {
+		return g.generateSheetJob(size)
 	}
 	return g.generateChecksumJob(size)
 }
