@@ -242,8 +242,7 @@ func TestLosingSideKeepsOutcomesFromBeforeTheFork(t *testing.T) {
 	runOnNode(t, nodes[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
 	waitForMemberCount(t, nodes[3], 7)
-	waitUntil(t, "a shard is blocked", func() bool { return hasProblem(t, nodes[3], "shard_blocked") })
-	runOnNode(t, nodes[3], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
 	if actual := listOutcomes(); !maps.Equal(actual, expected) {
 		t.Error("an outcome from before the fork has changed")
 	}

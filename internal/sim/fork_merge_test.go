@@ -223,3 +223,32 @@ func TestShardThatOnlyTheLosingSideHeldNeedsNoRecovery(t *testing.T) {
 		s.requireWinners(others)
 	})
 }
+
+// The remnant gives up a shard whose group is switched off. The other history must go on waiting for that group.
+func TestRecoveryOfTheLosingSideGivesUpNothingInTheOther(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 5, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 4, 3
+		s.formMesh(20)
+		s.runFor(30 * time.Second)
+		job, _ := s.commitNewJob(clientWait)
+		group := s.listGroupDevices(s.latestView.GetGroup(job.key.GetShard()))
+		running := removeDevices(s.listDevices(), group...)
+		remnant, others := running[:3], running[3:]
+		for range 3 {
+			s.restartDevice(others[0])
+			s.runFor(5 * time.Second)
+		}
+		s.crashDevices(group)
+		s.startFork(s.selectDevices(remnant...))
+		s.abandonDevices(remnant[0], slices.Concat(group, others))
+		s.runFor(time.Minute)
+		s.healFork()
+		s.runFor(time.Minute)
+		if answer := s.requestAnswer(others[0].process, job, nil, 0); s.hasSecondHistory() || answer.Cause != model.CauseShardBlocked {
+			s.fail("false-coverage", "job %s has state %d and cause %d; expected one history with a blocked shard", job.id, answer.State, answer.Cause)
+		}
+		s.startStoppedDevices()
+		s.verifyProgress()
+	})
+}
