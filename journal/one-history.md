@@ -45,7 +45,7 @@ The transport refused a peer with its own device ID, without authentication, so 
 
 The last entry replaces the view's hash in the envelope, so any older message can be checked, at any distance. Old disks may first decide a change that they had accepted, which starts no branch; the next view does, so each entry also names its parent.
 
-Who stops was harder than detection:
+Who stops was harder than detection. The rules from here on were later replaced by a [merge](merging-forks.md):
 
 - *The side with fewer present members* would let a remnant absorb, one by one, the devices of a mesh that is being switched on in the morning. The count includes absent members.
 - *The smaller count, always* would let one returning device with a stale view stop a mesh that was rightly recovered. The winner must have a majority at that moment. Until then both sides only refuse each other.

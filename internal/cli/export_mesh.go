@@ -67,6 +67,11 @@ func (e *meshExport) listProblems() (problems []string) {
 	if e.status.HasFork {
 		problems = append(problems, "this device reports a fork, so another history may have further outcomes; see `ceres status`")
 	}
+	for _, problem := range e.status.Problems {
+		if problem.Code == "merging" || problem.Code == "superseded" {
+			problems = append(problems, problem.Cause)
+		}
+	}
 	return problems
 }
 

@@ -104,7 +104,7 @@ func (d *Directories) addDirectory(path string) error {
 		}
 	}
 	if superseded := node.ListSupersededOutcomes(path); superseded.Count > 0 {
-		d.addProblem("%s holds %d outcomes that the mesh replaced after a recovery", superseded.Directory, superseded.Count)
+		d.addProblem("%s holds %d outcomes that the mesh replaced after a recovery or a fork", superseded.Directory, superseded.Count)
 	}
 	queuedCount, err := outbox.CountStoredJobs(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

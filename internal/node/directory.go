@@ -18,7 +18,7 @@ const (
 	storeName      = replicaName + "/store"
 	blobsName      = replicaName + "/blobs"
 	damagedPrefix  = "damaged-"
-	forkedPrefix   = "forked-" // only release 0.2.0 wrote these
+	forkedPrefix   = "forked-" // written only with disk format 2
 	supersededName = "superseded"
 	compiledName   = "compiled"
 	peersName      = "peers"

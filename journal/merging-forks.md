@@ -1,0 +1,52 @@
+# Merging two histories
+
+## Problem
+
+[V7](one-history.md) stopped the history with the lower count. Its devices set their stores aside and listed job IDs for a person to send again. Three results showed that this was wrong:
+
+- Eight survivors took the severe step, revoked a key and committed 50 jobs. The other twelve were found, and ran out of range for 15 s without a request. All 50 jobs then read as not found, and the key was a member again, in 5 of 5 seeds.
+- Twelve undetected backups replaced a running mesh that had shrunk to eight, because a backup keeps its count.
+- Of 725 ties, 24 failed, and in 18 both sides discarded stores. A clone gave up its ID and rejoined its own side, which raised that side's count. The Spin model had assumed fixed ranks.
+
+## Who goes on
+
+| Option | Verdict |
+| --- | --- |
+| An operator chooses | Both sides go on committing until somebody reads `status`. |
+| A rank that is fixed at the branch | A founder's first image and the mesh both have a branch in epoch 2 with one member, so 4,000 devices would lose by a hash. |
+| Current ranks, with "has confirmed a write" first | That bit changes while the sides meet, as the count did. Spin finds both stopping. |
+| The loser decides a last view | It needs a rank that never falls, and another view to refresh it. |
+| Each side fixes its rank for this fork in a view | Chosen. The winner needs a view anyway, for the revocations. |
+
+Only the last was built. The epoch of the latest confirmed write travels up and down with the heartbeats, so no write needs a view.
+
+A device without a quorum gets no such view, and must still be able to move. It uses a rank that it has accepted, without which Spin finds both sides stopping, or else current ranks. My first version fixed a rank on meeting any device. A search showed one stray image fixing "idle" long before the real meeting, so a rank is now fixed only against a side that could win.
+
+Clones in different histories no longer exchange priorities. The tie test passes 1,500 seeds.
+
+"An idle side never wins" is no total order, because three histories fork at different epochs. Three that meet within the same seconds can each lose to the next. Their records stay on the disks. That case is untested.
+
+## The loser's records
+
+| Option | Verdict |
+| --- | --- |
+| Submit the listed jobs again | A committed record has no input, and a new run has another execution ID. |
+| Propose every record again | One ballot for each job of the shared past too. |
+| Flag a shard's copy as foreign | Voting, serving, transfers and handover would each need a second condition beside C7's. |
+| Start C7 with the view that records the fork, and dispute the later records at once | Chosen. It also finds the jobs that a winner made of old images lacks from before the fork. |
+
+The store is converted in place, which removed the second store, its copy and the list. Later ballots mean nothing in the other history, and become zero. A ballot just above the shared ones would keep more order, but could override a write that only the winner knows. Delays of 10 and 20 s for uncommitted records stand in for the lost order. If they do not suffice, the result is a listed conflict.
+
+In the simulator, with field links and 256 shards, 8 of 20 devices committed 20,000 jobs again within 40 and 50 s (two seeds, sampled every 10 s). A new job at each sample took at most 0.5 s. The price is one verification of all copies for each fork, as after a recovery.
+
+A wrong guess: I let only a verified record end a dispute. A former holder's copy is never verified, so it listed no conflict, in 10 of the first 545 random seeds.
+
+## Shards that only the loser held
+
+I first left those to the severe step. With real processes, a camp of 10 then lost to a convoy of 20, and 4 of the camp's 50 jobs stayed in blocked shards. Although the convoy had no client, it could outrank the camp: taking over jobs that were under way at its switch-off confirms writes too.
+
+| Option | Verdict |
+| --- | --- |
+| Abandon the former IDs automatically | It gives up the epochs of unknown holders without an operator. |
+| Keep the coverage of the shared epochs | The loser's severe step has made it false, and the winner would read "not found" for jobs on devices that are only switched off. |
+| Store the coverage at each branch, and keep the one from before the fork | Chosen. The few epochs from there on are covered by C3, with the new device counting as a restarted disk of its former ID. |
