@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/model"
+)
+
+// listWitnessDevices returns the witnesses of d in the latest view, which must list it.
+func (s *simulation) listWitnessDevices(d *device) []*device {
+	view := s.latestView
+	index, _ := view.FindMember(d.id)
+	var members []*model.Member
+	for _, witnessIndex := range s.tuning.SelectWitnesses(view, index).Indexes {
+		members = append(members, view.Members[witnessIndex])
+	}
+	return s.listMemberDevices(members)
+}
+
+// writeWithoutMember submits a job through group[1] and withholds it from group[0]. It calls onAnswer at the
+// time of the answer. A restart then ends the interval, so that the coverage of group[0] is checked.
+func (s *simulation) writeWithoutMember(group []*device, onAnswer func()) {
+	s.dropMessages(allSlots, s.selectDevices(group[0]), classPrepare|classAccept|classConfirm)
+	job := s.createJob()
+	s.sendRequest(group[1].process, job, s.createPayload(job, sharedProgram, 8), clientWait, func(model.Answer) { s.schedule(0, onAnswer) })
+	s.runFor(20 * time.Second)
+	s.restartDevice(group[1])
+	s.runFor(10 * time.Second)
+	s.checkDisks()
+	s.linkFaults = nil
+	s.finishScenario()
+}
+
+// runRestoredWitnesses restores old disks of all witnesses of a mark (B5). The seed selects any number
+// of images beside a running mesh, or a mass restart with one image or with two known copies.
+func runRestoredWitnesses(s *simulation) {
+	isMassRestart, isDetected := s.options.Seed%3 != 0, s.options.Seed%3 == 2
+	if isMassRestart {
+		s.tuning.WitnessCount = int(s.options.Seed % 3)
+	}
+	group := s.formSingleShardMesh(3)
+	witnesses := removeDevices(s.listWitnessDevices(group[0]), group...)
+	for _, d := range witnesses {
+		s.backUpDevice(d)
+	}
+	s.writeWithoutMember(group, func() {
+		for _, d := range removeDevices(s.listDevices(), group[0]) {
+			if slices.Contains(witnesses, d) {
+				s.restoreImage(d, d.backup, isDetected)
+			} else if isMassRestart {
+				s.crashDevice(d)
+				s.startDevice(d)
+			}
+		}
+	})
+}
+
+// runLateAcceptance delivers an Accept to a member only after a member with a witnessed mark has copied its shard (J4).
+func runLateAcceptance(s *simulation) {
+	// By markTime the proposer has requested the mark of a member that missed the Prepare, but no other.
+	const markTime, acceptDelay = 35 * time.Millisecond, 7 * time.Second
+	group := s.formSingleShardMesh(5)
+	late, endTime := s.selectDevices(group[2]), s.now+acceptDelay
+	s.addLinkFault(&linkFault{senders: allSlots, receivers: late, classes: classAccept, isDelay: true, endTime: endTime})
+	s.addLinkFault(&linkFault{senders: late.invert(), receivers: allSlots, classes: classSyncReply, endTime: endTime})
+	s.onSend = func(sent sentMessage) {
+		if sent.class != classAcceptDone {
+			return
+		}
+		s.onSend = nil
+		s.schedule(markTime, func() {
+			s.addLinkFault(&linkFault{senders: s.selectDevices(sent.sender), receivers: allSlots, classes: classBarrierCall, endTime: endTime + time.Second})
+		})
+	}
+	s.writeWithoutMember(group, func() {})
+}
