@@ -12,7 +12,7 @@ func (s *simulation) listWitnessDevices(d *device) []*device {
 	view := s.latestView
 	index, _ := view.FindMember(d.id)
 	var members []*model.Member
-	for _, witnessIndex := range s.tuning.SelectWitnesses(view, index).Indexes {
+	for _, witnessIndex := range view.SelectWitnesses(index).Indexes {
 		members = append(members, view.Members[witnessIndex])
 	}
 	return s.listMemberDevices(members)
