@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/membership"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/placement"
 )
 
 // runPollAfterRecovery suspends a proposer and a whole group, abandons the group, and commits a job.
@@ -12,7 +14,10 @@ import (
 func runPollAfterRecovery(s *simulation) {
 	const recoveryTime, suspensionTime = 20 * time.Second, time.Minute
 	group := s.formSingleShardMesh(3)
-	proposer := removeDevices(s.listDevices(), group...)[0]
+	// The severe step would wait for a former holder.
+	proposer := s.drawProcess(func(p *process) bool {
+		return !slices.ContainsFunc(s.groupHistory[0], func(past *placement.Group) bool { return past.FindDevice(p.device.id) >= 0 })
+	}).device
 	suspended := append([]*device{proposer}, group...)
 	resumeTime := s.now + suspensionTime
 	s.startPartition(s.selectDevices(suspended...), false, suspensionTime)

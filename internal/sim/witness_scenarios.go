@@ -56,11 +56,23 @@ func runRestoredWitnesses(s *simulation) {
 	})
 }
 
+// runSingleWitness lets a request for a mark reach one witness, which stops before it votes (B5).
+func runSingleWitness(s *simulation) {
+	group := s.formSingleShardMesh(3)
+	witnesses := removeDevices(s.listWitnessDevices(group[0]), group...)
+	s.addLinkFault(&linkFault{senders: s.selectDevices(group[1]), receivers: s.selectDevices(witnesses[1:]...), classes: classBarrierCall, endTime: s.now + time.Second})
+	s.writeWithoutMember(group, func() { s.crashDevice(witnesses[0]) })
+}
+
 // runLateAcceptance delivers an Accept to a member only after a member with a witnessed mark has copied its shard (J4).
 func runLateAcceptance(s *simulation) {
 	// By markTime the proposer has requested the mark of a member that missed the Prepare, but no other.
 	const markTime, acceptDelay = 35 * time.Millisecond, 7 * time.Second
 	group := s.formSingleShardMesh(5)
+	for range 10 { // The early mark needs a settled round trip estimate.
+		job := s.createJob()
+		s.requestAnswer(group[1].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+	}
 	late, endTime := s.selectDevices(group[2]), s.now+acceptDelay
 	s.addLinkFault(&linkFault{senders: allSlots, receivers: late, classes: classAccept, isDelay: true, endTime: endTime})
 	s.addLinkFault(&linkFault{senders: late.invert(), receivers: allSlots, classes: classSyncReply, endTime: endTime})
