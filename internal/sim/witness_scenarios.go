@@ -60,8 +60,21 @@ func runRestoredWitnesses(s *simulation) {
 func runSingleWitness(s *simulation) {
 	group := s.formSingleShardMesh(3)
 	witnesses := removeDevices(s.listWitnessDevices(group[0]), group...)
-	s.addLinkFault(&linkFault{senders: s.selectDevices(group[1]), receivers: s.selectDevices(witnesses[1:]...), classes: classBarrierCall, endTime: s.now + time.Second})
-	s.writeWithoutMember(group, func() { s.crashDevice(witnesses[0]) })
+	reachedCount := min(1, len(witnesses)) // A flat view has no witnesses.
+	s.addLinkFault(&linkFault{senders: s.selectDevices(group[1]), receivers: s.selectDevices(witnesses[reachedCount:]...), classes: classBarrierCall, endTime: s.now + time.Second})
+	s.writeWithoutMember(group, func() { s.crashDevices(witnesses[:reachedCount]) })
+}
+
+// runDepartedWitness lets the only witness of a mark leave before the epoch that the mark closes (B5).
+func runDepartedWitness(s *simulation) {
+	s.tuning.WitnessCount = 1
+	group := s.formSingleShardMesh(3)
+	witnesses := removeDevices(s.listWitnessDevices(group[0]), group...)
+	s.writeWithoutMember(group, func() {
+		for _, d := range witnesses {
+			s.leaveMesh(d.process)
+		}
+	})
 }
 
 // runLateAcceptance delivers an Accept to a member only after a member with a witnessed mark has copied its shard (J4).
