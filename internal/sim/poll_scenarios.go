@@ -24,6 +24,7 @@ func (s *simulation) suspendDevices(devices []*device) (resumeTime time.Duration
 func runStalePoller(s *simulation) {
 	s.tuning.MaxFlatViewSize = 2
 	group := s.formSingleShardMesh(3)
+	s.commitNewJob(clientWait)
 	devices := slices.Concat(group, removeDevices(s.listDevices(), group...))
 	resumeTime := s.suspendDevices(devices[:len(devices)*2/5])
 	for range 3 * len(devices) / 2 {
