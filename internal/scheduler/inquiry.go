@@ -95,7 +95,7 @@ func (q *inquiry) answer(c *client, answer model.Answer) {
 		q.readTimer.Stop()
 		delete(q.scheduler.inquiries, q.key)
 	}
-	q.scheduler.answerClient(c, answer)
+	c.done(answer)
 }
 
 func (q *inquiry) answerAll(answer model.Answer) {

@@ -9,3 +9,14 @@ func IsGroupRequest(message Message) bool {
 	}
 	return false
 }
+
+// PassesFences reports whether message may leave before its sender's views, view votes and coverage are on disk.
+// Such a message speaks only for the running process, which a crash replaces (V4), or has waited for a sync of its own.
+func PassesFences(message Message) bool {
+	switch message.(type) {
+	case *Prepare, *Promise, *Accept, *Accepted, *Confirm, *Committed, *WitnessRequest, *Dispatch, *DispatchStatus,
+		*PresenceRequest, *PresencePoll, *PresenceReply, *PresenceResult:
+		return true
+	}
+	return false
+}
