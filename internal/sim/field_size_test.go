@@ -325,3 +325,21 @@ func TestEveningUnderLoadBlocksFewShards(t *testing.T) {
 		}
 	})
 }
+
+// The replacement waits for a minute in which no view can evict its predecessor.
+func TestDeviceThatIsReplacedWithoutQuorumCountsOnce(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 8
+		s.formMesh(3)
+		devices := s.listDevices()
+		s.crashDevices(devices)
+		s.startDevices(devices[:2])
+		s.startNewDevice(devices[2].slot)
+		s.runFor(time.Minute)
+		s.startPartition(s.selectDevices(devices[1]), false, 10*time.Second)
+		s.applyAmendment(devices[0], membership.Amendment{TrustsRestarted: true})
+		s.awaitReadiness("the recovery", time.Minute)
+		s.requireFieldSize(3, true)
+	})
+}
