@@ -77,6 +77,20 @@ func runDepartedWitness(s *simulation) {
 	})
 }
 
+// runSealedWitnesses requests a mark after a view has ended the interval, from witnesses that have not installed it (B5).
+func runSealedWitnesses(s *simulation) {
+	group := s.formSingleShardMesh(3)
+	s.onSend = func(sent sentMessage) {
+		if sent.class == classDecision {
+			s.onSend = nil
+			s.addLinkFault(&linkFault{senders: s.selectDevices(sent.sender), receivers: allSlots, classes: classAll, endTime: s.now + time.Second})
+		}
+	}
+	s.leaveMesh(group[2].process)
+	s.runUntil(clientTimeout, func() bool { return s.onSend == nil })
+	s.writeWithoutMember(group, func() {})
+}
+
 // runLateAcceptance delivers an Accept to a member only after a member with a witnessed mark has copied its shard (J4).
 func runLateAcceptance(s *simulation) {
 	// By markTime the proposer has requested the mark of a member that missed the Prepare, but no other.
