@@ -139,7 +139,12 @@ func (m *Monitor) continueSurvey(input Input) []Request {
 	}
 	requests := m.survey.listRequests()
 	if len(requests) == 0 {
+		previous := m.report
 		m.report = m.survey.makeReport(input.PeerCount)
+		if previous.DropsFullSize() && m.report.FullSize.GetTestedCount() == 0 {
+			// Loss or a full queue has left every check undecided, and the device still needs to split its datagrams.
+			m.report.FullSize = previous.FullSize
+		}
 		m.becomeIdle(input.Now)
 	}
 	return requests
