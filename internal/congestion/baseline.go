@@ -1,6 +1,8 @@
 package congestion
 
-import "math"
+import (
+	"time"
+)
 
 const (
 	// Losses are those of a round trip. Up to ordinaryLoss is assumed to be random, and above maxRandomLoss never.
@@ -10,13 +12,22 @@ const (
 	randomLossMargin = 0.3
 	// minQueueDelay, in seconds, is the shortest delay that counts as a queue.
 	minQueueDelay = 0.006
+	// minWindowLength is the time in which an overload shows as a backlog.
+	minWindowLength = 3 * time.Second
 )
 
 // baseline is the loss and the delay that do not depend on the load, as on a poor radio or after a change of route.
 type baseline struct {
 	loss, delay float64
-	// smoothedLoss is an average over about 2,000 probes without congestion.
+	// smoothedLoss is loss without the lower bound of ordinaryLoss.
 	smoothedLoss float64
+	// startRate is the load under which they were measured.
+	startRate float64
+	isKnown   bool
+
+	// previous is the measurement of the window before the current one, or is zero.
+	window   period
+	previous measurement
 }
 
 func (b *baseline) getExcessLoss(measured measurement) float64 {
@@ -35,59 +46,39 @@ func (b *baseline) hasFullQueue(measured measurement) bool {
 
 // adopt makes a measurement the baseline that has proved independent of the load.
 func (b *baseline) adopt(loss, delay float64) {
-	b.loss, b.smoothedLoss, b.delay = max(ordinaryLoss, loss), loss, max(0, delay)
+	loss = min(loss, maxRandomLoss)
+	b.loss, b.smoothedLoss, b.delay, b.isKnown = max(ordinaryLoss, loss), loss, max(0, delay), true
 }
 
-// follow learns from a period without proven congestion. It rises only within bounds, and not
-// while a limit binds, so that a slowly growing load cannot make its own congestion the baseline.
-func (b *baseline) follow(measured measurement, isLimitBinding bool) {
+// advanceWindow learns from a window once the next one has also passed while isLoadCarried. The onset of an overload is therefore never learned.
+func (b *baseline) advanceWindow(now time.Duration, isLoadCarried bool) {
+	if !isLoadCarried || b.window.startedAt == 0 {
+		b.window, b.previous = period{startedAt: now}, measurement{}
+	}
+	if now-b.window.startedAt < minWindowLength || b.window.sampleCount < fullSampleCount {
+		return
+	}
+	if learned := b.previous; learned.sampleCount > 0 {
+		weight := 1.0
+		if b.isKnown && learned.startRate > 1.1*b.startRate {
+			weight = 0 // The higher load may have caused the change.
+		} else if b.isKnown {
+			weight = 0.5
+		}
+		b.adopt(b.smoothedLoss+weight*(learned.loss-b.smoothedLoss), b.delay+weight*(learned.delay-b.delay))
+		b.startRate = learned.startRate
+	}
+	b.window, b.previous = period{startedAt: now}, b.window.makeMeasurement(now)
+}
+
+// lower follows a period without proven congestion downward, which is possible under a limit too.
+func (b *baseline) lower(measured measurement) {
 	const maxLossWeight, maxDelayWeight = 0.1, 0.015
 	weight := float64(measured.sampleCount) / 2000
 	b.smoothedLoss += (measured.loss - b.smoothedLoss) * min(maxLossWeight, weight)
-	if isRadioLossy := b.loss > ordinaryLoss+firstLossMargin; b.smoothedLoss < b.loss || isRadioLossy && !isLimitBinding {
-		b.loss = min(maxRandomLoss, max(ordinaryLoss, b.smoothedLoss))
-	}
-	// View changes and busy processors delay some replies at any load.
-	if delay := max(0, measured.delay); delay < b.delay || !isLimitBinding && delay < maxQueueDelay/2 {
-		b.delay += (delay - b.delay) * min(maxDelayWeight, weight)
-	}
+	b.loss = min(b.loss, max(ordinaryLoss, b.smoothedLoss))
+	b.delay += min(0, max(0, measured.delay+measured.delayError)-b.delay) * min(maxDelayWeight, weight)
 	if bound := measured.delay + 4*measured.delayError + minTargetDelay; measured.timedCount >= minSampleCount && bound < b.delay {
 		b.delay = max(0, bound)
 	}
-}
-
-// experiment tests whether the load causes the loss or delay that a run of cuts has answered.
-type experiment struct {
-	// reference is the measurement with the most replies among those like the latest, and limit the RateLimit before the first of them.
-	reference measurement
-	limit     uint32
-	// similarCount measurements have been like reference.
-	similarCount int
-}
-
-func (e *experiment) addMeasurement(measured measurement, limit uint32) {
-	r := e.reference
-	isSimilar := math.Abs(measured.loss-r.loss) <= r.loss/4+2*max(measured.lossError, r.lossError) &&
-		math.Abs(measured.delay-r.delay) <= r.delay/4+minTargetDelay
-	if e.similarCount == 0 || !isSimilar {
-		*e = experiment{reference: measured, limit: limit}
-	} else if measured.replyRate > r.replyRate {
-		e.reference = measured
-	}
-	e.similarCount++
-}
-
-// isIndependentOfLoad reports whether the cuts up to measured have failed to help. A congested link stays full
-// while the load falls, so far fewer replies with the same loss or delay have another cause. Loss together with
-// delay is a full queue, until there is no load left to cut.
-func (e *experiment) isIndependentOfLoad(measured measurement, b *baseline, wasLoadDependent bool) bool {
-	const fullSimilarCount = 8
-	minSimilarCount := 3
-	if wasLoadDependent {
-		minSimilarCount = fullSimilarCount
-	}
-	r := e.reference
-	return max(r.loss, measured.loss) <= maxRandomLoss &&
-		(!b.hasFullQueue(r) && e.similarCount >= minSimilarCount && measured.replyRate < 0.6*r.replyRate ||
-			e.similarCount >= fullSimilarCount && measured.startRate <= minStartRate)
 }

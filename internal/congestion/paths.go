@@ -44,6 +44,8 @@ func (t *pathTable) addSample(member model.DeviceID, roundTrip time.Duration) (e
 		t.minimums[member] = pathMinimum{roundTrip, now}
 		t.pendingSum, t.pendingCount = t.pendingSum+roundTrip, t.pendingCount+1
 		t.env.AdvanceTimer(&t.timer, meanPathDelay, t.updateMean)
+	} else if t.env.Congestion.Backoff == 0 && (roundTrip-t.mean).Seconds() > maxQueueDelay {
+		return 0 // The limit keeps the queues shorter than that, so member is distant.
 	}
 	return t.mean
 }

@@ -12,8 +12,10 @@ const maxDemandSamples = 4096
 
 // period sums the reports on which one decision rests. Counts of type float64 estimate the whole mesh.
 type period struct {
-	startedAt              time.Duration
-	startCount, replyCount float64
+	startedAt                            time.Duration
+	startCount, refusalCount, replyCount float64
+	// limitSum has the rate limit behind each refusal.
+	limitSum float64
 	// activityCount is startCount, plus one for each report without a start.
 	activityCount                        float64
 	probeCount, lossCount                float64
@@ -22,15 +24,16 @@ type period struct {
 	sampleCount, timedCount, timedReportCount, reportCount int
 	// informedCount reports came from devices that knew the latest cut.
 	informedCount int
-	hasRefusals   bool
 	demands       []demandSample
 }
 
 // demandSample stands for startCount jobs and reads of devices to which clients offered demand per second.
 type demandSample struct{ startCount, demand float64 }
 
+func getWeight(report *wire.CongestionReport) float64 { return float64(report.WeightPercent) / 100 }
+
 func (p *period) addReport(report *wire.CongestionReport, isInformed bool) {
-	weight := float64(report.WeightPercent) / 100
+	weight := getWeight(report)
 	p.startCount += weight * float64(report.StartCount)
 	p.activityCount += weight * float64(max(1, report.StartCount))
 	p.replyCount += weight * float64(report.ReplyCount)
@@ -46,7 +49,8 @@ func (p *period) addReport(report *wire.CongestionReport, isInformed bool) {
 	if isInformed {
 		p.informedCount++
 	}
-	p.hasRefusals = p.hasRefusals || report.RefusalCount > 0
+	p.limitSum += weight * float64(report.RefusalCount) * float64(report.RateLimit) / rateScale
+	p.refusalCount += weight * float64(report.RefusalCount)
 	if report.StartCount > 0 && report.Demand > 0 && len(p.demands) < maxDemandSamples {
 		p.demands = append(p.demands, demandSample{weight * float64(report.StartCount), float64(report.Demand) / rateScale})
 	}
@@ -54,8 +58,8 @@ func (p *period) addReport(report *wire.CongestionReport, isInformed bool) {
 
 // measurement is the state of the network in one period. Rates are per second, and delay is in seconds.
 type measurement struct {
-	startRate, replyRate, activityRate float64
-	loss, delay                        float64
+	startRate, refusalRate, replyRate, activityRate float64
+	loss, delay                                     float64
 	// These are the standard errors of loss and delay.
 	lossError, delayError   float64
 	sampleCount, timedCount int
@@ -68,7 +72,7 @@ func (p *period) makeMeasurement(now time.Duration) measurement {
 	variance := max(0, p.delaySquareSum/max(1, p.delayCount)-delay*delay)
 	return measurement{
 		sampleCount: p.sampleCount, timedCount: p.timedCount,
-		startRate: p.startCount / seconds, replyRate: p.replyCount / seconds, activityRate: p.activityCount / seconds,
+		startRate: p.startCount / seconds, refusalRate: p.refusalCount / seconds, replyRate: p.replyCount / seconds, activityRate: p.activityCount / seconds,
 		loss: loss, delay: delay,
 		delayError: math.Sqrt(variance / float64(max(1, p.timedReportCount))),
 		lossError:  math.Sqrt(max(loss*(1-loss), 0.01) / float64(max(1, p.sampleCount))),

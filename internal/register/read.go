@@ -70,6 +70,7 @@ func (d *Read) sendRequests() {
 	env.SendToGroup(d.group, d.group.GetFullMask()&^d.voters, &wire.ReadRequest{Key: d.key, ID: d.id})
 	hasAnyReply := func() bool { return d.register.includesOthers(d.group, d.replied) }
 	env.StartRetryTimer(&d.timer, env.StretchTimeout(env.RoundTrip.GetBackoff(d.retryCount)), hasAnyReply, func() {
+		d.register.Congestion.RecordPendingOperation(env.Now() - d.sentAt)
 		if d.retryCount++; d.hasRecord {
 			d.restart()
 		} else {

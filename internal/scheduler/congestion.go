@@ -44,7 +44,8 @@ func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGat
 func (c *congestionGate) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
 	queueDelay, pathDelay := c.register.Congestion.GetQueueDelay(), c.register.Congestion.GetPathDelay()
-	if queueDelay <= pathDelay+congestionDelay && c.register.GetBarrierDelay() <= 6*pathDelay+barrierCongestionDelay {
+	hasQueue := queueDelay > pathDelay+congestionDelay && c.register.Congestion.IsLoadSuspected()
+	if !hasQueue && c.register.GetBarrierDelay() <= 6*pathDelay+barrierCongestionDelay {
 		if now-c.lastCutAt > congestionMemory {
 			c.limit = maxAdmissionLimit
 		}
@@ -54,6 +55,15 @@ func (c *congestionGate) checkCongestion() bool {
 		c.limit, c.lastCutAt = max(1, min(c.limit, c.jobCount+firstCutSlack)*3/4), now
 	}
 	return true
+}
+
+// GetJobLimit returns the number of unsaved jobs to which congestion limits this device, or 0 without a limit.
+func (s *Scheduler) GetJobLimit() int {
+	c := &s.congestion
+	if c.limit == maxAdmissionLimit || s.env.Now()-c.lastCutAt > congestionMemory {
+		return 0
+	}
+	return c.limit
 }
 
 // hasCapacity checks for congestion too, because in a severe overload no job finishes.

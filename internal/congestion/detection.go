@@ -1,0 +1,62 @@
+package congestion
+
+// isCongestionProven reports whether measured calls for a cut. Far below the capacity that takes as much evidence as a first cut.
+func (c *controller) isCongestionProven(measured measurement, isComplete bool) bool {
+	delay, excessLoss := c.baseline.getExcessDelay(measured), c.baseline.getExcessLoss(measured)
+	switch {
+	case measured.sampleCount < minSampleCount:
+		return false
+	case c.capacity > 0 && (measured.replyRate > c.capacity/2 || c.episode.cutCount > 0):
+		confidence := 4.0
+		if isComplete {
+			confidence = 1.5
+		}
+		return delay > c.targetDelay+confidence*measured.delayError || excessLoss > lossMargin+confidence*measured.lossError
+	case !c.isLoadSuspected(measured):
+		return false
+	}
+	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
+		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005
+}
+
+// isLoadSuspected reports whether the load may be the cause of the loss and delay in measured. Radios, routes
+// and slow devices cause both too, but not just when the load rises, and they leave no backlog.
+func (c *controller) isLoadSuspected(measured measurement) bool {
+	b := &c.baseline
+	hasLongQueue := b.isKnown && b.getExcessDelay(measured) > minFullQueueDelay+estimateFenceDelay(c.env).Seconds()
+	switch {
+	case c.load.hasBacklog():
+		return true
+	case c.computeReplyShare(measured) == 1 && !(hasLongQueue && b.getExcessLoss(measured) > 2*measured.lossError):
+		return false
+	case !c.load.exceedsRate(b.startRate):
+		// The capacity may have fallen.
+		return hasLongQueue && b.getExcessLoss(measured) > overflowLoss+2*measured.lossError
+	}
+	return hasLongQueue || b.isKnown && b.hasQueue(measured) && c.load.exceedsRate(2*b.startRate) ||
+		measured.loss > maxRandomLoss && measured.sampleCount >= fullSampleCount
+}
+
+// adoptIfIndependentOfLoad makes measured the baseline if the cuts have failed to help, and reports whether it did.
+// A congested link stays full while the load falls, so loss or delay with far fewer replies has another cause.
+func (c *controller) adoptIfIndependentOfLoad(measured measurement) bool {
+	e := &c.episode
+	e.peakReplyRate = max(e.peakReplyRate, measured.replyRate)
+	isLoadLow := measured.replyRate < min(0.6*c.capacity, 0.45*e.peakReplyRate) || measured.startRate <= minStartRate
+	if !isLoadLow || c.load.hasBacklog() && c.baseline.hasQueue(measured) || measured.loss > maxRandomLoss {
+		e.lowLoadCount = 0
+		return false
+	}
+	e.lowLoadCount++
+	// One site's queue may still be draining.
+	if c.baseline.hasQueue(measured) && e.lowLoadCount < 2 || c.baseline.hasFullQueue(measured) && e.lowLoadCount < 3 {
+		return false
+	}
+	c.baseline.adopt(measured.loss+measured.lossError, measured.delay+measured.delayError)
+	c.episode, c.env.Congestion.Backoff = episode{}, 0
+	if offeredRate := measured.startRate + measured.refusalRate; offeredRate*c.getRepliesPerJob() < 2*c.capacity {
+		// The mesh has carried about the whole offered load.
+		c.capacity, c.env.Congestion.RateLimit = 0, 0
+	}
+	return true
+}
