@@ -1,8 +1,12 @@
 package discovery
 
 import (
+	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"cepheid.example/ceres/internal/identity"
 	"cepheid.example/ceres/internal/model"
@@ -45,6 +49,28 @@ func TestCodec(t *testing.T) {
 				t.Errorf("accepted %d of %d bytes of %+v", size, len(data), expected)
 			}
 		}
+	}
+}
+
+func TestTextKeysOfLaterReleasesAreIgnored(t *testing.T) {
+	expected := testPackets[2]
+	var message dnsmessage.Message
+	err := message.Unpack(encodePacket(t, newCodec(testMesh, model.DeviceID{1}), expected))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, record := range slices.Concat(message.Answers, message.Additionals) {
+		if text, isText := record.Body.(*dnsmessage.TXTResource); isText {
+			text.TXT = append(text.TXT, "added=1")
+		}
+	}
+	data, err := message.Pack()
+	if err != nil || !bytes.Contains(data, []byte("added=1")) {
+		t.Fatalf("packed %q with error %v; expected the added key", data, err)
+	}
+	receiver := newCodec(testMesh, model.DeviceID{2})
+	if actual, isRelevant := receiver.decode(data); !isRelevant || actual != expected {
+		t.Errorf("decoded %+v, %v; expected %+v", actual, isRelevant, expected)
 	}
 }
 

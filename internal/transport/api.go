@@ -56,7 +56,7 @@ type Config struct {
 	// Link shapes all sent traffic. The zero value shapes nothing.
 	Link LinkProfile
 	// OnRejected, if set, reports that the peer at address refused a handshake of
-	// this device. The reason is ErrOtherMesh, ErrWireVersion or one of the admission
+	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrUnknownReason or one of the admission
 	// errors of package identity. It is not authenticated: it may explain a failed join,
 	// but must never stop a node that has joined. It runs on the receive goroutine.
 	OnRejected func(address netip.AddrPort, reason error)

@@ -9,8 +9,8 @@ import (
 	"cepheid.example/ceres/internal/model"
 )
 
-// WireVersion is the version of the datagram format.
-const WireVersion = 1
+// WireVersion is the version of the datagrams and of the messages in them. Releases that can share a mesh have the same one.
+const WireVersion = 2
 
 // Every datagram starts with its kind and WireVersion. Those two bytes, the
 // offset of a handshake's challenge and the rejection format are the same in
@@ -28,7 +28,8 @@ const (
 	meshTagSize    = 4
 	dataHeaderSize = prefixSize + meshTagSize + 16 + 8 + 4 + 8
 	challengeSize  = 32
-	helloSize      = prefixSize + challengeSize + 16 + 32 + 8 + 8 + identity.CertificateSize
+	certificateEnd = prefixSize + challengeSize + 16 + 32 + 8 + 8 + identity.CertificateSize
+	helloSize      = certificateEnd + 1 // without extensions
 	proofSize      = challengeSize + 8 + tagSize
 	rejectionSize  = prefixSize + challengeSize + 1
 )
@@ -86,7 +87,8 @@ type handshake struct {
 	instance    uint64
 	incarnation model.Incarnation
 	certificate identity.Certificate
-	answered    challenge // zero if there is no proof
+	extensions  model.Extensions // of a later release; at most 255 bytes
+	answered    challenge        // zero if there is no proof
 	sequence    uint64
 }
 
@@ -99,6 +101,7 @@ func (h *handshake) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, h.instance)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.incarnation))
 	buffer = h.certificate.Append(buffer)
+	buffer = append(append(buffer, byte(len(h.extensions))), h.extensions...)
 	if h.answered.isZero() {
 		return buffer
 	}
@@ -106,7 +109,11 @@ func (h *handshake) append(buffer []byte) []byte {
 }
 
 func decodeHandshake(data []byte) (h handshake, isValid bool) {
-	if len(data) != helloSize && len(data) != helloSize+proofSize {
+	if len(data) < helloSize {
+		return handshake{}, false
+	}
+	proofStart := helloSize + int(data[certificateEnd])
+	if len(data) != proofStart && len(data) != proofStart+proofSize {
 		return handshake{}, false
 	}
 	h = handshake{
@@ -115,12 +122,13 @@ func decodeHandshake(data []byte) (h handshake, isValid bool) {
 		key:         model.PublicKey(data[50:82]),
 		instance:    binary.BigEndian.Uint64(data[82:]),
 		incarnation: model.Incarnation(binary.BigEndian.Uint64(data[90:])),
-		certificate: identity.DecodeCertificate([identity.CertificateSize]byte(data[98:helloSize])),
+		certificate: identity.DecodeCertificate([identity.CertificateSize]byte(data[98:certificateEnd])),
+		extensions:  model.Extensions(data[helloSize:proofStart]),
 	}
-	if proof := data[helloSize:]; len(proof) > 0 {
+	if proof := data[proofStart:]; len(proof) > 0 {
 		h.answered, h.sequence = challenge(proof), binary.BigEndian.Uint64(proof[challengeSize:])
 	}
-	return h, h.incarnation != 0 && h.answered.isZero() == (len(data) == helloSize)
+	return h, h.incarnation != 0 && h.answered.isZero() == (len(data) == proofStart)
 }
 
 // The plaintext of a data datagram is a sequence of frames. A frame starts with
@@ -152,7 +160,7 @@ func decodeFrame(data []byte) (f frame, rest []byte, isValid bool) {
 	}
 	f = frame{kind: frameKind(data[0] >> 4), channel: Channel(data[0] & 0x0F)}
 	end := frameHeaderSize + int(binary.BigEndian.Uint16(data[1:]))
-	if f.kind > frameEcho || f.channel >= channelCount || end > len(data) {
+	if end > len(data) {
 		return frame{}, nil, false
 	}
 	f.body = data[frameHeaderSize:end:end]

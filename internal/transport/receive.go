@@ -141,7 +141,7 @@ func (t *Transport) openData(s *session, header *dataHeader, d datagram, now tim
 	return true
 }
 
-// handleFrames stops and returns false at the first malformed frame.
+// handleFrames stops and returns false at the first malformed frame. It skips the kinds and channels of later releases.
 func (t *Transport) handleFrames(s *session, frames []byte, now time.Duration) bool {
 	for len(frames) > 0 {
 		f, rest, isValid := decodeFrame(frames)
@@ -149,6 +149,9 @@ func (t *Transport) handleFrames(s *session, frames []byte, now time.Duration) b
 			return false
 		}
 		frames = rest
+		if f.channel >= channelCount {
+			continue
+		}
 		switch f.kind {
 		case frameMessage:
 			t.deliverMessage(s, f.channel, f.body)

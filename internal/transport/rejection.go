@@ -12,7 +12,9 @@ import (
 // Reasons for a rejected handshake, in addition to the admission errors of package identity.
 var (
 	ErrOtherMesh   = errors.New("the peer belongs to another mesh")
-	ErrWireVersion = errors.New("the peer uses another wire version")
+	ErrWireVersion = errors.New("the peer uses another wire version; install the newer of the two releases on both devices")
+	// ErrUnknownReason stands for a code that a later release has added.
+	ErrUnknownReason = errors.New("the peer gave a reason that this release does not know; upgrade this device")
 )
 
 // rejectionReasons is indexed by wire code. Only append to it. Nil stands for a code that is no longer sent.
@@ -45,13 +47,20 @@ func (t *Transport) sendRejection(path route, answered challenge, reason error) 
 
 // handleRejection changes no state, because a rejection is not authenticated.
 func (t *Transport) handleRejection(d datagram, now time.Duration) {
-	if len(d.data) != rejectionSize || int(d.data[rejectionSize-1]) >= len(rejectionReasons) || rejectionReasons[d.data[rejectionSize-1]] == nil {
+	if len(d.data) != rejectionSize {
 		t.counters.countDrop(dropMalformed)
 		return
 	}
 	if answered := challenge(d.data[prefixSize:]); !t.isChallengeValid(&answered, now) {
 		t.counters.countDrop(dropAuthentication)
 	} else if t.onRejected != nil {
-		t.rejections = append(t.rejections, rejection{d.route.remote, rejectionReasons[d.data[rejectionSize-1]]})
+		t.rejections = append(t.rejections, rejection{d.route.remote, decodeRejectionReason(d.data[rejectionSize-1])})
 	}
+}
+
+func decodeRejectionReason(code byte) error {
+	if int(code) >= len(rejectionReasons) || rejectionReasons[code] == nil {
+		return ErrUnknownReason
+	}
+	return rejectionReasons[code]
 }

@@ -4,6 +4,9 @@
 // Integers are unsigned varints, lists and strings carry a length, and optional
 // values a presence byte. Each type has one function that both encodes and
 // decodes it, so the two directions cannot disagree.
+//
+// Released encodings never change. A later release adds message types and
+// model.Extensions, as "Wire format" in docs/protocol.md describes.
 package wire
 
 import (
@@ -55,15 +58,31 @@ func codeUint[T unsigned](c *coder, value *T) {
 	c.require(uint64(*value) == decoded, "an integer within the range of its field")
 }
 
-func codeBool(c *coder, value *bool) {
-	var number uint8
-	if *value {
-		number = 1
+func codeBool(c *coder, value *bool) { codeFlags(c, value) }
+
+// codeFlags codes booleans as the bits of one integer, the first one lowest.
+func codeFlags(c *coder, flags ...*bool) {
+	packed := packFlags(flags)
+	codeUint(c, &packed)
+	unpackFlags(c, packed, flags)
+}
+
+func packFlags(flags []*bool) (packed uint64) {
+	for index, flag := range flags {
+		if *flag {
+			packed |= 1 << index
+		}
 	}
-	codeUint(c, &number)
-	if c.isDecoding {
-		c.require(number <= 1, "a boolean")
-		*value = number == 1
+	return packed
+}
+
+func unpackFlags(c *coder, packed uint64, flags []*bool) {
+	if !c.isDecoding {
+		return
+	}
+	c.require(packed>>len(flags) == 0, "no unknown flag")
+	for index, flag := range flags {
+		*flag = packed>>index&1 != 0
 	}
 }
 
@@ -97,12 +116,17 @@ func codeBytes(c *coder, value *[]byte) {
 	codeArray(c, *value)
 }
 
-func codeString(c *coder, value *string) {
-	length := codeLength(c, len(*value))
-	if c.isDecoding {
-		*value, c.data = string(c.data[:length]), c.data[length:]
-	} else {
+func codeString(c *coder, value *string) { codeStringBytes(c, value, codeLength(c, len(*value))) }
+
+// codeStringBytes codes a string whose length both sides know.
+func codeStringBytes(c *coder, value *string, length int) {
+	switch {
+	case !c.isDecoding:
 		c.data = append(c.data, *value...)
+	case len(c.data) < length:
+		c.fail(errTruncated)
+	default:
+		*value, c.data = string(c.data[:length]), c.data[length:]
 	}
 }
 

@@ -16,6 +16,9 @@ func fillValue(value reflect.Value) {
 		value.SetBool(true)
 	case reflect.String:
 		value.SetString("text")
+		if value.Type() == reflect.TypeFor[model.Extensions]() {
+			value.SetString(string(model.ExtensionFields{1: "added", 200: ""}.Encode()))
+		}
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(value.Elem())
@@ -73,8 +76,9 @@ func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
 	}
 }
 
-func TestTruncatedAndExtendedEnvelopesAreRefused(t *testing.T) {
+func TestTruncatedEnvelopesAndExtensionsAreRefused(t *testing.T) {
 	for _, envelope := range listFilledEnvelopes() {
+		envelope.Extensions = "" // An envelope is whole without them.
 		data := AppendEnvelope(nil, envelope)
 		for length := range data {
 			if _, err := DecodeEnvelope(data[:length]); err == nil {
@@ -90,8 +94,7 @@ func TestTruncatedAndExtendedEnvelopesAreRefused(t *testing.T) {
 func TestInvalidEnvelopesNameTheCause(t *testing.T) {
 	encode := func(message Message) []byte { return AppendEnvelope(nil, Envelope{Message: message}) }
 	for cause, data := range map[string][]byte{
-		"wire version 1":     {1, 0, 0, 0},
-		"message type 127":   {Version, 127, 0, 0},
+		"message type 127":   {127, 0, 0},
 		"shard order":        encode(&BarrierRequest{Marks: model.Marks{{Shard: 2}, {Shard: 1}}}),
 		"shard count":        encode(&HandoverQuery{Shards: []model.Shard{model.ShardCount}}),
 		"valid job ID":       encode(&Accept{Record: &model.Record{}}),
