@@ -3,6 +3,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ func startCluster(t *testing.T, nodeCount int) *harness.Cluster {
 
 func startConfiguredCluster(t *testing.T, config harness.Config) *harness.Cluster {
 	t.Helper()
-	config.Executable = executable
+	config.Executable = cmp.Or(config.Executable, executable)
 	cluster, err := harness.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
