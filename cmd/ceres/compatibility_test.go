@@ -18,7 +18,11 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/store"
 )
 
 // A fixture is an archive of the data directories of a killed mesh. Its keys
@@ -118,6 +122,7 @@ func startFixtureMesh(t *testing.T, path string) (manifest fixtureManifest, user
 	arguments := []string{"--moved", "--workers", "1"}
 	for _, deviceID := range manifest.DeviceIDs {
 		u := user{t: t, dataDirectory: filepath.Join(root, deviceID)}
+		checkViewHashes(t, u.dataDirectory)
 		u.spawnNode(arguments...)
 		waitUntil(t, "the node answers", func() bool { return u.runProgram(executable, "peers").exitCode == 0 })
 		users, arguments = append(users, u), append(arguments, "--peer", u.getStatus().MeshAddress)
@@ -126,6 +131,23 @@ func startFixtureMesh(t *testing.T, path string) (manifest fixtureManifest, user
 		u.waitUntilReady()
 	}
 	return manifest, users
+}
+
+// checkViewHashes replays the stored decisions, each of which holds the hash that its writer computed for the previous view.
+func checkViewHashes(t *testing.T, dataDirectory string) {
+	storage, err := store.OpenReadOnly(filepath.Join(dataDirectory, node.StorePath))
+	requireNoError(t, err)
+	defer storage.Close()
+	views := ledger.New(storage)
+	checkpoint := views.GetCheckpoint()
+	view := placement.BuildView(checkpoint, 1)
+	for decision := views.GetDecision(view.Epoch); decision != nil; decision = views.GetDecision(view.Epoch) {
+		requireEqual(t, view.GetShortHash(), decision.ParentHash)
+		view = view.ApplyChange(decision.Change)
+	}
+	if view.Epoch < checkpoint.Epoch+2 {
+		t.Fatalf("%s has the decisions of epochs %d to %d; expected at least two", dataDirectory, checkpoint.Epoch, view.Epoch-1)
+	}
 }
 
 func (u user) checkCommittedJobs(expectedJobs []client.Job) {
