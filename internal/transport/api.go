@@ -29,7 +29,11 @@ const (
 	// MaxDatagramSize is the largest UDP payload. With IPv6 and UDP headers it is 1,280 bytes.
 	MaxDatagramSize = 1232
 	// MaxDatagramPayload is the largest message that is not fragmented.
-	MaxDatagramPayload = MaxDatagramSize - dataHeaderSize - tagSize - frameHeaderSize
+	MaxDatagramPayload = MaxDatagramSize - LongOverhead
+	// LongOverhead is what the transport adds to the first message to a peer, and to one that fills a datagram.
+	LongOverhead = dataHeaderSize + frameHeaderSize + tagSize
+	// ShortOverhead is what it adds to other messages, with an epoch of two bytes and a sequence number of three.
+	ShortOverhead = sessionIDSize + 2 + 3 + 1 + tagSize
 	// MaxMessageSize is the largest message.
 	MaxMessageSize = 1 << 20
 )

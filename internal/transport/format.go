@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -12,8 +13,8 @@ import (
 // WireVersion is the version of the datagrams and of the messages in them. Releases that can share a mesh have the same one.
 const WireVersion = 2
 
-// Every datagram starts with its kind and WireVersion. Those two bytes, the
-// offset of a handshake's challenge and the rejection format are the same in
+// A datagram without a short header starts with its kind and WireVersion. Those two bytes,
+// the offset of a handshake's challenge and the rejection format are the same in
 // all versions, so that a version mismatch can be reported.
 const (
 	kindData      = 0xC1
@@ -50,6 +51,7 @@ type dataHeader struct {
 	epoch       uint32 // of the sender's view
 	sequence    uint64
 	isSplitting bool
+	size        int // as received
 }
 
 func (h *dataHeader) encode(data []byte) {
@@ -74,6 +76,7 @@ func decodeDataHeader(data []byte) (header dataHeader, isValid bool) {
 		epoch:       binary.BigEndian.Uint32(data[30:]),
 		sequence:    binary.BigEndian.Uint64(data[34:]),
 		isSplitting: data[0] == kindSplittingData,
+		size:        dataHeaderSize,
 	}, true
 }
 
@@ -132,7 +135,7 @@ func decodeHandshake(data []byte) (h handshake, isValid bool) {
 }
 
 // The plaintext of a data datagram is a sequence of frames. A frame starts with
-// its kind (high nibble), its channel (low nibble) and the size of its body.
+// its kind (high nibble), frameIsLast, its channel (3 bits) and the size of its body.
 type frameKind uint8
 
 const (
@@ -141,6 +144,9 @@ const (
 	frameStatus
 	frameProbe
 	frameEcho
+
+	// frameIsLast means that the size is omitted, and the body takes the rest of the datagram.
+	frameIsLast = 0x08
 
 	frameHeaderSize    = 3
 	fragmentHeaderSize = 8 + 4 + 2
@@ -154,11 +160,16 @@ type frame struct {
 	body    []byte
 }
 
+// decodeFrame requires at least one byte.
 func decodeFrame(data []byte) (f frame, rest []byte, isValid bool) {
+	f = frame{kind: frameKind(data[0] >> 4), channel: Channel(data[0] & (frameIsLast - 1))}
+	if data[0]&frameIsLast != 0 {
+		f.body = slices.Clip(data[1:])
+		return f, nil, true
+	}
 	if len(data) < frameHeaderSize {
 		return frame{}, nil, false
 	}
-	f = frame{kind: frameKind(data[0] >> 4), channel: Channel(data[0] & 0x0F)}
 	end := frameHeaderSize + int(binary.BigEndian.Uint16(data[1:]))
 	if end > len(data) {
 		return frame{}, nil, false

@@ -28,6 +28,7 @@ func FuzzUnauthenticatedDatagram(f *testing.F) {
 		incarnation: identity.NewIncarnation(), certificate: peer.device.Certificate,
 	}
 	f.Add(data)
+	f.Add(append(shortHeader{session: 1, epoch: 1, sequence: 300}.append(nil), data...))
 	f.Add(hello.append(nil))
 	hello.answered = challenge{2}
 	f.Add(append(hello.append(nil), make([]byte, tagSize)...))

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 	"net/netip"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	challengeSlotCount = 64
 	maxCandidates      = 1024
 	maxHeldDatagrams   = 256
+	// unsolicitedHandshakeID marks the challenges of challengeSource. No pending handshake has it.
+	unsolicitedHandshakeID = math.MaxUint64
 )
 
 var addressHashSeed = maphash.MakeSeed()
@@ -55,7 +58,7 @@ func (t *Transport) challengeSource(path route, now time.Duration) {
 		return
 	}
 	slot.address, slot.at = source, now
-	t.sendHandshake(path, t.issueChallenge(0, now), nil, challenge{})
+	t.sendHandshake(path, t.issueChallenge(unsolicitedHandshakeID, now), nil, challenge{})
 }
 
 func (t *Transport) allowHandshake() bool {
@@ -225,11 +228,11 @@ func (t *Transport) holdDatagram(d datagram, now time.Duration) {
 func (t *Transport) openHeldDatagrams(s *session, now time.Duration) {
 	remaining := t.held[:0]
 	for _, held := range t.held {
-		header, _ := decodeDataHeader(held.data)
+		header, isMatch := s.matchHeader(held.data)
 		switch {
 		case now-held.receivedAt > maxPacketLifetime:
 			t.counters.countDrop(dropUnknownSender)
-		case header.sender != s.getProcessID():
+		case !isMatch:
 			remaining = append(remaining, held)
 		case s.isAfterPredecessors(&header):
 			t.openData(s, &header, held.datagram, now)

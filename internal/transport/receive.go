@@ -69,8 +69,6 @@ func (t *Transport) handleDatagram(d datagram, now time.Duration) {
 		return
 	}
 	switch d.data[0] {
-	case kindData, kindSplittingData:
-		t.handleData(d, now)
 	case kindPiece:
 		t.handlePiece(d, now)
 	case kindHandshake:
@@ -78,11 +76,22 @@ func (t *Transport) handleDatagram(d datagram, now time.Duration) {
 	case kindRejection:
 		t.handleRejection(d, now)
 	default:
-		t.counters.countDrop(dropMalformed)
+		t.handleData(d, now)
 	}
 }
 
 func (t *Transport) handleData(d datagram, now time.Duration) {
+	switch {
+	case hasShortHeader(d.data):
+		t.handleShortData(d, now)
+	case d.data[0] == kindData || d.data[0] == kindSplittingData:
+		t.handleLongData(d, now)
+	default:
+		t.counters.countDrop(dropMalformed)
+	}
+}
+
+func (t *Transport) handleLongData(d datagram, now time.Duration) {
 	header, isValid := decodeDataHeader(d.data)
 	switch {
 	case d.data[1] != WireVersion:
@@ -117,8 +126,8 @@ func (s *session) isAfterPredecessors(header *dataHeader) bool {
 
 // openData decrypts in place and handles the frames. It reports whether the datagram is authentic.
 func (t *Transport) openData(s *session, header *dataHeader, d datagram, now time.Duration) bool {
-	ciphertext := d.data[dataHeaderSize:]
-	frames, err := s.aead.Open(ciphertext[:0], t.buildNonce(s.direction^1, header.sequence), ciphertext, d.data[:dataHeaderSize])
+	ciphertext := d.data[header.size:]
+	frames, err := s.aead.Open(ciphertext[:0], t.buildNonce(s.direction^1, header.sequence), ciphertext, d.data[:header.size])
 	if err != nil {
 		t.counters.countDrop(dropAuthentication)
 		return false

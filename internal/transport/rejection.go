@@ -51,10 +51,15 @@ func (t *Transport) handleRejection(d datagram, now time.Duration) {
 		t.counters.countDrop(dropMalformed)
 		return
 	}
-	if answered := challenge(d.data[prefixSize:]); !t.isChallengeValid(&answered, now) {
+	answered, reason := challenge(d.data[prefixSize:]), decodeRejectionReason(d.data[rejectionSize-1])
+	switch {
+	case !t.isChallengeValid(&answered, now):
 		t.counters.countDrop(dropAuthentication)
-	} else if t.onRejected != nil {
-		t.rejections = append(t.rejections, rejection{d.route.remote, decodeRejectionReason(d.data[rejectionSize-1])})
+	case answered.getHandshakeID() == unsolicitedHandshakeID && errors.Is(reason, ErrOtherMesh):
+		// A short header names no mesh. Its sender addressed an earlier device at this address.
+		t.counters.countDrop(dropOtherMesh)
+	case t.onRejected != nil:
+		t.rejections = append(t.rejections, rejection{d.route.remote, reason})
 	}
 }
 

@@ -115,8 +115,13 @@ func TestModifiedOrReflectedDatagramDeliversNothing(t *testing.T) {
 	relay := startRelay(t, b, 0)
 	a.sendText(withAddress(b.peer, relay.getAddress()), "original")
 	waitUntil(t, "the recorded datagram", func() bool { return len(relay.getRecorded()) == 1 })
-	original := relay.getRecorded()[0]
-	for index := prefixSize; index < len(original); index++ {
+	requireOnlyOriginalIsDelivered(t, a, b, relay.getRecorded()[0], prefixSize)
+}
+
+// requireOnlyOriginalIsDelivered modifies and truncates an undelivered datagram from a to b at each index from firstIndex on.
+func requireOnlyOriginalIsDelivered(t *testing.T, a, b *endpoint, original []byte, firstIndex int) {
+	t.Helper()
+	for index := firstIndex; index < len(original); index++ {
 		modified := bytes.Clone(original)
 		modified[index] ^= 1
 		sendDatagrams(t, b, modified, original[:index])

@@ -24,7 +24,7 @@ const (
 	idleSessionTimeout = 2 * time.Minute
 	sweepInterval      = 30 * time.Second
 
-	sessionKeyDomain = "ceres transport key v1\x00"
+	sessionKeyDomain = "ceres transport key v2\x00"
 )
 
 // remoteDevice is a device whose key the view or a certificate vouches for.
@@ -41,6 +41,7 @@ type remoteDevice struct {
 
 // session is the state shared with one incarnation of a device.
 type session struct {
+	id          sessionID
 	device      *remoteDevice
 	incarnation model.Incarnation
 	aead        cipher.AEAD // nil once dropped
@@ -72,8 +73,9 @@ type session struct {
 }
 
 type sessionTable struct {
-	sessions map[processID]*session
-	devices  map[model.DeviceID]*remoteDevice // those with a session
+	sessions     map[processID]*session
+	sessionsByID map[sessionID][]*session
+	devices      map[model.DeviceID]*remoteDevice // those with a session
 	// sequenceCount is the number of sequence numbers allocated by all sessions.
 	// A new session starts there, so it repeats no nonce of a dropped one.
 	sequenceCount uint64
@@ -86,6 +88,8 @@ type sessionTable struct {
 func (s *session) getProcessID() processID { return processID{s.device.id, s.incarnation} }
 
 func (s *session) isDropped() bool { return s.aead == nil }
+
+func (s *session) hasReceivedData() bool { return s.nextEpoch > 0 }
 
 func (s *session) getRoute() route { return route{s.address, s.localAddress} }
 
@@ -134,9 +138,10 @@ func (t *Transport) deriveSession(device *remoteDevice, incarnation model.Incarn
 	for _, end := range ends {
 		info = binary.BigEndian.AppendUint64(append(info, end.device[:]...), uint64(end.incarnation))
 	}
-	key, err := hkdf.Key(sha256.New, device.secret[:], t.meshID[:], string(info), chacha20poly1305.KeySize)
+	material, err := hkdf.Key(sha256.New, device.secret[:], t.meshID[:], string(info), sessionIDSize+chacha20poly1305.KeySize)
 	if err == nil {
-		s.aead, err = chacha20poly1305.New(key)
+		s.id = sessionID(binary.BigEndian.Uint32(material) >> 1)
+		s.aead, err = chacha20poly1305.New(material[sessionIDSize:])
 	}
 	if err != nil {
 		panic(err) // both fail only on an invalid key size
@@ -150,6 +155,7 @@ func (t *Transport) addSession(s *session, now time.Duration) {
 	device.sessions = append(device.sessions, s)
 	t.devices[device.id] = device
 	t.sessions[s.getProcessID()] = s
+	t.sessionsByID[s.id] = append(t.sessionsByID[s.id], s)
 	if len(device.sessions) > maxSessionsPerDevice {
 		t.dropLeastRecentlyUsed(slices.Clone(device.sessions), s, 1)
 	}
@@ -189,6 +195,10 @@ func (t *Transport) dropSession(s *session) {
 		}
 	}
 	delete(t.sessions, s.getProcessID())
+	t.sessionsByID[s.id] = slices.DeleteFunc(t.sessionsByID[s.id], (*session).isDropped)
+	if len(t.sessionsByID[s.id]) == 0 {
+		delete(t.sessionsByID, s.id)
+	}
 	device := s.device
 	device.sessions = slices.DeleteFunc(device.sessions, (*session).isDropped)
 	if device.newest == s {

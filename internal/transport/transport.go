@@ -73,8 +73,9 @@ func Listen(config Config) (*Transport, error) {
 		cancel:      cancel,
 		incarnation: config.Incarnation,
 		sessionTable: sessionTable{
-			sessions: map[processID]*session{},
-			devices:  map[model.DeviceID]*remoteDevice{},
+			sessions:     map[processID]*session{},
+			sessionsByID: map[sessionID][]*session{},
+			devices:      map[model.DeviceID]*remoteDevice{},
 		},
 		handshakeTable: handshakeTable{
 			pending:          map[destination]*pendingHandshake{},
