@@ -12,6 +12,11 @@ type replayWindow struct {
 	words   [replayWordCount]uint64
 }
 
+// contains reports whether sequence is within the window and was accepted.
+func (w *replayWindow) contains(sequence uint64) bool {
+	return sequence <= w.highest && w.highest-sequence <= replayWindowSize && w.words[sequence/64%replayWordCount]>>(sequence%64)&1 != 0
+}
+
 // accept records sequence, and reports whether it is certain to be new.
 func (w *replayWindow) accept(sequence uint64) bool {
 	if sequence > w.highest {

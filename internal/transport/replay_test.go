@@ -18,6 +18,9 @@ func TestReplayWindowMatchesSet(t *testing.T) {
 		for _, step := range rapid.SliceOf(steps).Draw(t, "steps") {
 			sequence := uint64(max(0, int64(highest)+step))
 			expected := !isSeen[sequence] && sequence+replayWindowSize >= highest
+			if window.contains(sequence) != (isSeen[sequence] && sequence+replayWindowSize >= highest) {
+				t.Fatalf("contains(%d) = %v with highest %d", sequence, window.contains(sequence), highest)
+			}
 			if actual := window.accept(sequence); actual != expected {
 				t.Fatalf("accept(%d) = %v with highest %d, expected %v", sequence, actual, highest, expected)
 			}

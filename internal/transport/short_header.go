@@ -57,6 +57,8 @@ func (p *packet) writeShortHeader(header shortHeader) (headerSize int) {
 	return headerSize
 }
 
+// handleShortData drops a duplicate before decryption. That is wrong for a long header, which does not name
+// the receiver's incarnation: its sequence number may be of an earlier one, whose sender needs a challenge.
 func (t *Transport) handleShortData(d datagram, now time.Duration) {
 	id, header, isValid := decodeShortHeader(d.data)
 	if !isValid {
@@ -64,10 +66,14 @@ func (t *Transport) handleShortData(d datagram, now time.Duration) {
 		return
 	}
 	sessions := t.sessionsByID[id]
-	needsProof := len(sessions) == 0
+	needsProof, isDuplicate := len(sessions) == 0, false
 	for _, s := range sessions {
 		if !s.isAfterPredecessors(&header) {
 			needsProof = true
+			continue
+		}
+		if s.window.contains(header.sequence) {
+			isDuplicate = true
 			continue
 		}
 		attempt := d
@@ -77,6 +83,10 @@ func (t *Transport) handleShortData(d datagram, now time.Duration) {
 		if t.openData(s, &header, attempt, now) {
 			return
 		}
+	}
+	if isDuplicate && !needsProof {
+		t.counters.countDrop(dropReplay)
+		return
 	}
 	if needsProof {
 		t.holdDatagram(d, now)

@@ -40,6 +40,20 @@ func TestModifiedOrReflectedShortDatagramDeliversNothing(t *testing.T) {
 	requireOnlyOriginalIsDelivered(t, a, b, relay.getRecorded()[1], 0)
 }
 
+func TestDuplicateIsDroppedBeforeDecryption(t *testing.T) {
+	a, b := startMemberPair(t, "")
+	relay := exchangeGreetings(t, a, b)
+	a.sendText(b.peer, "original")
+	b.expectText(t, a, "original")
+	duplicate := relay.getRecorded()[1]
+	duplicate[len(duplicate)-1] ^= 1 // Decryption would fail.
+	sendDatagrams(t, b, duplicate)
+	b.expectNoMessage(t)
+	if drops := b.GetCounters().Drops; drops["replay"] != 1 || drops["authentication"] != 0 {
+		t.Errorf("drops are %v, expected one replay", drops)
+	}
+}
+
 // A long datagram that arrives late opens a new session, which must refuse the short ones that the dropped session accepted.
 func TestShortDatagramIsNotReplayedAfterDroppedSession(t *testing.T) {
 	a, b := startMemberPair(t, "")
