@@ -86,6 +86,36 @@ func unpackFlags(c *coder, packed uint64, flags []*bool) {
 	}
 }
 
+// codeSparseUints codes a bit for each of up to 64 values, and then those that are not 0.
+func codeSparseUints[T unsigned](c *coder, values ...*T) {
+	var mask uint64
+	for index, value := range values {
+		mask |= min(uint64(*value), 1) << index
+	}
+	codeUint(c, &mask)
+	c.require(mask>>len(values) == 0, "no unknown flag")
+	for index, value := range values {
+		codeIf(c, mask>>index&1 != 0, value, codeUint)
+	}
+}
+
+// codeRandomUint codes a value whose high bits are rarely 0, in 8 bytes.
+func codeRandomUint(c *coder, value *uint64) {
+	var array [8]byte
+	binary.LittleEndian.PutUint64(array[:], *value)
+	codeArray(c, array[:])
+	if c.isDecoding {
+		*value = binary.LittleEndian.Uint64(array[:])
+	}
+}
+
+// codeIf codes a value whose presence an earlier flag has coded.
+func codeIf[T any](c *coder, isPresent bool, value *T, codeValue func(*coder, *T)) {
+	if isPresent {
+		codeValue(c, value)
+	}
+}
+
 // codeArray codes a byte array whose length both sides know.
 func codeArray(c *coder, array []byte) {
 	switch {

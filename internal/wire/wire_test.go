@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,6 +62,38 @@ func TestEveryMessageFieldSurvivesEncoding(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(decoded, envelope) {
 			t.Errorf("%T: decoded %+v, error %v; expected %+v", envelope.Message, decoded.Message, err, envelope.Message)
 		}
+	}
+}
+
+// visitFields calls visit for each field that value holds directly or through pointers.
+func visitFields(value reflect.Value, visit func(name string, field reflect.Value)) {
+	value = reflect.Indirect(value)
+	if value.Kind() != reflect.Struct {
+		return
+	}
+	for description, field := range value.Fields() {
+		visit(description.Name, field)
+		if field.Type() != reflect.TypeFor[model.Ballot]() {
+			visitFields(field, visit)
+		}
+	}
+}
+
+func TestOmittingOneFieldKeepsTheOthers(t *testing.T) {
+	for _, message := range []Message{&Prepare{}, &Promise{}, &Accept{}, &Accepted{}, &RoundRequest{}, &RoundReply{}} {
+		fillValue(reflect.ValueOf(message).Elem())
+		visitFields(reflect.ValueOf(message), func(name string, field reflect.Value) {
+			if field.Kind() == reflect.Pointer {
+				return // Some are required.
+			}
+			field.SetZero()
+			defer fillValue(field)
+			decoded, err := DecodeEnvelope(AppendEnvelope(nil, Envelope{Message: message}))
+			breaksInvariant := err != nil && slices.Contains([]string{"Job", "ID", "Kind"}, name)
+			if !breaksInvariant && !reflect.DeepEqual(decoded.Message, message) {
+				t.Errorf("%T without %s: decoded %+v, error %v", message, name, decoded.Message, err)
+			}
+		})
 	}
 }
 
