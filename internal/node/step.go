@@ -87,7 +87,7 @@ func (d *driver) handleMessages(messages []transport.Message) {
 	counters := &d.node.counters
 	events := d.receivedEvents[:0]
 	for _, message := range messages {
-		envelope, err := wire.DecodeEnvelope(message.Payload)
+		envelope, err := wire.DecodeEnvelope(message.From, message.Payload)
 		if errors.Is(err, wire.ErrUnknownMessage) {
 			continue
 		}

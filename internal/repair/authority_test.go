@@ -12,7 +12,7 @@ import (
 func (m *testMesh) runWithoutVerifyRequests(duration time.Duration, sender *testDevice, receivers ...*testDevice) {
 	for end := m.now + duration; m.now < end; m.step() {
 		m.inFlight = slices.DeleteFunc(m.inFlight, func(message testMessage) bool {
-			envelope, err := wire.DecodeEnvelope(message.encoded)
+			envelope, err := wire.DecodeEnvelope(message.from, message.encoded)
 			if err != nil {
 				m.t.Fatalf("decode a message: %v", err)
 			}

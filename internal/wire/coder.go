@@ -23,6 +23,7 @@ type coder struct {
 	data       []byte
 	isDecoding bool
 	err        error
+	envelopeContext
 }
 
 func (c *coder) fail(err error) {
@@ -100,10 +101,15 @@ func codeSparseUints[T unsigned](c *coder, values ...*T) {
 }
 
 // codeRandomUint codes a value whose high bits are rarely 0, in 8 bytes.
-func codeRandomUint(c *coder, value *uint64) {
+func codeRandomUint(c *coder, value *uint64) { codeFixedUint(c, value, 8) }
+
+// codeShortHash codes the 56 bits by which messages name a view.
+func codeShortHash(c *coder, hash *uint64) { codeFixedUint(c, hash, 7) }
+
+func codeFixedUint(c *coder, value *uint64, size int) {
 	var array [8]byte
 	binary.LittleEndian.PutUint64(array[:], *value)
-	codeArray(c, array[:])
+	codeArray(c, array[:size])
 	if c.isDecoding {
 		*value = binary.LittleEndian.Uint64(array[:])
 	}
@@ -196,14 +202,19 @@ type Format[T any] struct {
 
 // Append appends the encoding of value to buffer.
 func (f Format[T]) Append(buffer []byte, value *T) []byte {
-	c := coder{data: buffer}
+	return f.encode(coder{data: buffer}, value)
+}
+
+func (f Format[T]) encode(c coder, value *T) []byte {
 	f.code(&c, value)
 	return c.data
 }
 
 // Decode parses all of data. The result shares no memory with data.
-func (f Format[T]) Decode(data []byte) (*T, error) {
-	c := coder{data: data, isDecoding: true}
+func (f Format[T]) Decode(data []byte) (*T, error) { return f.decode(data, envelopeContext{}) }
+
+func (f Format[T]) decode(data []byte, context envelopeContext) (*T, error) {
+	c := coder{data: data, isDecoding: true, envelopeContext: context}
 	value := new(T)
 	f.code(&c, value)
 	c.require(len(c.data) == 0, "no trailing bytes")

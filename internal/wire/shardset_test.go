@@ -13,8 +13,8 @@ func TestShardSetTakesAtMostABitPerShardOfTheMesh(t *testing.T) {
 		for shard := 0; shard < model.ShardCount; shard += stride {
 			query.Shards = append(query.Shards, model.Shard(shard))
 		}
-		data := AppendEnvelope(nil, Envelope{Message: query})
-		decoded, err := DecodeEnvelope(data)
+		data := AppendEnvelope(nil, testSender, Envelope{Message: query})
+		decoded, err := DecodeEnvelope(testSender, data)
 		if err != nil || !reflect.DeepEqual(decoded.Message, query) || len(data) > maxSize {
 			t.Errorf("%d shards took %d bytes and decoded with error %v; expected the same shards from at most %d", len(query.Shards), len(data), err, maxSize)
 		}

@@ -58,7 +58,7 @@ func listFilledEnvelopes() []Envelope {
 
 func TestEveryMessageFieldSurvivesEncoding(t *testing.T) {
 	for _, envelope := range listFilledEnvelopes() {
-		decoded, err := DecodeEnvelope(AppendEnvelope(nil, envelope))
+		decoded, err := DecodeEnvelope(testSender, AppendEnvelope(nil, testSender, envelope))
 		if err != nil || !reflect.DeepEqual(decoded, envelope) {
 			t.Errorf("%T: decoded %+v, error %v; expected %+v", envelope.Message, decoded.Message, err, envelope.Message)
 		}
@@ -88,7 +88,7 @@ func TestOmittingOneFieldKeepsTheOthers(t *testing.T) {
 			}
 			field.SetZero()
 			defer fillValue(field)
-			decoded, err := DecodeEnvelope(AppendEnvelope(nil, Envelope{Message: message}))
+			decoded, err := DecodeEnvelope(testSender, AppendEnvelope(nil, testSender, Envelope{Message: message}))
 			breaksInvariant := err != nil && slices.Contains([]string{"Job", "ID", "Kind"}, name)
 			if !breaksInvariant && !reflect.DeepEqual(decoded.Message, message) {
 				t.Errorf("%T without %s: decoded %+v, error %v", message, name, decoded.Message, err)
@@ -103,8 +103,8 @@ func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
 		state := ShardState{Coverage: model.EpochSet{{From: 1, To: 500 + model.Epoch(index/100)}}}
 		reply.Pages = append(reply.Pages, ShardPage{Shard: (4000 + 3*index) % model.ShardCount, State: state, IsLast: true})
 	}
-	data := AppendEnvelope(nil, Envelope{Message: reply})
-	if decoded, err := DecodeEnvelope(data); err != nil || !reflect.DeepEqual(decoded.Message, reply) || len(data) > 2150 {
+	data := AppendEnvelope(nil, testSender, Envelope{Message: reply})
+	if decoded, err := DecodeEnvelope(testSender, data); err != nil || !reflect.DeepEqual(decoded.Message, reply) || len(data) > 2150 {
 		t.Errorf("1,000 pages took %d bytes and decoded with error %v; expected the same pages from at most 2,150", len(data), err)
 	}
 }
@@ -112,51 +112,53 @@ func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
 func TestTruncatedEnvelopesAndExtensionsAreRefused(t *testing.T) {
 	for _, envelope := range listFilledEnvelopes() {
 		envelope.Extensions = "" // An envelope is whole without them.
-		data := AppendEnvelope(nil, envelope)
+		data := AppendEnvelope(nil, testSender, envelope)
 		for length := range data {
-			if _, err := DecodeEnvelope(data[:length]); err == nil {
+			if _, err := DecodeEnvelope(testSender, data[:length]); err == nil {
 				t.Errorf("%T: the first %d of %d bytes decoded", envelope.Message, length, len(data))
 			}
 		}
-		if _, err := DecodeEnvelope(append(data, 0)); err == nil {
+		if _, err := DecodeEnvelope(testSender, append(data, 0)); err == nil {
 			t.Errorf("%T: a trailing byte was ignored", envelope.Message)
 		}
 	}
 }
 
 func TestInvalidEnvelopesNameTheCause(t *testing.T) {
-	encode := func(message Message) []byte { return AppendEnvelope(nil, Envelope{Message: message}) }
+	encode := func(message Message) []byte { return AppendEnvelope(nil, testSender, Envelope{Message: message}) }
 	for cause, data := range map[string][]byte{
-		"message type 127":   {127, 0, 0},
+		"message type 1024":  {0x80, 0x10, 0},
 		"shard order":        encode(&BarrierRequest{Marks: model.Marks{{Shard: 2}, {Shard: 1}}}),
 		"shard count":        encode(&HandoverQuery{Shards: []model.Shard{model.ShardCount}}),
 		"valid job ID":       encode(&Accept{Record: &model.Record{}}),
 		"a committed record": encode(&Committed{Record: &model.Record{Job: model.Job{ID: "a"}}}),
 	} {
-		if _, err := DecodeEnvelope(data); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := DecodeEnvelope(testSender, data); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("error %v; expected it to mention %q", err, cause)
 		}
 	}
 }
 
 // checkFormat checks that whatever decodes is stable under another round trip.
-func checkFormat[T any](t *testing.T, format Format[T], data []byte) {
-	value, err := format.Decode(data)
+func checkFormat[T any](t *testing.T, format Format[T], context envelopeContext, data []byte) {
+	value, err := format.decode(data, context)
 	if err != nil {
 		return
 	}
-	encoded := format.Append(nil, value)
-	again, err := format.Decode(encoded)
-	if err != nil || !bytes.Equal(format.Append(nil, again), encoded) || !reflect.DeepEqual(again, value) {
+	encoded := format.encode(coder{envelopeContext: context}, value)
+	again, err := format.decode(encoded, context)
+	if err != nil || !bytes.Equal(format.encode(coder{envelopeContext: context}, again), encoded) || !reflect.DeepEqual(again, value) {
 		t.Errorf("%s %x changed in a round trip; error %v", format.name, data, err)
 	}
 }
 
 func FuzzDecodeEnvelope(f *testing.F) {
 	for _, envelope := range listFilledEnvelopes() {
-		f.Add(AppendEnvelope(nil, envelope))
+		f.Add(AppendEnvelope(nil, testSender, envelope))
 	}
-	f.Fuzz(func(t *testing.T, data []byte) { checkFormat(t, envelopeFormat, data) })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkFormat(t, envelopeFormat, envelopeContext{sender: testSender}, data)
+	})
 }
 
 func addStoredSeed[T any](f *testing.F, format Format[T]) {
@@ -177,11 +179,11 @@ func FuzzDecodeStoredValue(f *testing.F) {
 	addStoredSeed(f, ShardStateFormat)
 	addStoredSeed(f, ShardSummaryFormat)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkFormat(t, RecordFormat, data)
-		checkFormat(t, SnapshotFormat, data)
-		checkFormat(t, DecisionFormat, data)
-		checkFormat(t, ViewVoteFormat, data)
-		checkFormat(t, ShardStateFormat, data)
-		checkFormat(t, ShardSummaryFormat, data)
+		checkFormat(t, RecordFormat, envelopeContext{}, data)
+		checkFormat(t, SnapshotFormat, envelopeContext{}, data)
+		checkFormat(t, DecisionFormat, envelopeContext{}, data)
+		checkFormat(t, ViewVoteFormat, envelopeContext{}, data)
+		checkFormat(t, ShardStateFormat, envelopeContext{}, data)
+		checkFormat(t, ShardSummaryFormat, envelopeContext{}, data)
 	})
 }

@@ -30,7 +30,7 @@ func recordObservation(name string) {
 // observeMessages records which types arrive with the added field, and from which build.
 func observeMessages(messages []transport.Message) {
 	for _, message := range messages {
-		envelope, err := wire.DecodeEnvelope(message.Payload)
+		envelope, err := wire.DecodeEnvelope(message.From, message.Payload)
 		if err != nil {
 			continue
 		}
