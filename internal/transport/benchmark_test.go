@@ -141,3 +141,17 @@ func BenchmarkHandshake(b *testing.B) {
 		server.dropAllSessions()
 	}
 }
+
+// BenchmarkDuplicate measures the receiver's work on the second copy of a 150-byte message.
+func BenchmarkDuplicate(b *testing.B) {
+	sender, receiver := startMemberPair(b, "")
+	relay, text := exchangeGreetings(b, sender, receiver), string(generatePayload(150))
+	sender.sendText(receiver.peer, text)
+	receiver.expectText(b, sender, text)
+	original := relay.getRecorded()[1]
+	batch := []datagram{{data: slices.Clone(original), route: route{remote: sender.LocalAddress()}}}
+	for b.Loop() {
+		copy(batch[0].data, original)
+		receiver.handleDatagrams(batch)
+	}
+}

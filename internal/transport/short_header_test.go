@@ -7,7 +7,7 @@ import (
 )
 
 // exchangeGreetings makes both ends use short headers. Datagram 0 of the relay is the greeting.
-func exchangeGreetings(t *testing.T, a, b *endpoint, droppedIndexes ...int) *relay {
+func exchangeGreetings(t testing.TB, a, b *endpoint, droppedIndexes ...int) *relay {
 	t.Helper()
 	relay := startRelay(t, b, droppedIndexes...)
 	a.sendText(withAddress(b.peer, relay.getAddress()), "greeting")
