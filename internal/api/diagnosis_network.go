@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"cepheid.example/ceres/client"
@@ -54,4 +55,23 @@ func diagnoseNetwork(status *node.Status, view node.View) (problems []client.Pro
 		})
 	}
 	return problems
+}
+
+// diagnoseCongestion names the limits on this device's load. Without a majority they decide nothing.
+func diagnoseCongestion(status *node.Status) []client.Problem {
+	var limits []string
+	if status.RateLimit > 0 {
+		limits = append(limits, strconv.FormatFloat(status.RateLimit, 'f', -1, 64)+" jobs and reads a second")
+	}
+	if status.JobLimit > 0 {
+		limits = append(limits, fmt.Sprintf("%d unsaved jobs at a time", status.JobLimit))
+	}
+	if len(limits) == 0 || !status.HasMajority {
+		return nil
+	}
+	return []client.Problem{{
+		Code: "load_limited", Severity: client.SeverityWarning,
+		Cause:  "the mesh is congested, so this device refuses more than " + strings.Join(limits, " or "),
+		Remedy: "submit less, repeat refused jobs later or use `ceres submit --queue`; if it lasts, check the links between the sites",
+	}}
 }
