@@ -13,7 +13,8 @@ import (
 )
 
 func makeMember(number int, incarnation model.Incarnation) *model.Member {
-	return &model.Member{Peer: model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, uint64(number)), Incarnation: incarnation}}
+	address := fmt.Sprintf("10.0.%d.%d:7420", number%5, (number/10+int(incarnation))%256)
+	return &model.Member{Peer: model.Peer{Device: model.DeriveDeviceID(model.PublicKey{}, uint64(number)), Incarnation: incarnation, Address: address}}
 }
 
 func makeView(memberCount, shardCount int) *View {
@@ -26,21 +27,36 @@ func makeView(memberCount, shardCount int) *View {
 
 func selectBySorting(view *View, shard model.Shard) []*model.Member {
 	members := slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool { return member.IsAbsent() })
-	slices.SortStableFunc(members, func(left, right *model.Member) int {
-		return cmp.Compare(computeScore(getSeed(right.Device), uint64(shard)), computeScore(getSeed(left.Device), uint64(shard)))
-	})
+	getScore := func(member *model.Member) uint64 {
+		if member.IsSlow {
+			return computeScore(getSeed(member.Device), uint64(shard)) >> slowScoreShift
+		}
+		return computeScore(getSeed(member.Device), uint64(shard))
+	}
+	slices.SortStableFunc(members, func(left, right *model.Member) int { return cmp.Compare(getScore(right), getScore(left)) })
 	return members[:min(view.GroupSize, len(members))]
+}
+
+// omitRanking removes the only field that depends on the earlier views.
+func omitRanking(group *Group) *Group {
+	copied := *group
+	copied.ranking = nil
+	return &copied
 }
 
 func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 	const shardCount = 32
 	rapid.Check(t, func(t *rapid.T) {
 		view := makeView(rapid.IntRange(1, 20).Draw(t, "size"), shardCount)
-		for range 8 {
+		for range 16 {
 			change := &model.ViewChange{}
 			for _, number := range rapid.SliceOfN(rapid.IntRange(1, 24), 0, 4).Draw(t, "numbers") {
 				member := makeMember(number, model.Incarnation(rapid.IntRange(1, 2).Draw(t, "incarnation")))
 				member.AbsentSince = model.Epoch(rapid.IntRange(0, 5).Draw(t, "absence") / 5)
+				member.IsSlow = rapid.IntRange(0, 3).Draw(t, "slowness") == 3
+				if number > 20 {
+					copy(member.Device[:8], makeMember(1, 1).Device[:]) // These tie in every shard.
+				}
 				if rapid.Bool().Draw(t, "isRemoved") {
 					change.Removed = append(change.Removed, member.Device)
 				} else {
@@ -49,6 +65,12 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 			}
 			next := view.ApplyChange(change)
 			restored := BuildView(next.MakeSnapshot(), shardCount)
+			if actual, expected := next.GetLayout(4).Subtrees, restored.GetLayout(4).Subtrees; !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("subtrees are %v; expected %v", actual, expected)
+			}
+			if next.PresentCount != restored.PresentCount || next.SlowCount != restored.SlowCount {
+				t.Fatalf("%d present and %d slow members; expected %d and %d", next.PresentCount, next.SlowCount, restored.PresentCount, restored.SlowCount)
+			}
 			for shard := range model.Shard(shardCount) {
 				group, previous := next.GetGroup(shard), view.GetGroup(shard)
 				expected := &Group{Members: selectBySorting(next, shard), IntervalStart: next.Epoch, minScore: group.minScore}
@@ -58,7 +80,7 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 				if expected.hasSameProcesses(previous) {
 					expected.IntervalStart = previous.IntervalStart
 				}
-				if !reflect.DeepEqual(group, expected) || !reflect.DeepEqual(restored.GetGroup(shard), expected) {
+				if !reflect.DeepEqual(omitRanking(group), expected) || !reflect.DeepEqual(omitRanking(restored.GetGroup(shard)), expected) {
 					t.Fatalf("shard %d: group %+v, restored %+v; expected %+v", shard, group, restored.GetGroup(shard), expected)
 				}
 				if slices.Contains(next.ChangedShards, shard) != (expected.IntervalStart == next.Epoch) {
@@ -127,14 +149,17 @@ func TestLineageSeparatesHistoriesAtAnyDistance(t *testing.T) {
 	}
 }
 
+// BenchmarkApplyChange installs the views of 4,000 devices under field churn.
 func BenchmarkApplyChange(b *testing.B) {
-	view := makeView(4000, model.ShardCount)
-	change := &model.ViewChange{}
-	for number := range 7 {
-		change.Removed, change.Admitted = append(change.Removed, makeMember(number, 1).Device), append(change.Admitted, makeMember(5000+number, 1))
-	}
-	for b.Loop() {
-		view.ApplyChange(change)
+	const memberCount, replacedCount = 4000, 7
+	view := makeView(memberCount, model.ShardCount)
+	for first := 0; b.Loop(); first += replacedCount {
+		change := &model.ViewChange{}
+		for number := first; number < first+replacedCount; number++ {
+			change.Removed, change.Admitted = append(change.Removed, makeMember(number, 1).Device), append(change.Admitted, makeMember(memberCount+number, 1))
+		}
+		view = view.ApplyChange(change)
+		view.GetLayout(64)
 	}
 }
 
