@@ -83,6 +83,7 @@ type benchCommand struct {
 	PauseDuration time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
 
 	EndpointsFile string         `group:"Other machines" placeholder:"FILE" help:"Load a running mesh instead. Each line of FILE has an API address and its token."`
+	Machine       load.Machine   `group:"Other machines" placeholder:"INDEX/COUNT" help:"Run only this machine's share of --nodes and --rate, counting from 0."`
 	ListenHost    string         `group:"Other machines" placeholder:"HOST" help:"Address on which the local nodes accept mesh traffic, instead of loopback."`
 	BasePort      int            `group:"Other machines" placeholder:"PORT" help:"Mesh port of the first local node. Each later one takes the next."`
 	InviteFile    string         `group:"Other machines" placeholder:"FILE" help:"Join the local nodes to the mesh of this invite."`
@@ -141,6 +142,7 @@ func (c *benchCommand) Validate() error {
 		{c.Backhaul == 0 || isValidBackhaul(c.Backhaul), errBackhaulRate.Error()},
 		{c.Backhaul == 0 || c.Sites > 1 && c.InviteFile == "", "--backhaul needs 2 or more --sites, and no --invite-file"},
 		{!hasFault || c.Nodes > 1 && c.Churn == 0 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, no --churn, and --fault-at below --duration"},
+		{c.Machine.Count == 0 || c.Rate > 0 && c.Nodes%c.Machine.Count == 0, "--machine needs --rate, and a count that divides --nodes"},
 		{(c.InviteFile == "") == (len(c.Peer) == 0), "--invite-file and --peer need each other"},
 		{c.Merge == (len(c.Recordings) > 0), "--merge and recording arguments need each other"},
 		{(c.Cut.Max > 0) == (len(c.MinorityRecording)+len(c.MinorityEndpoint) > 0), "--cut and a --minority flag need each other"},
@@ -173,6 +175,10 @@ func isValidBackhaul(megabitsPerSecond float64) bool {
 func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*bench.Report, error) {
 	if c.Merge {
 		return c.mergeRecordings()
+	}
+	if c.Machine.Count > 0 {
+		c.Nodes /= c.Machine.Count
+		c.Rate *= c.Machine.ComputeShare(c.Nodes, c.Zipf)
 	}
 	config := &bench.Config{
 		Cluster: c.buildClusterConfig(),
@@ -212,7 +218,7 @@ func (c *benchCommand) buildClusterConfig() harness.Config {
 
 func (c *benchCommand) buildLoadConfig() load.Config {
 	config := load.Config{
-		Rate: c.Rate, Concurrency: c.Concurrency, ZipfExponent: c.Zipf, SubmitterCount: c.Submitters,
+		Rate: c.Rate, Concurrency: c.Concurrency, ZipfExponent: c.Zipf, Machine: c.Machine, SubmitterCount: c.Submitters,
 		Timeout: c.Timeout, RefusalRetryCount: c.RefusalRetries,
 		Workload: load.Workload{
 			MinInputSize: int(c.InputSize.Min), MaxInputSize: int(c.InputSize.Max), LargeShare: c.LargeShare, LargeInputSize: int(c.LargeSize),

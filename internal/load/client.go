@@ -56,7 +56,7 @@ func (l *Load) runJob(ctx context.Context, sendTime time.Duration) Result {
 		if l.config.SubmitterCount > 0 {
 			endpoints = endpoints[:min(l.config.SubmitterCount, len(endpoints))]
 		}
-		endpoint := endpoints[drawZipfRank(len(endpoints), l.config.ZipfExponent)]
+		endpoint := endpoints[l.config.Machine.drawSubmitter(len(endpoints), l.config.ZipfExponent)]
 		s := session{Load: l, id: l.driver.Recorder.GenerateJobID(), deadline: sendTime + l.config.Timeout}
 		sample = s.runClient(ctx, endpoint)
 		sample.Start, sample.Node, sample.IsPhoto, sample.SavedAt = sendTime, endpoint.NodeIndex, s.isPhoto, time.Duration(s.savedAt.Load())

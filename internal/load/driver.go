@@ -27,6 +27,7 @@ type Config struct {
 	Concurrency int
 	// ZipfExponent, in [0, 1), skews the choice of submitter; 0 is uniform.
 	ZipfExponent float64
+	Machine      Machine
 	// SubmitterCount, unless it is 0, limits first attempts to that many nodes.
 	SubmitterCount int
 	Workload       Workload
@@ -147,15 +148,6 @@ func (l *Load) addSample(sample Sample) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.samples = append(l.samples, sample)
-}
-
-// drawZipfRank returns a rank below count, with a probability about proportional
-// to (rank+1)^-exponent. It inverts the integral of that density over
-// [0.5, count+0.5]; rand.Zipf accepts only exponents above 1.
-func drawZipfRank(count int, exponent float64) int {
-	power := 1 - exponent
-	low, high := math.Pow(0.5, power), math.Pow(float64(count)+0.5, power)
-	return min(max(int(math.Pow(low+rand.Float64()*(high-low), 1/power)-0.5), 0), count-1)
 }
 
 // PickEndpoint returns a random endpoint, other than avoided if possible, or nil if there is none.
