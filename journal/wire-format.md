@@ -15,7 +15,7 @@ Each Go value holds its unknown fields as a string, which keeps it comparable an
 
 The envelope's version byte is gone. A device dropped envelopes of another version silently, whereas the handshake reports another transport version. A node of 53b4c6b that meets this format logs "the peer uses another wire version", and a joining one exits with that message.
 
-`TestRollingUpgrade` compiles the later build from this source with `go build -overlay`; a build tag would have needed hooks in the product. Its first version kept sending jobs to the device that was being stopped, and missed 154 of 1,093 and 8 of 971 jobs. Clients now leave a device before it is stopped.
+`TestRollingUpgrade` compiles the later build from this source with `go build -overlay`; a build tag would have needed hooks in the product. Its first version kept sending jobs to the device that was being stopped, and 4 to 9 of about 1,000 jobs were refused by a device that was no member. One run missed 154, for reasons that were not recorded. Clients now leave a device before it is stopped, and ten runs had no miss.
 
 ## Size
 
