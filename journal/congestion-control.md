@@ -56,7 +56,7 @@ Only the limit and the refusal of jobs without a lease stand out from the noise 
 
 ## Random loss and distance
 
-The test is an experiment: if the same loss or delay remains with far fewer replies, it is not the load. It took longest to get right.
+The first test was an experiment: if the same loss or delay remains with far fewer replies, it is not the load. It took longest to get right.
 
 | Attempt | Result |
 | --- | --- |
@@ -80,6 +80,41 @@ The cases of `congestion_test.go` have 64 devices on links that carry about 160 
 
 When loss rises to 15% at a quarter of the capacity, 47 to 89% of the next 20 s of jobs commit, and then all. I set the tests' bounds below these values; my first bounds failed in 4 of 70 runs.
 
+## Jitter with loss
+
+Nine real devices on idle links with 5% loss and 100 ms of jitter refused 76% of 42 jobs/s, for minutes, with no problem in their status. Against the lowest round trip, jitter is delay, and delay with loss looked like a full queue. The cuts then left too few samples to finish the experiment. The tests had no such case, and ran one seed.
+
+| Option | Result |
+| --- | --- |
+| Compare with each path's mean instead of its minimum | Not built. A burst's own samples would raise the mean, and jitter that begins later still looks like a queue. |
+| Require that starts exceed timely completions by half | Jobs refused under the backoff counted as completions. A flood of reads completes too, so it ran with 23% drops. |
+| **Require a rise in the load, or overdue operations** | Chosen. It saw a fall in the capacity late (93 jobs/s instead of 128), so 20% more loss at a queue counts too. |
+| Learn the baseline continuously | A new leader learned a collapse as normal. A window now counts only after the next one has passed well, and notices carry the estimates. |
+| A device's own limit: at least 32 jobs without other evidence, or cuts only while the delay grows | With a queue of 5 s, the onset fell from 69 to 6 and 9 jobs/s. Devices now use the leader's rule on their own demand. |
+| Await feedback after each large increase | No gain |
+| Grow from the limit that the devices report, not from the latest one | The worst satellite seed rose from 39 to 54 jobs/s. |
+| Cut at 125 ms if half the replies are missing | With a queue of 5 s, 177 jobs/s instead of 210. Removed. |
+| A mild overload first gets a limit that refuses nothing, which ends redundant datagrams | `saturation` at its nominal capacity misses 0.8% instead of 12.5%, but its p99 is 10 s. |
+
+The experiment's similarity tests went: a measurement becomes the baseline once it persists at under half the replies. The nine devices now refuse none of 3,356 jobs. With 30% more loss for 5 s they refuse 104.
+
+Two wrong guesses cost most. I took slow disks for harmless because a `Promise` needs no sync, but fences hold it in each view change; the thresholds now allow four syncs. And behind a satellite, members that had never been timed showed 550 ms of "queue" under a limit. Ignoring those samples, together with not waiting for distant witnesses, took that case from 75 to 109 jobs/s.
+
+Goodput after the onset on seeds 1 to 16, worst and mean, when the links carried about 160 jobs/s:
+
+| Network | Before | After |
+| --- | --- | --- |
+| Ten times the capacity | 109, 118 | 111, 121 |
+| A queue of 5 s | 66, 96 | 78, 99 |
+| Bursty loss of 3% | 86, 103 | 102, 115 |
+| Random loss of 10% | 45, 88 | 85, 93 |
+| One site behind a satellite | 45, 71 | 95, 112 |
+| A queue of 15 ms | 31, 56 | 52, 64 |
+| The capacity falls to half the load | 117, 126 | 118, 125 |
+| The load grows by 5% a second | 118, 128 | 112, 129 |
+
+The price is in three onsets: 100 instead of 114 jobs/s when the capacity falls, 100 instead of 115 during slow growth, and 23 instead of 39 with a queue of 5 s.
+
 ## Handover queries
 
 With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members offer thousands of shards to nearly everyone in one burst, which overflowed the queue in every pass: 60% of all datagrams were dropped 20 s after forming. They now send 32 at a time.
@@ -92,6 +127,7 @@ With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members o
 
 ## What remains
 
+- A route that gets 350 ms longer just as the load doubles can still cost up to a quarter of the next 20 s of jobs.
 - Very short queues: the loss of large datagrams is not measured.
 - One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
 - With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.
