@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/ledger"
 	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/placement"
 )
@@ -112,9 +113,25 @@ func (s *simulation) verifyMerge() {
 		})
 		return len(answers) == 0
 	})
-	if !isMerged {
-		s.fail("fork-lost-job", "job %s was reported as %s before the histories met, but %s", answers[0].JobID, answers[0].Status, s.findMergeFault(answers[0]))
+	if isMerged {
+		return
 	}
+	kind, index := "fork-lost-job", slices.IndexFunc(answers, func(answer history.Operation) bool { return !s.isDisputed(answer.JobID) })
+	if index < 0 {
+		kind, index = "no-progress", 0
+	}
+	s.fail(kind, "job %s was reported as %s before the histories met, but %s", answers[index].JobID, answers[index].Status, s.findMergeFault(answers[index]))
+}
+
+// isDisputed reports whether a reachable device still has to commit or list the job of id.
+func (s *simulation) isDisputed(id string) bool {
+	return slices.ContainsFunc(s.listReachableDevices(), func(d *device) (isFound bool) {
+		ledger.New(d.disk).ScanDisputed(model.HashJobID(id), func(_ model.JobKey, record *model.Record) bool {
+			isFound = record.ID == id
+			return false
+		})
+		return isFound
+	})
 }
 
 // findMergeFault returns "" if the job's group has committed what answer reported, or if a device lists that as a conflict.
