@@ -39,6 +39,8 @@ The store is converted in place, which removed the second store, its copy and th
 
 In the simulator, with field links and 256 shards, 8 of 20 devices committed 20,000 jobs again within 40 and 50 s (two seeds, sampled every 10 s). A new job at each sample took at most 0.5 s. The price is one verification of all copies for each fork, as after a recovery.
 
+That verification outlasted 60 s in 2 of 7,271 seeds that all had a fork episode, both with batches of one record. A marked member's replies did not count while it caught up, so it was marked again for every batch. Such a member now needs no mark if it has the records, which ended one of the two stalls. The other has 15% loss.
+
 A wrong guess: I let only a verified record end a dispute. A former holder's copy is never verified, so it listed no conflict, in 10 of the first 545 random seeds.
 
 ## Shards that only the loser held

@@ -47,13 +47,14 @@ type verification struct {
 	ticket        *barrier.Ticket
 
 	// The following describe the batch that starts at cursor.
-	cursor       model.Position
-	next         *model.Position // nil for the last batch
-	request      *wire.VerifyRequest
-	replied      model.GroupMask
-	attemptCount int
-	windowUsage  int
-	timer        machine.Timer
+	cursor  model.Position
+	next    *model.Position // nil for the last batch
+	request *wire.VerifyRequest
+	// replied holds the members that cover all closed epochs. accepted also holds the others that lack no record of the batch.
+	replied, accepted model.GroupMask
+	attemptCount      int
+	windowUsage       int
+	timer             machine.Timer
 }
 
 func (r *Repair) getRecoveryEpoch() model.Epoch {
@@ -198,13 +199,14 @@ func (r *Repair) sendVerifyRequest(v *verification) {
 	}
 	if v.authority == nil {
 		v.replied |= 1 << group.FindDevice(r.env.Self.Device)
+		v.accepted |= v.replied
 	}
 	switch {
 	case len(v.request.Outcomes) == 0:
 		r.finishBatch(v)
 		return
-	case v.authority == nil && (v.replied == group.GetFullMask() || v.attemptCount > 0 && group.IsMajority(v.replied)):
-		r.confirmBatch(v, group.GetFullMask()&^v.replied)
+	case v.authority == nil && group.IsMajority(v.replied) && (v.accepted == group.GetFullMask() || v.attemptCount > 0):
+		r.confirmBatch(v, group.GetFullMask()&^v.accepted)
 		return
 	case v.authority == nil:
 		r.env.SendToGroup(group, group.GetFullMask()&^v.replied, v.request)
@@ -221,7 +223,7 @@ func (r *Repair) sendVerifyRequest(v *verification) {
 }
 
 func (r *Repair) readBatch(v *verification) {
-	v.request, v.next, v.replied, v.attemptCount = &wire.VerifyRequest{ID: r.env.AllocateID(), Shard: v.shard.id}, nil, 0, 0
+	v.request, v.next, v.replied, v.accepted, v.attemptCount = &wire.VerifyRequest{ID: r.env.AllocateID(), Shard: v.shard.id}, nil, 0, 0, 0
 	r.ledger.ScanCommitted(v.shard.id, v.cursor, func(entry ledger.Entry) bool {
 		if len(v.request.Outcomes) > r.env.Tuning.RepairKeyCount/verifyBatchDivisor {
 			v.next = &entry.Position
@@ -259,7 +261,7 @@ func (r *Repair) handleVerifyReply(from *model.Peer, reply *wire.VerifyReply) {
 	}
 	group := r.env.View.GetGroup(reply.Shard)
 	position, isAuthority := group.FindProcess(from), reply.VerifiedEpoch >= v.epoch
-	if !isAuthority && (v.authority != nil || !reply.IsCovered || position < 0) {
+	if !isAuthority && (v.authority != nil || !reply.IsCovered && len(reply.MissingIndexes) > 0 || position < 0) {
 		return
 	}
 	for _, index := range reply.MissingIndexes {
@@ -268,9 +270,12 @@ func (r *Repair) handleVerifyReply(from *model.Peer, reply *wire.VerifyReply) {
 		}
 	}
 	if !isAuthority {
+		v.accepted |= 1 << position
+	}
+	if !isAuthority && reply.IsCovered {
 		v.replied |= 1 << position
 	}
-	if isAuthority || v.replied == group.GetFullMask() {
+	if isAuthority || v.accepted == group.GetFullMask() && group.IsMajority(v.replied) {
 		r.finishBatch(v)
 	}
 }

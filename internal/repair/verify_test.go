@@ -75,3 +75,18 @@ func TestFormerHolderKeepsASavedJobThatARecoveryLeftOnlyThere(t *testing.T) {
 		t.Error("the holder keeps its copy after the commit")
 	}
 }
+
+// A mark starts another catch-up, so the verification would otherwise mark that member for every batch.
+func TestVerificationMarksNoMemberThatHasTheRecordsWhileItCatchesUp(t *testing.T) {
+	m := startLongVerification(t)
+	member, lagging := m.devices[0], m.devices[2]
+	m.changeView(nil, nil, []*testDevice{lagging})
+	lagging.shards[0].catchUp.timer.Stop()
+	m.runFor(20 * time.Second)
+	if lagging.shards[0].isCovered() {
+		t.Fatal("the catch-up has finished")
+	}
+	if !member.IsVoter(0) || len(member.marks) > 0 {
+		t.Errorf("the member is a voter: %t, after %d marks; expected true and 0", member.IsVoter(0), len(member.marks))
+	}
+}
