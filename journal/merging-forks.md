@@ -24,6 +24,8 @@ A device without a quorum gets no such view, and must still be able to move. It 
 
 Clones in different histories no longer exchange priorities. The tie test passes 1,500 seeds.
 
+Images of the mesh's current view made no fork at all: their branch looked like its successor, so the originals followed it, and the jobs since the images were lost. A member with a quorum now answers a branch that it has not voted for with a view of its own. One that has only missed the vote follows up to 6 s later.
+
 "An idle side never wins" is no total order, because three histories fork at different epochs. Three that meet within the same seconds can each lose to the next. Their records stay on the disks. That case is untested.
 
 ## The loser's records

@@ -163,30 +163,40 @@ func TestRestoredDevicesDoNotReplaceTheRunningMesh(t *testing.T) {
 func TestImagesThatWinGainTheJobsFromBeforeTheFork(t *testing.T) {
 	t.Parallel()
 	const deviceCount = 5
-	runOnSeedCount(t, 5, func(s *simulation) {
-		s.tuning.ShardCount = 2
-		s.executor.blobOutputThreshold, s.executor.blobSize = 64, 64<<10
-		s.formMesh(deviceCount)
-		originals := s.listDevices()
-		for _, d := range originals {
-			s.backUpDevice(d)
-		}
-		for range 20 {
-			s.commitNewJob(clientWait)
-		}
-		s.syncDisks()
-		s.restartDevice(originals[0])
-		s.runFor(10 * time.Second)
-		s.startFork(s.selectDevices(originals...).invert())
-		for _, d := range originals {
-			s.cloneImage(d, d.backup)
-		}
-		s.runFor(30 * time.Second)
-		images := s.listDevices()[deviceCount:]
-		s.submitJobsToSecondHistory(images[0], 1, 8, clientWait, history.StatusCommitted)
-		s.healFork()
-		s.requireWinners(images)
-	})
+	for _, hasLaterView := range []bool{true, false} {
+		runOnSeedCount(t, 5, func(s *simulation) {
+			s.tuning.ShardCount = 2
+			s.executor.blobOutputThreshold, s.executor.blobSize = 64, 64<<10
+			s.link = linkProfile{roundTripTime: 2 * time.Millisecond} // No write marks a member, which would end the epoch.
+			s.formMesh(deviceCount)
+			s.runFor(30 * time.Second)
+			imageEpoch := s.latestView.Epoch
+			originals := s.listDevices()
+			for _, d := range originals {
+				s.backUpDevice(d)
+			}
+			for range 20 {
+				s.commitNewJob(clientWait)
+			}
+			s.syncDisks()
+			if hasLaterView {
+				s.restartDevice(originals[0])
+			}
+			s.runFor(10 * time.Second)
+			s.startFork(s.selectDevices(originals...).invert())
+			for _, d := range originals {
+				s.cloneImage(d, d.backup)
+			}
+			s.runFor(30 * time.Second)
+			images := s.listDevices()[deviceCount:]
+			s.submitJobsToSecondHistory(images[0], 1, 8, clientWait, history.StatusCommitted)
+			if s.latestView.Epoch > imageEpoch != hasLaterView {
+				s.fail("set-up", "the originals have view %d, and the images were made in view %d", s.latestView.Epoch, imageEpoch)
+			}
+			s.healFork()
+			s.requireWinners(images)
+		})
+	}
 }
 
 // The whole group of a shard is on the side that loses, so the other history waits for device IDs that no longer exist.
