@@ -16,8 +16,8 @@ import (
 const (
 	// pendingRecordWait is how long one page of a listing waits for the values of saved records.
 	pendingRecordWait = 2 * time.Second
-	// maxConcurrentListings is half of what a node admits.
-	maxConcurrentListings = 2
+	// maxConcurrentPages is half of what a node admits.
+	maxConcurrentPages = 2
 )
 
 // indexPrefixes start the records that only help a sender find other sheets. No state depends on them.
@@ -54,7 +54,8 @@ func (s *Service) Sum(ctx context.Context, day, prefix string) (sum *client.Sum,
 	} else {
 		sum, err = c.sumDay(ctx, day)
 	}
-	return sum, c.failures, err
+	slices.SortFunc(c.failures, func(left, right model.ShardFailure) int { return cmp.Compare(left.Shard, right.Shard) })
+	return sum, slices.CompactFunc(c.failures, func(left, right model.ShardFailure) bool { return left.Shard == right.Shard }), err
 }
 
 func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, error) {
@@ -142,7 +143,7 @@ func (c *collector) isListed(day string) bool { return day == "" || slices.Conta
 func (c *collector) addDays(ctx context.Context, days []string) error {
 	for len(days) > 0 {
 		var filters []model.ListFilter
-		for ; len(days) > 0 && len(filters) < maxConcurrentListings; days = days[1:] {
+		for ; len(days) > 0; days = days[1:] {
 			if len(c.listedDays) == 0 {
 				filters, c.listedDays = append(filters, c.MakeDayFilter(days[0])), append(c.listedDays, days[0])
 			} else if !c.isListed(days[0]) {
@@ -177,24 +178,31 @@ func (s *Service) MakeDayFilter(day string) model.ListFilter {
 	return filter
 }
 
-// addListing parses each page while it requests the next one.
+// addListing reads a listing of several pages in concurrent ranges of keys. Pages that overlap add nothing twice.
 func (c *collector) addListing(ctx context.Context, filter model.ListFilter) error {
 	filter.IncludesOutputs = true
-	page, err := c.device.ListPage(ctx, filter, model.JobKey{})
-	for isLast := false; err == nil && !isLast; {
-		if page.Cause != model.CauseNone {
-			return &UnavailableError{model.Answer{Cause: page.Cause}}
-		}
-		current := page
-		isLast = current.Next == model.JobKey{}
-		err = runSteps(func() error { return c.addPage(ctx, current) }, func() (err error) {
-			if !isLast {
-				page, err = c.device.ListPage(ctx, filter, current.Next)
-			}
-			return err
-		})
+	next, err := c.listPage(ctx, filter, model.JobKey{})
+	if err != nil || next == (model.JobKey{}) {
+		return err
 	}
-	return err
+	starts := slices.DeleteFunc([]model.JobKey{next, {0x55}, {0xaa}}, func(start model.JobKey) bool { return start.Compare(next) < 0 })
+	return runConcurrently(starts, func(index int, from model.JobKey) (err error) {
+		for err == nil && from != (model.JobKey{}) && (index+1 == len(starts) || from.Compare(starts[index+1]) < 0) {
+			from, err = c.listPage(ctx, filter, from)
+		}
+		return err
+	})
+}
+
+// listPage returns the start of the next page.
+func (c *collector) listPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.JobKey, error) {
+	c.pageSlots <- struct{}{}
+	page, err := c.device.ListPage(ctx, filter, from)
+	<-c.pageSlots
+	if err != nil || page.Cause != model.CauseNone {
+		return from, cmp.Or[error](err, &UnavailableError{model.Answer{Cause: page.Cause}})
+	}
+	return page.Next, c.addPage(ctx, page)
 }
 
 // addPage reads what a listing omits: the message of a failure, a large output, and the value of a record that is about to commit.

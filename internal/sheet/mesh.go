@@ -71,6 +71,7 @@ type Service struct {
 	installations       singleflight.Group
 	getTime             func() time.Time
 	days, siteDecisions cachedLog
+	pageSlots           chan struct{}
 	imports             importCache
 }
 
@@ -93,6 +94,7 @@ func NewService(device Device) *Service {
 		getTime:       time.Now,
 		days:          cachedLog{name: dayLog, lifetime: time.Second},
 		siteDecisions: cachedLog{name: siteDecisionLog},
+		pageSlots:     make(chan struct{}, maxConcurrentPages),
 		imports:       importCache{byDay: map[string]*importedDay{}},
 		tally:         newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
 		record:        newProgram(func() ([]byte, error) { return recordModule, nil }),

@@ -124,20 +124,30 @@ func TestTotals(t *testing.T) {
 	}
 }
 
-func BenchmarkSum(b *testing.B) {
-	s := newScript(b)
-	for index := range 10_000 {
+// sendDeliveries sends sheetCount sheets of 40 items for 300 sites, and returns a check of their sum.
+func sendDeliveries(t testing.TB, sheetCount int) (checkSum func()) {
+	s := newScript(t)
+	for index := range sheetCount {
 		totals := fmt.Sprintf("Camp_%d=1", index%300)
 		for item := range 39 {
 			totals += fmt.Sprintf(",Camp_%d:Tent_%d=%d", index%300, item, index)
 		}
 		s.runLines("send " + totals + " add")
 	}
-	for b.Loop() {
-		sum, _, err := s.service.Sum(b.Context(), formatDay(1), "")
-		if err != nil || sum.Items[0].Quantity != "10000" {
-			b.Fatal(sum.Items, err)
+	return func() {
+		sum, _, err := s.service.Sum(t.Context(), formatDay(1), "")
+		if err != nil || !sum.Complete || sum.Items[0].Quantity != fmt.Sprint(sheetCount) {
+			t.Fatalf("the totals are %+v, %v; expected a complete sum with %d of rice", sum.Items, err, sheetCount)
 		}
+	}
+}
+
+func TestSumOfSeveralPages(t *testing.T) { sendDeliveries(t, 1000)() }
+
+func BenchmarkSum(b *testing.B) {
+	checkSum := sendDeliveries(b, 10_000)
+	for b.Loop() {
+		checkSum()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"io"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -141,15 +142,24 @@ func (m *Mesh) GetStatus() node.Status {
 	return node.Status{Status: model.Status{FieldSize: m.UnreachableCount}, HasDiskSpace: true}
 }
 
-// ListPage returns all selected jobs, in random order.
-func (m *Mesh) ListPage(_ context.Context, filter model.ListFilter, _ model.JobKey) (page model.ListPage, _ error) {
+// maxPageLength is exceeded only in the tests of large sums.
+const maxPageLength = 200
+
+// ListPage returns the selected jobs from a key on, in random order if they fit one page.
+func (m *Mesh) ListPage(_ context.Context, filter model.ListFilter, from model.JobKey) (page model.ListPage, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.ListingCount++
 	for id, answer := range m.jobs {
-		if filter.SelectsJob(id, answer.Spec.Program.Digest) {
+		if filter.SelectsJob(id, answer.Spec.Program.Digest) && model.HashJobID(id).Compare(from) >= 0 {
 			page.Jobs = append(page.Jobs, model.ListedJob{ID: id, Spec: answer.Spec, Outcome: answer.Outcome})
 		}
+	}
+	if len(page.Jobs) > maxPageLength {
+		slices.SortFunc(page.Jobs, func(left, right model.ListedJob) int {
+			return model.HashJobID(left.ID).Compare(model.HashJobID(right.ID))
+		})
+		page.Jobs, page.Next = page.Jobs[:maxPageLength], model.HashJobID(page.Jobs[maxPageLength].ID)
 	}
 	return page, nil
 }
