@@ -57,7 +57,7 @@ func TestWebPageShowsTheSum(t *testing.T) {
 	u.runCeres(0, "sites", "expect", "Hilltop", "Riverside", markup)
 	u.sendFile(0, "hilltop.csv", formatSheet("Hilltop", 70)+"Hilltop,Total,70,kg\n", "run", "tally")
 	u.sendFile(0, "morning.csv", formatSheet("Riverside", 500)+"Riverside,Water,3000,L\nRiverside,Blankets,200,pcs\n", "run", "tally")
-	u.sendFile(7, "evening.csv", formatSheet("Riverside", 420)+"Riverside,Water,1800,L\n", "run", "tally")
+	eveningID, _ := u.sendFile(7, "evening.csv", formatSheet("Riverside", 420)+"Riverside,Water,1800,L\n", "submit", "tally")
 	page.runActions(chromedp.Navigate(strings.TrimSpace(u.runCeres(0, "web").stdout)))
 	page.waitForText("#today", "Sheets count in the sum of")
 	page.pressButton("Day's sum")
@@ -66,6 +66,10 @@ func TestWebPageShowsTheSum(t *testing.T) {
 	page.waitForText("#sum-questions", "Riverside, Blankets200 pcsnone")
 	page.waitForText("#sum-sheets > :first-child", "Left out")
 	page.checkLayout("sum")
+	// A late answer to an earlier question does not answer this one.
+	page.runActions(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void import("/transfer.js").then(({decideSheet}) =>
+		decideSheet(%q, "confirmation", [["question", "other_day"]])).then(({state}) => window.lateState = state)`, eveningID)))
+	page.waitForCondition(`window.lateState === "undecided"`)
 	page.pressButton("It replaces that one")
 	page.waitForText("#sum-items", "Rice490 kg")
 	page.pressButton("Excuse")

@@ -98,6 +98,12 @@ func (s *Server) getSheet(writer http.ResponseWriter, request request) error {
 }
 
 func (s *Server) confirmSheet(writer http.ResponseWriter, request request) error {
+	if request.query.Has("question") {
+		current, err := s.sheets.Get(request.Context(), request.jobID)
+		if err != nil || string(current.Question) != request.query.Get("question") {
+			return s.writeDecided(writer, current, err)
+		}
+	}
 	result, err := s.sheets.Confirm(request.Context(), request.jobID, request.query["other_id"])
 	return s.writeDecided(writer, result, err)
 }

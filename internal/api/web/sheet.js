@@ -99,7 +99,8 @@ export function createDecisionButtons({ id, state, question, repeated, other_id:
     decide(async () => (!removedId || (await confirmRemoval(removedId)) ? decideSheet(id, action, parameters) : getSheet(id)))));
   const buttons = [];
   if (state === "undecided" && [undefined, "other_day", "unknown_site"].includes(question)) {
-    buttons.push(offerDecision({ other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it", "confirmation"));
+    const label = { other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it";
+    buttons.push(offerDecision(label, "confirmation", [["question", question ?? ""]]));
   }
   if (state === "replaced") buttons.push(offerDecision("Restore this file", "replacement", [["other_id", otherId]], otherId));
   // The card of a repetition shows another upload's sheet, so withdrawing it would not remove a copy.
