@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func startServer(t *testing.T, handle http.HandlerFunc) *Client {

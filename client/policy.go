@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/node/identity"
 )
 
 // AdministratorKeyFileName is the file in which `ceres init` leaves the administrator key.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // uploadTimeout bounds an upload that several submissions share.

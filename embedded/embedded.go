@@ -16,8 +16,8 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/api"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/node/sandbox"
 	"cepheid.example/ceres/internal/outbox"
-	"cepheid.example/ceres/internal/sandbox"
 )
 
 // DefaultAPIAddress is a free port on the loopback interface.

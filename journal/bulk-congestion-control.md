@@ -6,7 +6,7 @@ T9 asks for 8 MiB at a whole group within 7 s on field links (25 ms, 5 ms jitter
 
 ## Method
 
-Every option ran in the real exchange code, in virtual time, over a first-in-first-out uplink with a 1 s buffer. Figures are medians of five seeds. All options are in commit 7a6784c: `go test -tags experiment -run Compare -v ./internal/blob`. Parallel streams are the blob cut into equal parts, each with its own window. The loss-based option is Reno; CUBIC was not built.
+Every option ran in the real exchange code, in virtual time, over a first-in-first-out uplink with a 1 s buffer. Figures are medians of five seeds. All options are in commit 7a6784c: `go test -tags experiment -run Compare -v ./internal/node/blob`. Parallel streams are the blob cut into equal parts, each with its own window. The loss-based option is Reno; CUBIC was not built.
 
 "Late share" is the part of a shared uplink that a transfer gets from 1.5 s to 3 s after it joins another; 50% is fair. "Queue" is the wait at the sender's uplink.
 

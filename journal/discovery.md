@@ -10,7 +10,7 @@ A general mDNS library answers every query, so the responder is written on `gola
 
 Members answer after a random delay and stay silent once three others have answered. With a uniform delay of 500 ms, 500 members and 100 ms of multicast latency, about 100 would answer before hearing anyone (calculated). The delay's density therefore grows exponentially towards its end, so that the earliest answers are far apart. A lone member pays for that with a delay of nearly 500 ms.
 
-Results of `go test -v ./internal/discovery`, from the real scheduling code on a simulated link:
+Results of `go test -v ./internal/node/discovery`, from the real scheduling code on a simulated link:
 
 | Case | Packets |
 | --- | --- |

@@ -31,7 +31,7 @@ The queue refuses messages and client requests beyond 8,192 events or 16 MiB. A 
 
 ## The timer
 
-One timer serves the core's earliest deadline and the store's late commit. It is reset whenever that deadline changes, also to a later one, so it never fires for nothing. On the last row's load a timerfd (`internal/timer`) cost 12.85, 12.27, 12.08 ms per job, and `time.AfterFunc` 13.57, 12.77, 13.01.
+One timer serves the core's earliest deadline and the store's late commit. It is reset whenever that deadline changes, also to a later one, so it never fires for nothing. On the last row's load a timerfd (`internal/node/timer`) cost 12.85, 12.27, 12.08 ms per job, and `time.AfterFunc` 13.57, 12.77, 13.01.
 
 An idle member of a two-device mesh, with one thread and discovery on, was scheduled 11 times in 10 s and used 2.4 ms of CPU.
 

@@ -10,7 +10,7 @@ A deterministic guest returns the same output from every execution, so a double 
 | --- | --- |
 | Porcupine alone | It says only "not linearizable", and cannot express receipts, deadlines, the minority rule or the expected output. Its search is exponential in the concurrent operations on one ID, which a retry storm produces. |
 | Direct rules alone | One pass per ID, with a message that names the two conflicting operations. A missing rule would go unnoticed. |
-| Both (chosen) | 5.1 s for a million operations on 500,000 IDs (`go test ./internal/history -bench .`, one run on a shared AMD EPYC). On 20,000 randomly corrupted histories the two methods reject exactly the same ones. |
+| Both (chosen) | 5.1 s for a million operations on 500,000 IDs (`go test ./internal/verify/history -bench .`, one run on a shared AMD EPYC). On 20,000 randomly corrupted histories the two methods reject exactly the same ones. |
 
 A submission is two operations in the Porcupine model: an effect that may land at any later time, and an observation. As one operation it would reject a correct history, in which a read sees "pending" while a waiting submission is still on its way to "committed".
 

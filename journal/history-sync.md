@@ -8,11 +8,11 @@ After 14 days a shard holds 12,200 outcomes, 3.7 MB. A marked member lacks one o
 
 **Prefix fingerprint.** Every outcome carries a sequence number, about the shard's size when it ran, and equal on all replicas. The ledger keeps the XOR of all keys. The receiver sends its newest 8 keys and the XOR of the rest. If the source's XOR differs, the receiver lists four times as many keys.
 
-**Range-based reconciliation** (commit 4ecfa5d, `internal/repair/range_test.go`). The receiver splits each differing range in 16 and sends the parts' fingerprints, or the keys once a range has at most 16. It ran on the same ledger, with message sizes computed from the wire format's rules. It had no stored tree of fingerprints, which would add writes to every commit.
+**Range-based reconciliation** (commit 4ecfa5d, `internal/protocol/repair/range_test.go`). The receiver splits each differing range in 16 and sends the parts' fingerprints, or the keys once a range has at most 16. It ran on the same ledger, with message sizes computed from the wire format's rules. It had no stored tree of fingerprints, which would add writes to every commit.
 
 Per-source cursors were not built. Under field churn a source lives ten minutes, so a returning device seldom meets one for which it has a cursor, and would need one of the other two anyway.
 
-`go test -run '^$' -bench Sync -benchtime 1x ./internal/repair` at that commit, one source. Each cell has overhead bytes, round trips, and records read on both sides.
+`go test -run '^$' -bench Sync -benchtime 1x ./internal/protocol/repair` at that commit, one source. Each cell has overhead bytes, round trips, and records read on both sides.
 
 | Missing | Missed bytes | Prefix | Ranges |
 | --- | --- | --- | --- |

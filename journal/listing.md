@@ -17,7 +17,7 @@ Only the chosen design was built; the others were rejected on paper.
 
 ## Results
 
-Simulated time on field links, mean of five listings with outputs (`go test ./internal/sim -run none -bench Listing -benchtime 1x`):
+Simulated time on field links, mean of five listings with outputs (`go test ./internal/verify/sim -run none -bench Listing -benchtime 1x`):
 
 | Devices | No jobs | 1,000 jobs | 10,000 jobs |
 | --- | --- | --- | --- |

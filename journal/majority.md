@@ -66,7 +66,7 @@ So the two quorums are now separate. Jobs need more than half of the day's peak 
 | Shards blocked after an evening under load, with the first 56, 70 and 80% back | 100, 91, 55% | 72, 11, 1% | 100, 100, 1% | 100, 19, 2% |
 | The same with random devices back | 54, 33, 15% | 1, 0, 0% | 27, 0, 0% | 75, 1, 0% |
 
-The benchmarks are in `internal/sim/field_benchmark_test.go`, with 1 to 10 seeds each; `MinViewShare` sets the share of F. No quorum counts as 100% blocked. The last three columns include the synced marks and the wider claims below.
+The benchmarks are in `internal/verify/sim/field_benchmark_test.go`, with 1 to 10 seeds each; `MinViewShare` sets the share of F. No quorum counts as 100% blocked. The last three columns include the synced marks and the wider claims below.
 
 Three quarters is the only setting that survives both churn and the two cuts. It costs at least 95 lines more than listing no absent member, and has these drawbacks:
 

@@ -30,7 +30,7 @@ One differing shard costs 16 ordinary queries. A shard that is empty at the sour
 
 ## Result
 
-`go test -run '^$' -bench PowerCut -benchtime 1x ./internal/sim`, one seed, per device, before → after. Messages are those of transfers and handovers, and bytes include datagram headers.
+`go test -run '^$' -bench PowerCut -benchtime 1x ./internal/verify/sim`, one seed, per device, before → after. Messages are those of transfers and handovers, and bytes include datagram headers.
 
 | Link | Devices | Records | Messages | KB | Seconds |
 | --- | --- | --- | --- | --- | --- |

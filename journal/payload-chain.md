@@ -2,7 +2,7 @@
 
 ## Problem
 
-Seven copies of 8 MiB from one 20 Mbit/s uplink take 26 s (calculated). The origin has to upload once, and still reach everyone when members are dead, late or slow. Figures below are from the tests in `internal/blob`, in virtual time.
+Seven copies of 8 MiB from one 20 Mbit/s uplink take 26 s (calculated). The origin has to upload once, and still reach everyone when members are dead, late or slow. Figures below are from the tests in `internal/node/blob`, in virtual time.
 
 ## Choice
 

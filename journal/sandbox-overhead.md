@@ -2,7 +2,7 @@
 
 At 16,000 jobs/s on 16 cores, a job has 1 ms of CPU time for everything. The sandbox's floor is one pipe round trip (two writes, two reads, two context switches) plus an instantiation.
 
-All figures are from `internal/sandbox/benchmark_test.go` on a busy, shared virtual machine, three runs of each version, alternating. Identical runs differed by up to 2x.
+All figures are from `internal/node/sandbox/benchmark_test.go` on a busy, shared virtual machine, three runs of each version, alternating. Identical runs differed by up to 2x.
 
 The first version already had warm executors, one reused linear memory that is cleared after the response, one write and one read per frame, and no system call for the time limit. These were not measured separately. It took about 125 µs a job when the two processes were on different cores, and 35 to 47 µs on one. In the first case `perf` put 66% of the samples in the kernel's wake-up and context switch, and no Go function above 2%. Encoding the headers by hand in place of `encoding/binary` could gain a few percent at most, and was not done.
 

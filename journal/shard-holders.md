@@ -6,7 +6,7 @@ Every join and every death copies about 7 shards, 27 MB after 14 days. Should a 
 
 ## Measurement
 
-`go test -run '^$' -bench HolderPolicy -benchtime 1x ./internal/repair` applies 30 minutes of field churn to the real placement of 4,000 devices. It runs no protocol. Every replacement is a new device.
+`go test -run '^$' -bench HolderPolicy -benchtime 1x ./internal/protocol/repair` applies 30 minutes of field churn to the real placement of 4,000 devices. It runs no protocol. Every replacement is a new device.
 
 | Fleet | Holders | Count | Shard copies a minute | Replicas lost a minute | Most shards on a device |
 | --- | --- | --- | --- | --- | --- |

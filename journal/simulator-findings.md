@@ -120,7 +120,7 @@ Fix: a kept copy is offered again when the group changes. Members that become un
 2. The jobs commit. Ten former holders still have uncommitted records of them, learn of each commit from the proposer d69, and fetch the output from it.
 3. d69 then writes the outcome of j163901. The group's fetches of that output wait 20 s behind those copies, which nobody needs.
 
-Step 1 was partly the model: a real receiver that gets no data for 1 s moves to an idle source. Steps 2 and 3 were real. In `internal/blob`, a fetch behind 18 MiB of other copies took 7.5 s on field links, and takes under 2 s with priorities.
+Step 1 was partly the model: a real receiver that gets no data for 1 s moves to an idle source. Steps 2 and 3 were real. In `internal/node/blob`, a fetch behind 18 MiB of other copies took 7.5 s on field links, and takes under 2 s with priorities.
 
 | Change | The run ends at (the faults stop at 22 s) |
 | --- | --- |
@@ -218,7 +218,7 @@ Only the unknown epochs of the severe step had waited for former holders. Now al
 
 The same condition closes a gap that needs no recovery. A cloned first image of the founder claimed epoch 1, whose group is the founder alone, and so covered it without its writes while the current group had them. A restarted group of one now counts only after the holders.
 
-The random seeds reach these rules about once in 300,000, so they have scripted tests in `internal/repair` and no mutation.
+The random seeds reach these rules about once in 300,000, so they have scripted tests in `internal/protocol/repair` and no mutation.
 
 ## A pending severe step removed the working majority (safety)
 

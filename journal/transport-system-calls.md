@@ -32,7 +32,7 @@ The same program with `delay=25ms,jitter=5ms,loss=1%,rate=20mbit`:
 | timerfd, exact | 165, 181, 159 | 2.17 |
 | **timerfd, packets within 1 ms share the later wake-up** | 159, 158, 171 | 1.93 |
 
-Early release was a wrong guess: the runtime's poller already rounds to milliseconds. It would also have made the emulated link faster than specified. A timerfd in the poller (`internal/timer`) does not wake the monitor thread, and saves 13% by the medians.
+Early release was a wrong guess: the runtime's poller already rounds to milliseconds. It would also have made the emulated link faster than specified. A timerfd in the poller (`internal/node/timer`) does not wake the monitor thread, and saves 13% by the medians.
 
 Emulation still costs about 70 µs a datagram, one wake-up, which a real link would not. Delaying at the receiver would not remove it: the arrival would wake the process once and the timer again.
 

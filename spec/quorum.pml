@@ -42,7 +42,7 @@
 #define MAJORITY  (DEVICES / 2 + 1)
 #define ALL_MARKS (bitOf(MARKS) - 1)
 
-/* V5: the fields of quorumRule in internal/membership. */
+/* V5: the fields of quorumRule in internal/protocol/membership. */
 #if defined(RECOVERY) || defined(WITHOUT_EXTRA_VOTE)
 #define WITH_RESTARTED MAJORITY
 #else

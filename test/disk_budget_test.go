@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 func TestFullDeviceRefusesJobsUntilItsFormerShardsAreDropped(t *testing.T) {

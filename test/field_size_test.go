@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 func requireFieldSize(t *testing.T, node *harness.Node, expected int) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // TestRefusalsPrecedeAFullDisk needs the privilege to mount a tmpfs. Each disk has 64 MiB, so its reserve is 16 MiB.

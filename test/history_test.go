@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // quorumSearchTime is longer than restarted devices take to form a quorum, if they are one.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 func makeBlobPath(node *harness.Node, content []byte) string {
@@ -48,7 +48,7 @@ func addReplicatedNode(t *testing.T, cluster *harness.Cluster) *harness.Node {
 func TestOutputLostOnEveryHolderAffectsOnlyItsJob(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 3, 5)
-	behaviors, err := os.ReadFile("../internal/sandbox/testdata/behaviors.wasm")
+	behaviors, err := os.ReadFile("../internal/node/sandbox/testdata/behaviors.wasm")
 	requireNoError(t, err)
 	outputs := map[string][]byte{"lost": bytes.Repeat([]byte("l"), 200<<10), "intact": bytes.Repeat([]byte("i"), 200<<10)}
 	for id, output := range outputs {
@@ -100,7 +100,7 @@ func TestSavedJobCommitsThoughItsWorkerCannotReadTheOutput(t *testing.T) {
 		}
 	}
 	setPaused(true, nodes...)
-	behaviors, err := os.ReadFile("../internal/sandbox/testdata/behaviors.wasm")
+	behaviors, err := os.ReadFile("../internal/node/sandbox/testdata/behaviors.wasm")
 	requireNoError(t, err)
 	output := bytes.Repeat([]byte("o"), 200<<10)
 	_, err = nodes[0].GetEndpoint().Client.Submit(t.Context(), client.Submission{ID: "photo", Program: client.NewProgram(behaviors), Input: append([]byte(copySelector), output...)})

@@ -13,7 +13,7 @@ import (
 	"runtime"
 	"testing"
 
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 var executable string

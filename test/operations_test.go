@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // conditionTimeout bounds every wait. No test depends on finishing sooner.

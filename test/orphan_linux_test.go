@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cepheid.example/ceres/internal/bench"
+	"cepheid.example/ceres/internal/verify/bench"
 )
 
 func TestClusterServesABenchAndItsNodesDieWithIt(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/load"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/load"
 )
 
 const (
@@ -94,7 +94,7 @@ func (m *fieldMesh) runJob(ctx context.Context, submission client.Submission, ex
 
 // BenchmarkLargeJob measures T9. With 7 nodes the submitter is in every group, and with 30 rarely.
 func BenchmarkLargeJob(b *testing.B) {
-	behaviors, err := os.ReadFile("../internal/sandbox/testdata/behaviors.wasm")
+	behaviors, err := os.ReadFile("../internal/node/sandbox/testdata/behaviors.wasm")
 	requireNoError(b, err)
 	makeSpinJob := func(runTime time.Duration) func() (client.Program, []byte, []byte) {
 		iterationCount := uint64(runTime.Milliseconds()) * programs.SpinIterationsPerMillisecond

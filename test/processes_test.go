@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/verify/history"
 )
 
 // The history checker confirms a blocked shard from these periods and device IDs.

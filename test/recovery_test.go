@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // filterSurvivingJobs returns the jobs that some device outside lost stores as committed.

@@ -14,7 +14,7 @@ import (
 // BenchmarkOutputRepair measures how long a new device on a field link takes to copy 24 MiB of outputs.
 func BenchmarkOutputRepair(b *testing.B) {
 	const totalSize = 24 << 20
-	behaviors, err := os.ReadFile("../internal/sandbox/testdata/behaviors.wasm")
+	behaviors, err := os.ReadFile("../internal/node/sandbox/testdata/behaviors.wasm")
 	requireNoError(b, err)
 	for _, outputSize := range []int{64 << 10, 1 << 20, 6 << 20} {
 		b.Run(fmt.Sprintf("%dKiB", outputSize>>10), func(b *testing.B) {

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/bench"
-	"cepheid.example/ceres/internal/chaos"
-	"cepheid.example/ceres/internal/demo"
-	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/verify/bench"
+	"cepheid.example/ceres/internal/verify/chaos"
+	"cepheid.example/ceres/internal/verify/demo"
+	"cepheid.example/ceres/internal/verify/history"
 )
 
 func TestDemoChecksOutcomesAndCleansUp(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/history"
-	"cepheid.example/ceres/internal/load"
+	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/load"
 )
 
 // sourceInsertion adds text after each occurrence of anchor in a file below internal/.

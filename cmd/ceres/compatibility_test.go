@@ -17,12 +17,12 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/ledger"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/placement"
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/store"
+	"cepheid.example/ceres/internal/protocol/ledger"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // A fixture is an archive of the data directories of a killed mesh. Its keys
@@ -32,7 +32,7 @@ const (
 	fixtureManifestName = "manifest.json"
 
 	// The first five bytes of this program's input select what it does.
-	behaviorsProgram = "../../internal/sandbox/testdata/behaviors.wasm"
+	behaviorsProgram = "../../internal/node/sandbox/testdata/behaviors.wasm"
 	copyToStdout     = "\x00\x01\x00\x00\x00"
 	exitWithCode7    = "\x01\x07\x00\x00\x00"
 )

@@ -17,8 +17,8 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/export"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 type exportResult struct {

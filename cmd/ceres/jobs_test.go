@@ -14,7 +14,7 @@ import (
 	"github.com/creack/pty"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 func TestJobs(t *testing.T) {

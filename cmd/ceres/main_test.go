@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 func TestForeignAndFailedOutcomesAreNoSuccess(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // startLossyProxy returns the URL of a proxy to u's node. While losesResponses is set, sheets reach the node and their responses are lost.

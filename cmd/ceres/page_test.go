@@ -15,7 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "a directory that receives screenshots of the web page")

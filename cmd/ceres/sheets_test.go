@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // makeNoonEnvironment selects a time zone in which the day does not end during a test.

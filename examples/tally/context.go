@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // contextChecker looks for what would change a quantity's meaning in the cells

@@ -17,7 +17,7 @@ import (
 	"runtime/debug"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // skipReason says why a row is not counted.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode"
 
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // decimalMark is a convention for writing numbers. The other mark groups thousands.

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 const maxCellSize = 200

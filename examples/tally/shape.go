@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // shapeChecker finds the CSV rows that a missing quote has split wrongly.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // sumEvidence counts the groups of a site that repeat those of other sites.

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // totalLabel is a cell that marks its row as the sheet's own total.

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // maxRowErrorCount limits the rows that one run reports, so that they fit an outcome's stderr.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // role is what a column holds.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // These limits keep the totals inside a job's memory.

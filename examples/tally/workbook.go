@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/examples/tally/sheet"
-	"cepheid.example/ceres/internal/supply"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // worksheet is a worksheet that has rows, with the row that is nearest to a header.

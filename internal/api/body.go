@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // maxBufferedBodySize bounds the bytes of request bodies that readBody holds in memory.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // describeReadTimeout keeps the description of a stuck job from waiting for the read's own timeout.

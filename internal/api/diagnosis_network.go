@@ -7,8 +7,8 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/reachability"
-	"cepheid.example/ceres/internal/transport"
+	"cepheid.example/ceres/internal/node/reachability"
+	"cepheid.example/ceres/internal/node/transport"
 )
 
 const remedyBlockedPath = "let UDP traffic to the mesh port pass between all devices: check firewalls, routes, NAT and the access point's client isolation"

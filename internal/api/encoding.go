@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // maxJSONRequestSize holds a drop filter with 20,000 addresses.

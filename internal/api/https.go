@@ -15,7 +15,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
 const (

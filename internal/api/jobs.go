@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func (s *Server) putJob(writer http.ResponseWriter, request request) error {

@@ -17,7 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var specialJobIDs = []string{

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (

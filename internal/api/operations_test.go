@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/membership"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var testAdministrator = identity.NewAdministrator()

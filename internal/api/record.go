@@ -2,7 +2,7 @@ package api
 
 import (
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // ConvertRecord returns the JSON form of record's spec and outcome, without a state and without the output's bytes.

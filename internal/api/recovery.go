@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/membership"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func (s *Server) surveyMembers(ctx context.Context) (survey membership.Survey, answering []*model.Member, err error) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 const (

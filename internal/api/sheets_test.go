@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestSumReportsFailedShardsAndQueuedSheets(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/outbox"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const maxSumTransferTime = 10 * time.Minute

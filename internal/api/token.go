@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"cepheid.example/ceres/internal/bench"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/load"
+	"cepheid.example/ceres/internal/verify/bench"
+	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/load"
 )
 
 const (

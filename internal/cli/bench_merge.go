@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"cepheid.example/ceres/internal/bench"
-	"cepheid.example/ceres/internal/harness"
-	"cepheid.example/ceres/internal/history"
+	"cepheid.example/ceres/internal/verify/bench"
+	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/history"
 )
 
 type benchMergeFlags struct {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"cepheid.example/ceres/internal/chaos"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/verify/chaos"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 type chaosCommand struct {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/sandbox"
+	"cepheid.example/ceres/internal/node/sandbox"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type checkCommand struct {

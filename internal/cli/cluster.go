@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/harness"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/verify/harness"
 )
 
 // crashPollInterval is how often "ceres cluster" looks for nodes that have exited.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"cepheid.example/ceres/internal/demo"
+	"cepheid.example/ceres/internal/verify/demo"
 )
 
 type demoCommand struct {

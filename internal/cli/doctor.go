@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/programs"
 )
 

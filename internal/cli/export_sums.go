@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/export"
-	"cepheid.example/ceres/internal/sheet"
 )
 
 // sumExport writes the sum of each day that has an exported sheet.

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 // idFlags choose the ID of a submitted job.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"cepheid.example/ceres/embedded"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type initCommand struct {

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 type listCommand struct {

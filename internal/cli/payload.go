@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // stdinPath stands for standard input in place of a file name.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/programs"
-	"cepheid.example/ceres/internal/sheet"
 )
 
 // isBuiltinJob reports whether job runs input through some release of the built-in program name.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 // unsettledStates lists the states that leave a sum incomplete. The first one that occurs sets the exit code.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 type sitesCommand struct {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type submitCommand struct {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 const (

@@ -16,16 +16,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/ledger"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/store"
 	"cepheid.example/ceres/internal/outbox"
-	"cepheid.example/ceres/internal/placement"
-	"cepheid.example/ceres/internal/sheet"
-	"cepheid.example/ceres/internal/store"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/ledger"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // MaxConcurrentOutputs bounds the outputs that an export reads and writes at once.

@@ -12,9 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/placement"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 func checkFileName(t rapid.TB, id string) string {

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // Causes of a Gap, besides the API's error codes. A shard is listed under one cause.

@@ -3,8 +3,8 @@ package export
 import (
 	"math"
 
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/placement"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
 )
 
 // proof decides what a set of replicas proves; see journal/export.md. It assumes that none

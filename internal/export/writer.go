@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
 // Entries of the output directory; see docs/export.md.

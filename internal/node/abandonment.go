@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 
-	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
 // abandonedName is the file that holds the ID of an abandoned device.

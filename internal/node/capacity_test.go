@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // findBlobFile returns the path of the blob on node, or "".

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"os"
 
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/machine"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/store"
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var deviceRecordKey = []byte{store.DriverPrefix, 'd'}

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/store"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func listPaths(t *testing.T, elements ...string) []string {

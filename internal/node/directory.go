@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/store"
 )
 
 // Entries of the data directory; see docs/storage.md.

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"cepheid.example/ceres/internal/discovery"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/discovery"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // discoveryUpdateInterval is the least time between two looks at the core's status.

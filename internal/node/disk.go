@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"cepheid.example/ceres/internal/blob"
+	"cepheid.example/ceres/internal/node/blob"
 )
 
 const (

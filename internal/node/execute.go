@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"sync"
 
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/machine"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/sandbox"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/sandbox"
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const maxCachedProgramPaths = 256

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"cepheid.example/ceres/internal/ledger"
+	"cepheid.example/ceres/internal/protocol/ledger"
 )
 
 // errHistoryLost ends a driver whose history has lost (V7).

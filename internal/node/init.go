@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"cepheid.example/ceres/internal/core"
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/store"
+	"cepheid.example/ceres/internal/protocol/core"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // Init creates a mesh whose first member is the device in path, and returns the invite.

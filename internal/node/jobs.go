@@ -8,8 +8,8 @@ import (
 	"io"
 	"time"
 
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // maxRequestInputSize bounds Node.requestInputSize; further submissions are refused as overloaded.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestInvalidRequestsAreRefused(t *testing.T) {

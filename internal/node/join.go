@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/transport"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/node/transport"
 )
 
 // refusalTimeout is how long a refused first start waits for another contact to answer.

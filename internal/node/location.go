@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"cepheid.example/ceres/internal/identity"
+	"cepheid.example/ceres/internal/node/identity"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const (

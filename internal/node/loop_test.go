@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 func runFunctions(events []event) bool {

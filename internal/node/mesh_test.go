@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/membership"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/sandbox"
 	"cepheid.example/ceres/internal/programs"
-	"cepheid.example/ceres/internal/sandbox"
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const testTimeout = 60 * time.Second

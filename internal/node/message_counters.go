@@ -3,7 +3,7 @@ package node
 import (
 	"sync/atomic"
 
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // typeCounters has one counter for each wire.MessageType.

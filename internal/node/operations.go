@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/membership"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // listPageSize is the approximate size of one page of a listing, in bytes.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"sync"
 
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/membership"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const peersHeaderFormat = "ceres peers 1 %08x" // the version, and a CRC-32 of the other lines

@@ -5,9 +5,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"cepheid.example/ceres/internal/identity"
-	"cepheid.example/ceres/internal/machine"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // ReplicaPaths locates a store and its blobs.

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"cepheid.example/ceres/internal/atomicfile"
+	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
 const (

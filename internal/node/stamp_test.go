@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"cepheid.example/ceres/internal/store"
+	"cepheid.example/ceres/internal/node/store"
 )
 
 // A restore in place leaves a file that the backup also has, so only a newer stamp reveals it.

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/reachability"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/reachability"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // Counters are totals since the start of the process. Those of the transport

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"cepheid.example/ceres/internal/timer"
-	"cepheid.example/ceres/internal/transport"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/node/timer"
+	"cepheid.example/ceres/internal/node/transport"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const noDeadline = time.Duration(math.MaxInt64)

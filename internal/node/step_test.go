@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // The blob exchange serves peers, and can find a corrupt blob, before the core exists.

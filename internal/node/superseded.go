@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // maxListedSupersededJobs bounds the files that a status reads.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"cepheid.example/ceres/internal/blob"
-	"cepheid.example/ceres/internal/ledger/ledgertest"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/ledger/ledgertest"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestSupersededOutcomesAreReportedUntilTheirDirectoryIsDeleted(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // programUpload receives a program into a temporary file, so that a slow client occupies no memory and no validation slot.

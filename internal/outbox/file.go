@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // A job file is one line, with a JSON header and its CRC-32, followed by the

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // maxConcurrentSubmissions also bounds the memory of a flush, at 8 MiB each.

@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/atomicfile"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // Bounds of the outbox. Add fails with ErrFull beyond them.

@@ -16,9 +16,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var (

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (

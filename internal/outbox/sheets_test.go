@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/sheet"
-	"cepheid.example/ceres/internal/sheet/sheettest"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type meshDevice struct{ *sheettest.Mesh }

@@ -16,9 +16,9 @@ import (
 	"slices"
 	"strings"
 
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/programs/toolchain"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func main() {

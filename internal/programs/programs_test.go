@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/node/sandbox"
 	"cepheid.example/ceres/internal/programs"
-	"cepheid.example/ceres/internal/sandbox"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestMain(m *testing.M) {

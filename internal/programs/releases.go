@@ -4,7 +4,7 @@ import (
 	"strings"
 	"sync"
 
-	"cepheid.example/ceres/internal/model"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 var getNamesByDigest = sync.OnceValue(func() map[string]string {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"cepheid.example/ceres/internal/model"
 	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func TestFindNameKnowsOnlyBuiltInModules(t *testing.T) {

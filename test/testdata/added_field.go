@@ -8,9 +8,9 @@ import (
 	"reflect"
 	"sync"
 
-	"cepheid.example/ceres/internal/model"
-	"cepheid.example/ceres/internal/transport"
-	"cepheid.example/ceres/internal/wire"
+	"cepheid.example/ceres/internal/node/transport"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 var observations sync.Map

@@ -1,0 +1,209 @@
+// Package sheet counts stock sheets by one rule: a site has one sheet a day,
+// unless a person has said that another one adds to it.
+//
+// A sheet is a job of the built-in tally. Everything else is a record: a job that
+// copies a short text, and so a value that is written once. The records NAME0,
+// NAME1, ... form an append-only log, and each sheet has a log of its decisions.
+//
+// [Records.Resolve] is the pure function from jobs and records to states. A sum gives
+// it a listing, and a request about one sheet the part that this sheet's state depends on.
+// A request that fails halfway leaves a question or nothing, and any node can repeat it.
+package sheet
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// outcomeTimeout bounds the wait for an outcome without which a request cannot continue.
+	outcomeTimeout        = 10 * time.Second
+	maxConcurrentRequests = 32
+)
+
+//go:generate wat2wasm record.wat -o record.wasm
+
+//go:embed record.wasm
+var recordModule []byte
+
+var (
+	recordDigest  = model.MakeBlobRef(recordModule).Digest
+	recordProgram = recordDigest.String()
+)
+
+// Device is the part of [node.Node] that a service uses.
+type Device interface {
+	PutProgram(ctx context.Context, module io.Reader) (model.BlobRef, error)
+	Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error)
+	Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error)
+	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
+	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
+	GetStatus() node.Status
+}
+
+// UnavailableError reports an answer that proves nothing. Repeating the request is safe.
+type UnavailableError struct{ Answer model.Answer }
+
+func (e *UnavailableError) Error() string { return "the mesh is unavailable" }
+
+func newError(code client.Code, format string, arguments ...any) error {
+	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	device              Device
+	tally, record       *program
+	installations       singleflight.Group
+	getTime             func() time.Time
+	days, siteDecisions cachedLog
+	pageSlots           chan struct{}
+	imports             importCache
+}
+
+type program struct {
+	loadModule   func() ([]byte, error)
+	getReference func() (model.BlobRef, error)
+}
+
+func newProgram(loadModule func() ([]byte, error)) *program {
+	return &program{loadModule: loadModule, getReference: sync.OnceValues(func() (model.BlobRef, error) {
+		module, err := loadModule()
+		return model.MakeBlobRef(module), err
+	})}
+}
+
+// NewService returns a service that reads sheets with the built-in tally.
+func NewService(device Device) *Service {
+	return &Service{
+		device:        device,
+		getTime:       time.Now,
+		days:          cachedLog{name: dayLog, lifetime: time.Second},
+		siteDecisions: cachedLog{name: siteDecisionLog},
+		pageSlots:     make(chan struct{}, maxConcurrentPages),
+		imports:       importCache{byDay: map[string]*importedDay{}},
+		tally:         newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
+		record:        newProgram(func() ([]byte, error) { return recordModule, nil }),
+	}
+}
+
+// IsRecord reports whether a job is the bookkeeping of this package.
+func IsRecord(id string, spec model.Spec) bool {
+	_, revisionNumbers := splitRevisions(id)
+	return spec.Program.Digest == recordDigest && revisionNumbers == nil
+}
+
+// job is a job that is saved or committed.
+type job struct {
+	id string
+	model.Answer
+}
+
+func (j *job) isPending() bool { return j.Outcome == nil }
+
+// DescribeFailure returns the whole reason why a job did not succeed, or "" if it did.
+func DescribeFailure(outcome *model.Outcome) string {
+	return client.DescribeFailure(outcome.Limit.String(), outcome.ExitCode, string(outcome.Stderr))
+}
+
+// readJob returns nil if the job was never saved.
+func (s *Service) readJob(ctx context.Context, id string, wait time.Duration) (*job, error) {
+	answer, err := s.device.Get(ctx, id, wait)
+	return convertAnswer(id, answer, err)
+}
+
+func convertAnswer(id string, answer model.Answer, err error) (*job, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.State == model.StateUnavailable:
+		return nil, &UnavailableError{answer}
+	case answer.State == model.StateNotFound:
+		return nil, nil
+	}
+	return &job{id, answer}, nil
+}
+
+// requireOutcome returns saved once it is committed.
+func (s *Service) requireOutcome(ctx context.Context, saved *job) (*job, error) {
+	if !saved.isPending() {
+		return saved, nil
+	}
+	committed, err := s.readJob(ctx, saved.id, outcomeTimeout)
+	if err == nil && (committed == nil || committed.isPending()) {
+		err = newError(client.CodeTimeout, "job %q has not run within %v, so the sheet's state is not known yet; repeating the request is safe", saved.id, outcomeTimeout)
+	}
+	return committed, err
+}
+
+// submitJob returns the job that holds id, and whether it has the submitted spec.
+func (s *Service) submitJob(ctx context.Context, id string, program *program, input []byte, wait time.Duration) (*job, bool, error) {
+	module, err := program.getReference()
+	if err != nil {
+		return nil, false, err
+	}
+	submit := func() (model.Answer, model.Spec, error) {
+		return s.device.Submit(ctx, node.Submission{ID: id, Program: module.Digest, Input: bytes.NewReader(input), InputSize: int64(len(input)), Wait: wait})
+	}
+	answer, spec, err := submit()
+	if errors.Is(err, node.ErrUnknownProgram) {
+		_, err, _ = s.installations.Do(module.Digest.String(), func() (any, error) {
+			module, err := program.loadModule()
+			if err != nil {
+				return nil, err
+			}
+			return s.device.PutProgram(context.WithoutCancel(ctx), bytes.NewReader(module))
+		})
+		if err == nil {
+			answer, spec, err = submit()
+		}
+	}
+	saved, err := convertAnswer(id, answer, err)
+	if saved == nil && err == nil {
+		err = &UnavailableError{}
+	}
+	return saved, answer.Spec == spec, err
+}
+
+func (s *Service) readOutput(ctx context.Context, saved *job) ([]byte, error) {
+	if saved.isPending() {
+		return nil, nil
+	}
+	reader, err := s.device.OpenOutput(ctx, &saved.Answer)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+// runConcurrently calls run for each item, and returns the first error.
+func runConcurrently[T any](items []T, run func(index int, item T) error) error {
+	group, failure := errgroup.WithContext(context.Background())
+	group.SetLimit(maxConcurrentRequests)
+	for index, item := range items {
+		if failure.Err() == nil {
+			group.Go(func() error { return run(index, item) })
+		}
+	}
+	return group.Wait()
+}
+
+// runSteps runs independent steps concurrently.
+func runSteps(steps ...func() error) error {
+	return runConcurrently(steps, func(_ int, step func() error) error { return step() })
+}

@@ -1,0 +1,269 @@
+package sheet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// indexingTimeout is how long a node waits to index a sheet whose sender has not waited for tally.
+const indexingTimeout = time.Minute
+
+// sending is one call of Send.
+type sending struct {
+	*request
+	client.SheetSubmission
+	fingerprint string
+	queuedDay   string
+	isNew       bool // this call wrote the first entry of the sheet's log
+}
+
+func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
+	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+}
+
+// Send saves a sheet or a correction, unless its day has that content already, and returns its state.
+func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (client.Sheet, error) {
+	return s.newSending(ctx, submission).sendSheet()
+}
+
+// Queued identifies an entry of an outbox.
+type Queued struct {
+	ID    string // names the sheet's day
+	Token string // calls with one token decide nothing twice
+	Time  time.Time
+}
+
+// SendQueued is Send for a sheet whose sender may have left. A file that Send
+// would not save is therefore saved without a day, which every sum reports.
+func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queued Queued) (client.Sheet, error) {
+	r := s.newSending(ctx, submission)
+	r.token, r.queuedDay, r.startTime = queued.Token, GetDay(queued.ID), cmp.Or(queued.Time, r.startTime)
+	undatedID := undatedPrefix + cleanName(r.queuedDay+" "+cmp.Or(cleanName(r.Name), "unnamed")) + "@" + r.fingerprint[:idFingerprintSize]
+	r.loadSheets(undatedID)
+	undated := r.versions[undatedID]
+	if undated != nil && undated.decision != nil {
+		return s.Get(ctx, undatedID)
+	}
+	sheet, err := r.sendSheet()
+	switch {
+	case errors.Is(err, client.CodeNotFound):
+		sheet.Reason = "it was queued as a correction of " + r.Replaces + ", which does not exist"
+	case err != nil || sheet.Question != client.QuestionUnknownDay:
+		if err == nil && undated != nil {
+			r.appendToSheet(undatedID, record{Action: actionMove, Others: []string{sheet.ID}})
+		}
+		return sheet, cmp.Or(err, r.err)
+	}
+	r.err, r.Replaces = nil, ""
+	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
+	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
+}
+
+func (r *sending) sendSheet() (client.Sheet, error) {
+	tally, err := r.tally.getReference()
+	if size := int(tally.Size) + len(r.Content); err == nil && size > model.MaxPayloadSize {
+		err = fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, size, model.MaxPayloadSize)
+	}
+	if err != nil || r.err != nil {
+		return client.Sheet{}, cmp.Or(err, r.err)
+	}
+	if r.Replaces != "" {
+		return r.sendCorrection()
+	}
+	day, err := r.openDay(r.ctx, r.SheetOptions, r.queuedDay)
+	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
+	if err != nil || idErr != nil || day.Doubt != "" {
+		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
+	}
+	return r.saveSheet(record{ID: id})
+}
+
+// sendCorrection gives the file the day and the kind of the sheet that it replaces.
+func (r *sending) sendCorrection() (client.Sheet, error) {
+	_, r.err = formatID(r.SheetOptions, r.fingerprint)
+	r.Replaces = r.findSheet(r.Replaces)
+	if r.err != nil {
+		return r.finish()
+	}
+	target, sent := r.versions[r.Replaces], record{Others: []string{r.Replaces}}
+	r.IsDelivery, sent.IsDated = r.IsDelivery || target.isDelivery, target.isDated
+	if target.day != GetDay(target.id) {
+		sent.Day = target.day
+	}
+	sent.ID, r.err = formatID(r.SheetOptions, r.fingerprint)
+	if target.state == client.SheetRejected && target.outputDigest != "" {
+		r.err = newError(client.CodeInvalidRequest, "job %q is not a sheet: %s", target.id, target.reason)
+	}
+	return r.saveSheet(sent)
+}
+
+// saveSheet writes the first entry of the sheet's log, the job, the site index and the sender's answers, in this order.
+func (r *sending) saveSheet(sent record) (client.Sheet, error) {
+	r.claimContent(sent)
+	isRepeated := r.records.jobs[r.id] != nil
+	r.runTally()
+	if r.err != nil {
+		return r.finish()
+	}
+	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
+		r.fingerprint, r.Replaces = fingerprint, r.id
+		return r.sendCorrection()
+	}
+	if r.IsDelivery && !r.getSheet().isDelivery {
+		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
+	}
+	isFirst := r.updateIndex(r.id, r.isNew)
+	if !isFirst || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).entries) > 0 {
+		r.loadNeighbors()
+	}
+	r.orderAfterNeighbors()
+	r.applyAnswers()
+	sheet, err := r.finish()
+	sheet.Repeated = isRepeated
+	if sheet.State == client.SheetPending && r.isNew {
+		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id)
+	}
+	return sheet, err
+}
+
+// claimContent sets r.id to the sheet that has the content on its day, and loads that unless it is new.
+func (r *sending) claimContent(sent record) {
+	day, log := GetDay(sent.ID), formatSheetLog(sent.ID)
+	if legacyID := r.getUnindexedSheets(day).idsByLog[log]; legacyID != "" || r.err != nil {
+		r.openSheet(legacyID)
+		return
+	}
+	entries, _ := r.days.getEntries()
+	days := listDays(entries)
+	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
+	sent.Name, sent.Device = r.Name, r.getDeviceName()
+	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
+	var claimed, first record
+	steps := []func() error{r.loadSiteDecisions, func() (err error) {
+		claimed, err = r.writeRecord(r.ctx, log+"0", sent)
+		return err
+	}}
+	if day != "" || sent.Day != "" {
+		steps = append(steps, func() (err error) {
+			first, err = r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: sent.ID})
+			return err
+		})
+	}
+	if day != "" && !slices.Contains(days, day) {
+		steps = append(steps, func() error { return r.announceDay(sent.ID, day) })
+	}
+	r.err = runSteps(steps...)
+	r.id, r.isNew = cmp.Or(claimed.ID, sent.ID), claimed.Token == sent.Token
+	r.isLoaded[r.id] = r.isNew
+	r.records.addEntries(log, claimed)
+	r.loadSheets(r.id)
+	if claimed.ID == "" { // a foreign job has the first index
+		r.appendToSheet(r.id, sent)
+	}
+	r.linkTargets(claimed.Others)
+	if r.err == nil && first.ID != "" && formatSheetLog(first.ID) != log {
+		r.noteRepetition(first.ID)
+	}
+}
+
+// noteRepetition records that another day has the content, before the sheet can count.
+func (r *sending) noteRepetition(firstID string) {
+	entries, err := r.readLog(r.ctx, formatSheetLog(firstID), 0)
+	r.err = err
+	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
+	r.appendToSheet(r.id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
+}
+
+// runTally waits for the outcome if an answer of the sender depends on it.
+func (r *sending) runTally() {
+	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
+		return
+	}
+	saved, _, err := r.submitJob(r.ctx, r.id, r.tally, r.Content, r.Wait)
+	if err == nil && (r.Replaces != "" || r.IsSeparate) {
+		saved, err = r.requireOutcome(r.ctx, saved)
+	}
+	if err == nil {
+		err = r.addJob(r.ctx, r.records, saved)
+	}
+	r.err = err
+	r.resolveRecords()
+}
+
+// chooseRerunFingerprint returns the fingerprint under which the content runs again as a correction of v, or "".
+// That happens if another release of tally has run v, and has rejected it or the sender names it.
+func (r *sending) chooseRerunFingerprint(v *version) string {
+	tally, _ := r.tally.getReference() // sendSheet has checked the error
+	fingerprint := hashKey(r.fingerprint, v.spec.Program)
+	rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
+	isNeeded := (v.state == client.SheetRejected || r.Replaces == v.id) && !v.isWithdrawn && v.head == nil
+	if v.spec.Program == tally.Digest.String() || !isNeeded && (v.head == nil || !slices.Contains(v.successorIDs, rerunID)) {
+		return ""
+	}
+	return fingerprint
+}
+
+// orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.
+func (r *sending) orderAfterNeighbors() {
+	if r.err != nil || !r.isNew {
+		return
+	}
+	order := r.getSheet().order
+	for _, other := range r.listConflicts(r.getSheet(), math.MaxInt, true) {
+		if other.order < math.MaxInt64 {
+			order = max(order, other.order+1)
+		}
+	}
+	if order > r.getSheet().order {
+		r.appendToSheet(r.id, record{Action: actionReorder, Time: time.UnixMicro(order).UTC()})
+	}
+}
+
+func (r *sending) applyAnswers() {
+	if r.err != nil {
+		return
+	}
+	own := r.getSheet()
+	if r.Replaces == r.id && own.isWithdrawn {
+		r.appendToSheet(r.id, r.makeDecision(actionReplace, ""))
+	} else if r.Replaces != "" && r.Replaces != r.id {
+		// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
+		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry record) bool {
+			isEarlier := entry.Device == r.getDeviceName() && entry.Time.Before(r.startTime)
+			return !isEarlier && (entry.Action == actionWithdraw || entry.Action == actionReplaced || entry.Action == actionUndo)
+		})
+		r.replaceSheets([]string{r.Replaces}, func(target *version) bool {
+			return !isOutdated && (r.ChangesSites || own.state != client.SheetCounted || !target.isLive() || !r.records.dropsTotals(own.tallyJob, target.tallyJob))
+		})
+	}
+	if r.CountsAgain && own.repetition != nil && !slices.Contains(own.confirmedQuestions, client.QuestionOtherDay) {
+		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
+	}
+	own = r.getSheet()
+	if r.IsSeparate && own.isLive() && own.head == nil {
+		var otherIDs []string
+		for _, other := range r.listConflicts(own, math.MaxInt, true) {
+			otherIDs = append(otherIDs, other.id)
+		}
+		if own.question != nil {
+			otherIDs = append(otherIDs, own.question.Others...)
+		}
+		r.confirmAddition(otherIDs)
+	}
+}
+
+// indexWhenCommitted may fail, because a sum repairs the index.
+func (s *Service) indexWhenCommitted(ctx context.Context, id string) {
+	r := s.newRequest(ctx)
+	r.err = r.loadJob(id, indexingTimeout)
+	r.updateIndex(r.findSheet(id), false)
+}

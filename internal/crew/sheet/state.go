@@ -1,0 +1,127 @@
+package sheet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
+)
+
+const (
+	maxNamedSites  = 3
+	maxDifferences = 50
+)
+
+// describeState returns the state of v. A question names the sheets that it refers to, but stops at maxOtherCount.
+func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
+	sheet := client.Sheet{ID: v.id, State: v.state, Reason: v.reason, Day: v.day, SheetOrigin: v.getOrigin(), Sites: v.siteNames, Omissions: v.omissions}
+	if v.day != GetDay(v.id) {
+		sheet.AssignedDay = v.day
+	}
+	if v.decision != nil {
+		sheet.LastDecision = &client.Decision{ID: v.decision.Token, Action: v.decision.Action}
+	}
+	switch {
+	case v.isWithdrawn:
+		sheet.State, sheet.Reason = client.SheetWithdrawn, "it was withdrawn"
+	case v.head != nil:
+		sheet.State, sheet.OtherID, sheet.Reason = client.SheetReplaced, v.head.id, "it was replaced by "+v.head.id
+	case v.duplicatedID != "":
+		sheet.State, sheet.OtherID, sheet.Reason = client.SheetDuplicate, v.duplicatedID, "it is a copy of "+v.duplicatedID
+	case v.isLive():
+		others := r.listConflicts(v, maxOtherCount, false)
+		sheet.Question, sheet.Reason, others = r.findQuestion(v, others)
+		if sheet.Reason == "" {
+			sheet.Reason = r.describeCounted(v)
+			break
+		}
+		sheet.State = client.SheetUndecided
+		for _, other := range others {
+			differences := r.records.listDifferences(v.tallyJob, other.tallyJob)
+			sheet.OtherID = others[0].id
+			sheet.Others = append(sheet.Others, client.OtherSheet{
+				ID: other.id, SheetOrigin: other.getOrigin(), DifferenceCount: len(differences), Differences: slices.Clone(differences[:min(len(differences), maxDifferences, maxOtherCount)]),
+			})
+		}
+	}
+	return sheet
+}
+
+func (v *version) getOrigin() client.SheetOrigin {
+	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, IsDelivery: v.isDelivery}
+}
+
+// findQuestion returns the first open question about a live sheet, and the sheets that it refers to. Without one, reason is empty.
+func (r *Resolution) findQuestion(v *version, conflicts []*version) (question client.Question, reason string, others []*version) {
+	if v.question != nil {
+		if other := r.versions[cmp.Or(v.question.Others...)]; other != nil {
+			other = cmp.Or(other.head, other)
+			if other != v && other.isLive() && !slices.Contains(conflicts, other) {
+				conflicts = slices.Insert(conflicts, 0, other)
+			}
+		}
+		if len(conflicts) > 0 {
+			question = client.QuestionSameSite
+		}
+		return question, v.question.Reason, conflicts
+	}
+	for _, id := range v.successorIDs {
+		if r.versions[id] == nil && !v.addsTo[anySheet] {
+			return "", "it was replaced by " + id + ", which is missing", nil
+		}
+	}
+	if v.repetition != nil && (v.isDelivery || v.repetition.IsDelivery) && !slices.Contains(v.confirmedQuestions, client.QuestionOtherDay) {
+		return client.QuestionOtherDay, "the same file was sent as " + cmp.Or(v.repetition.Others...) + ", and a delivery counts once", nil
+	}
+	if len(conflicts) > 0 {
+		question, reason = r.explainConflict(v, conflicts[0])
+		return question, reason, conflicts
+	}
+	if unknownSites := r.listUnknownSites(v); len(unknownSites) > 0 {
+		return client.QuestionUnknownSite, "the list of sites lacks " + JoinSites(unknownSites), nil
+	}
+	return "", "", nil
+}
+
+func (r *Resolution) explainConflict(v, other *version) (client.Question, string) {
+	switch {
+	case !slices.Contains(r.listRivals(v), other):
+		sharedSites := slices.DeleteFunc(slices.Clone(other.siteNames), func(name string) bool { return !v.hasSite(supply.FoldName(name)) })
+		kind := map[bool]string{false: "a stock count", true: "a delivery"}[other.isDelivery]
+		return client.QuestionSameSite, fmt.Sprintf("there already is %s for %s", kind, JoinSites(sharedSites))
+	case !slices.Contains(v.targetIDs, other.id):
+		return client.QuestionAlreadyCorrected, "the current version of the sheet that it corrects is " + other.id
+	case r.records.dropsTotals(v.tallyJob, other.tallyJob):
+		return client.QuestionOtherSites, "it lacks totals of " + other.id + ", which would leave the sum"
+	}
+	return client.QuestionSameSite, "it was sent as a correction of " + other.id + ", and has not replaced that sheet"
+}
+
+// describeCounted returns what a reader of the sum should know about a counted sheet.
+func (r *Resolution) describeCounted(v *version) string {
+	var notes []string
+	if v.repetition != nil {
+		firstID := cmp.Or(v.repetition.Others...)
+		notes = append(notes, "unchanged since "+cmp.Or(GetDay(firstID), firstID))
+	}
+	for _, id := range v.successorIDs {
+		if successor := r.versions[id]; successor != nil && successor.isWithdrawn {
+			notes = append(notes, "its replacement "+id+" is withdrawn")
+		} else if successor != nil && !successor.isLive() {
+			notes = append(notes, "its replacement "+id+" is "+string(successor.state))
+		}
+	}
+	return strings.Join(slices.Compact(notes), "; ")
+}
+
+// JoinSites returns the first few names, and the number of the others.
+func JoinSites(names []string) string {
+	if len(names) > maxNamedSites {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNamedSites], ", "), len(names)-maxNamedSites)
+	}
+	return strings.Join(names, ", ")
+}

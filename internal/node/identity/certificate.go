@@ -1,0 +1,96 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// Reasons for which a device is refused.
+var (
+	ErrInvalidCertificate = errors.New("the device certificate was not issued for this mesh")
+	ErrKeyRevoked         = errors.New("the device key has been revoked")
+	ErrInviteReplaced     = errors.New("the invite has been replaced by a newer one")
+)
+
+type (
+	signature       [ed25519.SignatureSize]byte
+	invitePublicKey [ed25519.PublicKeySize]byte
+)
+
+// CertificateSize is the encoded size of a Certificate in bytes.
+const CertificateSize = 4 + ed25519.PublicKeySize + 2*ed25519.SignatureSize
+
+// Certificate is the public signature chain from the administrator key, through
+// an invite key, to one device key.
+type Certificate struct {
+	Generation      uint32
+	inviteKey       invitePublicKey
+	inviteSignature signature // by the administrator key, over Generation and inviteKey
+	deviceSignature signature // by inviteKey, over the device key
+}
+
+// Append appends CertificateSize bytes to buffer.
+func (c *Certificate) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, c.Generation)
+	buffer = append(buffer, c.inviteKey[:]...)
+	buffer = append(buffer, c.inviteSignature[:]...)
+	return append(buffer, c.deviceSignature[:]...)
+}
+
+// DecodeCertificate reverses Append. It verifies nothing.
+func DecodeCertificate(data [CertificateSize]byte) Certificate {
+	return Certificate{
+		Generation:      binary.BigEndian.Uint32(data[:4]),
+		inviteKey:       invitePublicKey(data[4:36]),
+		inviteSignature: signature(data[36:100]),
+		deviceSignature: signature(data[100:]),
+	}
+}
+
+// CheckAdmission returns nil if the device with the given key and instance
+// number may take part in the mesh, and otherwise the reason for refusing it.
+func (a Authority) CheckAdmission(key model.PublicKey, instance uint64, certificate *Certificate, policy *model.Policy) error {
+	if err := a.VerifyCertificate(key, certificate); err != nil {
+		return err
+	}
+	if policy.IsRevoked(model.DeriveDeviceID(key, instance)) {
+		return ErrKeyRevoked
+	}
+	return CheckGeneration(key, certificate.Generation, policy)
+}
+
+// VerifyCertificate returns ErrInvalidCertificate unless certificate chains from the authority to key.
+func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certificate) error {
+	if !ed25519.Verify(a[:], encodeInviteStatement(certificate.Generation, certificate.inviteKey), certificate.inviteSignature[:]) ||
+		!ed25519.Verify(certificate.inviteKey[:], encodeDeviceStatement(key), certificate.deviceSignature[:]) {
+		return ErrInvalidCertificate
+	}
+	return nil
+}
+
+// CheckGeneration returns ErrInviteReplaced if policy no longer accepts a
+// certificate of that generation for key.
+func CheckGeneration(key model.PublicKey, generation uint32, policy *model.Policy) error {
+	if generation < policy.InviteGeneration && !containsKey(policy.RetainedKeys, key) {
+		return ErrInviteReplaced
+	}
+	return nil
+}
+
+func containsKey(sortedKeys []model.PublicKey, key model.PublicKey) bool {
+	_, isFound := slices.BinarySearchFunc(sortedKeys, key, func(a, b model.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	return isFound
+}
+
+func encodeInviteStatement(generation uint32, key invitePublicKey) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte(inviteDomain), generation), key[:]...)
+}
+
+func encodeDeviceStatement(key model.PublicKey) []byte {
+	return append([]byte(deviceDomain), key[:]...)
+}

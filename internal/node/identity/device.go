@@ -1,0 +1,103 @@
+package identity
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	privateKeySize = 32
+	deviceBodySize = len(Authority{}) + privateKeySize + 8 + CertificateSize
+)
+
+// Device is the immutable identity of one data directory.
+type Device struct {
+	ID          model.DeviceID
+	Key         model.PublicKey
+	Instance    uint64
+	Authority   Authority
+	Certificate Certificate
+	privateKey  *ecdh.PrivateKey
+}
+
+// NewDevice generates a device key and certifies it with invite. The result holds no secret of the invite.
+func NewDevice(invite *Invite) *Device {
+	device := assembleDevice(invite.Authority, generateRandomBytes(privateKeySize), generateInstance(), Certificate{})
+	return device.WithInvite(invite)
+}
+
+// WithInvite returns the same device with a certificate from invite. A device
+// whose invite was replaced while it was not a member rejoins this way. The
+// caller checks that invite.Authority is the expected one.
+func (d *Device) WithInvite(invite *Invite) *Device {
+	return assembleDevice(invite.Authority, d.privateKey.Bytes(), d.Instance, Certificate{
+		Generation:      invite.Generation,
+		inviteKey:       invite.getPublicKey(),
+		inviteSignature: invite.signature,
+		deviceSignature: signature(ed25519.Sign(invite.key, encodeDeviceStatement(d.Key))),
+	})
+}
+
+// WithNewInstance returns a new device with the same key and certificate, for a
+// cloned or damaged data directory.
+func (d *Device) WithNewInstance() *Device {
+	return assembleDevice(d.Authority, d.privateKey.Bytes(), generateInstance(), d.Certificate)
+}
+
+// ComputeSharedSecret returns the X25519 secret shared with the holder of peerKey.
+func (d *Device) ComputeSharedSecret(peerKey model.PublicKey) ([32]byte, error) {
+	publicKey, err := ecdh.X25519().NewPublicKey(peerKey[:])
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("decode peer key: %w", err)
+	}
+	secret, err := d.privateKey.ECDH(publicKey)
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("compute shared secret: %w", err)
+	}
+	return [32]byte(secret), nil
+}
+
+// Save writes the identity to path atomically, with mode 0600.
+func (d *Device) Save(path string) error {
+	body := binary.BigEndian.AppendUint64(slices.Concat(d.Authority[:], d.privateKey.Bytes()), d.Instance)
+	return writeKeyFile(path, deviceFileKind, d.Certificate.Append(body))
+}
+
+// LoadDevice reads a file written by Device.Save. The error wraps
+// fs.ErrNotExist for a missing file and ErrCorruptFile for a damaged one.
+func LoadDevice(path string) (*Device, error) {
+	body, err := readKeyFile(path, deviceFileKind, deviceBodySize)
+	if err != nil {
+		return nil, err
+	}
+	certificate := DecodeCertificate([CertificateSize]byte(body[72:]))
+	return assembleDevice(Authority(body[:32]), body[32:64], binary.BigEndian.Uint64(body[64:72]), certificate), nil
+}
+
+// NewIncarnation draws a random nonzero incarnation.
+func NewIncarnation() model.Incarnation {
+	return model.Incarnation(max(1, generateInstance()))
+}
+
+func generateInstance() uint64 { return binary.BigEndian.Uint64(generateRandomBytes(8)) }
+
+func assembleDevice(authority Authority, privateKeyBytes []byte, instance uint64, certificate Certificate) *Device {
+	privateKey, err := ecdh.X25519().NewPrivateKey(privateKeyBytes)
+	if err != nil {
+		panic(err) // every 32-byte string is a valid X25519 private key
+	}
+	key := model.PublicKey(privateKey.PublicKey().Bytes())
+	return &Device{
+		ID:          model.DeriveDeviceID(key, instance),
+		Key:         key,
+		Instance:    instance,
+		Authority:   authority,
+		Certificate: certificate,
+		privateKey:  privateKey,
+	}
+}

@@ -1,0 +1,156 @@
+package sandbox
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// The pool writes a batch of frames to an executor's stdin and reads one frame
+// per started request from its stdout. A frame is a fixed-size header followed by
+// byte strings whose sizes the header gives. An executor announces with an empty
+// response that it has started and has its memory.
+
+// executorVariable marks a process as an executor. Its value is protocolVersion,
+// because an upgrade can replace the binary under a running pool.
+const (
+	executorVariable = "CERES_SANDBOX_EXECUTOR"
+	protocolVersion  = "3"
+)
+
+type operation uint8
+
+const (
+	operationCompile operation = iota // compile Program from Path into the cache
+	operationLoad                     // load Program from Path and the cache
+	operationUnload                   // release Program
+	operationRun                      // run the loaded Program on Input, or on the file at Path
+	operationMeasure                  // measure Speed
+)
+
+type requestHeader struct {
+	Operation     operation
+	HasNext       bool // another request of the batch follows
+	Program       model.BlobRef
+	InputRef      model.BlobRef
+	PathSize      uint32
+	InlineSize    uint32
+	CacheCapacity int64
+}
+
+type status uint8
+
+const (
+	statusOK status = iota
+	statusCacheMiss
+	statusInvalidModule
+	statusCorruptProgram
+	statusCorruptInput
+	statusDeviceFailure
+)
+
+// responseHeader is followed by the inline output and then by the guest's
+// stderr or, unless Status is statusOK, an error message.
+type responseHeader struct {
+	Status      status
+	HasNext     bool // the executor starts the next request of the batch
+	Limit       model.Limit
+	ExitCode    uint32
+	OutputRef   model.BlobRef
+	PeakMemory  uint32
+	Doubt       Doubt
+	Speed       uint32
+	GuestTime   time.Duration // CPU time of this run
+	ProcessTime time.Duration // the executor's CPU clock when it replied
+	InlineSize  uint32
+	MessageSize uint32
+}
+
+type executorRequest struct {
+	requestHeader
+	path  string
+	input []byte
+}
+
+type executorResponse struct {
+	responseHeader
+	output  []byte
+	message []byte
+}
+
+// maxRetainedFrameSize bounds the buffer that a frameStream keeps between frames.
+const maxRetainedFrameSize = 2 * model.MaxInlineSize
+
+// frameStream is one end of the pipes.
+type frameStream struct {
+	reader *bufio.Reader
+	writer io.Writer
+	buffer []byte // the frames of one write
+}
+
+func (s *frameStream) writeRequests(requests []executorRequest) error {
+	for index := range requests {
+		request := &requests[index]
+		request.HasNext, request.PathSize, request.InlineSize = index+1 < len(requests), uint32(len(request.path)), uint32(len(request.input))
+		s.appendFrame(&request.requestHeader, []byte(request.path), request.input)
+	}
+	return s.flush()
+}
+
+// readRequests reads a whole batch, because the pool reads no response before it has written all of it.
+func (s *frameStream) readRequests() (requests []executorRequest, err error) {
+	for {
+		var request executorRequest
+		body, err := s.readFrame(&request.requestHeader, func() uint32 { return request.PathSize + request.InlineSize })
+		if err != nil {
+			return nil, err
+		}
+		request.path, request.input = string(body[:request.PathSize]), body[request.PathSize:]
+		if requests = append(requests, request); !request.HasNext {
+			return requests, nil
+		}
+	}
+}
+
+func (s *frameStream) writeResponse(response *executorResponse) error {
+	response.InlineSize, response.MessageSize = uint32(len(response.output)), uint32(len(response.message))
+	s.appendFrame(&response.responseHeader, response.output, response.message)
+	return s.flush()
+}
+
+func (s *frameStream) readResponse() (response executorResponse, err error) {
+	body, err := s.readFrame(&response.responseHeader, func() uint32 { return response.InlineSize + response.MessageSize })
+	if err == nil && response.InlineSize > 0 {
+		response.output = body[:response.InlineSize:response.InlineSize]
+	}
+	if err == nil && response.MessageSize > 0 {
+		response.message = body[response.InlineSize:]
+	}
+	return response, err
+}
+
+func (s *frameStream) appendFrame(header any, first, second []byte) {
+	s.buffer, _ = binary.Append(s.buffer, binary.LittleEndian, header) // fails only for a type without a fixed size
+	s.buffer = append(append(s.buffer, first...), second...)
+}
+
+func (s *frameStream) flush() error {
+	_, err := s.writer.Write(s.buffer)
+	if s.buffer = s.buffer[:0]; cap(s.buffer) > maxRetainedFrameSize {
+		s.buffer = nil
+	}
+	return err
+}
+
+// readFrame decodes header and returns the body.
+func (s *frameStream) readFrame(header any, getBodySize func() uint32) ([]byte, error) {
+	if err := binary.Read(s.reader, binary.LittleEndian, header); err != nil {
+		return nil, err
+	}
+	body := make([]byte, getBodySize())
+	_, err := io.ReadFull(s.reader, body)
+	return body, err
+}

@@ -1,0 +1,67 @@
+// Package transport carries opaque messages between the devices of a mesh, in
+// encrypted, authenticated UDP datagrams on one port.
+//
+// Delivery is unreliable and unordered, and no datagram is accepted twice.
+// Members of the installed view exchange datagrams without a handshake; anyone
+// else first proves a certificate. docs/transport.md describes the wire format.
+package transport
+
+import (
+	"net/netip"
+
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// Channel selects a message's handler and its priority.
+type Channel uint8
+
+// The channels, in descending order of priority.
+const (
+	Control Channel = iota // quorum traffic
+	Repair                 // bulk protocol messages
+	Blob                   // payload chunks; the sender does its own congestion control
+	channelCount
+)
+
+// Size limits in bytes.
+const (
+	// MaxDatagramSize is the largest UDP payload. With IPv6 and UDP headers it is 1,280 bytes.
+	MaxDatagramSize = 1232
+	// MaxDatagramPayload is the largest message that is not fragmented.
+	MaxDatagramPayload = MaxDatagramSize - LongOverhead
+	// LongOverhead is what the transport adds to the first message to a peer, and to one that fills a datagram.
+	LongOverhead = dataHeaderSize + frameHeaderSize + tagSize
+	// ShortOverhead is what it adds to other messages, with an epoch of two bytes and a sequence number of three.
+	ShortOverhead = sessionIDSize + 2 + 3 + 1 + tagSize
+	// MaxMessageSize is the largest message.
+	MaxMessageSize = 1 << 20
+)
+
+// Message is one received message.
+type Message struct {
+	// From is the authenticated sender, with its source address. It is immutable and may be retained.
+	From *model.Peer
+	// Payload is valid only until the handler returns.
+	Payload []byte
+}
+
+// Handler receives the messages of one channel that arrived together. All
+// handlers run on the one receive goroutine, so a handler must not block. It
+// may call any method but Close, and must not retain the slice or the payloads.
+type Handler func(messages []Message)
+
+// Config holds the parameters of Listen.
+type Config struct {
+	Device      *identity.Device
+	Incarnation model.Incarnation
+	// ListenAddress is HOST:PORT. Port 0 selects a free port.
+	ListenAddress string
+	// Link shapes all sent traffic. The zero value shapes nothing.
+	Link LinkProfile
+	// OnRejected, if set, reports that the peer at address refused a handshake of
+	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrUnknownReason or one of the admission
+	// errors of package identity. It is not authenticated: it may explain a failed join,
+	// but must never stop a node that has joined. It runs on the receive goroutine.
+	OnRejected func(address netip.AddrPort, reason error)
+}

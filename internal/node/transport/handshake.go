@@ -1,0 +1,245 @@
+package transport
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math"
+	"net/netip"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// maxHandshakeRate bounds, per second, the work and the replies that unauthenticated datagrams cause.
+	maxHandshakeRate = 2000
+	// challengeInterval is the least time between unsolicited hellos to one address.
+	challengeInterval  = 100 * time.Millisecond
+	challengeSlotCount = 64
+	maxCandidates      = 1024
+	maxHeldDatagrams   = 256
+	// unsolicitedHandshakeID marks the challenges of challengeSource. No pending handshake has it.
+	unsolicitedHandshakeID = math.MaxUint64
+)
+
+var addressHashSeed = maphash.MakeSeed()
+
+type handshakeTable struct {
+	challengeKey     [32]byte
+	handshakeLimiter *rate.Limiter
+	// candidates have shown a valid certificate but no proof. They save verifying it twice.
+	candidates map[model.DeviceID]*remoteDevice
+	// challenged is a direct-mapped cache of recent unsolicited hellos.
+	challenged [challengeSlotCount]struct {
+		address netip.AddrPort
+		at      time.Duration
+	}
+	held []heldDatagram // oldest first
+
+	pending         map[destination]*pendingHandshake
+	pendingBytes    int
+	lastHandshakeID uint64
+}
+
+// heldDatagram waits for its sender's proof.
+type heldDatagram struct {
+	datagram
+	receivedAt time.Duration
+}
+
+// challengeSource starts a handshake with the sender of a datagram that could not be opened.
+func (t *Transport) challengeSource(path route, now time.Duration) {
+	source := path.remote
+	slot := &t.challenged[maphash.Comparable(addressHashSeed, source)%challengeSlotCount]
+	if (slot.address == source && now-slot.at < challengeInterval) || !t.allowHandshake() {
+		return
+	}
+	slot.address, slot.at = source, now
+	t.sendHandshake(path, t.issueChallenge(unsolicitedHandshakeID, now), nil, challenge{})
+}
+
+func (t *Transport) allowHandshake() bool {
+	isAllowed := t.handshakeLimiter.Allow()
+	if !isAllowed {
+		t.counters.countDrop(dropHandshakeRate)
+	}
+	return isAllowed
+}
+
+// sendHandshake sends the local certificate, with a proof for answered if prover is set.
+func (t *Transport) sendHandshake(path route, issued challenge, prover *session, answered challenge) {
+	message := handshake{
+		challenge:   issued,
+		mesh:        t.meshID,
+		key:         t.device.Key,
+		instance:    t.device.Instance,
+		incarnation: t.incarnation,
+		certificate: t.device.Certificate,
+	}
+	if prover != nil {
+		message.answered, message.sequence = answered, t.allocateSequence(prover)
+	}
+	p := newPacket(path, classControl, 0)
+	p.size = len(message.append(p.data[:0]))
+	if prover != nil {
+		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
+		p.size += tagSize
+	}
+	t.sealed[classControl].push(p)
+}
+
+func (t *Transport) handleHandshake(d datagram, now time.Duration) {
+	if !t.allowHandshake() {
+		return
+	}
+	if d.data[1] != WireVersion && len(d.data) >= rejectionSize {
+		t.counters.countDrop(dropWireVersion)
+		t.sendRejection(d.route, challenge(d.data[prefixSize:]), ErrWireVersion)
+		return
+	}
+	message, isValid := decodeHandshake(d.data)
+	if !isValid {
+		t.counters.countDrop(dropMalformed)
+		return
+	}
+	process := processID{model.DeriveDeviceID(message.key, message.instance), message.incarnation}
+	if process == (processID{t.device.ID, t.incarnation}) {
+		return // a contact address is this process
+	}
+	device, err := t.admitDevice(process.device, &message)
+	if err != nil {
+		t.counters.countDrop(dropNotAdmitted)
+		t.sendRejection(d.route, message.challenge, err)
+		return
+	}
+	// A session enters the table only with a proof, so replayed hellos displace nothing.
+	s, isKnown := t.findOrDeriveSession(device, process.incarnation)
+	if message.answered.isZero() {
+		if !message.challenge.isZero() {
+			t.sendHandshake(d.route, t.issueChallenge(0, now), s, message.challenge)
+		}
+		return
+	}
+	if !t.verifyProof(s, &message, d, now) {
+		return
+	}
+	if !isKnown {
+		delete(t.candidates, device.id)
+		t.addSession(s, now)
+	}
+	if !message.challenge.isZero() {
+		t.sendHandshake(d.route, challenge{}, s, message.challenge)
+	}
+	t.openHeldDatagrams(s, now)
+	t.recordRunningProcess(s, message.answered.getIssueTime(), now)
+	t.completeHandshakes(s, message.answered.getHandshakeID(), now)
+}
+
+func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.Incarnation) (s *session, isKnown bool) {
+	if s, isKnown = t.sessions[processID{device.id, incarnation}]; !isKnown {
+		s = t.deriveSession(device, incarnation)
+	}
+	return s, isKnown
+}
+
+// admitDevice returns the sender's record, or an element of rejectionReasons.
+func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteDevice, error) {
+	if message.mesh != t.meshID {
+		return nil, ErrOtherMesh
+	}
+	device := t.devices[id]
+	if device == nil {
+		device = t.candidates[id]
+	}
+	if device == nil || message.certificate.Generation > device.generation {
+		if err := t.device.Authority.VerifyCertificate(message.key, &message.certificate); err != nil {
+			return nil, err
+		}
+	}
+	if device == nil {
+		secret, err := t.device.ComputeSharedSecret(message.key)
+		if err != nil {
+			return nil, identity.ErrInvalidCertificate
+		}
+		if len(t.candidates) >= maxCandidates {
+			clear(t.candidates)
+		}
+		device = &remoteDevice{id: id, key: message.key, secret: secret}
+		t.candidates[id] = device
+	}
+	device.generation = max(device.generation, message.certificate.Generation)
+	return device, t.view.checkPolicy(device)
+}
+
+func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now time.Duration) bool {
+	signed, tag := d.data[:len(d.data)-tagSize], d.data[len(d.data)-tagSize:]
+	if _, err := s.aead.Open(nil, t.buildNonce(s.direction^1, message.sequence), tag, signed); err != nil {
+		t.counters.countDrop(dropAuthentication)
+		return false
+	}
+	if !t.isChallengeValid(&message.answered, now) || !s.window.accept(message.sequence) {
+		t.counters.countDrop(dropReplay)
+		return false
+	}
+	t.counters.handshakes.Add(1)
+	s.provenSequence = min(s.provenSequence, message.sequence)
+	t.recordReceipt(s, message.sequence, d.route, now)
+	return true
+}
+
+// recordRunningProcess redirects sends for the device's other incarnations to s.
+// Incarnations are unordered, so the proof for the latest challenge decides.
+func (t *Transport) recordRunningProcess(s *session, issuedAt, now time.Duration) {
+	device := s.device
+	if issuedAt < device.provenAt {
+		return
+	}
+	device.newest, device.provenAt = s, issuedAt
+	for _, other := range device.sessions {
+		other.supersededAt = now
+	}
+	s.supersededAt = 0
+	if member := t.view.findMember(device.id); member != nil {
+		t.addSupersededSession(s, member.Incarnation, now)
+	}
+}
+
+// addSupersededSession records that sends to incarnation belong to active, unless it has a session.
+func (t *Transport) addSupersededSession(active *session, incarnation model.Incarnation, now time.Duration) {
+	if !active.isDropped() && t.sessions[processID{active.device.id, incarnation}] == nil {
+		s := t.deriveSession(active.device, incarnation)
+		s.supersededAt = now
+		t.addSession(s, now)
+	}
+}
+
+func (t *Transport) holdDatagram(d datagram, now time.Duration) {
+	for len(t.held) > 0 && (len(t.held) == maxHeldDatagrams || now-t.held[0].receivedAt > maxPacketLifetime) {
+		t.counters.countDrop(dropUnknownSender)
+		t.held[0] = heldDatagram{}
+		t.held = t.held[1:]
+	}
+	t.held = append(t.held, heldDatagram{datagram{bytes.Clone(d.data), d.route}, now})
+}
+
+func (t *Transport) openHeldDatagrams(s *session, now time.Duration) {
+	remaining := t.held[:0]
+	for _, held := range t.held {
+		header, isMatch := s.matchHeader(held.data)
+		switch {
+		case now-held.receivedAt > maxPacketLifetime:
+			t.counters.countDrop(dropUnknownSender)
+		case !isMatch:
+			remaining = append(remaining, held)
+		case s.isAfterPredecessors(&header):
+			t.openData(s, &header, held.datagram, now)
+		default:
+			t.counters.countDrop(dropReplay)
+		}
+	}
+	clear(t.held[len(remaining):])
+	t.held = remaining
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// maxBranchCoverages bounds the values of PutBranchCoverage; the oldest is deleted.
+const maxBranchCoverages = 16
+
+func makeBranchCoverageKey(epoch model.Epoch) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixBranchCoverage}, uint64(epoch))
+}
+
+// ListBranchEpochs returns the stored epochs of PutBranchCoverage, in order.
+func (l *Ledger) ListBranchEpochs() (epochs []model.Epoch) {
+	l.storage.Scan([]byte{prefixBranchCoverage}, []byte{prefixBranchCoverage + 1}, func(key, _ []byte) bool {
+		epochs = append(epochs, model.Epoch(binary.BigEndian.Uint64(key[1:])))
+		return true
+	})
+	return epochs
+}
+
+// PutBranchCoverage stores the coverage from before the branch or recovery of epoch. What a device gains afterwards may be false in another history.
+func (l *Ledger) PutBranchCoverage(epoch model.Epoch, prefixes []wire.CoveredPrefix) {
+	if epochs := l.ListBranchEpochs(); len(epochs) == maxBranchCoverages {
+		l.storage.Delete(makeBranchCoverageKey(epochs[0]))
+	}
+	setValue(l, wire.CoveredPrefixesFormat, makeBranchCoverageKey(epoch), &prefixes)
+}
+
+// computeSharedCoverage returns the coverage that is true in every history with the view of sharedEpoch.
+func (l *Ledger) computeSharedCoverage(sharedEpoch model.Epoch) (prefixes []wire.CoveredPrefix) {
+	forkEpoch, isDropped := sharedEpoch+model.ForkEpochMargin, map[model.Shard]bool{}
+	l.LoadShardStates(func(shard model.Shard, state *wire.ShardState) {
+		if state.InSyncSince != 0 && state.InSyncSince < sharedEpoch {
+			state.Coverage = state.Coverage.Add(model.EpochRange{From: state.InSyncSince, To: sharedEpoch})
+		}
+		isDropped[shard] = state.DroppedBefore > forkEpoch
+		prefixes = append(prefixes, wire.CoveredPrefix{Shard: shard, End: state.Coverage.GetPrefixEnd()})
+	})
+	epochs := l.ListBranchEpochs()
+	switch index, _ := slices.BinarySearch(epochs, forkEpoch); {
+	case index == 0 && len(epochs) == maxBranchCoverages:
+		return nil // The first branch after the fork may be deleted.
+	case index < len(epochs):
+		prefixes = *getValue(l, wire.CoveredPrefixesFormat, makeBranchCoverageKey(epochs[index]))
+	}
+	for index := range prefixes {
+		prefixes[index].End = min(prefixes[index].End, sharedEpoch)
+	}
+	return slices.DeleteFunc(prefixes, func(prefix wire.CoveredPrefix) bool { return prefix.End <= 1 || isDropped[prefix.Shard] })
+}
+
+// PutFormerDevice records what device, which is about to lose fork, can still prove in the other history.
+// The zero device keeps only the coverage.
+func (l *Ledger) PutFormerDevice(device model.DeviceID, fork *model.LostFork) {
+	former := &wire.StoredFormerDevice{FormerDevice: wire.FormerDevice{ID: device, Epoch: fork.Snapshot.Epoch}, Prefixes: l.computeSharedCoverage(fork.SharedEpoch)}
+	setValue(l, wire.FormerDeviceFormat, []byte{prefixFormerDevice}, former)
+}
+
+// GetFormerDevice returns what the last call of PutFormerDevice has stored, or nil.
+func (l *Ledger) GetFormerDevice() *wire.StoredFormerDevice {
+	return getValue(l, wire.FormerDeviceFormat, []byte{prefixFormerDevice})
+}

@@ -1,0 +1,127 @@
+package listing
+
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// windowGrowth is the number of shards that a page may open for each one that it has read. Starting
+// with one shard wastes no transfer on large shards, and reaches all 4,096 small ones in four steps.
+const windowGrowth = 16
+
+// page reads consecutive shards in parallel until they are exhausted or maxSize is reached.
+type page struct {
+	*Listing
+	index   int // in Listing.pages
+	id      uint64
+	filter  model.ListFilter
+	from    model.JobKey
+	maxSize int
+	done    func(model.ListPage)
+
+	shards []*shard // consecutive, from the shard of from
+	size   int      // of all shards
+	// readCount and readSize describe the shards that have ended their reading, repeats included.
+	readCount, readSize int
+	unfinishedCount     int
+	isClosed            bool // opens no more shards
+
+	links
+	stallTimer, retryTimer machine.Timer
+}
+
+func (p *page) start() {
+	p.byDevice = make(map[model.DeviceID]*link)
+	p.recordProgress()
+	p.advance()
+}
+
+func (p *page) recordProgress() {
+	p.env.StartTimer(&p.stallTimer, p.env.Tuning.RequestTimeout, p.handleStall)
+}
+
+func (p *page) getNextShardID() int { return int(p.from.GetShard()) + len(p.shards) }
+
+// advance opens the shards that are expected to fit, and finishes the page if all are finished.
+func (p *page) advance() {
+	limit := 1
+	if p.readCount > 0 {
+		limit = int(min(int64(windowGrowth*p.readCount), int64(p.maxSize)*int64(p.readCount)/int64(max(1, p.readSize))))
+	}
+	for !p.isClosed && len(p.shards) < limit && p.getNextShardID() < p.env.Tuning.ShardCount {
+		p.shards = append(p.shards, p.openShard(model.Shard(p.getNextShardID())))
+	}
+	if p.unfinishedCount == 0 {
+		p.finish(p.assembleResult())
+	}
+}
+
+// truncateShards closes a full page. It discards the shards after the first one that is still being read.
+func (p *page) truncateShards() {
+	p.isClosed = true
+	if index := slices.IndexFunc(p.shards, func(s *shard) bool { return s.isReading }); index >= 0 {
+		for _, s := range p.shards[index+1:] {
+			s.discard()
+		}
+		p.shards = p.shards[:index+1]
+	}
+}
+
+func (p *page) restartOutdatedShards() {
+	for _, s := range p.shards {
+		if (s.isReading || s.ticket != nil) && p.env.View.GetGroup(s.id).IntervalStart != s.group.IntervalStart {
+			s.restart()
+		}
+	}
+}
+
+// handleStall fails the unfinished shards after a request timeout in which none has advanced.
+func (p *page) handleStall() {
+	if cause := p.env.FindMeshFailure(); cause != model.CauseNone {
+		p.finish(model.ListPage{Cause: cause})
+		return
+	}
+	for _, s := range p.shards {
+		if !s.isFinished {
+			s.fail(model.CauseTimeout, s.listSilentDevices())
+		}
+	}
+	p.isClosed = true
+	p.advance()
+}
+
+func (p *page) assembleResult() model.ListPage {
+	var result model.ListPage
+	if next := p.getNextShardID(); next < p.env.Tuning.ShardCount {
+		result.Next = model.Shard(next).GetFirstKey()
+	}
+	for _, s := range p.shards {
+		if s.failure != nil {
+			result.Failures = append(result.Failures, *s.failure)
+			continue
+		}
+		for _, job := range s.jobs {
+			if job.ID != "" {
+				result.Jobs = append(result.Jobs, job)
+			}
+		}
+		if s.next != (model.JobKey{}) {
+			result.Next = s.next
+			break
+		}
+	}
+	return result
+}
+
+func (p *page) finish(result model.ListPage) {
+	for _, s := range p.shards {
+		s.discard()
+	}
+	p.stopLinks()
+	p.stallTimer.Stop()
+	p.retryTimer.Stop()
+	p.pages[p.index] = nil
+	p.env.Emit(func() { p.done(result) })
+}

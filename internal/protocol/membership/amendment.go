@@ -1,0 +1,232 @@
+package membership
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/tree"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// amendmentTimeout is how long this device tries to get an amendment decided.
+const amendmentTimeout = 20 * time.Second
+
+// recoveryAdmissionTimeout leaves a recovery that already works time to report its success.
+const recoveryAdmissionTimeout = amendmentTimeout / 2
+
+// Errors of Amend.
+var (
+	ErrAmendmentRefused = errors.New("the policy change is refused")
+	ErrAmendmentTimeout = errors.New("no quorum confirmed the policy change in time; it may still take effect")
+)
+
+var errNotListed = fmt.Errorf("%w: this device is not listed in its view; use a device that is", ErrAmendmentRefused)
+
+// Amendment is an operator's change to the admission policy or the field size.
+type Amendment struct {
+	// InviteGeneration, if above the policy's, ends the older invites. Current members stay admitted.
+	InviteGeneration uint32
+	// Revoked devices, and all others with their keys, are removed from the view and refused permanently.
+	Revoked []model.DeviceID
+	// TrustsRestarted is the mild recovery step: restarted disks count as current,
+	// so a plain majority suffices for this view change and for C3 on past epochs.
+	TrustsRestarted bool
+	// Abandoned is the severe recovery step: these devices count as gone for good,
+	// and with them every write that only they hold. It implies TrustsRestarted.
+	Abandoned []model.DeviceID
+	// ResizesField lowers the field size to the connected members (V6).
+	ResizesField bool
+	// Silent, with ResizesField, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
+	Silent []*model.Member
+}
+
+// IsRecovery reports whether the amendment weakens the quorum rules.
+func (a *Amendment) IsRecovery() bool { return a.TrustsRestarted || len(a.Abandoned) > 0 }
+
+type pendingAmendment struct {
+	Amendment
+	startEpoch model.Epoch
+	startedAt  time.Duration
+	done       func(error)
+	timer      machine.Timer
+
+	countedView    *placement.View
+	abandonedCount int
+}
+
+// Amend makes this device propose views until one contains the amendment, and then calls done.
+func (m *Membership) Amend(amendment Amendment, done func(error)) {
+	l, self := &m.leader, m.env.Self
+	hasOwnKey := func(device model.DeviceID) bool { return device.GetKeyFingerprint() == self.Device.GetKeyFingerprint() }
+	switch {
+	case m.env.View == nil || m.env.SelfIndex < 0 && !amendment.IsRecovery():
+		done(errNotListed)
+		return
+	case l.amendment != nil:
+		done(fmt.Errorf("%w: another one is in progress on this device", ErrAmendmentRefused))
+		return
+	case slices.ContainsFunc(amendment.Revoked, hasOwnKey) || slices.Contains(amendment.Abandoned, self.Device):
+		done(fmt.Errorf("%w: a device cannot exclude itself or a copy of its data directory; use another device", ErrAmendmentRefused))
+		return
+	}
+	pending := &pendingAmendment{Amendment: amendment, startEpoch: m.env.View.Epoch, startedAt: m.env.Now(), done: done}
+	if err := pending.checkViewSize(m.env.View); err != nil {
+		done(err)
+		return
+	}
+	l.amendment = pending
+	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
+	switch {
+	case m.env.SelfIndex < 0:
+		l.delegateRecovery(pending)
+		return
+	case l.isLeading:
+		l.audience = tree.AllMembers
+		l.startHeartbeat()
+	default:
+		l.startLeading()
+	}
+	for _, member := range amendment.Silent {
+		l.silence[member.Device] = m.env.Tuning.EvictionTimeout
+	}
+}
+
+// delegateRecovery asks the first member that answers to propose the recovery, until a view with it lists this device.
+func (l *leader) delegateRecovery(pending *pendingAmendment) {
+	l.SurveyMembers(func(survey Survey) {
+		answering := slices.Concat(survey.Running, survey.Restarted)
+		switch {
+		case l.amendment != pending:
+			return
+		case pending.isApplied(l.env.View) && l.env.IsMember:
+			l.finishAmendment(nil)
+			return
+		case !pending.isApplied(l.env.View) && len(answering) > 0:
+			l.env.Send(&answering[0].Peer, &wire.RecoveryRequest{Abandoned: pending.Abandoned})
+		}
+		l.env.StartTimer(new(machine.Timer), l.env.Tuning.HeartbeatInterval, func() { l.delegateRecovery(pending) })
+	})
+}
+
+// checkViewSize refuses a revocation that would leave fewer present members than eviction does (V2).
+func (a *pendingAmendment) checkViewSize(view *placement.View) error {
+	policy, fieldSize, presentCount := a.makePolicy(view), view.FieldSize, 0
+	for _, member := range view.Members {
+		if isExcluded(policy, member) {
+			fieldSize--
+		} else if !member.IsAbsent() {
+			presentCount++
+		}
+	}
+	if a.IsRecovery() || presentCount == view.PresentCount || presentCount >= getMinPresentCount(fieldSize) {
+		return nil
+	}
+	return makeTooFewMembersError(presentCount, fieldSize)
+}
+
+func makeTooFewMembersError(presentCount, fieldSize int) error {
+	return fmt.Errorf("%w: it would leave %d members, and a field size of %d needs at least %d; join another device first, or see `ceres resize`",
+		ErrAmendmentRefused, presentCount, fieldSize, getMinPresentCount(fieldSize))
+}
+
+// checkAbandonedAreSilent refuses a severe recovery if a device that it names has answered round (V2).
+// A partition may heal while the step is pending, and the remnant would then remove the working majority.
+func (a *pendingAmendment) checkAbandonedAreSilent(view *placement.View, round *tree.Round) error {
+	for _, device := range a.Abandoned {
+		if index, _ := view.FindMember(device); index >= 0 && round.GetMemberVotes(index).Present != 0 {
+			return fmt.Errorf("%w: device %v answers again, so it cannot be abandoned; check whether a recovery is still needed", ErrAmendmentRefused, device)
+		}
+	}
+	return nil
+}
+
+func (l *leader) finishAmendment(err error) {
+	amendment := l.amendment
+	l.amendment = nil
+	amendment.timer.Stop()
+	l.env.Emit(func() { amendment.done(err) })
+}
+
+// checkAmendment completes the pending amendment if the installed view contains it and works. A
+// recovery goes on through further views until a majority runs as the listed incarnations, because the
+// first may be decided before the restarted devices have asked to join, and would again have no quorum.
+// It trusts only the disks that it admits, so for recoveryAdmissionTimeout it also waits for the other restarted members.
+func (l *leader) checkAmendment(heartbeat *tree.Round) {
+	pending, votes := l.amendment, heartbeat.Tally.Present
+	if pending == nil || !l.getQuorumRule().isMetWithoutRestarted(votes) || !pending.isApplied(l.env.View) {
+		return
+	}
+	if !pending.IsRecovery() || votes.Restarted == 0 || l.env.Now()-pending.startedAt >= recoveryAdmissionTimeout {
+		l.finishAmendment(nil)
+	}
+}
+
+func (a *pendingAmendment) isApplied(view *placement.View) bool {
+	current, amended := &view.Policy, a.makePolicy(view)
+	if a.ResizesField && (view.Epoch == a.startEpoch || view.FieldSize > view.PresentCount) {
+		return false
+	}
+	return amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
+}
+
+func compareKeys(left, right model.PublicKey) int { return bytes.Compare(left[:], right[:]) }
+
+func mergeSorted[T comparable](left, right []T, compare func(T, T) int) []T {
+	merged := slices.Concat(left, right)
+	slices.SortFunc(merged, compare)
+	return slices.Compact(merged)
+}
+
+func listPresentKeys(view *placement.View) (keys []model.PublicKey) {
+	for _, member := range view.ListPresentMembers() {
+		keys = append(keys, member.Key)
+	}
+	return keys
+}
+
+// makePolicy returns the policy of view's successor.
+func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
+	policy := view.Policy
+	var revokedKeys []model.KeyFingerprint
+	for _, device := range a.Revoked {
+		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
+	}
+	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
+	policy.AbandonedDevices = mergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
+	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
+	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
+		policy.AbandonedBefore = view.Epoch + 1
+	}
+	if a.IsRecovery() {
+		policy.TrustedBefore = view.Epoch + 1
+	}
+	if a.InviteGeneration > policy.InviteGeneration {
+		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, mergeSorted(listPresentKeys(view), nil, compareKeys)
+	}
+	return &policy
+}
+
+// countAbandoned counts once for each view, because every reply to a round asks, and 4,000 members take milliseconds.
+func (a *pendingAmendment) countAbandoned(view *placement.View) int {
+	if a.countedView != view {
+		a.countedView, a.abandonedCount = view, 0
+		for _, member := range view.Members {
+			if slices.Contains(a.Abandoned, member.Device) {
+				a.abandonedCount++
+			}
+		}
+	}
+	return a.abandonedCount
+}
+
+func isExcluded(policy *model.Policy, member *model.Member) bool {
+	return policy.IsRevoked(member.Device) || policy.IsAbandoned(member.Device)
+}

@@ -1,0 +1,189 @@
+package membership
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+const (
+	// noticesPerHeartbeat bounds the unsolicited notices that one device sends.
+	noticesPerHeartbeat = 16
+	// maxFormerAddresses is the number of members that a device tells of a lost fork once it has rejoined.
+	maxFormerAddresses = 16
+)
+
+// IsSmallRemnant reports whether remnantCount devices are fewer than a third of memberCount. Those are more likely cut off than the only survivors.
+func IsSmallRemnant(remnantCount, memberCount int) bool { return 3*remnantCount < memberCount }
+
+// forkGuard keeps the messages of other histories out, and decides which history goes on (V7).
+type forkGuard struct {
+	*Membership
+	hasFork bool
+	// isAbandoned means that a recovery has gone on without this device, which therefore helps to start no mesh.
+	isAbandoned bool
+	// formerAddresses is LostFork.Addresses, until this process is a member and has probed them.
+	formerAddresses []string
+	hasLost         bool
+	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
+	unrecorded                  *wire.HistoryNotice
+	nextNoticeAt, nextRequestAt time.Duration
+	queryTimer                  machine.Timer
+}
+
+// admitEnvelope reports whether envelope may belong to this device's history. One of a later epoch is checked again with its view.
+func (f *forkGuard) admitEnvelope(from *model.Peer, envelope wire.Envelope) bool {
+	view := f.env.View
+	notice, isNotice := envelope.Message.(*wire.HistoryNotice)
+	switch {
+	case f.hasLost:
+		return false
+	case view == nil:
+		return !isNotice
+	case isNotice:
+		f.handleNotice(from, notice)
+		return false
+	case view.Policy.IsAbandoned(from.Device) || f.isOtherBranch(envelope):
+		f.refusePeer(from)
+		return false
+	}
+	return true
+}
+
+func (f *forkGuard) isOtherBranch(envelope wire.Envelope) bool {
+	if envelope.Epoch > f.env.View.Epoch || mutation.IsRemoved(mutation.ForkIsRefused) {
+		return false
+	}
+	hash, isKnown := f.env.View.Lineage.GetBranchHash(envelope.Epoch)
+	return isKnown && hash != envelope.BranchHash && envelope.Epoch != 0
+}
+
+// challengeBranch reports whether this member must ignore a later branch for which it has not voted, and then asks for a view. If images
+// have decided that branch, this side decides another, and the fork shows. Otherwise this member soon has no quorum, and follows.
+func (f *forkGuard) challengeBranch() bool {
+	accepted := f.voter.vote.Change
+	f.voter.suspectsFork = f.env.HasQuorum() && (accepted == nil || !accepted.StartsBranch)
+	return f.voter.suspectsFork
+}
+
+// refusePeer starts the exchange of notices with a peer whose message was dropped. It reports
+// a fork at once, because a peer that loses stops after a single reply, which may be lost.
+func (f *forkGuard) refusePeer(peer *model.Peer) {
+	if !f.env.View.Policy.IsAbandoned(peer.Device) {
+		f.reportFork(peer)
+	}
+	if now := f.env.Now(); now >= f.nextNoticeAt && !peer.IsSameProcess(&f.env.Self.Peer) {
+		f.nextNoticeAt = now + f.env.Tuning.HeartbeatInterval/noticesPerHeartbeat
+		f.sendNotice(peer, wire.NoticeQuery, nil)
+	}
+}
+
+// sendNotice describes this history to a peer. other is the peer's, or nil if that is unknown or the same.
+func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *rival) {
+	view, policy := f.env.View, &f.env.View.Policy
+	notice := &wire.HistoryNotice{
+		Kind: kind, History: view.GetHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
+		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
+	}
+	if other != nil {
+		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
+		if other.InviteGeneration < policy.InviteGeneration {
+			notice.RetainedKeys = policy.RetainedKeys
+		}
+		if other.Kind == wire.NoticeSnapshotRequest && f.history.reserveTransfer(to.Device, other.History.Epoch) {
+			notice.Snapshot = view.MakeSnapshot()
+		}
+	}
+	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
+		to = &model.Peer{Address: to.Address} // The device ID may have a process in each history.
+	}
+	f.env.Send(to, notice)
+}
+
+func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
+	view, other := f.env.View, f.findRival(notice)
+	if other != nil {
+		f.requestRecord(other)
+	}
+	if notice.Kind == wire.NoticeForwarded {
+		return
+	}
+	if notice.Kind != wire.NoticeReply && (other != nil || view.Policy.IsAbandoned(from.Device)) {
+		f.sendNotice(from, wire.NoticeReply, other)
+	}
+	switch {
+	case other != nil:
+		f.reportFork(from)
+		f.resolveFork(from, other)
+	case notice.IsReceiverAbandoned && (IsSmallRemnant(int(notice.FieldSize), view.FieldSize) || f.env.HasMajority()):
+		f.reportFork(from)
+	case notice.IsReceiverAbandoned:
+		f.setAbandoned(true)
+	}
+}
+
+// resolveFork moves this device to other if that outranks it. It queries peer again for as long as that answers from another history.
+func (f *forkGuard) resolveFork(peer *model.Peer, other *rival) {
+	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
+	switch now := f.env.Now(); {
+	case !f.isOutrankedBy(other):
+	case other.Snapshot != nil:
+		f.loseFork(&model.LostFork{SharedEpoch: other.sharedEpoch, Snapshot: other.Snapshot, Addresses: []string{peer.Address}})
+	case now >= f.nextRequestAt:
+		f.nextRequestAt = now + computeSnapshotTimeout(int(other.FieldSize))
+		f.sendNotice(peer, wire.NoticeSnapshotRequest, other)
+	}
+}
+
+func (f *forkGuard) reportFork(peer *model.Peer) {
+	if !f.hasFork {
+		f.env.Logger.Error("a peer belongs to another history of this mesh; its messages are refused",
+			"address", peer.Address, "member_count", len(f.env.View.Members))
+	}
+	f.hasFork = true
+	// The peer's side may gain a majority or more members later, so stay in contact.
+	f.AddContact(model.Peer{Address: peer.Address})
+}
+
+// loseFork ends this process. It handles no further message, so it casts no vote after its decision.
+func (f *forkGuard) loseFork(fork *model.LostFork) {
+	f.hasLost = true
+	members := f.env.View.Members
+	for _, index := range f.env.Random.Perm(len(members))[:min(len(members), maxFormerAddresses)] {
+		fork.Addresses = append(fork.Addresses, members[index].Address)
+	}
+	formerID := f.env.Self.Device
+	if f.env.RestoredBefore != 0 {
+		formerID = model.DeviceID{} // A known copy is no witness.
+	}
+	f.ledger.PutFormerDevice(formerID, fork)
+	f.ledger.PutLostFork(fork)
+	f.env.Fence()
+	f.env.Emit(f.env.Host.OnHistoryLost)
+}
+
+// resumeAfterLoss prepares the process that follows loseFork.
+func (f *forkGuard) resumeAfterLoss(fork *model.LostFork) {
+	f.hasFork, f.formerAddresses = true, fork.Addresses
+	for _, address := range fork.Addresses {
+		f.AddContact(model.Peer{Address: address})
+	}
+}
+
+func (f *forkGuard) setAbandoned(isAbandoned bool) {
+	if isAbandoned != f.isAbandoned {
+		f.isAbandoned = isAbandoned
+		f.env.Host.OnAbandonmentChanged(isAbandoned)
+	}
+}
+
+// tellFormerMembers brings the history that lost in contact with the one that this device has now joined.
+func (f *forkGuard) tellFormerMembers() {
+	for _, address := range f.formerAddresses {
+		f.joiner.probeAddress(address)
+	}
+	f.formerAddresses = nil
+}

@@ -1,0 +1,125 @@
+package repair
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// Each disputeCheckInterval, up to maxCheckedDisputes disputed records are compared with their jobs' outcomes.
+	disputeCheckInterval = time.Second
+	maxCheckedDisputes   = 1024
+	// No disputed record enters the register while that has maxPendingRecords, so that its table has room for new jobs.
+	maxPendingRecords = 8192
+	// A disputed Done that was never flagged as committed waits for takeoverDelay after this device's admission, and a Saved twice
+	// as long. Their ballots are lost, so the holders of the job's later versions must go first.
+	takeoverDelay = 10 * time.Second
+	// Disputes keep a device from being ready until none has ended for disputeStallTimeout, as in a blocked shard.
+	disputeStallTimeout = 3 * takeoverDelay
+)
+
+// makeUncommitted returns a committed record as the Done that it was. Any later ballot overrides that.
+func makeUncommitted(record *model.Record) *model.Record {
+	uncommitted := *record
+	uncommitted.IsCommitted = false
+	return &uncommitted
+}
+
+// disputeRecord withdraws the committed record of key, which the group lacks. Its takeover then
+// either commits the outcome again or learns another, and checkDisputes tells which (C7).
+func (r *Repair) disputeRecord(key model.JobKey) {
+	record := r.ledger.GetCommitted(key)
+	if record == nil {
+		return
+	}
+	r.ledger.DisputeCommitted(key, record)
+	r.obtainShard(key.GetShard()).disputeCount++
+	r.records.MergeRecord(key, makeUncommitted(record))
+	r.scheduleDisputeCheck()
+}
+
+func (r *Repair) scheduleDisputeCheck() {
+	r.env.AdvanceTimer(&r.disputeTimer, disputeCheckInterval, r.checkDisputes)
+}
+
+func (r *Repair) fillDisputeStatus(status *model.Status) {
+	r.ledger.ScanDisputed(model.JobKey{}, func(model.JobKey, *model.Record) bool {
+		status.HasDisputes = true
+		return false
+	})
+	if status.HasDisputes && r.env.Now() < max(r.admittedAt, r.disputeEndedAt)+disputeStallTimeout {
+		status.IsReady = false
+	}
+}
+
+// isTakeoverDue reports whether a disputed record may enter the register.
+func (r *Repair) isTakeoverDue(record *model.Record) bool {
+	delay := takeoverDelay
+	if !record.IsDone() {
+		delay *= 2
+	}
+	return r.records.GetPendingCount() < maxPendingRecords && (record.IsCommitted || r.env.IsMember && r.env.Now() >= r.admittedAt+delay)
+}
+
+// checkDisputes ends the disputes whose jobs have committed, and passes the other records to the register.
+func (r *Repair) checkDisputes() {
+	from := r.nextDispute
+	var records []*model.Record
+	r.nextDispute, r.hasWithheldRecord = model.JobKey{}, r.hasWithheldRecord && from != model.JobKey{}
+	r.ledger.ScanDisputed(from, func(key model.JobKey, record *model.Record) bool {
+		if len(records) == maxCheckedDisputes {
+			r.nextDispute = key
+			return false
+		}
+		records = append(records, record)
+		return true
+	})
+	var superseded []*model.Record
+	for _, record := range records {
+		key := model.HashJobID(record.ID)
+		switch committed := r.ledger.GetCommitted(key); {
+		case committed == nil && r.isTakeoverDue(record):
+			r.records.MergeRecord(key, makeUncommitted(record))
+		case committed == nil:
+			r.hasWithheldRecord = r.hasWithheldRecord || r.records.NeedsRecord(key, makeUncommitted(record))
+		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID):
+			r.endDispute(record)
+		default:
+			superseded = append(superseded, record)
+		}
+	}
+	if r.nextDispute == (model.JobKey{}) && !r.hasWithheldRecord {
+		r.adoptFormerDevice()
+	}
+	if !r.isKeepingSuperseded {
+		r.keepSuperseded(superseded)
+	}
+	if len(records) > 0 || from != (model.JobKey{}) {
+		r.scheduleDisputeCheck()
+	}
+}
+
+func (r *Repair) endDispute(record *model.Record) {
+	r.ledger.DeleteDisputed(record)
+	r.disputeEndedAt = r.env.Now()
+}
+
+// keepSuperseded hands records to the operator one after another. Each stays disputed until the host has saved it.
+func (r *Repair) keepSuperseded(records []*model.Record) {
+	r.isKeepingSuperseded = len(records) > 0
+	if len(records) == 0 {
+		return
+	}
+	record := records[0]
+	r.env.Host.KeepSuperseded(record, func(err error) {
+		if err != nil {
+			r.env.Logger.Error("an outcome that the mesh has replaced could not be saved", "job_id", record.ID, "error", err)
+			r.isKeepingSuperseded = false
+			return
+		}
+		r.env.Logger.Error("after a recovery or a fork the mesh has committed another outcome of a job; this device's own is set aside", "job_id", record.ID)
+		r.endDispute(record)
+		r.keepSuperseded(records[1:])
+	})
+}

@@ -1,0 +1,112 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/register"
+)
+
+const (
+	maxAdmissionLimit = 4096
+	// congestionDelay is the queueing delay in a quorum round trip that counts as congestion.
+	congestionDelay = 250 * time.Millisecond
+	// barrierCongestionDelay is the same for a barrier. It exceeds the time to replace a dead runner.
+	barrierCongestionDelay = 1500 * time.Millisecond
+	// congestionMemory is how long after the last sign of congestion the limit is lifted.
+	congestionMemory = 10 * time.Second
+	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
+	firstCutSlack = 4
+	// A device that sees no majority, perhaps because of overload, still looks up committed records.
+	// It may fail lookupBurst times at once, and then once per lookupInterval.
+	lookupBurst    = 4
+	lookupInterval = 4 * time.Second
+)
+
+// congestionGate limits the jobs that this device has admitted and not yet saved. The
+// limit shrinks while quorum round trips show standing queues, and grows otherwise,
+// so an overloaded mesh refuses work before it spends any quorum traffic on it.
+type congestionGate struct {
+	env           *machine.Env
+	register      *register.Register
+	jobCount      int
+	limit         int
+	lookupsPaidAt time.Duration
+	lastCutAt     time.Duration
+}
+
+func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGate {
+	return congestionGate{env: env, register: jobs, limit: maxAdmissionLimit}
+}
+
+// checkCongestion reports whether quorum round trips or barriers show standing
+// queues. If so, it lowers the limit, at most once per round trip.
+func (c *congestionGate) checkCongestion() bool {
+	roundTrip, now := &c.env.RoundTrip, c.env.Now()
+	queueDelay, pathDelay := c.register.Congestion.GetQueueDelay(), c.register.Congestion.GetPathDelay()
+	hasQueue := queueDelay > pathDelay+congestionDelay && c.register.Congestion.IsLoadSuspected()
+	if !hasQueue && c.register.GetBarrierDelay() <= 6*pathDelay+barrierCongestionDelay {
+		if now-c.lastCutAt > congestionMemory {
+			c.limit = maxAdmissionLimit
+		}
+		return false
+	}
+	if now-c.lastCutAt >= min(max(roundTrip.GetMean(), congestionDelay), time.Second) {
+		c.limit, c.lastCutAt = max(1, min(c.limit, c.jobCount+firstCutSlack)*3/4), now
+	}
+	return true
+}
+
+// GetJobLimit returns the number of unsaved jobs to which congestion limits this device, or 0 without a limit.
+func (s *Scheduler) GetJobLimit() int {
+	c := &s.congestion
+	if c.limit == maxAdmissionLimit || s.env.Now()-c.lastCutAt > congestionMemory {
+		return 0
+	}
+	return c.limit
+}
+
+// hasCapacity checks for congestion too, because in a severe overload no job finishes.
+func (c *congestionGate) hasCapacity() bool {
+	c.checkCongestion()
+	return c.jobCount < c.limit && c.register.Congestion.AdmitRequest()
+}
+
+// canRead reports whether another read may start. Reads cost nearly as much as jobs.
+func (c *congestionGate) canRead() bool {
+	return (!c.checkCongestion() || c.register.GetReadCount() < c.limit) && c.register.Congestion.AdmitRequest()
+}
+
+// startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
+func (c *congestionGate) startLookup() bool {
+	now := c.env.Now()
+	if c.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
+		return false
+	}
+	c.lookupsPaidAt = max(c.lookupsPaidAt, now) + lookupInterval
+	return true
+}
+
+func (c *congestionGate) refundLookup() { c.lookupsPaidAt -= lookupInterval }
+
+func (c *congestionGate) finishJob() {
+	if !c.checkCongestion() {
+		c.limit = min(maxAdmissionLimit, c.limit+1)
+	}
+	c.jobCount--
+}
+
+// startJob accounts for a job that hasCapacity has admitted. It is followed by one call of finishJob.
+func (c *congestionGate) startJob() { c.jobCount++ }
+
+// canTakeOver reports whether a device that drives recoveryCount jobs of others may take over another.
+func (c *congestionGate) canTakeOver(recoveryCount int) bool {
+	c.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
+	return recoveryCount < c.limit
+}
+
+// OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
+// the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
+func (t *task) OnCongestion() bool {
+	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner()
+}

@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// A submission's wait is its deadline. A device with spare capacity treats it only as the time of
+// the answer "saved". An overloaded one spends its workers on the jobs that can commit by then.
+// journal/deadline-admission.md has the measurements.
+
+const (
+	// minDeadline is the shortest wait that counts as a deadline. A client that waits less expects "saved".
+	minDeadline = 500 * time.Millisecond
+	// overloadPeriod is how long a device counts as overloaded after it has refused a job for lack of workers.
+	overloadPeriod = 2 * time.Second
+	// commitRoundTrips covers the dispatch or the lease, the write of the outcome and its barrier.
+	commitRoundTrips = 4
+	// A worker whose runs are late because of competition for the cores pauses for up to maxPauseFactor times that lateness.
+	// A run counts as longer by the share 1/runTimeMarginDivisor, because run times vary.
+	maxPauseFactor       = 8
+	runTimeMarginDivisor = 10
+	// maxSavePostponement leaves other clients of the job time for "saved" within their request timeout.
+	maxSavePostponement = 4 * time.Second
+)
+
+// makeDeadline returns the time by which a client that waits for wait expects the outcome of job, or 0 if it cannot expect one.
+func (s *Scheduler) makeDeadline(job *model.Job, wait time.Duration) time.Duration {
+	if wait < max(minDeadline, s.executor.estimateRunTime(job)) {
+		return 0
+	}
+	return s.env.Now() + wait
+}
+
+func (e *executor) isOverloaded() bool { return e.env.Now() < e.overloadedUntil }
+
+func (e *executor) recordOverload() { e.overloadedUntil = e.env.Now() + overloadPeriod }
+
+func (s *Scheduler) estimateCommitTime() time.Duration {
+	return commitRoundTrips * s.env.RoundTrip.GetMean()
+}
+
+// estimateLateness returns by how much job would miss deadline if it started here after wait.
+func (s *Scheduler) estimateLateness(job *model.Job, deadline, wait time.Duration) time.Duration {
+	return s.env.Now() + wait + s.executor.estimateElapsedTime(s.executor.estimateRunTime(job)) + s.estimateCommitTime() - deadline
+}
+
+// wouldMissDeadline reports whether a new job would commit after deadline if it joined the own or the dispatched jobs.
+func (s *Scheduler) wouldMissDeadline(job *model.Job, deadline time.Duration, isOwn bool) bool {
+	e := &s.executor
+	if deadline == 0 {
+		return false
+	}
+	runTime := e.estimateRunTime(job)
+	if !e.hasFreeSlot() {
+		wait := e.estimateFirstFinish() + e.estimateQueueTime(runTime, isOwn)
+		if isOwn {
+			// The end of the queue is for less served devices, unless the worker would then become idle.
+			wait += max(0, min(e.estimateDrainTime(runTime), wait-s.estimateCommitTime()))
+		}
+		return s.estimateLateness(job, deadline, wait) > 0
+	}
+	// Workers that share cores each run faster if fewer of them run at once.
+	elapsedTime := e.estimateElapsedTime(runTime)
+	lateness := min(s.estimateLateness(job, deadline, 0)+elapsedTime/runTimeMarginDivisor, elapsedTime-runTime)
+	return s.env.Now()-e.slowdownAt < time.Duration(maxPauseFactor*e.pauseShare*float64(lateness))
+}
+
+// isTooLate reports whether, in an overload, a waiting job would miss its deadline even as the next to run.
+func (t *task) isTooLate() bool {
+	s := t.scheduler
+	return t.deadline != 0 && s.executor.isOverloaded() && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime()
+}
+
+// getSaveDelay returns how much longer the job's client can do without "saved".
+func (t *task) getSaveDelay() time.Duration {
+	return min(t.deadline-t.scheduler.estimateCommitTime(), t.startedAt+maxSavePostponement) - t.env.Now()
+}
+
+// saveOrPostpone saves the job, but not while its client waits for the outcome and needs no answer yet.
+// Until then its input stays on the worker, and the job can be dropped unless it has started.
+func (t *task) saveOrPostpone() {
+	s := t.scheduler
+	delay := t.getSaveDelay()
+	isQueued := t.slot.state != slotRunning && s.executor.estimateWaitOf(t) > 0
+	if !isQueued && !t.isAwaited() || t.saving.isRequested || t.saving.hasPermit() || s.getUploadSize(t.job) > 0 {
+		t.save()
+		return
+	}
+	if !t.isAwaited() {
+		delay = t.env.Tuning.SaveDelay
+	} else if delay <= 0 {
+		t.save()
+		return
+	}
+	t.saving.permit = permitPostponed
+	t.env.StartTimer(&t.saving.timer, delay, t.endPostponement)
+}
+
+func (t *task) endPostponement() {
+	if !t.dropUnneededJob() {
+		t.save()
+	}
+}
+
+// dropUnneededJob ends a task whose job is neither saved nor started, if its client has gone or it is too late. It reports whether it did.
+func (t *task) dropUnneededJob() bool {
+	if !t.saving.isPending() || t.slot.state == slotRunning || t.outcome != nil || t.mayBeSaved() {
+		return false
+	}
+	q, isTooLate := t.scheduler.inquiries[t.key], t.isTooLate()
+	if isTooLate && t.owner != nil && t.owner.isOwner {
+		t.scheduler.executor.recordOverload()
+		q.answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
+	}
+	switch {
+	case !t.isAwaited():
+		t.proposal.Release()
+		t.end()
+	case isTooLate && t.role == roleRemoteWorker && !q.hasSubmitter():
+		t.proposal.Release()
+		t.returnToOrigin()
+	}
+	return t.phase == phaseEnded
+}
+
+// cancelClient answers a client that has gone, unless it has an answer, and stops the work that only it waited for.
+func (s *Scheduler) cancelClient(key model.JobKey, c *client) {
+	q := s.inquiries[key]
+	if !q.hasClient(c) {
+		return
+	}
+	q.answer(c, model.Answer{Cause: model.CauseTimeout})
+	switch t := s.tasks[key]; {
+	case t == nil || c.spec == nil || t.isAwaited():
+	case t.phase == phaseDispatched:
+		t.abandonDispatch()
+	default:
+		t.dropUnneededJob()
+	}
+}

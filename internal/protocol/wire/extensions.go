@@ -1,0 +1,38 @@
+package wire
+
+import "cepheid.example/ceres/internal/protocol/model"
+
+// codeTrailingExtensions codes the extensions of a whole message or stored value, which take the rest of the data.
+func codeTrailingExtensions(c *coder, extensions *model.Extensions) {
+	if !c.isDecoding {
+		c.data = append(c.data, *extensions...)
+		return
+	}
+	*extensions, c.data = model.Extensions(c.data), nil
+	c.require(extensions.IsValid(), "whole extensions in tag order")
+}
+
+// codeExtendedUint codes a value of bitCount bits. The bit above them says that the length and the bytes
+// of extensions follow. Without any, the encoding is that of codeUint, which stored view hashes cover.
+func codeExtendedUint[T unsigned](c *coder, value *T, bitCount int, extensions *model.Extensions) {
+	packed, extensionBit := uint64(*value), uint64(1)<<bitCount
+	if *extensions != "" {
+		packed |= extensionBit
+	}
+	codeUint(c, &packed)
+	c.require(packed < 2*extensionBit, "no unknown flag")
+	if packed&extensionBit != 0 {
+		codeString(c, (*string)(extensions))
+		c.require(!c.isDecoding || *extensions != "" && extensions.IsValid(), "whole extensions in tag order")
+	}
+	if c.isDecoding {
+		*value = T(packed &^ extensionBit)
+	}
+}
+
+// codeExtendedFlags is codeFlags for a value with extensions. The number of flags is part of the format.
+func codeExtendedFlags(c *coder, extensions *model.Extensions, flags ...*bool) {
+	packed := packFlags(flags)
+	codeExtendedUint(c, &packed, len(flags), extensions)
+	unpackFlags(c, packed, flags)
+}

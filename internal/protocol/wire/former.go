@@ -1,0 +1,40 @@
+package wire
+
+import "cepheid.example/ceres/internal/protocol/model"
+
+// FormerDevice is the ID that a data directory had until it lost a fork. Its copies count for that ID in the epochs before Epoch (C3).
+type FormerDevice struct {
+	ID    model.DeviceID
+	Epoch model.Epoch // 0 if there is none
+}
+
+func codeFormerDevice(c *coder, former *FormerDevice) {
+	codeUint(c, &former.Epoch)
+	if former.Epoch != 0 {
+		codeDevice(c, &former.ID)
+	}
+}
+
+// CoveredPrefix says that a copy of Shard covers all epochs before End.
+type CoveredPrefix struct {
+	Shard model.Shard
+	End   model.Epoch
+}
+
+func codeCoveredPrefixes(c *coder, prefixes *[]CoveredPrefix) {
+	codeList(c, prefixes, func(c *coder, prefix *CoveredPrefix) {
+		codeShard(c, &prefix.Shard)
+		codeUint(c, &prefix.End)
+	})
+}
+
+// StoredFormerDevice is a FormerDevice with its coverage from before the fork.
+type StoredFormerDevice struct {
+	FormerDevice
+	Prefixes []CoveredPrefix
+}
+
+func codeStoredFormerDevice(c *coder, stored *StoredFormerDevice) {
+	codeFormerDevice(c, &stored.FormerDevice)
+	codeCoveredPrefixes(c, &stored.Prefixes)
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/membership"
+)
+
+// The cut-off device abandons all others but one, so it has no quorum until the partition heals.
+func TestPendingSevereRecoveryIsRefusedAfterThePartitionHeals(t *testing.T) {
+	t.Parallel()
+	const deviceCount = 10
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(deviceCount)
+		devices := s.listDevices()
+		cut := s.startPartition(s.selectDevices(devices[0]), false, time.Hour)
+		s.runFor(10 * time.Second)
+		var amendment membership.Amendment
+		for _, d := range devices[2:] {
+			amendment.Abandoned = append(amendment.Abandoned, d.id)
+		}
+		p, actual := devices[0].process, membership.ErrAmendmentTimeout
+		p.scheduleCallback(0, func() { p.core.Amend(amendment, func(err error) { actual = err }) })
+		s.runFor(5 * time.Second)
+		s.healPartition(cut)
+		s.runFor(30 * time.Second)
+		if !errors.Is(actual, membership.ErrAmendmentRefused) || s.latestView.PresentCount != deviceCount {
+			t.Errorf("error %v and %d members present; expected a refusal and %d", actual, s.latestView.PresentCount, deviceCount)
+		}
+	})
+}

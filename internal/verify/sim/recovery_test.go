@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/history"
+)
+
+// runSevereRecovery destroys most devices for good, abandons them, and demands
+// that every shard answers again with every committed record that a survivor held.
+func runSevereRecovery(s *simulation) {
+	s.tuning.ShardCount, s.groupSize = 16, drawChoice(s.random, 3, 5, 7)
+	s.formMesh(s.groupSize + s.random.IntN(drawChoice(s.random, 20, 20, 20, 200)))
+	for range 2 {
+		s.startLoad(s.getMixedLoad(), 3*time.Second)
+		s.runFor(4 * time.Second)
+		s.startNewDevice(s.addSlot()) // leaves copies with former holders
+		s.awaitReadiness("a join", history.CommitTimeout)
+	}
+	s.runFor(clientTimeout)
+
+	devices := s.listDevices()
+	shuffleSlice(s.random, devices)
+	survivors := devices[:1+s.random.IntN(len(devices)/2)]
+	expected := slices.DeleteFunc(slices.Clone(s.jobs), func(job *trackedJob) bool {
+		return !slices.ContainsFunc(survivors, func(d *device) bool { return d.readRecord(job.key).GetStage() == model.StageCommitted })
+	})
+	for _, d := range devices[len(survivors):] {
+		s.destroyDevice(d)
+	}
+	for _, d := range survivors {
+		if s.random.drawChance(0.5) {
+			s.restartDevice(d)
+		}
+	}
+	s.runFor(10 * time.Second)
+
+	p, listed := survivors[0].process, map[string]bool{}
+	p.scheduleCallback(0, func() {
+		p.core.SurveyMembers(func(survey membership.Survey) {
+			if lostCount := len(devices) - len(survivors); len(survey.Silent) != lostCount || survey.HasQuorum {
+				s.fail("bad-survey", "%d members are silent, and HasQuorum is %t; expected %d and false", len(survey.Silent), survey.HasQuorum, lostCount)
+			}
+			var amendment membership.Amendment
+			for _, member := range survey.Silent {
+				amendment.Abandoned = append(amendment.Abandoned, member.Device)
+			}
+			p.scheduleCallback(0, func() {
+				p.core.Amend(amendment, func(err error) {
+					if err != nil {
+						s.fail("no-progress", "the recovery failed: %v", err)
+					}
+				})
+			})
+		})
+	})
+	s.runFor(history.CommitTimeout)
+	p.scheduleCallback(0, func() {
+		p.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+			if page.Cause != model.CauseNone || len(page.Failures) > 0 {
+				s.fail("no-progress", "after the recovery, the listing has cause %d and failures %v", page.Cause, page.Failures)
+			}
+			for _, job := range page.Jobs {
+				listed[job.ID] = job.Outcome != nil
+			}
+		})
+	})
+	s.runFor(history.CommitTimeout)
+	for _, job := range expected {
+		if !listed[job.id] {
+			s.fail("lost-job", "job %s of shard %d had a surviving copy, but is not listed as committed", job.id, job.key.GetShard())
+		}
+	}
+}
+
+func TestSevereRecoveryKeepsEverySurvivingRecord(t *testing.T) {
+	for seed := range uint64(40) {
+		if failure := (&Scenario{JobRate: 10, run: runSevereRecovery}).simulate(Options{Seed: seed}).Failure; failure != nil {
+			t.Errorf("seed %d: %v", seed, failure)
+		}
+	}
+}

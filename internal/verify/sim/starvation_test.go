@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+func TestStarvedRunsCommitInTime(t *testing.T) {
+	for name, starveExecutors := range map[string]func(*simulation){
+		"one device": func(s *simulation) {
+			s.onExecution = func(worker *process, _ *model.Job) {
+				worker.executorPausedUntil, s.onExecution = s.now+time.Hour, nil
+			}
+		},
+		"two devices in a row": func(s *simulation) {
+			var first *model.Job
+			starvedCount := 0
+			s.onExecution = func(worker *process, job *model.Job) {
+				if first = cmp.Or(first, job); job.ID == first.ID && starvedCount < 2 {
+					worker.executorPausedUntil, starvedCount = s.now+time.Hour, starvedCount+1
+				}
+			}
+		},
+		"every device, for twice the run timeout": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 50*time.Second, 50*time.Second },
+		"every device": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 28*time.Second, 28*time.Second },
+	} {
+		scenario := &Scenario{JobRate: 1, run: func(s *simulation) {
+			s.tuning.ShardCount, s.executor.workerCount = 16, 8
+			s.formMesh(7)
+			starveExecutors(s)
+			s.startLoad(s.getMixedLoad(), 5*time.Second)
+			s.runFor(2 * time.Minute)
+			// A job that waits for a save permit commits too, although its client may have given up.
+			for _, job := range s.jobs {
+				if !s.hasCommittedCopy(job) || job.isSaved && !job.isCommitted {
+					s.fail("no-progress", "job %s has not committed, after %d executions of %d jobs", job.id, s.history.ExecutionCount, len(s.jobs))
+				}
+			}
+			if s.history.ExecutionCount == 0 {
+				s.fail("set-up", "no job was executed")
+			}
+		}}
+		t.Run(name, func(t *testing.T) { runScenarioOnSeeds(t, scenario, Options{}, 20) })
+	}
+}
