@@ -99,5 +99,7 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	emitCounters("messages_sent", "Protocol messages sent, second copies included, by type.", "type", status.MessagesSent)
 	emitCounters("message_bytes_sent", "Encoded size of those messages, by type.", "type", status.MessageBytesSent)
+	emitCounters("datagrams_sent_by_content", "Mesh datagrams sent, by what they carry.", "content", status.DatagramsSentByContent)
+	emitCounters("bytes_sent_by_content", "Size of those datagrams, by what they carry.", "content", status.BytesSentByContent)
 	emitCounters("datagram_drops", "Mesh datagrams discarded, by cause.", "cause", status.DatagramDrops)
 }

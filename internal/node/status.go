@@ -36,6 +36,8 @@ type Counters struct {
 	BlobBytesSent       uint64
 	BlobBytesReceived   uint64
 	DatagramDrops       map[string]uint64 // by cause
+
+	DatagramsSentByContent, BytesSentByContent map[string]uint64
 }
 
 type counters struct {
@@ -103,6 +105,9 @@ func (n *Node) GetStatus() Status {
 		BytesReceived:       traffic.BytesReceived,
 		RepairBytesReceived: n.counters.repairBytesReceived.Load(),
 		DatagramDrops:       traffic.Drops,
+
+		DatagramsSentByContent: traffic.DatagramsSentByContent,
+		BytesSentByContent:     traffic.BytesSentByContent,
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
 	status.Exclusion = d.join.getExclusion()

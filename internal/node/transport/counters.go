@@ -5,6 +5,8 @@ import "sync/atomic"
 // Counters are totals since Listen. Byte counts are UDP payload bytes.
 type Counters struct {
 	DatagramsSent, BytesSent, DatagramsReceived, BytesReceived uint64
+	// DatagramsSentByContent and BytesSentByContent divide DatagramsSent and BytesSent by what the datagrams carry.
+	DatagramsSentByContent, BytesSentByContent map[string]uint64
 	// Handshakes counts the valid proofs received.
 	Handshakes uint64
 	// FragmentsRetransmitted counts the fragments sent again on request.
@@ -19,6 +21,42 @@ type Counters struct {
 	Sessions int
 	// Drops maps each cause to its count of datagrams or messages. All causes are always present.
 	Drops map[string]uint64
+}
+
+// content is what a sent datagram carries. A piece has the content of its datagram.
+type content uint8
+
+const (
+	contentMessages content = iota // whole messages, and any status that shares their datagram
+	contentSecondCopy
+	contentFragment
+	contentParity
+	contentStatus
+	contentHandshake // or a rejection
+	contentProbe     // or an echo
+	contentCount
+)
+
+var contentNames = [contentCount]string{
+	contentMessages:   "messages",
+	contentSecondCopy: "second_copy",
+	contentFragment:   "fragment",
+	contentParity:     "parity",
+	contentStatus:     "status",
+	contentHandshake:  "handshake",
+	contentProbe:      "probe",
+}
+
+type contentCounters [contentCount]atomic.Uint64
+
+// loadValues returns the counters by name, and their sum.
+func (c *contentCounters) loadValues() (values map[string]uint64, total uint64) {
+	values = make(map[string]uint64, contentCount)
+	for index, name := range contentNames {
+		values[name] = c[index].Load()
+		total += values[name]
+	}
+	return values, total
 }
 
 type dropCause int
@@ -67,10 +105,11 @@ var dropCauseNames = [dropCauseCount]string{
 }
 
 type counters struct {
-	datagramsSent, bytesSent, datagramsReceived, bytesReceived atomic.Uint64
-	handshakes, fragmentsRetransmitted, fragmentsRecovered     atomic.Uint64
-	fullSizeDatagramsReceived                                  atomic.Uint64
-	drops                                                      [dropCauseCount]atomic.Uint64
+	datagramsSent, bytesSent                               contentCounters
+	datagramsReceived, bytesReceived                       atomic.Uint64
+	handshakes, fragmentsRetransmitted, fragmentsRecovered atomic.Uint64
+	fullSizeDatagramsReceived                              atomic.Uint64
+	drops                                                  [dropCauseCount]atomic.Uint64
 }
 
 func (c *counters) countDrop(cause dropCause) { c.drops[cause].Add(1) }
@@ -81,11 +120,15 @@ func (t *Transport) GetCounters() Counters {
 	for cause, name := range dropCauseNames {
 		drops[name] = t.counters.drops[cause].Load()
 	}
+	datagramsByContent, datagramCount := t.counters.datagramsSent.loadValues()
+	bytesByContent, byteCount := t.counters.bytesSent.loadValues()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return Counters{
-		DatagramsSent:             t.counters.datagramsSent.Load(),
-		BytesSent:                 t.counters.bytesSent.Load(),
+		DatagramsSent:             datagramCount,
+		BytesSent:                 byteCount,
+		DatagramsSentByContent:    datagramsByContent,
+		BytesSentByContent:        bytesByContent,
 		DatagramsReceived:         t.counters.datagramsReceived.Load(),
 		BytesReceived:             t.counters.bytesReceived.Load(),
 		Handshakes:                t.counters.handshakes.Load(),

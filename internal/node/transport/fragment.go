@@ -107,7 +107,10 @@ func (t *Transport) sendNewFragments(message *outgoingMessage, base int) {
 func (t *Transport) sendFragment(message *outgoingMessage, index int, data []byte) {
 	s := message.key.session
 	p := newPacket(s.getRoute(), fragmentClasses[message.channel], dataHeaderSize)
-	p.backlog = &message.backlog
+	p.content, p.backlog = contentFragment, &message.backlog
+	if index == countFragments(len(message.payload)) {
+		p.content = contentParity
+	}
 	p.backlog.Add(1)
 	t.lossRate.recordFragment()
 	part := fragment{messageID: message.key.id, messageSize: len(message.payload), index: index, data: data}

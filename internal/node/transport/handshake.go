@@ -83,7 +83,7 @@ func (t *Transport) sendHandshake(path route, issued challenge, prover *session,
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
 	}
 	p := newPacket(path, classControl, 0)
-	p.size = len(message.append(p.data[:0]))
+	p.content, p.size = contentHandshake, len(message.append(p.data[:0]))
 	if prover != nil {
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
 		p.size += tagSize

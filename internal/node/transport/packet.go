@@ -42,6 +42,7 @@ type packet struct {
 	backlog *atomic.Int32
 	due     time.Duration // when the link emulator sends it
 	class   class
+	content content
 	// isRedundant makes sealPacket queue a second copy.
 	isRedundant bool
 	size        int
@@ -52,7 +53,8 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 
 func newPacket(path route, class class, size int) *packet {
 	p := packetPool.Get().(*packet)
-	p.destination, p.source, p.class, p.size, p.isRedundant = path.remote, path.local, class, size, false
+	p.destination, p.source, p.class, p.size = path.remote, path.local, class, size
+	p.content, p.isRedundant = contentMessages, false
 	return p
 }
 

@@ -41,7 +41,7 @@ func (t *Transport) splitPacket(p *packet) {
 		binary.BigEndian.PutUint16(piece.data[10:], uint16(p.size))
 		piece.data[12] = byte(index)
 		piece.size += copy(piece.data[pieceHeaderSize:], slicePiece(p.data[:p.size], index))
-		piece.backlog = p.backlog
+		piece.content, piece.backlog = p.content, p.backlog
 		if piece.backlog != nil {
 			piece.backlog.Add(1)
 		}

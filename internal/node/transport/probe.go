@@ -55,6 +55,7 @@ func (t *Transport) sendProbeFrame(s *session, path route, kind frameKind, body 
 		size = MaxDatagramPayload
 	}
 	p := newPacket(path, classControl, dataHeaderSize)
+	p.content = contentProbe
 	padded := p.appendFrame(kind, Control, size)
 	clear(padded[copy(padded, body):])
 	t.encryptPacket(s, p, false)

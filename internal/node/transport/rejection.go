@@ -39,6 +39,7 @@ func (t *Transport) sendRejection(path route, answered challenge, reason error) 
 		return
 	}
 	p := newPacket(path, classControl, rejectionSize)
+	p.content = contentHandshake
 	p.data[0], p.data[1] = kindRejection, WireVersion
 	copy(p.data[prefixSize:], answered[:])
 	p.data[rejectionSize-1] = byte(slices.Index(rejectionReasons, reason))

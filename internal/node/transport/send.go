@@ -131,7 +131,10 @@ func (t *Transport) queueFrame(s *session, class class, kind frameKind, channel 
 	}
 	if p == nil {
 		p = newPacket(s.getRoute(), class, dataHeaderSize)
-		s.open[class] = p
+		p.content, s.open[class] = contentStatus, p
+	}
+	if kind != frameStatus {
+		p.content = contentMessages
 	}
 	if !s.isUnflushed {
 		s.isUnflushed = true
@@ -159,6 +162,7 @@ func (t *Transport) sealPacket(s *session, p *packet) {
 	t.encryptPacket(s, p, s.hasReceivedData() && !t.isSplitting && p.size+tagSize < MaxDatagramSize)
 	if p.isRedundant {
 		duplicate := newPacket(route{p.destination, p.source}, p.class, p.size)
+		duplicate.content = contentSecondCopy
 		copy(duplicate.data[:], p.data[:p.size])
 		t.queueSealedPacket(s, duplicate)
 	}
