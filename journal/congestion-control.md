@@ -128,6 +128,7 @@ With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members o
 ## What remains
 
 - A route that gets 350 ms longer just as the load doubles can still cost up to a quarter of the next 20 s of jobs.
+- With shorter datagrams the test links carry about 270 jobs/s. At that load, 2 of 368 runs of one build missed a bound, for unknown causes: one device's flood ran with 58% drops, and 141 jobs/s committed after a fall in the capacity.
 - Very short queues: the loss of large datagrams is not measured.
 - One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
 - With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.

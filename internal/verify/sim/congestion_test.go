@@ -11,7 +11,7 @@ import (
 const (
 	// testBackhaulCapacity is about the jobs per second that 8 backhauls of testBackhaulRate carry.
 	testBackhaulRate     = 1e6
-	testBackhaulCapacity = 160.0
+	testBackhaulCapacity = 270.0
 	testPhaseDuration    = 20 * time.Second
 )
 
