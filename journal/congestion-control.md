@@ -96,7 +96,7 @@ Nine real devices on idle links with 5% loss and 100 ms of jitter refused 76% of
 | Cut at 125 ms if half the replies are missing | With a queue of 5 s, 177 jobs/s instead of 210. Removed. |
 | A mild overload first gets a limit that refuses nothing, which ends redundant datagrams | `saturation` at its nominal capacity misses 0.8% instead of 12.5%, but its p99 is 10 s. |
 
-The experiment's similarity tests went: a measurement becomes the baseline once it persists at under half the replies. The nine devices now refuse none of 3,356 jobs. With 30% more loss for 5 s they refuse 104.
+The experiment's similarity tests went: a measurement becomes the baseline once it persists at under half the replies. Three periods of that were too few after a full queue: about one run in 200 learned its own backlog, and ran with up to 71% drops. It now takes seven. The nine devices now refuse none of 3,356 jobs. With 30% more loss for 5 s they refuse 104.
 
 Two wrong guesses cost most. I took slow disks for harmless because a `Promise` needs no sync, but fences hold it in each view change; the thresholds now allow four syncs. And behind a satellite, members that had never been timed showed 550 ms of "queue" under a limit. Ignoring those samples, together with not waiting for distant witnesses, took that case from 75 to 109 jobs/s.
 
@@ -128,7 +128,7 @@ With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members o
 ## What remains
 
 - A route that gets 350 ms longer just as the load doubles can still cost up to a quarter of the next 20 s of jobs.
-- With shorter datagrams the test links carry about 270 jobs/s. At that load, 2 of 368 runs of one build missed a bound, for unknown causes: one device's flood ran with 58% drops, and 141 jobs/s committed after a fall in the capacity.
+- With shorter datagrams the test links carry about 270 jobs/s. Behind a queue of 5 s, one of 16 seeds then commits 92, where the mean is 189 and the test's bound 135.
 - Very short queues: the loss of large datagrams is not measured.
 - One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
 - With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.

@@ -131,7 +131,7 @@ func (m *Monitor) GetQueueDelay() time.Duration { return m.queueDelay }
 
 // GetPathDelay returns this device's mean round trip with empty queues, during a view change.
 func (m *Monitor) GetPathDelay() time.Duration {
-	return max(m.paths.mean, m.env.RoundTrip.GetMean()-m.queueDelay) + estimateFenceDelay(m.env)
+	return max(m.paths.mean, m.env.IdleRoundTrip, m.env.RoundTrip.GetMean()-m.queueDelay) + estimateFenceDelay(m.env)
 }
 
 // estimateFenceDelay returns what a view change may add to a round trip: at each end, a fence waits for up to two syncs.

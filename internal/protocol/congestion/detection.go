@@ -42,19 +42,20 @@ func (c *controller) isLoadSuspected(measured measurement) bool {
 func (c *controller) adoptIfIndependentOfLoad(measured measurement) bool {
 	e := &c.episode
 	e.peakReplyRate = max(e.peakReplyRate, measured.replyRate)
+	e.hadFullQueue = e.hadFullQueue || c.baseline.hasFullQueue(e.latest) || c.baseline.hasFullQueue(measured)
 	isLoadLow := measured.replyRate < min(0.6*c.capacity, 0.45*e.peakReplyRate) || measured.startRate <= minStartRate
 	if !isLoadLow || c.load.hasBacklog() && c.baseline.hasQueue(measured) || measured.loss > maxRandomLoss {
 		e.lowLoadCount = 0
 		return false
 	}
 	e.lowLoadCount++
-	// One site's queue may still be draining.
-	if c.baseline.hasQueue(measured) && e.lowLoadCount < 2 || c.baseline.hasFullQueue(measured) && e.lowLoadCount < 3 {
+	// One site's queue may still be draining, and the backlog of a full queue takes seconds to show.
+	if c.baseline.hasQueue(measured) && e.lowLoadCount < 2 || e.hadFullQueue && e.lowLoadCount < 7 {
 		return false
 	}
 	c.baseline.adopt(measured.loss+measured.lossError, measured.delay+measured.delayError)
 	c.episode, c.env.Congestion.Backoff = episode{}, 0
-	if offeredRate := measured.startRate + measured.refusalRate; offeredRate*c.getRepliesPerJob() < 2*c.capacity {
+	if offeredRate := measured.startRate + measured.refusalRate; offeredRate*c.getRepliesPerJob() < 3*c.capacity {
 		// The mesh has carried about the whole offered load.
 		c.capacity, c.env.Congestion.RateLimit = 0, 0
 	}

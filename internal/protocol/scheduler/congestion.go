@@ -45,7 +45,11 @@ func (c *congestionGate) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
 	queueDelay, pathDelay := c.register.Congestion.GetQueueDelay(), c.register.Congestion.GetPathDelay()
 	hasQueue := queueDelay > pathDelay+congestionDelay && c.register.Congestion.IsLoadSuspected()
-	if !hasQueue && c.register.GetBarrierDelay() <= 6*pathDelay+barrierCongestionDelay {
+	maxBarrierDelay := 6*pathDelay + barrierCongestionDelay
+	if !c.env.IsCongested() {
+		maxBarrierDelay *= 2 // Random loss alone sometimes delays one barrier that long.
+	}
+	if !hasQueue && c.register.GetBarrierDelay() <= maxBarrierDelay {
 		if now-c.lastCutAt > congestionMemory {
 			c.limit = maxAdmissionLimit
 		}
