@@ -8,8 +8,8 @@ import (
 
 // accounts holds the totals that the scheduler maintains incrementally.
 type accounts struct {
-	PermitCount, SlotCount, UnsavedCount, RecoveryCount, InputSize, WindowCount int
-	Backlog, OwnBacklog                                                         time.Duration
+	PermitCount, SlotCount, UnsavedCount, RecoveryCount, InputSize, WindowCount, WindowSize int
+	Backlog, OwnBacklog                                                                     time.Duration
 }
 
 // CheckAccounting recomputes the scheduler's totals from its tasks, and returns an error if one
@@ -34,9 +34,10 @@ func (s *Scheduler) CheckAccounting() error {
 		if t.saving.hasPermit() {
 			expected.PermitCount++
 		}
-		if t.isInWindow {
+		if t.claim.window != nil && !t.claim.isWaiting {
 			expected.WindowCount++
 		}
+		expected.WindowSize += t.claim.size
 		if t.isAdmitted {
 			expected.UnsavedCount++
 		}
@@ -58,7 +59,12 @@ func (s *Scheduler) CheckAccounting() error {
 			stalledCount++
 		}
 	}
-	actual := accounts{e.permits.count, e.slotCount, s.congestion.jobCount, s.recoveryCount, s.taskInputSize, s.window.proposalCount, e.backlog, e.ownBacklog}
+	actual := accounts{
+		e.permits.count, e.slotCount, s.congestion.jobCount, s.recoveryCount, s.taskInputSize,
+		e.ownWindow.proposalCount + e.dispatchWindow.proposalCount,
+		e.ownWindow.proposalSize + e.ownWindow.waitingSize + e.dispatchWindow.proposalSize + e.dispatchWindow.waitingSize,
+		e.backlog, e.ownBacklog,
+	}
 	if actual != expected {
 		return fmt.Errorf("the totals are %+v; expected %+v", actual, expected)
 	}

@@ -99,6 +99,5 @@ func (s *Scheduler) canSaveInTime(job *model.Job, choice workerChoice) bool {
 	if size == 0 || s.admission.unsavedSize == 0 || s.uploads.estimateTime(s.admission.unsavedSize+size) <= maxUploadBacklog {
 		return true
 	}
-	_, isKnown := s.executor.runTimes[job.Spec.Program.Digest]
-	return isKnown && choice.remote == nil && s.executor.isAccepting()
+	return s.executor.hasRunProgram(job) && choice.remote == nil && s.executor.isAccepting()
 }

@@ -52,6 +52,7 @@ func (t *task) dispatchTo(choice workerChoice) {
 	t.remote = &dispatch{worker: choice.remote, sentAt: t.env.Now(), message: &wire.Dispatch{
 		ID: t.env.AllocateID(), Job: t.job, Predecessor: t.predecessor, MaxWaitMillis: uint32(min(choice.maxWait, maxRemoteWait).Milliseconds()),
 		RecentJobCount: t.getRecentJobCount(), IsHedging: t.isHedging(), Witness: t.scheduler.executor.failures.jobs[t.key].witness,
+		RunTimeMicros: uint32(t.scheduler.executor.predictRunTime(t.job, choice.remote).Microseconds()),
 	}}
 	if t.deadline > t.env.Now() && !t.saving.isConfirmed {
 		t.remote.message.DeadlineMillis, t.remote.message.IsOverloaded = uint32((t.deadline - t.env.Now()).Milliseconds()), t.scheduler.executor.isOverloaded()
@@ -79,7 +80,8 @@ func (t *task) pollWorker() {
 	default:
 		t.env.Send(&d.worker.Peer, d.message)
 	}
-	t.env.StartTimer(&t.phaseTimer, t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
+	sendTime := t.scheduler.executor.estimateSendTime(t.scheduler.executor.getProposalSize() + len(t.job.Input))
+	t.env.StartTimer(&t.phaseTimer, sendTime+t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
 	d.unansweredCount++
 }
 
@@ -141,6 +143,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 	key := model.HashJobID(message.Job.ID)
 	t := s.tasks[key]
 	s.executor.failures.recordWitness(key, message.Witness)
+	s.adoptRunTime(message)
 	switch {
 	case t != nil && t.phase == phaseDispatched:
 		// Two devices that dispatch one job to each other must not wait for each other.
@@ -163,7 +166,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
 		}
-		t.propose()
+		t.proposeOrPostpone()
 		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
 			t.fetchBlobs(missing)
 		}

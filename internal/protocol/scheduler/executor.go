@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// unknownRunTime is assumed for a program that this device has not run.
-	unknownRunTime = 20 * time.Millisecond
 	// runOverhead is the cost of a run beyond the guest's CPU time.
 	runOverhead = 100 * time.Microsecond
 	// maxBatchTime bounds the expected time of the queued jobs that one worker takes at once.
@@ -19,8 +17,6 @@ const (
 	maxBatchTime = 4 * time.Millisecond
 	// maxOvertakenTime is how long a saved job lets later jobs of other queues go first, which would otherwise double its wait (P4).
 	maxOvertakenTime = 2 * model.MaxCPUTime
-	// maxKnownPrograms bounds the table of run times; it is cleared when full.
-	maxKnownPrograms = 1024
 )
 
 type slotState uint8
@@ -98,6 +94,8 @@ type executor struct {
 	virtualTime time.Duration
 	permits     savePermits
 
+	ownWindow, dispatchWindow leaseWindow
+
 	running   []*batch // oldest first
 	slotCount int
 	backlog   time.Duration // expected time of all slots
@@ -122,16 +120,9 @@ func (e *executor) hasFreeSlot() bool { return e.slotCount < int(e.env.Self.Work
 func (e *executor) getLoad() wire.Load {
 	return wire.Load{
 		IsAccepting:      e.isAccepting() && e.env.HasMajority() && e.env.Host.HasDiskSpace(),
-		WaitMillis:       uint32(e.estimateDispatchWait().Milliseconds()),
+		WaitMillis:       uint32(max(e.estimateDispatchWait(), e.estimateUplinkWait(&e.dispatchWindow)).Milliseconds()),
 		CompiledPrograms: e.compiledPrograms,
 	}
-}
-
-func (e *executor) estimateRunTime(job *model.Job) time.Duration {
-	if runTime, isKnown := e.runTimes[job.Spec.Program.Digest]; isKnown {
-		return runTime
-	}
-	return unknownRunTime
 }
 
 // getBusyTime returns for how long all workers have been occupied. A job that has run
@@ -332,7 +323,7 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		jobs[index], t.slot.batch = t.job, b
 		b.expectedTime += t.slot.expectedTime
 	}
-	_, b.isProgramKnown = e.runTimes[jobs[0].Spec.Program.Digest]
+	b.isProgramKnown = e.hasRunProgram(jobs[0])
 	e.running = append(e.running, b)
 	b.cancel = e.env.Host.Execute(jobs, func(index int, outcome *model.Outcome, err error) {
 		if b.unfinishedCount--; b.unfinishedCount == 0 {
@@ -342,7 +333,7 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		e.freeSlot(tasks[index])
 		if err == nil {
 			e.compiledPrograms.add(jobs[index].Spec.Program)
-			e.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
+			tasks[index].scheduler.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
 			e.recordSlowdown(time.Duration(outcome.CPUMillis)*time.Millisecond, b)
 			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
 			e.releaseSavePermit(tasks[index])
@@ -357,14 +348,4 @@ func (e *executor) cancelRun(t *task) {
 	if b := t.slot.batch; b != nil && b.unfinishedCount == 1 {
 		b.cancel()
 	}
-}
-
-func (e *executor) recordRunTime(job *model.Job, runTime time.Duration) {
-	if previous, isKnown := e.runTimes[job.Spec.Program.Digest]; isKnown {
-		runTime = previous + (runTime-previous)/4
-	} else if len(e.runTimes) == maxKnownPrograms {
-		clear(e.runTimes)
-		clear(e.outputSizes)
-	}
-	e.runTimes[job.Spec.Program.Digest] = runTime
 }

@@ -17,7 +17,7 @@ const (
 	// minLargeProgramSize is the size from which a compilation is worth another worker.
 	minLargeProgramSize = uint32(minRemoteGain / byteCompilationTime)
 	// compileRequestCount is the number of other workers that compile a new program together with its uploader.
-	compileRequestCount = 4
+	compileRequestCount = 6
 	maxListedPrograms   = 8
 	// maxCompilations bounds Scheduler.compilations, and maxUploaders the callbacks of one.
 	maxCompilations = 8
@@ -53,6 +53,29 @@ func (l *programList) add(program model.BlobRef) {
 		}
 	}
 	*l = updated
+}
+
+// estimateInstallationTime returns how long a worker needs to fetch and compile program.
+func estimateInstallationTime(program model.BlobRef) time.Duration {
+	return time.Duration(program.Size) * (machine.ByteTransferTime + byteCompilationTime)
+}
+
+// estimateProgramWait returns the time until the worker can run program. An overdue compilation is assumed to be as late again.
+func (c *candidate) estimateProgramWait(program model.BlobRef, now time.Duration) time.Duration {
+	switch {
+	case !c.compiledPrograms.lacksProgram(program):
+		return 0
+	case c.pendingProgram == program.Digest:
+		return min((c.compiledAt - now).Abs(), c.compiledPrograms.estimateCompilationTime(program))
+	}
+	return estimateInstallationTime(program)
+}
+
+// recordCompilation notes that the worker has been sent a job of program, or a request to compile it.
+func (c *candidate) recordCompilation(program model.BlobRef, now time.Duration) {
+	if c.compiledPrograms.lacksProgram(program) && c.pendingProgram != program.Digest {
+		c.pendingProgram, c.compiledAt = program.Digest, now+c.compiledPrograms.estimateCompilationTime(program)
+	}
 }
 
 // compilation is a program that this device compiles ahead of its jobs.
@@ -102,6 +125,7 @@ func (s *Scheduler) finishCompilation(c *compilation, err error) {
 	s.compilations = slices.DeleteFunc(s.compilations, func(other *compilation) bool { return other == c })
 	if err == nil {
 		s.executor.compiledPrograms.add(c.program)
+		s.env.Host.PreloadProgram(c.program)
 	}
 }
 
@@ -144,6 +168,7 @@ func (s *Scheduler) requestCompilations(c *compilation) {
 	var predecessors []model.DeviceID
 	for _, worker := range workers[:min(len(workers), compileRequestCount)] {
 		s.env.SendRedundantly(&worker.member.Peer, &wire.CompileRequest{Program: c.program, Predecessors: predecessors})
+		worker.recordCompilation(c.program, s.env.Now())
 		predecessors = append([]model.DeviceID{worker.member.Device}, predecessors...)
 	}
 }

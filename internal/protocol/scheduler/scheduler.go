@@ -57,7 +57,6 @@ type Scheduler struct {
 	admission  admission
 	congestion congestionGate
 	uploads    uploadQueue
-	window     leaseWindow
 }
 
 // New returns an idle scheduler.
@@ -177,7 +176,11 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 		s.workers.recordCommit(record)
 		for _, dispatcher := range t.dispatchers {
 			// A loss would cost dispatchPollInterval.
-			s.env.SendRedundantly(dispatcher.peer, &wire.Committed{Record: record})
+			if s.env.ClaimRedundancy(1) {
+				s.env.SendRedundantly(dispatcher.peer, &wire.Committed{Record: record})
+			} else {
+				s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
+			}
 		}
 		s.uploads.finish(&t.outputUpload)
 		t.end()

@@ -11,7 +11,7 @@ import (
 func TestSpeedPenaltyFollowsTheRunTime(t *testing.T) {
 	s, _ := makeScheduler(model.Member{Workers: 1, Speed: model.ReferenceSpeed})
 	job := &model.Job{}
-	s.executor.recordRunTime(job, time.Second)
+	s.recordRunTime(job, time.Second)
 	for speed, expected := range map[uint32]time.Duration{1000: 0, 500: 0, 250: time.Second, 10: 49 * time.Second} {
 		if actual := s.workers.estimateSpeedPenalty(&model.Member{Speed: speed}, job).Round(time.Millisecond); actual != expected {
 			t.Errorf("speed %d: penalty %v; expected %v", speed, actual, expected)

@@ -64,8 +64,7 @@ type task struct {
 	dispatchers  []dispatcher
 	isAdmitted   bool // counted by admission control
 	isCounted    bool // in admission.usage
-	isInWindow   bool // counted in leaseWindow.proposalCount
-	awaitsWindow bool // listed in leaseWindow.waiting
+	claim        windowClaim
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize
 
@@ -110,7 +109,7 @@ func (t *task) setPhase(next phase) {
 		t.scheduler.executor.release(t)
 		t.saving.cancelDeferral()
 	}
-	t.updateWindow(next)
+	t.releaseClaim()
 	t.OnPhase([...]model.JobPhase{phaseWaiting: model.PhasePlacement, phaseProposing: model.PhaseLease, phaseDispatched: model.PhaseRemote, phaseEnded: model.PhaseAnswer}[next])
 	t.phase, t.remote = next, nil
 }
@@ -174,8 +173,8 @@ func (t *task) reassignWorker() {
 
 func (t *task) assign(choice workerChoice) {
 	if choice.remote == nil {
-		if (t.phase == phaseProposing || len(t.excluded) == 0 || !t.refuseJobIfQueueIsLong()) && !t.postponeLease() {
-			t.propose()
+		if t.phase == phaseProposing || len(t.excluded) == 0 || !t.refuseJobIfQueueIsLong() {
+			t.proposeOrPostpone()
 		}
 	} else if t.acquireInputUpload(t.retry) {
 		t.dispatchTo(choice)
@@ -188,6 +187,7 @@ func (t *task) propose() {
 	}
 	if t.phase != phaseProposing {
 		t.setPhase(phaseProposing)
+		t.claimWindow()
 		t.proposal = t.scheduler.register.Propose(t.key, t.job, t.predecessor, t)
 		if t.role == roleRemoteWorker {
 			t.proposal.SetInputSource(t.dispatchers[0].peer.Device)
@@ -199,6 +199,9 @@ func (t *task) propose() {
 // checkAssignment runs periodically while the task has a proposal.
 func (t *task) checkAssignment() {
 	now := t.env.Now()
+	if now >= t.claim.expiresAt {
+		t.releaseClaim()
+	}
 	if t.proposal.HoldsLease() {
 		t.leaseSeenAt = now
 	} else if now-t.leaseSeenAt > abandonAfter && !t.isAwaited() {

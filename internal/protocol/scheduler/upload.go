@@ -194,10 +194,12 @@ func (t *task) canUploadOutputInTime() bool {
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports
 // false if the outcome is for another spec than the job's.
 func (t *task) commitOutcome() bool {
-	if t.outcomeSpec == t.job.Spec && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) && t.role != roleTakeover {
-		if t.scheduler.getUploadSize(t.job) == 0 {
-			t.save()
-		} else if !t.inputUpload.isActive {
+	isOriginal := t.outcomeSpec == t.job.Spec && t.role != roleTakeover
+	if isOriginal && !t.outcome.OutputRef.IsInline() && t.scheduler.getUploadSize(t.job) == 0 {
+		t.save() // With the input on the group, a lost output can be recomputed.
+	}
+	if isOriginal && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) {
+		if !t.inputUpload.isActive {
 			t.scheduler.uploads.release(&t.inputUpload)
 		}
 		priority := priorityUnsavedOutput

@@ -1,49 +1,133 @@
 package scheduler
 
-import "cepheid.example/ceres/internal/protocol/machine"
+import (
+	"time"
 
-// A device takes leases for a limited number of its clients' jobs at once. The Prepares and renewals
-// of a whole burst would fill its uplink, and a job without a lease moves to another worker for one message.
-
-const (
-	// minWindowSize keeps a field link busy with about 100 ms of queueing.
-	minWindowSize       = 64
-	windowSizePerWorker = 8
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// leaseWindow counts the tasks that propose for a local client, and holds those that wait to.
+// A device takes leases for only as many new jobs at once as its uplink carries. This is flow control, and
+// refuses nothing. The Prepares, renewals and retransmissions of a whole burst would crowd out its
+// outcomes, and a job without a lease moves to another worker for one message.
+
+const (
+	// proposalRoundTrips is the least time for which a job occupies the window.
+	proposalRoundTrips = 2
+	// windowSize is the number of bytes that a field link sends in that time.
+	windowSize = 256 << 10
+	// minProposalsPerWorker keeps the workers busy when a few outputs fill the window.
+	minProposalsPerWorker = 8
+	// proposalOverhead is the size of the datagrams from a proposer to one member, without the output.
+	proposalOverhead = 400
+	// minRadioRoundTrip is the idle round trip below which the network is wired, and processors limit the rate.
+	minRadioRoundTrip = 2 * time.Millisecond
+	// claimTimeout keeps the jobs of blocked shards, and long runs, from occupying the window.
+	claimTimeout = time.Second
+)
+
+// leaseWindow counts the tasks that propose a new small job, and holds those that wait to.
+// A device has one for its own jobs and one for dispatched jobs, so that neither kind delays the other.
 type leaseWindow struct {
 	proposalCount int
-	// waiting is oldest first. Tasks whose awaitsWindow is false are skipped.
+	// proposalSize and waitingSize are sums of windowClaim.size.
+	proposalSize, waitingSize int
+	// waiting is oldest first. Tasks whose claim is no longer waiting are skipped.
 	waiting    []*task
 	startTimer machine.Timer
 }
 
-func (s *Scheduler) isWindowFull() bool {
-	return s.window.proposalCount >= minWindowSize+windowSizePerWorker*int(s.env.Self.Workers)
+// windowClaim is a task's share of a leaseWindow.
+type windowClaim struct {
+	window    *leaseWindow // nil without a claim
+	size      int
+	isWaiting bool
+	expiresAt time.Duration // unless isWaiting
 }
 
-// postponeLease gives a new job a slot but no proposal while the window is full, and reports whether it did.
-func (t *task) postponeLease() bool {
-	s := t.scheduler
-	if !s.isWindowFull() || t.phase != phaseWaiting || !t.isNew() || t.getSaveDelay() <= 0 || s.getUploadSize(t.job) > 0 || !t.canRunHere() {
-		return false
+func (e *executor) isWindowFull(window *leaseWindow) bool {
+	return window.proposalSize >= windowSize && window.proposalCount >= minProposalsPerWorker*int(e.env.Self.Workers)
+}
+
+// estimateProposalSize returns the bytes that the proposer of job sends. An unknown output is assumed
+// to be as large as the input. A blob is sent once and at a lower priority, so it does not count.
+func (e *executor) estimateProposalSize(job *model.Job) int {
+	outputSize, isKnown := e.outputSizes[job.Spec.Program.Digest]
+	if !isKnown {
+		outputSize = job.Spec.Input.Size
 	}
-	s.executor.reserve(t)
-	t.awaitsWindow, s.window.waiting = true, append(s.window.waiting, t)
+	if outputSize > model.MaxInlineSize {
+		outputSize = 0
+	}
+	return e.env.View.GroupSize * (proposalOverhead + int(outputSize))
+}
+
+// estimateSendTime returns how long size bytes take to pass through a field link and a full window.
+func (e *executor) estimateSendTime(size int) time.Duration {
+	if e.isNetworkWired() {
+		return 0
+	}
+	return time.Duration(size) * max(machine.ByteTransferTime, proposalRoundTrips*e.env.IdleRoundTrip/windowSize)
+}
+
+func (e *executor) isNetworkWired() bool {
+	return e.env.IdleRoundTrip != 0 && e.env.IdleRoundTrip < minRadioRoundTrip
+}
+
+// estimateUplinkWait returns the delay of a further job of window. Each of its round trips queues behind all proposals.
+func (e *executor) estimateUplinkWait(window *leaseWindow) time.Duration {
+	return e.estimateSendTime(window.waitingSize + proposalRoundTrips*e.getProposalSize())
+}
+
+func (e *executor) getProposalSize() int {
+	return e.ownWindow.proposalSize + e.dispatchWindow.proposalSize
+}
+
+// estimateLocalWait returns the time that is saved if a client's job without a lease moves to an idle worker.
+func (e *executor) estimateLocalWait(job *model.Job) time.Duration {
+	if e.estimateProposalSize(job) <= int(job.Spec.Input.Size) {
+		return e.estimateWait() // Its dispatch would use more of the uplink.
+	}
+	// On a shared uplink, the job delays the others as much as they delay it.
+	return max(e.estimateWait(), 2*e.estimateUplinkWait(&e.ownWindow))
+}
+
+// findWindow returns nil on a wired network, and for a job that is large, or that a device has leased before.
+func (t *task) findWindow() *leaseWindow {
+	switch e := &t.scheduler.executor; {
+	case e.isNetworkWired(), t.scheduler.getUploadSize(t.job) > 0, t.predecessor.Epoch != 0:
+	case t.role == roleRemoteWorker && !t.dispatchers[0].isObserver:
+		return &e.dispatchWindow
+	case t.isNew():
+		return &e.ownWindow
+	}
+	return nil
+}
+
+// proposeOrPostpone gives a new job a slot but no proposal while its window is full.
+func (t *task) proposeOrPostpone() {
+	e, window := &t.scheduler.executor, t.findWindow()
+	if window == nil || !e.isWindowFull(window) || t.phase != phaseWaiting || t.getSaveDelay() <= 0 || !t.canRunHere() {
+		t.propose()
+		return
+	}
+	e.reserve(t)
+	t.claim = windowClaim{window: window, size: e.estimateProposalSize(t.job), isWaiting: true}
+	window.waiting, window.waitingSize = append(window.waiting, t), window.waitingSize+t.claim.size
 	t.env.StartTimer(&t.phaseTimer, min(reassignmentInterval, t.getSaveDelay()), t.reviewPostponedLease)
-	return true
 }
 
 func (t *task) reviewPostponedLease() {
-	s := t.scheduler
 	if !t.isAwaited() {
 		t.end()
 		return
 	}
-	// The run queue's estimate omits the uplink, so a job is assumed to wait as long again.
-	wait := max(s.executor.estimateWaitOf(t), t.env.Now()-t.startedAt)
-	switch choice := s.compareWorkers(t.job, t.excluded, t.canRunHere(), wait, 0); {
+	var choice workerChoice
+	if t.role == roleSubmitter {
+		// The job's own position does not count, because moving any job shortens the wait of the last one.
+		choice = t.scheduler.compareWorkers(t.job, t.excluded, t.canRunHere(), t.scheduler.executor.estimateLocalWait(t.job), 0)
+	}
+	switch {
 	case choice.remote != nil:
 		t.dispatchTo(choice)
 	case t.getSaveDelay() <= 0:
@@ -53,25 +137,35 @@ func (t *task) reviewPostponedLease() {
 	}
 }
 
-// updateWindow accounts for the task's change to phase next.
-func (t *task) updateWindow(next phase) {
-	s := t.scheduler
-	if t.isInWindow {
-		s.window.proposalCount--
+func (t *task) releaseClaim() {
+	e := &t.scheduler.executor
+	switch window := t.claim.window; {
+	case t.claim.isWaiting:
+		window.waitingSize -= t.claim.size
+	case window != nil:
+		window.proposalCount--
+		window.proposalSize -= t.claim.size
+		if len(window.waiting) > 0 {
+			t.env.AdvanceTimer(&window.startTimer, 0, func() { e.fillWindow(window) })
+		}
 	}
-	t.awaitsWindow, t.isInWindow = false, next == phaseProposing && t.owner != nil && s.getUploadSize(t.job) == 0
-	if t.isInWindow {
-		s.window.proposalCount++
-	} else if len(s.window.waiting) > 0 {
-		s.env.AdvanceTimer(&s.window.startTimer, 0, s.fillWindow)
+	t.claim = windowClaim{}
+}
+
+// claimWindow counts the task's new proposal, even if its window is full.
+func (t *task) claimWindow() {
+	if window := t.findWindow(); window != nil {
+		t.claim = windowClaim{window: window, size: t.scheduler.executor.estimateProposalSize(t.job), expiresAt: t.env.Now() + claimTimeout}
+		window.proposalCount++
+		window.proposalSize += t.claim.size
 	}
 }
 
-func (s *Scheduler) fillWindow() {
-	for w := &s.window; len(w.waiting) > 0 && (!s.isWindowFull() || !w.waiting[0].awaitsWindow); {
-		t := w.waiting[0]
-		w.waiting[0], w.waiting = nil, w.waiting[1:]
-		if t.awaitsWindow {
+func (e *executor) fillWindow(window *leaseWindow) {
+	for len(window.waiting) > 0 && (!e.isWindowFull(window) || !window.waiting[0].claim.isWaiting) {
+		t := window.waiting[0]
+		window.waiting[0], window.waiting = nil, window.waiting[1:]
+		if t.claim.isWaiting {
 			t.propose()
 		}
 	}

@@ -37,7 +37,9 @@ type candidate struct {
 	skippedUntil     time.Duration
 	isAccepting      bool // as last reported
 	compiledPrograms programList
-	lastProgram      model.Digest
+	// pendingProgram is expected to be compiled there at compiledAt.
+	pendingProgram model.Digest
+	compiledAt     time.Duration
 }
 
 // isBusyAt reports whether the worker accepts jobs but has no free slot.
@@ -122,7 +124,8 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 // recordDispatch assumes that the job occupies its worker until the worker reports otherwise.
 func (w *workerTable) recordDispatch(member *model.Member, job *model.Job, runTime time.Duration) {
 	c := w.obtainCandidate(member)
-	c.freeAt, c.lastProgram = max(c.freeAt, w.env.Now())+runTime/time.Duration(member.Workers), job.Spec.Program.Digest
+	c.freeAt = max(c.freeAt, w.env.Now()) + max(runTime/time.Duration(member.Workers), w.executor.estimateSendTime(w.executor.estimateProposalSize(job)))
+	c.recordCompilation(job.Spec.Program, w.env.Now())
 }
 
 // drawUnknownWorker returns a random worker that is not in the table, or nil.
@@ -177,10 +180,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*machine.ByteTransferTime
-		if c.lastProgram != job.Spec.Program.Digest && c.compiledPrograms.lacksProgram(job.Spec.Program) {
-			cost += time.Duration(job.Spec.Program.Size) * machine.ByteTransferTime
-		}
-		cost += c.compiledPrograms.estimateCompilationTime(job.Spec.Program) + w.estimateSpeedPenalty(c.member, job)
+		cost += c.estimateProgramWait(job.Spec.Program, now) + w.estimateSpeedPenalty(c.member, job)
 		if witness != nil && witness.Device == c.member.Device {
 			cost += witnessPenalty
 		}
@@ -203,8 +203,8 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 }
 
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID, deadline time.Duration) workerChoice {
-	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && (!s.executor.isOverloaded() || !s.isQueueLong(job, deadline))
-	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateWait(), s.uploads.estimateWait(job.Spec.Input.Size))
+	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && !s.isQueueLong(job, deadline)
+	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateLocalWait(job), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 
 func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {

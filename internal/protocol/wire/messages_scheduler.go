@@ -47,7 +47,9 @@ type Dispatch struct {
 	IsOverloaded   bool
 	// RecentJobCount is a decaying count of the sender's jobs that workers have taken, or 0 if the job may be saved.
 	RecentJobCount uint32
-	Witness        *Witness
+	// RunTimeMicros is the usual run time of the job's program on the sender, or 0.
+	RunTimeMicros uint32
+	Witness       *Witness
 }
 
 func (m *Dispatch) code(c *coder) {
@@ -59,6 +61,7 @@ func (m *Dispatch) code(c *coder) {
 	codeUint(c, &m.DeadlineMillis)
 	codeBool(c, &m.IsOverloaded)
 	codeUint(c, &m.RecentJobCount)
+	codeUint(c, &m.RunTimeMicros)
 	codeOptional(c, &m.Witness, codeWitness)
 }
 

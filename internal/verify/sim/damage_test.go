@@ -120,9 +120,7 @@ func TestConfirmedOutcomeSurvivesTheLossOfEveryCopyOfItsOutput(t *testing.T) {
 		members := s.formMeshWithBlobOutputs()
 		s.dropMessages(allSlots, allSlots, classConfirmDone)
 		worker, job := s.drawProcess(func(p *process) bool { return !slices.Contains(members, p.device) }), s.createJob()
-		payload := s.createPayload(job, sharedProgram, 8)
-		s.requestAnswer(worker, job, payload, 0) // Only a saved job's input is on its group.
-		first := s.requestAnswer(worker, job, payload, time.Minute).Outcome
+		first := s.requestAnswer(worker, job, s.createPayload(job, sharedProgram, 8), time.Minute).Outcome
 		s.destroyBlob(first.OutputRef)
 		s.linkFaults = nil
 		s.runFor(history.CommitTimeout)
