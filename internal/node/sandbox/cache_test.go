@@ -33,6 +33,17 @@ func TestPoolsShareTheCache(t *testing.T) {
 	}
 }
 
+func TestFormerCacheFormatIsRemoved(t *testing.T) {
+	t.Parallel()
+	config := Config{CacheDirectory: t.TempDir()}
+	entry := filepath.Join(config.CacheDirectory, formerCacheFormat, "entry")
+	requireNoError(t, os.MkdirAll(entry, 0o700))
+	newTestPool(t, config)
+	if _, err := os.Stat(entry); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("stat of %s gives %v; expected that it does not exist", entry, err)
+	}
+}
+
 func flipBit(t *testing.T, path string, offset int) {
 	t.Helper()
 	content, err := os.ReadFile(path)
