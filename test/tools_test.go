@@ -45,6 +45,16 @@ func TestBenchReportsItsFigures(t *testing.T) {
 	}
 }
 
+func TestBenchRunsTallyOnGeneratedSheets(t *testing.T) {
+	t.Parallel()
+	result := runCeres(t, "", "bench", "--nodes", "1", "--program", "tally", "--input-size", "1-16KiB",
+		"--concurrency", "8", "--warmup", "0s", "--duration", "1s", "--timeout", "3m", "--json")
+	report := decodeSuccess[bench.Report](t, result)
+	if report.JobCount == 0 || report.Verdict.History.Promises[history.P2].Verdict != history.VerdictHeld {
+		t.Errorf("unexpected report %s", result.stdout)
+	}
+}
+
 func TestBenchProcessesShareOneMeshAndMerge(t *testing.T) {
 	t.Parallel()
 	cluster, directory := startCluster(t, 1), t.TempDir()
