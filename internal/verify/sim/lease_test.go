@@ -25,8 +25,16 @@ func (s *simulation) formMeshWithOutsider(deviceCount int, outputSize uint32) (g
 func (s *simulation) saveAwaitedJob(submitter *device, inputSize int) *trackedJob {
 	job := s.createJob()
 	payload := s.createPayload(job, sharedProgram, inputSize)
-	s.sendRequest(submitter.process, job, payload, 0, func(model.Answer) {}) // Otherwise Saved is postponed.
-	s.sendRequest(submitter.process, job, payload, time.Hour, func(model.Answer) {})
+	var submitJob func()
+	submitJob = func() {
+		s.sendRequest(submitter.process, job, payload, 0, func(model.Answer) {}) // Otherwise Saved is postponed.
+		s.sendRequest(submitter.process, job, payload, time.Hour, func(answer model.Answer) {
+			if answer.Cause == model.CauseNoWorker {
+				s.schedule(time.Second, submitJob)
+			}
+		})
+	}
+	submitJob()
 	isSaved := func(d *device) bool { record := d.readRecord(job.key); return record != nil && record.Receipt != nil }
 	if !s.runUntil(time.Minute, func() bool { return slices.ContainsFunc(s.listDevices(), isSaved) }) {
 		s.fail("no-progress", "job %s is not saved", job.id)
