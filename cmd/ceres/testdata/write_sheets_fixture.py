@@ -54,12 +54,22 @@ def play_day(day, contents):
                 run_ceres("assign", random.choice([day, day, "2026-12-01", "none"]), own_id)
 
 
-subprocess.run([binary, "init", "--data-dir", data_directory], capture_output=True, check=True)
-node = subprocess.Popen([binary, "node", "--data-dir", data_directory, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--no-discovery",
-                         "--workers", "1", "--compile-cache-dir", scratch / "cache"], stderr=subprocess.DEVNULL)
-try:
-    while not (status := run_ceres("status")).get("ready"):
+def start_node():
+    process = subprocess.Popen([binary, "node", "--data-dir", data_directory, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--no-discovery",
+                                "--workers", "1", "--compile-cache-dir", scratch / "cache"], stderr=subprocess.DEVNULL)
+    while not run_ceres("status").get("ready"):
         time.sleep(0.1)
+    return process
+
+
+subprocess.run([binary, "init", "--data-dir", data_directory], capture_output=True, check=True)
+node = start_node()
+for _ in range(2):  # Each restart adds a view, whose hash the tests check.
+    node.kill()
+    node.wait()
+    node = start_node()
+try:
+    status = run_ceres("status")
     days, sent_contents = ["2026-12-01", "2026-12-02", "2026-12-03", time.strftime("%Y-%m-%d")], []
     for played_day in days:
         play_day(played_day, sent_contents)
