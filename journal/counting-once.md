@@ -29,7 +29,9 @@ No other content can take such an ID, so whoever holds the file can complete an 
 
 The cost, against a plain job that is only saved: 2.6–3.0 s against 2.3–2.7 s for 1,000 sheets without link delay, where `tally` dominates, and 0.55 s against 0.21 s for one sheet on field links. The records are written in sequence, and could overlap if that matters.
 
-## Decisions
+## First design: guessing at edits
+
+This section and the next two describe the design that [one rule](#one-rule) replaced. Its handling of days, own IDs and the outbox remains.
 
 | Question | Options | Choice |
 | --- | --- | --- |
@@ -60,10 +62,52 @@ An independent review found five ways, all under default settings. The options t
 | An edit under an unrelated name was added to its original. | Ask whenever site and item repeat; **ask if half of the nonzero totals are equal** | The first questions every second delivery. `BenchmarkSum` took 3.1 s with the comparison and 3.2 s without, with one sheet per site. Resolving 100,000 sheets of 40 random rows took 5.4 s in all for 300 sites and 6.3 s for one, on a loaded machine, with no false question. |
 | A confirmed sheet was exempt from all comparisons, so a re-saved copy counted again. A withdrawn sheet's copy took its place. | **Exempt only what the sum itself asked about; report the copy** | |
 
+## One rule
+
+With all those fixes, more than ten ordinary sequences still doubled or dropped a camp's stock with exit code 0. A recount named `stock updated.csv` gave 920 kg for 420, and a correction of the afternoon's sheet replaced the morning's. The sender's guess and the sum's were separate code, so one sheet could have two states. Now a site has one sheet a day unless a person says otherwise, and one pure function gives every state.
+
+The difficulty is that a sender cannot afford a listing, and must still give that function the same input. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| One log per day | Every sender competes for its end, at about five appends a second on field links. A new node reads the whole day, and any blocked shard stops all sheets. |
+| One log per site, holding the decisions | A sheet with several sites needs an atomic write to several logs. |
+| **One log per sheet, and a site index that decides nothing** | A sum reads two entries per sheet. If the index lacks a sheet, a sender can miss a question, which the sum then asks and indexes. |
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Which of two sheets is asked about | The later by its sender's clock. A new sheet raises its time above those that it finds. | Asking both would take the site out of the totals. No complete sum depends on the order. |
+| What "adds" means | The named sheets, at the sites that both have. | A flag would also cover sheets that the person never saw. |
+| How a replacement is written | The intent in the new sheet's log, then the effect in the old one's. | An interruption between the two leaves a question. |
+| A correction that lacks an item | A question | A file with only the corrected row would drop the others. |
+| How long a site is expected | Until it is closed | With the previous day alone, a camp that is cut off for two days is missing from the second sum. |
+| Sheets of earlier releases | Their comparisons run again, among those sheets only, and nothing is written. | Those releases stored no states. A migration would need workers, and an export from data directories has none. |
+
+### What failed
+
+- The property test found that comparing a correction only with the sheet that it names is not enough. If B replaces A, C is an unanswered correction of B, and B is withdrawn, then the deliveries A and C both counted. Now all sheets that are connected by intended replacements may have only one current version.
+- That rule then asked again about a sheet that a person had called a different one. Such an answer now cuts the connection.
+- Twelve random meshes written by the previous release, of about 100 commands each, differed in one way: a corrected job without a day was `undecided` and not `duplicate`.
+- The package was meant to shrink, and grew from 2,200 lines to 3,100. The old comparisons had to stay for stored sheets (380 lines), and silent sites, undo and the index are new.
+
+### Results
+
+`go test ./internal/crew/sheet -run Crews -days 100000 -timeout 0` sends 761,539 sheets, and all 317,995 complete sums equal the model's. Those crews err constantly, and are asked 6.8 questions a day. On an ordinary day of 20 sites, of which a fifth resend, a tenth recount and a tenth get a delivery, the rule asks 4.2: one per second sheet.
+
+Both versions ran alternately, at a load average of 35 to 80.
+
+| | Guessing | One rule | With one further change |
+| --- | --- | --- | --- |
+| A send on field links, median of 20 | 0.54 s; 0.52 s | 0.54 s | 0.48 s, once the command no longer loads `tally` |
+| A correction on field links, median of 5 | 1.4 s | 1.1 s | |
+| A sum of 100,000 sheets | 15.5–16.6 s; 14.2–16.9 s | 15.3–16.9 s | 12.2–14.8 s, with two pages in flight |
+| The summing node's peak memory | 388 MiB | 510 MiB | |
+| Sending those sheets, once and both at the same time | 476 s | 555 s | |
+
 ## Known gaps
 
-- A sheet from a clock that is a day ahead stays in tomorrow if no other node sends or sums on that day. One from a clock that is a day behind goes into yesterday if it is the day's first. Both need the clocks of peers.
-- An edit under an unrelated name that changes most totals, such as the only one, cannot be told from a second delivery.
-- The sum cannot see the outbox of a device that is cut off.
-- Every sum transfers the outputs of all `tally` jobs whose IDs name no day, assigned or not.
-- The sum of 100,000 sheets was measured without link delay. At the 2.8 s that 1,000 take on field links with three devices, it would take some minutes, and more with groups of seven (see listing.md).
+- An edited delivery that is sent as a new one counts twice. So does a site under two spellings, unless there is a list. The property test generates neither.
+- A sum cannot see a site's second sheet in the outbox of a device that is cut off.
+- On a day that began under an earlier release, each node lists the day once before its first sheet. A request about a job with its own ID takes a listing too.
+- Every sum transfers the outputs of the previous day, and of all `tally` jobs whose IDs name no day.
+- The sum of 100,000 sheets was measured without link delay, and without a previous day.
