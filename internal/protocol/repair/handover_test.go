@@ -37,8 +37,8 @@ func makeHolderOfKeptCopy(t *testing.T) *testDevice {
 	m.fillShards(1, testOutputSize)
 	holder := m.displaceMember()
 	queryCount := holder.countHandoverQueries()
-	if queryCount != 7 || !holder.shards[0].handover.isKept {
-		t.Fatalf("the handover is %+v after %d queries; expected a kept copy after 7", holder.shards[0].handover, queryCount)
+	if queryCount != 1 || !holder.shards[0].handover.isKept {
+		t.Fatalf("the handover is %+v after %d queries; expected a kept copy after 1", holder.shards[0].handover, queryCount)
 	}
 	return holder
 }
@@ -54,12 +54,37 @@ func TestKeptCopyIsOfferedOnlyToNewMembers(t *testing.T) {
 	}
 }
 
-func TestEarlierApprovalsDropNoCopy(t *testing.T) {
+func TestDroppingCopyTakesApprovalOfEveryMember(t *testing.T) {
 	holder := makeHolderOfKeptCopy(t)
 	holder.env.Tuning.MaxFormerShards = 0
 	holder.mesh.displaceMember()
 	queryCount := holder.countHandoverQueries()
 	if queryCount != 7 || holder.ledger.HasRecords(0) {
 		t.Errorf("HasRecords is %t after %d queries; expected false after 7", holder.ledger.HasRecords(0), queryCount)
+	}
+}
+
+func TestSkippedMembersAreAskedIfCopyCanNoLongerBeKept(t *testing.T) {
+	holder := makeHolderOfKeptCopy(t)
+	holder.mesh.displaceMember()
+	for holder.shards[0].handover.queryCount == 0 {
+		holder.mesh.step()
+	}
+	holder.env.Tuning.MaxFormerShards = 0 // The query to the new member is in flight.
+	queryCount := holder.countHandoverQueries()
+	if queryCount != 6 || holder.ledger.HasRecords(0) {
+		t.Errorf("HasRecords is %t after %d further queries; expected false after 6", holder.ledger.HasRecords(0), queryCount)
+	}
+}
+
+func TestSkippedMembersAreAskedIfNewMemberCannotCopy(t *testing.T) {
+	holder := makeHolderOfKeptCopy(t)
+	m := holder.mesh
+	m.displaceMember()
+	newcomer := m.devices[len(m.devices)-1]
+	newcomer.isDiskFull, newcomer.isReserveUsed = true, true
+	m.runFor(20 * time.Second)
+	if h := holder.shards[0].handover; h.isKept || h.approvals.Count() != 6 {
+		t.Errorf("the handover is %+v; expected an unfinished one with 6 approvals", h)
 	}
 }
