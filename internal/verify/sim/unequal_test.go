@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 func TestJobsAvoidSlowAndStalledMembers(t *testing.T) {
@@ -26,6 +30,26 @@ func TestJobsAvoidSlowAndStalledMembers(t *testing.T) {
 		for _, member := range s.latestView.ListPresentMembers() {
 			if d := s.devicesByID[member.Device][0]; member.IsSlow && !d.slot.isSlow {
 				t.Errorf("%s is listed as slow, but has a fast disk", d.name)
+			}
+		}
+	})
+}
+
+func TestOnlyABusyMeshSendsEachAcceptOnce(t *testing.T) {
+	t.Parallel()
+	const deviceCount, duration = 30, 5 * time.Second
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 64
+		s.formMesh(deviceCount)
+		for _, memberRate := range []float64{2, 20, 2} {
+			s.startLoad(loadProfile{rate: memberRate * deviceCount, minInputSize: 64, maxInputSize: 64}, 2*duration)
+			s.runFor(duration)
+			s.takeTraffic()
+			s.runFor(duration)
+			traffic := s.takeTraffic()
+			copyCount := float64(traffic[reflect.TypeFor[*wire.Accept]()].MessageCount) / float64(traffic[reflect.TypeFor[*wire.Confirm]()].MessageCount)
+			if expected := map[float64]float64{2: 2, 20: 1}[memberRate]; math.Round(copyCount) != expected {
+				s.fail("redundancy", "%.2f copies of each Accept at %g jobs/s per member; expected %g", copyCount, memberRate, expected)
 			}
 		}
 	})
