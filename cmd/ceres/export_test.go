@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,6 +71,8 @@ func describeFiles(t *testing.T, root string) map[string]string {
 func TestExportOfEarlierVersions(t *testing.T) {
 	t.Parallel()
 	paths, _ := filepath.Glob(fixturePattern)
+	// The archive's nodes were killed before any had stored the committed flag of these jobs.
+	unconfirmedIDs := map[string][]string{"testdata/mesh-format-2.zip": {"checksum/é 9"}}
 	var firstDirectories []string
 	for _, path := range paths {
 		archive, err := zip.OpenReader(path)
@@ -92,7 +95,10 @@ func TestExportOfEarlierVersions(t *testing.T) {
 			expected.Outcome.Output = nil
 			requireEqual(t, len(exported.entries[expected.ID]), 1)
 			actual := exported.entries[expected.ID][0]
-			if actual.State != client.StateCommitted || actual.Spec != expected.Spec || !reflect.DeepEqual(actual.Outcome, expected.Outcome) {
+			if slices.Contains(unconfirmedIDs[path], expected.ID) {
+				expected.State = export.StateUnconfirmed
+			}
+			if actual.State != expected.State || actual.Spec != expected.Spec || !reflect.DeepEqual(actual.Outcome, expected.Outcome) {
 				t.Errorf("%s: job %q is %+v; expected %+v", path, expected.ID, actual, expected)
 			}
 		}
@@ -107,7 +113,7 @@ func TestExportOfEarlierVersions(t *testing.T) {
 		requireNoError(t, os.Truncate(tables[0], 10))
 		damaged := u.runExport(6, directories...)
 		requireContains(t, damaged.stderr, "store is damaged")
-		requireEqual(t, damaged.report.CommittedCount, len(manifest.Committed))
+		requireEqual(t, damaged.report.CommittedCount, len(manifest.Committed)-len(unconfirmedIDs[path]))
 		firstDirectories[len(firstDirectories)-1] = directories[1]
 	}
 	requireContains(t, user{t: t}.runCeres(2, append([]string{"export", t.TempDir()}, firstDirectories...)...).stderr, "different meshes")
