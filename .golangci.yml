@@ -10,6 +10,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - errname
     - errorlint
     - fatcontext
@@ -29,6 +30,21 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard: # The layers of docs/architecture.md.
+      rules:
+        protocol:
+          files: ["**/internal/protocol/**", "!**/ledgertest/**", "!$test"]
+          allow: [$gostd, cepheid.example/ceres/internal/protocol/]
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          list-mode: lax
+          allow: [cepheid.example/ceres/internal/node/, cepheid.example/ceres/internal/programs, cepheid.example/ceres/internal/protocol/]
+          deny:
+            - { pkg: cepheid.example/ceres/, desc: the node imports only the protocol and the programs }
+        verify:
+          files: ["!**/internal/verify/**", "!**/internal/cli/**", "!**/cmd/**", "!**/bench/**", "!$test"]
+          deny:
+            - { pkg: cepheid.example/ceres/internal/verify/, desc: only commands import the test tools }
     errcheck:
       exclude-functions:
         - (net/http.ResponseWriter).Write
