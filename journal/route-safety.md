@@ -89,7 +89,16 @@ No word list covers every language, so any unknown feature near the finished rou
 | Also ignore features before the last road of a collection with 100 roads, unless they have only a label; a shorter list | 36 of 280 |
 | Also areas, and labels with `geometry` before `properties`, as osmium writes them | 0 of 420 |
 
-Features that name an obstacle are never ignored. A marker in an unlisted language that is inserted among the features of such an export can be. The phrase "do not" was a wrong guess for an obstacle: French survey points say "do not move this node".
+Features that name an obstacle are never ignored. A marker in an unlisted language can be, if it is inserted where osmium would write it and has its form or a map key. The phrase "do not" was a wrong guess for an obstacle: French survey points say "do not move this node".
+
+Roads had the opposite default: any property outside the word lists was ignored. Now an unknown one on a road of the route is an error. On 500 trips in ten maps, exported with and without IDs, 393 had a route before:
+
+| Rule | Of those, refused |
+| --- | --- |
+| Unknown keys, signs without a rule, and every note | At least 48, for notes alone |
+| The same, but the notes of an export are returned (chosen) | 5, for the keys `fef` and `cables` |
+
+The list of known keys was written from these maps, so others will be refused more often. A crew's `note` inside an export is refused only if its editor left a trace: JOSM's `action`, a negative ID or a drawing style.
 
 ## Turn restrictions
 

@@ -1,12 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 )
 
-// maxSnapDistance is how far, in metres, the start or end may be from a road.
-const maxSnapDistance = 1000
+// The default and the maximum of "max_offset_m", which is how far the start or end may be from a road.
+const (
+	defaultSnapDistance = 250
+	maxSnapDistance     = 1000
+)
 
 // maxPathLength is how much nearer, in metres, the start or end may be to a path than to a road of the profile.
 const maxPathLength = 100
@@ -26,6 +31,17 @@ type endpoint struct {
 	isInserted bool
 	// maxOffset is the offset beyond which a road that is closed to the profile is the access to position.
 	maxOffset float64
+	// offsetLimit is the property "max_offset_m".
+	offsetLimit float64
+}
+
+func (e *endpoint) setOffsetLimit(tags tagList) (err error) {
+	text := cmp.Or(tags.getValue("max_offset_m"), strconv.Itoa(defaultSnapDistance))
+	e.offsetLimit, err = strconv.ParseFloat(text, 64)
+	if isInRange := e.offsetLimit >= 0 && e.offsetLimit <= maxSnapDistance; err != nil || !isInRange {
+		return fmt.Errorf(`the property "max_offset_m" is %.40q; expected 0 to %d metres`, text, maxSnapDistance)
+	}
+	return nil
 }
 
 // snapEndpoints gives each endpoint a vertex and a connector. Floods are ignored, because
@@ -102,6 +118,9 @@ func (r *request) splitSegment(vertex int32, p position) {
 	for index := range r.markers {
 		shiftRange(&r.markers[index].vertices)
 	}
+	for index := range r.annotations {
+		shiftRange(&r.annotations[index].vertices)
+	}
 	for index := range r.dividers {
 		shiftRange(&r.dividers[index].vertices)
 	}
@@ -130,6 +149,8 @@ func (r *request) checkEndpoint(e endpoint) error {
 		cause = "is beyond the water or barrier of " + crossed.source.formatPath()
 	} else if e.offset > e.maxOffset {
 		cause = "is on or near a road that is closed to the profile"
+	} else if e.offset > e.offsetLimit {
+		cause = fmt.Sprintf(`is over %.0f m from a road (give it "max_offset_m": %.0f if the rest needs no road)`, e.offsetLimit, math.Ceil(e.offset))
 	} else {
 		return nil
 	}

@@ -85,6 +85,12 @@ func (r *request) addLine(f *feature, s shape, state marking, kind markerKind) e
 		r.network.markLine(s.vertices, flags, getLayer(f.tags))
 		r.addWay(f, s)
 	}
+	if isOpen && flags&segmentRoad != 0 && (flags&segmentUnclassified == 0 || !f.tags.hasOSMID()) {
+		err = r.addAnnotations(f, s)
+		if err != nil {
+			return err
+		}
+	}
 	switch {
 	case flags&segmentUnclassified != 0 && parseTurnKinds(f.tags) != [len(profiles)]turnKind{}: // ogr2ogr omits the members' roles
 		return r.addMarker(f, s, markerObstacle, getBlockedProfiles(f.tags))
@@ -119,6 +125,7 @@ func (r *request) classifyShape(f *feature, s shape, state marking) (vertexFlags
 	case class != "":
 		r.hasRoadClasses = true
 		r.collectionRoadCount++
+		*r.isCollectionExported = r.collectionRoadCount >= minExportRoadCount
 		r.removeExportedMarkers(tags)
 		if vehicleClasses[class] && !trueValues[tags.getValue("area")] || class == "ford" {
 			return segmentRoad | segmentStreet | getRoadDirections(tags, class), nil

@@ -81,7 +81,7 @@ func TestMarkings(t *testing.T) {
 	}
 	for _, properties := range []string{
 		`"flooded":"no"`, `"flooded":null`, `"flooded":""`, `"status":"not flooded"`, `"status":"open"`, `"flood_depth":0`,
-		`"hazard_type":"flood"`, `"source":"flood survey"`, `"flood_prone":"yes"`, `"name":"Flood Street"`, `"flooded":false,"note":"flooded last week"`,
+		`"hazard_type":"flood"`, `"source":"flood survey"`, `"flood_prone":"yes"`, `"name":"Flood Street"`, `"blocked":false,"note":"flooded last week"`,
 	} {
 		expectSteps(t, properties, encodeInput(`"highway":"primary",`+properties), directSteps)
 	}

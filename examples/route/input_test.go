@@ -57,7 +57,7 @@ func makeExports() map[string]string {
 func TestExportFormats(t *testing.T) {
 	flood := encodeFeature("Point", "[0.001,0]", `"flooded":true`)
 	for name, export := range makeExports() {
-		expectSteps(t, name+" to the east", append([]byte(export), encodeRequest(west, east)...), directSteps)
+		expectSteps(t, name+" to the east", append([]byte(export+`{"ignore_properties":"note"}`), encodeRequest(west, east)...), directSteps)
 		expectSteps(t, name+" to the west", append(encodeRequest(east, west), "\r\n\ufeff"+export...), detourSteps)
 		expectSteps(t, name+" with a flood", append([]byte(export+flood), encodeRequest(west, east)...), detourSteps)
 	}

@@ -57,8 +57,8 @@ func (j jsonReader) readDocument(document *feature) error {
 		err = errors.New("it has both features and a geometry")
 	case isCollection:
 		err = j.finishCollection(document.tags, j.explicitCount > explicitCount)
-	case len(document.shapes) == 0 && document.tags.getValue("profile") != "":
-		err = j.setProfile(document.tags)
+	case len(document.shapes) == 0 && document.tags.getValue("profile")+document.tags.getValue("ignore_properties") != "":
+		err = j.setOptions(document.tags)
 	case len(document.shapes) == 0 && !strings.EqualFold(document.typeName, "Feature"):
 		err = errors.New(`it has no "features", "elements" or "geometry"; expected a FeatureCollection`)
 	default:
@@ -80,7 +80,7 @@ func (j jsonReader) finishCollection(members tagList, hasExplicitFeature bool) e
 	if isMarked || isNamedAsFlood && !hasExplicitFeature {
 		return errors.New(`the collection is marked or named as a flood or an obstacle; give each of its features "flooded": true or false`)
 	}
-	return errors.Join(checkRemark(members.getValue("remark")), j.setProfile(members), j.resolveNodes())
+	return errors.Join(checkRemark(members.getValue("remark")), j.setOptions(members), j.resolveNodes())
 }
 
 func (j jsonReader) readFeatures(readFeature func(*feature) error) error {

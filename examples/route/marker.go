@@ -17,6 +17,8 @@ type marker struct {
 	isObstacle  bool
 	// mayBeExported is set if the marker is taken for a map feature when it is inside an export without IDs.
 	mayBeExported bool
+	// isSite is set for a building or the like, whose rubble reaches only the road beside it.
+	isSite bool
 }
 
 // minExportRoadCount is the number of roads from which a collection without IDs is taken for an export.
@@ -28,6 +30,8 @@ var (
 	roadNodeKinds = makeSet(`bus_stop crossing give_way milestone mini_roundabout motorway_junction passing_place speed_camera stop
 		street_lamp traffic_signals turning_circle turning_loop`)
 	placeKinds = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island")
+	// roadsideKeys identify map features only inside an export.
+	roadsideKeys = makeSet("advertising golf mountain_pass traffic_sign")
 	// labelKeys are those that drawing tools give to a marker.
 	labelKeys = makeSet("comment desc description label marker-color marker-size marker-symbol name note notes title")
 )
@@ -37,6 +41,8 @@ func (t tagList) isMapFeature(isPoint bool) bool {
 	switch {
 	case t.isUploaded() || t.hasKeyIn(siteKeys) || placeKinds[t.getValue("place")]:
 		return true
+	case isPoint && (t.hasKeyIn(noteKeys) || t.hasKeyIn(assessmentKeys)):
+		return false
 	case isPoint:
 		return roadNodeKinds[t.getRoadClass()] || (t.hasKeyIn(fixtureKeys) || t.getValue("natural") == "tree") && !t.hasKeyIn(labelKeys)
 	}
@@ -82,27 +88,41 @@ func (r *request) addMarker(f *feature, s shape, kind markerKind, barrierMask ui
 	if s.kind == shapeLine && f.tags.getValue("barrier") != "" {
 		radius = exactTolerance // a fence along a road does not close it
 	}
-	hasOtherKey := slices.ContainsFunc(f.tags, func(candidate tag) bool { return !labelKeys[candidate.key] && !plainKeys[candidate.key] })
 	r.network.markOutline(s.vertices)
-	r.markers = append(r.markers, marker{flood{s.vertices, f.location, radius, s.kind}, barrierMask, kind == markerObstacle, kind != markerObstacle && (hasOtherKey || f.isGeometryFirst)})
+	r.markers = append(r.markers, marker{
+		flood: flood{s.vertices, f.location, radius, s.kind}, barrierMask: barrierMask, isObstacle: kind == markerObstacle,
+		mayBeExported: kind != markerObstacle && r.mayBeExported(f, s), isSite: f.tags.hasKeyIn(siteKeys) && !slices.ContainsFunc(f.tags, mentionsRoad),
+	})
 	if f.isMultiPolygon { // osmium writes some areas after the last road
 		r.removeExportedMarkers(f.tags)
 	}
 	return err
 }
 
+// mayBeExported reports whether f has the position in its collection, and the form or the keys, of an exported feature.
+func (r *request) mayBeExported(f *feature, s shape) bool {
+	if f.isEdited() || s.kind == shapePoint && r.collectionRoadCount > 0 { // nodes precede ways
+		return false
+	}
+	return f.isGeometryFirst || f.tags.hasFeatureKey() || f.tags.hasKeyIn(roadsideKeys) ||
+		!f.tags.isPlain() && !slices.ContainsFunc(f.tags, func(candidate tag) bool {
+			return labelKeys[candidate.key] || candidate.key != "fixme" && !isUnderstood(candidate, f.tags)
+		})
+}
+
 // removeExportedMarkers is called for each road. An export without IDs has features of every kind before its last road.
 func (r *request) removeExportedMarkers(roadTags tagList) {
-	if r.collectionRoadCount >= minExportRoadCount && r.firstPendingMarker < len(r.markers) && !roadTags.hasOSMID() {
+	if *r.isCollectionExported && r.firstPendingMarker < len(r.markers) && !roadTags.hasOSMID() {
 		r.firstPendingMarker += len(slices.DeleteFunc(r.markers[r.firstPendingMarker:], func(m marker) bool { return m.mayBeExported }))
 		r.markers = r.markers[:r.firstPendingMarker]
 	}
 }
 
-// checkMarkers returns an error if path or a connector passes a marker. It removes all other roads from the network.
-func (r *request) checkMarkers(path []int32) error {
-	if len(r.markers) == 0 {
-		return nil
+// checkMarkers returns an error if path or a connector passes a marker or an annotation, and otherwise
+// the notes of its roads. It removes all other roads from the network.
+func (r *request) checkMarkers(path []int32) (notes []string, err error) {
+	if len(r.markers)+len(r.annotations) == 0 {
+		return nil, nil
 	}
 	n := r.network
 	for vertex, flags := range n.flags {
@@ -116,11 +136,11 @@ func (r *request) checkMarkers(path []int32) error {
 	b := &blocker{network: n, index: buildIndex(n)}
 	for _, next := range r.markers {
 		if b.touchesMarker(next) {
-			return fmt.Errorf(`%s, at %s: the route passes this feature, which may be an obstacle or a restriction; add "blocked": true or false, `+
+			return nil, fmt.Errorf(`%s, at %s: the route passes this feature, which may be an obstacle or a restriction; add "blocked": true or false, `+
 				"or export the map with IDs (osmium export -a id) if it is part of it", next.source.formatPath(), n.positions[next.vertices.first].appendJSON(nil))
 		}
 	}
-	return nil
+	return r.checkAnnotations(b)
 }
 
 // touchesMarker reports whether an indexed segment is near a point, crosses or follows a line, or touches a ring.
@@ -134,7 +154,11 @@ func (b *blocker) touchesMarker(m marker) (isTouched bool) {
 		b.blockPolygon(m.vertices)
 		return b.hasPolygonMatch
 	case length < positionTolerance:
-		b.visitWithin(positions[0], max(float64(m.radius), ambiguousDistance), func(int32, float64) { isTouched = true })
+		distance := float64(ambiguousDistance)
+		if m.isSite {
+			distance = positionTolerance
+		}
+		b.visitWithin(positions[0], max(float64(m.radius), distance), func(int32, float64) { isTouched = true })
 		return isTouched
 	case !isComplete: // resolveNodes left the nodes that the export lacks at the origin
 		positions = slices.DeleteFunc(slices.Clone(positions), func(p position) bool { return p == position{} })

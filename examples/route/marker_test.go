@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 		`"name":"Bridge washed out"`, `"name":"Road closed"`, `"hazard":"landslide"`, `"name":"Daraja limevunjika"`, `"marker-color":"#f00"`,
 		`"natural":"landslide"`, `"barrier":"debris"`, `"maxweight":3`, `"flooded":false,"name":"Landslide"`, `"route":"EN6","place":"Buzi"`,
 		`"@id":"node/-1","name":"?"`, `"@id":"node/1","man_made":"bridge","note":"collapsed"`, `"amenity":"school","note":"road closed here"`,
+		`"building":"collapsed"`, `"building":"yes","damage":"destroyed"`,
 	} {
 		for geometryType, coordinates := range map[string]string{"Point": "[0.002,0.0001]", "LineString": "[[0.001,-0.001],[0.001,0.001]]"} {
 			t.Run(geometryType+properties, func(t *testing.T) {
@@ -29,6 +31,8 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 		encodeFeature("Point", "[0.002,0]", ""),
 		encodeFeature("Point", "[0.002,0]", `"highway":"roadworks"`),
 		encodeFeature("Point", "[0.002,0]", `"barrier":"checkpoint","name":"Armed group"`),
+		encodeFeature("Point", "[0.002,0]", `"man_made":"bridge","state":"cracked"`),
+		encodeFeature("Point", "[0.002,0]", `"highway":"crossing","note":"mbaya"`),
 		encodeFeature("Point", "[0.002,-0.001]", `"radius":120`),
 		encodeFeature("Polygon", "["+encodeBox(-1, -1, 1, 1)+"]", `"@id":"way/1","hazard":"minefield"`),
 		encodeFeature("LineString", "[[0.001,0.00005],[0.003,0.00005]]", `"highway":"residential","status":"cortada"`),
@@ -39,7 +43,7 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 }
 
 func TestFeaturesThatAreNoMarkers(t *testing.T) {
-	for _, properties := range []string{`"amenity":"school"`, `"place":"village","name":"Buzi"`, `"@id":"node/1","name":"Summit"`, `"created_by":"JOSM"`} {
+	for _, properties := range []string{`"amenity":"school"`, `"place":"village","name":"Buzi"`, `"@id":"node/1","name":"Summit"`, `"created_by":"JOSM"`, `"shop":"bakery","note":"closed"`} {
 		expectSteps(t, properties, encodeRequest(west, east, directRoad, encodeFeature("Point", "[0.002,0]", properties)), directSteps)
 	}
 	expectSteps(t, "marker on another road", encodeRequest(west, east, directRoad, detourRoad, encodeFeature("Point", "[0.002,0.002]", "")), directSteps)
@@ -53,8 +57,22 @@ func TestMarkersInExportWithoutIDs(t *testing.T) {
 	node, label := []string{encodeFeature("Point", "[0.002,0]", `"fixme":"continue"`)}, []string{encodeFeature("Point", "[0.002,0]", `"name":"?"`)}
 	expectSteps(t, "node of the export", encodeRequest(west, east, slices.Concat(node, roads)...), directSteps)
 	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(label, roads)...), 1, "the route passes")
+	for _, properties := range []string{`"name":"?","source":"crew 3"`, `"hali":"mbaya"`} {
+		guesttest.ExpectFailure(t, encodeRequest(west, east, append([]string{encodeFeature("Point", "[0.002,0]", properties)}, roads...)...), 1, "the route passes")
+	}
+	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(roads[:1], node, roads[1:])...), 1, "the route passes")
 	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(roads, node)...), 1, "the route passes")
 	guesttest.ExpectFailure(t, append([]byte(encodeCollection(node...)), encodeRequest(west, east, roads...)...), 1, "the route passes")
+}
+
+func TestDistantEndNeedsMaxOffset(t *testing.T) {
+	input := encodeRequest(west, point{0.003, -0.008}, directRoad)
+	guesttest.ExpectFailure(t, input, 3, `give it "max_offset_m": 890`)
+	setLimit := func(value string) []byte {
+		return bytes.Replace(input, []byte(`"end"`), []byte(`"end","max_offset_m":`+value), 1)
+	}
+	expectSteps(t, "accepted offset", setLimit("890"), 3)
+	guesttest.ExpectFailure(t, setLimit("1001"), 1, "expected 0 to 1000 metres")
 }
 
 func TestUnreachableEndpoints(t *testing.T) {

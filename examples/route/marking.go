@@ -48,6 +48,9 @@ func normalizeWord(text string) string {
 	}, text), "is")
 }
 
+// containsAny is not inlined, for the same reason as getValue.
+//
+//go:noinline
 func containsAny(text string, parts []string) bool {
 	return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
 }

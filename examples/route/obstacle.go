@@ -18,6 +18,9 @@ var (
 		broken fallen debris rubble obstacle obstacles obstruction barricade hazard hazards minefield landmine landmines mines uxo
 		deslizamento desabamento caída caida caído caido cortada cortado cerrada cerrado derrumbe deslizamiento fermé
 		éboulement glissement gesperrt erdrutsch longsor`)
+	// collapseWords describe a site whose state may also close the road beside it.
+	collapseWords = makeSet(`collapsed collapse destroyed debris rubble landslide sinkhole mined uxo desabou desabamento destruída destruida destruído destruido
+		colapsado derrumbado derrumbe effondré effondrée détruit détruite eingestürzt`)
 	obstaclePhrases = []string{
 		"bridge out", "bridge_out", "bridge down", "bridge gone", "tree down", "cut off", "swept away", "not passable", "no entry",
 		"do not cross", "do not drive", "do not enter", "do not use", "under repair", "under water", "danger_area",
@@ -84,7 +87,11 @@ func (t tagList) findObstacle() (obstacle tag, isFound bool) {
 		return tag{}, false
 	}
 	isSite := t.getRoadClass() == "" && t.hasKeyIn(siteKeys) && t.getValue("hazard") == ""
-	return t[index], !isSite || hasWord(t[index].key+" "+t[index].value, roadWords)
+	return t[index], !isSite || mentionsRoad(t[index]) || hasWord(t[index].key+" "+t[index].value, collapseWords)
+}
+
+func mentionsRoad(candidate tag) bool {
+	return !candidate.isRoutine() && hasWord(candidate.key+" "+candidate.value, roadWords)
 }
 
 // isDeclaredPassable is false for "flooded": false, because a dry road can be blocked.

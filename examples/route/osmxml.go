@@ -52,7 +52,7 @@ func (x *xmlReader) startElement(start xml.StartElement) error {
 	x.depth++
 	var element osmElement
 	var key, value string
-	isDeleted := false
+	isDeleted, isModified := false, false
 	for _, attribute := range start.Attr {
 		switch name := attribute.Name.Local; name {
 		case "k":
@@ -61,6 +61,7 @@ func (x *xmlReader) startElement(start xml.StartElement) error {
 			value = attribute.Value
 		case "action", "visible":
 			isDeleted = isDeleted || attribute.Value == "delete" || attribute.Value == "false"
+			isModified = isModified || attribute.Value == "modify"
 		default:
 			element.setAttribute(name, attribute.Value)
 		}
@@ -75,6 +76,7 @@ func (x *xmlReader) startElement(start xml.StartElement) error {
 	case x.depth == 2:
 		x.element, x.isDeleted = element, isDeleted
 		x.resetFeature(&x.content, featureLocation{x.documentCount, x.elementCount})
+		x.content.isModified = isModified
 		x.elementCount++
 	case x.depth == 3 && !x.isDeleted && element.kind == "tag":
 		return x.content.tags.addTag(key, value)

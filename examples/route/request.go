@@ -32,6 +32,12 @@ type request struct {
 	hasRoadClasses bool
 	// collectionRoadCount is the number of lines with a road class since the start or end of the last collection.
 	collectionRoadCount int
+	// isCollectionExported is set once collectionRoadCount reaches minExportRoadCount.
+	isCollectionExported *bool
+	annotations          []annotation
+	// annotationCounts has the number of annotations by key. ignoredKeys has those of "ignore_properties".
+	annotationCounts map[string]int
+	ignoredKeys      map[string]bool
 	// firstPendingMarker is the index of the first marker of this collection that removeExportedMarkers has not examined.
 	firstPendingMarker int
 	// explicitCount is the number of features with a marking or a role.
@@ -39,11 +45,14 @@ type request struct {
 }
 
 func newRequest() *request {
-	return &request{network: newNetwork(), relationIndexes: map[string]int{}, endpoints: [...]endpoint{{role: "start"}, {role: "end"}}}
+	return &request{
+		network: newNetwork(), relationIndexes: map[string]int{}, endpoints: [...]endpoint{{role: "start"}, {role: "end"}},
+		isCollectionExported: new(bool), annotationCounts: map[string]int{}, ignoredKeys: map[string]bool{},
+	}
 }
 
 func (r *request) resetCollection() {
-	r.collectionRoadCount, r.firstPendingMarker = 0, len(r.markers)
+	r.collectionRoadCount, r.firstPendingMarker, r.isCollectionExported = 0, len(r.markers), new(bool)
 }
 
 // featureLocation is the index of a document in the input, and of a feature or element in the document.
@@ -96,6 +105,13 @@ type feature struct {
 	// isGeometryFirst is set if "geometry" precedes "properties", as osmium writes them.
 	isGeometryFirst bool
 	typeName        string // the GeoJSON member "type"
+	// isModified is set if an OpenStreetMap editor has saved a change that is not uploaded.
+	isModified bool
+}
+
+// isEdited reports whether an editor or a drawing tool has left its trace on f.
+func (f *feature) isEdited() bool {
+	return f.isModified || f.tags.hasOSMID() && !f.tags.isUploaded() || f.tags.getValue("stroke")+f.tags.getValue("marker-color") != ""
 }
 
 // resetFeature reuses the memory of f for the next feature.
@@ -135,11 +151,14 @@ func (r *request) addEndpoint(f *feature) error {
 	}
 	e.isPresent, e.position = true, r.network.positions[f.firstVertex]
 	r.explicitCount++
-	return r.setProfile(f.tags)
+	return cmp.Or(e.setOffsetLimit(f.tags), r.setOptions(f.tags))
 }
 
-// setProfile applies the property "profile", if present.
-func (r *request) setProfile(tags tagList) error {
+// setOptions applies the properties "profile" and "ignore_properties", if present.
+func (r *request) setOptions(tags tagList) error {
+	for key := range strings.SplitSeq(tags.getValue("ignore_properties"), ";") {
+		r.ignoredKeys[key] = true
+	}
 	name := tags.getValue("profile")
 	if name == "" {
 		return nil

@@ -75,7 +75,9 @@ func (t tag) isRoutine() bool {
 	return false
 }
 
-// getValue returns the value of key, or "" if it is absent.
+// getValue returns the value of key, or "" if it is absent. Inlined at each call, it would reduce the largest input.
+//
+//go:noinline
 func (t tagList) getValue(key string) string {
 	for _, candidate := range t {
 		if candidate.key == key {
@@ -109,6 +111,8 @@ var (
 func (t tagList) hasFeatureKey() bool { return t.hasKeyIn(featureKeys) }
 
 // hasKeyIn reports whether the first part of a key such as "building:part" is in keys.
+//
+//go:noinline
 func (t tagList) hasKeyIn(keys map[string]bool) bool {
 	return slices.ContainsFunc(t, func(candidate tag) bool {
 		prefix, _, _ := strings.Cut(candidate.key, ":")

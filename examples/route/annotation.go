@@ -1,0 +1,146 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// annotation is a property of an open road that no rule interprets, so it may close the road.
+type annotation struct {
+	tag
+	vertices vertexRange
+	source   featureLocation
+	// isExported is shared by the unedited roads of a collection, and is final once that has been read.
+	isExported *bool
+}
+
+const (
+	// minColumnRoadCount is the number of roads from which a key is a column of the data set, and not a crew's addition.
+	minColumnRoadCount = 200
+	maxListedKeyCount  = 20
+	maxNoteSize        = 200
+)
+
+var (
+	// roadKeys are the first parts of keys that the profiles interpret, or that restrict no profile.
+	roadKeys = makeSet(`4wd_only abandoned abutters access addr admin_level agricultural amenity area attribution atv barrier bdouble bench bicycle
+		bicycle_road bike bin boat boundary bridge building bus busway carriage category change changeset check_date city class coach code
+		color colour construction conveying country county covered created created_at created_by crossing cutting cycle_network cyclestreet
+		cycleway date delivery demolished designation destination distance district disused dog driveway dry_weather_only dual_carriageway ele
+		electrified embankment embedded_rails emergency end_date escalator exit exit_to expressway fclass fee fid fill fill-opacity floodplain
+		foot footway ford forestry frequency from gauge geom gid golf goods handrail hazmat heritage hgv highway historic history horse hov
+		ice_road id import incline index indoor informal junction kerb key lane lane_markings lanes layer lcn leisure length length_km length_m
+		level lit living_street locked man_made material maxspeed mofa moped motorcar motorcycle motorroad mtb name ncn network noexit noname
+		objectid oneway operator osm osm_type osmid overtaking parking passing_places path placement postal_code priority priority_road
+		proposed province psv public_transport railway ramp razed rcn ref region removed reversed route ruins sac_scale seasonal segregated
+		service shape_leng shape_length shelter shoulder sidewalk ski smoothness snowmobile source speed speed_kph sport start_date step_count
+		street stroke stroke-opacity stroke-width surface surface_material survey tactile_paving taxi tidal timestamp title to toll tourism
+		tracks tracktype traffic_calming trail_visibility trailer tram travel_time tree_lined trolley_wire tunnel turn type u uid updated_at
+		usage user v vehicle version voltage waterway wheelchair whitewater width wikidata wikimedia wikipedia winter_road z_order zone`)
+	// noteKeys hold free text, which OpenStreetMap also has.
+	noteKeys = makeSet("comment description fixme note")
+	// assessmentKeys hold what a crew has seen.
+	assessmentKeys = makeSet("comments info notes remark remarks state")
+	// neutralValues are directions and traffic signs that restrict no profile.
+	neutralValues = makeSet("both two-way two_way twoway up down clockwise anticlockwise city_limit give_way maxspeed stop")
+)
+
+// mayRestrict reports whether a key that is no rule resembles one.
+func mayRestrict(key string) bool {
+	name, _, _ := strings.Cut(key, ":")
+	return name == "dir" || name == "sign" || containsAny(name, []string{"traffic_sign", "direction", "weight", "height", "tonnage"})
+}
+
+// isUnderstood reports whether a tag of a road is interpreted or is known to restrict nothing.
+func isUnderstood(candidate tag, tags tagList) bool {
+	key := candidate.key
+	if key == "name" || key == "title" { // "t max" is also part of "Saint Maxime"
+		return candidate.value != "avoid" && (!containsAny(candidate.value, restrictionPhrases) || strings.Contains(candidate.value, "t maxi"))
+	}
+	if candidate.isRoutine() || roadKeys[key] || key[0] == '@' {
+		return true
+	}
+	name, suffix, _ := strings.Cut(key, ":")
+	if _, isRule := parseRule(tag{name, candidate.value}); isRule {
+		return true
+	}
+	if mayRestrict(key) {
+		// OpenStreetMap repeats the effect of a sign as a rule.
+		return neutralValues[candidate.value] || name == "traffic_sign" && (isSpeedSign(candidate.value, tags) ||
+			slices.ContainsFunc(appendRules(nil, tags), func(r rule) bool { return r.kind != ruleOneway }))
+	}
+	state, _ := parseTagMarking(candidate, tags) // addFeature has checked the error
+	switch {
+	case state != markingAbsent, excludesVehicles(candidate), openStatuses[normalizeWord(candidate.value)] && !trueValues[candidate.value]:
+		return true
+	case noteKeys[name]:
+		return false
+	case suffix != "" && (!roadKeys[name] || name == "bridge"): // an import's namespace, unless it is like "temporary:access"
+		_, isRule := parseRule(tag{suffix, candidate.value})
+		return !hasWord(suffix, noteKeys, assessmentKeys) && (!isRule || name == "bridge")
+	}
+	return suffix != "" || strings.HasSuffix(key, "_id") || !hasWord(key, assessmentKeys) && containsAny(key, referenceKeys) || containsAny(normalizeWord(key), permanentStems) ||
+		usabilityKeys[key] || warningKeys[key] || mentionsObstacle(key) // these close the road unless their value is harmless
+}
+
+// isSpeedSign matches one national sign whose value is the road's "maxspeed", such as "de:274.1:30".
+func isSpeedSign(sign string, tags tagList) bool {
+	speed := tags.getValue("maxspeed")
+	return speed != "" && !strings.ContainsAny(sign, ",; ") && strings.HasSuffix(strings.TrimSuffix(sign, "]"), speed)
+}
+
+// addAnnotations records the tags of an open road that are not understood.
+func (r *request) addAnnotations(f *feature, s shape) error {
+	for _, candidate := range f.tags {
+		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount || isUnderstood(candidate, f.tags) || f.tags.isDeclaredPassable() {
+			continue
+		}
+		if len(r.annotations) == maxMarkerCount {
+			return fmt.Errorf("the roads have more than %d unknown properties; export fewer columns", maxMarkerCount)
+		}
+		isExported := r.isCollectionExported
+		if f.isEdited() {
+			isExported = new(bool)
+		}
+		candidate.value = strings.Clone(candidate.value[:min(len(candidate.value), maxNoteSize)])
+		r.network.markOutline(s.vertices)
+		r.annotationCounts[candidate.key]++
+		r.annotations = append(r.annotations, annotation{candidate, s.vertices, f.location, isExported})
+	}
+	return nil
+}
+
+// checkAnnotations returns an error if the indexed route uses a road with an annotation. The notes of
+// an export cannot be told from a crew's and are on many routes, so it returns those instead.
+func (r *request) checkAnnotations(b *blocker) (notes []string, err error) {
+	var first annotation
+	var keys []string
+	for _, next := range r.annotations {
+		name, _, _ := strings.Cut(next.key, ":")
+		isColumn, quotedKey := r.annotationCounts[next.key] == minColumnRoadCount, fmt.Sprintf("%.60q", next.key)
+		switch {
+		case r.ignoredKeys[next.key], slices.Contains(keys, quotedKey):
+		case isColumn && !mayRestrict(next.key) && *next.isExported, !isColumn && !b.usesRoad(next):
+		case noteKeys[name] && *next.isExported:
+			if !slices.Contains(notes, next.value) {
+				notes = append(notes, next.value)
+			}
+		case len(keys) == 0:
+			first, keys = next, []string{quotedKey}
+		case len(keys) < maxListedKeyCount:
+			keys = append(keys, quotedKey)
+		}
+	}
+	if len(keys) > 0 {
+		return nil, fmt.Errorf(`%s: the property %.40q is %.60q, which may close a road of the route; add "blocked": true or false to the road, `+
+			`or append {"ignore_properties":[%s]} if these properties close no road`, first.source.formatPath(), first.key, first.value, strings.Join(keys, ","))
+	}
+	return notes, nil
+}
+
+// usesRoad reports whether the indexed route has a segment of the road, or passes a drawn one, which may be a copy.
+func (b *blocker) usesRoad(a annotation) bool {
+	return slices.ContainsFunc(b.flags[a.vertices.first:a.vertices.end], func(flags vertexFlags) bool { return flags&segmentRoad != 0 }) ||
+		!*a.isExported && b.touchesMarker(marker{flood: flood{vertices: a.vertices, kind: shapeLine}})
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"cepheid.example/ceres/examples/internal/guesttest"
+)
+
+// encodeAnnotatedMap returns the direct road with properties, the detour, and roadCount distant roads with otherProperties.
+func encodeAnnotatedMap(properties string, roadCount int, otherProperties string) []byte {
+	roads := []string{encodeFeature("LineString", encodePoints(west, east), `"highway":"primary",`+properties), detourRoad}
+	for index := range roadCount {
+		roads = append(roads, encodeFeature("LineString", fmt.Sprintf("[[1.%03d,1],[1.%03[1]d,2]]", index), `"highway":"primary",`+otherProperties))
+	}
+	return encodeRequest(west, east, roads...)
+}
+
+func TestUnknownRoadPropertiesAreRefused(t *testing.T) {
+	for key, value := range map[string]string{
+		"remarks": "daraja limevunjika", "hali": "mbaya", "crew_note": "only motorbikes", "bridge_ok": "no", "traffic_sign": "DE:253", "direction": "backward", "weight": "3",
+		"temporary:access": "no", "hgv_access": "no", "bridge:state": "cracked", "name": "No trucks",
+	} {
+		for _, roadCount := range []int{0, minExportRoadCount} {
+			properties := fmt.Sprintf(`"@id":"way/1",%q:%q`, key, value)
+			input, option := encodeAnnotatedMap(properties, roadCount, `"lanes":2`), fmt.Sprintf(`{"ignore_properties":[%q]}`, key)
+			guesttest.ExpectFailure(t, input, 1, option)
+			expectSteps(t, key+" ignored", append(input, option...), directSteps)
+			expectSteps(t, key+" not blocked", encodeAnnotatedMap(properties+`,"blocked":false`, roadCount, `"lanes":2`), directSteps)
+			expectSteps(t, key+" on other roads", encodeAnnotatedMap(`"lanes":2`, roadCount+1, properties), directSteps)
+		}
+	}
+	copiedRoad := encodeFeature("LineString", "[[0.001,0.00005],[0.003,0.00005]]", `"highway":"residential","note":"mbaya"`)
+	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, copiedRoad), 1, `features[1]: the property "note"`)
+}
+
+func TestColumnsOfAnExport(t *testing.T) {
+	expectSteps(t, "unknown column", encodeAnnotatedMap(`"rd_cls":2`, minColumnRoadCount, `"rd_cls":3`), directSteps)
+	guesttest.ExpectFailure(t, encodeAnnotatedMap(`"direction":"TF"`, minColumnRoadCount, `"direction":"FT"`), 1, `the property "direction"`)
+}
+
+func TestRoadNotes(t *testing.T) {
+	const note = `"note":"\"mbaya\"\u0007sana"`
+	guesttest.ExpectFailure(t, encodeAnnotatedMap(note, 0, ""), 1, `the property "note"`)
+	for _, editingTrace := range []string{`,"stroke":"#f00"`, `,"@id":"way/-1"`} {
+		guesttest.ExpectFailure(t, encodeAnnotatedMap(note+editingTrace, minExportRoadCount, `"lanes":2`), 1, `the property "note"`)
+	}
+	output := guesttest.RequireOutput(t, encodeAnnotatedMap(note, minExportRoadCount, `"lanes":2`))
+	decodeRoute(t, output)
+	if expected := `"road_notes":"\"mbaya\" sana"`; !bytes.Contains(output, []byte(expected)) {
+		t.Errorf("output %q lacks %s", output, expected)
+	}
+}
