@@ -26,7 +26,7 @@ The word lists are model-written, and no speaker has checked those that are not 
 | Skip any row that equals the sum above it | Three camps with 10, 10 and 20 |
 | Require both, and refuse a row with only the label (chosen) | A total row with no known label and no formula, such as `Wilaya,Rice,150`, which would be counted as a site |
 
-For that last case, a site is refused if each of its quantities equals a sum of other sites, or several and most of them do. One match among several items is taken for chance. Three camps with 10, 10 and 20 of their only item get a question, unless their names are a series such as `Camp 1` to `Camp 3`. An unlabelled total that is miscalculated, or that also has an item of its own, is still counted.
+For that last case, a site is refused if each of its quantities equals a sum of other sites, or several and most of them do. One match among several items is taken for chance. Three camps with 10, 10 and 20 of their only item get a question, unless their names are a series such as `Camp 1` to `Camp 3`. The last site is also refused if all its quantities are near such sums: within 1%, or within 10% for enough parts and items. Of 2,500 random sheets of 3 to 8 sites with no total, that raised the refusals from 28 to 36, all in sheets of one item. A total that is further off, or has an item of its own, is still counted.
 
 Wrong guesses:
 
@@ -44,9 +44,9 @@ The second version knew which column held a quantity, but not of what. It summed
 | `Status`, `Condition`, or any column with `OK` or `In stock` | Passed `Wet` and Swahili | Asks about `Used` and `N/A` | The second |
 | A heading between rows | Misses `ON THE TRUCK` | Asks about an unusual category | The second |
 | Numbers under an unknown title | Passed `Recount` and `8 Jan` | One retitled column | The second |
-| Remarks and titles | Misses unknown wording | Would refuse nearly every remark, and teach crews to retitle the column unread | The first, and the note quotes the first remark |
+| Remarks and titles | Misses unknown wording | Would refuse nearly every remark, and teach crews to retitle the column unread | The second for remarks beside a plain `Quantity`, where nothing says that the rows are stock. Otherwise the first, and a note quotes the unknown remarks. |
 
-Two rows of one site and item are where a recount hides. They add only if every column in which they differ is understood, so a date column in an unknown language gives a question too. Rows with no other column still add, because that is what the program is documented to do. Two or three equal rows are a question; more are taken for a packing list.
+Two rows of one site and item are where a recount hides. They add only if every column in which they differ is understood, so a date column in an unknown language gives a question too. Adjacent rows with no other column still add, because that is what the program is documented to do. A row that returns to an earlier item may be a second count, and is a question. Two or three equal rows are a question; more are taken for a packing list.
 
 Wrong guesses:
 
@@ -59,7 +59,7 @@ What is left out goes to stderr. Extra rows or columns on stdout would break eve
 
 ## What a workbook displays
 
-Rendering each number format would settle nothing, because nobody knows whether 2,500 displayed as 2.5 means the one or the other. So the parser accepts one run of digit placeholders with a known unit, checks that it does not round this value, and refuses the rest. Conditional formats and formulas are not evaluated: a rule that can strike out or hide a counted cell is refused whether or not it applies. A stale result in a workbook that claims to be calculated is not noticed.
+Rendering each number format would settle nothing, because nobody knows whether 2,500 displayed as 2.5 means the one or the other. So the parser accepts one run of digit placeholders with a known unit, checks that it does not round this value, and refuses the rest. Conditional formats are not evaluated: a rule that can strike out or hide a counted cell is refused whether or not it applies. A quantity's formula is recomputed if it is arithmetic on its own row, as on a stock card. Any other stale result in a workbook that claims to be calculated is not noticed.
 
 181 format codes (built in, from 89 public workbooks of readxl, tidyxl and libhxl, and model-written) with 7 values each, against what LibreOffice displays:
 

@@ -47,7 +47,7 @@ func tallySupplies(input io.Reader, output, notes io.Writer) error {
 	if err != nil {
 		return err
 	}
-	omissions, err := supply.FormatOmissions(result.omissions)
+	omissions, err := supply.FormatStderr(result.omissions, result.deliveryHash)
 	if err != nil {
 		return err
 	}

@@ -62,6 +62,9 @@ func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
 func TestDoubtfulSheetsAreRefused(t *testing.T) {
 	const namedSites = "North,rice,100\nSouth,rice,50\n"
 	for _, test := range []struct{ input, message string }{
+		{"site,item,Stock on hand\nA,x,-999\n", `row 2: the stock "-999" is negative`},
+		{twoSites + "B,of which damaged,20\n", "is a part of another row"},
+		{"Please send\n" + twoSites, `row 1: the title says "send"`},
 		{"Needs list\n" + twoSites, `row 1: the title says "Needs"`},
 		{"site,Items requested,qty\nA,x,1\n", `says "requested"`},
 		{"site,item,Needed\nsite,item,Qty\nA,x,1\n", `says "Needed"`},
@@ -86,7 +89,7 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{"Date,site,item,Balance\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `row 3: row 2 also has "x" at "A", with another value in column 1 ("Date")`},
 		{"Tarehe,site,item,qty\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `with another value in column 1 ("Tarehe")`},
 		{"site,item,qty,Counted by\nA,x,500,N1\nA,x,420,N2\n", `with another value in column 4`},
-		{"site,item,qty,Notes\nA,x,500,\nA,x,420,recount\n", `with another value in column 4`},
+		{"site,item,qty,Notes\nA,x,500,\nA,x,420,checked\n", `with another value in column 4`},
 		{"site,item,Stock on hand\nA,x,500\nA,x,420\n", "row 3: row 2 also has"},
 		{"Waybill,site,item,In,Out,Balance\nW1,A,x,9,,9\nW2,A,x,,4,5\n", "row 3: row 2 also has"},
 		{"Date,site,item,qty,Expiry\n2027-01-08,A,x,5,2026-12-31\n", `row 2: column 5 ("Expiry") is earlier`},
@@ -109,6 +112,55 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{inputHeader + "All camps,,7\n", "every row is marked as a total"},
 	} {
 		guesttest.ExpectFailure(t, []byte(test.input), 1, test.message)
+	}
+}
+
+func TestRemarksOfAPlainQuantityMustBeUnderstood(t *testing.T) {
+	for _, title := range []string{"Remarks", ""} {
+		for _, remark := range []string{"imeharibika", "still at the port", "belongs to Camp 3", "rats got in", "under the mud", "not clean", "no more", "Gone", "80 usable"} {
+			guesttest.ExpectFailure(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark), 1, "row 2: column 4")
+		}
+		for _, remark := range []string{"Donated by Red Cross", "from WFP", "stored in tent 2", "Good condition", "enough for 3 days", "N/A", "-", "no change", "running low"} {
+			guesttest.RequireOutput(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark))
+		}
+	}
+	result := guesttest.RunJob(t, []byte("site,item,Stock on hand,Remarks\nA,oil,1,dry\nA,rice,400,long grain\n"))
+	if expected := `the remark "long grain" in row 3`; result.ExitCode != 0 || !strings.Contains(string(result.Stderr), expected) {
+		t.Errorf("exit code %d, stderr %q; expected 0 and %q", result.ExitCode, result.Stderr, expected)
+	}
+}
+
+func TestSecondCountIsRefused(t *testing.T) {
+	for _, rows := range []string{"A,x,500\nA,y,9\nA,x,420\nA,y,8\n", "A,x,500\n,,\nA,x,420\n", "A,x,500\nB,x,9\nA,x,420\n"} {
+		guesttest.ExpectFailure(t, []byte(inputHeader+rows), 1, `row 4: row 2 also has "x" at "A"`)
+		guesttest.RequireOutput(t, []byte("site,item,quantity received\n"+rows))
+	}
+	guesttest.RequireOutput(t, []byte("site,item,qty,Batch\nA,x,500,B1\nA,y,9,B1\nA,x,420,B2\n"))
+}
+
+func TestMiscalculatedTotalIsRefused(t *testing.T) {
+	const rice = inputHeader + "North,rice,100\nSouth,rice,50\n"
+	for _, rows := range []string{
+		"Wilaya,rice,151\n",
+		"North,oil,7\nSouth,oil,5\nWilaya,rice,160\nWilaya,oil,12\n",
+		"East,rice,70\nWest,rice,90\nWilaya,rice,300\n",
+		"East,rice,70\nWest,rice,90\nWilaya,rice,220\n",
+	} {
+		guesttest.ExpectFailure(t, []byte(rice+rows), 1, `the quantity of "Wilaya" is the sum of other sites`)
+	}
+	for _, rows := range []string{"East,rice,140\n", "North,oil,7\nSouth,oil,5\nEast,rice,151\nEast,oil,3\n"} {
+		guesttest.RequireOutput(t, []byte(rice+rows))
+	}
+}
+
+func TestFormulaResultIsChecked(t *testing.T) {
+	const rows = "site,item,Opening,Received,Issued,Closing\nA,x,100,50,30,<c><f t=\"shared\" si=\"0\">%s</f><v>120</v></c>\nA,y,9,,4,<c><f t=\"shared\" si=\"0\"/><v>%d</v></c>"
+	for _, formula := range []string{"C2+D2-E2", "SUM(C2:D2) - $E2", "+(SUM(C2&#44;D2)*2+-E2*2)/2.0"} {
+		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 5)).encodeFile(t))
+		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the quantity 9 is not the result of its formula")
+	}
+	for _, formula := range []string{"C2*$H$1", "C2*H$2", "ROUND(C2&#44;0)", "Sheet2!C2", "C2^2", "C2*5%", "C9+D2", "Stock[[#This Row]&#44;[In]]"} {
+		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t))
 	}
 }
 

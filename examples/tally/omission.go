@@ -33,10 +33,20 @@ type omissionList struct {
 	columns    []string
 	// unlistedColumnCount counts the columns after the first maxListedColumnCount.
 	unlistedColumnCount int
+	// remarks has the first of the remarkCount remarks that are not understood.
+	remarks     []string
+	remarkCount int
+}
+
+func (o *omissionList) addRemark(cell cellReference) {
+	o.remarkCount++
+	if len(o.remarks) < maxRowErrorCount {
+		o.remarks = append(o.remarks, fmt.Sprintf("%.40q in row %d", cell.text, cell.rowNumber))
+	}
 }
 
 func (o *omissionList) addRow(reason skipReason, rowNumber int) {
-	// supply.FormatOmissions refuses a list that has reached this size.
+	// supply.FormatStderr refuses a list that has reached this size.
 	if len(o.rowNumbers[reason]) <= supply.MaxOmissionsSize {
 		o.rowNumbers[reason] = strconv.AppendInt(append(o.rowNumbers[reason], ", "...), int64(rowNumber), 10)
 	}
@@ -61,6 +71,12 @@ func (o *omissionList) listOmissions() (omissions []supply.Omission) {
 		if len(numbers) > 0 {
 			omissions = append(omissions, supply.Omission("skipped "+skipReasonNames[reason]+" in row "+string(numbers[len(", "):])))
 		}
+	}
+	if o.remarkCount > len(o.remarks) {
+		o.remarks = append(o.remarks, "and others")
+	}
+	if o.remarkCount > 0 {
+		omissions = append(omissions, supply.Omission("did not understand the remark "+strings.Join(o.remarks, ", ")+"; such a row still counts"))
 	}
 	if len(o.columns) == 0 {
 		return omissions

@@ -70,6 +70,15 @@ func (r *record) checkCells(h *header, row *sheet.Row) error {
 			return fmt.Errorf("the %s %w", roleNames[target], err)
 		}
 	}
+	if row.ContradictsFormula(h.getIndex(quantityRole)) {
+		return fmt.Errorf("the quantity %s is not the result of its formula; recalculate the workbook and save it, or type the number", r.quantityText)
+	}
+	if h.getQuantityKind().isStock() && r.quantity.isNegative() {
+		return fmt.Errorf("the stock %q is negative; write the amount that is on hand", r.quantityText)
+	}
+	if prefix := "of which "; len(r.name.Item) > len(prefix) && strings.EqualFold(r.name.Item[:len(prefix)], prefix) {
+		return fmt.Errorf("the item %q is a part of another row; delete it, and subtract it there if it is not on hand", r.name.Item)
+	}
 	if !r.quantity.isNumber() {
 		return fmt.Errorf("the quantity %q is not an exact number of at most %d digits; a unit goes in the column \"unit\"", r.quantityText, supply.IntegerDigits)
 	}

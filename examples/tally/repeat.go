@@ -85,6 +85,9 @@ type repeatChecker struct {
 	isLedger bool
 	// recountError is the first error that applies unless the sheet is a ledger.
 	recountError error
+	// secondCountError is for the first row that returns to an earlier site and item. It also does not apply to a packing list.
+	secondCountError error
+	isPackingList    bool
 }
 
 // checkRecord checks r, which has not been added to target yet.
@@ -92,6 +95,7 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	history, hashes := &target.history, r.fingerprint.hashes
 	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]),
 		uint64(hashes[lotDistinction])<<32|uint64(hashes[unknownDistinction]), uint64(r.fingerprint.dayHash)))
+	previousRowNumber := history.lastRowNumber
 	history.lastRowNumber, history.rowCount = int32(r.rowNumber), min(history.rowCount, maxCopyCount)+1
 	if history.rowCount == 1 {
 		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
@@ -114,6 +118,10 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	// "Total received" may be cumulative.
 	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction && c.recountError == nil && !c.isLedger {
 		c.recountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, history.firstRowNumber, difference))
+	}
+	c.isPackingList = c.isPackingList || history.rowCount > maxCopyCount
+	if quantity.kind == plainKind && isSameLot && r.rowNumber > int(previousRowNumber)+1 && c.secondCountError == nil && !c.isLedger {
+		c.secondCountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, previousRowNumber, noDistinction))
 	}
 	key, firstKey := content, history.firstContent
 	if quantity.kind.isStock() {
@@ -168,6 +176,8 @@ func (c *repeatChecker) checkGroups(sums *accumulator) error {
 		}
 	}
 	switch {
+	case first == nil && !c.isLedger && !c.isPackingList:
+		return c.secondCountError
 	case first == nil:
 		return nil
 	case first.endsWithSum:
@@ -206,7 +216,7 @@ func makeRecountError(h *header, r *record, earlierRowNumber int32, difference d
 	if difference == occasionDistinction && h.sectionIndex > 0 {
 		detail = ", under another header or on another date"
 	}
-	if h.getQuantityColumn().kind == plainKind && difference != noDistinction {
+	if h.getQuantityColumn().kind == plainKind {
 		advice = `; if all rows are deliveries, title the quantity "quantity received"`
 	}
 	return fmt.Errorf("row %d also has %q at %q%s; keep only the row that is the stock now, or combine the rows if both count%s", earlierRowNumber, r.name.Item, r.name.Site, detail, advice)

@@ -9,7 +9,8 @@ import (
 
 // statusChecker refuses the rows that another cell marks as something other than stock on hand or received.
 type statusChecker struct {
-	columns []statusColumn
+	columns   []statusColumn
+	omissions *omissionList
 }
 
 type statusColumn struct {
@@ -113,6 +114,12 @@ func (s *statusChecker) checkText(h *header, index int, text string, r *record) 
 	}
 	if !isCounted {
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise clear that cell", h.describeColumn(index), text)
+	}
+	if text != "" && (c.words.has(remarkWord) || c.title == "") && !isHarmlessRemark(text) {
+		if h.getQuantityKind() == plainKind {
+			return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title the quantity \"stock on hand\" or \"quantity received\"", h.describeColumn(index), text)
+		}
+		s.omissions.addRemark(cellReference{text, r.rowNumber})
 	}
 	opposite := state.addValue(c, kind, cellReference{text, r.rowNumber})
 	if opposite.rowNumber != 0 {

@@ -14,6 +14,30 @@ type sumEvidence struct {
 	// sumCount groups equal a sum of several sites, and copyCount equal the only site above them.
 	sumCount, copyCount int32
 	firstRowNumber      int32
+	// nearCount groups may be a miscalculated sum. nearScore is the sum of their scoreNearSum.
+	nearCount, nearScore int32
+}
+
+// minNearScore is the nearScore from which a site may be a total although no group is an exact sum.
+const minNearScore = 3
+
+// scoreNearSum returns how unlikely it is that quantity is as near to the sum of parts by chance, or 0 if it is not near.
+func scoreNearSum(quantity supply.Quantity, parts []*group, mark decimalMark) int32 {
+	var sum, largest supply.Quantity
+	for _, part := range parts {
+		sum, largest = sum+part.totals[mark], max(largest, part.totals[mark])
+	}
+	switch difference := max(quantity-sum, sum-quantity); {
+	case len(parts) < 2 || quantity <= largest:
+		return 0
+	case difference <= sum/100:
+		return minNearScore
+	case difference <= sum/10:
+		return int32(len(parts) - 1)
+	case quantity == sum-parts[len(parts)-1].totals[mark]: // the last part was inserted later
+		return int32(len(parts) - 1)
+	}
+	return 0
 }
 
 // checkUnlabelledTotals refuses a site whose quantities are sums of other sites' quantities,
@@ -37,7 +61,7 @@ func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
 	var first *term
 	for site, e := range evidence {
 		// One match among several items is chance, and one mismatch among several a slip.
-		isTotal := e.sumCount > 0 && e.sumCount+e.copyCount == site.groupCount || e.sumCount > 1 && 2*e.sumCount > site.groupCount
+		isTotal := (e.sumCount > 0 || e.nearScore >= minNearScore) && e.sumCount+e.nearCount+e.copyCount == site.groupCount || e.sumCount > 1 && 2*e.sumCount > site.groupCount
 		if isTotal && (first == nil || e.firstRowNumber < evidence[first].firstRowNumber) {
 			first = site
 		}
@@ -45,7 +69,7 @@ func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
 	if first == nil {
 		return nil
 	}
-	return fmt.Errorf("row %d: the quantity of %q is the sum of other sites; delete its rows if they are totals, and otherwise send them as their own file",
+	return fmt.Errorf("row %d: the quantity of %q is the sum of other sites, or nearly so; delete its rows if they are totals, and otherwise send them as their own file",
 		evidence[first].firstRowNumber, first.firstSpelling)
 }
 
@@ -65,16 +89,23 @@ func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decima
 		// After a district of one site and its total, the next district starts at the third row.
 		isSum = isSum || index > 3 && groups[0].totals[mark] == groups[1].totals[mark] && quantity == precedingTotal-2*groups[0].totals[mark]
 		precedingTotal += quantity
-		if !isSum && !isCopy {
+		var nearScore int32
+		if !isSum && index == len(groups)-1 {
+			nearScore = scoreNearSum(quantity, groups[:index], mark)
+		}
+		if !isSum && !isCopy && nearScore == 0 {
 			continue
 		}
 		e := evidence[current.site]
-		if neighbor := groups[max(index-1, 1-index)]; isSum && !areInOneSeries(current.site.firstSpelling, neighbor.site.firstSpelling) {
-			e.sumCount++
-			e.firstRowNumber = min(cmp.Or(e.firstRowNumber, current.history.firstRowNumber), current.history.firstRowNumber)
-		} else {
+		switch neighbor := groups[max(index-1, 1-index)]; {
+		case !isSum && nearScore == 0, areInOneSeries(current.site.firstSpelling, neighbor.site.firstSpelling):
 			e.copyCount++
+		case isSum:
+			e.sumCount++
+		default:
+			e.nearCount, e.nearScore = e.nearCount+1, e.nearScore+nearScore
 		}
+		e.firstRowNumber = min(cmp.Or(e.firstRowNumber, current.history.firstRowNumber), current.history.firstRowNumber)
 		evidence[current.site] = e
 	}
 }

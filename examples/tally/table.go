@@ -22,6 +22,8 @@ type table struct {
 	isBelowHeader bool
 	// hasStock and hasDeliveries describe the headers so far.
 	hasStock, hasDeliveries bool
+	// cellHash covers the text of the rows so far, unless they are stock.
+	cellHash uint64
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
 	// rowErrors has the errors that do not affect later rows.
@@ -42,6 +44,8 @@ type table struct {
 type tableResult struct {
 	totals    []supply.Total
 	omissions []supply.Omission
+	// deliveryHash is 0 unless the header says that the quantities were received.
+	deliveryHash uint64
 }
 
 // newTable returns a table whose first header is h, as findHeader returned it.
@@ -49,6 +53,7 @@ func newTable(h *header) *table {
 	sums := newAccumulator()
 	t := &table{header: h, sums: sums, summaries: summaryDetector{sums: sums, doubtfulSites: map[string]cellReference{}}}
 	t.context = contextChecker{firstUnits: map[int]cellReference{}, firstAreas: map[areaKey]areaReference{}, omissions: &t.omissions}
+	t.context.statuses.omissions = &t.omissions
 	return t
 }
 
@@ -101,10 +106,19 @@ func (t *table) getResult() (tableResult, error) {
 	if err == nil && t.hasStock {
 		err = t.repeats.checkUnits(groups)
 	}
-	return tableResult{listTotals(groups, mark), t.omissions.listOmissions()}, err
+	result := tableResult{totals: listTotals(groups, mark), omissions: t.omissions.listOmissions()}
+	if t.hasDeliveries {
+		result.deliveryHash = t.cellHash | 1
+	}
+	return result, err
 }
 
 func (t *table) addRow(row *sheet.Row) error {
+	for index := 0; index < len(row.Cells) && !t.hasStock; index++ {
+		if text := row.GetText(index); text != "" {
+			t.cellHash = combineHashes(t.cellHash, extendHash(0, text))
+		}
+	}
 	err := checkQuotes(t.header, row)
 	switch {
 	case err != nil:
@@ -179,7 +193,7 @@ func (t *table) replaceHeader(row *sheet.Row) bool {
 		next.sectionIndex = t.header.sectionIndex + 1
 		t.omissions.addRow(headerReason, row.Number)
 	}
-	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{}
+	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{omissions: &t.omissions}
 	return true
 }
 

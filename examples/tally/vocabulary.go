@@ -124,10 +124,12 @@ var wordLists = [...]struct {
 	{outflowWord, "out outbound outgoing issued issue issues distributed distribution dispatched despatched sent shipped given consumed consumption used transferred returned loaned lent sold " +
 		"sortie sorties distribue distribues distribuee salida salidas distribuido distribuida enviado saida saidas موزع الموزعة расход выдано видано"},
 	{needWord, "need needs needed require required requirement requirements request requests requested requisition demand gap shortage shortfall deficit wishlist wanted shopping " +
+		"buy send procure procurement lack lacking wish shortages gaps proposed mahitaji kebutuhan bedarf " +
 		"besoin besoins demande demandee necesidad necesidades necesario necesaria solicitado solicitada necessario necessaria مطلوب المطلوبة потребность потреба"},
 	{transitWord, "transit intransit route enroute way pipeline incoming arriving coming eta expected awaiting awaited plan planned forecast projected ordered order backorder backordered " +
 		"due will tomorrow hold pledged promised pending outstanding undelivered reserved allocated allocation committed earmarked commande commandee attendu prevu prevue transito pedido pendiente previsto пути дорозі"},
 	{lossWord, "expired damaged damage spoiled spoilt rotten mouldy moldy infested contaminated broken destroyed disposed lost loss losses missing stolen looted unusable unfit unavailable " +
+		"flooded washed soaked ruined burnt burned eaten discarded condemned writeoff " +
 		"bad quarantine quarantined recalled perime perimes perimee perimees endommage endommagee avarie perdu pertes vencido vencidos vencida caducado danado danificado perdido " +
 		"تالف منتهي просрочено прострочено"},
 	{cancelledWord, "cancelled canceled rejected void deleted delete removed duplicate duplicated ignore exclude excluded superseded obsolete mistake annule annulee doublon anulado cancelado duplicado"},
@@ -139,7 +141,7 @@ var wordLists = [...]struct {
 	{yesWord, "yes y true x ✓ ✔ oui si sim نعم да так"},
 	{noWord, "no n not none never false non pas nao لا غير не нет ні"},
 	{zeroWord, "nil none zero out_of_stock neant aucun cero ninguno nenhum"},
-	{remarkWord, "note notes remark remarks comment comments observation observations remarque remarques commentaire commentaires notas observaciones observacoes ملاحظات примечание примітка"},
+	{remarkWord, "note notes remark remarks obs info problem problems comment comments observation observations remarque remarques commentaire commentaires notas observaciones observacoes ملاحظات примечание примітка"},
 	{propertyWord, "urgent priority cold fragile perishable"},
 	{ignoredWord, "other"},
 	{dateWord, "date day week month year time timestamp today jour fecha dia التاريخ дата"},

@@ -129,7 +129,7 @@ var validWorkbooks = []struct {
 	{"a header of two rows", makeWorkbook("Site,Item,Stock,\n,,Quantity,Unit\nA,x,1,kg\n", "A1:A2", "B1:B2", "C1:D1"), "A,x,1,kg\n"},
 	{"a unit in the number format", makeStyledRow(kilogramStyle), "A,x,5,kg\n"},
 	{"an accounting format", makeStyledRow(accountingStyle), "A,x,5,\n"},
-	{"formulas", makeWorkbook(inputHeader + "A,x,<c><f>SUM(D2:F2)</f><v>6</v></c>\n" + `,,<c t="str"><f>T(1)</f><v></v></c>`), "A,x,6,\n"},
+	{"formulas", makeWorkbook(inputHeader + "A,x,<c><f>SUM(1+2)*2</f><v>6</v></c>\n" + `,,<c t="str"><f>T(1)</f><v></v></c>`), "A,x,6,\n"},
 	{"totals without a label", makeWorkbook(twoSites + `,rice,<c><f t="shared" si="0">SUM($C$2:C3)</f><v>150</v></c>` + "\n" + `,,<c><f t="shared" si="0"/></c>`), twoTotals},
 	{"other worksheets", newWorkbook(makeWorksheet("Read me"), "<sheetData/>", makeWorksheet(inputHeader), makeWorksheet(twoSites), makeWorksheet("item,weight\nrice,25")), twoTotals},
 	{"a KoboToolbox repeat group", newWorkbook(makeWorksheet(submissionRows), makeWorksheet(repeatHeader+"rice,60,1,Sheet1,1\nrice,40,2,Sheet1,1\nrice,50,3,Sheet1,2\n")), twoTotals},

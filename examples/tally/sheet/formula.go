@@ -1,10 +1,38 @@
 package sheet
 
-import "strings"
+import (
+	"math"
+	"strings"
+)
 
-// formula is what matters of a formula's text. Formulas are not evaluated.
+// formula is what matters of a formula's text.
 type formula struct {
 	isColumnSum, isVolatile bool
+	// text is empty if it is too long to evaluate. It was written for the cell at columnIndex and rowNumber.
+	text                   string
+	columnIndex, rowNumber int
+}
+
+// formulaCell is a cell of the current row that has a formula.
+type formulaCell struct {
+	index   int
+	formula formula
+}
+
+// maxSharedTextCount bounds the memory of the texts of shared formulas.
+const maxSharedTextCount = 2_000
+
+// ContradictsFormula reports whether the number in a cell differs from the result of its
+// formula. It is false for a formula that is not arithmetic on the cell's own row.
+func (r *Row) ContradictsFormula(index int) bool {
+	for _, cell := range r.formulaCells {
+		if cell.index == index {
+			e := evaluator{cell.formula.text, r, cell.formula.rowNumber, index - cell.formula.columnIndex}
+			stored := e.getNumber(index)
+			return math.Abs(e.evaluateFormula()-stored) > 1e-6+1e-12*math.Abs(stored)
+		}
+	}
+	return false
 }
 
 // readFormula consumes an f element. Of the cells that share a formula, only the first has its text.
@@ -14,8 +42,12 @@ func (r *worksheetReader) readFormula(element tag, columnIndex int) (formula, er
 	if text == "" {
 		return r.sharedFormulas[sharedID], err
 	}
-	result := formula{sumsColumn(text, columnIndex), isVolatile(text)}
+	result := formula{isColumnSum: sumsColumn(text, columnIndex), isVolatile: isVolatile(text)}
+	if len(text) <= maxEvaluatedSize && (sharedID == "" || len(r.sharedFormulas) < maxSharedTextCount) {
+		result.text, result.columnIndex, result.rowNumber = text, columnIndex, r.row.Number
+	}
 	if result != (formula{}) && sharedID != "" {
+		result.text = strings.Clone(result.text)
 		r.sharedFormulas[strings.Clone(sharedID)] = result
 	}
 	return result, err

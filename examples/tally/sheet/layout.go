@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -21,6 +22,13 @@ type cellRange struct {
 	firstColumnIndex, lastColumnIndex, firstRowNumber, lastRowNumber int32
 	anomaly                                                          Anomaly
 }
+
+// rangesByRow uses the sort that archive/zip links already. A generic one would reduce the largest input.
+type rangesByRow []cellRange
+
+func (r rangesByRow) Len() int           { return len(r) }
+func (r rangesByRow) Less(i, j int) bool { return r[i].firstRowNumber < r[j].firstRowNumber }
+func (r rangesByRow) Swap(i, j int)      { r[i], r[j] = r[j], r[i] }
 
 // activeRange is a range that spans the current row. For a merged cell, it has the content.
 type activeRange struct {
@@ -62,7 +70,7 @@ func (w *Worksheet) readLayout() (result layout, err error) {
 	if errors.Is(err, io.EOF) {
 		err = errInvalidXML
 	}
-	slices.SortFunc(result.ranges, func(a, b cellRange) int { return cmp.Compare(a.firstRowNumber, b.firstRowNumber) })
+	sort.Sort(rangesByRow(result.ranges))
 	return result, err
 }
 

@@ -44,7 +44,8 @@ type Row struct {
 	Delimiter string
 	IsHidden  bool
 
-	properties []CellProperties // nil in a CSV file
+	properties   []CellProperties // nil in a CSV file
+	formulaCells []formulaCell
 }
 
 // CellProperties is what a worksheet stores about a cell besides its text.

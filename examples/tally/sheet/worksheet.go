@@ -99,7 +99,10 @@ func (r *worksheetReader) readCells(row tag) error {
 	if number <= r.row.Number {
 		return fmt.Errorf("the workbook is damaged: row %d follows", number)
 	}
-	r.row = Row{Number: number, IsHidden: isTrue(row.getAttribute("hidden")) || row.hasValueBelow("ht", minVisibleHeight), Cells: r.row.Cells[:0], properties: r.row.properties[:0]}
+	r.row = Row{
+		Number: number, IsHidden: isTrue(row.getAttribute("hidden")) || row.hasValueBelow("ht", minVisibleHeight),
+		Cells: r.row.Cells[:0], properties: r.row.properties[:0], formulaCells: r.row.formulaCells[:0],
+	}
 	columnIndex := -1
 	return r.scanner.visitDescendants(row, func(element tag) error {
 		if element.name != "c" {
@@ -137,6 +140,9 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 	})
 	if err != nil {
 		return err
+	}
+	if cellFormula.text != "" {
+		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, cellFormula})
 	}
 	if hasFormula && !r.workbook.isCalculated {
 		anomalies |= Stale

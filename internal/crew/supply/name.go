@@ -51,6 +51,20 @@ func FoldName(name string) string {
 	return string(key)
 }
 
+// FoldSite returns the key under which a site has one sheet a day. Beyond FoldName, it ignores accents
+// and leading zeros. Those can tell two names apart, so they cause a question and never merge totals.
+func FoldSite(name string) string {
+	var previous rune
+	folded := FoldName(name)
+	key := make([]byte, 0, len(folded))
+	for _, character := range norm.NFD.String(folded) {
+		if (character < 0x300 || character > 0x36f) && (character != '0' || unicode.IsDigit(previous)) {
+			key, previous = utf8.AppendRune(key, character), character
+		}
+	}
+	return string(key)
+}
+
 // leadingPoint is the separator for a period that starts a word, as in ".5 l" and not in "No.5".
 const leadingPoint = '·'
 
