@@ -89,6 +89,37 @@ func TestSheets(t *testing.T) {
 	isolated.requireSum(0, "99", day)
 }
 
+func TestRespeltSheetsAreAskedAbout(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	const waybill = "Waybill,Site,Item,Qty received (kg)\nW1,Hilltop,Rice,50\n"
+	u.sendFile(0, "w1.csv", waybill, "run", "tally", "--add")
+	u.sendFile(0, "w2.csv", strings.Replace(waybill, "W1", "W2", 1), "run", "tally", "--add")
+	_, copied := u.sendFile(7, "w1.csv", strings.ReplaceAll(waybill, ",", ";")+";;;\n", "submit", "tally", "--add")
+	requireContains(t, copied.stdout, "a delivery with the same cells")
+	u.requireSum(7, "100")
+	u.runRemedy(copied.stderr, "If it adds to it")
+	u.requireSum(0, "150")
+
+	u.sendFile(0, "stock.csv", formatSheet("São Bento 07", 9), "submit", "tally")
+	_, recount := u.sendFile(7, "stock.csv", formatSheet("Sao Bento 7", 8), "submit", "tally")
+	u.runRemedy(recount.stderr, "If it replaces that sheet")
+	u.sendFile(0, "stock.csv", formatSheet("Sao Bento 70", 2), "submit", "tally")
+	_, template := u.sendFile(0, "template.csv", "site,item,quantity\n", "submit", "tally")
+	requireContains(t, template.stdout, "it has no rows")
+	u.requireSum(0, "160")
+}
+
+func TestWaybillWithoutAddIsNoStockCount(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	u.runCeres(0, "sites", "expect", "Hilltop")
+	u.sendFile(0, "waybill.csv", "Site,Item,Qty received\nHilltop,Rice,5\n", "run", "tally")
+	requireContains(t, u.runCeres(10, "sum").stderr, "has a delivery but no stock count")
+}
+
 func testDay(t *testing.T, crew, headquarters user) {
 	requireContains(t, headquarters.runCeres(5, "sum").stderr, "no sheet")
 	id, first := crew.sendFile(0, "stock.csv", formatSheet("Camp 1", 100), "submit", "tally")

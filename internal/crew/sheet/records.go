@@ -26,6 +26,7 @@ type Records struct {
 	pendingIDs []string            // of the records whose values are not committed yet
 	// names holds each spelling once, so that a row takes 16 bytes. keys holds their folded forms.
 	names, keys []supply.Name
+	siteKeys    []string // of names
 	nameIndexes map[supply.Name]int
 }
 
@@ -37,6 +38,8 @@ type tallyJob struct {
 	reason       string
 	outputDigest string
 	omissions    []string
+	// deliveryHash covers its cells if they title the quantities as received, and is empty otherwise.
+	deliveryHash string
 	rows         []row
 	// sites holds the sorted keys of its sites, and siteNames their spellings.
 	sites, siteNames []string
@@ -89,7 +92,7 @@ func (r *Records) Add(listed *client.ListedJob) {
 		if err != nil && !r.AcceptsAnyOutput {
 			added.state, added.reason = client.SheetRejected, fmt.Sprintf("its output is not that of %s: %v", ProgramName, err)
 		}
-		added.outputDigest = result.OutputSHA256
+		added.outputDigest, added.deliveryHash = result.OutputSHA256, supply.ParseDeliveryHash(result.Stderr)
 		for _, omission := range supply.ParseOmissions(result.Stderr) {
 			added.omissions = append(added.omissions, string(omission))
 		}
@@ -107,9 +110,14 @@ func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
 		if !isKnown {
 			nameIndex = len(r.names)
 			r.nameIndexes[total.Name], r.names, r.keys = nameIndex, append(r.names, total.Name), append(r.keys, total.Fold())
+			if index > 0 && totals[index-1].Site == total.Site {
+				r.siteKeys = append(r.siteKeys, r.siteKeys[added.rows[index-1].nameIndex])
+			} else {
+				r.siteKeys = append(r.siteKeys, supply.FoldSite(total.Site))
+			}
 		}
 		added.rows[index] = row{nameIndex, total.Quantity}
-		siteNames[r.keys[nameIndex].Site] = r.names[nameIndex].Site
+		siteNames[r.siteKeys[nameIndex]] = r.names[nameIndex].Site
 	}
 	added.sites = slices.Sorted(maps.Keys(siteNames))
 	for _, site := range added.sites {

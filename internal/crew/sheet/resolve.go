@@ -100,6 +100,7 @@ type Resolution struct {
 	// claims holds the live sheets that are not replaced, in the order of their arrival at the site.
 	claims    map[siteKey][]claim
 	families  map[*version][]*version // the same sheets, by findFamily
+	copies    map[copyKey][]*version  // the deliveries among them that have a deliveryHash
 	siteLists map[string]*siteList    // by day
 }
 
@@ -107,6 +108,8 @@ type siteKey struct {
 	scope, site string
 	isDelivery  bool
 }
+
+type copyKey struct{ scope, deliveryHash string }
 
 // claim is a sheet at one site, where it has the position of first.
 type claim struct{ sheet, first *version }
@@ -141,7 +144,7 @@ func findScope(id, day, prefix string) string {
 func (r *Records) resolveWithImports(imported map[string][]record, prefix string) *Resolution {
 	resolution := &Resolution{
 		records: r, versions: r.makeVersions(imported),
-		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
+		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, copies: map[copyKey][]*version{}, siteLists: map[string]*siteList{},
 	}
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
 	sentByInput := map[[2]string]string{}
@@ -223,6 +226,9 @@ func (r *Resolution) addClaims(versions []*version) {
 			continue
 		}
 		r.families[v.findFamily()] = append(r.families[v.findFamily()], v)
+		if key := (copyKey{v.scope, v.deliveryHash}); v.isDelivery && v.deliveryHash != "" {
+			r.copies[key] = append(r.copies[key], v)
+		}
 		for _, site := range v.sites {
 			key := siteKey{v.scope, site, v.isDelivery}
 			r.claims[key] = append(r.claims[key], claim{v, v.findFirstAt(site)})
@@ -281,6 +287,14 @@ func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool)
 	others, isListed := r.listRivals(v), map[*version]bool{v: true}
 	for _, other := range others {
 		isListed[other] = true
+	}
+	for _, other := range r.copies[copyKey{v.scope, v.deliveryHash}] {
+		if !v.isDelivery || len(others) >= maxCount || !includesLater && other == v {
+			break
+		}
+		if !isListed[other] && !areAdded(v, other, func(*version) bool { return true }) {
+			others, isListed[other] = append(others, other), true
+		}
 	}
 	for _, site := range v.sites {
 		first := v.findFirstAt(site)

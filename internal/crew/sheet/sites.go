@@ -32,7 +32,7 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		list.decisions = append(list.decisions, client.SiteDecision{ID: entry.Token, Action: action, Day: entry.Day, Sites: entry.Sites})
 		list.acceptsAbsence = list.acceptsAbsence || action == client.SiteAccept
 		for _, name := range entry.Sites {
-			switch site := supply.FoldName(name); action {
+			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
 				list.listed[site] = name
 				delete(list.closingDays, site)
@@ -55,7 +55,7 @@ func (r *Resolution) listUnknownSites(v *version) []string {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(v.siteNames), func(name string) bool {
-		site := supply.FoldName(name)
+		site := supply.FoldSite(name)
 		return listed[site] != "" || slices.ContainsFunc(v.lineage, func(member *version) bool {
 			return member.hasSite(site) && slices.Contains(member.confirmedQuestions, client.QuestionUnknownSite)
 		})
@@ -75,7 +75,8 @@ func (r *Resolution) findLatestSheets(firstDay, lastDay string) map[string]prese
 		known, first := sites[key.site], claims[0].sheet
 		if isDay(key.scope) && key.scope >= firstDay && key.scope <= lastDay && (key.scope > known.day || key.scope == known.day && !key.isDelivery) {
 			index, _ := slices.BinarySearch(first.sites, key.site)
-			sites[key.site] = presence{first.siteNames[index], key.scope, "it reported on " + key.scope, !key.isDelivery}
+			hasStockCount := !key.isDelivery && slices.ContainsFunc(claims, func(c claim) bool { return c.sheet.deliveryHash == "" })
+			sites[key.site] = presence{first.siteNames[index], key.scope, "it reported on " + key.scope, hasStockCount}
 		}
 	}
 	return sites

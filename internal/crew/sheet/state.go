@@ -88,9 +88,11 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 }
 
 func (r *Resolution) explainConflict(v, other *version) (client.Question, string) {
-	switch {
-	case !slices.Contains(r.listRivals(v), other):
-		sharedSites := slices.DeleteFunc(slices.Clone(other.siteNames), func(name string) bool { return !v.hasSite(supply.FoldName(name)) })
+	switch isRival := slices.Contains(r.listRivals(v), other); {
+	case !isRival && v.isDelivery && other.isDelivery:
+		return client.QuestionSameSite, "there already is a delivery with the same cells"
+	case !isRival:
+		sharedSites := slices.DeleteFunc(slices.Clone(other.siteNames), func(name string) bool { return !v.hasSite(supply.FoldSite(name)) })
 		kind := map[bool]string{false: "a stock count", true: "a delivery"}[other.isDelivery]
 		return client.QuestionSameSite, fmt.Sprintf("there already is %s for %s", kind, JoinSites(sharedSites))
 	case !slices.Contains(v.targetIDs, other.id):
@@ -104,6 +106,9 @@ func (r *Resolution) explainConflict(v, other *version) (client.Question, string
 // describeCounted returns what a reader of the sum should know about a counted sheet.
 func (r *Resolution) describeCounted(v *version) string {
 	var notes []string
+	if len(v.rows) == 0 && !r.records.AcceptsAnyOutput {
+		notes = append(notes, "it has no rows")
+	}
 	if v.repetition != nil {
 		firstID := cmp.Or(v.repetition.Others...)
 		notes = append(notes, "unchanged since "+cmp.Or(GetDay(firstID), firstID))
