@@ -91,6 +91,7 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	}
 	failures.streak = 0
 	t.OnPhase(model.PhaseWrite)
+	t.shortenClaim()
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
 	t.outcome, t.outcomeSpec, t.isOutcomeStored = &finished, spec, false

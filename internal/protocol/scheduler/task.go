@@ -65,6 +65,7 @@ type task struct {
 	isAdmitted   bool // counted by admission control
 	isCounted    bool // in admission.usage
 	claim        windowClaim
+	claimTimer   machine.Timer
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize
 
@@ -199,9 +200,6 @@ func (t *task) propose() {
 // checkAssignment runs periodically while the task has a proposal.
 func (t *task) checkAssignment() {
 	now := t.env.Now()
-	if now >= t.claim.expiresAt {
-		t.releaseClaim()
-	}
 	if t.proposal.HoldsLease() {
 		t.leaseSeenAt = now
 	} else if now-t.leaseSeenAt > abandonAfter && !t.isAwaited() {

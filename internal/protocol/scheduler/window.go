@@ -42,7 +42,6 @@ type windowClaim struct {
 	window    *leaseWindow // nil without a claim
 	size      int
 	isWaiting bool
-	expiresAt time.Duration // unless isWaiting
 }
 
 func (e *executor) isWindowFull(window *leaseWindow) bool {
@@ -150,14 +149,23 @@ func (t *task) releaseClaim() {
 		}
 	}
 	t.claim = windowClaim{}
+	t.claimTimer.Stop()
 }
 
 // claimWindow counts the task's new proposal, even if its window is full.
 func (t *task) claimWindow() {
 	if window := t.findWindow(); window != nil {
-		t.claim = windowClaim{window: window, size: t.scheduler.executor.estimateProposalSize(t.job), expiresAt: t.env.Now() + claimTimeout}
+		t.claim = windowClaim{window: window, size: t.scheduler.executor.estimateProposalSize(t.job)}
 		window.proposalCount++
 		window.proposalSize += t.claim.size
+		t.env.StartTimer(&t.claimTimer, claimTimeout, t.releaseClaim)
+	}
+}
+
+// shortenClaim ends the claim of a finished run once its output must have left. A later commit has other causes than the uplink.
+func (t *task) shortenClaim() {
+	if t.claimTimer.IsRunning() {
+		t.env.AdvanceTimer(&t.claimTimer, windowSize*machine.ByteTransferTime, t.releaseClaim)
 	}
 }
 
