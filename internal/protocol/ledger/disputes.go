@@ -12,6 +12,9 @@ import (
 func (l *Ledger) DisputeCommitted(key model.JobKey, record *model.Record) {
 	l.removeCommitted(key, record)
 	l.putDisputed(record)
+	if epochs := l.ListBranchEpochs(); len(epochs) > 0 {
+		l.putBranchVersion(epochs[len(epochs)-1], record)
+	}
 }
 
 func (l *Ledger) removeCommitted(key model.JobKey, record *model.Record) {

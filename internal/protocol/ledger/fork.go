@@ -46,7 +46,7 @@ func (l *Ledger) GetLostFork() *model.LostFork {
 // LeaveHistory turns the ledger into that of a new device of the history that goes on: it keeps every record,
 // unverified (C7), and no view, vote or coverage. After a crash it may be repeated from any call of flush.
 func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
-	unflushedCount := 0
+	unflushedCount, branchEpochs := 0, l.ListBranchEpochs()
 	for shard := range model.Shard(model.ShardCount) {
 		state := getValue(l, wire.ShardStateFormat, makeShardKey(prefixShardState, shard))
 		if state == nil && !l.HasRecords(shard) {
@@ -54,7 +54,7 @@ func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 		}
 		state = cmp.Or(state, &wire.ShardState{})
 		l.PutShardState(shard, &wire.ShardState{DroppedBefore: min(state.DroppedBefore, fork.SharedEpoch+model.ForkEpochMargin)})
-		unflushedCount += l.disputeForkedRecords(shard, fork.SharedEpoch)
+		unflushedCount += l.disputeForkedRecords(shard, branchEpochs, fork.SharedEpoch)
 		if unflushedCount < maxUnflushedRecords {
 			continue
 		}
@@ -64,7 +64,7 @@ func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 			return err
 		}
 	}
-	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixBranchCoverage, prefixLostFork} {
+	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixBranchCoverage, prefixBranchVersion, prefixLostFork} {
 		l.deleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
 	l.PutCheckpoint(fork.Snapshot)
@@ -74,10 +74,8 @@ func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 }
 
 // disputeForkedRecords disputes the records of shard that are uncommitted or later than the fork, and returns their number.
-// A ballot that only the lost history may have issued becomes the zero ballot, which every write of the other overrides.
-//
-// The histories may differ in the view after sharedEpoch. Only one of them has then confirmed writes in it, so the ballots of those are valid in both.
-func (l *Ledger) disputeForkedRecords(shard model.Shard, sharedEpoch model.Epoch) int {
+// A ballot that only the lost history may have issued is replaced by findSharedBallot, which every later write of the other overrides.
+func (l *Ledger) disputeForkedRecords(shard model.Shard, branchEpochs []model.Epoch, sharedEpoch model.Epoch) int {
 	var disputed, pending, committed []*model.Record
 	l.scanShardDisputes(shard, func(data []byte) bool {
 		disputed = append(disputed, decodeValue(wire.RecordFormat, data))
@@ -88,7 +86,8 @@ func (l *Ledger) disputeForkedRecords(shard model.Shard, sharedEpoch model.Epoch
 		return true
 	})
 	isForked := func(record *model.Record) bool {
-		return record.Ballot.Epoch >= sharedEpoch+model.ForkEpochMargin || record.Ballot.Epoch > sharedEpoch && !record.IsCommitted
+		// A saved flag does not count here, so that the Saved waits for the holders of a later Done.
+		return !isShared(&wire.StoredVersion{Ballot: record.Ballot, IsConfirmed: record.IsCommitted}, sharedEpoch)
 	}
 	l.ScanCommitted(shard, model.Position{}, func(entry Entry) bool {
 		if record := entry.DecodeRecord(); isForked(record) {
@@ -98,7 +97,7 @@ func (l *Ledger) disputeForkedRecords(shard model.Shard, sharedEpoch model.Epoch
 	})
 	putDisputed := func(record *model.Record) {
 		if isForked(record) {
-			record.Ballot, record.Receipt = model.Ballot{}, nil
+			record.Ballot, record.Receipt = l.findSharedBallot(record, branchEpochs, sharedEpoch), nil
 		}
 		l.putDisputed(record)
 	}

@@ -109,3 +109,41 @@ func TestFormerDeviceHasOnlyCoverageFromBeforeTheFork(t *testing.T) {
 	}
 	requirePrefixes("after that branch is deleted")
 }
+
+func TestOutcomeOfALostHistoryRegainsItsRankFromBeforeTheFork(t *testing.T) {
+	shared := model.Ballot{Epoch: testSharedEpoch, Round: 3, Incarnation: 7}
+	next := model.Ballot{Epoch: testSharedEpoch + 1, Round: 3, Incarnation: 7}
+	key, final := model.HashJobID("job"), ledgertest.MakeCommitted("job", 3, 20)
+	final.Ballot.Epoch, final.Outcome.ExecutionID[1] = testSharedEpoch+2, 1
+	otherJob, otherOutcome := final.Job, *final.Outcome
+	otherJob.Spec.Program.Digest[0]++
+	otherOutcome.ExecutionID[0]++
+	for name, test := range map[string]struct {
+		earlier  model.Record
+		expected model.Ballot
+	}{
+		"saved":                   {model.Record{Job: final.Job, Ballot: shared}, shared.GetPredecessor()},
+		"done":                    {model.Record{Job: final.Job, Ballot: shared, Outcome: final.Outcome}, shared},
+		"disputed":                {model.Record{Job: final.Job, Ballot: next, Outcome: final.Outcome, IsCommitted: true}, next},
+		"next epoch, confirmed":   {model.Record{Job: final.Job, Ballot: next, Receipt: &model.Receipt{Epoch: next.Epoch}}, next.GetPredecessor()},
+		"next epoch, unconfirmed": {model.Record{Job: final.Job, Ballot: next}, model.Ballot{}},
+		"other spec":              {model.Record{Job: otherJob, Ballot: shared}, model.Ballot{}},
+		"other outcome":           {model.Record{Job: final.Job, Ballot: shared, Outcome: &otherOutcome}, model.Ballot{}},
+	} {
+		l := New(ledgertest.NewStorage())
+		if test.earlier.IsCommitted {
+			l.PutCommitted(key, &test.earlier)
+			l.PutBranchCoverage(final.Ballot.Epoch, nil)
+			l.DisputeCommitted(key, &test.earlier)
+		} else {
+			l.PutPending(key, &test.earlier)
+			l.PutBranchCoverage(final.Ballot.Epoch, nil)
+			l.DeletePending(key)
+		}
+		l.PutCommitted(key, final)
+		err := l.LeaveHistory(makeLostFork(), func() error { return nil })
+		if actual := listDisputed(l)["job"].Ballot; err != nil || actual != test.expected {
+			t.Errorf("%s: the ballot is %v, with error %v; expected %v", name, actual, err, test.expected)
+		}
+	}
+}

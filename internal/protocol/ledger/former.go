@@ -24,10 +24,17 @@ func (l *Ledger) ListBranchEpochs() (epochs []model.Epoch) {
 	return epochs
 }
 
-// PutBranchCoverage stores the coverage from before the branch or recovery of epoch. What a device gains afterwards may be false in another history.
+// PutBranchCoverage stores the coverage from before the branch or recovery of epoch, and the ballots of the uncommitted records.
+// What a device gains afterwards may be false in another history.
 func (l *Ledger) PutBranchCoverage(epoch model.Epoch, prefixes []wire.CoveredPrefix) {
 	if epochs := l.ListBranchEpochs(); len(epochs) == maxBranchCoverages {
 		l.storage.Delete(makeBranchCoverageKey(epochs[0]))
+		l.deleteRange([]byte{prefixBranchVersion}, makeBranchVersionBound(epochs[1]))
+	}
+	var pending []*model.Record
+	l.LoadPending(func(_ model.JobKey, record *model.Record) { pending = append(pending, record) })
+	for _, record := range pending {
+		l.putBranchVersion(epoch, record)
 	}
 	setValue(l, wire.CoveredPrefixesFormat, makeBranchCoverageKey(epoch), &prefixes)
 }

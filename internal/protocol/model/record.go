@@ -18,6 +18,12 @@ func (b Ballot) Compare(other Ballot) int {
 	return cmp.Or(b.Device.Compare(other.Device), cmp.Compare(b.Incarnation, other.Incarnation))
 }
 
+// GetPredecessor returns the ballot directly below b, which a member must have issued.
+func (b Ballot) GetPredecessor() Ballot {
+	b.Incarnation--
+	return b
+}
+
 // GetTag returns a short identifier by which replies name the ballot. A process
 // never reuses a round, and the incarnation separates the processes of a device.
 func (b Ballot) GetTag() uint64 { return uint64(b.Incarnation) + b.Round }

@@ -38,3 +38,15 @@ func codeStoredFormerDevice(c *coder, stored *StoredFormerDevice) {
 	codeFormerDevice(c, &stored.FormerDevice)
 	codeCoveredPrefixes(c, &stored.Prefixes)
 }
+
+// StoredVersion is the ballot that a record had before a branch.
+type StoredVersion struct {
+	Ballot model.Ballot
+	// IsConfirmed means that the history is known to have confirmed a write in the epoch of Ballot.
+	IsConfirmed bool
+}
+
+func codeStoredVersion(c *coder, version *StoredVersion) {
+	codeStoredBallot(c, &version.Ballot)
+	codeBool(c, &version.IsConfirmed)
+}

@@ -18,6 +18,7 @@ var (
 	LostForkFormat        = Format[model.LostFork]{"lost fork", codeLostFork}
 	FormerDeviceFormat    = Format[StoredFormerDevice]{"former device", codeStoredFormerDevice}
 	CoveredPrefixesFormat = Format[[]CoveredPrefix]{"covered prefixes", codeCoveredPrefixes}
+	VersionFormat         = Format[StoredVersion]{"record version", codeStoredVersion}
 )
 
 func codeLostFork(c *coder, fork *model.LostFork) {

@@ -120,6 +120,11 @@ func (w *write) isBefore(other *write) bool {
 	return !w.isDone && other.isDone
 }
 
+// hasRankOf reports whether w is a Done of a lost fork that overrides the same versions as saved does (V7).
+func (w *write) hasRankOf(saved *write) bool {
+	return w.isDone && !saved.isDone && w.ballot == saved.ballot.GetPredecessor()
+}
+
 // isPreservedBy reports whether other has the spec of w, and its outcome if w has one.
 func (w *write) isPreservedBy(other *write) bool {
 	return w.spec == other.spec && (!w.isDone || w.outcome == other.outcome)
@@ -227,8 +232,9 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but lacks job %s: %s", p.device.name, shard, coveredEnd, job.id, s.formatWrite(confirmed))
 			return
 		}
-		isCommitted := record.IsCommitted || s.isWithdrawn(job, record)
-		if held := summarizeRecord(record); held.isBefore(confirmed) && !isCommitted || !confirmed.isPreservedBy(&held) {
+		held := summarizeRecord(record)
+		isCommitted := record.IsCommitted || s.isWithdrawn(job, record) || held.hasRankOf(confirmed)
+		if held.isBefore(confirmed) && !isCommitted || !confirmed.isPreservedBy(&held) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
