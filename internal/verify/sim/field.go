@@ -18,12 +18,22 @@ type field struct {
 	devices map[model.DeviceID]model.Epoch
 	// minSize is the most members that were running at once. In the first 24 hours, only an operator lowers it.
 	minSize int
-	// isLeavePermanent holds the members on which an operator has run `ceres leave`.
+	// isLeavePermanent holds the members whose device has run `ceres leave` while they were listed.
 	isLeavePermanent map[model.Incarnation]bool
+	// leavingProcesses have run that command. Each votes for its device, also once a view lists another incarnation.
+	leavingProcesses []*process
 	// maxSize is the most devices that were running at once.
 	maxSize int
 	// openResizeCount is the number of runs of `ceres resize` that have not succeeded, and so may still take effect.
 	openResizeCount int
+}
+
+func (f *field) recordLeavingMembers(view *placement.View) {
+	for _, p := range f.leavingProcesses {
+		if _, listed := view.FindMember(p.device.id); listed != nil && !p.isStopped {
+			f.isLeavePermanent[listed.Incarnation] = true
+		}
+	}
 }
 
 // updateField accounts for view, the successor of previous, which may be nil.
@@ -35,6 +45,7 @@ func (s *simulation) updateField(previous, view *placement.View) {
 			runningCount++
 		}
 	}
+	f.recordLeavingMembers(view)
 	if previous != nil {
 		isExcluded := func(id model.DeviceID, _ model.Epoch) bool {
 			return view.Policy.IsRevoked(id) || view.Policy.IsAbandoned(id)

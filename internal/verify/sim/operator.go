@@ -56,6 +56,8 @@ func (s *simulation) leavePermanently(d *device) {
 		return
 	}
 	d.hasAskedToLeave, s.field.isLeavePermanent[p.peer.Incarnation] = true, true
+	s.field.leavingProcesses = append(s.field.leavingProcesses, p)
+	s.field.recordLeavingMembers(s.latestView)
 	s.markImpaired(d.slot, s.now)
 	p.isLeaving = true
 	p.scheduleCallback(0, func() {
