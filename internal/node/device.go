@@ -143,6 +143,9 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
 	case loaded.isRestored:
 		l.logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
+	case previous != nil && !isCloned && l.directory.hasEntry(truncatedStoreName):
+		loaded.isRestored = true
+		l.logger.Warn("the store has lost synced writes, so this device counts as a restored copy and waits for the running mesh")
 	}
 	record, err := makeDeviceRecord(l.directory, device)
 	if err != nil {

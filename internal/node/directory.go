@@ -65,6 +65,12 @@ func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if opened.LacksCommits {
+		err = atomicfile.Write(d.getPath(truncatedStoreName), nil)
+		if err != nil {
+			return nil, errors.Join(err, opened.Close())
+		}
+	}
 	for _, path := range []string{d.getPath(replicaName), d.path, filepath.Dir(d.path)} {
 		// The parent of the data directory need not be readable.
 		if err := atomicfile.SyncDirectory(path); err != nil && !errors.Is(err, os.ErrPermission) {

@@ -17,6 +17,8 @@ const (
 	stampPrefix = "stamp-"
 	// copiedStoreName has stampPrefix, so that the admission of the device deletes it.
 	copiedStoreName = replicaName + "/" + stampPrefix + "copied"
+	// truncatedStoreName marks a store that has lost synced commits, until the same admission.
+	truncatedStoreName = replicaName + "/" + stampPrefix + "truncated"
 	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
 	stampInterval = time.Minute
 	// fatTimeUnit is the resolution of birth times on FAT and exFAT.

@@ -94,3 +94,29 @@ func TestCopyOfAStoreWithoutAStampIsRecognized(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreWithATruncatedLogCountsAsACopy(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	config := mesh.stopNode(0)
+	// The lost commit follows the one with the stamp, which therefore stays valid.
+	storePath, commits := filepath.Join(config.DataDirectory, storeName), make(chan struct{}, 1)
+	opened, err := store.Open(storePath, store.Options{OnCommit: func() { commits <- struct{}{} }})
+	requireNoError(t, err)
+	opened.Set([]byte("z"), []byte("value"))
+	opened.Sync(func() {})
+	opened.FinishStep(time.Second)
+	<-commits
+	opened.FinishCommit()
+	requireNoError(t, opened.Close())
+	logs, err := filepath.Glob(filepath.Join(storePath, "*.log"))
+	requireNoError(t, err)
+	requireNoError(t, os.Truncate(logs[len(logs)-1], 0))
+	for startIndex := range 2 {
+		mesh.nodes[0] = mesh.startNode(config)
+		if !mesh.nodes[0].GetStatus().IsCopy {
+			t.Errorf("IsCopy at start %d is false; expected true", startIndex)
+		}
+		mesh.stopNode(0)
+	}
+}
