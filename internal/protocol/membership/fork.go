@@ -31,7 +31,10 @@ type forkGuard struct {
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
 	unrecorded                  *wire.HistoryNotice
 	nextNoticeAt, nextRequestAt time.Duration
-	queryTimer                  machine.Timer
+	// latestRank is the last rank that a view has fixed. No different one is fixed before nextRankAt.
+	latestRank model.Rank
+	nextRankAt time.Duration
+	queryTimer machine.Timer
 }
 
 // admitEnvelope reports whether envelope may belong to this device's history. One of a later epoch is checked again with its view.
@@ -81,11 +84,20 @@ func (f *forkGuard) refusePeer(peer *model.Peer) {
 	}
 }
 
+// getHistory lists a view that has diverged as a branch, because its side may never get a quorum for the deferred one.
+func (f *forkGuard) getHistory() model.History {
+	history := f.env.View.GetHistory()
+	if f.voter.hasDiverged && f.env.View.GetBranchHash() != history.Hash {
+		history.Lineage = history.Lineage.Append(model.Branch{Epoch: history.Epoch, Hash: history.Hash})
+	}
+	return history
+}
+
 // sendNotice describes this history to a peer. other is the peer's, or nil if that is unknown or the same.
 func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *rival) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
-		Kind: kind, History: view.GetHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
+		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
 	}
 	if other != nil {
@@ -117,6 +129,7 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 	switch {
 	case other != nil:
 		f.reportFork(from)
+		f.recordMovedMember(from)
 		f.resolveFork(from, other)
 	case notice.IsReceiverAbandoned && (IsSmallRemnant(int(notice.FieldSize), view.FieldSize) || f.env.HasMajority()):
 		f.reportFork(from)

@@ -156,6 +156,7 @@ func (h *history) handleDecision(from *model.Peer, decision *model.Decision) {
 	if decision.ParentHash == h.env.View.GetShortHash() || mutation.IsRemoved(mutation.ForkIsRefused) {
 		h.applyDecision(decision)
 	} else {
+		h.voter.hasDiverged = h.voter.hasDiverged || !decision.Change.StartsBranch
 		h.forks.refusePeer(from)
 	}
 }

@@ -305,6 +305,8 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 	}
 	switch {
 	case senderEpoch == 0 || j.env.View.Epoch-senderEpoch > model.Epoch(j.env.Tuning.ViewHistoryLength/2):
+	case senderEpoch+1 < j.env.View.Epoch && j.hasMoved(&join.Member.Peer) && j.env.View.FindPresentMember(join.Member.Device) != nil:
+		// A clone must not displace its original before it has installed the views, which may reveal a fork (V7).
 	case j.leader.isLeading:
 		j.leader.addJoin(join)
 	case isFromJoiner && j.leader.knownLeader != nil:

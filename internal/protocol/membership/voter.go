@@ -19,6 +19,10 @@ type voter struct {
 	sealingRound uint64
 	// suspectsFork means that a peer has presented a branch after the view, which its members may not have decided (V7).
 	suspectsFork bool
+	// hasDiverged means that a peer of the same branch has another view for this epoch (V7).
+	hasDiverged bool
+	// movedMembers have answered from another history under a new device ID (V7).
+	movedMembers map[model.DeviceID]bool
 }
 
 // describeProcess returns the votes that do not depend on the call.
