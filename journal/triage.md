@@ -2,11 +2,11 @@
 
 Two faults. The Go module took 2.35 MB of the 8 MiB that program and photo share, so a photo over 6.0 MB was refused. And the rule "smooth, and blue or brown" ranked asphalt first and a lake 10th among 18 drone photos.
 
-**The target, an AUC of 0.9 on sources not used for tuning, was missed: 0.854 and 0.893.**
+**The target, an AUC of 0.9 on sources not used for tuning, was missed: 0.854 and 0.893 with the first weights, and 0.695 and 0.886 with the present ones, which use only permissive sources.**
 
 ## Size
 
-Go's runtime alone exceeds the 0.89 MB that a 7.5 MB photo leaves. TinyGo would add a toolchain to CI and was not tried; clang is there already. The C module has 166 KB, of which 144 KB are weights. The tests run the embedded module, so they need only Go, and CI compares it with the source.
+Go's runtime alone exceeds the 0.89 MB that a 7.5 MB photo leaves. TinyGo would add a toolchain to CI and was not tried; clang is there already. The C module has 166 KB, of which 144 KB are weights. The tests compile the source if clang is present, and otherwise run the embedded module.
 
 | JPEG made from drone photos | Go | C, including the network |
 | --- | --- | --- |
@@ -24,7 +24,15 @@ Checks of the rewrite:
 - The thumbnail is within 1.5 levels of Pillow's on average, for 4 sizes and 3 subsamplings. Baseline and progressive files give identical thumbnails.
 - 2,500 files with random bytes changed gave no report in a native build with AddressSanitizer and UBSan.
 
-## Water
+## EXIF fields
+
+The reader assumed each field's type, so an altitude of 120 stored as LONG was taken for an offset and read 54. Accepting only the standard's types was the smaller change, but would drop coordinates stored as SRATIONAL, which worked. `tiff.c` now decodes every integer and rational type, and anything else becomes NaN, which fails the range check and gives a warning.
+
+Other ways to a wrong value, now omitted: a repeated tag, a negative term beside a hemisphere, minutes after fractional degrees, a datum other than WGS 84, a two-dimensional fix, and the altitude of 0 that Android's camera writes when it has none.
+
+Of 727 public JPEG files (ianare/exif-samples without `invalid/`, exifr's fixtures, and drone flights), 723 have ExifTool's size, 626 its position and 613 its altitude. None differs, and none that ExifTool reads is omitted. Four are refused as corrupt, truncated or not YCbCr.
+
+## Water: the first weights
 
 ### Sources
 
@@ -73,4 +81,54 @@ Validation overstated the result by 0.06 to 0.10. A look at the errors afterward
 - AIDER labels floods, not water, which I overlooked when I chose it. About half of a sample of its 200 highest-scoring negatives show a sea, lake or river (model-labelled). The rest are real errors: night, snow, haze and some asphalt.
 - The Brighton Beach margin is thin. The shallow green lake fills about a quarter of one photo but scores 0.052, and dry photos reach 0.034. A third photo, with water in one corner, scores 0.001.
 
-Next to try: longer training, low flights over clear water, and dry night and snow scenes. That needs new held-out sources, because these have now been seen.
+## Water: permissive sources only
+
+56% of the first weights' training samples came from sources that forbid or do not grant redistribution. [The present sources](../examples/triage/training/README.md) have 852 photos instead of 10,372.
+
+| Candidate | Decision |
+| --- | --- |
+| ATLANTIS | 847 of its 5,195 photos are CC BY or US government works, but its masks have no licence. 462 photos were model-labelled with polygons. In the training split, 95% of the pixels labelled as water and 98% of those labelled as dry agree with the masks; no label was changed after that check. |
+| Flood Area Segmentation | No evidence of the photographers' permission, so validation only, without the photos that resemble one of AIDER. |
+| Dubai | Only third parties' statements of CC0 were at hand, so validation only. |
+| OpenDroneMap's Seneca, and the O'Briens flight | Permissive, but near-infrared. |
+| UC Merced | Public domain, but more useful held out. |
+
+The architecture is unchanged. The table gives the AUC of cells on validation, with one seed each.
+
+| Augmentation | Steps | Dubai | Flickr | Flood Area | FloodNet |
+| --- | --- | --- | --- | --- | --- |
+| Crops and colour jitter | 2,500 | 0.298 | 0.957 | 0.698 | 0.935 |
+| + water repainted as muddy | 2,500 | 0.402 | 0.941 | 0.776 | 0.962 |
+| + grass and roads repainted as a flood | 2,500 | 0.462 | 0.944 | 0.792 | 0.972 |
+| + mosaics of four crops | 2,500 | 0.274 | 0.942 | 0.817 | 0.974 |
+| + ground repainted as dry soil, with a repaint rate for each source | 2,500 | 0.372 | 0.949 | 0.829 | 0.938 |
+| + water repainted as dark blue or green (A) | 2,500 | 0.665 | 0.940 | 0.807 | 0.923 |
+| A without repainting Flickr photos | 2,500 | 0.433 | 0.945 | 0.792 | 0.872 |
+| A with half the weight on Flickr | 2,500 | 0.595 | 0.934 | 0.827 | 0.922 |
+| A | 6,000 | 0.611 | 0.960 | 0.781 | 0.906 |
+| A + ground repainted as marked asphalt (B) | 2,500 | 0.614 | 0.948 | 0.801 | 0.923 |
+| **B (chosen)** | 10,000 | 0.725 | 0.952 | 0.784 | 0.962 |
+| B with half the weight on Flickr | 10,000 | 0.679 | 0.959 | 0.771 | 0.948 |
+| B with repaint rates of 0.35 and 0.4 | 10,000 | 0.684 | 0.953 | 0.790 | 0.963 |
+| B + uneven lighting | 10,000 | 0.762 | 0.967 | 0.785 | 0.939 |
+| B + crops squashed to an oblique view | 10,000 | 0.752 | 0.958 | 0.794 | 0.937 |
+| B + both | 10,000 | 0.698 | 0.960 | 0.779 | 0.951 |
+| B + both, and translucent paint | 10,000 | 0.728 | 0.967 | 0.760 | 0.944 |
+
+No variant of B gained 0.01 in the mean, so the simplest stayed. A scored the tests' synthetic car park 0.76, because it had learnt that any smooth area is water. The asphalt was added for that reason, so that test is no independent evidence. Longer training lowered the AUC on Flood Area, probably because the network learns the paint.
+
+Only the chosen run was scored on the held-out sources, once. They are the earlier ones, so the first weights' errors on them were known.
+
+| Source | Colour rule | First weights | Present weights (95% interval) |
+| --- | --- | --- | --- |
+| AIDER | 0.695 | 0.854 | 0.695 (0.666 to 0.720) |
+| UC Merced | 0.616 | 0.893 | 0.886 (0.863 to 0.908) |
+| Brighton Beach: ranks of the two photos with much lake | 10th and 9th | 1st and 2nd | The first two of 17 |
+
+**On AIDER's floods the network is no better than the colour rule.** Only two training photos show a flood obliquely from the air, and painted floods did not replace real ones. On Flood Area the mean estimate is 0.20 where the masks have 0.42, and 28 of the 217 photos with over 20% of water score below 0.05. Next to try: oblique flood photos by US government agencies, with new held-out sources.
+
+### C against PyTorch
+
+On the held-out photos the module differs from PyTorch by 0.001 to 0.003 on average for each source, and by 0.053 at most. The texture feature takes a fourth root, which magnifies the rounding of Pillow's decoder in smooth areas. Thumbnail-sized fixtures differed by up to 0.018, so the test uses larger ones and the 8-bit weights, and allows 0.01.
+
+Five mutations of `water.c` each fail it: returning 0, another logit factor, chroma scale or texture offset, and no dilation. At first `go test` still passed from its cache, because only clang had read the source. The tests now open the source directory.

@@ -21,6 +21,8 @@ import (
 var (
 	pool     *sandbox.Pool
 	template sandbox.Request
+	// cSourceDirectories holds the directories of a C guest and of wasi.h.
+	cSourceDirectories []string
 )
 
 // RunTests is the body of TestMain for the built-in guest name, whose source is
@@ -38,6 +40,7 @@ func RunTests(m *testing.M, name string) {
 // a build depend on the clang version, so only .ci/run compares it with the embedded module.
 func RunCTests(m *testing.M, name, sourceDirectory string) {
 	sandbox.RunExecutorIfRequested()
+	cSourceDirectories = []string{sourceDirectory, filepath.Join(sourceDirectory, "..")}
 	module, err := loadCModule(name, sourceDirectory)
 	exitOnError(err)
 	runTestsOnModule(m, name, module)
@@ -95,6 +98,13 @@ func RunJob(tb testing.TB, input []byte) sandbox.Result {
 	tb.Helper()
 	if size := len(input) + int(template.Program.Size); size > model.MaxPayloadSize {
 		tb.Fatalf("program and input have %d bytes; the limit is %d", size, model.MaxPayloadSize)
+	}
+	// go test reuses a cached result unless a file or directory that a running test opened has changed.
+	for _, directory := range cSourceDirectories {
+		_, err := os.ReadDir(directory)
+		if err != nil {
+			tb.Fatal(err)
+		}
 	}
 	request := template
 	request.Input = input

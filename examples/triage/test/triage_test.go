@@ -141,6 +141,26 @@ func TestWaterRanksAboveAsphalt(t *testing.T) {
 	}
 }
 
+func TestWaterFractionMatchesPyTorch(t *testing.T) {
+	// PyTorch reads pixels that are rounded to 8-bit RGB, and the module does not.
+	const tolerance = 0.01
+	content, err := os.ReadFile("testdata/inference/water_fractions.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var expectedFractions map[string]float64
+	err = json.Unmarshal(content, &expectedFractions)
+	if err != nil || len(expectedFractions) == 0 {
+		t.Fatalf("water_fractions.json has %d entries and error %v; run training/write_fixtures.py", len(expectedFractions), err)
+	}
+	for name, expected := range expectedFractions {
+		actual := *runTriage(t, readFixture(t, "inference/"+name)).WaterFraction
+		if math.Abs(actual-expected) > tolerance {
+			t.Errorf("%s: water_fraction is %v; expected %v", name, actual, expected)
+		}
+	}
+}
+
 func TestOrientationIsApplied(t *testing.T) {
 	const width, height = 320, 240
 	upright := image.NewRGBA(image.Rect(0, 0, width, height))

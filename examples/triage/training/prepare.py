@@ -17,7 +17,7 @@ from PIL import Image, ImageDraw, ImageFilter, ImageOps
 
 SPLIT_DIRECTORY: Path = Path(__file__).parent / "splits"
 DRY_LABEL: int = 0
-# Dry grass or road, which train.py may repaint as a flood.
+# Dry grass or road, which train.py may repaint.
 GROUND_LABEL: int = 64
 UNKNOWN_LABEL: int = 128
 WATER_LABEL: int = 255

@@ -1,13 +1,9 @@
-"""Trains the network of water.c and writes its weights as a C header.
+"""Trains the network of water.c, and writes OUTPUT_DIRECTORY/weights.h and OUTPUT_DIRECTORY/checkpoint.pt.
 
-Usage: train.py DATA_DIRECTORY STEP_COUNT OUTPUT_HEADER
-
-It needs PyTorch, Pillow and scikit-learn. DATA_DIRECTORY holds
-{training,validation}/SOURCE/NAME.jpg, each with a mask NAME.png in which 0 is
-dry, 255 is water and 128 is unknown. A mask that is all 192 says only that
-the photo shows water somewhere. journal/triage.md describes the sources.
+Usage: train.py DATA_DIRECTORY STEP_COUNT OUTPUT_DIRECTORY
 """
 
+import colorsys
 import math
 import random
 import sys
@@ -18,31 +14,23 @@ import numpy
 import torch
 from PIL import Image
 from sklearn.metrics import roc_auc_score
-from torch import Tensor, nn
+from torch import Tensor
 from torch.nn import functional
 
-THUMBNAIL_AREA: int = 160 * 120
-CELL_SIZE: int = 8
-LOGIT_FACTOR: int = 2
+from network import CELL_SIZE, THUMBNAIL_AREA, Network, compute_features, compute_probabilities, format_header, stack_photos
+from prepare import GROUND_LABEL, UNKNOWN_LABEL, WATER_LABEL
+
 CROP_SIZE: int = 96
 BATCH_SIZE: int = 32
-DRY_LABEL: int = 0
-UNLOCATED_WATER_LABEL: int = 192
-WATER_LABEL: int = 255
-# Of a crop with UNLOCATED_WATER_LABEL, this share of the cells, those with the highest logits, counts as water.
-UNLOCATED_WATER_SHARE: float = 0.3
+CLEAR_WATER_PROBABILITY: float = 0.4
+GROUND_COVER_WEIGHTS: dict[str, float] = {"water": 0.4, "soil": 0.3, "asphalt": 0.3}
+MOSAIC_PROBABILITY: float = 0.3
 
 
 class Source(NamedTuple):
     sampling_weight: float
     is_overhead: bool
-
-
-class Layer(NamedTuple):
-    input_count: int
-    output_count: int
-    stride: int
-    dilation: int
+    repaint_probability: float = 0
 
 
 class Example(NamedTuple):
@@ -51,52 +39,13 @@ class Example(NamedTuple):
 
 
 SOURCES: dict[str, Source] = {
-    "atlantis": Source(0.26, False),
-    "floodnet": Source(0.2, True),
-    "rsscn7": Source(0.22, True),
-    "flood-area": Source(0.14, False),
-    "opendronemap": Source(0.06, True),
-    "intel": Source(0.06, False),
-    "dubai": Source(0.04, True),
-    "camvid": Source(0.02, False),
+    "flickr": Source(0.46, False, 0.2),
+    "floodnet": Source(0.4, True, 0.6),
+    "boruszyn": Source(0.05, True),
+    "caliterra": Source(0.03, True),
+    "garfield": Source(0.03, True),
+    "lewis": Source(0.03, True),
 }
-
-# 3x3 convolutions. All but the last have a ReLU, and add their input if it has the shape of their output.
-LAYERS: list[Layer] = [
-    Layer(4, 16, 2, 1),
-    Layer(16, 32, 2, 1),
-    Layer(32, 32, 1, 1),
-    Layer(32, 64, 2, 1),
-    Layer(64, 64, 1, 1),
-    Layer(64, 64, 1, 2),
-    Layer(64, 64, 1, 3),
-    Layer(64, 1, 1, 1),
-]
-
-
-def compute_features(rgb: Tensor) -> Tensor:
-    """Maps RGB from 0 to 1 to luma, two chroma channels and texture, as compute_features in water.c does."""
-    red, green, blue = rgb.split(1, dim=1)
-    luma = 0.299 * red + 0.587 * green + 0.114 * blue
-    padded = functional.pad(luma, (0, 1, 0, 1), mode="replicate")
-    gradient = (padded[..., 1:, :-1] - luma).abs() + (padded[..., :-1, 1:] - luma).abs()
-    features = [4 * luma - 2, 16 * (blue - luma) / 1.772, 16 * (red - luma) / 1.402, 8 * (gradient + 0.002).sqrt().sqrt() - 4]
-    return torch.cat(features, dim=1).contiguous(memory_format=torch.channels_last)
-
-
-class Network(nn.Module):
-    def __init__(self) -> None:
-        super().__init__()
-        self.convolutions = nn.ModuleList(
-            nn.Conv2d(layer.input_count, layer.output_count, 3, layer.stride, layer.dilation, layer.dilation) for layer in LAYERS
-        )
-        self.normalizations = nn.ModuleList(nn.BatchNorm2d(layer.output_count) for layer in LAYERS[:-1])
-
-    def forward(self, values: Tensor) -> Tensor:
-        for convolution, normalization in zip(self.convolutions, self.normalizations):
-            output = normalization(convolution(values)).relu()
-            values = output + values if output.shape == values.shape else output
-        return self.convolutions[-1](values)
 
 
 def load_examples(directory: Path) -> list[Example]:
@@ -106,8 +55,7 @@ def load_examples(directory: Path) -> list[Example]:
 def crop_randomly(example: Example, is_overhead: bool) -> Example:
     width, height = example.photo.size
     unzoomed_side = CROP_SIZE * math.sqrt(width * height / THUMBNAIL_AREA)
-    # A small crop could miss water whose location is unknown.
-    min_log_scale = 0 if example.mask.getpixel((0, 0)) == UNLOCATED_WATER_LABEL else -0.9 if is_overhead else -0.5
+    min_log_scale = -0.9 if is_overhead else -0.5
     side = unzoomed_side * math.exp(random.uniform(min_log_scale, 0.25))
     aspect = math.exp(random.uniform(-0.2, 0.2))
     crop_width, crop_height = min(width, side * aspect), min(height, side / aspect)
@@ -120,9 +68,68 @@ def crop_randomly(example: Example, is_overhead: bool) -> Example:
     return Example(photo, mask) if transposition is None else Example(photo.transpose(transposition), mask.transpose(transposition))
 
 
-def stack_examples(examples: list[Example]) -> tuple[Tensor, Tensor]:
-    photos = torch.from_numpy(numpy.stack([example.photo for example in examples])).permute(0, 3, 1, 2).contiguous()
-    return photos / 255, torch.from_numpy(numpy.stack([example.mask for example in examples])).unsqueeze(1)
+def make_mosaic(crops: list[Example]) -> Example:
+    """Joins four crops at half their size, to imitate a higher flight."""
+    mosaic = Example(Image.new("RGB", (CROP_SIZE, CROP_SIZE)), Image.new("L", (CROP_SIZE, CROP_SIZE)))
+    side = CROP_SIZE // 2
+    for index, crop in enumerate(crops):
+        corner = (index % 2 * side, index // 2 * side)
+        mosaic.photo.paste(crop.photo.reduce(2), corner)
+        mosaic.mask.paste(crop.mask.resize((side, side), Image.Resampling.NEAREST), corner)
+    return mosaic
+
+
+def draw_soil_colour() -> numpy.ndarray:
+    return numpy.array(colorsys.hsv_to_rgb(random.uniform(25, 50) / 360, random.uniform(0.05, 0.45), random.uniform(105, 215)))
+
+
+def draw_asphalt_colour() -> numpy.ndarray:
+    return numpy.array(colorsys.hsv_to_rgb(random.uniform(200, 280) / 360, random.uniform(0, 0.18), random.uniform(60, 170)))
+
+
+def draw_road_markings() -> numpy.ndarray:
+    """Selects the pixels of parallel, possibly dashed lines at a random angle."""
+    rows, columns = numpy.indices((CROP_SIZE, CROP_SIZE)) + random.randrange(CROP_SIZE)
+    angle = random.uniform(0, math.pi)
+    across, along = rows * math.cos(angle) + columns * math.sin(angle), rows * math.sin(angle) - columns * math.cos(angle)
+    return (across % random.uniform(6, 40) < random.uniform(0.8, 1.6)) & (along / random.uniform(10, 80) % 1 < random.uniform(0.4, 1.2))
+
+
+def draw_water_colour() -> numpy.ndarray:
+    if random.random() < CLEAR_WATER_PROBABILITY:
+        return numpy.array(colorsys.hsv_to_rgb(random.uniform(90, 220) / 360, random.uniform(0.15, 0.6), random.uniform(20, 130)))
+    return draw_soil_colour()
+
+
+def recolour_pixels(rgb: numpy.ndarray, is_selected: numpy.ndarray, colour: numpy.ndarray, contrast: float) -> None:
+    if is_selected.any():
+        luma = rgb[is_selected].mean(axis=1, keepdims=True)
+        rgb[is_selected] = colour + contrast * (luma - luma.mean())
+
+
+def repaint_crop(crop: Example) -> Example:
+    """Recolours water, and turns ground into water, soil or asphalt, because nearly all overhead photos are of one green region."""
+    rgb, mask = numpy.array(crop.photo, numpy.float32), numpy.array(crop.mask)
+    water_colour = draw_water_colour()
+    recolour_pixels(rgb, mask == WATER_LABEL, water_colour, random.uniform(0.3, 0.9))
+    (ground_cover,) = random.choices(list(GROUND_COVER_WEIGHTS), list(GROUND_COVER_WEIGHTS.values()))
+    if ground_cover == "asphalt":
+        recolour_pixels(rgb, mask == GROUND_LABEL, draw_asphalt_colour(), random.uniform(0, 0.8))
+        rgb[(mask == GROUND_LABEL) & draw_road_markings()] += random.uniform(25, 110)
+    elif ground_cover == "soil":
+        recolour_pixels(rgb, mask == GROUND_LABEL, draw_soil_colour(), random.uniform(0.8, 1.6))
+    else:
+        recolour_pixels(rgb, mask == GROUND_LABEL, water_colour, random.uniform(0, 0.25))
+        mask[mask == GROUND_LABEL] = WATER_LABEL
+    return Example(Image.fromarray(rgb.clip(0, 255).astype(numpy.uint8)), Image.fromarray(mask))
+
+
+def sample_crop(examples: list[Example], source: Source) -> Example:
+    if source.is_overhead and random.random() < MOSAIC_PROBABILITY:
+        crop = make_mosaic([crop_randomly(example, source.is_overhead) for example in random.choices(examples, k=4)])
+    else:
+        crop = crop_randomly(random.choice(examples), source.is_overhead)
+    return repaint_crop(crop) if random.random() < source.repaint_probability else crop
 
 
 def jitter_colours(rgb: Tensor) -> Tensor:
@@ -136,11 +143,8 @@ def jitter_colours(rgb: Tensor) -> Tensor:
 
 
 def compute_loss(logits: Tensor, masks: Tensor) -> Tensor:
-    dry_shares, water_shares, unlocated_shares = (
-        functional.avg_pool2d((masks == label).float(), CELL_SIZE) for label in (DRY_LABEL, WATER_LABEL, UNLOCATED_WATER_LABEL)
-    )
-    thresholds = logits.detach().flatten(1).quantile(1 - UNLOCATED_WATER_SHARE, dim=1).view(-1, 1, 1, 1)
-    water_shares += unlocated_shares * (logits >= thresholds)
+    dry_shares = functional.avg_pool2d((masks <= GROUND_LABEL).float(), CELL_SIZE)
+    water_shares = functional.avg_pool2d((masks == WATER_LABEL).float(), CELL_SIZE)
     return -(water_shares * functional.logsigmoid(logits) + dry_shares * functional.logsigmoid(-logits)).mean()
 
 
@@ -151,8 +155,9 @@ def train_network(data_directory: Path, step_count: int) -> Network:
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.006, total_steps=step_count, pct_start=0.1)
     for step in range(step_count):
         names = random.choices(list(SOURCES), [source.sampling_weight for source in SOURCES.values()], k=BATCH_SIZE)
-        rgb, masks = stack_examples([crop_randomly(random.choice(examples[name]), SOURCES[name].is_overhead) for name in names])
-        features = compute_features(jitter_colours(rgb))
+        crops = [sample_crop(examples[name], SOURCES[name]) for name in names]
+        masks = torch.from_numpy(numpy.stack([crop.mask for crop in crops])).unsqueeze(1)
+        features = compute_features(jitter_colours(stack_photos([crop.photo for crop in crops])))
         with torch.autocast("cpu", torch.bfloat16):
             logits = network(features)
         loss = compute_loss(logits.float(), masks)
@@ -165,47 +170,31 @@ def train_network(data_directory: Path, step_count: int) -> Network:
     return network.eval()
 
 
-def estimate_water_fraction(network: Network, example: Example) -> float:
-    scale = math.sqrt(THUMBNAIL_AREA / (example.photo.width * example.photo.height))
-    width, height = (CELL_SIZE * round(side * scale / CELL_SIZE) for side in example.photo.size)
-    rgb, _ = stack_examples([Example(example.photo.resize((width, height), Image.Resampling.BOX), example.mask)])
-    return (LOGIT_FACTOR * network(compute_features(rgb))).sigmoid().mean().item()
-
-
-def print_validation(network: Network, data_directory: Path) -> None:
-    for directory in sorted((data_directory / "validation").iterdir()):
-        examples = load_examples(directory)
-        actual = numpy.array([estimate_water_fraction(network, example) for example in examples])
-        expected = numpy.array([(numpy.asarray(example.mask) >= UNLOCATED_WATER_LABEL).mean() for example in examples])
-        is_wet, is_dry = expected > 0.05, expected < 0.005
-        is_scored = is_wet | is_dry
-        auc = roc_auc_score(is_wet[is_scored], actual[is_scored]) if is_wet.any() and is_dry.any() else math.nan
-        print(f"{directory.name}: {is_wet.sum()} wet, {is_dry.sum()} dry, AUC {auc:.3f}")
-
-
-def format_header(network: Network) -> str:
-    lines = ["// Code generated by training/train.py. DO NOT EDIT.", "static const struct layer layers[] = {"]
-    convolutions = [*map(nn.utils.fuse_conv_bn_eval, network.convolutions, network.normalizations), network.convolutions[-1]]
-    for layer, convolution in zip(LAYERS, convolutions):
-        weights = convolution.weight.permute(0, 2, 3, 1).flatten(1)
-        scales = weights.abs().amax(dim=1) / 127
-        lines.append("{%d, %d, %d, %d," % layer)
-        for values in (scales, convolution.bias):
-            lines.append("(const float[]){" + ",".join(f"{value:.5e}f" for value in values.tolist()) + "},")
-        lines.append("(const int8_t[]){")
-        lines += [",".join(map(str, row)) + "," for row in (weights / scales[:, None]).round().int().tolist()]
-        lines.append("}},")
-    return "\n".join([*lines, "};", ""])
+def print_validation(network: Network, source_directory: Path) -> None:
+    """Prints the AUC of cells, because a source may have no dry photo."""
+    cell_probabilities: list[float] = []
+    cell_labels: list[bool] = []
+    for example in load_examples(source_directory):
+        probabilities = compute_probabilities(network, example.photo).numpy()
+        labels = numpy.asarray(example.mask.resize(probabilities.shape[::-1], Image.Resampling.NEAREST))
+        is_known = labels != UNKNOWN_LABEL
+        cell_probabilities.extend(probabilities[is_known])
+        cell_labels.extend(labels[is_known] == WATER_LABEL)
+    print(f"{source_directory.name}: AUC of cells {roc_auc_score(cell_labels, cell_probabilities):.3f}")
 
 
 def main() -> None:
-    data_directory, step_count, output_header = Path(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])
+    data_directory, step_count, output_directory = Path(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])
+    output_directory.mkdir(parents=True, exist_ok=True)
     random.seed(1)
     torch.manual_seed(1)
+    # The thread count would change the order of the sums, and so the weights.
+    torch.set_num_threads(1)
     network = train_network(data_directory, step_count)
-    with torch.no_grad():
-        output_header.write_text(format_header(network))
-        print_validation(network, data_directory)
+    torch.save(network.state_dict(), output_directory / "checkpoint.pt")
+    (output_directory / "weights.h").write_text(format_header(network))
+    for source_directory in sorted((data_directory / "validation").iterdir()):
+        print_validation(network, source_directory)
 
 
 if __name__ == "__main__":
