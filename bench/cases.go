@@ -14,7 +14,9 @@ const (
 type systemName string
 
 const (
-	ceres systemName = "ceres"
+	// ceres sends concurrent jobs through job streams, and ceresPut each in a request of its own.
+	ceres    systemName = "ceres"
+	ceresPut systemName = "ceres-put"
 	// etcdDirect and natsDirect take two writes per job: the submitter saves the job, runs it
 	// itself and commits the result.
 	etcdDirect systemName = "etcd"
@@ -55,7 +57,7 @@ type benchmarkCase struct {
 }
 
 func listSystems() []systemName {
-	return []systemName{ceres, etcdDirect, etcdQueue, natsDirect}
+	return []systemName{ceres, ceresPut, etcdDirect, etcdQueue, natsDirect}
 }
 
 func listCases(isQuick bool) []benchmarkCase {
@@ -72,7 +74,7 @@ func listCases(isQuick bool) []benchmarkCase {
 		Warmup: pickDuration(2*second, second), Duration: pickDuration(10*second, 3*second),
 	}
 	sequential := benchmarkCase{
-		Name: "T3", Systems: listSystems(), Concurrency: 1, RoundTrip: 50 * time.Millisecond,
+		Name: "T3", Systems: []systemName{ceres, etcdDirect, etcdQueue, natsDirect}, Concurrency: 1, RoundTrip: 50 * time.Millisecond,
 		Warmup: pickDuration(2*second, second/2), Duration: pickDuration(10*second, 2*second),
 	}
 	// Both peers need one round trip per write here, so one of them is enough.

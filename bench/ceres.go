@@ -12,8 +12,8 @@ import (
 
 // measureCeres runs benchmark through `ceres bench`, which starts the mesh, sends the jobs over
 // HTTP and checks every answer.
-func measureCeres(ctx context.Context, benchmark benchmarkCase, binary, dataDirectory string) (measurement, error) {
-	command := exec.CommandContext(ctx, binary, buildCeresArguments(benchmark, dataDirectory)...)
+func measureCeres(ctx context.Context, system systemName, benchmark benchmarkCase, binary, dataDirectory string) (measurement, error) {
+	command := exec.CommandContext(ctx, binary, buildCeresArguments(system, benchmark, dataDirectory)...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // It stops its own nodes.
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
@@ -27,7 +27,7 @@ func measureCeres(ctx context.Context, benchmark benchmarkCase, binary, dataDire
 	return figures, nil
 }
 
-func buildCeresArguments(benchmark benchmarkCase, dataDirectory string) []string {
+func buildCeresArguments(system systemName, benchmark benchmarkCase, dataDirectory string) []string {
 	arguments := []string{"bench", "--json"}
 	addFlag := func(name string, value any) { arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value)) }
 	addFlag("nodes", nodeCount)
@@ -36,6 +36,9 @@ func buildCeresArguments(benchmark benchmarkCase, dataDirectory string) []string
 	addFlag("timeout", jobTimeout)
 	addFlag("warmup", benchmark.Warmup)
 	addFlag("duration", benchmark.Duration)
+	if system == ceres {
+		addFlag("stream", true)
+	}
 	if benchmark.Rate > 0 {
 		addFlag("rate", benchmark.Rate)
 	} else {

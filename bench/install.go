@@ -25,7 +25,7 @@ func installBinaries(ctx context.Context, opts *options, workDirectory string) (
 			binaries[system], err = runGo(ctx, "tool", "-n", etcdPackage)
 		case natsDirect:
 			binaries[system], err = runGo(ctx, "tool", "-n", natsPackage)
-		case ceres:
+		case ceres, ceresPut:
 			if binaries[system] = opts.Ceres; opts.Ceres == "" {
 				binaries[system] = filepath.Join(workDirectory, "ceres")
 				_, err = runGo(ctx, "-C", "..", "build", "-o", binaries[system], "./cmd/ceres")

@@ -41,7 +41,7 @@ func (o *options) Validate() error {
 
 func (o *options) getSaturatingConcurrency(system systemName) int {
 	switch system {
-	case ceres:
+	case ceres, ceresPut:
 		return o.CeresConcurrency
 	case natsDirect:
 		return o.NATSConcurrency
@@ -114,8 +114,8 @@ func measureSystem(ctx context.Context, system systemName, benchmark benchmarkCa
 	if benchmark.IsSaturated {
 		benchmark.Concurrency = opts.getSaturatingConcurrency(system)
 	}
-	if system == ceres {
-		return measureCeres(ctx, benchmark, binary, dataDirectory)
+	if system == ceres || system == ceresPut {
+		return measureCeres(ctx, system, benchmark, binary, dataDirectory)
 	}
 	return measurePeer(ctx, system, benchmark, binary, dataDirectory)
 }

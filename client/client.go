@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	fastjson "github.com/segmentio/encoding/json"
@@ -30,7 +31,7 @@ const (
 )
 
 const (
-	// maxIdleConnections is high because each waiting submission occupies one
+	// maxIdleConnections is high because each waiting PUT or GET occupies one
 	// connection, and reopening them at a high rate exhausts ephemeral ports.
 	maxIdleConnections = 8192
 	// idleConnectionTimeout is below the node's, so that the client closes first.
@@ -44,38 +45,55 @@ type Client struct {
 	baseURL       string
 	authorization string
 	httpClient    *http.Client
-	pool          *connectionPool // nil if httpClient sends all requests
 	uploads       singleflight.Group
+	stream        atomic.Pointer[jobStream] // the latest one, or nil
+	// submissionCount is the number of submissions in progress that a job stream could carry.
+	submissionCount atomic.Int32
+}
+
+// Option changes how a [Client] sends its requests.
+type Option func(httpClient *http.Client, base *http.Transport)
+
+// WithRoundTripper sends all requests through the result of wrap, which receives the client's own transport.
+func WithRoundTripper(wrap func(base *http.Transport) http.RoundTripper) Option {
+	return func(httpClient *http.Client, base *http.Transport) { httpClient.Transport = wrap(base) }
 }
 
 // New returns a client of the node at address, which is HOST:PORT or a base URL.
 // It sends token to any server there, which may be a tunnel or a proxy. Across a network, use [NewPinned].
-func New(address, token string) *Client {
-	return newClient(address, token, new(net.Dialer).DialContext)
+func New(address, token string, options ...Option) *Client {
+	return newClient(address, token, new(net.Dialer).DialContext, options)
 }
 
-func newClient(address, token string, dial dialFunc) *Client {
+func newClient(address, token string, dial dialFunc, options []Option) *Client {
+	transport := &http.Transport{
+		DialContext:         dial,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     idleConnectionTimeout,
+		DisableCompression:  true,
+	}
+	httpClient := &http.Client{Transport: transport}
+	for _, option := range options {
+		option(httpClient, transport)
+	}
+	return &Client{baseURL: makeBaseURL("http", address), authorization: "Bearer " + token, httpClient: httpClient}
+}
+
+// makeBaseURL converts HOST:PORT to a URL, in which the % before an IPv6 zone is escaped. A URL keeps its own scheme.
+func makeBaseURL(scheme, address string) string {
 	if !strings.Contains(address, "://") {
-		address = "http://" + address
+		if host, rest, isIPv6 := strings.Cut(address, "]"); isIPv6 {
+			address = strings.Replace(host, "%", "%25", 1) + "]" + rest
+		}
+		address = scheme + "://" + address
 	}
-	baseURL, authorization := strings.TrimRight(address, "/"), "Bearer "+token
-	return &Client{
-		baseURL:       baseURL,
-		authorization: authorization,
-		pool:          newConnectionPool(baseURL, authorization, dial),
-		httpClient: &http.Client{Transport: &http.Transport{
-			DialContext:         dial,
-			MaxIdleConnsPerHost: maxIdleConnections,
-			IdleConnTimeout:     idleConnectionTimeout,
-			DisableCompression:  true,
-		}},
-	}
+	return strings.TrimRight(address, "/")
 }
 
 // Open returns a client of the node that runs on dataDirectory. The error
 // matches [os.ErrNotExist] if no node listens there. The address file outlives a
 // crash, so the server must prove on each connection that it has the token already.
-func Open(dataDirectory string) (*Client, error) {
+func Open(dataDirectory string, options ...Option) (*Client, error) {
 	address, err := os.ReadFile(filepath.Join(dataDirectory, AddressFileName))
 	if err != nil {
 		return nil, fmt.Errorf("no node is running on data directory %s: %w", dataDirectory, err)
@@ -84,7 +102,7 @@ func Open(dataDirectory string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newClient(strings.TrimSpace(string(address)), token, makeVerifyingDialer(token)), nil
+	return newClient(strings.TrimSpace(string(address)), token, makeVerifyingDialer(token), options), nil
 }
 
 // ReadToken returns the API token of the node that uses dataDirectory.
@@ -102,18 +120,19 @@ func (c *Client) GetBaseURL() string { return c.baseURL }
 // Close closes the idle connections. The client remains usable.
 func (c *Client) Close() {
 	c.httpClient.CloseIdleConnections()
-	if c.pool != nil {
-		c.pool.closeIdleConnections(0)
+	if stream := c.stream.Load(); stream != nil {
+		stream.drainCalls()
 	}
 }
 
 // sendRequest returns the status code and body of a 2xx response, or an error.
 func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) (int, []byte, error) {
-	send := c.sendThroughTransport
-	if c.pool != nil && (method == http.MethodGet || method == http.MethodPut) && len(body) <= maxPooledBodySize {
-		send = c.pool.sendRequest
+	response, err := c.openResponse(ctx, method, path, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
 	}
-	response, content, err := send(ctx, method, path, body) //nolint:bodyclose // send has consumed the body.
+	defer response.Body.Close()
+	content, err := readBody(response)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -124,27 +143,21 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, body []by
 }
 
 // openResponse returns a response of any status, whose body the caller closes.
-func (c *Client) openResponse(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+func (c *Client) openResponse(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header["Authorization"] = []string{c.authorization}
+	if method == http.MethodPut {
+		// This sends no header. It lets http.Transport repeat the request if the node has closed the idle connection.
+		request.Header["Idempotency-Key"] = nil
+	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		return nil, classifyTransportError(err)
 	}
 	return response, nil
-}
-
-func (c *Client) sendThroughTransport(ctx context.Context, method, path string, body []byte) (*http.Response, []byte, error) {
-	response, err := c.openResponse(ctx, method, path, body)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer response.Body.Close()
-	content, err := readBody(response)
-	return response, content, err
 }
 
 // readBody reads the body of response to its end, or fails.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -134,6 +136,40 @@ func TestWaitEndsBeforeTheDeadlineOfTheContext(t *testing.T) {
 		}
 		if wait, err := time.ParseDuration(<-waits); err != nil || wait > expected || wait < expected/2 {
 			t.Errorf("Wait of %v was sent as %v (%v); expected %v or a little less", requested, wait, err, expected)
+		}
+	}
+}
+
+func TestSubmitReplacesAConnectionThatTheNodeHasClosed(t *testing.T) {
+	var requestCount atomic.Int32
+	nodeClient := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 2 {
+			panic(http.ErrAbortHandler)
+		}
+		writeResponse(writer, http.StatusAccepted, `{"id":"a","state":"saved"}`)
+	})
+	for range 2 {
+		if _, err := nodeClient.Submit(t.Context(), Submission{ID: "a", Input: []byte("input")}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAddressMayHaveAnIPv6Zone(t *testing.T) {
+	for address, expected := range map[string]string{
+		"[fe80::1%wlan0]:7421": "[fe80::1%wlan0]:7421", "[fe80::1%25]:7421": "[fe80::1%25]:7421", "https://[fe80::1%25wlan0]:7421/": "[fe80::1%wlan0]:7421",
+	} {
+		pinned, err := NewPinned(address, "token", strings.Repeat("0", 64))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, nodeClient := range []*Client{New(address, "token"), pinned} {
+			nodeClient.httpClient.Transport.(*http.Transport).DialContext = func(_ context.Context, _, dialed string) (net.Conn, error) {
+				return nil, errors.New("dialed " + dialed)
+			}
+			if _, err := nodeClient.GetStatus(t.Context()); !strings.HasSuffix(err.Error(), "dialed "+expected) {
+				t.Errorf("address %s returned %v; expected a dial of %s", address, err, expected)
+			}
 		}
 	}
 }

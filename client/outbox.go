@@ -24,7 +24,9 @@ type Outbox struct {
 // Enqueue writes the job to the node's disk. The node submits it as soon as the
 // mesh is available, also after a restart. It ignores submission.Wait.
 func (c *Client) Enqueue(ctx context.Context, submission Submission) (*OutboxEntry, error) {
-	return putSubmission[OutboxEntry](ctx, c, "/v1/outbox/", submission)
+	return sendWithProgram(ctx, c, submission.Program, func() (*OutboxEntry, error) {
+		return putSubmission[OutboxEntry](ctx, c, "/v1/outbox/", &submission)
+	})
 }
 
 // GetOutbox returns the entries that the node has not been able to save.

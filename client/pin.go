@@ -22,9 +22,8 @@ func NewPinned(address, token, fingerprint string) (*Client, error) {
 	if err != nil || len(expected) != sha256.Size {
 		return nil, fmt.Errorf("fingerprint is %q; expected %d hexadecimal digits", fingerprint, hex.EncodedLen(sha256.Size))
 	}
-	if scheme, _, hasScheme := strings.Cut(address, "://"); !hasScheme {
-		address = "https://" + address
-	} else if !strings.EqualFold(scheme, "https") {
+	address = makeBaseURL("https", address)
+	if scheme, _, _ := strings.Cut(address, "://"); !strings.EqualFold(scheme, "https") {
 		return nil, fmt.Errorf("address is %q; a fingerprint needs https", address)
 	}
 	pinned := New(address, token)

@@ -51,6 +51,8 @@ type Submission struct {
 	Wait time.Duration
 	// IncludesPhases asks for Job.Phases.
 	IncludesPhases bool
+	// AvoidsStream sends the job in a request of its own, even while the client has a job stream.
+	AvoidsStream bool
 }
 
 // DeriveJobID returns an ID that depends only on the program and the input, so that sending them again runs nothing twice.
@@ -87,30 +89,63 @@ func (c *Client) InstallBuiltinProgram(ctx context.Context, name string) (*Progr
 
 // Submit returns the job once it is committed, or saved and submission.Wait has
 // elapsed. After an error that [IsRetryable], the job may or may not be saved.
+//
+// Concurrent calls with small inputs share one connection, and each returns as soon as its own job has an answer.
 func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error) {
+	return sendWithProgram(ctx, c, submission.Program, func() (*Job, error) { return c.sendJob(ctx, &submission) })
+}
+
+// sendJob never waits for a job stream to open: until then, each job is a PUT.
+func (c *Client) sendJob(ctx context.Context, submission *Submission) (*Job, error) {
+	// JSON cannot carry an ID with invalid UTF-8 to the node that refuses it.
+	if submission.AvoidsStream || len(submission.Input) > MaxStreamInputSize || model.ValidateJobID(submission.ID) != nil || ctx.Err() != nil {
+		return putSubmission[Job](ctx, c, "/v1/jobs/", submission)
+	}
+	isConcurrent := c.submissionCount.Add(1) > 1
+	defer c.submissionCount.Add(-1)
+	stream := c.findOpenStream(isConcurrent)
+	if stream != nil {
+		call := stream.startCall(&StreamRequest{
+			ID: submission.ID, Program: submission.Program.Digest, Input: submission.Input,
+			Wait: submission.computeWait(ctx).String(), IncludesPhases: submission.IncludesPhases,
+		})
+		if call != nil {
+			return stream.awaitAnswer(ctx, call)
+		}
+	}
 	return putSubmission[Job](ctx, c, "/v1/jobs/", submission)
 }
 
-func putSubmission[T any](ctx context.Context, c *Client, collection string, submission Submission) (*T, error) {
-	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest)
-	wait := submission.Wait
+func (s *Submission) computeWait(ctx context.Context) time.Duration {
+	wait := s.Wait
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		wait = min(wait, (time.Until(deadline) * 9 / 10).Round(time.Millisecond)) // The rest is for the answer.
 	}
-	if wait > 0 {
+	return max(wait, 0)
+}
+
+func putSubmission[T any](ctx context.Context, c *Client, collection string, submission *Submission) (*T, error) {
+	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest)
+	if wait := submission.computeWait(ctx); wait > 0 {
 		path += "&" + formatWait(wait)
 	}
 	if submission.IncludesPhases {
 		path += "&phases=true"
 	}
-	value, err := requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
-	if submission.Program.Module == nil || !errors.Is(err, CodeProgramMissing) {
+	return requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
+}
+
+// sendWithProgram calls send, and once more after it has uploaded a missing program.
+func sendWithProgram[T any](ctx context.Context, c *Client, program Program, send func() (*T, error)) (*T, error) {
+	value, err := send()
+	if program.Module == nil || !errors.Is(err, CodeProgramMissing) {
 		return value, err
 	}
-	if err := c.uploadShared(ctx, submission.Program); err != nil {
+	err = c.uploadShared(ctx, program)
+	if err != nil {
 		return nil, err
 	}
-	return requestJSON[T](ctx, c, http.MethodPut, path, submission.Input)
+	return send()
 }
 
 // uploadShared coalesces concurrent uploads of one program.

@@ -49,9 +49,13 @@ func parseDuration(query url.Values, name string, fallback time.Duration) (time.
 	if !query.Has(name) {
 		return fallback, nil
 	}
-	duration, err := time.ParseDuration(query.Get(name))
+	return parseDurationText(name, query.Get(name))
+}
+
+func parseDurationText(name, text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
 	if err != nil || duration < 0 {
-		return 0, newError(client.CodeInvalidRequest, "parameter %s is %q; expected a non-negative duration such as 30s", name, query.Get(name))
+		return 0, newError(client.CodeInvalidRequest, "parameter %s is %.256q; expected a non-negative duration such as 30s", name, text)
 	}
 	return duration, nil
 }
@@ -62,14 +66,18 @@ func parseWait(query url.Values) (time.Duration, error) {
 }
 
 func parseProgramDigest(query url.Values) (model.Digest, error) {
-	text, hasPrefix := strings.CutPrefix(query.Get("program"), "sha256:")
+	return parseDigestText(query.Get("program"))
+}
+
+func parseDigestText(program string) (model.Digest, error) {
+	text, hasPrefix := strings.CutPrefix(program, "sha256:")
 	var digest model.Digest
 	if hasPrefix && len(text) == hex.EncodedLen(len(digest)) {
 		if _, err := hex.Decode(digest[:], []byte(text)); err == nil {
 			return digest, nil
 		}
 	}
-	return digest, newError(client.CodeInvalidRequest, "parameter program is %q; expected sha256: and 64 hexadecimal digits, as POST /v1/programs returns", query.Get("program"))
+	return digest, newError(client.CodeInvalidRequest, "parameter program is %.256q; expected sha256: and 64 hexadecimal digits, as POST /v1/programs returns", program)
 }
 
 // checkPayloadSize refuses an oversized body before any of it is read.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	retryAfterSeconds = "1"
+	retryAfterSeconds = 1
 	// maxDiscardSize bounds the unread body that is consumed after an error response.
 	maxDiscardSize = 8 * model.MaxPayloadSize
 	// maxNamedDevices bounds the device IDs in a message; awaited_devices has them all.
@@ -80,7 +81,7 @@ var errorMappings = []struct {
 	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
 	{os.ErrDeadlineExceeded, client.CodeTimeout, "the request body did not arrive in time"},
 	{net.ErrClosed, client.CodeTimeout, "the request body stalled"},
-	{context.Canceled, client.CodeShuttingDown, "this node is stopping; retry with the same job ID on another node"},
+	{context.Canceled, client.CodeTimeout, "the client canceled the request or closed its sending side; repeat it, and keep the connection open until the response"},
 }
 
 func newError(code client.Code, format string, arguments ...any) *client.Error {
@@ -151,16 +152,27 @@ func describeAwaitedDevices(devices []string) string {
 	return " (waiting for devices " + strings.Join(devices, ", ") + ")"
 }
 
-func (s *Server) writeError(writer http.ResponseWriter, request request, err error) {
-	response := convertError(err)
-	statusCode := statusCodes[response.Code]
+// reportError returns the response for err, and counts it. A refusal also closes the stalled connections.
+func (s *Server) reportError(request request, err error) (response *client.Error, statusCode int) {
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(request.Context()), node.ErrClosed) {
+		err = node.ErrClosed
+	}
+	response = convertError(err)
+	statusCode = statusCodes[response.Code]
 	s.metrics.errors.WithLabelValues(string(response.Code)).Inc()
 	switch statusCode {
 	case http.StatusTooManyRequests:
-		writer.Header().Set("Retry-After", retryAfterSeconds)
 		s.connections.closeStalledConnections(time.Now())
 	case http.StatusInternalServerError:
 		s.config.Logger.Error("request failed", "method", request.Method, "path", request.URL.Path, "error", err)
+	}
+	return response, statusCode
+}
+
+func (s *Server) writeError(writer http.ResponseWriter, request request, err error) {
+	response, statusCode := s.reportError(request, err)
+	if statusCode == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterSeconds))
 	}
 	// Closing a socket with unread data resets it, and a client that is still
 	// sending would lose the response. So answer first, then consume the body.

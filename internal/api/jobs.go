@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,14 +15,30 @@ import (
 )
 
 func (s *Server) putJob(writer http.ResponseWriter, request request) error {
-	start := time.Now()
-	job, err := s.submitJob(request)
+	program, programErr := parseProgramDigest(request.query)
+	wait, waitErr := parseWait(request.query)
+	err := cmp.Or(programErr, waitErr, checkPayloadSize(request.ContentLength))
 	if err != nil {
-		s.recordError(err)
 		return err
 	}
+	submission := node.Submission{ID: request.jobID, Program: program, Input: request.Body, InputSize: request.ContentLength, Wait: wait}
+	job, err := s.runSubmission(request.Context(), submission, request.query.Get("phases") == "true")
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, getJobStatusCode(job), job)
+}
+
+// runSubmission is submitJob, recorded in the activity log and the metrics.
+func (s *Server) runSubmission(ctx context.Context, submission node.Submission, includesPhases bool) (*client.Job, error) {
+	start := time.Now()
+	job, err := s.submitJob(ctx, submission, includesPhases)
+	if err != nil {
+		s.recordError(err)
+		return nil, err
+	}
 	s.recordSubmission(start, job.ID, job.State, job.Outcome.DescribeFailure())
-	return writeJob(writer, job)
+	return job, nil
 }
 
 func (s *Server) recordSubmission(start time.Time, id string, state client.State, failure string) {
@@ -36,22 +53,8 @@ func (s *Server) recordError(err error) {
 	}
 }
 
-func (s *Server) submitJob(request request) (*client.Job, error) {
-	query := request.query
-	program, err := parseProgramDigest(query)
-	if err != nil {
-		return nil, err
-	}
-	wait, err := parseWait(query)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkPayloadSize(request.ContentLength); err != nil {
-		return nil, err
-	}
-	answer, spec, err := s.config.Device.Submit(request.Context(), node.Submission{
-		ID: request.jobID, Program: program, Input: request.Body, InputSize: request.ContentLength, Wait: wait,
-	})
+func (s *Server) submitJob(ctx context.Context, submission node.Submission, includesPhases bool) (*client.Job, error) {
+	answer, spec, err := s.config.Device.Submit(ctx, submission)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +62,7 @@ func (s *Server) submitJob(request request) (*client.Job, error) {
 	if answer.State != model.StateCommitted && (answer.State != model.StateSaved || answer.Receipt == nil) {
 		return nil, explainUnavailable(&answer)
 	}
-	job, err := s.convertAnswer(request.Context(), request.jobID, &answer)
+	job, err := s.convertAnswer(ctx, submission.ID, &answer)
 	switch {
 	case err != nil:
 		return nil, err
@@ -68,7 +71,7 @@ func (s *Server) submitJob(request request) (*client.Job, error) {
 	case answer.Phases != nil:
 		s.metrics.phases.addJob(answer.Phases)
 	}
-	if query.Get("phases") == "true" {
+	if includesPhases {
 		job.Phases = convertPhases(answer.Phases)
 	}
 	return job, nil
@@ -118,14 +121,14 @@ func (s *Server) writeAnswer(writer http.ResponseWriter, request request, answer
 	if err != nil {
 		return err
 	}
-	return writeJob(writer, job)
+	return writeJSON(writer, getJobStatusCode(job), job)
 }
 
-func writeJob(writer http.ResponseWriter, job *client.Job) error {
+func getJobStatusCode(job *client.Job) int {
 	if job.State == client.StateCommitted {
-		return writeJSON(writer, http.StatusOK, job)
+		return http.StatusOK
 	}
-	return writeJSON(writer, http.StatusAccepted, job)
+	return http.StatusAccepted
 }
 
 func (s *Server) getOutput(writer http.ResponseWriter, request request) error {

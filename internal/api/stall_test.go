@@ -133,3 +133,32 @@ func TestWaitAfterACompleteBodyIsNoStall(t *testing.T) {
 		t.Errorf("status is %d; expected 200", statusCode)
 	}
 }
+
+func TestSteadyDownloadIsNoStall(t *testing.T) {
+	t.Parallel()
+	const outputSize, sizePerInterval = 7 << 20, 10_000 // 100 kB/s
+	f := newFixture(t)
+	f.sendRequest("PUT", formatSubmitTarget("a")+"&wait=1s", strings.Repeat("x", outputSize), 200)
+	connection := f.openRequest(false, "GET /v1/jobs/a/output HTTP/1.1\r\nHost: x\r\nTOKEN\r\n\r\n")
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	for start, elapsed := time.Now(), time.Duration(0); elapsed < stallTimeout+2*time.Second; elapsed += stallCheckInterval {
+		time.Sleep(time.Until(start.Add(elapsed)))
+		_, err = io.CopyN(io.Discard, response.Body, sizePerInterval)
+		requireNoError(t, err)
+		f.server.connections.closeStalledConnections(time.Now())
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	requireNoError(t, err)
+}
+
+func TestHalfClosedRequestGetsItsCause(t *testing.T) {
+	f, _ := newBlockingFixture(t)
+	connection := f.openRequest(false, formatUpload("slow", 0))
+	requireNoError(t, connection.(*net.TCPConn).CloseWrite())
+	response, err := io.ReadAll(connection)
+	if text := string(response); err != nil || !strings.Contains(text, `"code":"timeout"`) || !strings.Contains(text, "closed its sending side") {
+		t.Errorf("response is %q, %v; expected a timeout that names the closed sending side", text, err)
+	}
+}

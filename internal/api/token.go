@@ -39,6 +39,8 @@ type credential struct {
 	expiresAt time.Time // for roleGuest
 }
 
+func (c credential) isExpired() bool { return c.role == roleGuest && !time.Now().Before(c.expiresAt) }
+
 // loadOrCreateToken keeps the token across restarts. The file has no trailing
 // newline, so that a script can put its content into a header unchanged.
 func loadOrCreateToken(dataDirectory string) (string, error) {

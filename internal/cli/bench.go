@@ -68,6 +68,7 @@ type benchCommand struct {
 	Zipf           float64             `group:"Load" placeholder:"EXPONENT" help:"Skew of the submitters, from 0 (uniform) to below 1."`
 	Submitters     int                 `group:"Load" placeholder:"N" help:"Send first attempts through only N nodes. Default: all."`
 	RefusalRetries int                 `group:"Load" placeholder:"N" help:"Resubmit at once, up to N times, after a 429 or 503. The job is a miss all the same."`
+	Stream         bool                `group:"Load" help:"Send concurrent jobs through one job stream per node, as the Go client does. Default: one PUT per job."`
 	Adversarial    bool                `group:"Load" help:"Add clients that race inputs under one ID or only read, and read every job back."`
 
 	Nodes    int     `group:"Local mesh" default:"5" help:"Number of node processes."`
@@ -184,7 +185,7 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 		Cluster: c.buildClusterConfig(),
 		Churn:   harness.Churn{RatePerMinute: c.Churn, ReturnShare: c.ChurnReturns},
 		Fault:   c.Fault, FaultTime: c.FaultAt, PauseDuration: c.PauseDuration,
-		Load: c.buildLoadConfig(), Warmup: c.Warmup, Duration: c.Duration, ReadsAllBack: c.Adversarial,
+		Load: c.buildLoadConfig(), Warmup: c.Warmup, Duration: c.Duration, ReadsAllBack: c.Adversarial, UsesStream: c.Stream,
 		StartTime: c.StartAt.time, Linger: c.Linger, RecordingPath: c.Record, Progress: console.Stderr,
 	}
 	if c.Linger == 0 && c.InviteFile != "" {

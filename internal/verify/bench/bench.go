@@ -50,6 +50,7 @@ type Config struct {
 	Load             load.Config
 	Warmup, Duration time.Duration
 	ReadsAllBack     bool
+	UsesStream       bool
 
 	// StartTime, if set, is when the warm-up begins, on every machine of a run.
 	StartTime time.Time
@@ -184,6 +185,7 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 	if r.driver, err = load.NewDriver(r.endpoints, origin); err != nil {
 		return err
 	}
+	r.driver.Recorder.UsesStream = r.config.UsesStream
 	if err := r.sleepUntil(ctx, 0); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func ReadEndpoints(reader io.Reader) (*EndpointSet, error) {
 		case len(endpoints) == MaxNodeCount:
 			return nil, fmt.Errorf("line %d exceeds the limit of %d endpoints", lineNumber, MaxNodeCount)
 		default:
-			endpoints = append(endpoints, &Endpoint{NodeIndex: len(endpoints), Client: client.New(fields[0], fields[1])})
+			endpoints = append(endpoints, &Endpoint{NodeIndex: len(endpoints), Client: client.New(fields[0], fields[1], withConnectionPool)})
 		}
 	}
 	if err := lines.Err(); err != nil {

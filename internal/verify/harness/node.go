@@ -117,7 +117,7 @@ func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	defer cancel()
 	var nodeClient *client.Client
 	err = pollUntil(ctx, func() bool {
-		nodeClient, _ = client.Open(node.DataDirectory)
+		nodeClient, _ = client.Open(node.DataDirectory, withConnectionPool)
 		return nodeClient != nil || process.lifetime.Err() != nil
 	})
 	if err != nil {

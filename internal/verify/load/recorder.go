@@ -27,6 +27,9 @@ const (
 
 // Recorder sends requests and records them. It is safe for concurrent use.
 type Recorder struct {
+	// UsesStream lets concurrent submissions share a job stream. It is set before the first request.
+	UsesStream bool
+
 	origin    time.Time
 	idPrefix  string
 	idCounter atomic.Uint64
@@ -75,7 +78,7 @@ func (r *Recorder) Submit(ctx context.Context, endpoint *harness.Endpoint, id st
 		JobID: id, Kind: history.KindSubmit, Node: endpoint.NodeIndex, Start: r.Now(),
 		Spec: job.spec, ExpectedResult: job.expectedResult, MinRunTime: job.minRunTime,
 	}
-	answer, err := endpoint.Client.Submit(ctx, client.Submission{ID: id, Program: job.program, Input: job.input, Wait: wait, IncludesPhases: true})
+	answer, err := endpoint.Client.Submit(ctx, client.Submission{ID: id, Program: job.program, Input: job.input, Wait: wait, IncludesPhases: true, AvoidsStream: !r.UsesStream})
 	return r.recordAnswer(&operation, answer, err)
 }
 

@@ -1,9 +1,10 @@
-package client
+package harness
 
 import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"cepheid.example/ceres/client"
 )
 
 // startCountingServer returns a server and the number of connections that it has accepted.
@@ -27,43 +30,45 @@ func startCountingServer(t *testing.T, handle http.HandlerFunc) (*httptest.Serve
 	return server, connectionCount
 }
 
-func echoBody(writer http.ResponseWriter, request *http.Request) {
+// echoInput answers a submission with a job whose output is the input.
+func echoInput(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	if request.Header.Get("Authorization") != "Bearer token" {
 		writer.WriteHeader(http.StatusUnauthorized)
 	}
-	if request.URL.Path == "/close" {
+	if request.URL.Path == "/v1/jobs/close" {
 		writer.Header().Set("Connection", "close")
 	}
-	writer.Write(body) // chunked above 2 KiB
+	_ = json.NewEncoder(writer).Encode(client.Job{Outcome: &client.Outcome{Output: body}}) // chunked above 2 KiB
 }
 
-func requireEcho(t *testing.T, nodeClient *Client, path string, size int) {
+func requireEcho(t *testing.T, nodeClient *client.Client, id string, size int) {
 	t.Helper()
-	body := bytes.Repeat([]byte{byte(size)}, size)
-	if _, content, err := nodeClient.sendRequest(t.Context(), http.MethodPut, path, body); err != nil || !bytes.Equal(content, body) {
-		t.Fatalf("PUT %s with %d bytes returned %d bytes, %v", path, size, len(content), err)
+	input := bytes.Repeat([]byte{byte(size)}, size)
+	job, err := nodeClient.Submit(t.Context(), client.Submission{ID: id, Input: input})
+	if err != nil || !bytes.Equal(job.Outcome.Output, input) {
+		t.Fatalf("job %q with %d bytes returned another output, or the error %v", id, size, err)
 	}
 }
 
 func TestPoolReusesAndReplacesConnections(t *testing.T) {
-	server, connectionCount := startCountingServer(t, echoBody)
-	nodeClient := New(server.URL, "token")
+	server, connectionCount := startCountingServer(t, echoInput)
+	nodeClient := client.New(server.URL, "token", withConnectionPool)
 	for _, step := range []struct {
 		name          string
 		prepare       func()
 		expectedCount int32
 	}{
 		{"first requests", func() {}, 1},
-		{"before the idle timeout", func() { nodeClient.pool.closeIdleConnections(idleConnectionTimeout) }, 1},
+		{"before the idle timeout", func() {}, 1},
 		{"closed by the server while idle", server.CloseClientConnections, 2},
-		{"Connection: close", func() { requireEcho(t, nodeClient, "/close", 1) }, 3},
+		{"Connection: close", func() { requireEcho(t, nodeClient, "close", 1) }, 3},
 		{"Client.Close", nodeClient.Close, 4},
-		{"a body for http.Transport", func() { requireEcho(t, nodeClient, "/", maxPooledBodySize+1) }, 5},
+		{"a body for http.Transport", func() { requireEcho(t, nodeClient, "a", maxPooledBodySize+1) }, 5},
 	} {
 		step.prepare()
 		for _, size := range []int{0, 1, readBufferSize + 1, maxPooledBodySize} {
-			requireEcho(t, nodeClient, "/", size)
+			requireEcho(t, nodeClient, "a", size)
 		}
 		if count := connectionCount.Load(); count != step.expectedCount {
 			t.Fatalf("%s: the server has accepted %d connections; expected %d", step.name, count, step.expectedCount)
@@ -74,21 +79,22 @@ func TestPoolReusesAndReplacesConnections(t *testing.T) {
 func TestCancellationEndsRequestAtBothEnds(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	handlerEnded := make(chan struct{})
-	nodeClient := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+	server, _ := startCountingServer(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut {
-			echoBody(writer, request)
+			echoInput(writer, request)
 			return
 		}
 		cancel()
 		<-request.Context().Done()
 		close(handlerEnded)
 	})
-	requireEcho(t, nodeClient, "/", 1)
-	if _, err := nodeClient.GetJob(ctx, "a", 0); !errors.Is(err, context.Canceled) || !IsRetryable(err) {
+	nodeClient := client.New(server.URL, "token", withConnectionPool)
+	requireEcho(t, nodeClient, "a", 1)
+	if _, err := nodeClient.GetJob(ctx, "a", 0); !errors.Is(err, context.Canceled) || !client.IsRetryable(err) {
 		t.Errorf("GetJob returned %v; expected a connection error with context.Canceled", err)
 	}
 	<-handlerEnded
-	requireEcho(t, nodeClient, "/", 2)
+	requireEcho(t, nodeClient, "a", 2)
 }
 
 func TestMalformedResponseFailsAndEndsItsConnection(t *testing.T) {
@@ -112,17 +118,21 @@ func TestMalformedResponseFailsAndEndsItsConnection(t *testing.T) {
 				socket.Close()
 			}
 		}()
-		nodeClient := New(listener.Addr().String(), "token")
-		if job, err := nodeClient.GetJob(t.Context(), "a", 0); err == nil || len(nodeClient.pool.idle) > 0 {
-			t.Errorf("%s: GetJob returned %+v, %v and left %d idle connections", name, job, err, len(nodeClient.pool.idle))
+		pool := &connectionPool{}
+		nodeClient := client.New(listener.Addr().String(), "token", client.WithRoundTripper(func(base *http.Transport) http.RoundTripper {
+			pool.base = base
+			return pool
+		}))
+		if job, err := nodeClient.GetJob(t.Context(), "a", 0); err == nil || len(pool.idle) > 0 {
+			t.Errorf("%s: GetJob returned %+v, %v and left %d idle connections", name, job, err, len(pool.idle))
 		}
 		listener.Close()
 	}
 }
 
 func TestTokenCannotAddHeaders(t *testing.T) {
-	server, connectionCount := startCountingServer(t, echoBody)
-	if _, err := New(server.URL, "token\r\nInjected: 1").GetStatus(t.Context()); err == nil || connectionCount.Load() != 0 {
+	server, connectionCount := startCountingServer(t, echoInput)
+	if _, err := client.New(server.URL, "token\r\nInjected: 1", withConnectionPool).GetStatus(t.Context()); err == nil || connectionCount.Load() != 0 {
 		t.Errorf("GetStatus returned %v after %d connections; expected an error and none", err, connectionCount.Load())
 	}
 }
