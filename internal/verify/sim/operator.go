@@ -23,7 +23,12 @@ func (s *simulation) pauseWorkers(d *device, duration time.Duration) {
 	}
 	s.tracef("%s pauses its workers for %v", d.name, duration)
 	p.workersPausedUntil = s.now + duration
-	p.scheduleCallback(0, func() { p.core.SetAcceptingJobs(false) })
+	p.scheduleCallback(0, func() {
+		// Repeated pauses of the process can put this callback after resumeWorkers.
+		if p.workersPausedUntil > p.now {
+			p.core.SetAcceptingJobs(false)
+		}
+	})
 	p.scheduleCallback(duration, p.resumeWorkers)
 }
 
