@@ -26,7 +26,17 @@ Clones in different histories no longer exchange priorities. The tie test passes
 
 Images of the mesh's current view made no fork at all: their branch looked like its successor, so the originals followed it, and the jobs since the images were lost. A member with a quorum now answers a branch that it has not voted for with a view of its own. One that has only missed the vote follows up to 6 s later.
 
-"An idle side never wins" is no total order, because three histories fork at different epochs. Three that meet within the same seconds can each lose to the next. Their records stay on the disks. That case is untested.
+"An idle side never wins" is no total order, because three histories fork at different epochs. With histories of 5, 3 and 4 devices that meet at once, 15 of 100 seeds did not merge. In the one that I traced, each lost to the next and no quorum remained. A cycle needs a history that wins with one rank and loses with a lower one. One rank for all its forks would let an idle side win, so a history now waits 15 s before it fixes a different rank. That left 4 of 300.
+
+Those had another cause, as did 2 of 300 seeds in which two sides lose their quorums while they meet. One device held a rank above the other side's, while the rest of its side had moved, so it waited for good with its jobs. It now moves once half of its view has answered from another history under new IDs. Both tests pass 300 seeds. Two sides that both gave way were never seen.
+
+## Forks without a branch
+
+A severe recovery had to decide a change that its side had accepted, which started no branch, and then timed out (1 of about 265,000 seeds). Its devices had another view than the majority, with the same branch hash, and neither followed nor moved.
+
+My first fix flagged the decision, so that the next view started a branch. A scripted test showed that this is too late: with both sides in the same epoch, the majority gave up its history for the remnant's. The minority of a severe recovery now ignores such a change, since its quorum never promised to meet the others'. Images cannot do that, because they look like a power cut. A device that gets a decision with another parent therefore presents its view as a branch. Clones among those devices displaced their originals and then left, which stopped 7 of 100 seeds, so a clone must now install the views before it is admitted.
+
+One case remains. Nine originals commit 20 jobs and stop, images of their last view start, and the originals return: 0 to 8 of the jobs were missing from their groups in five seeds, and no fork was reported. The views equal those of a power cut, so only the records differ. C7 after every branch would find them, at the price of verifying every copy after every power cut. It was not built.
 
 ## The loser's records
 
@@ -38,6 +48,8 @@ Images of the mesh's current view made no fork at all: their branch looked like 
 | Start C7 with the view that records the fork, and dispute the later records at once | Chosen. It also finds the jobs that a winner made of old images lacks from before the fork. |
 
 The store is converted in place, which removed the second store, its copy and the list. Later ballots mean nothing in the other history, and become zero. A ballot just above the shared ones would keep more order, but could override a write that only the winner knows. Delays of 10 and 20 s for uncommitted records stand in for the lost order. If they do not suffice, the result is a listed conflict.
+
+Zero alone was wrong for a job from before the fork (1 of about 265,000 seeds): the later ballot had replaced a confirmed `Saved`, so the coverage that the device regained was false. Each branch now stores the ballots of the uncommitted records. Restoring the whole records would pin their blobs and discard the loser's outcome. A `Done` at the `Saved`'s own ballot could tie with the winner's, so it takes the one below. An unconfirmed ballot of the one epoch in which the views may differ still becomes zero, as does every later ballot of a loser that has no branch.
 
 In the simulator, with field links and 256 shards, 8 of 20 devices committed 20,000 jobs again within 40 and 50 s (two seeds, sampled every 10 s). A new job at each sample took at most 0.5 s. The price is one verification of all copies for each fork, as after a recovery.
 
