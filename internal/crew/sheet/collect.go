@@ -21,7 +21,7 @@ const (
 )
 
 // indexPrefixes start the records that only help a sender find other sheets. No state depends on them.
-var indexPrefixes = []string{contentIndexPrefix, siteIndexPrefix, indexPrefix + "name/"}
+var indexPrefixes = []string{contentIndexPrefix, deliveryIndexPrefix, indexPrefix + "name/"}
 
 var tallyPrograms = programs.ListDigests(ProgramName)
 
@@ -103,27 +103,25 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 	}
 }
 
-// addAbsentSites reads the earlier sheets of the open sites that have none on day or the previous day.
+// addAbsentSites reads the stock counts of unlisted days, for the open sites that have none on a listed one.
 func (c *collector) addAbsentSites(ctx context.Context, resolution *Resolution, day string) (*Resolution, error) {
-	expected, present := resolution.findExpectedSites(day), resolution.findLatestSheets(day, day)
-	var searches []*version
-	for id, entries := range c.records.logs {
-		first, site := entries[0], cmp.Or(entries[0].Sites...)
-		if strings.HasPrefix(id, firstSheetPrefix) && isDay(day) && first.Day < day && !c.isListed(first.Day) &&
-			first.Day > max(expected[site].day, present[site].day, resolution.getSiteList(day).closingDays[site]) {
-			searches = append(searches, &version{tallyJob: &tallyJob{sites: first.Sites}, scope: first.Day})
+	expected, closingDays := resolution.findExpectedSites(day), resolution.getSiteList(day).closingDays
+	var ids []string
+	for log, entries := range c.records.logs {
+		for _, entry := range entries {
+			site := cmp.Or(entry.Sites...)
+			if strings.HasPrefix(log, stockIndexPrefix) && entry.Day > closingDays[site] && entry.Day < day && !c.isListed(entry.Day) &&
+				!expected[site].needsStockCount && !resolution.hasStockCount(day, site) {
+				ids = append(ids, entry.ID)
+			}
 		}
 	}
-	if len(searches) == 0 || len(c.failures) > 0 {
+	if len(ids) == 0 || len(c.failures) > 0 || !isDay(day) {
 		return resolution, nil
 	}
-	r, ids := c.newRequest(ctx), make([][]string, len(searches))
+	r := c.newRequest(ctx)
 	r.records, r.isListingReused = c.records, true
-	r.err = runConcurrently(searches, func(index int, search *version) (err error) {
-		ids[index], err = c.findNeighbors(ctx, search)
-		return err
-	})
-	r.loadSheets(slices.Concat(ids...)...)
+	r.loadSheets(ids...)
 	return c.records.Resolve(""), r.err
 }
 
@@ -169,7 +167,7 @@ func (s *Service) MakeDayFilter(day string) model.ListFilter {
 	tally, _ := s.tally.getReference() // the module is embedded
 	filter := model.ListFilter{
 		Prefix: cmp.Or(prefix, undatedPrefix), Programs: []model.Digest{tally.Digest, recordDigest},
-		ExcludedPrefixes: append(slices.Clip(indexPrefixes), ProgramName+"/####-##-##/", firstSheetPrefix+hashKey(day)),
+		ExcludedPrefixes: append(slices.Clip(indexPrefixes), ProgramName+"/####-##-##/", stockIndexPrefix+hashKey(day)),
 	}
 	for _, text := range tallyPrograms {
 		released, _ := hex.DecodeString(strings.TrimPrefix(text, "sha256:")) // the list is embedded
@@ -225,7 +223,7 @@ func (c *collector) addPage(ctx context.Context, page model.ListPage) error {
 	return runConcurrently(partialJobs, func(_ int, listed model.ListedJob) error {
 		saved, err := c.readJob(ctx, listed.ID, max(0, time.Until(deadline)))
 		if saved != nil {
-			err = c.addJob(ctx, c.records, saved)
+			err = c.addJob(ctx, c.records, listed.ID, saved)
 		}
 		if saved == nil || err != nil {
 			c.records.addJob(&tallyJob{id: listed.ID, state: client.SheetPending, reason: "its outcome cannot be read now"}, nil)
@@ -234,10 +232,10 @@ func (c *collector) addPage(ctx context.Context, page model.ListPage) error {
 	})
 }
 
-func (s *Service) addJob(ctx context.Context, records *Records, saved *job) error {
+func (s *Service) addJob(ctx context.Context, records *Records, id string, saved *model.Answer) error {
 	output, err := s.readOutput(ctx, saved)
 	if err == nil {
-		records.AddOutcome(saved.id, saved.Spec, saved.Outcome, output)
+		records.AddOutcome(id, saved.Spec, saved.Outcome, output)
 	}
 	return err
 }

@@ -27,7 +27,7 @@ func isDay(text string) bool {
 
 // listDays returns the days of the day log. The last one is the mesh's current
 // day, which checks the clocks: devices without internet often have wrong ones.
-func listDays(entries []record) (days []string) {
+func listDays(entries []*record) (days []string) {
 	for _, entry := range entries {
 		if isDay(entry.ID) {
 			days = append(days, entry.ID)

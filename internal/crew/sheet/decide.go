@@ -140,7 +140,7 @@ func (s *Service) Assign(ctx context.Context, id, day string) (client.Sheet, err
 		if v := r.versions[versionID]; v.day != day || !v.isDated {
 			r.appendToSheet(versionID, entry)
 		}
-		r.updateIndex(versionID, false)
+		r.updateIndex(versionID)
 	}
 	return r.openSheet(id).finish()
 }
@@ -151,8 +151,7 @@ func (r *request) announceDay(id, day string) error {
 		return r.err
 	}
 	prefix := dayPattern.FindString(id)
-	_, err := r.appendEntry(r.ctx, assignmentPrefix+hashKey(day, prefix)+"/", record{ID: prefix, Day: day}, 0)
-	return err
+	return r.appendEntry(r.ctx, assignmentPrefix+hashKey(day, prefix)+"/", &record{ID: prefix, Day: day}, 0)
 }
 
 // Undo cancels a decision about a sheet, in every log that has it. Only an owner may cancel an assignment.
@@ -170,7 +169,7 @@ func (s *Service) Undo(ctx context.Context, id, token string, isOwner bool) (cli
 		for _, v := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
 			if hasToken(v.entries, token) && hasEntry(v.entries, record{Action: actionReplace, Token: token}) == isIntent {
 				r.appendToSheet(v.id, record{Action: actionUndo, Token: token})
-				r.updateIndex(v.id, false)
+				r.updateIndex(v.id)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (c *chain) getLatest() *tallyJob { return c.jobs[len(c.jobs)-1] }
 // getLastEntry returns nil for a record or log that does not exist.
 func (r *Records) getLastEntry(log string) *record {
 	if entries := r.logs[log]; len(entries) > 0 {
-		return &entries[len(entries)-1]
+		return entries[len(entries)-1]
 	}
 	return nil
 }
@@ -66,12 +66,12 @@ func (r *Records) needsImport(id string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.jobs[id] != nil &&
-		(r.jobs[id].isLegacy() || !slices.ContainsFunc(r.logs[formatSheetLog(id)], func(entry record) bool { return entry.ID == id && entry.Action == actionSend }))
+		(r.jobs[id].isLegacy() || !slices.ContainsFunc(r.logs[formatSheetLog(id)], func(entry *record) bool { return entry.ID == id && entry.Action == actionSend }))
 }
 
 // importJobs returns the entries of each imported job, by its ID. prefix is that of Resolve.
-func (r *Records) importJobs(prefix string) map[string][]record {
-	imported, chains, scopes := map[string][]record{}, map[string]*chain{}, map[string][]*chain{}
+func (r *Records) importJobs(prefix string) map[string][]*record {
+	imported, chains, scopes := map[string][]*record{}, map[string]*chain{}, map[string][]*chain{}
 	for id, job := range r.jobs {
 		if originalID, _ := splitRevisions(id); r.needsImport(id) {
 			chains[originalID] = cmp.Or(chains[originalID], &chain{originalID: originalID})
@@ -86,7 +86,7 @@ func (r *Records) importJobs(prefix string) map[string][]record {
 			return cmp.Or(slices.Compare(getRevisionNumbers(left), getRevisionNumbers(right)), strings.Compare(left.id, right.id))
 		})
 		if moved := r.getLastEntry(id + movedSuffix); moved != nil && len(c.jobs) == 1 && (r.jobs[moved.ID] != nil || strings.HasPrefix(id, undatedPrefix)) {
-			imported[id] = []record{{Action: actionMove, Others: []string{moved.ID}}}
+			imported[id] = []*record{{Action: actionMove, Others: []string{moved.ID}}}
 			continue
 		}
 		c.assignedDay = cmp.Or(r.getLastEntry(assignmentPrefix+hashKey(id)+"/"), &record{}).Day
@@ -98,37 +98,37 @@ func (r *Records) importJobs(prefix string) map[string][]record {
 		for _, c := range chains {
 			r.importChain(imported, c, scope)
 			if verdict := comparer.judgeChain(c); verdict != nil {
-				imported[c.getLatest().id] = append(imported[c.getLatest().id], *verdict)
+				imported[c.getLatest().id] = append(imported[c.getLatest().id], verdict)
 			}
 		}
 	}
 	return imported
 }
 
-func (r *Records) importChain(imported map[string][]record, c *chain, scope string) {
+func (r *Records) importChain(imported map[string][]*record, c *chain, scope string) {
 	previousID := ""
 	for _, job := range c.jobs {
-		var entries []record
+		var entries []*record
 		if job.isLegacy() {
-			entries = append(entries, record{Action: actionImport, Others: []string{previousID}, legacyGroup: scope, IsDated: r.logs[c.originalID+datedSuffix] != nil})
+			entries = append(entries, &record{Action: actionImport, Others: []string{previousID}, legacyGroup: scope, IsDated: r.logs[c.originalID+datedSuffix] != nil})
 		}
 		if job.state == client.SheetWithdrawn {
-			imported[job.id] = append(entries, record{Action: actionMove, Others: []string{cmp.Or(previousID, c.originalID)}})
+			imported[job.id] = append(entries, &record{Action: actionMove, Others: []string{cmp.Or(previousID, c.originalID)}})
 			continue
 		}
 		if c.assignedDay != "" {
-			entries = append(entries, record{Action: actionAssign, Token: hashKey(actionAssign, c.originalID), Day: c.assignedDay})
+			entries = append(entries, &record{Action: actionAssign, Token: hashKey(actionAssign, c.originalID), Day: c.assignedDay})
 		}
 		if previousID != "" {
 			token := hashKey(actionReplace, job.id)
-			imported[previousID] = append(imported[previousID], record{Action: actionReplaced, Token: token, Others: []string{job.id}})
-			entries = append(entries, record{Action: actionReplace, Token: token, Others: []string{previousID}})
+			imported[previousID] = append(imported[previousID], &record{Action: actionReplaced, Token: token, Others: []string{job.id}})
+			entries = append(entries, &record{Action: actionReplace, Token: token, Others: []string{previousID}})
 		}
 		imported[job.id], previousID = entries, job.id
 	}
 	for _, job := range c.jobs {
 		if c.getLatest().state == client.SheetWithdrawn {
-			imported[job.id] = append(imported[job.id], record{Action: actionWithdraw, Token: hashKey(actionWithdraw, c.originalID)})
+			imported[job.id] = append(imported[job.id], &record{Action: actionWithdraw, Token: hashKey(actionWithdraw, c.originalID)})
 		}
 	}
 }

@@ -3,7 +3,6 @@ package sheet
 import (
 	"context"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,68 +12,67 @@ import (
 )
 
 // A sender finds the other sheets of a site in the site index, because a listing reads every job of the mesh.
-// The index has one record for a site's first sheet of a day, and a log each for its later stock counts and deliveries.
+// The index has a log for each siteKey, which may hold a sheet twice.
 
 const indexRepairTimeout = 3 * time.Second
 
-func formatFirstSheetID(scope, site string) string {
-	return firstSheetPrefix + hashKey(scope) + "/" + hashKey(site)
-}
-
 func formatSiteLog(key siteKey) string {
-	return siteIndexPrefix + hashKey(key.scope, key.site, strconv.FormatBool(key.isDelivery)) + "/"
+	prefix := stockIndexPrefix
+	if key.isDelivery {
+		prefix = deliveryIndexPrefix
+	}
+	return prefix + hashKey(key.scope) + "/" + hashKey(key.site, key.deliveryHash) + "/"
 }
 
-// indexSheet reports whether v is the first sheet of all its sites. isNew means that no log can have it yet.
-func (s *Service) indexSheet(ctx context.Context, v *version, isNew bool) (isFirst bool, err error) {
-	var hasEarlier atomic.Bool
-	err = runConcurrently(v.sites, func(_ int, site string) error {
-		entry, log := record{ID: v.id}, formatSiteLog(siteKey{v.scope, site, v.isDelivery})
-		first, err := s.writeRecord(ctx, formatFirstSheetID(v.scope, site), record{ID: v.id, Day: v.day, Sites: []string{site}})
-		if err != nil || first.ID == v.id {
+// indexSheet adds v to the index, and reports whether that has a sheet with which v may be in conflict.
+// If mayBeIndexed is set, it searches the logs for v first.
+func (s *Service) indexSheet(ctx context.Context, v *version, mayBeIndexed bool) (bool, error) {
+	var hasNeighbors atomic.Bool
+	err := runConcurrently(v.listSiteKeys(), func(_ int, key siteKey) error {
+		if key.isDelivery != v.isDelivery {
+			first, err := s.readJob(ctx, formatSiteLog(key)+"0", 0)
+			hasNeighbors.CompareAndSwap(false, first != nil)
 			return err
 		}
-		hasEarlier.Store(true)
-		var entries []record
-		if isNew {
-			entry.index, err = s.findLogEnd(ctx, log)
-		} else {
-			entries, err = s.readLog(ctx, log, 0)
-			entry.index = len(entries)
-		}
-		if err == nil && !slices.ContainsFunc(entries, func(other record) bool { return other.ID == v.id }) {
-			_, err = s.appendEntry(ctx, log, entry, 0)
-		}
+		entry := &record{ID: v.id, Day: v.day, Sites: []string{key.site}}
+		err := s.appendToIndex(ctx, formatSiteLog(key), entry, mayBeIndexed)
+		hasNeighbors.CompareAndSwap(false, entry.index > 0 && v.mayConflictWith(key))
 		return err
 	})
-	return !hasEarlier.Load(), err
+	return hasNeighbors.Load(), err
+}
+
+// appendToIndex takes one request for a site's first sheet.
+func (s *Service) appendToIndex(ctx context.Context, log string, entry *record, mayBeIndexed bool) error {
+	_, isOwn, err := s.submitRecord(ctx, log+"0", *entry, 0)
+	if err != nil || isOwn {
+		return err
+	}
+	var entries []*record
+	if mayBeIndexed {
+		entries, err = s.readLog(ctx, log, 0)
+		entry.index = len(entries)
+	} else {
+		entry.index, err = s.findLogEnd(ctx, log)
+	}
+	if err != nil || slices.ContainsFunc(entries, func(other *record) bool { return other.ID == entry.ID }) {
+		return err
+	}
+	return s.appendEntry(ctx, log, entry, 0)
 }
 
 // findNeighbors returns the IDs of the indexed sheets with which v may be in conflict.
 func (s *Service) findNeighbors(ctx context.Context, v *version) (ids []string, err error) {
-	found := make([][3][]record, len(v.sites))
-	err = runConcurrently(v.sites, func(index int, site string) error {
-		return runSteps(func() error {
-			saved, err := s.readJob(ctx, formatFirstSheetID(v.scope, site), 0)
-			if saved != nil {
-				found[index][0] = make([]record, 1)
-				found[index][0][0], err = s.decodeRecord(ctx, saved)
-			}
-			return err
-		}, func() (err error) {
-			found[index][1], err = s.readLog(ctx, formatSiteLog(siteKey{v.scope, site, false}), 0)
-			return err
-		}, func() (err error) {
-			if !v.isDelivery {
-				found[index][2], err = s.readLog(ctx, formatSiteLog(siteKey{v.scope, site, true}), 0)
-			}
-			return err
-		})
-	})
-	for _, parts := range found {
-		for _, entry := range slices.Concat(parts[:]...) {
-			ids = append(ids, entry.ID)
+	keys := v.listSiteKeys()
+	logs := make([][]*record, len(keys))
+	err = runConcurrently(keys, func(index int, key siteKey) (err error) {
+		if v.mayConflictWith(key) {
+			logs[index], err = s.readLog(ctx, formatSiteLog(key), 0)
 		}
+		return err
+	})
+	for _, entry := range slices.Concat(logs...) {
+		ids = append(ids, entry.ID)
 	}
 	return ids, err
 }
@@ -93,7 +91,7 @@ func (s *Service) repairIndex(ctx context.Context, resolution *Resolution, sheet
 	ids = ids[:min(len(ids), 2*maxDetailedQuestions)]
 	slices.Sort(ids)
 	_ = runConcurrently(slices.Compact(ids), func(_ int, id string) error { // the next sum tries again
-		_, err := s.indexSheet(ctx, resolution.versions[id], false)
+		_, err := s.indexSheet(ctx, resolution.versions[id], true)
 		return err
 	})
 }
@@ -105,7 +103,7 @@ type importCache struct {
 }
 
 type importedDay struct {
-	entries    map[string][]record    // by job ID
+	entries    map[string][]*record   // by job ID
 	idsBySite  map[[2]string][]string // by scope and site
 	idsByLog   map[string]string
 	isComplete bool

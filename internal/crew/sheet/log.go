@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // The IDs of records and the names of logs; see docs/sheets.md.
 const (
-	indexPrefix        = "ceres/"
-	dayLog             = indexPrefix + "day/"
-	siteDecisionLog    = indexPrefix + "site-decision/"
-	contentIndexPrefix = indexPrefix + "content/"
-	siteIndexPrefix    = indexPrefix + "site/"
-	firstSheetPrefix   = indexPrefix + "first/"
-	sheetLogSuffix     = "/ceres/"
+	indexPrefix         = "ceres/"
+	dayLog              = indexPrefix + "day/"
+	siteDecisionLog     = indexPrefix + "site-decision/"
+	contentIndexPrefix  = indexPrefix + "content/"
+	stockIndexPrefix    = indexPrefix + "stock/"
+	deliveryIndexPrefix = indexPrefix + "delivery/"
+	sheetLogSuffix      = "/ceres/"
 	// assignmentPrefix starts the records that tell every sum that Day has sheets under the prefix of ID.
 	assignmentPrefix = ProgramName + "/assignment/"
 	// undatedPrefix starts the IDs of the queued sheets whose day is in doubt.
@@ -74,18 +75,35 @@ type record struct {
 }
 
 // listEffective omits the entries that are undone, and the empty ones of foreign jobs.
-func listEffective(entries []record) []record {
+func listEffective(entries []*record) []*record {
 	undoneTokens := map[string]bool{}
 	for _, entry := range entries {
 		if entry.Action == actionUndo {
 			undoneTokens[entry.Token] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(entries), func(entry record) bool { return entry.Action == "" || undoneTokens[entry.Token] })
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *record) bool { return entry.Action == "" || undoneTokens[entry.Token] })
+}
+
+// parseRecord returns an empty record for the output of a foreign job, which an earlier release accepted under a reserved ID.
+func parseRecord(id string, output []byte) *record {
+	value := &record{}
+	_ = json.Unmarshal(output, value) // fails only for a foreign job
+	_, value.index = cutLogIndex(id)
+	return value
+}
+
+// writeRecord returns the value of record id, which is value unless another was written first.
+func (s *Service) writeRecord(ctx context.Context, id string, value record) (*record, error) {
+	saved, isOwn, err := s.submitRecord(ctx, id, value, 0)
+	if err != nil || isOwn {
+		return &value, err
+	}
+	return s.decodeRecord(ctx, id, saved)
 }
 
 // submitRecord returns the job that holds id, and whether it has value.
-func (s *Service) submitRecord(ctx context.Context, id string, value record, wait time.Duration) (*job, bool, error) {
+func (s *Service) submitRecord(ctx context.Context, id string, value record, wait time.Duration) (*model.Answer, bool, error) {
 	input, err := json.Marshal(value)
 	if err != nil {
 		return nil, false, err
@@ -93,61 +111,52 @@ func (s *Service) submitRecord(ctx context.Context, id string, value record, wai
 	return s.submitJob(ctx, id, s.record, input, wait)
 }
 
-// writeRecord returns the value of record id, which is value unless another was written first.
-func (s *Service) writeRecord(ctx context.Context, id string, value record) (record, error) {
-	saved, isOwn, err := s.submitRecord(ctx, id, value, 0)
-	if err != nil || isOwn {
-		return value, err
+// readRecord returns nil if the record was never saved.
+func (s *Service) readRecord(ctx context.Context, id string) (*record, error) {
+	saved, err := s.readJob(ctx, id, 0)
+	if saved == nil {
+		return nil, err
 	}
-	return s.decodeRecord(ctx, saved)
+	return s.decodeRecord(ctx, id, saved)
 }
 
-// decodeRecord returns an empty record for a foreign job, which an earlier release accepted under a reserved ID.
-func (s *Service) decodeRecord(ctx context.Context, saved *job) (value record, err error) {
+func (s *Service) decodeRecord(ctx context.Context, id string, saved *model.Answer) (*record, error) {
 	if saved.Spec.Program.Digest != recordDigest {
-		return value, nil
+		return parseRecord(id, nil), nil
 	}
-	committed, err := s.requireOutcome(ctx, saved)
+	committed, err := s.requireOutcome(ctx, id, saved)
 	if err != nil {
-		return value, err
+		return nil, err
 	}
 	output, err := s.readOutput(ctx, committed)
-	_ = json.Unmarshal(output, &value) // fails only for a foreign job
-	return value, err
+	return parseRecord(id, output), err
 }
 
 // readLog returns the entries of a log from startIndex on. It doubles its concurrent reads in each round.
-func (s *Service) readLog(ctx context.Context, log string, startIndex int) ([]record, error) {
-	var entries []record
+func (s *Service) readLog(ctx context.Context, log string, startIndex int) ([]*record, error) {
+	var entries []*record
 	for {
 		round := make([]*record, max(2, len(entries)))
 		errs := make([]error, len(round))
-		_ = runConcurrently(errs, func(offset int, _ error) error {
-			index := startIndex + len(entries) + offset
-			saved, err := s.readJob(ctx, log+strconv.Itoa(index), 0)
-			if saved != nil {
-				round[offset] = &record{}
-				*round[offset], err = s.decodeRecord(ctx, saved)
-				round[offset].index = index
-			}
-			errs[offset] = err // matters only before the end of the log
-			return nil
+		_ = runConcurrently(round, func(offset int, _ *record) error {
+			round[offset], errs[offset] = s.readRecord(ctx, log+strconv.Itoa(startIndex+len(entries)+offset))
+			return nil // an error matters only before the end of the log
 		})
 		for offset, entry := range round {
 			if entry == nil || errs[offset] != nil {
 				return entries, errs[offset]
 			}
-			entries = append(entries, *entry)
+			entries = append(entries, entry)
 		}
 	}
 }
 
-// appendEntry writes entry at the first free index from entry.index on, and returns it with that index.
-func (s *Service) appendEntry(ctx context.Context, log string, entry record, wait time.Duration) (record, error) {
+// appendEntry writes entry at the first free index from entry.index on, and sets entry.index to that.
+func (s *Service) appendEntry(ctx context.Context, log string, entry *record, wait time.Duration) error {
 	for ; ; entry.index++ {
-		_, isOwn, err := s.submitRecord(ctx, log+strconv.Itoa(entry.index), entry, wait)
+		_, isOwn, err := s.submitRecord(ctx, log+strconv.Itoa(entry.index), *entry, wait)
 		if err != nil || isOwn {
-			return entry, err
+			return err
 		}
 	}
 }
@@ -155,7 +164,7 @@ func (s *Service) appendEntry(ctx context.Context, log string, entry record, wai
 // findLogEnd returns the length of a log, by exponential search.
 func (s *Service) findLogEnd(ctx context.Context, log string) (length int, err error) {
 	for step, isGrowing := 1, true; step > 0 && err == nil; {
-		var saved *job
+		var saved *model.Answer
 		saved, err = s.readJob(ctx, log+strconv.Itoa(length+step-1), 0)
 		if saved != nil {
 			length += step
@@ -176,24 +185,24 @@ type cachedLog struct {
 	lifetime time.Duration
 
 	mutex    sync.Mutex
-	entries  []record
+	entries  []*record
 	readTime time.Time
 }
 
-func (l *cachedLog) getEntries() (entries []record, isFresh bool) {
+func (l *cachedLog) getEntries() (entries []*record, isFresh bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Clip(l.entries), time.Since(l.readTime) < l.lifetime
 }
 
-func (l *cachedLog) setEntries(entries []record) {
+func (l *cachedLog) setEntries(entries []*record) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.entries, l.readTime = entries, time.Now()
 }
 
 // refreshLog returns the known entries even if it fails. It rereads the last one, which a recovery or a fork may have removed.
-func (s *Service) refreshLog(ctx context.Context, log *cachedLog) ([]record, error) {
+func (s *Service) refreshLog(ctx context.Context, log *cachedLog) ([]*record, error) {
 	known, isFresh := log.getEntries()
 	if isFresh {
 		return known, nil

@@ -107,26 +107,18 @@ func IsRecord(id string, spec model.Spec) bool {
 	return spec.Program.Digest == recordDigest && revisionNumbers == nil
 }
 
-// job is a job that is saved or committed.
-type job struct {
-	id string
-	model.Answer
-}
-
-func (j *job) isPending() bool { return j.Outcome == nil }
-
 // DescribeFailure returns the whole reason why a job did not succeed, or "" if it did.
 func DescribeFailure(outcome *model.Outcome) string {
 	return client.DescribeFailure(outcome.Limit.String(), outcome.ExitCode, string(outcome.Stderr))
 }
 
 // readJob returns nil if the job was never saved.
-func (s *Service) readJob(ctx context.Context, id string, wait time.Duration) (*job, error) {
+func (s *Service) readJob(ctx context.Context, id string, wait time.Duration) (*model.Answer, error) {
 	answer, err := s.device.Get(ctx, id, wait)
-	return convertAnswer(id, answer, err)
+	return convertAnswer(answer, err)
 }
 
-func convertAnswer(id string, answer model.Answer, err error) (*job, error) {
+func convertAnswer(answer model.Answer, err error) (*model.Answer, error) {
 	switch {
 	case err != nil:
 		return nil, err
@@ -135,23 +127,23 @@ func convertAnswer(id string, answer model.Answer, err error) (*job, error) {
 	case answer.State == model.StateNotFound:
 		return nil, nil
 	}
-	return &job{id, answer}, nil
+	return &answer, nil
 }
 
-// requireOutcome returns saved once it is committed.
-func (s *Service) requireOutcome(ctx context.Context, saved *job) (*job, error) {
-	if !saved.isPending() {
+// requireOutcome returns the answer about the saved job id once that is committed.
+func (s *Service) requireOutcome(ctx context.Context, id string, saved *model.Answer) (*model.Answer, error) {
+	if saved.Outcome != nil {
 		return saved, nil
 	}
-	committed, err := s.readJob(ctx, saved.id, outcomeTimeout)
-	if err == nil && (committed == nil || committed.isPending()) {
-		err = newError(client.CodeTimeout, "job %q has not run within %v, so the sheet's state is not known yet; repeating the request is safe", saved.id, outcomeTimeout)
+	committed, err := s.readJob(ctx, id, outcomeTimeout)
+	if err == nil && (committed == nil || committed.Outcome == nil) {
+		err = newError(client.CodeTimeout, "job %q has not run within %v, so the sheet's state is not known yet; repeating the request is safe", id, outcomeTimeout)
 	}
 	return committed, err
 }
 
 // submitJob returns the job that holds id, and whether it has the submitted spec.
-func (s *Service) submitJob(ctx context.Context, id string, program *program, input []byte, wait time.Duration) (*job, bool, error) {
+func (s *Service) submitJob(ctx context.Context, id string, program *program, input []byte, wait time.Duration) (*model.Answer, bool, error) {
 	module, err := program.getReference()
 	if err != nil {
 		return nil, false, err
@@ -172,18 +164,18 @@ func (s *Service) submitJob(ctx context.Context, id string, program *program, in
 			answer, spec, err = submit()
 		}
 	}
-	saved, err := convertAnswer(id, answer, err)
+	saved, err := convertAnswer(answer, err)
 	if saved == nil && err == nil {
 		err = &UnavailableError{}
 	}
 	return saved, answer.Spec == spec, err
 }
 
-func (s *Service) readOutput(ctx context.Context, saved *job) ([]byte, error) {
-	if saved.isPending() {
+func (s *Service) readOutput(ctx context.Context, saved *model.Answer) ([]byte, error) {
+	if saved.Outcome == nil {
 		return nil, nil
 	}
-	reader, err := s.device.OpenOutput(ctx, &saved.Answer)
+	reader, err := s.device.OpenOutput(ctx, saved)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package sheet
 import (
 	"cmp"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,11 +21,10 @@ type Records struct {
 
 	mutex      sync.Mutex
 	jobs       map[string]*tallyJob
-	logs       map[string][]record // by name; a record outside any log is under its ID
-	pendingIDs []string            // of the records whose values are not committed yet
+	logs       map[string][]*record // by name; a record outside any log is under its ID
+	pendingIDs []string             // of the records whose values are not committed yet
 	// names holds each spelling once, so that a row takes 16 bytes. keys holds their folded forms.
 	names, keys []supply.Name
-	siteKeys    []string // of names
 	nameIndexes map[supply.Name]int
 }
 
@@ -57,7 +55,7 @@ func (j *tallyJob) hasSite(site string) bool {
 
 // NewRecords returns an empty set.
 func NewRecords() *Records {
-	return &Records{jobs: map[string]*tallyJob{}, logs: map[string][]record{}, nameIndexes: map[supply.Name]int{}}
+	return &Records{jobs: map[string]*tallyJob{}, logs: map[string][]*record{}, nameIndexes: map[supply.Name]int{}}
 }
 
 // AddOutcome is Add for a job whose outcome is nil while it is pending.
@@ -110,14 +108,11 @@ func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
 		if !isKnown {
 			nameIndex = len(r.names)
 			r.nameIndexes[total.Name], r.names, r.keys = nameIndex, append(r.names, total.Name), append(r.keys, total.Fold())
-			if index > 0 && totals[index-1].Site == total.Site {
-				r.siteKeys = append(r.siteKeys, r.siteKeys[added.rows[index-1].nameIndex])
-			} else {
-				r.siteKeys = append(r.siteKeys, supply.FoldSite(total.Site))
-			}
 		}
 		added.rows[index] = row{nameIndex, total.Quantity}
-		siteNames[r.siteKeys[nameIndex]] = r.names[nameIndex].Site
+		if index == 0 || totals[index-1].Site != total.Site {
+			siteNames[supply.FoldSite(total.Site)] = r.names[nameIndex].Site
+		}
 	}
 	added.sites = slices.Sorted(maps.Keys(siteNames))
 	for _, site := range added.sites {
@@ -135,17 +130,15 @@ func (r *Records) addRecord(listed *client.ListedJob) {
 		r.pendingIDs = append(r.pendingIDs, listed.ID)
 		return
 	}
-	log, index := cutLogIndex(listed.ID)
-	entry := record{index: index}
-	_ = json.Unmarshal(listed.Result.Output, &entry) // fails only for a foreign job
-	r.addEntries(log, entry)
+	log, _ := cutLogIndex(listed.ID)
+	r.addEntries(log, parseRecord(listed.ID, listed.Result.Output))
 }
 
-func (r *Records) addEntries(log string, entries ...record) {
+func (r *Records) addEntries(log string, entries ...*record) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range entries {
-		position, isKnown := slices.BinarySearchFunc(r.logs[log], entry.index, func(known record, index int) int { return cmp.Compare(known.index, index) })
+		position, isKnown := slices.BinarySearchFunc(r.logs[log], entry.index, func(known *record, index int) int { return cmp.Compare(known.index, index) })
 		if !isKnown {
 			r.logs[log] = slices.Insert(r.logs[log], position, entry)
 		}

@@ -17,14 +17,15 @@ import (
 type request struct {
 	*Service
 	*Resolution
-	ctx context.Context
-	err error
-	id  string // of the sheet
+	ctx   context.Context
+	err   error
+	id    string // of the sheet
+	isNew bool   // the request wrote the first entry of the sheet's log
 	// token starts the token of each decision, so a request that is repeated with it decides nothing twice.
 	token     string
 	startTime time.Time // or when it was queued
 	isLoaded  map[string]bool
-	imported  map[string][]record
+	imported  map[string][]*record
 	// isListed holds the days that the request has listed. If isListingReused is set, an earlier listing is enough.
 	isListed        map[string]bool
 	isListingReused bool
@@ -33,18 +34,18 @@ type request struct {
 // MakeToken returns a new ID for a decision or a queued sheet.
 func MakeToken() string { return strings.ToLower(rand.Text()[:10]) }
 
-func hasToken(entries []record, token string) bool {
-	return token != "" && slices.ContainsFunc(entries, func(entry record) bool { return entry.Token == token && entry.Action != actionSend })
+func hasToken(entries []*record, token string) bool {
+	return token != "" && slices.ContainsFunc(entries, func(entry *record) bool { return entry.Token == token && entry.Action != actionSend })
 }
 
-func hasEntry(entries []record, entry record) bool {
-	return slices.ContainsFunc(entries, func(other record) bool { return other.Token == entry.Token && other.Action == entry.Action })
+func hasEntry(entries []*record, entry record) bool {
+	return slices.ContainsFunc(entries, func(other *record) bool { return other.Token == entry.Token && other.Action == entry.Action })
 }
 
 func (s *Service) newRequest(ctx context.Context) *request {
 	return &request{
 		Service: s, Resolution: &Resolution{records: NewRecords()}, ctx: ctx, token: MakeToken(), startTime: s.getTime(),
-		isLoaded: map[string]bool{"": true}, imported: map[string][]record{}, isListed: map[string]bool{},
+		isLoaded: map[string]bool{"": true}, imported: map[string][]*record{}, isListed: map[string]bool{},
 	}
 }
 
@@ -90,7 +91,7 @@ func (r *request) loadJob(id string, wait time.Duration) error {
 	if saved == nil {
 		return err
 	}
-	return r.addJob(r.ctx, r.records, saved)
+	return r.addJob(r.ctx, r.records, id, saved)
 }
 
 func (r *request) loadLog(id string) error {
@@ -144,7 +145,7 @@ func (r *request) findSheet(id string) string {
 // getUnindexedSheets returns the imported jobs of a day that did not begin under this release.
 func (r *request) getUnindexedSheets(day string) *importedDay {
 	entries, _ := r.days.getEntries()
-	isEntry := func(entry record) bool { return entry.ID == day }
+	isEntry := func(entry *record) bool { return entry.ID == day }
 	if !slices.ContainsFunc(entries, isEntry) && isDay(day) {
 		entries, _ = r.refreshLog(r.ctx, &r.days) // without it, the day is listed
 	}
@@ -189,8 +190,8 @@ func (r *request) appendToSheet(id string, entry record) {
 		return
 	}
 	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getDeviceName()
-	entry, r.err = r.appendEntry(r.ctx, log, entry, outcomeTimeout)
-	r.records.addEntries(log, entry)
+	r.err = r.appendEntry(r.ctx, log, &entry, outcomeTimeout)
+	r.records.addEntries(log, &entry)
 	r.resolveRecords()
 }
 
@@ -200,11 +201,11 @@ func (r *request) makeDecision(action string, question client.Question, otherIDs
 }
 
 // updateIndex enters a sheet under its current day and kind.
-func (r *request) updateIndex(id string, isNew bool) (isFirst bool) {
+func (r *request) updateIndex(id string) (hasNeighbors bool) {
 	if r.err == nil {
-		isFirst, r.err = r.indexSheet(r.ctx, r.versions[id], isNew)
+		hasNeighbors, r.err = r.indexSheet(r.ctx, r.versions[id], !r.isNew)
 	}
-	return isFirst
+	return hasNeighbors
 }
 
 // finish returns the sheet's state with its totals.

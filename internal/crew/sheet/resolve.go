@@ -13,8 +13,8 @@ import (
 // version is a sheet with the effect of its log.
 type version struct {
 	*tallyJob
-	entries []record // all, with the undone ones
-	sent    record   // the entry with actionSend, which an imported job lacks
+	entries []*record // all, with the undone ones
+	sent    *record   // the entry with actionSend, or notSent
 	// order decides which of two conflicting sheets is asked about. It comes from clocks, so no total depends on it.
 	order                            int64
 	day, legacyGroup                 string
@@ -34,10 +34,13 @@ type version struct {
 	relative *version // its parent in a union-find forest
 }
 
+// notSent stands for the first entry of a job that was not sent as a sheet under this release.
+var notSent = &record{}
+
 func (v *version) applyEntry(entry *record) {
 	switch entry.Action {
 	case actionSend:
-		v.sent, v.order, v.isDelivery, v.targetIDs = *entry, entry.Time.UnixMicro(), entry.IsDelivery, entry.Others
+		v.sent, v.order, v.isDelivery, v.targetIDs = entry, entry.Time.UnixMicro(), entry.IsDelivery, entry.Others
 	case actionReorder:
 		v.order = entry.Time.UnixMicro()
 	case actionRepeat:
@@ -87,7 +90,7 @@ func (v *version) isLive() bool {
 	return v.state == client.SheetCounted && !v.isWithdrawn && v.duplicatedID == "" && v.aliasedID == ""
 }
 
-func (v *version) isImported() bool { return v.sent.Action == "" }
+func (v *version) isImported() bool { return v.sent == notSent }
 
 func compareOrder(left, right *version) int {
 	return cmp.Or(cmp.Compare(left.order, right.order), cmp.Compare(len(left.id), len(right.id)), strings.Compare(left.id, right.id))
@@ -100,25 +103,41 @@ type Resolution struct {
 	// claims holds the live sheets that are not replaced, in the order of their arrival at the site.
 	claims    map[siteKey][]claim
 	families  map[*version][]*version // the same sheets, by findFamily
-	copies    map[copyKey][]*version  // the deliveries among them that have a deliveryHash
 	siteLists map[string]*siteList    // by day
 }
 
+// siteKey selects a site's stock counts, its deliveries, or only those with one deliveryHash.
 type siteKey struct {
-	scope, site string
-	isDelivery  bool
+	scope, site  string
+	isDelivery   bool
+	deliveryHash string
 }
 
-type copyKey struct{ scope, deliveryHash string }
+// listSiteKeys returns the keys that select v, or sheets with which it may be in conflict.
+func (v *version) listSiteKeys() (keys []siteKey) {
+	for _, site := range v.sites {
+		keys = append(keys, siteKey{v.scope, site, false, ""}, siteKey{v.scope, site, true, ""})
+	}
+	if v.isDelivery && v.deliveryHash != "" && len(v.sites) > 0 {
+		keys = append(keys, siteKey{v.scope, v.sites[0], true, v.deliveryHash})
+	}
+	return keys
+}
 
-// claim is a sheet at one site, where it has the position of first.
+// mayConflictWith is false only for deliveries with different cells, which add to each other.
+func (v *version) mayConflictWith(key siteKey) bool {
+	return !v.isDelivery || !key.isDelivery || key.deliveryHash != ""
+}
+
+// claim is a sheet under one siteKey, where it has the position of first.
 type claim struct{ sheet, first *version }
 
-// findFirstAt returns the earliest sheet of v's kind at site among v and those that it replaces.
-func (v *version) findFirstAt(site string) *version {
+// findFirstAt returns the earliest sheet of v's kind with the site and hash of key, among v and those that it replaces.
+func (v *version) findFirstAt(key siteKey) *version {
 	first := v
 	for _, member := range v.lineage[1:] {
-		if member.isDelivery == v.isDelivery && member.hasSite(site) && compareOrder(member, first) < 0 {
+		isSelected := member.hasSite(key.site) && (key.deliveryHash == "" || key.deliveryHash == member.deliveryHash)
+		if member.isDelivery == v.isDelivery && isSelected && compareOrder(member, first) < 0 {
 			first = member
 		}
 	}
@@ -141,10 +160,10 @@ func findScope(id, day, prefix string) string {
 	return getDirectory(id) + "*"
 }
 
-func (r *Records) resolveWithImports(imported map[string][]record, prefix string) *Resolution {
+func (r *Records) resolveWithImports(imported map[string][]*record, prefix string) *Resolution {
 	resolution := &Resolution{
 		records: r, versions: r.makeVersions(imported),
-		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, copies: map[copyKey][]*version{}, siteLists: map[string]*siteList{},
+		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
 	}
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
 	sentByInput := map[[2]string]string{}
@@ -177,7 +196,7 @@ func (r *Records) resolveWithImports(imported map[string][]record, prefix string
 	return resolution
 }
 
-func (r *Records) makeVersions(imported map[string][]record) map[string]*version {
+func (r *Records) makeVersions(imported map[string][]*record) map[string]*version {
 	versions := make(map[string]*version, len(r.jobs))
 	for id, job := range r.jobs {
 		versions[id] = &version{tallyJob: job, entries: slices.Clip(imported[id])}
@@ -193,10 +212,9 @@ func (r *Records) makeVersions(imported map[string][]record) map[string]*version
 		}
 	}
 	for _, v := range versions {
-		v.day, v.order = GetDay(v.id), math.MaxInt64
-		entries := listEffective(v.entries)
-		for index := range entries {
-			v.applyEntry(&entries[index])
+		v.day, v.order, v.sent = GetDay(v.id), math.MaxInt64, notSent
+		for _, entry := range listEffective(v.entries) {
+			v.applyEntry(entry)
 		}
 	}
 	return versions
@@ -226,12 +244,10 @@ func (r *Resolution) addClaims(versions []*version) {
 			continue
 		}
 		r.families[v.findFamily()] = append(r.families[v.findFamily()], v)
-		if key := (copyKey{v.scope, v.deliveryHash}); v.isDelivery && v.deliveryHash != "" {
-			r.copies[key] = append(r.copies[key], v)
-		}
-		for _, site := range v.sites {
-			key := siteKey{v.scope, site, v.isDelivery}
-			r.claims[key] = append(r.claims[key], claim{v, v.findFirstAt(site)})
+		for _, key := range v.listSiteKeys() {
+			if key.isDelivery == v.isDelivery {
+				r.claims[key] = append(r.claims[key], claim{v, v.findFirstAt(key)})
+			}
 		}
 	}
 	for _, claims := range r.claims {
@@ -288,24 +304,14 @@ func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool)
 	for _, other := range others {
 		isListed[other] = true
 	}
-	for _, other := range r.copies[copyKey{v.scope, v.deliveryHash}] {
-		if !v.isDelivery || len(others) >= maxCount || !includesLater && other == v {
-			break
-		}
-		if !isListed[other] && !areAdded(v, other, func(*version) bool { return true }) {
-			others, isListed[other] = append(others, other), true
-		}
-	}
-	for _, site := range v.sites {
-		first := v.findFirstAt(site)
-		for _, isDelivery := range []bool{false, true} {
-			for _, other := range r.claims[siteKey{v.scope, site, isDelivery}] {
-				if isDelivery && v.isDelivery || len(others) >= maxCount || !includesLater && compareOrder(other.first, first) > 0 {
-					break
-				}
-				if !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(site) }) {
-					others, isListed[other.sheet] = append(others, other.sheet), true
-				}
+	for _, key := range v.listSiteKeys() {
+		first := v.findFirstAt(key)
+		for _, other := range r.claims[key] {
+			if !v.mayConflictWith(key) || len(others) >= maxCount || !includesLater && compareOrder(other.first, first) > 0 {
+				break
+			}
+			if !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(key.site) }) {
+				others, isListed[other.sheet] = append(others, other.sheet), true
 			}
 		}
 	}

@@ -23,7 +23,6 @@ type sending struct {
 	client.SheetSubmission
 	fingerprint string
 	queuedDay   string
-	isNew       bool // this call wrote the first entry of the sheet's log
 }
 
 func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
@@ -121,8 +120,8 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if r.IsDelivery && !r.getSheet().isDelivery {
 		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
 	}
-	isFirst := r.updateIndex(r.id, r.isNew)
-	if !isFirst || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).entries) > 0 {
+	hasNeighbors := r.updateIndex(r.id)
+	if hasNeighbors || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).entries) > 0 {
 		r.loadNeighbors()
 	}
 	r.orderAfterNeighbors()
@@ -147,7 +146,7 @@ func (r *sending) claimContent(sent record) {
 	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
 	sent.Name, sent.Device = r.Name, r.getDeviceName()
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
-	var claimed, first record
+	var claimed, first *record
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
 		claimed, err = r.writeRecord(r.ctx, log+"0", sent)
 		return err
@@ -162,6 +161,9 @@ func (r *sending) claimContent(sent record) {
 		steps = append(steps, func() error { return r.announceDay(sent.ID, day) })
 	}
 	r.err = runSteps(steps...)
+	if r.err != nil {
+		return
+	}
 	r.id, r.isNew = cmp.Or(claimed.ID, sent.ID), claimed.Token == sent.Token
 	r.isLoaded[r.id] = r.isNew
 	r.records.addEntries(log, claimed)
@@ -170,7 +172,7 @@ func (r *sending) claimContent(sent record) {
 		r.appendToSheet(r.id, sent)
 	}
 	r.linkTargets(claimed.Others)
-	if r.err == nil && first.ID != "" && formatSheetLog(first.ID) != log {
+	if r.err == nil && first != nil && first.ID != "" && formatSheetLog(first.ID) != log {
 		r.noteRepetition(first.ID)
 	}
 }
@@ -179,7 +181,7 @@ func (r *sending) claimContent(sent record) {
 func (r *sending) noteRepetition(firstID string) {
 	entries, err := r.readLog(r.ctx, formatSheetLog(firstID), 0)
 	r.err = err
-	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
+	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry *record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
 	r.appendToSheet(r.id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
 }
 
@@ -190,10 +192,10 @@ func (r *sending) runTally() {
 	}
 	saved, _, err := r.submitJob(r.ctx, r.id, r.tally, r.Content, r.Wait)
 	if err == nil && (r.Replaces != "" || r.IsSeparate) {
-		saved, err = r.requireOutcome(r.ctx, saved)
+		saved, err = r.requireOutcome(r.ctx, r.id, saved)
 	}
 	if err == nil {
-		err = r.addJob(r.ctx, r.records, saved)
+		err = r.addJob(r.ctx, r.records, r.id, saved)
 	}
 	r.err = err
 	r.resolveRecords()
@@ -237,7 +239,7 @@ func (r *sending) applyAnswers() {
 		r.appendToSheet(r.id, r.makeDecision(actionReplace, ""))
 	} else if r.Replaces != "" && r.Replaces != r.id {
 		// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
-		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry record) bool {
+		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry *record) bool {
 			isEarlier := entry.Device == r.getDeviceName() && entry.Time.Before(r.startTime)
 			return !isEarlier && (entry.Action == actionWithdraw || entry.Action == actionReplaced || entry.Action == actionUndo)
 		})
@@ -264,6 +266,7 @@ func (r *sending) applyAnswers() {
 // indexWhenCommitted may fail, because a sum repairs the index.
 func (s *Service) indexWhenCommitted(ctx context.Context, id string) {
 	r := s.newRequest(ctx)
+	r.isNew = true
 	r.err = r.loadJob(id, indexingTimeout)
-	r.updateIndex(r.findSheet(id), false)
+	r.updateIndex(r.findSheet(id))
 }

@@ -62,24 +62,23 @@ func (r *Resolution) listUnknownSites(v *version) []string {
 	})
 }
 
-// presence is what a site has sent on a day, or is expected to.
-type presence struct {
-	name, day, reason string
-	hasStockCount     bool
+// expectation is why a site must report.
+type expectation struct {
+	name, reason    string
+	needsStockCount bool
 }
 
-// findLatestSheets returns what each site has sent on its latest day from firstDay to lastDay.
-func (r *Resolution) findLatestSheets(firstDay, lastDay string) map[string]presence {
-	sites := map[string]presence{}
-	for key, claims := range r.claims {
-		known, first := sites[key.site], claims[0].sheet
-		if isDay(key.scope) && key.scope >= firstDay && key.scope <= lastDay && (key.scope > known.day || key.scope == known.day && !key.isDelivery) {
-			index, _ := slices.BinarySearch(first.sites, key.site)
-			hasStockCount := !key.isDelivery && slices.ContainsFunc(claims, func(c claim) bool { return c.sheet.deliveryHash == "" })
-			sites[key.site] = presence{first.siteNames[index], key.scope, "it reported on " + key.scope, hasStockCount}
-		}
-	}
-	return sites
+// getSiteName returns the spelling in a sheet of day, which must have one for site.
+func (r *Resolution) getSiteName(day, site string) string {
+	_, isFound := r.claims[siteKey{scope: day, site: site}]
+	first := r.claims[siteKey{scope: day, site: site, isDelivery: !isFound}][0].sheet
+	index, _ := slices.BinarySearch(first.sites, site)
+	return first.siteNames[index]
+}
+
+// hasStockCount ignores a sheet of quantities received, although it was not sent as a delivery.
+func (r *Resolution) hasStockCount(day, site string) bool {
+	return slices.ContainsFunc(r.claims[siteKey{scope: day, site: site}], func(c claim) bool { return c.sheet.deliveryHash == "" })
 }
 
 // findPreviousDay returns the latest day before day that has a sheet with totals, or "".
@@ -92,43 +91,52 @@ func (r *Resolution) findPreviousDay(day string) (previousDay string) {
 	return previousDay
 }
 
-// findExpectedSites returns the listed sites, and those that have reported since they were
-// last closed. After a day with only deliveries, a site is expected on just the next day with sheets.
-func (r *Resolution) findExpectedSites(day string) map[string]presence {
-	list, previousDay := r.getSiteList(day), r.findPreviousDay(day)
-	expected := r.findLatestSheets("", previousDay)
-	maps.DeleteFunc(expected, func(site string, latest presence) bool {
-		return list.closingDays[site] >= latest.day || !latest.hasStockCount && latest.day < previousDay
-	})
+// findExpectedSites returns the listed sites, and those that have sent, since they
+// were last closed, a stock count on any earlier day or a delivery on the previous one.
+func (r *Resolution) findExpectedSites(day string) map[string]expectation {
+	list, previousDay, expected := r.getSiteList(day), r.findPreviousDay(day), map[string]expectation{}
+	for _, key := range slices.SortedFunc(maps.Keys(r.claims), func(left, right siteKey) int { return cmp.Compare(left.scope, right.scope) }) {
+		isOpen := isDay(key.scope) && key.scope < day && key.scope > list.closingDays[key.site]
+		hasStockCount := r.hasStockCount(key.scope, key.site)
+		if isOpen && (hasStockCount || key.scope == previousDay && !expected[key.site].needsStockCount) {
+			expected[key.site] = expectation{r.getSiteName(key.scope, key.site), "it reported on " + key.scope, hasStockCount}
+		}
+	}
 	for site, name := range list.listed {
-		expected[site] = presence{name, day, "it is on the list of sites", true}
+		expected[site] = expectation{name, "it is on the list of sites", true}
 	}
 	return expected
 }
 
 // addSiteReports compares the sites of the sum's day with the expected ones.
 func (r *Resolution) addSiteReports(sum *client.Sum, unreachableCount int) {
-	list, present, expected := r.getSiteList(sum.Day), r.findLatestSheets(sum.Day, sum.Day), r.findExpectedSites(sum.Day)
+	list, expected := r.getSiteList(sum.Day), r.findExpectedSites(sum.Day)
 	sum.SiteDecisions = list.decisions
 	if len(expected) == 0 && !list.acceptsAbsence {
 		sum.UnreachableDevices = unreachableCount
 	}
+	present := map[string]expectation{}
+	for key := range r.claims {
+		if key.scope == sum.Day {
+			present[key.site] = expectation{name: r.getSiteName(key.scope, key.site)}
+		}
+	}
 	sites := maps.Clone(present)
 	maps.Copy(sites, expected)
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
-		actual, isPresent := present[site]
+		_, hasSheet := present[site]
 		_, isExpected := expected[site]
 		report := client.SiteReport{Site: sites[site].name, State: client.SiteSilent}
 		switch {
 		case !isExpected && len(expected) > 0 && list.closingDays[site] != sum.Day:
 			report.State = client.SiteNew
-		case isPresent && (actual.hasStockCount || !sites[site].hasStockCount):
+		case r.hasStockCount(sum.Day, site) || hasSheet && !sites[site].needsStockCount:
 			report.State = client.SiteReported
 		case list.closingDays[site] == sum.Day:
 			report.State = client.SiteClosed
 		case list.excused[site] != "":
 			report.State = client.SiteExcused
-		case isPresent:
+		case hasSheet:
 			report.Reason = sites[site].reason + ", and has a delivery but no stock count"
 		default:
 			report.Reason = sites[site].reason + ", and has no sheet"
@@ -156,13 +164,13 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 	}
 	decision.ID = cmp.Or(decision.ID, MakeToken())
 	entry := record{Action: string(decision.Action), Token: decision.ID, Day: decision.Day, Sites: decision.Sites, index: len(entries)}
-	if !isOwner && slices.ContainsFunc(append(entries, entry), func(other record) bool {
+	if !isOwner && slices.ContainsFunc(append(entries, &entry), func(other *record) bool {
 		return other.Token == entry.Token && (other.Action == string(client.SiteExpect) || other.Action == string(client.SiteClose))
 	}) {
 		return decision, newError(client.CodeForbidden, "changing the list of sites needs the node's own token, not a guest token")
 	}
 	if !hasEntry(entries, entry) {
-		_, err = s.appendEntry(ctx, siteDecisionLog, entry, outcomeTimeout)
+		err = s.appendEntry(ctx, siteDecisionLog, &entry, outcomeTimeout)
 	}
 	return decision, err
 }
