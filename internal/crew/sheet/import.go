@@ -46,8 +46,10 @@ func getRevisionNumbers(job *tallyJob) []uint64 {
 
 // chain is an original job with its revisions. Earlier releases stored a withdrawal as a revision.
 type chain struct {
-	originalID, assignedDay string
-	jobs                    []*tallyJob
+	originalID, scope string
+	jobs              []*tallyJob
+	rank              int      // see rankChain
+	totalHashes       []uint64 // see profileChain
 }
 
 func (c *chain) getLatest() *tallyJob { return c.jobs[len(c.jobs)-1] }
@@ -69,68 +71,109 @@ func (r *Records) needsImport(id string) bool {
 		(r.jobs[id].isLegacy() || !slices.ContainsFunc(r.logs[formatSheetLog(id)], func(entry *record) bool { return entry.ID == id && entry.Action == actionSend }))
 }
 
-// importJobs returns the entries of each imported job, by its ID. prefix is that of Resolve.
-func (r *Records) importJobs(prefix string) map[string][]*record {
-	imported, chains, scopes := map[string][]*record{}, map[string]*chain{}, map[string][]*chain{}
-	for id, job := range r.jobs {
-		if originalID, _ := splitRevisions(id); r.needsImport(id) {
-			chains[originalID] = cmp.Or(chains[originalID], &chain{originalID: originalID})
-			chains[originalID].jobs = append(chains[originalID].jobs, job)
-		}
-	}
-	for id, c := range chains {
-		if original := r.jobs[id]; original != nil && !slices.Contains(c.jobs, original) {
-			c.jobs = append(c.jobs, original) // a sent sheet with a revision
-		}
-		slices.SortFunc(c.jobs, func(left, right *tallyJob) int {
-			return cmp.Or(slices.Compare(getRevisionNumbers(left), getRevisionNumbers(right)), strings.Compare(left.id, right.id))
-		})
-		if moved := r.getLastEntry(id + movedSuffix); moved != nil && len(c.jobs) == 1 && (r.jobs[moved.ID] != nil || strings.HasPrefix(id, undatedPrefix)) {
-			imported[id] = []*record{{Action: actionMove, Others: []string{moved.ID}}}
-			continue
-		}
-		c.assignedDay = cmp.Or(r.getLastEntry(assignmentPrefix+hashKey(id)+"/"), &record{}).Day
-		scope := findScope(id, cmp.Or(c.assignedDay, GetDay(id)), prefix)
-		scopes[scope] = append(scopes[scope], c)
-	}
-	for scope, chains := range scopes {
-		comparer := newLegacyComparer(r, scope, chains)
-		for _, c := range chains {
-			r.importChain(imported, c, scope)
-			if verdict := comparer.judgeChain(c); verdict != nil {
-				imported[c.getLatest().id] = append(imported[c.getLatest().id], verdict)
-			}
-		}
-	}
-	return imported
+// importer is one call of importJobs.
+type importer struct {
+	*Records
+	entries      map[string][]*record // by job ID
+	isMoveTarget map[string]bool
+	earlier      map[[2]string][]*chain // by scope, and by each key with which a later chain is compared
 }
 
-func (r *Records) importChain(imported map[string][]*record, c *chain, scope string) {
+func (m *importer) addEntry(id string, entry *record) { m.entries[id] = append(m.entries[id], entry) }
+
+// importJobs returns the entries of each imported job, by its ID. prefix is that of Resolve.
+func (r *Records) importJobs(prefix string) map[string][]*record {
+	m := &importer{r, map[string][]*record{}, map[string]bool{}, map[[2]string][]*chain{}}
+	var chains []*chain
+	for id, jobs := range r.groupRevisions() {
+		if moved := r.getLastEntry(id + movedSuffix); moved != nil && len(jobs) == 1 && (r.jobs[moved.ID] != nil || strings.HasPrefix(id, undatedPrefix)) {
+			m.addEntry(id, &record{Action: actionMove, Others: []string{moved.ID}})
+		} else {
+			chains = append(chains, m.importChain(id, jobs, prefix))
+		}
+	}
+	for log, entries := range r.logs {
+		if strings.HasSuffix(log, movedSuffix) {
+			m.isMoveTarget[entries[0].ID] = true
+		}
+	}
+	slices.SortFunc(chains, compareChains)
+	for _, c := range chains {
+		if verdict := cmp.Or(m.findDuplicate(c), m.checkRevisions(c)); verdict != nil {
+			m.addEntry(c.getLatest().id, verdict)
+		} else {
+			m.compareWithEarlier(c)
+		}
+	}
+	return m.entries
+}
+
+// groupRevisions returns the imported jobs by their original IDs, in the order of their revisions.
+func (r *Records) groupRevisions() map[string][]*tallyJob {
+	groups := map[string][]*tallyJob{}
+	for id, job := range r.jobs {
+		if originalID, _ := splitRevisions(id); r.needsImport(id) {
+			groups[originalID] = append(groups[originalID], job, cmp.Or(r.jobs[originalID], job)) // the original may be a sent sheet
+		}
+	}
+	for id, jobs := range groups {
+		slices.SortFunc(jobs, func(left, right *tallyJob) int {
+			return cmp.Or(slices.Compare(getRevisionNumbers(left), getRevisionNumbers(right)), strings.Compare(left.id, right.id))
+		})
+		groups[id] = slices.Compact(jobs)
+	}
+	return groups
+}
+
+// importChain translates revisions, and the stored assignment and withdrawal, into decisions.
+func (m *importer) importChain(originalID string, jobs []*tallyJob, prefix string) *chain {
+	assignedDay := cmp.Or(m.getLastEntry(assignmentPrefix+hashKey(originalID)+"/"), &record{}).Day
+	c := &chain{originalID: originalID, jobs: jobs, scope: findScope(originalID, cmp.Or(assignedDay, GetDay(originalID)), prefix)}
+	c.rank = m.rankChain(c)
 	previousID := ""
-	for _, job := range c.jobs {
-		var entries []*record
+	for _, job := range jobs {
+		m.entries[job.id] = nil
 		if job.isLegacy() {
-			entries = append(entries, &record{Action: actionImport, Others: []string{previousID}, legacyGroup: scope, IsDated: r.logs[c.originalID+datedSuffix] != nil})
+			m.addEntry(job.id, &record{Action: actionImport, Others: []string{previousID}, legacyGroup: c.scope, IsDated: m.logs[originalID+datedSuffix] != nil})
 		}
 		if job.state == client.SheetWithdrawn {
-			imported[job.id] = append(entries, &record{Action: actionMove, Others: []string{cmp.Or(previousID, c.originalID)}})
+			m.addEntry(job.id, &record{Action: actionMove, Others: []string{cmp.Or(previousID, originalID)}})
 			continue
 		}
-		if c.assignedDay != "" {
-			entries = append(entries, &record{Action: actionAssign, Token: hashKey(actionAssign, c.originalID), Day: c.assignedDay})
+		if assignedDay != "" {
+			m.addEntry(job.id, &record{Action: actionAssign, Token: hashKey(actionAssign, originalID), Day: assignedDay})
 		}
 		if previousID != "" {
 			token := hashKey(actionReplace, job.id)
-			imported[previousID] = append(imported[previousID], &record{Action: actionReplaced, Token: token, Others: []string{job.id}})
-			entries = append(entries, &record{Action: actionReplace, Token: token, Others: []string{previousID}})
+			m.addEntry(previousID, &record{Action: actionReplaced, Token: token, Others: []string{job.id}})
+			m.addEntry(job.id, &record{Action: actionReplace, Token: token, Others: []string{previousID}})
 		}
-		imported[job.id], previousID = entries, job.id
+		previousID = job.id
 	}
-	for _, job := range c.jobs {
+	for _, job := range jobs {
 		if c.getLatest().state == client.SheetWithdrawn {
-			imported[job.id] = append(imported[job.id], &record{Action: actionWithdraw, Token: hashKey(actionWithdraw, c.originalID)})
+			m.addEntry(job.id, &record{Action: actionWithdraw, Token: hashKey(actionWithdraw, originalID)})
 		}
 	}
+	return c
+}
+
+// formatInputKey is equal for the byte-identical jobs of one day or directory.
+func (c *chain) formatInputKey(job *tallyJob) string {
+	return findScope(job.id, c.scope, "") + job.spec.InputSHA256
+}
+
+// findDuplicate returns an entry if the latest job of c is a copy of a job in a counted chain.
+func (m *importer) findDuplicate(c *chain) *record {
+	latest := c.getLatest()
+	for _, other := range m.earlier[[2]string{c.scope, c.formatInputKey(latest)}] {
+		for _, job := range slices.Backward(other.jobs) {
+			if job.spec.InputSHA256 == latest.spec.InputSHA256 && (len(c.jobs) == 1 || job == other.getLatest()) {
+				return &record{Action: actionDuplicate, Others: []string{job.id}}
+			}
+		}
+	}
+	return nil
 }
 
 func makeQuestion(reason string, otherIDs ...string) *record {
@@ -138,12 +181,12 @@ func makeQuestion(reason string, otherIDs ...string) *record {
 }
 
 // checkRevisions returns a question if the latest revision may not be meant to replace the earlier ones.
-func (r *Records) checkRevisions(c *chain, isMoveTarget map[string]bool) *record {
+func (m *importer) checkRevisions(c *chain) *record {
 	latest := c.getLatest()
 	switch {
-	case r.isConfirmed(latest):
+	case latest.state != client.SheetCounted || m.isConfirmed(latest):
 		return nil
-	case c.jobs[0].id != c.originalID && !r.isConfirmed(c.jobs[0]):
+	case c.jobs[0].id != c.originalID && !m.isConfirmed(c.jobs[0]):
 		return makeQuestion("it corrects " + c.originalID + ", which does not exist")
 	case len(c.jobs) == 1 && misspeltRevisionPattern.MatchString(latest.id):
 		return makeQuestion("its ID looks like a correction, but does not end in " + revisionSeparator + "N")
@@ -153,12 +196,12 @@ func (r *Records) checkRevisions(c *chain, isMoveTarget map[string]bool) *record
 	previous := c.jobs[len(c.jobs)-2]
 	earlier, later := getRevisionNumbers(previous), getRevisionNumbers(latest)
 	skipsNumber := len(earlier) == len(later) && later[len(later)-1] != earlier[len(later)-1]+1
-	if len(earlier) > len(later) || slices.Equal(earlier, later) || skipsNumber && (isMoveTarget[previous.id] || previous.state == client.SheetWithdrawn) {
+	if len(earlier) > len(later) || slices.Equal(earlier, later) || skipsNumber && (m.isMoveTarget[previous.id] || previous.state == client.SheetWithdrawn) {
 		return makeQuestion("it and " + previous.id + " are two corrections of one sheet")
 	}
 	var baseline *tallyJob
 	for _, job := range c.jobs {
-		if job.state == client.SheetCounted && (baseline == nil || r.isConfirmed(job)) {
+		if job.state == client.SheetCounted && (baseline == nil || m.isConfirmed(job)) {
 			baseline = job
 		}
 	}

@@ -3,12 +3,10 @@ package sheet
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // A sender finds the other sheets of a site in the site index, because a listing reads every job of the mesh.
@@ -94,46 +92,4 @@ func (s *Service) repairIndex(ctx context.Context, resolution *Resolution, sheet
 		_, err := s.indexSheet(ctx, resolution.versions[id], true)
 		return err
 	})
-}
-
-// importCache holds the imported jobs of each day, which only a listing finds. Those of earlier releases never change.
-type importCache struct {
-	mutex sync.Mutex
-	byDay map[string]*importedDay
-}
-
-type importedDay struct {
-	entries    map[string][]*record   // by job ID
-	idsBySite  map[[2]string][]string // by scope and site
-	idsByLog   map[string]string
-	isComplete bool
-}
-
-// loadImports lists day, which may be [client.NoDay], unless isCurrent accepts the cached result.
-func (s *Service) loadImports(ctx context.Context, day string, isCurrent func(*importedDay) bool) (*importedDay, error) {
-	s.imports.mutex.Lock()
-	defer s.imports.mutex.Unlock()
-	if cached := s.imports.byDay[day]; cached != nil && cached.isComplete && isCurrent(cached) {
-		return cached, nil
-	}
-	c := &collector{Service: s, records: NewRecords()}
-	err := c.addDays(ctx, []string{day})
-	if err != nil {
-		return nil, err
-	}
-	imported := &importedDay{entries: c.records.importJobs(""), idsBySite: map[[2]string][]string{}, idsByLog: map[string]string{}, isComplete: len(c.failures) == 0}
-	for id, v := range c.records.resolveWithImports(imported.entries, "").versions {
-		if v.isImported() {
-			imported.idsByLog[formatSheetLog(id)] = id
-			imported.isComplete = imported.isComplete && (v.state != client.SheetPending || v.legacyGroup == "")
-			for _, site := range v.sites {
-				imported.idsBySite[[2]string{v.scope, site}] = append(imported.idsBySite[[2]string{v.scope, site}], id)
-			}
-		}
-	}
-	s.imports.byDay[day] = imported
-	if len(c.failures) > 0 {
-		err = &UnavailableError{model.Answer{Cause: c.failures[0].Cause, AwaitedDevices: c.failures[0].AwaitedDevices}}
-	}
-	return imported, err
 }

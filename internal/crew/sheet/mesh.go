@@ -95,7 +95,7 @@ func NewService(device Device) *Service {
 		days:          cachedLog{name: dayLog, lifetime: time.Second},
 		siteDecisions: cachedLog{name: siteDecisionLog},
 		pageSlots:     make(chan struct{}, maxConcurrentPages),
-		imports:       importCache{byDay: map[string]*importedDay{}},
+		imports:       importCache{byDay: map[string]importedDay{}},
 		tally:         newProgram(func() ([]byte, error) { return programs.Load(ProgramName) }),
 		record:        newProgram(func() ([]byte, error) { return recordModule, nil }),
 	}

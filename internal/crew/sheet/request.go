@@ -106,24 +106,6 @@ func (r *request) loadSiteDecisions() error {
 	return ignoreBlockedShard(err)
 }
 
-// importJob takes the entries of job id from the listing of its day, which an earlier release may have assigned.
-func (r *request) importJob(id, day string) {
-	isReusable := r.isListingReused || r.records.jobs[id].isLegacy()
-	listing, err := r.loadImports(r.ctx, day, func(cached *importedDay) bool {
-		_, hasJob := cached.entries[id]
-		return r.isListed[day] || hasJob && isReusable
-	})
-	r.err, r.isListed[day] = err, r.isListed[day] || !isReusable
-	if err != nil {
-		return
-	}
-	entries := listing.entries[id]
-	r.imported[id] = entries
-	if len(entries) > 0 && isDay(entries[0].legacyGroup) && entries[0].legacyGroup != day {
-		r.importJob(id, entries[0].legacyGroup)
-	}
-}
-
 // findSheet loads a sheet, and returns its ID, which differs if id is an alias or has the sheet's fingerprint under another name.
 func (r *request) findSheet(id string) string {
 	r.loadSheets(id)
@@ -142,22 +124,6 @@ func (r *request) findSheet(id string) string {
 	return id
 }
 
-// getUnindexedSheets returns the imported jobs of a day that did not begin under this release.
-func (r *request) getUnindexedSheets(day string) *importedDay {
-	entries, _ := r.days.getEntries()
-	isEntry := func(entry *record) bool { return entry.ID == day }
-	if !slices.ContainsFunc(entries, isEntry) && isDay(day) {
-		entries, _ = r.refreshLog(r.ctx, &r.days) // without it, the day is listed
-	}
-	index := slices.IndexFunc(entries, isEntry)
-	if r.err != nil || index >= 0 && entries[index].Action == actionOpen && !r.isListed[day] {
-		return &importedDay{}
-	}
-	imported, err := r.loadImports(r.ctx, cmp.Or(day, client.NoDay), func(*importedDay) bool { return true })
-	r.err = ignoreBlockedShard(err)
-	return cmp.Or(imported, &importedDay{})
-}
-
 // loadNeighbors reads the other sheets of the sheet's sites.
 func (r *request) loadNeighbors() {
 	if r.err != nil {
@@ -165,13 +131,8 @@ func (r *request) loadNeighbors() {
 	}
 	v := r.getSheet()
 	ids, err := r.findNeighbors(r.ctx, v)
-	r.err = err
-	unindexed := r.getUnindexedSheets(v.day)
-	for _, site := range v.sites {
-		ids = append(ids, unindexed.idsBySite[[2]string{v.scope, site}]...)
-	}
-	r.isListingReused = true
-	r.loadSheets(ids...)
+	r.err, r.isListingReused = err, true
+	r.loadSheets(append(ids, r.findUnindexedSheets(v.day, v.listStockLogs()...)...)...)
 }
 
 // openSheet loads all that the state of sheet id depends on.

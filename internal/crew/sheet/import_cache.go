@@ -1,0 +1,89 @@
+package sheet
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// importCache holds the imported jobs of each day, which only a listing finds. Those of earlier releases never change.
+type importCache struct {
+	mutex sync.Mutex
+	byDay map[string]importedDay
+}
+
+type importedDay struct {
+	entries  map[string][]*record // by job ID
+	idsByLog map[string][]string  // by the logs of sheets and sites that would hold them if they had been sent
+}
+
+// loadImports lists day, which may be [client.NoDay], unless isCurrent accepts the cached result.
+func (r *request) loadImports(day string, isCurrent func(importedDay) bool) (importedDay, error) {
+	r.imports.mutex.Lock()
+	defer r.imports.mutex.Unlock()
+	if cached, isCached := r.imports.byDay[day]; isCached && isCurrent(cached) {
+		return cached, nil
+	}
+	delete(r.imports.byDay, day)
+	c := &collector{Service: r.Service, records: NewRecords()}
+	err := c.addDays(r.ctx, []string{day})
+	if err == nil && len(c.failures) > 0 {
+		err = &UnavailableError{model.Answer{Cause: c.failures[0].Cause, AwaitedDevices: c.failures[0].AwaitedDevices}}
+	}
+	imported, isComplete := importedDay{c.records.importJobs(""), map[string][]string{}}, err == nil
+	for id, v := range c.records.resolveWithImports(imported.entries, "").versions {
+		if v.isImported() {
+			isComplete = isComplete && (v.state != client.SheetPending || !v.isLegacy())
+			for _, log := range append(v.listStockLogs(), formatSheetLog(id)) {
+				imported.idsByLog[log] = append(imported.idsByLog[log], id)
+			}
+		}
+	}
+	if isComplete {
+		r.imports.byDay[day] = imported
+	}
+	return imported, err
+}
+
+func (v *version) listStockLogs() (logs []string) {
+	for _, site := range v.sites {
+		logs = append(logs, formatSiteLog(siteKey{scope: v.scope, site: site}))
+	}
+	return logs
+}
+
+// importJob takes the entries of job id from the listing of its day, which an earlier release may have assigned.
+func (r *request) importJob(id, day string) {
+	isReusable := r.isListingReused || r.records.jobs[id].isLegacy()
+	listing, err := r.loadImports(day, func(cached importedDay) bool {
+		_, hasJob := cached.entries[id]
+		return r.isListed[day] || hasJob && isReusable
+	})
+	entries := listing.entries[id]
+	r.err, r.imported[id], r.isListed[day] = err, entries, r.isListed[day] || !isReusable
+	if err == nil && len(entries) > 0 && isDay(entries[0].legacyGroup) && entries[0].legacyGroup != day {
+		r.importJob(id, entries[0].legacyGroup)
+	}
+}
+
+// findUnindexedSheets returns the imported jobs that belong in logs, if day did not begin under this release.
+func (r *request) findUnindexedSheets(day string, logs ...string) (ids []string) {
+	entries, _ := r.days.getEntries()
+	isEntry := func(entry *record) bool { return entry.ID == day }
+	if !slices.ContainsFunc(entries, isEntry) && isDay(day) {
+		entries, _ = r.refreshLog(r.ctx, &r.days) // without it, the day is listed
+	}
+	index := slices.IndexFunc(entries, isEntry)
+	if r.err != nil || index >= 0 && entries[index].Action == actionOpen && !r.isListed[day] {
+		return nil
+	}
+	imported, err := r.loadImports(cmp.Or(day, client.NoDay), func(importedDay) bool { return true })
+	r.err = ignoreBlockedShard(err)
+	for _, log := range logs {
+		ids = append(ids, imported.idsByLog[log]...)
+	}
+	return ids
+}
