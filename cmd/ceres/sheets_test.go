@@ -100,6 +100,8 @@ func TestRespeltSheetsAreAskedAbout(t *testing.T) {
 	requireContains(t, copied.stdout, "a delivery with the same cells")
 	u.requireSum(7, "100")
 	u.runRemedy(copied.stderr, "If it adds to it")
+	secondCopyID, _ := u.sendFile(7, "w2.csv", strings.Replace(waybill, "W1", "W2", 1)+",,,\n", "submit", "tally", "--add")
+	u.runCeres(0, "withdraw", secondCopyID)
 	u.requireSum(0, "150")
 
 	u.sendFile(0, "stock.csv", formatSheet("São Bento 07", 9), "submit", "tally")
