@@ -17,6 +17,8 @@ const (
 	maxQueuedSize   = 16 << 20
 	// maxBatchSize bounds the steps whose output waits for one flush.
 	maxBatchSize = 1024
+	// maxGroupRequestBatchSize bounds the group requests that any other event waits for.
+	maxGroupRequestBatchSize = maxQueuedEvents / wire.GroupRequestBatchCount
 	// pacingInterval is the least time between the starts of two batches of a paced loop.
 	pacingInterval = 500 * time.Microsecond
 )
@@ -153,7 +155,7 @@ func (l *eventLoop) startAndUnlock() {
 
 // runQueueAndUnlock runs the queued events. If more have arrived, the caller must have it called again.
 func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
-	events, isHealthy := l.groupRequests.moveEvents(l.queue.events, maxBatchSize), !l.isStopped
+	events, isHealthy := l.groupRequests.moveEvents(l.queue.events, maxGroupRequestBatchSize), !l.isStopped
 	l.queue = eventQueue{events: l.spareEvents}
 	l.mutex.Unlock()
 

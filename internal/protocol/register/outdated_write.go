@@ -53,7 +53,7 @@ func (p *Proposal) checkOutdatedWrite() {
 	committed := *w.record
 	committed.IsCommitted = true
 	// Members may hold the record under either ballot by now, so a Confirm would not do.
-	message, current := &wire.Committed{Record: &committed}, p.env.View.GetGroup(p.key.GetShard())
+	message, current := &wire.Committed{Record: &committed, ReplacesConfirm: true}, p.env.View.GetGroup(p.key.GetShard())
 	p.env.SendToGroup(current, current.GetFullMask(), message)
 	for _, member := range w.group.Members {
 		if current.FindDevice(member.Device) < 0 {

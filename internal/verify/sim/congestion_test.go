@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,21 +13,6 @@ const (
 	testBackhaulCapacity = 270.0
 	testPhaseDuration    = 20 * time.Second
 )
-
-// runOnBackhaulSeeds calls test in one parallel subtest for each of three seeds, or of those that the flags select.
-func runOnBackhaulSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
-	t.Parallel()
-	firstSeed, seedCount := uint64(1), uint64(3)
-	if *seedCountFlag > 0 {
-		firstSeed, seedCount = *firstSeedFlag, *seedCountFlag
-	}
-	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			test(t, seed)
-		})
-	}
-}
 
 // runOnBackhauls forms a mesh on backhauls that configure may change, and returns the phases that run measures.
 func runOnBackhauls(t *testing.T, seed uint64, configure, run func(*simulation)) []BackhaulPhase {
@@ -84,7 +68,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 		"a site behind a satellite": {func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 4, 0.25},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+			runSeedSubtests(t, func(t *testing.T, seed uint64) {
 				phases := runOnBackhauls(t, seed, testCase.configure, func(s *simulation) {
 					s.runBackhaulLoad("before", 20, testPhaseDuration)
 					s.runBackhaulLoad("onset", testCase.factor*testBackhaulCapacity, testPhaseDuration/2)
@@ -121,7 +105,7 @@ func TestDistanceAndRandomLossAreNoCongestion(t *testing.T) {
 		}, 0.99},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+			runSeedSubtests(t, func(t *testing.T, seed uint64) {
 				phases := runOnBackhauls(t, seed, func(*simulation) {}, func(s *simulation) {
 					testCase.change(s)
 					s.runBackhaulLoad("first", testBackhaulCapacity/4, testPhaseDuration)
@@ -135,7 +119,7 @@ func TestDistanceAndRandomLossAreNoCongestion(t *testing.T) {
 }
 
 func TestTwoSitesOnASatelliteLinkRefuseNothing(t *testing.T) {
-	runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
 		phases := runOnBackhauls(t, seed, func(s *simulation) {
 			s.options.DeviceCount = 14
 			s.link.siteCount, s.link.siteRoundTripTime, s.link.backhaul.lossProbability, s.link.backhaul.bitsPerSecond = 2, 600*time.Millisecond, 0, 20e6
@@ -159,7 +143,7 @@ func runFlood(t *testing.T, seed uint64, rate, maxDropShare float64, sendRequest
 }
 
 func TestFloodThroughOneDeviceLeavesRoomForOthers(t *testing.T) {
-	runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
 		flood := runFlood(t, seed, 10, 0.3, func(s *simulation) {
 			job := s.createJob()
 			s.sendRequest(s.slots[9].device.process, job, s.createPayload(job, sharedProgram, 64), clientWait, func(model.Answer) {})
@@ -169,7 +153,7 @@ func TestFloodThroughOneDeviceLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestFloodOfReadsIsLimited(t *testing.T) {
-	runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
 		flood := runFlood(t, seed, 0, 0.1, func(s *simulation) {
 			s.sendRequest(s.drawProcess(isAnyProcess), s.jobs[s.random.IntN(100)], nil, 0, func(model.Answer) {})
 		})
@@ -195,7 +179,7 @@ func TestGradualOverloadIsLimited(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+			runSeedSubtests(t, func(t *testing.T, seed uint64) {
 				phases := runOnBackhauls(t, seed, func(*simulation) {}, func(s *simulation) {
 					startOverload(s)
 					s.runBackhaulLoad("overload", 2*testBackhaulCapacity, testPhaseDuration)
@@ -239,7 +223,7 @@ func TestIdleLinksRefuseNothing(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+			runSeedSubtests(t, func(t *testing.T, seed uint64) {
 				phase := simulateBackhauls(t, seed, func(s *simulation) {
 					s.link = fieldLink
 					testCase.impair(s)

@@ -10,7 +10,7 @@ import (
 
 // Unpaced views and handover queries make the backhauls drop over 40% here, and stall larger meshes.
 func TestSitesJoinThroughOneContact(t *testing.T) {
-	runOnBackhaulSeeds(t, func(t *testing.T, seed uint64) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
 		const maxDropShare = 0.36
 		result := (&Scenario{run: runSingleContact}).simulate(Options{Seed: seed, DeviceCount: 80, BackhaulRate: 0.5e6, Duration: 2 * time.Second, JobRate: 5})
 		if result.Failure != nil {

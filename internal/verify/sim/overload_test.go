@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -110,16 +111,21 @@ func TestWaitIsNoDeadlineWithoutOverload(t *testing.T) {
 	}
 }
 
-// The view is larger than Tuning.MaxFlatViewSize. In a flat one, the barrier rounds alone can saturate the slow device.
+// Up to Tuning.MaxFlatViewSize, which is 16, every device runs its own barrier rounds.
 func TestSlowProcessorServesItsOwnClients(t *testing.T) {
-	t.Parallel()
-	var minDeviceShare float64
-	scenario := &Scenario{run: func(s *simulation) {
-		s.tuning.ShardCount = 64
-		minDeviceShare = s.saturateProcessors()
-	}}
-	result := scenario.simulate(Options{Seed: 1, DeviceCount: 20, JobRate: 1000, Duration: 12 * time.Second})
-	if result.Failure != nil || minDeviceShare < 0.5 || result.HealthyEvictionCount > 0 {
-		t.Errorf("failure %v, minDeviceShare %.2f, %d healthy devices evicted; expected none, at least 0.5, and 0", result.Failure, minDeviceShare, result.HealthyEvictionCount)
+	for _, deviceCount := range []int{8, 12, 16, 20} {
+		t.Run(fmt.Sprint(deviceCount, " devices"), func(t *testing.T) {
+			runSeedSubtests(t, func(t *testing.T, seed uint64) {
+				var minDeviceShare float64
+				scenario := &Scenario{run: func(s *simulation) {
+					s.tuning.ShardCount = 64
+					minDeviceShare = s.saturateProcessors()
+				}}
+				result := scenario.simulate(Options{Seed: seed, DeviceCount: deviceCount, JobRate: 1000, Duration: 12 * time.Second})
+				if result.Failure != nil || minDeviceShare < 0.5 || result.HealthyEvictionCount > 0 {
+					t.Errorf("failure %v, minDeviceShare %.2f, %d healthy devices evicted; expected none, at least 0.5, and 0", result.Failure, minDeviceShare, result.HealthyEvictionCount)
+				}
+			})
+		})
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-// maxBatchDelay is the time of the group requests that share a batch with a reply. The event loop takes an eighth of a full queue.
-const maxBatchDelay = maxLinkBacklog / 8
+// maxBatchDelay is the time of the group requests that share a batch with a reply.
+const maxBatchDelay = maxLinkBacklog / wire.GroupRequestBatchCount
 
 // processor models the CPU time of a device's received messages, in the order of the node's event loop.
 type processor struct {

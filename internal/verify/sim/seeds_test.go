@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 )
@@ -27,6 +28,21 @@ func runScenarioOnSeeds(t *testing.T, scenario *Scenario, options Options, seedC
 			t.Errorf("seed %d: %v", options.Seed, failure)
 		}
 		options.Seed++
+	}
+}
+
+// runSeedSubtests calls test in one parallel subtest for each of three seeds, or of those that the flags select.
+func runSeedSubtests(t *testing.T, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	firstSeed, seedCount := uint64(1), uint64(3)
+	if *seedCountFlag > 0 {
+		firstSeed, seedCount = *firstSeedFlag, *seedCountFlag
+	}
+	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
 	}
 }
 
