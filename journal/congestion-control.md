@@ -133,3 +133,17 @@ With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members o
 - One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
 - With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.
 - The limit is one for the whole mesh, so one narrow site slows all. Traffic without jobs or reads causes no limit.
+
+## A deep queue without loss
+
+Requiring a rise in the load or overdue operations let `saturation` collapse at 24 devices and 600 messages a second: 14 of 16 seeds never drained, and seed 1 had no limit for 80 s. The queue inflated the path delay by which an operation counts as overdue, and the leader had no baseline yet.
+
+| Variant | Failing seeds of 128 |
+| --- | --- |
+| `53b4c6b` | 1 |
+| **A delay above 500 ms is always suspect, on the leader and on each device** | 6 |
+| The same at 800 ms | 15 |
+| Also keep the limit while operations are overdue | 6 |
+| Also end redundancy on a device whose round trips have grown by 400 ms | 5 |
+| Also treat no such delay as a mild overload | 14 |
+| At 800 ms, also cut on periods with too few samples | 31 |

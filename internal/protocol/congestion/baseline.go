@@ -12,6 +12,8 @@ const (
 	randomLossMargin = 0.3
 	// minQueueDelay, in seconds, is the shortest delay that counts as a queue.
 	minQueueDelay = 0.006
+	// maxRandomDelay is the longest delay that is taken for jitter or a new route before a limit has been tried.
+	maxRandomDelay = 500 * time.Millisecond
 	// minWindowLength is the time in which an overload shows as a backlog.
 	minWindowLength = 3 * time.Second
 )

@@ -25,7 +25,7 @@ func (c *controller) isLoadSuspected(measured measurement) bool {
 	b := &c.baseline
 	hasLongQueue := b.isKnown && b.getExcessDelay(measured) > minFullQueueDelay+estimateFenceDelay(c.env).Seconds()
 	switch {
-	case c.load.hasBacklog():
+	case c.load.hasBacklog(), measured.delay > maxRandomDelay.Seconds()+estimateFenceDelay(c.env).Seconds():
 		return true
 	case c.computeReplyShare(measured) == 1 && !(hasLongQueue && b.getExcessLoss(measured) > 2*measured.lossError):
 		return false

@@ -42,7 +42,7 @@ func (m *Monitor) recordDemand() {
 
 // IsLoadSuspected reports whether the load may be the cause of this device's delays. It is not after a stall or a change of route alone.
 func (m *Monitor) IsLoadSuspected() bool {
-	return m.env.IsCongested() || m.env.Now() < m.suspectedUntil
+	return m.env.IsCongested() || m.env.Now() < m.suspectedUntil || m.queueDelay > maxRandomDelay+estimateFenceDelay(m.env)
 }
 
 // load holds exponentially decaying counts for the whole mesh, as of updatedAt.
