@@ -93,7 +93,7 @@ func convertError(err error) *client.Error {
 		return response
 	}
 	if unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err); isUnavailable {
-		response := explainCause(unavailable.Answer.Cause, unavailable.Answer.AwaitedDevices)
+		response := explainAnswer(&unavailable.Answer)
 		response.Message += ". Repeating the request is safe"
 		return response
 	}
@@ -107,9 +107,16 @@ func convertError(err error) *client.Error {
 
 // explainUnavailable returns the error for an answer that proves nothing about the job.
 func explainUnavailable(answer *model.Answer) *client.Error {
-	response := explainCause(answer.Cause, answer.AwaitedDevices)
+	response := explainAnswer(answer)
 	response.Message += ". The job's state is unknown, and retrying with the same ID is safe"
 	return response
+}
+
+func explainAnswer(answer *model.Answer) *client.Error {
+	if reason := answer.RefusalReason; reason != model.RefusalNone {
+		return newError(client.CodeOverloaded, "this node is overloaded (%s): %s; wait for the Retry-After interval", reason, reason.GetDescription())
+	}
+	return explainCause(answer.Cause, answer.AwaitedDevices)
 }
 
 func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Error {

@@ -217,6 +217,18 @@ func TestUnavailableCauses(t *testing.T) {
 	}
 }
 
+func TestRefusalNamesItsReason(t *testing.T) {
+	f, refusal := newFixture(t), model.MakeRefusal(model.RefusalRateLimit)
+	f.device.update(func() { f.device.forcedAnswer = &refusal })
+	for _, method := range []string{"PUT", "GET"} {
+		const expectedText = "(rate_limit): the network is congested"
+		actual := f.sendRequest(method, formatSubmitTarget("a"), "", 429).getError()
+		if actual.Code != client.CodeOverloaded || !strings.Contains(actual.Message, expectedText) {
+			t.Errorf("%s: %+v; expected %s with %q", method, actual, client.CodeOverloaded, expectedText)
+		}
+	}
+}
+
 // These bytes must never change: clients compare outcomes across devices and releases.
 func TestOutcomeEncodingIsFixed(t *testing.T) {
 	f := newFixture(t)

@@ -97,6 +97,7 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labelValue)
 		}
 	}
+	emitCounters("refusals", "Submissions and reads that were not admitted, by reason.", "reason", status.Refusals)
 	emitCounters("messages_sent", "Protocol messages sent, second copies included, by type.", "type", status.MessagesSent)
 	emitCounters("message_bytes_sent", "Encoded size of those messages, by type.", "type", status.MessageBytesSent)
 	emitCounters("datagrams_sent_by_content", "Mesh datagrams sent, by what they carry.", "content", status.DatagramsSentByContent)

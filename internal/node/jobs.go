@@ -40,7 +40,8 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 	bufferSize := getPrefixSize(submission.InputSize)
 	defer n.requestInputSize.Add(-bufferSize)
 	if n.requestInputSize.Add(bufferSize) > maxRequestInputSize {
-		return model.Answer{Cause: model.CauseOverloaded}, model.Spec{}, nil
+		n.counters.refusals[model.RefusalMemoryLimit].Add(1)
+		return model.MakeRefusal(model.RefusalMemoryLimit), model.Spec{}, nil
 	}
 	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program}}
 	if err := d.readInput(job, submission.Input, submission.InputSize); err != nil {
@@ -123,9 +124,12 @@ func (d *driver) requestAnswer(ctx context.Context, size int, start func(done fu
 	})
 	switch {
 	case errors.Is(err, errQueueFull):
-		return model.Answer{Cause: model.CauseOverloaded}, nil
+		answer, err = model.MakeRefusal(model.RefusalMemoryLimit), nil
 	case err != nil:
 		d.loop.post(func() { cancel() })
+	}
+	if answer.Cause == model.CauseOverloaded {
+		d.node.counters.refusals[answer.RefusalReason].Add(1)
 	}
 	return answer, err
 }

@@ -156,6 +156,9 @@ func TestBufferedInputsAreBounded(t *testing.T) {
 			t.Errorf("submission %d of %d bytes has cause %v, with %d bytes free", index, inputSize, answer.Cause, freeSize)
 		}
 	}
+	if refusals := node.GetStatus().Refusals; refusals["memory_limit"] != 1 {
+		t.Errorf("Refusals is %v; expected one memory_limit", refusals)
+	}
 }
 
 func TestEndedContextCancelsItsRequest(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 type Counters struct {
 	Submissions         uint64
 	Reads               uint64
+	Refusals            map[string]uint64 // of submissions and reads, by model.RefusalReason
 	Executions          uint64            // sandbox runs started
 	ExecutionFailures   uint64            // runs in which the device failed, not the job
 	MessagesSent        map[string]uint64 // by type
@@ -40,7 +41,18 @@ type Counters struct {
 	DatagramsSentByContent, BytesSentByContent map[string]uint64
 }
 
+type refusalCounters [model.RefusalReasonCount]atomic.Uint64
+
+func (c *refusalCounters) makeMap() map[string]uint64 {
+	values := map[string]uint64{}
+	for reason := model.RefusalNone + 1; reason < model.RefusalReasonCount; reason++ {
+		values[reason.String()] = c[reason].Load()
+	}
+	return values
+}
+
 type counters struct {
+	refusals                                             refusalCounters
 	submissions, reads, executions, executionFailures    atomic.Uint64
 	sent                                                 messageCounters
 	messagesReceived, malformedMessages, droppedMessages atomic.Uint64
@@ -90,6 +102,7 @@ func (n *Node) GetStatus() Status {
 	status.Counters = Counters{
 		Submissions:         n.counters.submissions.Load(),
 		Reads:               n.counters.reads.Load(),
+		Refusals:            n.counters.refusals.makeMap(),
 		Executions:          n.counters.executions.Load(),
 		ExecutionFailures:   n.counters.executionFailures.Load(),
 		MessagesSent:        n.counters.sent.counts.makeMap(),

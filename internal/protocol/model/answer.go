@@ -22,7 +22,7 @@ const (
 	CauseNoMajority         // no majority of the view answers
 	CauseShardBlocked       // the shard waits for Answer.AwaitedDevices
 	CauseTimeout            // the group did not answer in time
-	CauseOverloaded         // refused by admission control before any quorum traffic
+	CauseOverloaded         // refused by admission control, for Answer.RefusalReason
 	CauseDiskFull           // refused because this device has no disk space
 	CauseGroupFull          // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
 	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
@@ -41,6 +41,7 @@ type Answer struct {
 	Outcome        *Outcome // set for StateCommitted
 	Holders        []Peer   // for StateCommitted with a blob output: devices to fetch it from
 	Cause          Cause
+	RefusalReason  RefusalReason // set for CauseOverloaded
 	AwaitedDevices []DeviceID
 	// Phases is set for StateCommitted if this submission started the job.
 	Phases *PhaseTimes

@@ -1,10 +1,15 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// This file is the admission policy. It compares the scheduler's estimates with their limits, and names the limit that refuses a request:
+// at its arrival (admitJob, admitRead), or later while its job is unsaved (the refuse methods of task).
+// journal/admission-policy.md has the effect of removing each limit.
 
 const (
 	// maxAdmittedWait is the longest expected queue of a device's own jobs that a new one may join.
@@ -27,64 +32,132 @@ type admission struct {
 	usage               usage
 }
 
-// admitJob chooses a worker for a new job, or reports that the job must be refused. Other
+// admitJob chooses a worker for a new job, or returns why the job must be refused. Other
 // devices' jobs in the local queue do not count, so that a flood elsewhere does not close admission here.
-func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (choice workerChoice, isAdmitted bool) {
+func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoice, model.RefusalReason) {
 	if !s.hasTaskCapacity() {
-		return choice, false
+		return workerChoice{}, model.RefusalMemoryLimit
 	}
-	choice, hasWorker := s.findWorkerForNewJob(job, deadline)
-	if !hasWorker {
+	choice, reason := s.findWorkerForNewJob(job, deadline)
+	switch {
+	case reason != model.RefusalNone:
 		s.executor.recordOverload()
-		return choice, false
+	case !s.canSaveInTime(job, choice):
+		reason = model.RefusalUploadBacklog
+	case s.congestion.isAtLimit(s.congestion.jobCount):
+		reason = model.RefusalConcurrencyLimit
+	case !s.register.Congestion.AdmitRequest():
+		reason = model.RefusalRateLimit
 	}
-	return choice, s.canSaveInTime(job, choice) && s.congestion.hasCapacity()
+	return choice, reason
 }
 
-func (s *Scheduler) findWorkerForNewJob(job *model.Job, deadline time.Duration) (choice workerChoice, hasWorker bool) {
-	ownWait, isQueueLong := s.executor.estimateOwnWait(), s.isQueueLong(job, deadline)
-	if ownWait > maxAdmittedWait || isQueueLong && s.env.Now() < s.admission.workersBusyUntil {
-		return choice, false
+// admitRead returns why a read of key must be refused. Unless it can join an inquiry, it costs the network nearly as much as a job.
+func (s *Scheduler) admitRead(key model.JobKey) model.RefusalReason {
+	switch {
+	case s.inquiries[key] != nil:
+	case s.congestion.checkCongestion() && s.register.GetReadCount() >= s.congestion.limit:
+		return model.RefusalConcurrencyLimit
+	case !s.register.Congestion.AdmitRequest():
+		return model.RefusalRateLimit
 	}
-	choice = s.chooseWorker(job, nil, deadline)
-	if choice.remote != nil {
-		return choice, true
+	return model.RefusalNone
+}
+
+func (s *Scheduler) hasTaskCapacity() bool {
+	return len(s.tasks) < maxTasks && s.taskInputSize < maxTaskInputSize
+}
+
+func (s *Scheduler) findWorkerForNewJob(job *model.Job, deadline time.Duration) (workerChoice, model.RefusalReason) {
+	ownWait, queueReason := s.executor.estimateOwnWait(), s.checkLocalQueue(job, deadline)
+	if queueReason != model.RefusalNone && (ownWait > maxAdmittedWait || s.env.Now() < s.admission.workersBusyUntil) {
+		return workerChoice{}, queueReason
 	}
 	if !s.executor.isAccepting() {
 		// Without a worker of its own a device cannot see the backlog, so it counts the jobs that it holds.
 		ownWait = time.Duration(len(s.tasks)) * unknownRunTime
 	}
-	return choice, !isQueueLong && ownWait+s.estimateOutputWait(job) <= maxAdmittedWait
+	choice := s.chooseWorker(job, nil, deadline)
+	switch {
+	case choice.remote != nil:
+	case queueReason != model.RefusalNone:
+		return choice, queueReason
+	case ownWait > maxAdmittedWait:
+		return choice, model.RefusalQueueWait
+	case ownWait+s.estimateOutputWait(job) > maxAdmittedWait:
+		return choice, model.RefusalUploadBacklog
+	}
+	return choice, model.RefusalNone
 }
 
-func (s *Scheduler) isQueueLong(job *model.Job, deadline time.Duration) bool {
-	if !s.executor.isAccepting() && s.executor.isOverloaded() && s.workers.hasBusyWorker() {
-		return true
-	}
-	maxWait := maxOverloadedWait
+// checkLocalQueue returns why a new job may not wait for this device's workers.
+func (s *Scheduler) checkLocalQueue(job *model.Job, deadline time.Duration) model.RefusalReason {
+	e, maxWait := &s.executor, maxOverloadedWait
 	if s.env.Now() >= s.admission.meshOverloadedUntil {
-		maxWait = max(maxWait, min(maxAdmittedWait, minOverloadedQueueLength*s.executor.estimateRunTime(job)))
+		maxWait = max(maxWait, min(maxAdmittedWait, minOverloadedQueueLength*e.estimateRunTime(job)))
 	}
-	return s.executor.estimateOwnWait() > maxWait ||
-		s.executor.isOverloaded() && s.executor.isAccepting() && s.wouldMissDeadline(job, deadline, true)
+	switch {
+	case e.estimateOwnWait() > maxWait, e.isOverloaded() && !e.isAccepting() && s.workers.hasBusyWorker():
+		return model.RefusalQueueWait
+	case e.isOverloaded() && e.isAccepting() && s.wouldMissDeadline(job, deadline, true):
+		return model.RefusalDeadline
+	}
+	return model.RefusalNone
 }
 
-// refuseJobIfQueueIsLong refuses a new job that other workers have declined, if the local queue
-// is long too. It reports whether that ended the task. The job has caused no quorum traffic yet.
-func (t *task) refuseJobIfQueueIsLong() bool {
-	if !t.isNew() || !t.scheduler.isQueueLong(t.job, t.deadline) {
+// refuseDeclinedJob refuses a new job that other workers have declined, unless it may wait for this device's. It reports
+// whether that ended the task. workerReason, if known, replaces the local reason. The job has caused no quorum traffic yet.
+func (t *task) refuseDeclinedJob(workerReason model.RefusalReason) bool {
+	reason := t.scheduler.checkLocalQueue(t.job, t.deadline)
+	if !t.isNew() || reason == model.RefusalNone {
 		return false
 	}
 	t.scheduler.executor.recordOverload()
-	return t.refuseOwner()
+	return t.refuseOwner(cmp.Or(workerReason, reason))
+}
+
+// refuseExcessJob handles a decline with ExceedsShare, which further workers would repeat. It reports whether that ended the task.
+func (t *task) refuseExcessJob() bool {
+	t.scheduler.admission.meshOverloadedUntil = t.env.Now() + overloadPeriod
+	e := &t.scheduler.executor
+	if !e.isAccepting() {
+		e.recordOverload() // It has no queue of its own that would show it.
+	}
+	return t.refuseDeclinedJob(model.RefusalFairShare)
+}
+
+// refuseLateJob answers the client that started the task, if it still waits. The job has become too late in the queue.
+func (t *task) refuseLateJob() {
+	if t.owner != nil && t.owner.isOwner {
+		t.scheduler.executor.recordOverload()
+		t.scheduler.inquiries[t.key].answer(t.owner, model.MakeRefusal(model.RefusalDeadline))
+	}
+}
+
+// OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
+// the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
+func (t *task) OnCongestion() bool {
+	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner(model.RefusalRateLimit)
+}
+
+// explainTimeout returns the answer for a client that has heard nothing of the task's job.
+func (t *task) explainTimeout() model.Answer {
+	switch {
+	case t.saving.isConfirmed:
+	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
+		return model.Answer{Cause: model.CauseSlowWorker}
+	case t.saving.isDeferred():
+		return model.MakeRefusal(model.RefusalSavePermits)
+	}
+	return model.Answer{Cause: model.CauseTimeout}
 }
 
 // isNew reports whether the task's client still waits, and no earlier proposal can have written the job.
 func (t *task) isNew() bool { return t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner }
 
 // refuseOwner answers the client that started the task, and reports whether that ended the task.
-func (t *task) refuseOwner() bool {
-	t.scheduler.inquiries[t.key].answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
+func (t *task) refuseOwner(reason model.RefusalReason) bool {
+	t.scheduler.inquiries[t.key].answer(t.owner, model.MakeRefusal(reason))
 	if t.isAwaited() {
 		return false
 	}

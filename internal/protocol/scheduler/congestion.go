@@ -70,15 +70,11 @@ func (s *Scheduler) GetJobLimit() int {
 	return c.limit
 }
 
-// hasCapacity checks for congestion too, because in a severe overload no job finishes.
-func (c *congestionGate) hasCapacity() bool {
+// isAtLimit reports whether congestion forbids more than count jobs or takeovers in progress.
+// It updates the limit first, because in a severe overload, and on a device without clients, no job finishes.
+func (c *congestionGate) isAtLimit(count int) bool {
 	c.checkCongestion()
-	return c.jobCount < c.limit && c.register.Congestion.AdmitRequest()
-}
-
-// canRead reports whether another read may start. Reads cost nearly as much as jobs.
-func (c *congestionGate) canRead() bool {
-	return (!c.checkCongestion() || c.register.GetReadCount() < c.limit) && c.register.Congestion.AdmitRequest()
+	return count >= c.limit
 }
 
 // startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
@@ -100,17 +96,5 @@ func (c *congestionGate) finishJob() {
 	c.jobCount--
 }
 
-// startJob accounts for a job that hasCapacity has admitted. It is followed by one call of finishJob.
+// startJob accounts for an admitted job. It is followed by one call of finishJob.
 func (c *congestionGate) startJob() { c.jobCount++ }
-
-// canTakeOver reports whether a device that drives recoveryCount jobs of others may take over another.
-func (c *congestionGate) canTakeOver(recoveryCount int) bool {
-	c.checkCongestion() // On a device without clients, nothing else lifts the limit after an overload.
-	return recoveryCount < c.limit
-}
-
-// OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
-// the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
-func (t *task) OnCongestion() bool {
-	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner()
-}

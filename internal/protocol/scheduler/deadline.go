@@ -110,9 +110,8 @@ func (t *task) dropUnneededJob() bool {
 		return false
 	}
 	q, isTooLate := t.scheduler.inquiries[t.key], t.isTooLate()
-	if isTooLate && t.owner != nil && t.owner.isOwner {
-		t.scheduler.executor.recordOverload()
-		q.answer(t.owner, model.Answer{Cause: model.CauseOverloaded})
+	if isTooLate {
+		t.refuseLateJob()
 	}
 	switch {
 	case !t.isAwaited():

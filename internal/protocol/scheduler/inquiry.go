@@ -76,7 +76,8 @@ func (q *inquiry) endWait(c *client, remaining time.Duration) {
 	q.env.StartTimer(&c.timer, remaining, func() {
 		cause := cmp.Or(c.timeoutCause, q.scheduler.getUnavailableCause())
 		if t := q.scheduler.tasks[q.key]; cause == model.CauseTimeout && t != nil {
-			cause = t.explainTimeout()
+			q.answer(c, t.explainTimeout())
+			return
 		}
 		q.answer(c, model.Answer{Cause: cause})
 	})

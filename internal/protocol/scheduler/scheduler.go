@@ -87,9 +87,9 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.refuseClient(c, model.CauseDiskFull)
 	default:
 		deadline := s.makeDeadline(job, wait)
-		choice, isAdmitted := s.admitJob(job, deadline)
-		if !isAdmitted {
-			s.refuseClient(c, model.CauseOverloaded)
+		choice, reason := s.admitJob(job, deadline)
+		if reason != model.RefusalNone {
+			c.done(model.MakeRefusal(reason))
 			break
 		}
 		c.isOwner = true
@@ -112,9 +112,12 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 	case s.answerLocally(key, c):
 	case !s.env.HasMajority():
 		s.lookUpWithoutMajority(key, c)
-	case s.inquiries[key] == nil && !s.congestion.canRead():
-		s.refuseClient(c, model.CauseOverloaded)
 	default:
+		reason := s.admitRead(key)
+		if reason != model.RefusalNone {
+			c.done(model.MakeRefusal(reason))
+			break
+		}
 		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
 	}
 	return func() { s.cancelClient(key, c) }
@@ -148,7 +151,7 @@ func (s *Scheduler) answerLocally(key model.JobKey, c *client) bool {
 	} else if record := s.register.GetCommitted(key); record != nil {
 		c.done(s.makeCommittedAnswer(key, record, nil))
 	} else if s.clientCount >= maxClients {
-		s.refuseClient(c, model.CauseOverloaded)
+		c.done(model.MakeRefusal(model.RefusalMemoryLimit))
 	} else {
 		return false
 	}
@@ -194,7 +197,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 
 // OnLeaseLapsed takes over a job whose record this device holds.
 func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
-	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || !s.congestion.canTakeOver(s.recoveryCount) || !s.env.HasMajority() {
+	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || s.congestion.isAtLimit(s.recoveryCount) || !s.env.HasMajority() {
 		return
 	}
 	t := s.addTask(key, &record.Job, roleTakeover)
@@ -207,10 +210,6 @@ func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
 
 // SetAcceptingJobs stops or resumes starting jobs on this device.
 func (s *Scheduler) SetAcceptingJobs(isAccepting bool) { s.executor.isPaused = !isAccepting }
-
-func (s *Scheduler) hasTaskCapacity() bool {
-	return len(s.tasks) < maxTasks && s.taskInputSize < maxTaskInputSize
-}
 
 // GetTaskCount returns the number of jobs that this device drives.
 func (s *Scheduler) GetTaskCount() int { return len(s.tasks) }

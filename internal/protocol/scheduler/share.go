@@ -62,13 +62,3 @@ func (s *Scheduler) exceedsShare(message *wire.Dispatch) bool {
 	u.decay(s.env.Now())
 	return float64(message.RecentJobCount)*s.executor.estimateRunTime(message.Job).Seconds() > maxUsageRatio*u.cpuTime
 }
-
-// refuseExcessJob handles a decline with ExceedsShare, which further workers would repeat. It reports whether that ended the task.
-func (t *task) refuseExcessJob() bool {
-	t.scheduler.admission.meshOverloadedUntil = t.env.Now() + overloadPeriod
-	e := &t.scheduler.executor
-	if !e.isAccepting() {
-		e.recordOverload() // It has no queue of its own that would show it.
-	}
-	return t.refuseJobIfQueueIsLong()
-}

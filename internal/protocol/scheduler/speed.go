@@ -123,15 +123,3 @@ func (t *task) canRunHere() bool {
 	}
 	return t.scheduler.canRunJob(t.job, t.excluded, otherSlotCount)
 }
-
-// explainTimeout returns why a client has heard nothing of the task's job.
-func (t *task) explainTimeout() model.Cause {
-	switch {
-	case t.saving.isConfirmed:
-	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
-		return model.CauseSlowWorker
-	case t.saving.isDeferred():
-		return model.CauseOverloaded
-	}
-	return model.CauseTimeout
-}

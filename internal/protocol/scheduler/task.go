@@ -174,7 +174,7 @@ func (t *task) reassignWorker() {
 
 func (t *task) assign(choice workerChoice) {
 	if choice.remote == nil {
-		if t.phase == phaseProposing || len(t.excluded) == 0 || !t.refuseJobIfQueueIsLong() {
+		if t.phase == phaseProposing || len(t.excluded) == 0 || !t.refuseDeclinedJob(model.RefusalNone) {
 			t.proposeOrPostpone()
 		}
 	} else if t.acquireInputUpload(t.retry) {

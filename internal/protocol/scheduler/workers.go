@@ -203,7 +203,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 }
 
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID, deadline time.Duration) workerChoice {
-	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && !s.isQueueLong(job, deadline)
+	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && s.checkLocalQueue(job, deadline) == model.RefusalNone
 	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateLocalWait(job), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 
