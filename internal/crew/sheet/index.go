@@ -3,6 +3,7 @@ package sheet
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -22,9 +23,13 @@ func formatSiteLog(key siteKey) string {
 	return prefix + hashKey(key.scope) + "/" + hashKey(key.site, key.deliveryHash) + "/"
 }
 
-// indexSheet adds v to the index, and reports whether that has a sheet with which v may be in conflict.
-// If mayBeIndexed is set, it searches the logs for v first.
-func (s *Service) indexSheet(ctx context.Context, v *version, mayBeIndexed bool) (bool, error) {
+// indexSheet adds v to the index. isNew means that no log can have it yet.
+// For such a sheet, it reports whether the index has another with which v may be in conflict.
+func (s *Service) indexSheet(ctx context.Context, v *version, isNew bool) (bool, error) {
+	addEntry := s.restoreIndexEntry
+	if isNew {
+		addEntry = s.appendToIndex
+	}
 	var hasNeighbors atomic.Bool
 	err := runConcurrently(v.listSiteKeys(), func(_ int, key siteKey) error {
 		if key.isDelivery != v.isDelivery {
@@ -33,29 +38,39 @@ func (s *Service) indexSheet(ctx context.Context, v *version, mayBeIndexed bool)
 			return err
 		}
 		entry := &record{ID: v.id, Day: v.day, Sites: []string{key.site}}
-		err := s.appendToIndex(ctx, formatSiteLog(key), entry, mayBeIndexed)
+		err := addEntry(ctx, formatSiteLog(key), entry)
 		hasNeighbors.CompareAndSwap(false, entry.index > 0 && v.mayConflictWith(key))
 		return err
 	})
 	return hasNeighbors.Load(), err
 }
 
-// appendToIndex takes one request for a site's first sheet.
-func (s *Service) appendToIndex(ctx context.Context, log string, entry *record, mayBeIndexed bool) error {
-	_, isOwn, err := s.submitRecord(ctx, log+"0", *entry, 0)
-	if err != nil || isOwn {
-		return err
+// appendToIndex takes one request if the log is empty, or this node has written its last entry.
+func (s *Service) appendToIndex(ctx context.Context, log string, entry *record) error {
+	knownLength, _ := s.indexLengths.Load(log)
+	entry.index, _ = knownLength.(int)
+	for {
+		_, isOwn, err := s.submitRecord(ctx, log+strconv.Itoa(entry.index), *entry, 0)
+		if err == nil && !isOwn {
+			entry.index, err = s.findLogEnd(ctx, log, entry.index+1)
+		}
+		if err != nil {
+			return err
+		}
+		if isOwn {
+			s.indexLengths.Store(log, entry.index+1)
+			return nil
+		}
 	}
-	var entries []*record
-	if mayBeIndexed {
-		entries, err = s.readLog(ctx, log, 0)
-		entry.index = len(entries)
-	} else {
-		entry.index, err = s.findLogEnd(ctx, log)
-	}
+}
+
+// restoreIndexEntry appends entry unless the log has its sheet.
+func (s *Service) restoreIndexEntry(ctx context.Context, log string, entry *record) error {
+	entries, err := s.readLog(ctx, log, 0)
 	if err != nil || slices.ContainsFunc(entries, func(other *record) bool { return other.ID == entry.ID }) {
 		return err
 	}
+	entry.index = len(entries)
 	return s.appendEntry(ctx, log, entry, 0)
 }
 
@@ -89,7 +104,7 @@ func (s *Service) repairIndex(ctx context.Context, resolution *Resolution, sheet
 	ids = ids[:min(len(ids), 2*maxDetailedQuestions)]
 	slices.Sort(ids)
 	_ = runConcurrently(slices.Compact(ids), func(_ int, id string) error { // the next sum tries again
-		_, err := s.indexSheet(ctx, resolution.versions[id], true)
+		_, err := s.indexSheet(ctx, resolution.versions[id], false)
 		return err
 	})
 }

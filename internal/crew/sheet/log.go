@@ -161,8 +161,8 @@ func (s *Service) appendEntry(ctx context.Context, log string, entry *record, wa
 	}
 }
 
-// findLogEnd returns the length of a log, by exponential search.
-func (s *Service) findLogEnd(ctx context.Context, log string) (length int, err error) {
+// findLogEnd returns the length of a log that has at least length entries, by exponential search.
+func (s *Service) findLogEnd(ctx context.Context, log string, length int) (_ int, err error) {
 	for step, isGrowing := 1, true; step > 0 && err == nil; {
 		var saved *model.Answer
 		saved, err = s.readJob(ctx, log+strconv.Itoa(length+step-1), 0)

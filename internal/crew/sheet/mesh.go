@@ -73,6 +73,7 @@ type Service struct {
 	days, siteDecisions cachedLog
 	pageSlots           chan struct{}
 	imports             importCache
+	indexLengths        sync.Map // from a log of the site index to its length after this node's last append
 }
 
 type program struct {

@@ -164,7 +164,7 @@ func (r *request) makeDecision(action string, question client.Question, otherIDs
 // updateIndex enters a sheet under its current day and kind.
 func (r *request) updateIndex(id string) (hasNeighbors bool) {
 	if r.err == nil {
-		hasNeighbors, r.err = r.indexSheet(r.ctx, r.versions[id], !r.isNew)
+		hasNeighbors, r.err = r.indexSheet(r.ctx, r.versions[id], r.isNew)
 	}
 	return hasNeighbors
 }
