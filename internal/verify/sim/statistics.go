@@ -47,7 +47,8 @@ type sample struct {
 	latency     time.Duration // never without an outcome
 	isRefused   bool          // at least once
 	refusalTime time.Duration // from startTime to the last refusal
-	isIsolated  bool          // submitted on a minority side
+	origin      *slot
+	isIsolated  bool // submitted on a minority side
 }
 
 // Traffic counts the messages of one type. ByteCount includes datagram headers.
