@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -38,7 +39,31 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	sum.Sheets, sum.FailedShards = mergeUnsaved(unsaved, sum.Sheets), convertPage(&model.ListPage{Failures: failures}, false).FailedShards
 	sum.Complete = sum.Complete && len(failures) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return listed.State == client.SheetQueued })
 	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
-	return writeJSON(writer, http.StatusOK, sum)
+	return writeSum(writer, sum)
+}
+
+// writeSum encodes one sheet at a time, because json.Marshal allocates three times the size of its result.
+func writeSum(writer http.ResponseWriter, sum *client.Sum) error {
+	otherFields, err := json.Marshal(struct {
+		*client.Sum
+		Sheets []client.Sheet `json:"sheets,omitempty"` // hides sum.Sheets
+	}{Sum: sum})
+	if err != nil {
+		return err
+	}
+	writer.Header()["Content-Type"] = jsonContentType
+	fmt.Fprintf(writer, `%s,"sheets":[`, otherFields[:len(otherFields)-1])
+	separator := ""
+	for index := range sum.Sheets {
+		encoded, err := json.Marshal(&sum.Sheets[index])
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(writer, "%s%s", separator, encoded)
+		separator = ","
+	}
+	fmt.Fprintln(writer, "]}")
+	return nil
 }
 
 func (s *Server) waitForSumSlot(ctx context.Context) error {
@@ -93,14 +118,14 @@ func (s *Server) listUnsavedSheets(filter model.ListFilter) []outbox.Entry {
 
 // mergeUnsaved omits an entry that stays in the outbox only because its saved sheet was not settled.
 func mergeUnsaved(entries []outbox.Entry, sheets []client.Sheet) []client.Sheet {
-	merged := []client.Sheet{}
+	var queued []client.Sheet
 	for _, entry := range entries {
 		_, isSaved := slices.BinarySearchFunc(sheets, entry.ID, func(listed client.Sheet, id string) int { return strings.Compare(listed.ID, id) })
 		if !isSaved || entry.Sheet == nil || !strings.HasPrefix(entry.Rejection, entry.ID) {
-			merged = append(merged, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
+			queued = append(queued, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
 		}
 	}
-	return append(merged, sheets...)
+	return slices.Insert(sheets, 0, queued...)
 }
 
 func (s *Server) postSiteDecision(writer http.ResponseWriter, request request) error {
