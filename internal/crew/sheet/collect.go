@@ -226,7 +226,7 @@ func (c *collector) addPage(ctx context.Context, page model.ListPage) error {
 			err = c.addJob(ctx, c.records, listed.ID, saved)
 		}
 		if saved == nil || err != nil {
-			c.records.addJob(&tallyJob{id: listed.ID, state: client.SheetPending, reason: "its outcome cannot be read now"}, nil)
+			c.records.AddOutcome(listed.ID, listed.Spec, nil, nil)
 		}
 		return ctx.Err()
 	})

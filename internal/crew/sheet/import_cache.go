@@ -16,8 +16,9 @@ type importCache struct {
 }
 
 type importedDay struct {
-	entries  map[string][]*record // by job ID
-	idsByLog map[string][]string  // by the logs of sheets and sites that would hold them if they had been sent
+	entries   map[string][]*record // by job ID
+	idsByLog  map[string]string
+	idsBySite map[siteKey][]string // the site index
 }
 
 // loadImports lists day, which may be [client.NoDay], unless isCurrent accepts the cached result.
@@ -33,12 +34,13 @@ func (r *request) loadImports(day string, isCurrent func(importedDay) bool) (imp
 	if err == nil && len(c.failures) > 0 {
 		err = &UnavailableError{model.Answer{Cause: c.failures[0].Cause, AwaitedDevices: c.failures[0].AwaitedDevices}}
 	}
-	imported, isComplete := importedDay{c.records.importJobs(""), map[string][]string{}}, err == nil
+	imported, isComplete := importedDay{c.records.importJobs(""), map[string]string{}, map[siteKey][]string{}}, err == nil
 	for id, v := range c.records.resolveWithImports(imported.entries, "").versions {
 		if v.isImported() {
 			isComplete = isComplete && (v.state != client.SheetPending || !v.isLegacy())
-			for _, log := range append(v.listStockLogs(), formatSheetLog(id)) {
-				imported.idsByLog[log] = append(imported.idsByLog[log], id)
+			imported.idsByLog[formatSheetLog(id)] = id
+			for _, key := range v.listSiteKeys() {
+				imported.idsBySite[key] = append(imported.idsBySite[key], id)
 			}
 		}
 	}
@@ -46,13 +48,6 @@ func (r *request) loadImports(day string, isCurrent func(importedDay) bool) (imp
 		r.imports.byDay[day] = imported
 	}
 	return imported, err
-}
-
-func (v *version) listStockLogs() (logs []string) {
-	for _, site := range v.sites {
-		logs = append(logs, formatSiteLog(siteKey{scope: v.scope, site: site}))
-	}
-	return logs
 }
 
 // importJob takes the entries of job id from the listing of its day, which an earlier release may have assigned.
@@ -69,8 +64,8 @@ func (r *request) importJob(id, day string) {
 	}
 }
 
-// findUnindexedSheets returns the imported jobs that belong in logs, if day did not begin under this release.
-func (r *request) findUnindexedSheets(day string, logs ...string) (ids []string) {
+// getUnindexedSheets returns the imported jobs of a day that did not begin under this release.
+func (r *request) getUnindexedSheets(day string) importedDay {
 	entries, _ := r.days.getEntries()
 	isEntry := func(entry *record) bool { return entry.ID == day }
 	if !slices.ContainsFunc(entries, isEntry) && isDay(day) {
@@ -78,12 +73,9 @@ func (r *request) findUnindexedSheets(day string, logs ...string) (ids []string)
 	}
 	index := slices.IndexFunc(entries, isEntry)
 	if r.err != nil || index >= 0 && entries[index].Action == actionOpen && !r.isListed[day] {
-		return nil
+		return importedDay{}
 	}
 	imported, err := r.loadImports(cmp.Or(day, client.NoDay), func(importedDay) bool { return true })
 	r.err = ignoreBlockedShard(err)
-	for _, log := range logs {
-		ids = append(ids, imported.idsByLog[log]...)
-	}
-	return ids
+	return imported
 }

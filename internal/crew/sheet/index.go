@@ -74,22 +74,6 @@ func (s *Service) restoreIndexEntry(ctx context.Context, log string, entry *reco
 	return s.appendEntry(ctx, log, entry, 0)
 }
 
-// findNeighbors returns the IDs of the indexed sheets with which v may be in conflict.
-func (s *Service) findNeighbors(ctx context.Context, v *version) (ids []string, err error) {
-	keys := v.listSiteKeys()
-	logs := make([][]*record, len(keys))
-	err = runConcurrently(keys, func(index int, key siteKey) (err error) {
-		if v.mayConflictWith(key) {
-			logs[index], err = s.readLog(ctx, formatSiteLog(key), 0)
-		}
-		return err
-	})
-	for _, entry := range slices.Concat(logs...) {
-		ids = append(ids, entry.ID)
-	}
-	return ids, err
-}
-
 // repairIndex indexes the sheets of a sum's questions, so that a request that answers one finds the same question.
 // The index lacks the jobs with their own IDs, and a sheet whose request was interrupted.
 func (s *Service) repairIndex(ctx context.Context, resolution *Resolution, sheets []client.Sheet) {

@@ -81,7 +81,7 @@ func (r *Records) Add(listed *client.ListedJob) {
 	case listed.Spec.Program == recordProgram:
 		added.state = client.SheetWithdrawn
 	case result == nil:
-		added.state, added.reason = client.SheetPending, "it is saved, and has not run yet"
+		added.state, added.reason = client.SheetPending, "it is saved, and its outcome is not available yet"
 	case result.Failure != "":
 		added.state, added.reason = client.SheetRejected, result.Failure
 	default:
@@ -163,14 +163,10 @@ func (r *Records) listDifferences(own, other *tallyJob) []client.Difference {
 			}
 		}
 	}
-	dropped, changed := []client.Difference{}, []client.Difference{}
-	for _, difference := range differences {
-		if difference.Quantity == "" {
-			dropped = append(dropped, difference)
-		} else if difference.Quantity != difference.OtherQuantity {
-			changed = append(changed, difference)
-		}
-	}
+	dropped := slices.DeleteFunc(slices.Clone(differences), func(total client.Difference) bool { return total.Quantity != "" })
+	changed := slices.DeleteFunc(differences, func(total client.Difference) bool {
+		return total.Quantity == "" || total.Quantity == total.OtherQuantity
+	})
 	return append(dropped, changed...)
 }
 

@@ -130,9 +130,21 @@ func (r *request) loadNeighbors() {
 		return
 	}
 	v := r.getSheet()
-	ids, err := r.findNeighbors(r.ctx, v)
-	r.err, r.isListingReused = err, true
-	r.loadSheets(append(ids, r.findUnindexedSheets(v.day, v.listStockLogs()...)...)...)
+	keys, unindexed := v.listSiteKeys(), r.getUnindexedSheets(v.day)
+	ids := make([][]string, len(keys))
+	r.err = cmp.Or(r.err, runConcurrently(keys, func(index int, key siteKey) error {
+		if !v.mayConflictWith(key) {
+			return nil
+		}
+		entries, err := r.readLog(r.ctx, formatSiteLog(key), 0)
+		ids[index] = slices.Clone(unindexed.idsBySite[key])
+		for _, entry := range entries {
+			ids[index] = append(ids[index], entry.ID)
+		}
+		return err
+	}))
+	r.isListingReused = true
+	r.loadSheets(slices.Concat(ids...)...)
 }
 
 // openSheet loads all that the state of sheet id depends on.

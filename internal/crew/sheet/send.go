@@ -121,7 +121,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
 	}
 	hasNeighbors := r.updateIndex(r.id)
-	if hasNeighbors || !r.isNew || r.findUnindexedSheets(r.getSheet().day, r.getSheet().listStockLogs()...) != nil {
+	if hasNeighbors || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).idsBySite) > 0 {
 		r.loadNeighbors()
 	}
 	r.orderAfterNeighbors()
@@ -137,7 +137,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 // claimContent sets r.id to the sheet that has the content on its day, and loads that unless it is new.
 func (r *sending) claimContent(sent record) {
 	day, log := GetDay(sent.ID), formatSheetLog(sent.ID)
-	legacyID := cmp.Or(r.findUnindexedSheets(day, log)...)
+	legacyID := r.getUnindexedSheets(day).idsByLog[log]
 	if legacyID != "" || r.err != nil {
 		r.openSheet(legacyID)
 		return

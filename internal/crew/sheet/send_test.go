@@ -174,3 +174,14 @@ func TestStoredIdentifiersAreStable(t *testing.T) {
 		t.Errorf("identifiers are %q; expected %q", actual, expected)
 	}
 }
+
+func TestUnreadableRecordOfAnAssignedSheetMakesTheSumIncomplete(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=1 day=day0\nassign a day1\nsum day1 -> 1")
+	s.mesh.BlockedPrefix = formatSheetLog(s.values["a"]) + "2"
+	s.mesh.SetJob(s.mesh.BlockedPrefix, recordProgram, "", nil)
+	sum, _, err := s.service.Sum(t.Context(), formatDay(1), "")
+	if err != nil || sum.Complete {
+		t.Errorf("the sum is %+v, %v; expected an incomplete one", sum, err)
+	}
+}
