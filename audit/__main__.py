@@ -9,11 +9,11 @@ import tempfile
 from pathlib import Path
 
 from .checker import Checker, run_checks
-from .field_faults import FieldFaultInjector
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
 from .recorder import Recorder
 from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
+from .shrink_faults import ShrinkFaultInjector
 
 
 def read_endpoints(path: Path) -> dict[str, str]:
@@ -47,9 +47,11 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         print(f"{len(recorder.tokens)} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(recorder.generate_load(options.rate))
-        injector = FieldFaultInjector(mesh, options.seed, options.partition_duration)
+        injector = ShrinkFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration)
         load.cancel()
+        counts = await recorder.count_sent_messages()
+        print(f"the running nodes sent {counts['PresencePoll']} PresencePoll and {counts['WitnessRequest']} WitnessRequest", file=sys.stderr)
         print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
         await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
         await injector.check_no_fork()
@@ -77,7 +79,7 @@ def parse_arguments() -> argparse.Namespace:
     local = commands.add_parser("local", parents=[load], help="start a mesh, inject faults, record and check")
     local.add_argument("--binary", type=Path, required=True, help="the ceres executable")
     local.add_argument("--output", type=Path, required=True, help="a new directory for the history and the logs")
-    local.add_argument("--nodes", type=int, default=20, choices=range(5, 1001), metavar="5..1000")
+    local.add_argument("--nodes", type=int, default=40, choices=range(5, 1001), metavar="5..1000")
     local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
     local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
     local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")

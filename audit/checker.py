@@ -278,6 +278,7 @@ class Checker:
         lines = [
             f"{answers.total()} requests, {len(self.jobs)} IDs, {len(self.saved_jobs)} saved jobs",
             f"answers: {dict(answers.most_common())}",
+            f"answered in a job stream: {sum(call.is_streamed and call.status > 0 for call in self.all_calls)}",
             f"faults: {dict(Counter(fault.kind for fault in self.faults))}",
             f"complete listings: {sum(isinstance(entry, Listing) for entry in self.entries)}",
             f"longest time from save to commit: {max((job.commit_time - job.save_time for job in polled_jobs), default=0):.1f} s",

@@ -10,12 +10,14 @@ from pathlib import Path
 
 from . import guest
 from .history import Fault, get_time
-from .mesh import Mesh, Node
+from .mesh import Mesh, Node, pause_processes
 from .replies import JSONObject
 
 CHURN_SHARE_PER_SECOND = 0.1 / 60
 MIN_CHURN_PER_SECOND = 0.2
 PAUSE_DURATION_S = 8
+STALL_DURATION_S = 0.3
+MEAN_STALL_INTERVAL_S = 60
 
 
 class FaultInjector:
@@ -157,11 +159,16 @@ class FaultInjector:
     async def pause_nodes(self) -> None:
         nodes = list(dict.fromkeys(await self.find_leaders() + self.choose_nodes(0.1)))
         async with self.reserve_nodes("pause", nodes):
-            for node in nodes:
-                node.send_signal(signal.SIGSTOP)
-            await asyncio.sleep(PAUSE_DURATION_S)
-            for node in nodes:
-                node.send_signal(signal.SIGCONT)
+            with pause_processes(nodes):
+                await asyncio.sleep(PAUSE_DURATION_S)
+
+    async def run_stalls(self, node: Node) -> None:
+        while True:
+            await asyncio.sleep(random.expovariate(1 / MEAN_STALL_INTERVAL_S))
+            start = get_time()
+            with pause_processes([node]):
+                await asyncio.sleep(STALL_DURATION_S)
+            self.record_fault("stall", start, [node])
 
     async def kill_leader(self) -> None:
         for node in (await self.find_leaders())[:1]:

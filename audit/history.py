@@ -26,6 +26,7 @@ class Call:
     status: int = 0
     is_final: bool = False
     is_poll: bool = False
+    is_streamed: bool = False
     submitted_spec: str = ""
     expected_result: str = ""
     error_code: str = ""

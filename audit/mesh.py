@@ -1,11 +1,13 @@
 """Real node processes on loopback addresses."""
 
 import asyncio
+import contextlib
 import os
 import random
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +16,8 @@ from .recorder import Recorder
 from .replies import JSONObject
 
 FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%,rate=20mbit"
+SLOW_DISK = "sync=20ms,sync-jitter=80ms"
+SLOW_DISK_PERCENT = 15
 MESH_PORT = 17420
 API_PORT = 17421
 START_TIMEOUT_S = 60
@@ -29,6 +33,12 @@ class Node:
     is_reserved: bool = False
     # The next start has --moved, so the node takes its directory for current, as after the restore of a disk image.
     is_image: bool = False
+    pause_count: int = 0
+
+    @property
+    def emulated_link(self) -> str:
+        has_slow_disk = self.index * SLOW_DISK_PERCENT % 100 < SLOW_DISK_PERCENT
+        return f"{FIELD_LINK},{SLOW_DISK}" if has_slow_disk else FIELD_LINK
 
     @property
     def endpoint(self) -> str:
@@ -42,6 +52,21 @@ class Node:
         """Signal the node and its executors, which share its process group."""
         if self.process and self.process.poll() is None:
             os.killpg(self.process.pid, signal_number)
+
+
+@contextlib.contextmanager
+def pause_processes(nodes: list[Node]) -> Iterator[None]:
+    """Stop nodes with SIGSTOP. Each continues when the last of its overlapping pauses ends."""
+    for node in nodes:
+        node.pause_count += 1
+        node.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            node.pause_count -= 1
+            if node.pause_count == 0:
+                node.send_signal(signal.SIGCONT)
 
 
 class Mesh:
@@ -73,7 +98,7 @@ class Mesh:
             "nice", "-n", "15", str(self.binary), "node",
             f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
             f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery", "--workers=1",
-            f"--emulate-link={FIELD_LINK}", f"--compile-cache-dir={self.directory}/compiled",
+            f"--emulate-link={node.emulated_link}", f"--compile-cache-dir={self.directory}/compiled",
             *(["--moved"] if node.is_image else []),
             *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
         ]  # fmt: skip
@@ -127,15 +152,12 @@ class Mesh:
     async def copy_disks(self, nodes: list[Node], name: str) -> None:
         """Back up nodes while all are stopped by SIGSTOP, which gives the state after a crash."""
         for node in nodes:
-            node.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(0.3)
-        for node in nodes:
             shutil.rmtree(self.get_backup_path(node, name), ignore_errors=True)
-        await asyncio.gather(
-            *(asyncio.to_thread(shutil.copytree, node.data_directory, self.get_backup_path(node, name)) for node in nodes)
-        )
-        for node in nodes:
-            node.send_signal(signal.SIGCONT)
+        with pause_processes(nodes):
+            await asyncio.sleep(0.3)
+            await asyncio.gather(
+                *(asyncio.to_thread(shutil.copytree, node.data_directory, self.get_backup_path(node, name)) for node in nodes)
+            )
 
     async def run_command(self, node: Node, *arguments: str) -> tuple[int, str]:
         """Return the exit code and the output of a ceres command for node."""

@@ -1,15 +1,19 @@
 """Sends an open-loop mix of client behaviours to a set of endpoints, and records every call."""
 
 import asyncio
+import base64
 import json
 import random
+import re
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from urllib.parse import quote, urlencode
 
 from . import guest
 from .guest import Job, Mode
 from .history import Call, ExecutionCount, HistoryWriter, Listing, get_time
-from .replies import MAX_INLINE_OUTPUT_SIZE, JSONObject, decode_response, decode_summary
+from .job_stream import JobStream
+from .replies import MAX_INLINE_OUTPUT_SIZE, JSONObject, convert_stream_answer, decode_response, decode_summary
 from .transport import Response, send_request
 
 MAX_CLIENT_COUNT = 6000
@@ -19,6 +23,10 @@ READ_BACK_TIMEOUT_S = 70
 LISTING_INTERVAL_S = 15
 LISTING_TIMEOUT_S = 60
 RETRY_DELAY_S = 0.5
+RESPONSE_TIMEOUT_S = 10
+STREAMED_SHARE = 0.5
+MAX_STREAMED_INPUT_SIZE = 32 * 1024
+MAX_CANCEL_DELAY_S = 0.2
 BOUNDARY_SIZES = (24, 1171, 32767, 32768, 32769, 65535, 65536, 65537)
 ODD_ID_SUFFIXES = (
     "/", "//", "/.", "/..", "/../x", "/output", "/description", "%2F", "%", "?wait=1s", "#", " ", "+", "\\", '"outcome":{',
@@ -41,6 +49,7 @@ class Recorder:
         self.saved_ids: set[str] = set()
         self.large_output_ids: set[str] = set()
         self.recent_jobs: list[tuple[str, Job]] = []
+        self.streams: dict[str, JobStream] = {}
         self.is_stopping = False
 
     def choose_endpoint(self, excluded: tuple[str, ...] = ()) -> str:
@@ -75,7 +84,17 @@ class Recorder:
 
     async def record_call(self, call: Call, method: str, suffix: str, body: bytes, wait_s: int) -> Call:
         path = f"/v1/jobs/{quote(call.job_id, safe='')}{suffix}"
-        response = await self.send(call.endpoint, method, path, body, wait_s + 10)
+        return self.record_response(call, await self.send(call.endpoint, method, path, body, wait_s + RESPONSE_TIMEOUT_S))
+
+    async def record_streamed_call(self, call: Call, job: Job, wait_s: int, timeout_s: float) -> Call:
+        if call.endpoint not in self.streams or self.streams[call.endpoint].has_ended():
+            self.streams[call.endpoint] = JobStream(call.endpoint, self.tokens[call.endpoint])
+        call.is_streamed = True
+        encoded_input = base64.b64encode(job.input).decode()
+        request = {"id": call.job_id, "program": job.program_digest, "input": encoded_input, "wait": f"{wait_s}s"}
+        return self.record_response(call, convert_stream_answer(await self.streams[call.endpoint].submit_job(request, timeout_s)))
+
+    def record_response(self, call: Call, response: Response) -> Call:
         call.end = get_time()
         decode_response(call, response)
         self.history.append(call)
@@ -83,14 +102,19 @@ class Recorder:
             self.saved_ids.add(call.job_id)
         return call
 
-    async def put_job(self, job_id: str, job: Job, wait_s: int, endpoint: str = "") -> Call:
+    async def put_job(self, job_id: str, job: Job, wait_s: int, endpoint: str = "", cancel_delay_s: float = 0) -> Call:
+        """Submit job by a PUT or in the endpoint's job stream, which cancels it after a nonzero cancel_delay_s."""
+        is_streamed = len(job.input) <= MAX_STREAMED_INPUT_SIZE and (cancel_delay_s > 0 or self.generator.random() < STREAMED_SHARE)
         endpoint = endpoint or self.choose_endpoint()
         self.submitters.setdefault(job_id, endpoint)
         if job.input[0] == Mode.ECHO and len(job.input) > MAX_INLINE_OUTPUT_SIZE // 2:
             self.large_output_ids.add(job_id)
         for _ in range(2):
             call = Call("put", job_id, endpoint, get_time(), submitted_spec=job.spec, expected_result=job.expected_result)
-            await self.record_call(call, "PUT", f"?program={job.program_digest}&wait={wait_s}s", job.input, wait_s)
+            if is_streamed:
+                await self.record_streamed_call(call, job, wait_s, cancel_delay_s or wait_s + RESPONSE_TIMEOUT_S)
+            else:
+                await self.record_call(call, "PUT", f"?program={job.program_digest}&wait={wait_s}s", job.input, wait_s)
             if call.status != 422:
                 break
             await self.send(endpoint, "POST", "/v1/programs", job.module)
@@ -134,6 +158,10 @@ class Recorder:
     async def submit_and_leave(self, job_id: str) -> None:
         """Submit a job that outlasts its receipt, and send no read that could drive it to its commit."""
         await self.put_job(job_id, guest.create_job(self.generator, Mode.SPIN, 1024, 30000, has_new_program=True), 0)
+
+    async def cancel_and_resubmit(self, job_id: str) -> None:
+        await self.put_job(job_id, self.choose_job(), 10, cancel_delay_s=self.generator.uniform(0.001, MAX_CANCEL_DELAY_S))
+        await self.submit_and_wait(job_id)
 
     async def race_inputs(self, job_id: str) -> None:
         submissions = [self.submit_with_retries(job_id, self.choose_job(), wait_s) for wait_s in (0, 0, 10)]
@@ -186,7 +214,7 @@ class Recorder:
         weights: dict[Client, int] = {
             self.submit_and_wait: 38, self.submit_once_and_read: 18, self.submit_and_leave: 2, self.race_inputs: 8,
             self.read_during_submission: 5, self.resubmit: 12, self.read_old_job: 12, self.read_unknown_id: 4,
-            self.submit_odd_ids: 1,
+            self.submit_odd_ids: 1, self.cancel_and_resubmit: 2,
         }  # fmt: skip
         start_time = next_listing_time = get_time()
         while True:
@@ -239,6 +267,14 @@ class Recorder:
         response = await self.send(endpoint, "GET", "/v1/status", timeout_s=5)
         return dict(json.loads(response.body)) if response.status == 200 else {}
 
+    async def count_sent_messages(self) -> Counter[str]:
+        """Return the protocol messages that the running processes have sent, by type."""
+        counts: Counter[str] = Counter()
+        for response in await asyncio.gather(*(self.send(endpoint, "GET", "/metrics") for endpoint in self.tokens)):
+            for message_type, count in re.findall(r'^ceres_messages_sent_total\{type="(\w+)"\} (.+)$', response.body.decode(), re.M):
+                counts[message_type] += int(float(count))
+        return counts
+
     async def count_executions(self) -> int:
         statuses = await asyncio.gather(*map(self.get_status, self.tokens))
         if not all(statuses):
@@ -278,6 +314,8 @@ class Recorder:
 
         known_ids, earlier_saved_ids = set(job_ids), set(self.saved_ids)
         await asyncio.gather(*self.clients, self.list_jobs(), *(read_remaining_jobs() for _ in range(READ_BACK_CONCURRENCY)))
+        for stream in self.streams.values():
+            stream.raise_error()
         # Requests that were in flight at the stop may have saved a job after its read.
         job_ids = sorted((self.submitters.keys() - known_ids) | (self.saved_ids - earlier_saved_ids) & known_ids)
         await asyncio.gather(*(read_remaining_jobs() for _ in range(READ_BACK_CONCURRENCY)))

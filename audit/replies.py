@@ -13,6 +13,24 @@ DESCRIBED_STATES = ("unknown", "not_found", "saved", "committed")
 JSONObject = dict[str, Any]
 
 
+def extract_object(text: str, key: str) -> bytes:
+    """Return the unchanged JSON text of the first object under key."""
+    start = text.index("{", text.index(f'"{key}":'))
+    return text[start : json.JSONDecoder().raw_decode(text, start)[1]].encode()
+
+
+def convert_stream_answer(line: bytes) -> Response:
+    """Return the response of the PUT that a line of a job stream stands for."""
+    if not line:
+        return Response()
+    answer = json.loads(line)
+    members = [extract_object(line.decode(), "job")[1:-1]] if "job" in answer else []
+    if "error" in answer:
+        members.append(b'"error":' + json.dumps(answer["error"]).encode())
+    headers = {"retry-after": str(answer["retry_after"])} if "retry_after" in answer else {}
+    return Response(answer["status"], headers, b"{%s}" % b",".join(members))
+
+
 def decode_summary(call: Call, job: JSONObject, result: JSONObject | None) -> None:
     if job["id"] != call.job_id:
         raise ValueError(f"id is {job['id']!r}")
@@ -58,8 +76,7 @@ def decode_body(call: Call, response: Response) -> None:
         raise ValueError(f"status {response.status} has outcome {outcome}")
     if outcome:
         # Outcomes must be byte-identical, so the digest covers the JSON text as it was sent.
-        start = text.index("{", text.index('"outcome":'))
-        call.outcome_sha256 = compute_sha256(text[start : json.JSONDecoder().raw_decode(text, start)[1]].encode())
+        call.outcome_sha256 = compute_sha256(extract_object(text, "outcome"))
         call.execution_id, call.cpu_ms = outcome["execution_id"], outcome["cpu_ms"]
         if outcome["output_size"] > 0 and ("output" in outcome) != (outcome["output_size"] <= MAX_INLINE_OUTPUT_SIZE):
             raise ValueError(f"presence of output is wrong for output_size {outcome['output_size']}")

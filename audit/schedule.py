@@ -1,15 +1,15 @@
-"""A seeded sequence of faults, over continuous churn."""
+"""A seeded sequence of faults, over continuous churn and stalls."""
 
 import asyncio
 import signal
 import sys
 from collections.abc import Awaitable, Callable
 
-from .field_faults import FieldFaultInjector
 from .history import get_time
+from .shrink_faults import ShrinkFaultInjector
 
 CHURN_ONLY_DURATION_S = 12
-Injection = Callable[[FieldFaultInjector], Awaitable[None]]
+Injection = Callable[[ShrinkFaultInjector], Awaitable[None]]
 # These come last, because every earlier report of a fork is then a violation.
 FORK_INJECTIONS: dict[str, Injection] = {
     "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
@@ -32,6 +32,8 @@ DEFAULT_INJECTIONS: dict[str, Injection] = {
     "evening": lambda injector: injector.switch_off_overnight(),
     "pause-workers": lambda injector: injector.pause_workers(),
     "damage-outputs": lambda injector: injector.damage_outputs(),
+    "leave": lambda injector: injector.leave_mesh(),
+    "resize": lambda injector: injector.resize_field(),
     **FORK_INJECTIONS,
 }
 OTHER_INJECTIONS: dict[str, Injection] = {
@@ -45,13 +47,13 @@ OTHER_INJECTIONS: dict[str, Injection] = {
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: FieldFaultInjector, names: list[str], duration_s: float) -> None:
+async def run_faults(injector: ShrinkFaultInjector, names: list[str], duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
     injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
     start = get_time()
     await injector.join_remaining_nodes()
     await injector.create_backups()
-    churn = asyncio.create_task(injector.run_churn())
+    background_tasks = [asyncio.create_task(run) for run in (injector.run_churn(), *map(injector.run_stalls, injector.mesh.nodes))]
     schedule = sorted(injector.generator.sample(names, len(names)), key=lambda name: name in FORK_INJECTIONS)
     index = 0
     while index < len(schedule) or get_time() < start + duration_s:
@@ -60,7 +62,8 @@ async def run_faults(injector: FieldFaultInjector, names: list[str], duration_s:
         await injections[name](injector)
         await asyncio.sleep(1.5)
         index += 1
-    if churn.done():
-        churn.result()
-    churn.cancel()
+    for task in background_tasks:
+        if task.done():
+            task.result()
+        task.cancel()
     await asyncio.gather(*injector.churn_tasks)

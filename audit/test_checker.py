@@ -8,7 +8,7 @@ from dataclasses import replace
 from .checker import CHECKS, Checker, run_checks
 from .guest import compute_sha256
 from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
-from .replies import JSONObject, decode_response
+from .replies import JSONObject, convert_stream_answer, decode_response
 from .transport import Response
 
 SUBMISSION = Call("put", "job", "a", 10, 11, 503, submitted_spec="spec", expected_result="result", error_code="timeout")
@@ -147,6 +147,13 @@ class CheckerTest(unittest.TestCase):
             body = json.dumps({"error": {"code": "shard_blocked", "message": "blocked", **fields}})
             decode_response(call, Response(503, {}, body.encode()))
             self.assertEqual(call.format_error == "", is_valid, fields)
+
+    def test_stream_answer_keeps_the_job_text_and_the_error(self) -> None:
+        mismatch = convert_stream_answer(b'{"line":1,"status":409,"job":{"outcome":{"b":"\\u003c", "a":1}},"error":{"code":"c"}}')
+        self.assertEqual(mismatch, Response(409, {}, b'{"outcome":{"b":"\\u003c", "a":1},"error":{"code": "c"}}'))
+        refusal = convert_stream_answer(b'{"line":2,"status":429,"error":{},"retry_after":1}')
+        self.assertEqual(refusal, Response(429, {"retry-after": "1"}, b'{"error":{}}'))
+        self.assertEqual(convert_stream_answer(b"").status, 0)
 
     def test_inconsistent_responses_are_format_errors(self) -> None:
         self.assertEqual(decode_job().format_error, "")
