@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,31 @@ func TestJoinerBacksOffWhileTheMeshHasNoQuorum(t *testing.T) {
 		s.startDevices(devices[1:])
 		if !s.runUntil(30*time.Second, joiner.process.isMember) {
 			s.fail("no-progress", "the joiner is no member 30 s after the other devices have started")
+		}
+	})
+}
+
+// Late rounds charge so little silence that the joiner backs off, and its request expires, before its wait (V6) has ended.
+func TestJoinerIsAdmittedWhileEveryHeartbeatIsLateAndIncomplete(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		const roundTripTime = 1200 * time.Millisecond
+		s.tuning.ShardCount = 2
+		s.formMesh(12)
+		devices := s.listDevices()
+		followers := slices.DeleteFunc(slices.Clone(devices), func(d *device) bool { return d.process.core.GetStatus().IsLeader })
+		members := s.selectDevices(devices...)
+		s.link.roundTripTime = roundTripTime
+		var joiner *device
+		for step := 0; joiner == nil || !joiner.process.isMember(); step++ {
+			if step == 3 {
+				joiner = s.startNewDevice(s.addSlot())
+			} else if step == 53 {
+				s.fail("no-progress", "the joiner is no member after 60 s")
+				return
+			}
+			s.addLinkFault(&linkFault{senders: s.selectDevices(followers[step%len(followers)]), receivers: members, classes: classViewVote, endTime: s.now + 3*roundTripTime})
+			s.runFor(roundTripTime)
 		}
 	})
 }
