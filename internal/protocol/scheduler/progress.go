@@ -14,6 +14,8 @@ const (
 	maxBusyTime = 12 * time.Second
 	// maxPlacementTime is how long a saved job may wait for its blobs or for a worker before another device tries.
 	maxPlacementTime = 15 * time.Second
+	// minGroupTimeout is the least time for which a dispatched job waits for its group to answer.
+	minGroupTimeout = 750 * time.Millisecond
 	// wrongOutputBackoff leaves time to try several other workers after a run has not reproduced a lost output.
 	wrongOutputBackoff = 45 * time.Second
 	// A job that has lost maxLostLeases holders runs only on a device that has been a member
@@ -49,6 +51,9 @@ func (t *task) checkProgress() bool {
 	case t.proposal.IsStalled(t.mayBeSaved()):
 		t.abandonAttempt(nil)
 		return true
+	case t.isCutOffFromGroup():
+		t.releaseLease()
+		return true
 	case !isUnplaced:
 		t.placedAt = now
 		return false
@@ -59,6 +64,13 @@ func (t *task) checkProgress() bool {
 	}
 	t.yieldLease()
 	return true
+}
+
+// isCutOffFromGroup reports whether a dispatched job's Prepares stay unanswered. The origin's polls are
+// still answered then, so it would wait until its client's timeout. In a congestion, no other worker would do better.
+func (t *task) isCutOffFromGroup() bool {
+	return t.role == roleRemoteWorker && t.outcome == nil && t.slot.state != slotRunning && !t.env.IsCongested() &&
+		t.proposal.IsUnanswered(max(minGroupTimeout, maxUnansweredSends*t.env.RoundTrip.GetTimeout()))
 }
 
 // handOffToGroupMember offers the job to a worker that has its blobs already, and reports whether there is one.

@@ -59,3 +59,31 @@ func TestRefusalNamesTheExceededLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestJobsLeaveWorkerThatReachesOnlyTheSubmitter(t *testing.T) {
+	const runTime, duration, wait = 500 * time.Millisecond, 30 * time.Second, 5 * time.Second
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 4
+		s.executor = executorProfile{workerCount: 1, minRunTime: runTime, maxRunTime: runTime}
+		s.formMesh(7)
+		devices := s.listDevices()
+		submitter, worker := devices[s.options.Seed%2], devices[6]
+		s.pauseWorkers(submitter, time.Hour)
+		others := s.selectDevices(removeDevices(devices, submitter, worker)...)
+		s.dropMessages(s.selectDevices(worker), others, classAll)
+		s.dropMessages(others, s.selectDevices(worker), classAll)
+		missCount := 0
+		s.scheduleRepeatedly(3, duration, func() {
+			job := s.createJob()
+			s.sendRequest(submitter.process, job, s.createPayload(job, sharedProgram, 8), wait, func(answer model.Answer) {
+				if answer.State != model.StateCommitted {
+					missCount++
+				}
+			})
+		})
+		s.runFor(2 * duration)
+		if missCount > 0 {
+			s.fail("no-progress", "%d of %d jobs have no outcome after %v", missCount, len(s.jobs), wait)
+		}
+	})
+}
