@@ -23,13 +23,19 @@ func (s *simulation) formMeshWithOutsider(deviceCount int, outputSize uint32) (g
 
 // saveAwaitedJob submits a job whose client waits for an hour, and returns once it is saved.
 func (s *simulation) saveAwaitedJob(submitter *device, inputSize int) *trackedJob {
+	return s.saveJobWithRetries(submitter, inputSize, 0)
+}
+
+// saveJobWithRetries is saveAwaitedJob for a client that resubmits up to retryCount times after CauseNoWorker.
+func (s *simulation) saveJobWithRetries(submitter *device, inputSize, retryCount int) *trackedJob {
 	job := s.createJob()
 	payload := s.createPayload(job, sharedProgram, inputSize)
 	var submitJob func()
 	submitJob = func() {
 		s.sendRequest(submitter.process, job, payload, 0, func(model.Answer) {}) // Otherwise Saved is postponed.
 		s.sendRequest(submitter.process, job, payload, time.Hour, func(answer model.Answer) {
-			if answer.Cause == model.CauseNoWorker {
+			if answer.Cause == model.CauseNoWorker && retryCount > 0 {
+				retryCount--
 				s.schedule(time.Second, submitJob)
 			}
 		})
@@ -120,7 +126,7 @@ func TestQueuedJobsLeaveWorkerThatHangs(t *testing.T) {
 		// Each job is dispatched to the only accepting worker, once its submitter has found that.
 		var jobs []*trackedJob
 		for _, submitter := range others[:3] {
-			jobs = append(jobs, s.saveAwaitedJob(submitter, 8))
+			jobs = append(jobs, s.saveJobWithRetries(submitter, 8, 1))
 		}
 		s.requireCommits("a worker that hangs", 50*time.Second, jobs...)
 	})

@@ -33,9 +33,10 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 			starveExecutors(s)
 			s.startLoad(s.getMixedLoad(), 5*time.Second)
 			s.runFor(2 * time.Minute)
-			// A job that waits for a save permit commits too, although its client may have given up.
+			// If every run outlasts clientTimeout, a job that waits for a save permit commits after its client has given up.
+			mayGiveUp := s.executor.minRunTime > clientTimeout
 			for _, job := range s.jobs {
-				if !s.hasCommittedCopy(job) || job.isSaved && !job.isCommitted {
+				if !s.hasCommittedCopy(job) || !job.isCommitted && (job.isSaved || !mayGiveUp) {
 					s.fail("no-progress", "job %s has not committed, after %d executions of %d jobs", job.id, s.history.ExecutionCount, len(s.jobs))
 				}
 			}
