@@ -54,7 +54,7 @@ The other load varied between the phases of a run, so these ratios are rough.
 
 ## A slow processor
 
-A slow device gets its full share of the groups' requests, and its own replies and heartbeats waited behind them. The event loop now takes at most 1,024 such requests per batch, after everything else, from a queue of their own. A device that keeps up never has that many.
+A slow device gets its full share of the groups' requests, and its own replies and heartbeats waited behind them. I let the event loop take at most 1,024 such requests per batch, after everything else, from a queue of their own. A device that keeps up never has that many.
 
 | `unequal-processors` | Least served, % of the mean | Jobs/s in all | Healthy devices evicted |
 | --- | --- | --- | --- |
@@ -65,4 +65,22 @@ A slow device gets its full share of the groups' requests, and its own replies a
 
 Strict priority gave 73 to 75% at 24 devices. At 12 it starved a healthy device instead (1%).
 
-In a view of up to 16 devices every proposer runs its own barrier rounds, and those alone saturate the slow device, so it still misses half of the mean. The simulator only models the loop. Eight real nodes, one of them at a lower priority, varied too much on the loaded machine to show a difference.
+### Flat views
+
+In a view of up to 16 devices every proposer runs its own barrier rounds, and I blamed those alone. A count of the slow device's messages at 8 devices showed a second cause: over half were `Committed`, which a proposer sends in place of `Confirm` to a member that has not accepted. It kept its priority because the same message answers requests, so it now has a flag.
+
+`unequal-processors --rate 1000 --duration 12s --tune ShardCount=64`, least served device in % of the mean:
+
+| Version | Seeds | 8 devices | 12 | 16 | 20 |
+| --- | --- | --- | --- | --- | --- |
+| As above | 1 | 26 | not run | 3 | 80 |
+| Other devices' barrier rounds wait with the groups' requests | 3 | 33–46 | 44–46 | 45–51 | 78–84 |
+| That, with batches of 512 | 3 | 34–46 | 38–46 | 57–63 | 40–68 |
+| That, with batches of 256 | 3 | 33–41 | 39–46 | 13–30 | 34–67 |
+| Rounds and unrequested `Committed` wait; batches of 1,024 | 5 | 35–55 | 44–60 | 52–57 | 81–91 |
+| **The same with batches of 512** | 10 | **57–87** | **64–71** | **51–83** | **68–87** |
+| That, and flat rounds are not pipelined through queues | 3 | 56–86 | 66–74 | 70–80 | 82–83 |
+
+With batches of 256, a device of normal speed is often the least served one, and the total rate falls. The last row gains too little to keep.
+
+The simulator only models the loop. Eight real nodes, one of them at a lower priority, varied too much on the loaded machine to show a difference.
