@@ -46,6 +46,11 @@ func (b *baseline) hasFullQueue(measured measurement) bool {
 	return b.hasQueue(measured) && b.getExcessLoss(measured) >= firstLossMargin
 }
 
+// isFullQueueProven is hasFullQueue beyond the sampling error. In a period of 30 samples, three random losses exceed firstLossMargin.
+func (b *baseline) isFullQueueProven(measured measurement) bool {
+	return b.hasQueue(measured) && b.getExcessLoss(measured) >= firstLossMargin+2*measured.lossError
+}
+
 // adopt makes a measurement the baseline that has proved independent of the load.
 func (b *baseline) adopt(loss, delay float64) {
 	loss = min(loss, maxRandomLoss)

@@ -30,6 +30,8 @@ const (
 	rateScale = 1000
 	// maxIdleSampleCount is the memory of Env.IdleRoundTrip.
 	maxIdleSampleCount = 32
+	// minimumWindowLength is the least time for which the minimum of Env.RoundTrip covers a sample.
+	minimumWindowLength = 30 * time.Second
 )
 
 // Monitor is one device's part in congestion control.
@@ -49,7 +51,8 @@ type Monitor struct {
 	probes                map[uint64]*probe
 	queueDelay, sampledAt time.Duration
 	// idleSampleCount is the number of samples that Env.IdleRoundTrip averages.
-	idleSampleCount int
+	idleSampleCount        int
+	minimumWindowStartedAt time.Duration
 
 	report      wire.CongestionReport
 	reportTimer machine.Timer
@@ -98,6 +101,7 @@ func (m *Monitor) CountReply(from *model.Peer) {
 func (m *Monitor) RecordRoundTrip(member model.DeviceID, roundTrip time.Duration) {
 	report := m.openReport()
 	report.ProbeCount++
+	m.advanceMinimumWindow()
 	expected := m.paths.addSample(member, roundTrip)
 	m.idleSampleCount = min(m.idleSampleCount+1, maxIdleSampleCount)
 	m.env.IdleRoundTrip += (cmp.Or(expected, roundTrip) - m.env.IdleRoundTrip) / time.Duration(m.idleSampleCount)
@@ -106,6 +110,17 @@ func (m *Monitor) RecordRoundTrip(member model.DeviceID, roundTrip time.Duration
 		report.TimedCount++
 		report.RoundTripMillis += uint32(roundTrip.Milliseconds())
 		report.PathMillis += uint32(expected.Milliseconds())
+	}
+}
+
+// advanceMinimumWindow lets the minimum of Env.RoundTrip follow a change of route, but not a queue that has caused a limit.
+func (m *Monitor) advanceMinimumWindow() {
+	now := m.env.Now()
+	if m.env.IsCongested() {
+		m.minimumWindowStartedAt = now
+	} else if now-m.minimumWindowStartedAt > minimumWindowLength {
+		m.minimumWindowStartedAt = now
+		m.env.RoundTrip.StartMinimumWindow()
 	}
 }
 
@@ -131,6 +146,10 @@ func (m *Monitor) GetQueueDelay() time.Duration { return m.queueDelay }
 
 // GetPathDelay returns this device's mean round trip with empty queues, during a view change.
 func (m *Monitor) GetPathDelay() time.Duration {
+	if m.env.IsCongested() {
+		// The other estimates include the queue wherever a member was first timed behind it.
+		return min(m.env.IdleRoundTrip, 2*m.env.GetBaseRoundTrip()) + estimateFenceDelay(m.env)
+	}
 	return max(m.paths.mean, m.env.IdleRoundTrip, m.env.RoundTrip.GetMean()-m.queueDelay) + estimateFenceDelay(m.env)
 }
 

@@ -42,9 +42,12 @@ func (c *controller) isLoadSuspected(measured measurement) bool {
 func (c *controller) adoptIfIndependentOfLoad(measured measurement) bool {
 	e := &c.episode
 	e.peakReplyRate = max(e.peakReplyRate, measured.replyRate)
-	e.hadFullQueue = e.hadFullQueue || c.baseline.hasFullQueue(e.latest) || c.baseline.hasFullQueue(measured)
-	isLoadLow := measured.replyRate < min(0.6*c.capacity, 0.45*e.peakReplyRate) || measured.startRate <= minStartRate
-	if !isLoadLow || c.load.hasBacklog() && c.baseline.hasQueue(measured) || measured.loss > maxRandomLoss {
+	e.hadFullQueue = e.hadFullQueue || c.baseline.isFullQueueProven(e.latest) || c.baseline.isFullQueueProven(measured)
+	// Takeovers and renewals load the network without any start.
+	isIdle := measured.startRate <= minStartRate && measured.replyRate <= 2*minStartRate*c.getRepliesPerJob()
+	isLoadLow := isIdle || measured.replyRate < min(0.6*c.capacity, 0.45*e.peakReplyRate)
+	isQueueGrowing := e.latest.sampleCount > 0 && measured.delay-e.latest.delay > maxQueueDelay
+	if !isLoadLow || isQueueGrowing || c.load.hasBacklog() && c.baseline.hasQueue(measured) || measured.loss > maxRandomLoss {
 		e.lowLoadCount = 0
 		return false
 	}

@@ -14,14 +14,16 @@ const (
 
 // Estimator derives a retransmission timeout from the smoothed mean and deviation of response times.
 type Estimator struct {
-	mean, deviation, minimum time.Duration
+	mean, deviation time.Duration
+	// windowMinimum covers the current window, and minimum the previous one too.
+	minimum, windowMinimum time.Duration
 }
 
 // AddSample records one response time. An outlier at most doubles the timeout.
 func (e *Estimator) AddSample(sample time.Duration) {
 	sample = max(1, min(sample, 2*e.GetTimeout()))
 	if e.mean == 0 {
-		e.mean, e.deviation, e.minimum = sample, sample/4, sample
+		e.mean, e.deviation, e.minimum, e.windowMinimum = sample, sample/4, sample, sample
 		return
 	}
 	if sample < e.mean/8 && e.mean > initialTimeout {
@@ -30,8 +32,11 @@ func (e *Estimator) AddSample(sample time.Duration) {
 	}
 	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 8
 	e.mean += (sample - e.mean) / 8
-	e.minimum = min(e.minimum, sample)
+	e.minimum, e.windowMinimum = min(e.minimum, sample), min(e.windowMinimum, sample)
 }
+
+// StartMinimumWindow makes GetMinimum forget the samples from before the previous call.
+func (e *Estimator) StartMinimumWindow() { e.minimum, e.windowMinimum = e.windowMinimum, e.mean }
 
 // GetMean returns the smoothed response time, or 0 without samples.
 func (e *Estimator) GetMean() time.Duration { return e.mean }
@@ -52,6 +57,15 @@ func (e *Estimator) GetTimeout() time.Duration {
 func (e *Estimator) GetBackoff(retryCount int) time.Duration {
 	timeout := e.GetTimeout()
 	return max(timeout, min(maxBackoff, timeout<<min(max(retryCount-1, 0), 8)))
+}
+
+// GetBaseRoundTrip returns a round trip without queues, or 0 without samples. Unlike IdleRoundTrip, the minimum is
+// not raised by members that were first timed behind a queue. With sites it describes only the near members.
+func (e *Env) GetBaseRoundTrip() time.Duration {
+	if e.Congestion.HasSites {
+		return e.IdleRoundTrip
+	}
+	return e.RoundTrip.GetMinimum()
 }
 
 // StartRetryTimer calls retransmit after timeout, or several timeouts later if by then no other device has

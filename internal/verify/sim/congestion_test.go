@@ -238,3 +238,10 @@ func TestIdleLinksRefuseNothing(t *testing.T) {
 		})
 	}
 }
+
+// The queue carries 600 messages a second and holds 8 s of them, so the leader gets few samples, and gets them late.
+func TestDeepSharedQueueDrains(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, DeviceCount: 24, JobRate: 10, Duration: testPhaseDuration, TuningOverrides: map[string]string{"ShardCount": "16"}}
+	runScenarioOnSeeds(t, &Scenario{run: runSaturation}, options, 3)
+}
