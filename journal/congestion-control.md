@@ -128,7 +128,7 @@ With 500 devices on 2.5 Mbit/s, 139 of 200 jobs/s committed. The first members o
 ## What remains
 
 - A route that gets 350 ms longer just as the load doubles can still cost up to a quarter of the next 20 s of jobs.
-- With shorter datagrams the test links carry about 270 jobs/s. Behind a queue of 5 s, one of 16 seeds then commits 92, where the mean is 189 and the test's bound 135.
+- With shorter datagrams the test links carry about 270 jobs/s. A gradual overload misses the test's bound of 162 in about one run of 40. In the traced run the first cut came at 22% loss, and its backlog took 10 s.
 - Very short queues: the loss of large datagrams is not measured.
 - One device that floods its own narrow backhaul leaves a backlog of saved jobs for 20 s or more, with up to 22% drops.
 - With a queue of 5 s, and under such a flood, earlier versions evicted one or two healthy devices in one seed of five.
@@ -147,3 +147,51 @@ Requiring a rise in the load or overdue operations let `saturation` collapse at 
 | Also end redundancy on a device whose round trips have grown by 400 ms | 5 |
 | Also treat no such delay as a mild overload | 14 |
 | At 800 ms, also cut on periods with too few samples | 31 |
+
+### The remaining failures
+
+At half the nominal capacity, 3.5 of 5 jobs/s committed, against 4.6 at `53b4c6b`. I suspected the renewals of polls. Removing each kind of traffic showed that second copies were the main cause (48 seeds; all rows have the first two changes of the next list):
+
+| Removed | Failing seeds | Goodput at 5 jobs/s |
+| --- | --- | --- |
+| Nothing | 4 | 3.5 |
+| Renewals of early barriers | 4 | 3.5 |
+| Polls | 5 | 3.9 |
+| Early retransmissions to stragglers, and hedged barriers | 0 | 4.3 |
+| Second copies | 0 | 4.8 |
+
+A trace of the leader's decisions showed four more faults. The five changes:
+
+1. The leader repeated its notice every 150 ms into a queue of seconds, up to 6% of all messages. It now waits one queueing delay.
+2. Proven congestion set no limit if only takeovers ran, because no report had a demand. It now sets one that refuses nothing.
+3. A device stops its second copies once its round trips have doubled and grown by 50 ms. The minimum for that comparison now expires, so that copies resume on a longer route.
+4. Few starts counted as a low load, so the leader adopted queues of 2 and 4.7 s as the baseline and ended the limit. The replies must now be few too, and the delay must not be growing.
+5. Members that were first timed behind the queue inflated the path delay, which kept each device's own gate open. Under a limit and without sites it is now at most twice the minimum.
+
+| Changes | Failing seeds | Goodput at 5, 10, 50 and again 50 jobs/s |
+| --- | --- | --- |
+| None | 3 of 48 | 3.5, 4.0, 3.0, 3.5 |
+| 1 and 2 | 4 of 48 | 3.5, 4.2, 4.1, 5.2 |
+| 1 to 3, with half the threshold | 3 of 48 | 4.5, 5.8, 5.0, 5.5 |
+| The same and 4 | 1 of 64 | 4.5, 5.8, 5.1, 6.0 |
+| **All five** | 3 of 384 | 4.2, 5.4, 6.1, 7.0 |
+| `53b4c6b` | 4 of 384 | 4.7, 6.4, 5.7, 6.9 |
+
+I took the higher threshold so that ordinary jitter keeps the copies. Goodput up to the nominal capacity is still 10 to 15% below the release's.
+
+| Not kept | Result |
+| --- | --- |
+| A device behaves as under a limit at a queue of 500 or 250 ms | 2 and 8 of 48 fail. |
+| The leader ends second copies at a delay of 40 ms | 2 of 48, and no more goodput than the local rule |
+| The local rule also ends early retransmissions | 1 of 48, with less goodput |
+| Keep the limit in periods with few samples and a backlog | 0 instead of 1 of 128. A low limit itself causes few samples, so it might never end. |
+| Measure every delay against the device's minimum, and never double an unused limit | 4.6, 6.2, 7.1, 7.9 on 64 seeds. Distant members would count as a queue. |
+| Keep a path's minimum for 2 minutes after a large rise | 0 of 64, but a longer route would count as a queue for that long. |
+
+Removing `estimateFenceDelay` was not measured: the traced queues were seconds long.
+
+## A false full queue on a longer route
+
+When all routes got longer as the load tripled, a limit sometimes lasted 7 s. One period with 5 losses in 41 samples counted as a full queue, so the baseline was adopted after seven periods instead of two. That loss must now exceed its margin by two standard errors. On seeds 1 to 16, with the changes above, the worst run commits 83% of the first 20 s instead of 72%, against a bound of 70%.
+
+The overloaded backhauls keep their mean goodput within 2%, except that it rises from 189 to 198 jobs/s behind a queue of 5 s, where the worst seed rises from 138 to 170.
