@@ -104,9 +104,31 @@ Both versions ran alternately, at a load average of 35 to 80.
 | The summing node's peak memory | 388 MiB | 510 MiB | |
 | Sending those sheets, once and both at the same time | 476 s | 555 s | |
 
+### An attempt to shrink it
+
+A review left the package at 3,100 lines. The largest candidate for deletion was the old comparisons. Without them, 15 of 17 random meshes of the previous release change a state, mostly from `undecided` to `counted`. Without the cache of imported jobs, each send on the day of an upgrade would take a listing.
+
+Three changes reduced the costs. Each was measured once, in this order, with 20,000 deliveries for 300 sites on three nodes.
+
+| Change | Gain |
+| --- | --- |
+| Index logs per site and kind, in place of a record of the first sheet; one copy of each record in memory | The nodes' CPU time for sending fell from 126 to 117 s. Peak memory did not change, although the copies had seemed to be the cause. |
+| A node appends to an index log where it last did | 117 to 86–94 s |
+| A sum is encoded one sheet at a time | 250 to 226 MiB, which only two of the three runs below confirm |
+
+| Three alternating runs, at a load average of 25 to 124 | Guessing | One rule | With these changes |
+| --- | --- | --- | --- |
+| Sending | 95, 53, 46 s | 120, 59, 47 s | 63, 45, 42 s |
+| The nodes' CPU time, without workers | 65–70 s | 128–133 s | 94–106 s |
+| A sum | 2.4–5.6 s | 2.0–4.0 s | 2.0–3.4 s |
+| The node's peak memory in three sums | 196–205 MiB | 240–252 MiB | 223–248 MiB |
+
+The load fell during the runs, which favours the last column's times. A sheet still takes four jobs, and a sum keeps one record per sheet.
+
 ## Known gaps
 
 - An edited delivery that is sent as a new one counts twice. So does a site under two spellings, unless there is a list. The property test generates neither.
+- If a site's first stock count and first delivery are indexed within one round trip, both senders may see `counted`. The sum asks the question.
 - A sum cannot see a site's second sheet in the outbox of a device that is cut off.
 - On a day that began under an earlier release, each node lists the day once before its first sheet. A request about a job with its own ID takes a listing too.
 - Every sum transfers the outputs of the previous day, and of all `tally` jobs whose IDs name no day.
