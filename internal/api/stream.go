@@ -150,9 +150,7 @@ func (s *jobStream) handleLine(line uint64, content []byte) error {
 	s.cancels[line] = cancel
 	s.mutex.Unlock()
 	includesPhases := fields.IncludesPhases // The closure must not keep fields.Input.
-	s.jobs.Add(1)
-	s.server.submitters.runTask(func() {
-		defer s.jobs.Done()
+	s.jobs.Go(func() {
 		job, err := s.server.runSubmission(ctx, submission, includesPhases)
 		s.cancelJob(line)
 		s.results <- streamResult{line: line, job: job, err: err, isCounted: true}
