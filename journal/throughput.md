@@ -113,4 +113,61 @@ The wrong guesses were huge pages, since most of the hot functions wait for memo
 
 During the pair with 1.78, the virtual cores waited 43 s for the host's; in series 1 and 3 at most 0.2 s. NATS gave 34,484 to 41,327 jobs/s beside e8cef55 in series 2.
 
-Now the protocol's steps take 23% of all samples, the store 19%, the HTTP server 16%, the driver 13%, the executors and their pipes 10%, and the Go scheduler, monitor thread and collector 10%. Not built: sequential keys for uncommitted records, which would make half of the skip list's inserts cheap (about 4%, with a new disk format), and a server without `net/http` (about 4%).
+Then the protocol's steps took 23% of all samples, the store 19%, the HTTP server 16%, the driver 13%, the executors and their pipes 10%, and the Go scheduler, monitor thread and collector 10%. Not built: sequential keys for uncommitted records, which would make half of the skip list's inserts cheap (about 4%, with a new disk format), and a server without `net/http` (about 4%).
+
+## Job streams
+
+The target became twice the faster peer, which is NATS. That leaves about 0.2 ms of CPU time for a job, against 0.44. The HTTP server and the driver were 29% of the profile, so they came first.
+
+| Design | Verdict |
+| --- | --- |
+| A list of jobs, answered by a list | Not built: the slowest job delays all answers. |
+| A list of jobs, answered line by line | Not built: the client must choose between a timer and small lists, and cannot cancel one job. |
+| HTTP/2 | Not built: it saves connections, but each job still has headers and a handler. |
+| One request that stays open in both directions, with a JSON line per job | Built (6ce8268). |
+
+A write takes the lines that have accumulated during the previous one, so no timer is needed. The client opens the stream in the background once two submissions overlap, and sends PUTs until the response has begun. That one rule covers a lone job, an older node, a proxy that buffers requests and a node without room for another stream.
+
+Three things that a request had for free needed code. A guest token can expire during a stream, so each line checks it. `encoding/json` replaces invalid UTF-8, which would merge two job IDs, so the node uses a strict decoder. And a timeout closed the request's connection, so now a stream that was silent throughout a timed-out call takes no retry.
+
+Each row changes one thing. Runs of 3 s with 1,024 clients alternated on 16 cores of an idle 32-core virtual machine, on ext4. CPU time is in µs per job.
+
+| Version | Jobs/s | Mesh | Driver | Kept |
+| --- | --- | --- | --- | --- |
+| Before (323d733) | 28,035, 33,126, 33,056 | 444, 359, 366 | 95, 78, 79 | |
+| PUT, with the pool as the driver's `http.RoundTripper` | 30,671, 33,922, 32,843 | 384, 351, 358 | 92, 87, 90 | Yes |
+| PUT, without the pool | 29,065, 31,952, 28,904 | 379, 347, 382 | 125, 115, 131 | No |
+| **Stream** | 38,730, 39,222, 41,041 | 320, 312, 302 | 48, 48, 45 | Yes |
+| Stream, without `runtime.Gosched` before a write at either end | 37,415, 36,948, 39,114 | 329, 328, 308 | 56, 54, 52 | No |
+| Stream, with a new goroutine per job instead of a reused one | 36,390, 39,884, 39,621 | 336, 312, 307 | 51, 46, 46 | Yes: within the noise, and less code |
+| Stream, with deadlines stored in the timer heap's slice | 38,498, 38,836, 41,512 | 317, 317, 296 | 47, 48, 44 | No |
+| Stream, reading 32 messages ahead to overlap their cache misses | 36,446, 38,227, 41,296 | 338, 320, 297 | 49, 50, 42 | No |
+| Stream, with batches 100 µs apart instead of 500 | 38,687, 37,122, 41,225 | 320, 336, 303 | 46, 48, 43 | No |
+| Stream, with 2,048 clients | 38,862, 41,006, 43,667 | 312, 301, 290 | 49, 47, 41 | No: twice the latency |
+
+So the client needs no pool, but a driver that sends PUTs loses 5 to 12% without one. The pool now belongs to the driver.
+
+The full comparison, with runs of 10 s, alternated with the commit before:
+
+| | 7278b1b | Stream | PUT | etcd | NATS |
+| --- | --- | --- | --- | --- | --- |
+| T2, jobs/s | 29,494, 29,204, 29,974 | 33,324, 37,337, 34,300 | 28,354, 33,111, 28,856 | 13,204, 20,775, 16,069 | 32,799, 38,070, 40,469 |
+| T2, p99 ms | 60, 58, 59 | 50, 46, 51 | 61, 53, 69 | 433, 228, 261 | 538, 458, 453 |
+| T3, p50 ms | 106.2, 106.4, 106.0 | 106.5, 105.7, 106.1 | | | |
+| T4 killed, p99 ms | 7.8, 8.2, 7.2 | 8.6, 7.0, 7.8 | | | |
+| T4 paused, p99 ms | 23, 26, 22 | 29, 22, 19 | | | |
+
+With 6,000 clients sending 32 KiB to one node, its peak RSS was 243 MiB with a stream and 242 MiB without (single runs on a busy machine).
+
+T2 is missed by half. The wrong guess was that a new bottleneck would appear. Shares of all samples with streams, on a busy machine:
+
+| Part | Share |
+| --- | --- |
+| The five event loops; the largest function is the timer heap's comparison, at 2% | 33% |
+| Store: commit 8, flush and compaction 4, log 2 | 14% |
+| The API's side of the streams | 10% |
+| Driver | 10% |
+| Executors and their pipes | 9% |
+| Receiving and decoding datagrams | 8% |
+
+The cost is now what each of five replicas does for each job: a `Prepare`, an `Accept`, a `Confirm` and their writes. A free API and driver would give only 1.25 times the rate. Twice needs one consensus round for many jobs, or fewer replicas, and both change the protocol.
