@@ -70,3 +70,24 @@ func TestJoinerIsAdmittedWhileEveryHeartbeatIsLateAndIncomplete(t *testing.T) {
 		}
 	})
 }
+
+// Such a process learns neither of its admission nor of its removal, and repeats its first request.
+func TestRemovedMemberThatCannotReceiveIsNotReadmitted(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(12)
+		victim := s.listDevices()[11]
+		s.addLinkFault(&linkFault{senders: s.selectDevices(victim).invert(), receivers: s.selectDevices(victim), classes: classAll, endTime: never})
+		s.crashDevice(victim)
+		s.startDevices([]*device{victim})
+		s.runFor(20 * time.Second)
+		for range 120 {
+			s.runFor(250 * time.Millisecond)
+			if s.latestView.FindPresentMember(victim.id) != nil {
+				s.fail("no-progress", "%s, which receives nothing, is present in view %d", victim.name, s.latestView.Epoch)
+				return
+			}
+		}
+	})
+}

@@ -84,6 +84,7 @@ func (p *process) resizeField(done func(error)) {
 		p.scheduleCallback(0, func() {
 			p.simulation.field.openResizeCount++
 			p.core.Amend(membership.Amendment{ResizesField: true, Silent: survey.Silent}, func(err error) {
+				p.tracef("%s ends its resize with error %v", p.device.name, err)
 				if err == nil {
 					p.simulation.field.openResizeCount--
 				}
