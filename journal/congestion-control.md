@@ -195,3 +195,21 @@ Removing `estimateFenceDelay` was not measured: the traced queues were seconds l
 When all routes got longer as the load tripled, a limit sometimes lasted 7 s. One period with 5 losses in 41 samples counted as a full queue, so the baseline was adopted after seven periods instead of two. That loss must now exceed its margin by two standard errors. On seeds 1 to 16, with the changes above, the worst run commits 83% of the first 20 s instead of 72%, against a bound of 70%.
 
 The overloaded backhauls keep their mean goodput within 2%, except that it rises from 189 to 198 jobs/s behind a queue of 5 s, where the worst seed rises from 138 to 170.
+
+## 1,000 real processes against the release
+
+`ceres chaos backhaul --nodes 1000 --backhaul 10 --data-dir /dev/shm`, three alternating runs on an otherwise idle 32-core virtual machine. Each commit ran its own harness. No run violated a promise or evicted a healthy device.
+
+| | `53b4c6b` | `42f1418` |
+| --- | --- | --- |
+| Forming, s | 34, 35, 39 | 37, 36, 38 |
+| p50/p99 at 42 jobs/s, ms | 169/483, 167/457, 169/488 | 160/259, 159/263, 160/259 |
+| Use of a backhaul at 42 jobs/s, Mbit/s | 0.58, 0.51, 0.56 | 0.36, 0.37, 0.34 |
+| Commits a second in a burst of 2,000 | 527, 898, 1,018 | 1,650, 1,381, 1,178 |
+| p50/p99 of those jobs, ms | 377/10,042, 275/3,626, 291/4,955 | 238/1,790, 366/4,628, 304/3,404 |
+| Jobs of the burst that missed after over 1 s, % | 1.0, 0.4, 0.7 | 0.06, 2.2, 0.5 |
+| Use of a backhaul in the burst, Mbit/s | 6.5, 6.4, 7.3 | 7.3, 7.0, 5.8 |
+| Datagrams dropped in the burst, % | 31.7, 5.7, 7.1 | 0.9, 5.2, 4.1 |
+| p50/p99 from 5 s after the burst, ms | 167/647, 168/527, 170/619 | 158/257, 161/286, 159/320 |
+
+An earlier series of the release committed 1,031, 1,070 and 1,174 jobs/s, so the ratio of the medians here, 1.5, may overstate the gain. The worst new run used the least of its backhauls, which suggests a limit that was cut too far. I did not trace it.

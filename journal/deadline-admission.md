@@ -84,3 +84,16 @@ In a view of up to 16 devices every proposer runs its own barrier rounds, and I 
 With batches of 256, a device of normal speed is often the least served one, and the total rate falls. The last row gains too little to keep.
 
 The simulator only models the loop. Eight real nodes, one of them at a lower priority, varied too much on the loaded machine to show a difference.
+
+## 1,000 processes still miss the target
+
+`ceres chaos retry-storm --nodes 1000 --data-dir /dev/shm` at `df20524`, on an otherwise idle 32-core virtual machine:
+
+| | Three runs |
+| --- | --- |
+| Peak capacity, jobs/s | 156, 147, 185 |
+| Executions under overload, % of those at the peak | 75, 25, 51 |
+| Outcomes within 4 s, % of the peak | 12, 0, 5 |
+| Time to drain the saved jobs, s | 3.6, 1.4, 3.5 |
+
+No healthy device was evicted, latency was normal as soon as the overload ended, and the checker found no violation. In the first run it could not check P4 for 18 jobs, which were first seen committed after their deadline. With fewer than 0.2 outcomes per device, the least served one got none.

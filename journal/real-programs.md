@@ -72,3 +72,15 @@ The worker sends an output to seven members, so 32 sheets a second of 1 to 16 Ki
 | Four times | 262/731 |
 
 On an otherwise idle machine the chosen rule gave 249/552, 242/499 and 233/445. `53b4c6b` had a p50 of 1.8 to 4.5 s there, and 1 to 22% of its jobs timed out. The estimate assumes 20 Mbit/s. Compressing inline outputs is untried, and would attack the cause.
+
+## Both benchmarks against the release
+
+Three alternating runs on an otherwise idle 32-core virtual machine, after both corrections of the window. The release ran with the benchmarks added.
+
+| | `53b4c6b` | `df20524` |
+| --- | --- | --- |
+| `BenchmarkJoiningDevices`, latency | 24/2,390, 24/2,374, 24/2,061 | 24/72, 24/76, 24/71 |
+| `BenchmarkNewProgram`, seconds until the last outcome | 17.8, 17.1, 18.0 | 4.0, 4.0, 4.3 |
+| Its upload, s | 0.9, 1.1, 1.0 | 1.2, 1.1, 1.1 |
+| Its executors' CPU time, s | 43, 13, 18 | 28, 24, 28 |
+| Its program transfers, MB | 36, 17, 30 | 7.8, 7.8, 7.8 |
