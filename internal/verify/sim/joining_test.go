@@ -59,9 +59,10 @@ func TestJoinerIsAdmittedWhileEveryHeartbeatIsLateAndIncomplete(t *testing.T) {
 		s.link.roundTripTime = roundTripTime
 		var joiner *device
 		for step := 0; joiner == nil || !joiner.process.isMember(); step++ {
-			if step == 3 {
+			switch step {
+			case 3:
 				joiner = s.startNewDevice(s.addSlot())
-			} else if step == 53 {
+			case 53:
 				s.fail("no-progress", "the joiner is no member after 60 s")
 				return
 			}
