@@ -61,3 +61,21 @@ Without the copies, 13% of the jobs lose one of 14 datagrams and take a third ro
 - **Carrying a ballot into the next interval**, with majorities of both groups, would remove 0.1% of slow jobs, and add a safety rule.
 - **Marking both of two silent members early** would let a side that can only send block a tenth of the shards (calculated for 40% of the devices).
 - **Sending `Promise` twice** would add 7 datagrams to save 2.
+
+## Against the previous release
+
+`c8d9b32` alternated with `53b4c6b`, which had only the new flags of `ceres bench` added. [performance.md](../docs/performance.md#the-main-job) has the method. Values are p50/p99 in ms.
+
+| Case | `53b4c6b` | `c8d9b32` |
+| --- | --- | --- |
+| Headline | 236/482, 233/475, 236/477 | 136/202, 133/166, 137/195 |
+| Its CPU ms, datagrams and KB per job | 10.0–10.5, 52, 8.2–8.4 | 11.8–12.8, 76–80, 8.5–9.3 |
+| Unequal devices | 275/803, 297/822, 301/835 | 136/246, 135/219, 137/230 |
+| 4,000 processes | 269/704, 268/716, 265/703 | 134/190, 135/198, 135/190 |
+| 20,000 jobs/s | 341/844, 325/827, 301/787 | 148/271, 149/274, 154/304 |
+| Jobs of 20 to 200 ms | 281/758, 280/746, 288/774 | 243/560, 247/582, 241/559 |
+| `tally` | 230/10,001, 228/4,262, 231/5,772; 0.5–1.5% missed | 187/375, 184/361, 185/361 |
+
+One further run of the computing jobs lost a machine and has no result. An earlier set of faster machines gave 215/448 for them. With `tally`, the old build's overloaded nodes refused some of the final reads, so its checker could not confirm every saved job.
+
+After the short trials I expected the headline and unequal cases to meet their targets, and in two of three full runs neither did. The headline run that met its target had the least stolen CPU time on its worst machine: 19%, against 25 and 34%.
