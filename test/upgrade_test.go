@@ -23,9 +23,9 @@ const addedFieldInitializer = "Extensions: model.AddedField,"
 
 // nextReleaseInsertions add a message type, and a field to each envelope and to the values that the device creates.
 var nextReleaseInsertions = []sourceInsertion{
-	{"model/extensions.go", "type Extensions string\n", `var AddedField = ExtensionFields{1000: "added"}.Encode()`},
-	{"wire/envelope.go", "type Message interface{ code(c *coder) }\n", "type AddedMessage struct{ Ping }"},
-	{"wire/envelope.go", "numbers := make(map[reflect.Type]uint16)\n", "messagePrototypes = append(messagePrototypes, &AddedMessage{})\n"},
+	{"protocol/model/extensions.go", "type Extensions string\n", `var AddedField = ExtensionFields{1000: "added"}.Encode()`},
+	{"protocol/wire/envelope.go", "type Message interface{ code(c *coder) }\n", "type AddedMessage struct{ Ping }"},
+	{"protocol/wire/envelope.go", "numbers := make(map[reflect.Type]uint16)\n", "messagePrototypes = append(messagePrototypes, &AddedMessage{})\n"},
 	{"node/host.go", "Send(to *model.Peer, envelope wire.Envelope) {\n", `
 		envelope.Extensions = model.AddedField
 		if _, isPrepare := envelope.Message.(*wire.Prepare); isPrepare {
@@ -38,10 +38,10 @@ var nextReleaseInsertions = []sourceInsertion{
 	{"node/driver.go", ":= model.Member{", addedFieldInitializer},
 	{"node/jobs.go", "&model.Job{", addedFieldInitializer},
 	{"node/execute.go", "&model.Outcome{", addedFieldInitializer},
-	{"register/proposal.go", "&model.Record{", addedFieldInitializer},
-	{"membership/compose.go", "&model.ViewChange{", addedFieldInitializer},
-	{"membership/voter.go", ":= wire.Findings{", addedFieldInitializer},
-	{"tree/round.go", "call.Congestion = env.Congestion\n", "call.Extensions = model.AddedField\n"},
+	{"protocol/register/proposal.go", "&model.Record{", addedFieldInitializer},
+	{"protocol/membership/compose.go", "&model.ViewChange{", addedFieldInitializer},
+	{"protocol/membership/voter.go", ":= wire.Findings{", addedFieldInitializer},
+	{"protocol/tree/round.go", "call.Congestion = env.Congestion\n", "call.Extensions = model.AddedField\n"},
 }
 
 // buildNextRelease compiles the source with nextReleaseInsertions and testdata/added_field.go.
