@@ -55,6 +55,8 @@ type benchCommand struct {
 	JSON     bool         `name:"json" help:"Print one JSON object, with a per-second timeline."`
 
 	Rate           float64             `group:"Load" placeholder:"R" help:"Open loop: jobs per second, timed from their intended send time. Default: 100."`
+	BurstRate      float64             `group:"Load" placeholder:"R" help:"Jobs per second during --burst-time, instead of --rate."`
+	BurstTime      bench.DurationRange `group:"Load" placeholder:"START-END" help:"Period of --burst-rate, counted from the end of the warm-up, such as 20s-40s."`
 	Concurrency    int                 `group:"Load" placeholder:"C" help:"Closed loop: number of clients."`
 	Duration       time.Duration       `group:"Load" default:"10s" help:"Length of the measurement."`
 	Warmup         time.Duration       `group:"Load" default:"2s" help:"Load before the measurement, checked but left out of the figures."`
@@ -68,6 +70,7 @@ type benchCommand struct {
 	Zipf           float64             `group:"Load" placeholder:"EXPONENT" help:"Skew of the submitters, from 0 (uniform) to below 1."`
 	Submitters     int                 `group:"Load" placeholder:"N" help:"Send first attempts through only N nodes. Default: all."`
 	RefusalRetries int                 `group:"Load" placeholder:"N" help:"Resubmit at once, up to N times, after a 429 or 503. The job is a miss all the same."`
+	ReadShare      bench.Share         `group:"Load" placeholder:"SHARE" help:"Share of clients, 0 to 1, that read their outcome again through another node."`
 	Stream         bool                `group:"Load" help:"Send concurrent jobs through one job stream per node, as the Go client does. Default: one PUT per job."`
 	Adversarial    bool                `group:"Load" help:"Add clients that race inputs under one ID or only read, and read every job back."`
 
@@ -133,6 +136,9 @@ func (c *benchCommand) Validate() error {
 	}{
 		{c.Rate == 0 || c.Concurrency == 0, "--rate and --concurrency exclude each other"},
 		{c.Rate >= 0 && c.Rate <= maxBenchRate, fmt.Sprintf("--rate must be between 0 and %d", maxBenchRate)},
+		{c.BurstRate >= 0 && c.BurstRate <= maxBenchRate, fmt.Sprintf("--burst-rate must be between 0 and %d", maxBenchRate)},
+		{(c.BurstRate > 0) == (c.BurstTime.Max > 0), "--burst-rate and --burst-time need each other"},
+		{c.BurstRate == 0 || c.Rate > 0 && c.BurstTime.Min < c.BurstTime.Max && c.BurstTime.Max <= c.Duration, "--burst-time needs --rate, and must be a period within --duration"},
 		{c.Concurrency >= 0 && c.Concurrency <= load.MaxJobsInFlight, fmt.Sprintf("--concurrency must be between 0 and %d", load.MaxJobsInFlight)},
 		{c.Duration > 0 && c.Timeout > 0 && c.Warmup >= 0, "--duration and --timeout must be positive, and --warmup not negative"},
 		{c.Program != "tally" || c.InputSize.Max <= load.MaxSheetSize, fmt.Sprintf("--program tally needs an --input-size of at most %d bytes", load.MaxSheetSize)},
@@ -179,7 +185,8 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 	}
 	if c.Machine.Count > 0 {
 		c.Nodes /= c.Machine.Count
-		c.Rate *= c.Machine.ComputeShare(c.Nodes, c.Zipf)
+		share := c.Machine.ComputeShare(c.Nodes, c.Zipf)
+		c.Rate, c.BurstRate = share*c.Rate, share*c.BurstRate
 	}
 	config := &bench.Config{
 		Cluster: c.buildClusterConfig(),
@@ -221,6 +228,7 @@ func (c *benchCommand) buildLoadConfig() load.Config {
 	config := load.Config{
 		Rate: c.Rate, Concurrency: c.Concurrency, ZipfExponent: c.Zipf, Machine: c.Machine, SubmitterCount: c.Submitters,
 		Timeout: c.Timeout, RefusalRetryCount: c.RefusalRetries,
+		Burst: load.Burst{Rate: c.BurstRate, Start: c.Warmup + c.BurstTime.Min, End: c.Warmup + c.BurstTime.Max},
 		Workload: load.Workload{
 			MinInputSize: int(c.InputSize.Min), MaxInputSize: int(c.InputSize.Max), LargeShare: c.LargeShare, LargeInputSize: int(c.LargeSize),
 			Photos: c.buildPhotos(), MinComputeTime: c.ComputeTime.Min, MaxComputeTime: c.ComputeTime.Max, RunsTally: c.Program == "tally",
@@ -235,5 +243,6 @@ func (c *benchCommand) buildLoadConfig() load.Config {
 	if c.Adversarial {
 		config.Mix = load.AdversarialMix
 	}
+	config.Mix.ReaderShare = float64(c.ReadShare)
 	return config
 }

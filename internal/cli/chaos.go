@@ -83,7 +83,7 @@ func (c *chaosCommand) runScenarios(ctx context.Context, console *Console, scena
 		config := chaos.Config{Cluster: c.buildConfig(c.Nodes, harness.FieldLink), Rate: c.Rate, Duration: c.Duration, Photos: c.buildPhotos(), Progress: console.Stderr}
 		if scenario.NeedsBackhauls {
 			config.Cluster = c.buildConfig(c.Nodes, harness.BackhaulLink)
-			config.Cluster.SiteCount, config.Cluster.BackhaulRate = harness.MaxSiteCount, 1e6*c.Backhaul
+			config.Cluster.SiteCount, config.Cluster.BackhaulRate, config.Cluster.HasSingleContact = harness.MaxSiteCount, 1e6*c.Backhaul, true
 		}
 		report, err := chaos.Run(ctx, scenario, config)
 		if err != nil {

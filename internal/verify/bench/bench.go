@@ -109,6 +109,7 @@ func (r *runner) measure(ctx context.Context) (*Report, error) {
 	}
 	r.recording.NodeCount, r.recording.GroupSize = len(r.endpoints.List()), groupSize
 	r.recording.Warmup, r.recording.Duration, r.recording.Timeout = config.Warmup, config.Duration, config.Load.Timeout
+	r.recording.Burst = config.Load.Burst
 	initialUsage := r.measureUsage(ctx)
 	if err := r.runLoad(ctx); err != nil {
 		return nil, err

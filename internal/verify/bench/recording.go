@@ -23,6 +23,7 @@ type Recording struct {
 	StartTime                 time.Time // agreed between machines, or zero
 	Warmup, Duration, Timeout time.Duration
 	NodeCount, GroupSize      int
+	Burst                     load.Burst
 	// IsShare is set if the nodes are only a part of the mesh, so that their
 	// executions are not those of this recording's jobs.
 	IsShare bool
@@ -86,7 +87,7 @@ func GetMergedNodeIndex(recordingIndex, nodeIndex int) int {
 // MergeRecordings combines the recordings of all machines of one run. It modifies them.
 func MergeRecordings(recordings []*Recording) (*Recording, error) {
 	first := recordings[0]
-	merged := &Recording{StartTime: first.StartTime, Warmup: first.Warmup, Duration: first.Duration, Timeout: first.Timeout, GroupSize: first.GroupSize}
+	merged := &Recording{StartTime: first.StartTime, Warmup: first.Warmup, Duration: first.Duration, Timeout: first.Timeout, GroupSize: first.GroupSize, Burst: first.Burst}
 	for index, part := range recordings {
 		if index > 0 && (part.StartTime.IsZero() || !part.StartTime.Equal(first.StartTime) || part.Warmup != first.Warmup || part.Duration != first.Duration) {
 			return nil, fmt.Errorf("recording %d has start time %v, warm-up %v and duration %v; expected those of the first, with an agreed start time",

@@ -73,7 +73,8 @@ type Report struct {
 	PeakNodeRSSMiB float64 `json:"peak_node_rss_mib"`
 	Backlog        []int   `json:"backlog,omitempty"`
 	// The other latencies and the counts of misses leave the photos out.
-	Photos *PhotoReport `json:"photos,omitempty"`
+	Photos *PhotoReport      `json:"photos,omitempty"`
+	Burst  *load.BurstReport `json:"burst,omitempty"`
 
 	Verdict  load.Verdict `json:"verdict"`
 	Timeline []Second     `json:"timeline"`
@@ -122,6 +123,9 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 			report.Timeline[(sample.End-start)/time.Second].OutcomeCount++
 		}
 	}
+	if r.Burst.Rate > 0 {
+		report.Burst = samples.SummarizeBurst(r.Burst, r.Timeout)
+	}
 	r.addUsageFigures(report)
 	return report
 }
@@ -161,6 +165,9 @@ func (r *Report) String() string {
 		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
 	fmt.Fprintf(&text, "mean job   %s\nslowest 1%% %s\n", client.FormatPhases(r.Phases), client.FormatPhases(r.SlowestPhases))
 	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
+	if r.Burst != nil {
+		fmt.Fprintf(&text, "burst      %v\n", r.Burst)
+	}
 	if photos := r.Photos; photos != nil {
 		fmt.Fprintf(&text, "photos     %d, %d missed; saved p50 %.0f ms, p99 %.0f ms, max %.0f ms; outcome p50 %.0f ms, p99 %.0f ms\n", photos.Outcome.JobCount, photos.Outcome.MissedCount,
 			photos.Saved.P50Millis, photos.Saved.P99Millis, photos.Saved.MaxMillis, photos.Outcome.P50Millis, photos.Outcome.P99Millis)

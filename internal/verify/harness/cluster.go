@@ -57,6 +57,8 @@ type Config struct {
 	SiteCount int
 	// BackhaulRate, in bits per second, limits all that one site sends to the others. Unless it is 0, Start must run inside RunIsolated.
 	BackhaulRate float64
+	// HasSingleContact starts the sites one after another, and gives each node only the oldest ready node as its contact.
+	HasSingleContact bool
 	// Host and BasePort replace the loopback addresses: node i listens on Host:BasePort+i.
 	Host     string
 	BasePort int
@@ -150,6 +152,9 @@ func (c *Cluster) startInitialNodes(ctx context.Context) error {
 			return err
 		}
 		nodes = nodes[1:]
+	}
+	if c.config.HasSingleContact {
+		slices.SortStableFunc(nodes, func(left, right *Node) int { return cmp.Compare(left.Site, right.Site) })
 	}
 	if err := c.StartNodes(ctx, nodes); err != nil || c.config.History.OutcomesPerNode == 0 {
 		return err

@@ -193,7 +193,11 @@ func (c *Cluster) buildArguments(node *Node) []string {
 // pickContacts returns addresses of running nodes on node's side of the partition, ready ones first.
 func (c *Cluster) pickContacts(node *Node) []string {
 	var ready, joining []string
-	for _, other := range c.PickNodes(MaxNodeCount) {
+	candidates, count := c.PickNodes(MaxNodeCount), contactCount
+	if c.config.HasSingleContact {
+		candidates, count = c.ListRunningNodes(), 1
+	}
+	for _, other := range candidates {
 		process := other.process.Load()
 		switch {
 		case process == nil || c.partition.IsMinority(other) != c.partition.IsMinority(node):
@@ -203,7 +207,7 @@ func (c *Cluster) pickContacts(node *Node) []string {
 			joining = append(joining, other.Address)
 		}
 	}
-	return append(ready, joining...)[:min(contactCount, len(ready)+len(joining))]
+	return append(ready, joining...)[:min(count, len(ready)+len(joining))]
 }
 
 func (c *Cluster) reapProcess(node *Node, exited *process) {

@@ -33,6 +33,8 @@ type Mix struct {
 	// DuplicateShare submit one job through two nodes while a third reads it, and
 	// resubmit and read it after the commit.
 	DuplicateShare float64
+	// ReaderShare read the outcome again through another node once they have it.
+	ReaderShare float64
 }
 
 // AdversarialMix exercises every promise.
@@ -100,7 +102,11 @@ func (s *session) runClient(ctx context.Context, endpoint *harness.Endpoint) Sam
 		defer startRival(func(other *harness.Endpoint) { s.sendRequest(ctx, other, job, false) })
 		defer startRival(func(other *harness.Endpoint) { s.sendRequest(ctx, other, nil, false) })
 	}
-	return s.awaitCommit(ctx, endpoint, job)
+	sample := s.awaitCommit(ctx, endpoint, job)
+	if sample.HasOutcome() && rand.Float64() < mix.ReaderShare {
+		s.awaitCommit(ctx, s.driver.PickEndpoint(endpoint), nil)
+	}
+	return sample
 }
 
 func (s *session) generateJob() *Job { return s.driver.Generator.GenerateJob(&s.config.Workload) }

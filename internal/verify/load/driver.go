@@ -25,6 +25,7 @@ type Config struct {
 	// Concurrency clients each send the next job when the previous one has ended.
 	Rate        float64
 	Concurrency int
+	Burst       Burst
 	// ZipfExponent, in [0, 1), skews the choice of submitter; 0 is uniform.
 	ZipfExponent float64
 	Machine      Machine
@@ -132,7 +133,7 @@ func (l *Load) runOpenLoop(ctx context.Context) {
 				}
 			})
 		}
-		sendTime += time.Duration(rand.ExpFloat64() / l.config.Rate * float64(time.Second))
+		sendTime += time.Duration(rand.ExpFloat64() / l.config.getRate(sendTime) * float64(time.Second))
 	}
 }
 

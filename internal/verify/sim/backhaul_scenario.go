@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
 )
 
@@ -17,6 +18,8 @@ const (
 	defaultBackhaulRate = 10e6
 	// settlingTime is how long after a burst latency may still be high.
 	settlingTime = 5 * time.Second
+	// clientRetryDelay is the time that a client needs to reach another device.
+	clientRetryDelay = 2 * time.Millisecond
 )
 
 // BackhaulPhase holds the figures of one period of a scenario on backhauls.
@@ -55,10 +58,10 @@ func runBackhaul(s *simulation) {
 	s.distributeProgram()
 	s.startChurn(3*duration+settlingTime, 0.5)
 	ordinaryRate := min(fieldJobRate, s.options.JobRate)
-	s.runBackhaulLoad("ordinary load", ordinaryRate, duration)
-	s.runBackhaulLoad("burst", s.options.JobRate, duration)
-	s.runBackhaulLoad("settling", ordinaryRate, settlingTime)
-	s.runBackhaulLoad("afterwards", ordinaryRate, duration)
+	s.runRetryingLoad("ordinary load", ordinaryRate, duration)
+	s.runRetryingLoad("burst", s.options.JobRate, duration)
+	s.runRetryingLoad("settling", ordinaryRate, settlingTime)
+	s.runRetryingLoad("afterwards", ordinaryRate, duration)
 	s.finishBackhaulScenario()
 }
 
@@ -95,6 +98,29 @@ func (s *simulation) finishBackhaulScenario() {
 func (s *simulation) runBackhaulLoad(name string, rate float64, duration time.Duration) {
 	load := s.getHeadlineLoad()
 	load.rate, load.maxAttemptCount = rate, 1
+	s.startLoad(load, duration)
+	s.measureBackhauls(name, func() { s.runFor(duration) })
+}
+
+// runRetryingLoad offers jobs whose clients repeat a refused request at once through another
+// device. Some of them then read the outcome again, in the same way.
+func (s *simulation) runRetryingLoad(name string, rate float64, duration time.Duration) {
+	const attemptCount, readerShare = 4, 0.3
+	var readOutcome func(job *trackedJob, remainingCount int)
+	readOutcome = func(job *trackedJob, remainingCount int) {
+		s.sendRequest(s.drawProcess(isJoined), job, nil, clientWait, func(answer model.Answer) {
+			if answer.State != model.StateCommitted && remainingCount > 1 {
+				s.schedule(clientRetryDelay, func() { readOutcome(job, remainingCount-1) })
+			}
+		})
+	}
+	load := s.getHeadlineLoad()
+	load.rate, load.maxAttemptCount, load.movesOnRefusal, load.retryDelay = rate, attemptCount, true, clientRetryDelay
+	load.onCommitted = func(c *client, _ *model.Outcome) {
+		if s.random.drawChance(readerShare) {
+			s.schedule(clientRetryDelay, func() { readOutcome(c.job, attemptCount) })
+		}
+	}
 	s.startLoad(load, duration)
 	s.measureBackhauls(name, func() { s.runFor(duration) })
 }

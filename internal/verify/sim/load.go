@@ -30,6 +30,7 @@ type loadProfile struct {
 	readerProbability float64
 	retryDelay        time.Duration // mean, after a refusal
 	maxAttemptCount   int           // of a job that is not saved; 0 retries until clientTimeout
+	movesOnRefusal    bool          // the client repeats a refused request through another device
 	program           model.BlobRef // the default is sharedProgram
 	onCommitted       func(*client, *model.Outcome)
 }
@@ -144,6 +145,9 @@ func (c *client) handleAnswer(answer model.Answer) {
 		measured.isRefused, measured.refusalTime = true, s.now-c.startTime
 		s.statistics.RefusalCounts[answer.Cause]++
 		c.refusalCount++
+		if c.profile.movesOnRefusal {
+			c.slot = drawChoice(s.random, s.slots...)
+		}
 		switch age := s.now - c.startTime; {
 		case c.hasSaved && age < 3*history.CommitTimeout:
 			s.schedule(time.Second, c.sendRequest)
