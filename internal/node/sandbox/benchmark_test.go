@@ -93,7 +93,7 @@ func BenchmarkColdStart(b *testing.B) {
 			request := makeRequest(b, loadModule(b, name), nil)
 			runRequest(b, pool, request)
 			for b.Loop() {
-				pool.stopExecutor(pool.takeIdleExecutor(request.Program))
+				pool.stopExecutor(pool.takeIdleExecutor(request.Program, runReservation))
 				runRequest(b, pool, request)
 			}
 		})

@@ -113,12 +113,14 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 // runCompiler uses an executor of its own, so that no worker waits for the
 // compiler or keeps its heap.
 func (p *Pool) runCompiler(program model.BlobRef, path string, threadCount int) error {
-	process, err := p.startExecutor(threadCount)
-	if err != nil {
+	return p.memory.runWithReservation(p.ctx, compileReservation, func(reservation int64) error {
+		process, err := p.startExecutor(threadCount, reservation)
+		if err != nil {
+			return err
+		}
+		defer p.stopExecutor(process)
+		header := requestHeader{Operation: operationCompile, Program: program, CacheCapacity: p.config.MaxCacheSize}
+		_, err = process.call(p.ctx, &executorRequest{requestHeader: header, path: path}, p.compileBudget)
 		return err
-	}
-	defer p.stopExecutor(process)
-	header := requestHeader{Operation: operationCompile, Program: program, CacheCapacity: p.config.MaxCacheSize}
-	_, err = process.call(p.ctx, &executorRequest{requestHeader: header, path: path}, p.compileBudget)
-	return err
+	})
 }

@@ -38,6 +38,8 @@ type Config struct {
 	MaxCacheSize int64
 	// IdleTimeout is how long an unused executor lives. The default is 20 s.
 	IdleTimeout time.Duration
+	// DeviceMemory, in bytes, sets the memory budget. The default is the RAM or the cgroup's limit.
+	DeviceMemory int64
 }
 
 // Stats counts the work of a Pool.
@@ -58,6 +60,7 @@ type Pool struct {
 	executorConfig executorConfig
 	runBudget      budget
 	compileBudget  budget
+	memory         *memoryBudget
 	workerSlots    chan struct{}
 	compilerSlots  chan struct{}
 	ctx            context.Context // ends, with mutex held, when the pool closes
@@ -71,9 +74,9 @@ type Pool struct {
 	compilationCount, executorStartCount atomic.Uint64
 
 	mutex         sync.Mutex
-	executors     map[*executorProcess]struct{}
-	idleExecutors []*executorProcess // longest idle first
-	reaper        *time.Timer        // set while it is scheduled
+	executors     map[*executorProcess]int64 // the memory reservation of each; 0 while it is idle
+	idleExecutors []*executorProcess         // longest idle first
+	reaper        *time.Timer                // set while it is scheduled
 	compilations  map[model.BlobRef]*compilation
 	rejections    map[model.BlobRef]rejection
 	preload       *preload // set while one is in progress
@@ -103,10 +106,12 @@ func NewPool(config Config) (*Pool, error) {
 		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory, makeCommand: makeExecutorCommand},
 		workerSlots:    make(chan struct{}, config.Workers),
 		compilerSlots:  make(chan struct{}, maxRunningCompilations),
-		executors:      map[*executorProcess]struct{}{},
+		executors:      map[*executorProcess]int64{},
 		compilations:   map[model.BlobRef]*compilation{},
 		rejections:     map[model.BlobRef]rejection{},
 	}
+	p.memory = newMemoryBudget(cmp.Or(config.DeviceMemory, readDeviceMemory()), config.Workers, p.enforceMemoryBudget)
+	p.executorConfig.sampleMemory = p.enforceMemoryBudget
 	p.measureSpeed = p.runSpeedExecutor
 	p.runBudget = budget{model.MaxCPUTime, stallTimeout, p.scaleCPUTime}
 	p.compileBudget = budget{maxCompileTime, compileStallTimeout, p.scaleCPUTime}
@@ -135,10 +140,11 @@ func (p *Pool) Close() error {
 	p.mutex.Unlock()
 	p.calls.Wait()
 	p.reapExecutors()
+	p.memory.sampleTimer.Stop()
 	return nil
 }
 
-func (p *Pool) startExecutor(threadCount int) (*executorProcess, error) {
+func (p *Pool) startExecutor(threadCount int, reservation int64) (*executorProcess, error) {
 	if p.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
@@ -149,7 +155,8 @@ func (p *Pool) startExecutor(threadCount int) (*executorProcess, error) {
 	p.executorStartCount.Add(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.executors[process] = struct{}{}
+	p.executors[process] = reservation
+	p.memory.sampleTimer.Reset(0)
 	if p.ctx.Err() != nil {
 		process.kill(ErrClosed)
 	}
@@ -165,7 +172,7 @@ func (p *Pool) stopExecutor(process *executorProcess) {
 
 // takeIdleExecutor returns nil if none is idle. It prefers one that has program
 // loaded, and then the most recently used, so that surplus executors time out.
-func (p *Pool) takeIdleExecutor(program model.BlobRef) *executorProcess {
+func (p *Pool) takeIdleExecutor(program model.BlobRef, reservation int64) *executorProcess {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idleExecutors) == 0 {
@@ -180,17 +187,18 @@ func (p *Pool) takeIdleExecutor(program model.BlobRef) *executorProcess {
 	}
 	process := p.idleExecutors[chosenIndex]
 	p.idleExecutors = slices.Delete(p.idleExecutors, chosenIndex, chosenIndex+1)
+	p.executors[process] = reservation
 	return process
 }
 
 func (p *Pool) releaseExecutor(process *executorProcess) {
-	if process.hasExited {
+	if process.hasExited || process.isKilled() {
 		p.stopExecutor(process)
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	process.idleSince = time.Now()
+	process.idleSince, p.executors[process] = time.Now(), 0
 	p.idleExecutors = append(p.idleExecutors, process)
 	p.scheduleReaperLocked()
 }

@@ -40,13 +40,14 @@ func (p *Pool) Preload(program model.BlobRef) {
 
 // loadIntoIdleExecutor ignores failures, which the run repeats and reports.
 func (p *Pool) loadIntoIdleExecutor(program model.BlobRef) {
-	if !p.cache.hasEntry(program.Digest) {
+	if !p.cache.hasEntry(program.Digest) || !p.memory.tryReserveMemory(runReservation) {
 		return
 	}
-	process := p.takeIdleExecutor(program)
+	defer p.memory.releaseMemory(runReservation)
+	process := p.takeIdleExecutor(program, runReservation)
 	if process == nil {
 		var err error
-		if process, err = p.startExecutor(1); err != nil {
+		if process, err = p.startExecutor(1, runReservation); err != nil {
 			return
 		}
 	}

@@ -13,7 +13,7 @@ func TestRunUsesThePreloadedExecutor(t *testing.T) {
 	if stats := pool.GetStats(); stats.Executions != 0 || stats.ExecutorStarts != initial.ExecutorStarts+1 {
 		t.Errorf("stats are %+v after Preload; expected one more executor than in %+v, and no execution", stats, initial)
 	}
-	pool.stopExecutor(pool.takeIdleExecutor(request.Program))
+	pool.stopExecutor(pool.takeIdleExecutor(request.Program, runReservation))
 	pool.Preload(request.Program)
 	requireChecksum(t, pool, module)
 	if count := pool.GetStats().ExecutorStarts - initial.ExecutorStarts; count != 2 {

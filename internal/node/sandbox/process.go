@@ -65,6 +65,8 @@ type executorProcess struct {
 	config     *executorConfig
 	outputPath string
 	watchdog   *time.Timer
+	// memoryTimer runs during a call.
+	memoryTimer *time.Timer
 	// programs lists the loaded programs, least recently used first.
 	programs   []model.BlobRef
 	idleSince  time.Time
@@ -91,6 +93,8 @@ type executorConfig struct {
 	cacheDirectory  string
 	outputDirectory string
 	memoryCap       int
+	// sampleMemory is called when a call has lasted for memorySampleInterval.
+	sampleMemory func()
 	// makeCommand is makeExecutorCommand, except in tests.
 	makeCommand func(arguments []string) (*exec.Cmd, error)
 	// executionCount counts the run requests that were delivered.
@@ -121,6 +125,7 @@ func startExecutor(config *executorConfig, threadCount int) (*executorProcess, e
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	p.watchdog = time.AfterFunc(pollInterval, p.checkProgress)
+	p.memoryTimer = time.AfterFunc(memorySampleInterval, config.sampleMemory)
 	return p, nil
 }
 
@@ -143,6 +148,8 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	p.callCount++
 	p.schedulePollLocked(pollInterval)
 	p.mutex.Unlock()
+	p.memoryTimer.Reset(memorySampleInterval)
+	defer p.memoryTimer.Stop()
 
 	var response executorResponse
 	err := errNotDelivered
@@ -245,6 +252,12 @@ func (p *executorProcess) kill(reason error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.killLocked(reason)
+}
+
+func (p *executorProcess) isKilled() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.killReason != nil
 }
 
 func (p *executorProcess) killLocked(reason error) {

@@ -49,16 +49,34 @@ func confineProcess(memoryCap int) error {
 		return err
 	}
 	// The mappings at start-up depend on the binary, and are mostly untouched.
-	statm, err := os.ReadFile("/proc/self/statm")
+	_, dataSize, err := readMemorySizes("self")
 	if err != nil {
 		return err
 	}
-	var unused, dataPageCount uint64
-	if _, err := fmt.Sscan(string(statm), &unused, &unused, &unused, &unused, &unused, &dataPageCount); err != nil {
-		return fmt.Errorf("parse /proc/self/statm: %w", err)
-	}
-	limit := dataPageCount*uint64(os.Getpagesize()) + uint64(memoryCap)
+	limit := uint64(dataSize) + uint64(memoryCap)
 	return unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit})
+}
+
+// readMemorySizes returns the anonymous resident size of a process, which is an entry of /proc, and the size that RLIMIT_DATA limits.
+func readMemorySizes(process string) (privateSize, dataSize int64, err error) {
+	path := "/proc/" + process + "/statm"
+	statm, err := os.ReadFile(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	var unused, residentPageCount, sharedPageCount, dataPageCount int64
+	_, err = fmt.Sscan(string(statm), &unused, &residentPageCount, &sharedPageCount, &unused, &unused, &dataPageCount)
+	if err != nil {
+		return 0, 0, fmt.Errorf("parse %s: %w", path, err)
+	}
+	pageSize := int64(os.Getpagesize())
+	return (residentPageCount - sharedPageCount) * pageSize, dataPageCount * pageSize, nil
+}
+
+// readPrivateMemory returns 0 if process pid has exited.
+func readPrivateMemory(pid int) int64 {
+	size, _, _ := readMemorySizes(strconv.Itoa(pid))
+	return size
 }
 
 // lowerPriority gives the calling process about a tenth of a core that the node or a guest needs too.

@@ -42,9 +42,17 @@ func confineProcess(int) error {
 // probeMemory succeeds because no kernel cap is set.
 func probeMemory(int) error { return nil }
 
-func exceedsMemoryCap(pid, memoryCap int) bool {
+// readPrivateMemory returns the resident size, including the shared binary, or 0 if process pid has exited.
+func readPrivateMemory(pid int) int64 {
 	memory, err := (&process.Process{Pid: int32(pid)}).MemoryInfo()
-	return err == nil && memory.RSS > uint64(memoryCap) && !isRaceDetectorEnabled
+	if err != nil {
+		return 0
+	}
+	return int64(memory.RSS)
+}
+
+func exceedsMemoryCap(pid, memoryCap int) bool {
+	return readPrivateMemory(pid) > int64(memoryCap) && !isRaceDetectorEnabled
 }
 
 func readCPUClock(pid int) (time.Duration, error) {
