@@ -9,11 +9,13 @@ import (
 
 	"cepheid.example/ceres/embedded"
 	"cepheid.example/ceres/internal/cli"
+	"cepheid.example/ceres/internal/node/android"
 )
 
 func main() {
 	embedded.RunExecutorIfRequested()
 	ctx, stopCatchingSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopCatchingSignals) // a second signal kills the process
-	os.Exit(cli.Run(ctx, os.Args[1:], &cli.Console{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
+	_, arguments := android.SplitArguments()
+	os.Exit(cli.Run(ctx, arguments, &cli.Console{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}))
 }

@@ -91,9 +91,15 @@ func (r *checkReport) printUsage(console *Console) error {
 	})
 }
 
+// localRun is the product of runLocally.
+type localRun struct {
+	sandbox.Result
+	confinement *sandbox.Confinement
+}
+
 // runLocally runs module once in a private sandbox. The result's Output is set for any size,
 // and its CPUTime is that of the reference core if this device is slower.
-func runLocally(ctx context.Context, module, input []byte) (result sandbox.Result, err error) {
+func runLocally(ctx context.Context, module, input []byte) (result localRun, err error) {
 	directory, err := os.MkdirTemp("", "ceres-check-")
 	if err != nil {
 		return result, err
@@ -103,7 +109,7 @@ func runLocally(ctx context.Context, module, input []byte) (result sandbox.Resul
 	if err := os.WriteFile(request.ProgramPath, module, 0o600); err != nil {
 		return result, err
 	}
-	pool, err := sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: filepath.Join(directory, "cache")})
+	pool, err := sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: filepath.Join(directory, "cache"), InputDirectory: directory})
 	if err != nil {
 		return result, err
 	}
@@ -115,7 +121,9 @@ func runLocally(ctx context.Context, module, input []byte) (result sandbox.Resul
 	if err != nil {
 		return result, err
 	}
-	if result, err = pool.Run(ctx, request); err == nil && result.OutputPath != "" {
+	result.confinement = pool.GetConfinement()
+	result.Result, err = pool.Run(ctx, request)
+	if err == nil && result.OutputPath != "" {
 		result.Output, err = os.ReadFile(result.OutputPath)
 	}
 	result.CPUTime = result.CPUTime * time.Duration(min(speed, model.ReferenceSpeed)) / model.ReferenceSpeed

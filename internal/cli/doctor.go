@@ -144,6 +144,6 @@ func checkSandbox(ctx context.Context, report *doctorReport) {
 	case !bytes.Equal(result.Output, programs.ComputeChecksumOutput(input)):
 		report.addError("sandbox_failed", remedy, "the sandbox returned the wrong output %q for a test job", result.Output)
 	default:
-		report.Passed = append(report.Passed, "the sandbox runs a test job correctly")
+		report.Passed = append(report.Passed, "the sandbox runs a test job correctly, confined by "+result.confinement.String())
 	}
 }

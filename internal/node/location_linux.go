@@ -2,12 +2,16 @@
 
 package node
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"cepheid.example/ceres/internal/node/android"
+)
 
 // isFileTransient reports whether the content of path may be new at each boot. On a read-only
 // root, systemd mounts a generated machine ID over the file, or writes it to an overlay in memory.
 func isFileTransient(path string) bool {
-	if isAndroid() {
+	if android.IsHost() {
 		return false
 	}
 	var status unix.Statx_t

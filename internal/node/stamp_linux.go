@@ -5,23 +5,18 @@ package node
 import (
 	"errors"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
+
+	"cepheid.example/ceres/internal/node/android"
 )
 
-// isAndroid reports whether this Linux build runs on Android, whose seccomp filter kills a caller of statx before version 11.
-func isAndroid() bool {
-	_, err := os.Lstat("/system/bin/app_process")
-	return err == nil
-}
-
-func isIdentityBirthTime() bool { return !isAndroid() }
+func isIdentityBirthTime() bool { return !android.IsHost() }
 
 // readFileIdentity returns the birth time, which no call can set. Unlike the change time
 // it survives chown, and unlike the inode number it is not reused and is stable on FAT.
 func readFileIdentity(path string) (uint64, error) {
-	if isAndroid() {
+	if android.IsHost() {
 		return readInodeNumber(path)
 	}
 	var status unix.Statx_t

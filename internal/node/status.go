@@ -80,6 +80,8 @@ type Status struct {
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
 	Superseded      SupersededOutcomes
+	// IsUnconfined means that the system restricts executors with neither Landlock nor seccomp.
+	IsUnconfined bool
 	// MissesRestores means that a restored backup of the data directory would count as current.
 	MissesRestores bool
 }
@@ -123,6 +125,8 @@ func (n *Node) GetStatus() Status {
 		BytesSentByContent:     traffic.BytesSentByContent,
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
+	confinement := d.sandbox.GetConfinement()
+	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
 	status.Exclusion = d.join.getExclusion()
 	status.Superseded = n.directory.listSupersededOutcomes()
 	status.MissesRestores = d.lacksFileIdentity

@@ -35,7 +35,7 @@ func TestEveryProgramIsEmbedded(t *testing.T) {
 }
 
 func TestGuestsMatchTheirGoTwins(t *testing.T) {
-	pool, err := sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: t.TempDir()})
+	pool, err := sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: t.TempDir(), InputDirectory: os.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -195,6 +195,9 @@ func (s *Store) GetTotalSize() int64 {
 	return s.totalSize
 }
 
+// GetBlobDirectory returns the directory of every path that GetPath returns.
+func (s *Store) GetBlobDirectory() string { return s.blobDirectory }
+
 // GetTemporaryDirectory returns a directory for files that will be passed to
 // Adopt. OpenStore empties it.
 func (s *Store) GetTemporaryDirectory() string { return s.temporaryDirectory }

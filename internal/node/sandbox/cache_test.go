@@ -135,3 +135,15 @@ func TestCacheEvictsLeastRecentlyUsedEntries(t *testing.T) {
 		t.Errorf("abandoned directory remains: %v", err)
 	}
 }
+
+func TestCacheCanBeDeletedUnderARunningExecutor(t *testing.T) {
+	t.Parallel()
+	pool := newTestPool(t, Config{})
+	module := loadModule(t, "checksum")
+	requireChecksum(t, pool, module)
+	requireNoError(t, os.RemoveAll(pool.config.CacheDirectory))
+	requireChecksum(t, pool, makeVariant(module, 1))
+	if count := pool.GetStats().Compilations; count != 2 {
+		t.Errorf("%d compilations; expected one for each program", count)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -94,7 +95,11 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 	p.compilerSlots <- struct{}{}
 	defer func() { <-p.compilerSlots }()
 	p.compilationCount.Add(1)
-	err := p.runCompiler(program, path, min(runtime.GOMAXPROCS(0), maxCompilerThreads))
+	err := os.MkdirAll(p.cache.directory, 0o700) // The cache may be deleted at any time.
+	if err != nil {
+		return err
+	}
+	err = p.runCompiler(program, path, min(runtime.GOMAXPROCS(0), maxCompilerThreads))
 	if isCrash(err) || errors.Is(err, errExited) {
 		// Each thread needs its own stack and heap. The verdict must not depend on the core count.
 		err = p.runCompiler(program, path, 1)
@@ -114,7 +119,7 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 // compiler or keeps its heap.
 func (p *Pool) runCompiler(program model.BlobRef, path string, threadCount int) error {
 	return p.memory.runWithReservation(p.ctx, compileReservation, func(reservation int64) error {
-		process, err := p.startExecutor(threadCount, reservation)
+		process, err := p.startExecutor(executorRole{isCompiler: true, threadCount: threadCount}, reservation)
 		if err != nil {
 			return err
 		}

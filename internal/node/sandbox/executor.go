@@ -8,9 +8,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
-	"strconv"
 	"time"
 
+	"cepheid.example/ceres/internal/node/android"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -25,7 +25,9 @@ func RunExecutorIfRequested() {
 	if !isRequested {
 		return
 	}
-	if err := serveRequests(version, os.Args[1:]); !errors.Is(err, io.EOF) {
+	_, arguments := android.SplitArguments()
+	err := serveRequests(version, arguments)
+	if !errors.Is(err, io.EOF) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -42,26 +44,26 @@ type executor struct {
 }
 
 func serveRequests(version string, arguments []string) error {
-	if version != protocolVersion || len(arguments) != 3 {
-		return fmt.Errorf("%s is %q, expected %q: the binary changed, so restart the node", executorVariable, version, protocolVersion)
-	}
-	cacheDirectory, outputPath := arguments[0], arguments[1]
-	memoryCap, err := strconv.Atoi(arguments[2])
+	settings, err := parseExecutorSettings(version, arguments)
 	if err != nil {
 		return err
 	}
 	signal.Ignore(os.Interrupt) // Ctrl-C reaches the whole process group; the parent decides
-	debug.SetMemoryLimit(int64(memoryCap / 2))
-	guest, err := newGuest(outputPath)
+	debug.SetMemoryLimit(int64(settings.memoryCap / 2))
+	guest, err := newGuest(settings.outputPath)
 	if err != nil {
 		return err
 	}
-	if err := confineProcess(memoryCap); err != nil {
-		return fmt.Errorf("limit the executor to %d bytes of memory: %w", memoryCap, err)
+	if err := limitProcess(settings.memoryCap); err != nil {
+		return fmt.Errorf("limit the executor to %d bytes of memory: %w", settings.memoryCap, err)
 	}
-	state := executor{cache: diskCache{cacheDirectory}, programs: map[model.Digest]*loadedProgram{}, guest: guest}
+	if settings.isCompiler {
+		lowerPriority()
+	}
+	announcement := executorResponse{responseHeader: responseHeader{Confinement: restrictAccess(settings)}}
+	state := executor{cache: diskCache{settings.cacheDirectory}, programs: map[model.Digest]*loadedProgram{}, guest: guest}
 	stream := frameStream{reader: bufio.NewReaderSize(os.Stdin, maxRetainedFrameSize), writer: os.Stdout}
-	if err := stream.writeResponse(&executorResponse{}); err != nil {
+	if err := stream.writeResponse(&announcement); err != nil {
 		return err
 	}
 	for {
@@ -101,7 +103,6 @@ func (e *executor) handleRequest(request *executorRequest) (response executorRes
 	digest := request.Program.Digest
 	switch request.Operation {
 	case operationCompile:
-		lowerPriority()
 		err = compileProgram(e.cache, request.Program, request.path)
 		e.cache.evictEntries(request.CacheCapacity, digest)
 	case operationLoad:
@@ -123,7 +124,7 @@ func (e *executor) handleRequest(request *executorRequest) (response executorRes
 
 // errorsByStatus lists the errors that keep their identity across the pipe.
 var errorsByStatus = map[status]error{
-	statusCacheMiss:      errCacheMiss,
+	statusUnusableEntry:  errUnusableEntry,
 	statusCorruptProgram: ErrCorruptProgram,
 	statusCorruptInput:   ErrCorruptInput,
 }

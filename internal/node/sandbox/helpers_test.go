@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ func newTestPool(tb testing.TB, config Config) *Pool {
 	if config.CacheDirectory == "" {
 		config.CacheDirectory = tb.TempDir()
 	}
+	config.InputDirectory = cmp.Or(config.InputDirectory, os.TempDir())
 	config.Workers = max(config.Workers, 1)
 	pool, err := NewPool(config)
 	requireNoError(tb, err)

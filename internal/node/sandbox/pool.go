@@ -32,6 +32,8 @@ type Config struct {
 	Workers int
 	// CacheDirectory holds machine code. Processes of one user may share it.
 	CacheDirectory string
+	// InputDirectory holds every ProgramPath and InputPath. An executor can read its files by name, and cannot list them.
+	InputDirectory string
 	// OutputDirectory receives the outputs that are not inline. The default is in CacheDirectory.
 	OutputDirectory string
 	// MaxCacheSize bounds the cache in bytes. The default is 256 MiB.
@@ -84,15 +86,16 @@ type Pool struct {
 
 // NewPool creates the directories of config. It starts no process.
 func NewPool(config Config) (*Pool, error) {
-	if config.Workers < 0 || config.CacheDirectory == "" {
-		return nil, fmt.Errorf("sandbox config has Workers %d and CacheDirectory %q; expected at least 0 and a path", config.Workers, config.CacheDirectory)
+	if config.Workers < 0 || config.CacheDirectory == "" || config.InputDirectory == "" {
+		return nil, fmt.Errorf("sandbox config has Workers %d, CacheDirectory %q and InputDirectory %q; expected at least 0 and two paths",
+			config.Workers, config.CacheDirectory, config.InputDirectory)
 	}
 	if _, isExecutor := os.LookupEnv(executorVariable); isExecutor {
 		// Otherwise each executor would start executors of its own.
 		return nil, errors.New("this process is an executor: call sandbox.RunExecutorIfRequested first in main or TestMain")
 	}
 	cache := diskCache{filepath.Join(config.CacheDirectory, cacheFormat)}
-	config.OutputDirectory = cmp.Or(config.OutputDirectory, cache.directory)
+	config.OutputDirectory = cmp.Or(config.OutputDirectory, filepath.Join(config.CacheDirectory, "outputs"))
 	config.MaxCacheSize = cmp.Or(config.MaxCacheSize, defaultMaxCacheSize)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	if err := errors.Join(os.MkdirAll(cache.directory, 0o700), os.MkdirAll(config.OutputDirectory, 0o700)); err != nil {
@@ -101,14 +104,17 @@ func NewPool(config Config) (*Pool, error) {
 	removeAbandonedFiles(config.OutputDirectory)
 	_ = os.RemoveAll(filepath.Join(config.CacheDirectory, formerCacheFormat)) // affects only disk space
 	p := &Pool{
-		config:         config,
-		cache:          cache,
-		executorConfig: executorConfig{cacheDirectory: cache.directory, outputDirectory: config.OutputDirectory, memoryCap: maxExecutorMemory, makeCommand: makeExecutorCommand},
-		workerSlots:    make(chan struct{}, config.Workers),
-		compilerSlots:  make(chan struct{}, maxRunningCompilations),
-		executors:      map[*executorProcess]int64{},
-		compilations:   map[model.BlobRef]*compilation{},
-		rejections:     map[model.BlobRef]rejection{},
+		config: config,
+		cache:  cache,
+		executorConfig: executorConfig{
+			cacheDirectory: cache.directory, inputDirectory: config.InputDirectory, outputDirectory: config.OutputDirectory,
+			memoryCap: maxExecutorMemory, makeCommand: makeExecutorCommand,
+		},
+		workerSlots:   make(chan struct{}, config.Workers),
+		compilerSlots: make(chan struct{}, maxRunningCompilations),
+		executors:     map[*executorProcess]int64{},
+		compilations:  map[model.BlobRef]*compilation{},
+		rejections:    map[model.BlobRef]rejection{},
 	}
 	p.memory = newMemoryBudget(cmp.Or(config.DeviceMemory, readDeviceMemory()), config.Workers, p.enforceMemoryBudget)
 	p.executorConfig.sampleMemory = p.enforceMemoryBudget
@@ -144,11 +150,11 @@ func (p *Pool) Close() error {
 	return nil
 }
 
-func (p *Pool) startExecutor(threadCount int, reservation int64) (*executorProcess, error) {
+func (p *Pool) startExecutor(role executorRole, reservation int64) (*executorProcess, error) {
 	if p.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	process, err := startExecutor(&p.executorConfig, threadCount)
+	process, err := startExecutor(&p.executorConfig, role)
 	if err != nil {
 		return nil, err
 	}

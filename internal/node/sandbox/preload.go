@@ -47,7 +47,7 @@ func (p *Pool) loadIntoIdleExecutor(program model.BlobRef) {
 	process := p.takeIdleExecutor(program, runReservation)
 	if process == nil {
 		var err error
-		if process, err = p.startExecutor(1, runReservation); err != nil {
+		if process, err = p.startExecutor(runnerRole, runReservation); err != nil {
 			return
 		}
 	}

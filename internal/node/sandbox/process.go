@@ -91,6 +91,7 @@ type executorProcess struct {
 // executorConfig is shared by the executors of a pool.
 type executorConfig struct {
 	cacheDirectory  string
+	inputDirectory  string
 	outputDirectory string
 	memoryCap       int
 	// sampleMemory is called when a call has lasted for memorySampleInterval.
@@ -99,19 +100,30 @@ type executorConfig struct {
 	makeCommand func(arguments []string) (*exec.Cmd, error)
 	// executionCount counts the run requests that were delivered.
 	executionCount atomic.Uint64
+	// confinement is what the latest executor has announced.
+	confinement atomic.Pointer[Confinement]
 }
 
-func startExecutor(config *executorConfig, threadCount int) (*executorProcess, error) {
+// executorRole says what an executor is started for.
+type executorRole struct {
+	isCompiler  bool
+	threadCount int
+}
+
+var runnerRole = executorRole{threadCount: 1}
+
+func startExecutor(config *executorConfig, role executorRole) (*executorProcess, error) {
 	p := &executorProcess{config: config, outputPath: makeTemporaryPath(config.outputDirectory)}
 	var err error
-	arguments := []string{"ceres-executor", config.cacheDirectory, p.outputPath, strconv.Itoa(config.memoryCap)}
+	settings := executorSettings{config.cacheDirectory, config.inputDirectory, p.outputPath, config.memoryCap, role.isCompiler}
+	arguments := append([]string{"ceres-executor"}, settings.formatArguments()...)
 	if p.command, err = config.makeCommand(arguments); err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	// The parent's environment can hold secrets, and is not passed on.
 	p.command.Env = []string{
 		executorVariable + "=" + protocolVersion,
-		"GOMAXPROCS=" + strconv.Itoa(threadCount),
+		"GOMAXPROCS=" + strconv.Itoa(role.threadCount),
 		"GODEBUG=asyncpreemptoff=1", // guest code cannot be preempted, so the signals are waste
 	}
 	p.command.Stderr = &p.stderr
@@ -121,7 +133,7 @@ func startExecutor(config *executorConfig, threadCount int) (*executorProcess, e
 	p.stream.reader = bufio.NewReader(stdout)
 	// Start closes the pipes if it fails.
 	p.command.Err = errors.Join(stdinErr, stdoutErr)
-	if err := startProcess(p.command, threadCount); err != nil {
+	if err := startProcess(p.command, role.threadCount); err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	p.watchdog = time.AfterFunc(pollInterval, p.checkProgress)
@@ -184,8 +196,11 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 // waitForStart reports whether the executor has announced its start.
 func (p *executorProcess) waitForStart() bool {
 	if !p.hasStarted {
-		_, err := p.stream.readResponse()
+		announcement, err := p.stream.readResponse()
 		p.hasStarted = err == nil
+		if p.hasStarted {
+			p.config.confinement.Store(&announcement.Confinement)
+		}
 	}
 	return p.hasStarted
 }

@@ -3,7 +3,9 @@ package sandbox
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -11,15 +13,35 @@ import (
 
 // The pool writes a batch of frames to an executor's stdin and reads one frame
 // per started request from its stdout. A frame is a fixed-size header followed by
-// byte strings whose sizes the header gives. An executor announces with an empty
-// response that it has started and has its memory.
+// byte strings whose sizes the header gives. An executor announces with a first
+// response that it has started, has its memory and is confined.
 
 // executorVariable marks a process as an executor. Its value is protocolVersion,
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "3"
+	protocolVersion  = "4"
 )
+
+// executorSettings is the command line of an executor.
+type executorSettings struct {
+	cacheDirectory, inputDirectory, outputPath string
+	memoryCap                                  int
+	// isCompiler permits writes to the cache. Such an executor runs no guest.
+	isCompiler bool
+}
+
+func (s *executorSettings) formatArguments() []string {
+	return []string{s.cacheDirectory, s.inputDirectory, s.outputPath, strconv.Itoa(s.memoryCap), strconv.FormatBool(s.isCompiler)}
+}
+
+func parseExecutorSettings(version string, arguments []string) (*executorSettings, error) {
+	if version != protocolVersion || len(arguments) != 5 {
+		return nil, fmt.Errorf("%s is %q, expected %q: the binary changed, so restart the node", executorVariable, version, protocolVersion)
+	}
+	memoryCap, err := strconv.Atoi(arguments[3])
+	return &executorSettings{arguments[0], arguments[1], arguments[2], memoryCap, arguments[4] == "true"}, err
+}
 
 type operation uint8
 
@@ -45,7 +67,7 @@ type status uint8
 
 const (
 	statusOK status = iota
-	statusCacheMiss
+	statusUnusableEntry
 	statusInvalidModule
 	statusCorruptProgram
 	statusCorruptInput
@@ -63,6 +85,7 @@ type responseHeader struct {
 	PeakMemory  uint32
 	Doubt       Doubt
 	Speed       uint32
+	Confinement Confinement   // only in the announcement of the start
 	GuestTime   time.Duration // CPU time of this run
 	ProcessTime time.Duration // the executor's CPU clock when it replied
 	InlineSize  uint32

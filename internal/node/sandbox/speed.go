@@ -34,7 +34,7 @@ func (p *Pool) MeasureSpeed(ctx context.Context) (uint32, error) {
 
 func (p *Pool) runSpeedExecutor(ctx context.Context) (uint32, error) {
 	// The caller may hold a reservation, so none is acquired. This executor is small, and the last to be killed.
-	process, err := p.startExecutor(1, fullReservation)
+	process, err := p.startExecutor(runnerRole, fullReservation)
 	if err != nil {
 		return 0, err
 	}

@@ -5,11 +5,14 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cepheid.example/ceres/internal/node/android"
 )
 
 // minSpeedRunTime is long against the cost of instantiating a guest.
@@ -17,6 +20,8 @@ const minSpeedRunTime = time.Millisecond
 
 // makeExecutorCommand runs this very binary, even if an upgrade has replaced its file.
 func makeExecutorCommand(arguments []string) (*exec.Cmd, error) {
+	linkerArguments, _ := android.SplitArguments()
+	arguments = slices.Insert(arguments, 1, linkerArguments...)
 	return &exec.Cmd{Path: "/proc/self/exe", Args: arguments, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}}, nil
 }
 
@@ -35,8 +40,8 @@ func startProcess(command *exec.Cmd, threadCount int) error {
 	return command.Start()
 }
 
-// confineProcess lets the calling executor map another memoryCap bytes.
-func confineProcess(memoryCap int) error {
+// limitProcess lets the calling executor map another memoryCap bytes.
+func limitProcess(memoryCap int) error {
 	// Both are advisory: the name in ps, and being the OOM killer's first choice.
 	_ = os.WriteFile("/proc/self/comm", []byte("ceres-executor"), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)

@@ -24,9 +24,9 @@ func makeExecutorCommand(arguments []string) (*exec.Cmd, error) {
 
 func startProcess(command *exec.Cmd, _ int) error { return command.Start() }
 
-// confineProcess makes the calling executor exit after its parent, even while a
+// limitProcess makes the calling executor exit after its parent, even while a
 // guest occupies a thread. The parent's watchdog enforces the memory cap.
-func confineProcess(int) error {
+func limitProcess(int) error {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
 	parent := int32(os.Getppid())
 	go func() {
@@ -78,3 +78,5 @@ func reserveMemory(size int) ([]byte, error) { return make([]byte, size), nil }
 func discardMemory(pages []byte) { clear(pages) }
 
 func lowerPriority() {}
+
+func restrictAccess(*executorSettings) Confinement { return Confinement{} }
