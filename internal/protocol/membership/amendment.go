@@ -168,12 +168,16 @@ func (l *leader) checkAmendment(heartbeat *tree.Round) {
 	}
 }
 
+// recordDecision ends the resize once a view has made one, so that no ballot with it can be decided after the answer.
+func (a *pendingAmendment) recordDecision(decision *model.Decision) {
+	if decision != nil && decision.Change.Policy != nil && decision.Change.FieldSizeLimit == 1 {
+		a.ResizesField = false
+	}
+}
+
 func (a *pendingAmendment) isApplied(view *placement.View) bool {
 	current, amended := &view.Policy, a.makePolicy(view)
-	if a.ResizesField && (view.Epoch == a.startEpoch || view.FieldSize > view.PresentCount) {
-		return false
-	}
-	return amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+	return !a.ResizesField && amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
 

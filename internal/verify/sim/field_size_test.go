@@ -343,3 +343,21 @@ func TestDeviceThatIsReplacedWithoutQuorumCountsOnce(t *testing.T) {
 		s.requireFieldSize(3, true)
 	})
 }
+
+func TestResizeIsNotAnsweredByAnotherView(t *testing.T) {
+	t.Parallel()
+	const deviceCount = 7
+	runOnSeedCount(t, 20, func(s *simulation) {
+		s.tuning.ShardCount = 8
+		s.formMesh(deviceCount)
+		devices := s.listDevices()
+		silent := s.latestView.FindPresentMember(devices[0].id)
+		s.crashDevice(devices[0])
+		devices[1].process.amend(membership.Amendment{InviteGeneration: s.latestView.Policy.InviteGeneration + 1})
+		s.field.openResizeCount++
+		s.applyAmendment(devices[2], membership.Amendment{ResizesField: true, Silent: []*model.Member{silent}})
+		if s.latestView.FieldSize != deviceCount-1 {
+			s.fail("field-size", "the resize has succeeded with field size %d; expected %d", s.latestView.FieldSize, deviceCount-1)
+		}
+	})
+}
