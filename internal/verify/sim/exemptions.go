@@ -24,6 +24,7 @@ var (
 	exemptionGroupFailed       = defineExemption("group-failed")
 	exemptionGivenUp           = defineExemption("given-up")
 	exemptionForked            = defineExemption("forked")
+	exemptionForkedBallot      = defineExemption("forked-ballot")
 )
 
 // applyExemption returns isApplicable, and records exemption if that is true.

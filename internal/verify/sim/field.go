@@ -30,7 +30,7 @@ type field struct {
 
 func (f *field) recordLeavingMembers(view *placement.View) {
 	for _, p := range f.leavingProcesses {
-		if _, listed := view.FindMember(p.device.id); listed != nil && !p.isStopped {
+		if _, listed := view.FindMember(p.device.id); listed != nil && p.isLeaving && !p.isStopped {
 			f.isLeavePermanent[listed.Incarnation] = true
 		}
 	}

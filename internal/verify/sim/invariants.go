@@ -233,8 +233,10 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			return
 		}
 		held := summarizeRecord(record)
-		isCommitted := record.IsCommitted || s.isWithdrawn(job, record) || held.hasRankOf(confirmed)
-		if held.isBefore(confirmed) && !isCommitted || !confirmed.isPreservedBy(&held) {
+		isCommitted := record.IsCommitted || s.isWithdrawn(job, record)
+		isOutdated := held.isBefore(confirmed) && !isCommitted &&
+			!s.applyExemption(exemptionForkedBallot, len(s.latestView.Policy.Forks) > 0 && held.hasRankOf(confirmed))
+		if isOutdated || !confirmed.isPreservedBy(&held) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
