@@ -89,6 +89,8 @@ type Host interface {
 
 	// PreloadProgram announces an Execute on a free worker, which may load program meanwhile.
 	PreloadProgram(program model.BlobRef)
+	// GetRunQueueLength returns the number of threads per core, of all processes, that are runnable now, or 0 if it is unknown.
+	GetRunQueueLength() float64
 
 	// KeepSuperseded saves for the operator a committed record whose job the mesh has given another outcome (C7).
 	KeepSuperseded(record *model.Record, done func(error))

@@ -99,7 +99,8 @@ func (s *Scheduler) checkLocalQueue(job *model.Job, deadline time.Duration) mode
 	switch {
 	case e.estimateOwnWait() > maxWait, e.isOverloaded() && !e.isAccepting() && s.workers.hasBusyWorker():
 		return model.RefusalQueueWait
-	case e.isOverloaded() && e.isAccepting() && s.wouldMissDeadline(job, deadline, true):
+	case !e.isAccepting():
+	case e.isOverloaded() && s.wouldMissDeadline(job, deadline, true), e.isPausing(job, deadline, true):
 		return model.RefusalDeadline
 	}
 	return model.RefusalNone

@@ -17,10 +17,6 @@ const (
 	overloadPeriod = 2 * time.Second
 	// commitRoundTrips covers the dispatch or the lease, the write of the outcome and its barrier.
 	commitRoundTrips = 4
-	// A worker whose runs are late because of competition for the cores pauses for up to maxPauseFactor times that lateness.
-	// A run counts as longer by the share 1/runTimeMarginDivisor, because run times vary.
-	maxPauseFactor       = 8
-	runTimeMarginDivisor = 10
 	// maxSavePostponement leaves other clients of the job time for "saved" within their request timeout.
 	maxSavePostponement = 4 * time.Second
 )
@@ -49,28 +45,23 @@ func (s *Scheduler) estimateLateness(job *model.Job, deadline, wait time.Duratio
 // wouldMissDeadline reports whether a new job would commit after deadline if it joined the own or the dispatched jobs.
 func (s *Scheduler) wouldMissDeadline(job *model.Job, deadline time.Duration, isOwn bool) bool {
 	e := &s.executor
-	if deadline == 0 {
+	if deadline == 0 || e.hasFreeSlot() {
 		return false
 	}
 	runTime := e.estimateRunTime(job)
-	if !e.hasFreeSlot() {
-		wait := e.estimateFirstFinish() + e.estimateQueueTime(runTime, isOwn)
-		if isOwn {
-			// The end of the queue is for less served devices, unless the worker would then become idle.
-			wait += max(0, min(e.estimateDrainTime(runTime), wait-s.estimateCommitTime()))
-		}
-		return s.estimateLateness(job, deadline, wait) > 0
+	wait := e.estimateFirstFinish() + e.estimateQueueTime(runTime, isOwn)
+	if isOwn {
+		// The end of the queue is for less served devices, unless the worker would then become idle.
+		wait += max(0, min(e.estimateDrainTime(runTime), wait-s.estimateCommitTime()))
 	}
-	// Workers that share cores each run faster if fewer of them run at once.
-	elapsedTime := e.estimateElapsedTime(runTime)
-	lateness := min(s.estimateLateness(job, deadline, 0)+elapsedTime/runTimeMarginDivisor, elapsedTime-runTime)
-	return s.env.Now()-e.slowdownAt < time.Duration(maxPauseFactor*e.pauseShare*float64(lateness))
+	return s.estimateLateness(job, deadline, wait) > 0
 }
 
 // isTooLate reports whether, in an overload, a waiting job would miss its deadline even as the next to run.
 func (t *task) isTooLate() bool {
 	s := t.scheduler
-	return t.deadline != 0 && s.executor.isOverloaded() && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime()
+	return t.deadline != 0 && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime() &&
+		(s.executor.isOverloaded() || s.executor.getRunQueueLength() > minRunQueueLimit)
 }
 
 // getSaveDelay returns how much longer the job's client can do without "saved".

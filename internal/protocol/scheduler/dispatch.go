@@ -204,7 +204,9 @@ func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 	if message.Predecessor.Epoch != 0 && !hasPermit || !s.executor.failures.canRetry(message.Job) {
 		return false
 	}
-	if (message.IsOverloaded || s.executor.isOverloaded()) && message.MaxWaitMillis != urgentWaitMillis && s.wouldMissDeadline(message.Job, s.getDeadline(message), false) {
+	deadline, isOverloaded := s.getDeadline(message), message.IsOverloaded || s.executor.isOverloaded()
+	if message.MaxWaitMillis != urgentWaitMillis &&
+		(isOverloaded && s.wouldMissDeadline(message.Job, deadline, false) || s.executor.isPausing(message.Job, deadline, false)) {
 		return false
 	}
 	load := s.executor.getLoad()

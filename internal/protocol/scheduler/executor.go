@@ -103,12 +103,7 @@ type executor struct {
 	ownBacklog time.Duration
 	// overloadedUntil is overloadPeriod after this device last refused a job for lack of workers.
 	overloadedUntil time.Duration
-
-	// slowdown is the ratio of elapsed time to CPU time in the long run that ended at slowdownAt.
-	slowdown   float64
-	slowdownAt time.Duration
-	// pauseShare, from 0 to 1, is drawn after that run. With equal pauses, all workers would start together again.
-	pauseShare float64
+	contention      contention
 }
 
 func (e *executor) isAccepting() bool {
@@ -334,7 +329,7 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		if err == nil {
 			e.compiledPrograms.add(jobs[index].Spec.Program)
 			tasks[index].scheduler.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
-			e.recordSlowdown(time.Duration(outcome.CPUMillis)*time.Millisecond, b)
+			e.recordContention(time.Duration(outcome.CPUMillis)*time.Millisecond, b, tasks[index].role != roleRemoteWorker)
 			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
 			e.releaseSavePermit(tasks[index])
 		}

@@ -63,7 +63,7 @@ type Scheduler struct {
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	s := &Scheduler{
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
-		executor:   executor{env: env, failures: failureTable{env: env}, runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
+		executor:   executor{env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()), runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		congestion: makeCongestionGate(env, jobs),
 		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime},
 	}

@@ -55,7 +55,7 @@ func (t *task) getRecentJobCount() uint32 {
 // exceedsShare reports whether this device's clients need its workers more than the sender of message.
 // A device without workers knows no run times, so the sender's recent jobs are taken to be like this one.
 func (s *Scheduler) exceedsShare(message *wire.Dispatch) bool {
-	if !s.executor.isOverloaded() || s.executor.hasFreeSlot() {
+	if !s.executor.isOverloaded() || s.executor.hasFreeSlot() && s.executor.computePause(message.Job, s.getDeadline(message)) == 0 {
 		return false
 	}
 	u := &s.admission.usage

@@ -29,6 +29,7 @@ type fakeDriver struct {
 func (d *fakeDriver) Now() time.Duration            { return d.now }
 func (*fakeDriver) Send(*model.Peer, wire.Envelope) {}
 func (*fakeDriver) PreloadProgram(model.BlobRef)    {}
+func (*fakeDriver) GetRunQueueLength() float64      { return 0 }
 func (*fakeDriver) HasDiskSpace() bool              { return true }
 func (*fakeDriver) Get([]byte) []byte               { return nil }
 

@@ -19,6 +19,8 @@ const (
 type sharedCores struct {
 	simulation *simulation
 	coreCount  float64
+	// foreignThreadCount threads are in the host's run queue, but use other cores.
+	foreignThreadCount int
 	// progress is the CPU time that a run would have had by updatedAt if it had always been in progress.
 	progress, updatedAt time.Duration
 	runs                []sharedRun // by finishProgress
@@ -31,6 +33,14 @@ type sharedRun struct {
 }
 
 func (c *sharedCores) getShare() float64 { return min(1, c.coreCount/float64(max(1, len(c.runs)))) }
+
+// GetRunQueueLength counts only the runs on shared cores.
+func (p *process) GetRunQueueLength() float64 {
+	if cores := p.simulation.executor.sharedCores; cores != nil {
+		return float64(len(cores.runs)+cores.foreignThreadCount) / cores.coreCount
+	}
+	return 0
+}
 
 func (c *sharedCores) updateProgress() {
 	now := c.simulation.now

@@ -16,6 +16,7 @@ func TestStormLeavesTheCapacityToTimelyJobsOfAllDevices(t *testing.T) {
 	}{
 		"runs of 3.1 s on shared cores": {(*simulation).shareCores, 7.7},
 		"runs of 3.7 s on shared cores": {(*simulation).shareCores, 6.5},
+		"runs of 6 s on shared cores":   {(*simulation).shareCores, 4},
 		"unequal workers, 0.3 s":        {(*simulation).setUnequalWorkers, 45},
 		"unequal workers, 0.6 s":        {(*simulation).setUnequalWorkers, 24},
 	} {
@@ -44,6 +45,23 @@ func TestStormLeavesTheCapacityToTimelyJobsOfAllDevices(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A container sees the run queue of its whole host.
+func TestThreadsOnOtherCoresPauseNoWorker(t *testing.T) {
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.options.JobRate = 4, 30
+		s.shareCores()
+		s.executor.sharedCores.foreignThreadCount = 1000
+		s.formMesh(3)
+		for index := range 20 {
+			job := s.createJob()
+			answer := s.requestAnswer(s.slots[0].device.process, job, s.createPayload(job, sharedProgram, 8), stormJobTimeout)
+			if answer.State != model.StateCommitted {
+				s.fail("no-progress", "job %d got %+v; expected an outcome", index, answer)
+			}
+		}
+	})
 }
 
 // formMeshWithBusyWorker forms a mesh whose only worker, in slot 0, has just started a run of 1.5 s. It returns the executions by job ID.
