@@ -115,7 +115,7 @@ type SheetOptions struct {
 	Day  string `json:"day,omitempty"`  // YYYY-MM-DD; the default is today
 	// Replaces makes the sheet a correction of this job, on that job's day.
 	Replaces string `json:"replaces,omitempty"`
-	// IsDelivery makes the sheet add to the other deliveries of its sites.
+	// IsDelivery makes the sheet add to the other deliveries of its sites, unless it resembles one or its quantities are titled as stock.
 	IsDelivery bool `json:"add,omitempty"`
 	// IsSeparate makes the sheet add to all sheets that its sites have so far.
 	IsSeparate   bool `json:"separate,omitempty"`

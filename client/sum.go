@@ -29,27 +29,40 @@ const (
 	SiteSilent   SiteState = "silent" // makes the sum incomplete
 	SiteExcused  SiteState = "excused"
 	SiteClosed   SiteState = "closed"
+	SiteSimilar  SiteState = "similar" // may be a misspelling of SimilarSite, and makes the sum incomplete
 )
+
+// IsSettled reports whether a sum is right without any further action on a site in this state.
+func (s SiteState) IsSettled() bool { return s != SiteSilent && s != SiteSimilar }
+
+// Sender is a device that has sent sheets of a day.
+type Sender struct {
+	Device     string   `json:"device"` // as in SheetOrigin
+	SheetCount int      `json:"sheet_count"`
+	Sites      []string `json:"sites,omitempty"`
+}
 
 // SiteReport is the state of a site that has a sheet or was expected to.
 type SiteReport struct {
-	Site   string    `json:"site"`
-	State  SiteState `json:"state"`
-	Reason string    `json:"reason,omitempty"`
+	Site        string    `json:"site"`
+	State       SiteState `json:"state"`
+	Reason      string    `json:"reason,omitempty"`
+	SimilarSite string    `json:"similar_site,omitempty"`
 }
 
 // Sum holds the totals of a day or an ID prefix, and the state of each of its sheets.
 type Sum struct {
 	Prefix string `json:"prefix"`
 	Day    string `json:"day,omitempty"`
-	// Complete is false if a sheet is not settled, a site is silent, UnreachableDevices is positive or a shard could not answer.
+	// Complete is false if a sheet or site is not settled, UnreachableDevices is positive or a shard could not answer.
 	Complete    bool         `json:"complete"`
 	Sites       []Total      `json:"sites"` // per site, item and unit
 	Items       []Total      `json:"items"` // per item and unit, over all sites
 	Sheets      []Sheet      `json:"sheets"`
 	SiteReports []SiteReport `json:"site_reports,omitempty"`
-	// UnreachableDevices is set only if no site is expected, so that nothing else shows a missing sheet.
-	UnreachableDevices int `json:"unreachable_devices,omitempty"`
+	// UnreachableDevices may have sheets in their outboxes, and no [SiteAccept] covers them. UnreachableSenders are among them.
+	UnreachableDevices int      `json:"unreachable_devices,omitempty"`
+	UnreachableSenders []Sender `json:"unreachable_senders,omitempty"`
 	// SiteDecisions are those that apply to Day.
 	SiteDecisions []SiteDecision `json:"site_decisions,omitempty"`
 	// Days lists the days that may have sheets.
@@ -62,11 +75,12 @@ type SiteAction string
 
 // The values of SiteAction.
 const (
-	SiteExpect SiteAction = "expect" // puts Sites on the list, from Day on
-	SiteClose  SiteAction = "close"  // stops expecting Sites, from Day on
-	SiteExcuse SiteAction = "excuse" // Day is complete without Sites
-	SiteAccept SiteAction = "accept" // Day is complete although devices are unreachable
-	SiteUndo   SiteAction = "undo"   // cancels the decision ID
+	SiteExpect  SiteAction = "expect"  // puts Sites on the list, from Day on
+	SiteClose   SiteAction = "close"   // stops expecting Sites, from Day on
+	SiteExcuse  SiteAction = "excuse"  // Day is complete without Sites
+	SiteConfirm SiteAction = "confirm" // Sites are spelt correctly, from Day on
+	SiteAccept  SiteAction = "accept"  // Day is complete without the devices that are unreachable now
+	SiteUndo    SiteAction = "undo"    // cancels the decision ID
 )
 
 // SiteDecision changes which sites a day's sum waits for.

@@ -125,11 +125,27 @@ Three changes reduced the costs. Each was measured once, in this order, with 20,
 
 The load fell during the runs, which favours the last column's times. A sheet still takes four jobs, and a sum keeps one record per sheet.
 
+## Asking wherever there is evidence
+
+Four sequences still gave a wrong sum with exit code 0. The options that are not in bold were rejected on paper.
+
+| Fault | Options | Why |
+| --- | --- | --- |
+| An edited delivery, sent as a new one, counted twice. | Ask about every second delivery; index each row; **ask if the file name or half of the totals are equal** | The first leaves `--add` no meaning, and the second costs a job per row. Totals alone miss the edit of a one-row sheet. This replaces the hash of a delivery's cells, which also took a corrected waybill number for a second delivery. |
+| Two stock counts with `--add` were added. | Ask if the items are equal; **believe the column's title** | Most deliveries have the same few items. |
+| A correction waited in the outbox of a cut-off device. | Report only that day's senders; let an acceptance expire; **report every unreachable device, and accept senders by name** | A crew can queue a correction on a second phone. An expiry depends on clocks, and would cover a device that is lost a minute later. |
+| A site counted under two spellings. | Ask about every new site; compare names with one letter deleted; **compare at one edit, in the sum** | The first asks 300 questions on the first day. The second joins `East` and `West`. A sender cannot list the day's sites. |
+
+After a partition healed, a loop of sums still got the old total with exit code 0 for half a second, between the view change and the outbox's next attempt. A sum now waits out that time.
+
+A sender would need quadratic time to read all of a site's deliveries, so it stops doing so at the twelfth and leaves the question to the sum.
+
 ## Known gaps
 
-- An edited delivery that is sent as a new one counts twice. So does a site under two spellings, unless there is a list. The property test generates neither.
+- A delivery that is renamed, changed in most totals and sent as a new one counts twice. So does a site under spellings that are two edits apart, unless there is a list.
 - If a site's first stock count and first delivery are indexed within one round trip, both senders may see `counted`. The sum asks the question.
-- A sum cannot see a site's second sheet in the outbox of a device that is cut off.
+- A sum takes a device for reachable until its eviction. After a return, it can fall between two sheets of an outbox that takes over two seconds to send.
+- A sum compares each pair of a site's deliveries.
 - On a day that began under an earlier release, each node lists the day once before its first sheet. A request about a job with its own ID takes a listing too.
 - Every sum transfers the outputs of the previous day, and of all `tally` jobs whose IDs name no day.
 - The sum of 100,000 sheets was measured without link delay, and without a previous day.

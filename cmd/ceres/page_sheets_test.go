@@ -149,9 +149,9 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	page.pressButton("Undo the withdrawal")
 	page.waitForState("Counted for")
 
-	for _, content := range []string{formatSheet("Camp 4", 1), formatSheet("Camp 4", 1) + "Camp 4,Total,1,kg\n"} {
+	for index, content := range []string{formatSheet("Camp 4", 1), formatSheet("Camp 4", 2) + "Camp 4,Total,2,kg\n"} {
 		page.runActions(chromedp.Click("#delivery"))
-		page.submitFile("delivery.csv", "", content)
+		page.submitFile(fmt.Sprint("delivery-", index, ".csv"), "", content)
 		page.waitForState("Counted for")
 		page.waitForText(newestCard+" .origin", "Camp 4 · delivery")
 	}

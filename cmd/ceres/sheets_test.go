@@ -95,11 +95,11 @@ func TestRespeltSheetsAreAskedAbout(t *testing.T) {
 	u := users[0]
 	const waybill = "Waybill,Site,Item,Qty received (kg)\nW1,Hilltop,Rice,50\n"
 	u.sendFile(0, "w1.csv", waybill, "run", "tally", "--add")
-	u.sendFile(0, "w2.csv", strings.Replace(waybill, "W1", "W2", 1), "run", "tally", "--add")
+	u.sendFile(0, "w2.csv", strings.Replace(waybill, "W1", "W2", 1), "run", "tally", "--add", "--separate")
 	_, copied := u.sendFile(7, "w1.csv", strings.ReplaceAll(waybill, ",", ";")+";;;\n", "submit", "tally", "--add")
-	requireContains(t, copied.stdout, "a delivery with the same cells")
+	requireContains(t, copied.stdout, "a delivery with the same file name")
 	u.requireSum(7, "100")
-	u.runRemedy(copied.stderr, "If it adds to it")
+	u.runRemedy(copied.stderr, "If it adds to them")
 	secondCopyID, _ := u.sendFile(7, "w2.csv", strings.Replace(waybill, "W1", "W2", 1)+",,,\n", "submit", "tally", "--add")
 	u.runCeres(0, "withdraw", secondCopyID)
 	u.requireSum(0, "150")
@@ -166,7 +166,7 @@ func testNextDay(t *testing.T, crew, headquarters user) {
 	_, unchanged := crew.sendFile(0, "stock.csv", formatSheet("Camp 2", 50), "submit", "tally", "--day", day)
 	requireContains(t, unchanged.stdout, "counted; unchanged since "+today.Format(time.DateOnly))
 	crew.sendFile(0, "delivery.csv", formatSheet("Camp 4", 1), "submit", "tally", "--day", day, "--add")
-	_, withTotal := crew.sendFile(0, "delivery.csv", formatSheet("Camp 4", 1)+"Camp 4,Total,1,kg\n", "submit", "tally", "--day", day, "--add")
+	_, withTotal := crew.sendFile(0, "delivery.csv", formatSheet("Camp 4", 1)+"Camp 4,Total,1,kg\n", "submit", "tally", "--day", day, "--add", "--separate")
 	_, omission, _ := strings.Cut(withTotal.stdout, "counted as a delivery; ")
 	requireContains(t, omission, "total")
 	requireContains(t, headquarters.runCeres(10, "sum", day).stderr, omission, "Camp 1: it reported on", "Camp 3: it reported on", "Camp 4 is a new site")
@@ -278,6 +278,26 @@ func TestExportHasSumsAndStates(t *testing.T) {
 	checkExport(10, directories...)
 	u.runCeres(0, "sites", "accept")
 	checkExport(0, "--prefix", id)
+}
+
+func TestSumWaitsForTheOutboxOfACutOffSender(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	headquarters, crew := users[0], users[2]
+	headquarters.runCeres(0, "sites", "expect", "Hilltop")
+	formatStock := func(quantity int) string {
+		return strings.Replace(formatSheet("Hilltop", quantity), "quantity", "Stock on hand", 1)
+	}
+	id, _ := crew.sendFile(0, "morning.csv", formatStock(500), "submit", "tally", "--add")
+	_, recount := crew.sendFile(7, "noon.csv", formatStock(450), "submit", "tally", "--add")
+	crew.runRemedy(recount.stderr, "To drop it")
+	isolateNode(t, cluster, cluster.ListNodes()[2])
+	crew.sendFile(9, "morning.csv", formatStock(420), "correct", "--queue", id)
+	waitUntil(t, "the isolated device has left the view", func() bool { return headquarters.getStatus().MemberCount == 2 })
+	requireContains(t, headquarters.runCeres(10, "sum").stderr, crew.getStatus().DeviceID[:8]+" has sent sheets for Hilltop")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "the outbox is empty", func() bool { return crew.getStatus().QueuedJobs == 0 })
+	headquarters.requireSum(0, "420")
 }
 
 // testdata/write_sheets_fixture.py writes the archives.

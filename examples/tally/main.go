@@ -47,7 +47,7 @@ func tallySupplies(input io.Reader, output, notes io.Writer) error {
 	if err != nil {
 		return err
 	}
-	omissions, err := supply.FormatStderr(result.omissions, result.deliveryHash)
+	omissions, err := supply.FormatStderr(result.omissions, result.kind)
 	if err != nil {
 		return err
 	}

@@ -166,7 +166,8 @@ func TestFormulaResultIsChecked(t *testing.T) {
 
 func TestOmissionsAreListed(t *testing.T) {
 	const header = "site,item,Have,Needed,Notes\n"
-	const expected = `tally: note: skipped the title in row 1
+	const expected = `tally: the quantities are stock on hand
+tally: note: skipped the title in row 1
 tally: note: skipped a repeated header in row 5
 tally: note: skipped the sheet's own totals in row 7, 8
 tally: note: skipped a category heading in row 3

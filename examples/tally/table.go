@@ -22,8 +22,7 @@ type table struct {
 	isBelowHeader bool
 	// hasStock and hasDeliveries describe the headers so far.
 	hasStock, hasDeliveries bool
-	// cellHash covers the text of the rows so far, unless they are stock.
-	cellHash uint64
+	kind                    supply.Kind
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
 	// rowErrors has the errors that do not affect later rows.
@@ -44,8 +43,7 @@ type table struct {
 type tableResult struct {
 	totals    []supply.Total
 	omissions []supply.Omission
-	// deliveryHash is 0 unless the header says that the quantities were received.
-	deliveryHash uint64
+	kind      supply.Kind
 }
 
 // newTable returns a table whose first header is h, as findHeader returned it.
@@ -106,19 +104,11 @@ func (t *table) getResult() (tableResult, error) {
 	if err == nil && t.hasStock {
 		err = t.repeats.checkUnits(groups)
 	}
-	result := tableResult{totals: listTotals(groups, mark), omissions: t.omissions.listOmissions()}
-	if t.hasDeliveries {
-		result.deliveryHash = t.cellHash | 1
-	}
+	result := tableResult{totals: listTotals(groups, mark), omissions: t.omissions.listOmissions(), kind: t.kind}
 	return result, err
 }
 
 func (t *table) addRow(row *sheet.Row) error {
-	for index := 0; index < len(row.Cells) && !t.hasStock; index++ {
-		if text := row.GetText(index); text != "" {
-			t.cellHash = combineHashes(t.cellHash, extendHash(0, text))
-		}
-	}
 	err := checkQuotes(t.header, row)
 	switch {
 	case err != nil:
@@ -154,9 +144,12 @@ func (t *table) startSection() error {
 		return err
 	}
 	if t.header.getQuantityKind() == deliveryKind {
-		t.hasDeliveries = true
+		t.hasDeliveries, t.kind = true, supply.KindReceived
 	} else {
 		t.hasStock = true
+	}
+	if t.header.getQuantityKind().isStock() {
+		t.kind = supply.KindStock
 	}
 	if t.hasDeliveries && t.hasStock {
 		return fmt.Errorf("row %d: one table has deliveries and another stock, which may include them; send each as its own file", t.header.rowNumber)

@@ -10,7 +10,7 @@ import (
 )
 
 type sitesCommand struct {
-	Action client.SiteAction `arg:"" enum:"expect,close,excuse,accept,undo" help:"expect, close, excuse, accept or undo."`
+	Action client.SiteAction `arg:"" enum:"expect,close,excuse,confirm,accept,undo" help:"expect, close, excuse, confirm, accept or undo."`
 	Sites  []string          `arg:"" optional:"" name:"site" sep:"none" help:"The sites' names, or for undo the decision's ID."`
 	Day    string            `placeholder:"YYYY-MM-DD" help:"The day of the decision. The default is today."`
 	meshFlags
@@ -22,7 +22,8 @@ func (*sitesCommand) Help() string {
 	expect SITE...  puts sites on the list from the day on; any other name is then asked about
 	close SITE...   stops expecting sites from the day on
 	excuse SITE...  completes that one day without them
-	accept          completes a first day although devices are unreachable
+	confirm SITE... says that similar names are different sites
+	accept          completes the day without the devices that are unreachable now
 	undo ID         cancels one of these decisions
 
 Example:
@@ -58,6 +59,7 @@ func (c *sitesCommand) Run(ctx context.Context, console *Console) error {
 func describeSiteDecision(decision *client.SiteDecision) string {
 	effect := map[client.SiteAction]string{
 		client.SiteExpect: "expected from", client.SiteClose: "closed from", client.SiteExcuse: "excused for", client.SiteAccept: "accepted for",
+		client.SiteConfirm: "confirmed from",
 	}[decision.Action]
 	return escapeLine(fmt.Sprintf("%s: %s %s; to undo: ceres sites undo %s",
 		cmp.Or(sheet.JoinSites(decision.Sites), "Unreachable devices"), effect, decision.Day, quoteArgument(decision.ID)))

@@ -100,23 +100,40 @@ func makeSumTables(sum *client.Sum) map[string][][]string {
 	return tables
 }
 
-// checkSites returns an error, with the remedies, if a site may be missing from the sum.
-func checkSites(sum *client.Sum) error {
-	var text strings.Builder
+// checkSites returns an error, with the remedies, if a site may be missing from the sum or be in it twice.
+func checkSites(sum *client.Sum) (err error) {
+	lines, similarNames := map[client.SiteState]string{}, ""
 	for _, report := range sum.SiteReports {
-		if report.State == client.SiteSilent {
-			fmt.Fprintf(&text, "\n  %s: %s", escapeLine(report.Site), report.Reason)
+		if !report.State.IsSettled() {
+			lines[report.State] += "\n  " + escapeLine(report.Site+": "+report.Reason)
+		}
+		if report.State == client.SiteSimilar {
+			similarNames += " " + quoteArgument(report.Site)
 		}
 	}
-	switch {
-	case text.Len() > 0:
-		return newExitError(exitSilentSites, "the sum is incomplete, because sites are silent:%s\n"+
-			"  If a site sends nothing that day: ceres sites excuse --day %s SITE\n  If it sends no more sheets: ceres sites close --day %[2]s SITE", &text, sum.Day)
-	case sum.UnreachableDevices > 0:
-		return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable, and may hold sheets\n"+
-			"  To name the sites that must report: ceres sites expect --day %s SITE...\n  If no site is missing: ceres sites accept --day %[2]s", sum.UnreachableDevices, sum.Day)
+	if text := lines[client.SiteSilent]; text != "" {
+		err = newExitError(exitSilentSites, "the sum is incomplete, because sites are silent:%s\n"+
+			"  If a site sends nothing that day: ceres sites excuse --day %s SITE\n  If it sends no more sheets: ceres sites close --day %[2]s SITE", text, sum.Day)
 	}
-	return nil
+	if text := lines[client.SiteSimilar]; text != "" {
+		err = errors.Join(err, newExitError(exitSilentSites, "the sum is incomplete, because a site may be misspelt:%s\n"+
+			"  If a sheet is a version of another: ceres replace ID OTHER\n  If only its name is wrong: ceres correct --other-sites ID FILE\n"+
+			"  If they are different sites: ceres sites confirm --day %s%s", text, sum.Day, similarNames))
+	}
+	return err
+}
+
+// checkDevices returns an error, with the remedy, if an outbox may hold a sheet of the sum's day.
+func checkDevices(sum *client.Sum) error {
+	if sum.UnreachableDevices == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, sender := range sum.UnreachableSenders {
+		text.WriteString("\n  " + escapeLine("device "+sender.Device+" has sent sheets for "+cmp.Or(sheet.JoinSites(sender.Sites), "that day")))
+	}
+	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable, and may hold sheets or corrections%s\n"+
+		"  If they have nothing more to send: ceres sites accept --day %s", sum.UnreachableDevices, &text, sum.Day)
 }
 
 // checkSum returns an error if the totals may be incomplete.
@@ -128,7 +145,7 @@ func checkSum(sum *client.Sum) error {
 	for _, listed := range sum.Sheets {
 		counts.add(listed.State)
 	}
-	return errors.Join(describeFailures(failures), counts.check("the sum"), checkSites(sum))
+	return errors.Join(describeFailures(failures), counts.check("the sum"), checkSites(sum), checkDevices(sum))
 }
 
 // reportSum writes what the totals lack to stderr, and returns an error if they may be incomplete.

@@ -193,12 +193,15 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 
 // SumDay returns a day's sum over the jobs that Export has read.
 func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
-	conditions := sheet.Conditions{}
+	conditions := sheet.Conditions{Reachable: map[string]bool{}}
 	if d.view != nil {
 		// A device that the last view lacks may have queued a sheet, unless its directory is here.
 		devices := map[model.DeviceID]bool{{}: true}
+		for _, member := range d.view.Members {
+			conditions.Reachable[sheet.FormatDevice(member.Device)] = !member.IsAbsent()
+		}
 		for _, r := range d.replicas {
-			devices[r.device] = true
+			devices[r.device], conditions.Reachable[sheet.FormatDevice(r.device)] = true, true
 		}
 		conditions.UnreachableCount = max(0, d.view.FieldSize-max(d.view.PresentCount, len(devices)-1))
 	}

@@ -143,15 +143,17 @@ type View struct {
 	GroupSize int
 	Members   []*model.Member // sorted by device ID; immutable
 	Policy    model.Policy
+	Turnover
 }
 
 // GetView returns the installed view, whose epoch is 0 before the first one.
 func (n *Node) GetView() View {
-	view := n.driver.Load().view.Load()
+	d := n.driver.Load()
+	view := d.view.Load()
 	if view == nil {
 		return View{}
 	}
-	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy}
+	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy, Turnover: *d.turnover.Load()}
 }
 
 // SetAcceptingJobs sets whether this device runs jobs, also after a restart.

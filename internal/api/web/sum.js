@@ -42,9 +42,11 @@ function createSiteNotice(text, severity, label, decision) {
 function createSiteNotices({ day, unreachable_devices: unreachableCount, site_reports: reports = [], site_decisions: decisions = [] }) {
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   return [
-    ...(unreachableCount ? [createSiteNotice(`Unreachable devices, which may hold sheets: ${unreachableCount}.`, "warning", "No site is missing", { action: "accept", day })] : []),
+    ...(unreachableCount ? [createSiteNotice(`Unreachable devices, which may hold sheets: ${unreachableCount}.`, "warning", "They have nothing more", { action: "accept", day })] : []),
     ...reports.filter(({ state }) => state === "silent").map(({ site, reason }) => (
       createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
+    ...reports.filter(({ state }) => state === "similar").map(({ site, reason }) => (
+      createSiteNotice(`${site}: ${reason}. If it is misspelt, correct or withdraw its sheet.`, "warning", "The name is right", { action: "confirm", day, sites: [site] }))),
     ...decisions.filter(({ action }) => action === "excuse" || action === "accept").map(({ id, sites }) => (
       createSiteNotice(sites ? `Excused for this day: ${sites.join(", ")}.` : "Unreachable devices are accepted.", "", "Undo", { action: "undo", day, id }))),
     ...(newSites.length > 0 ? [createElement("p", `New sites, unless misspelt: ${newSites.join(", ")}.`, "notice")] : []),
@@ -76,6 +78,7 @@ function describeSum(sum) {
   const counts = Object.entries({
     "sheets not counted": sum.sheets.filter(({ state }) => !SETTLED_STATES.includes(state)).length,
     "silent sites": sum.site_reports?.filter(({ state }) => state === "silent").length,
+    "similar site names": sum.site_reports?.filter(({ state }) => state === "similar").length,
     "unreachable devices": sum.unreachable_devices,
     "shards without an answer": sum.failed_shards.length,
   }).filter(([, count]) => count);

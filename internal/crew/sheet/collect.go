@@ -71,8 +71,7 @@ func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, 
 
 // sumDay lists day, and earlier days until one of them has sheets.
 func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error) {
-	status := c.device.GetStatus()
-	conditions := Conditions{ClockDay: c.getTime().Add(maxClockSkew).Format(time.DateOnly), UnreachableCount: max(0, status.FieldSize-status.MemberCount)}
+	conditions := c.readConditions()
 	entries, err := c.refreshLog(ctx, &c.days)
 	if ignoreBlockedShard(err) != nil {
 		return nil, err

@@ -138,6 +138,8 @@ func (s *script) callService(verb, first string, rest []string) (sheet client.Sh
 		s.service = newNode(s.mesh, start)
 	case "unreachable":
 		s.mesh.UnreachableCount, err = strconv.Atoi(first)
+	case "device":
+		s.mesh.DeviceNumber = first[0] - '0'
 	case "foreign":
 		s.mesh.SetJob(first, "", "", &model.Outcome{})
 		sheet.ID = first
@@ -160,6 +162,7 @@ func (s *script) sendSheet(totals string, flags []string) (client.Sheet, error) 
 		values[name] = cmp.Or(s.expandValue(value), "true")
 	}
 	content := formatSheet(totals)
+	content = strings.Replace(content, "quantity", cmp.Or(values["title"], "quantity"), 1)
 	if values["crlf"] != "" {
 		content = "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")
 	}
@@ -197,8 +200,8 @@ func (s *script) computeSum(scope string) string {
 		}
 	}
 	for _, report := range sum.SiteReports {
-		if report.State == client.SiteSilent {
-			parts = append(parts, "silent:"+report.Site)
+		if !report.State.IsSettled() {
+			parts = append(parts, string(report.State)+":"+report.Site)
 		}
 	}
 	if sum.UnreachableDevices > 0 {

@@ -13,14 +13,18 @@ import (
 // A sender finds the other sheets of a site in the site index, because a listing reads every job of the mesh.
 // The index has a log for each siteKey, which may hold a sheet twice.
 
-const indexRepairTimeout = 3 * time.Second
+const (
+	indexRepairTimeout = 3 * time.Second
+	// maxLoadedDeliveries keeps the cost of a batch linear. Only the sum asks about a new delivery whose site has more.
+	maxLoadedDeliveries = 10
+)
 
 func formatSiteLog(key siteKey) string {
 	prefix := stockIndexPrefix
 	if key.isDelivery {
 		prefix = deliveryIndexPrefix
 	}
-	return prefix + hashKey(key.scope) + "/" + hashKey(key.site, key.deliveryHash) + "/"
+	return prefix + hashKey(key.scope) + "/" + hashKey(key.site, "") + "/"
 }
 
 // indexSheet adds v to the index. isNew means that no log can have it yet.
@@ -39,7 +43,7 @@ func (s *Service) indexSheet(ctx context.Context, v *version, isNew bool) (bool,
 		}
 		entry := &record{ID: v.id, Day: v.day, Sites: []string{key.site}}
 		err := addEntry(ctx, formatSiteLog(key), entry)
-		hasNeighbors.CompareAndSwap(false, entry.index > 0 && v.mayConflictWith(key))
+		hasNeighbors.CompareAndSwap(false, entry.index > 0 && (!v.isDelivery || entry.index <= maxLoadedDeliveries))
 		return err
 	})
 	return hasNeighbors.Load(), err

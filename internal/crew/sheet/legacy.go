@@ -3,7 +3,6 @@ package sheet
 import (
 	"cmp"
 	"hash/maphash"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,11 +17,7 @@ import (
 // maxComparedSheets bounds the earlier sheets of a site that those releases compared a sheet with.
 const maxComparedSheets = 1000
 
-var (
-	hashSeed       = maphash.MakeSeed()
-	legacyPrograms = append(tallyPrograms[:2:2], recordProgram)
-	copyPattern    = regexp.MustCompile(`(?:\.(?:csv|tsv|txt|xlsx)|\s*\(\d+\)|[/ _.-]+(?:copy|corrected|correction|fixed|final|new|rev[a-z]{0,6}|v)[ _.-]*\d*|[\s/]+)+$`)
-)
+var legacyPrograms = append(tallyPrograms[:2:2], recordProgram)
 
 func (j *tallyJob) isLegacy() bool { return slices.Contains(legacyPrograms, j.spec.Program) }
 
@@ -132,23 +127,9 @@ func (r *Records) profileChain(c *chain) (nameKeys []string) {
 	if len(c.getLatest().rows) == 0 || fingerprint != "" && stem == getDirectory(c.originalID) {
 		return nil
 	}
-	name := copyPattern.ReplaceAllString(supply.FoldText(stem), "")
+	name := foldFileName(stem)
 	for _, part := range append(listComparedSites(c.getLatest(), true), strconv.FormatUint(hashWithoutSites, 16)) {
 		nameKeys = append(nameKeys, name+"\x00"+part)
 	}
 	return nameKeys
-}
-
-// haveHalfInCommon reports whether at least half of the shorter of two sorted lists is in both.
-func haveHalfInCommon(left, right []uint64) bool {
-	equalCount, index := 0, 0
-	for _, hash := range left {
-		for index < len(right) && right[index] < hash {
-			index++
-		}
-		if index < len(right) && right[index] == hash {
-			equalCount++
-		}
-	}
-	return equalCount > 0 && 2*equalCount >= min(len(left), len(right))
 }

@@ -53,6 +53,7 @@ type Device interface {
 	OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error)
 	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
 	GetStatus() node.Status
+	GetView() node.View
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.

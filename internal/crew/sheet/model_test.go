@@ -29,6 +29,7 @@ const daysPerMesh = 2
 type document struct {
 	site       int
 	isDelivery bool
+	number     int
 	files      []*file
 }
 
@@ -64,7 +65,7 @@ type crews struct {
 	nodes                []*Service
 	documents, yesterday []*document
 	filesByID            map[string]*file
-	cutOff               map[int]*file   // by site: a first stock count in the outbox of an unreachable device
+	cutOff               map[int]*file   // by site: a stock count in the outbox of an unreachable device
 	revertTokens         map[string]bool // of the decisions that reordered a document's files
 }
 
@@ -79,7 +80,7 @@ func (c *crews) beginDay(number int) {
 }
 
 func (c *crews) addDocument(site int, isDelivery bool) *document {
-	c.documents = append(c.documents, &document{site: site, isDelivery: isDelivery})
+	c.documents = append(c.documents, &document{site: site, isDelivery: isDelivery, number: len(c.documents)})
 	return c.documents[len(c.documents)-1]
 }
 
@@ -130,6 +131,9 @@ func (c *crews) sendFiles(options client.SheetOptions, isQueued bool, files ...*
 	var requests []func(*Service) (client.Sheet, error)
 	for _, f := range files {
 		options.Name, options.IsDelivery = pick(c, []string{"stock.csv", "stock (1).csv", "Copy of stock.csv", "new.csv"}), f.isDelivery
+		if f.isDelivery {
+			options.Name = fmt.Sprintf(pick(c, []string{"waybill %d.csv", "waybill %d (1).csv", "Waybill %d fixed.csv"}), f.number)
+		}
 		submission := client.SheetSubmission{SheetOptions: options, Content: []byte(strings.ReplaceAll(f.content, "\n", pick(c, []string{"\n", "\r\n"})))}
 		queued := Queued{ID: "tally/" + c.day + "/queued", Token: MakeToken()}
 		requests = append(requests, func(service *Service) (client.Sheet, error) {
@@ -151,9 +155,9 @@ func (c *crews) sendPlainly(files ...*file) {
 	c.sendFiles(client.SheetOptions{}, c.IntN(4) == 0, files...)
 }
 
-// sendEdits sends files as corrections of any earlier version. An edited stock count may also be sent like a new one.
+// sendEdits sends files as corrections of any earlier version. An edit may also be sent like a new one.
 func (c *crews) sendEdits(earlier []*file, files ...*file) {
-	if !earlier[0].isDelivery && c.IntN(2) == 0 && (c.hasList || !files[0].isMisspelt) {
+	if c.IntN(2) == 0 && (c.hasList || !files[0].isMisspelt) {
 		c.sendPlainly(files...)
 		return
 	}
@@ -171,19 +175,13 @@ func (c *crews) getState(f *file) client.Sheet {
 	return c.runRequests(func(service *Service) (client.Sheet, error) { return service.Get(c.Context(), f.id) })[0]
 }
 
-func (c *crews) hasSheet(site int) bool {
-	return slices.ContainsFunc(c.documents, func(d *document) bool {
-		return slices.ContainsFunc(d.files, func(f *file) bool { return f.rice[site] != 0 })
-	})
-}
-
-// startDocument sends a new stock count or delivery, repeats one of yesterday, or queues a site's first one on a device that is cut off.
+// startDocument sends a new stock count or delivery, repeats one of yesterday, or queues one on a device that is cut off.
 func (c *crews) startDocument(site int) {
 	index := slices.IndexFunc(c.yesterday, func(d *document) bool { return d.site == site && d.getCurrent() != nil })
 	switch choice := c.IntN(6); {
 	case c.cutOff[site] != nil:
 		c.reconnectDevice(site)
-	case choice == 0 && !c.hasSheet(site) && (c.hasList || c.day == formatDay(1) || index >= 0 && !c.yesterday[index].isDelivery):
+	case choice == 0:
 		c.cutOff[site] = c.writeFile(c.addDocument(site, false), false)
 		c.mesh.UnreachableCount = len(c.cutOff)
 	case choice == 1 && index >= 0 && len(c.yesterday[index].getCurrent().rice) == 1:
@@ -366,8 +364,8 @@ func playDays(t *testing.T, dayCount, siteCount int, playDay func(*crews)) {
 		dayCount, counts.sheets.Load(), counts.questions.Load(), counts.completeSums.Load(), counts.incompleteSums.Load())
 }
 
-// The crews do only what a sum can detect. A site's name is misspelt only with a list, an edited
-// delivery is sent as a correction, and a cut-off device holds only an expected site's first sheet.
+// The crews do only what a sum can detect. A site's name is misspelt only with a list,
+// and the versions of a delivery have similar file names.
 func TestSumEqualsWhatTheCrewsMeant(t *testing.T) {
 	playDays(t, *randomDayCount, 3, func(c *crews) {
 		for range 3 + c.IntN(14) {

@@ -36,8 +36,7 @@ type tallyJob struct {
 	reason       string
 	outputDigest string
 	omissions    []string
-	// deliveryHash covers its cells if they title the quantities as received, and is empty otherwise.
-	deliveryHash string
+	kind         supply.Kind
 	rows         []row
 	// sites holds the sorted keys of its sites, and siteNames their spellings.
 	sites, siteNames []string
@@ -90,7 +89,7 @@ func (r *Records) Add(listed *client.ListedJob) {
 		if err != nil && !r.AcceptsAnyOutput {
 			added.state, added.reason = client.SheetRejected, fmt.Sprintf("its output is not that of %s: %v", ProgramName, err)
 		}
-		added.outputDigest, added.deliveryHash = result.OutputSHA256, supply.ParseDeliveryHash(result.Stderr)
+		added.outputDigest, added.kind = result.OutputSHA256, supply.ParseKind(result.Stderr)
 		for _, omission := range supply.ParseOmissions(result.Stderr) {
 			added.omissions = append(added.omissions, string(omission))
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // request reads the jobs and records on which one sheet's state depends, and appends
@@ -49,7 +50,10 @@ func (s *Service) newRequest(ctx context.Context) *request {
 	}
 }
 
-func (s *Service) getDeviceName() string { return s.device.GetStatus().Device.String()[:8] }
+func (s *Service) getDeviceName() string { return FormatDevice(s.device.GetStatus().Device) }
+
+// FormatDevice returns the name of a device in records.
+func FormatDevice(device model.DeviceID) string { return device.String()[:8] }
 
 func (r *request) getSheet() *version { return r.versions[r.id] }
 
@@ -133,9 +137,6 @@ func (r *request) loadNeighbors() {
 	keys, unindexed := v.listSiteKeys(), r.getUnindexedSheets(v.day)
 	ids := make([][]string, len(keys))
 	r.err = cmp.Or(r.err, runConcurrently(keys, func(index int, key siteKey) error {
-		if !v.mayConflictWith(key) {
-			return nil
-		}
 		entries, err := r.readLog(r.ctx, formatSiteLog(key), 0)
 		ids[index] = slices.Clone(unindexed.idsBySite[key])
 		for _, entry := range entries {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // version is a sheet with the effect of its log.
@@ -32,6 +33,7 @@ type version struct {
 	head     *version
 	lineage  []*version
 	relative *version // its parent in a union-find forest
+	profile  *profile // set by getProfile
 }
 
 // notSent stands for the first entry of a job that was not sent as a sheet under this release.
@@ -106,38 +108,28 @@ type Resolution struct {
 	siteLists map[string]*siteList    // by day
 }
 
-// siteKey selects a site's stock counts, its deliveries, or only those with one deliveryHash.
+// siteKey selects a site's stock counts or its deliveries.
 type siteKey struct {
-	scope, site  string
-	isDelivery   bool
-	deliveryHash string
+	scope, site string
+	isDelivery  bool
 }
 
 // listSiteKeys returns the keys that select v, or sheets with which it may be in conflict.
 func (v *version) listSiteKeys() (keys []siteKey) {
 	for _, site := range v.sites {
-		keys = append(keys, siteKey{v.scope, site, false, ""}, siteKey{v.scope, site, true, ""})
-	}
-	if v.isDelivery && v.deliveryHash != "" && len(v.sites) > 0 {
-		keys = append(keys, siteKey{v.scope, v.sites[0], true, v.deliveryHash})
+		keys = append(keys, siteKey{v.scope, site, false}, siteKey{v.scope, site, true})
 	}
 	return keys
-}
-
-// mayConflictWith is false only for deliveries with different cells, which add to each other.
-func (v *version) mayConflictWith(key siteKey) bool {
-	return !v.isDelivery || !key.isDelivery || key.deliveryHash != ""
 }
 
 // claim is a sheet under one siteKey, where it has the position of first.
 type claim struct{ sheet, first *version }
 
-// findFirstAt returns the earliest sheet of v's kind with the site and hash of key, among v and those that it replaces.
+// findFirstAt returns the earliest sheet of v's kind with the site of key, among v and those that it replaces.
 func (v *version) findFirstAt(key siteKey) *version {
 	first := v
 	for _, member := range v.lineage[1:] {
-		isSelected := member.hasSite(key.site) && (key.deliveryHash == "" || key.deliveryHash == member.deliveryHash)
-		if member.isDelivery == v.isDelivery && isSelected && compareOrder(member, first) < 0 {
+		if member.isDelivery == v.isDelivery && member.hasSite(key.site) && compareOrder(member, first) < 0 {
 			first = member
 		}
 	}
@@ -216,6 +208,7 @@ func (r *Records) makeVersions(imported map[string][]*record) map[string]*versio
 		for _, entry := range listEffective(v.entries) {
 			v.applyEntry(entry)
 		}
+		v.isDelivery = v.isDelivery && v.kind != supply.KindStock
 	}
 	return versions
 }
@@ -307,10 +300,11 @@ func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool)
 	for _, key := range v.listSiteKeys() {
 		first := v.findFirstAt(key)
 		for _, other := range r.claims[key] {
-			if !v.mayConflictWith(key) || len(others) >= maxCount || !includesLater && compareOrder(other.first, first) > 0 {
+			if len(others) >= maxCount || !includesLater && compareOrder(other.first, first) > 0 {
 				break
 			}
-			if !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(key.site) }) {
+			needsAnswer := !v.isDelivery || !key.isDelivery || r.mayBeEdit(v, other.sheet)
+			if needsAnswer && !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(key.site) }) {
 				others, isListed[other.sheet] = append(others, other.sheet), true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -117,7 +118,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		r.fingerprint, r.Replaces = fingerprint, r.id
 		return r.sendCorrection()
 	}
-	if r.IsDelivery && !r.getSheet().isDelivery {
+	if r.IsDelivery && !r.getSheet().isDelivery && r.getSheet().kind != supply.KindStock {
 		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
 	}
 	hasNeighbors := r.updateIndex(r.id)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -58,7 +59,8 @@ func TestConcurrentRequests(t *testing.T) {
 		{"send B=2 name=x", "send B=2 name=y"}:           {"13"},
 		{"send B=2", "send B=2.0"}:                       {"13 undecided"},
 		{"send B=2", "send B=2.0 add"}:                   {"13 undecided"},
-		{"send B=2 add", "send B=2.0 add"}:               {"15"},
+		{"send B=2 add", "send B=2.0 add name=y"}:        {"13 undecided"},
+		{"send B=2 add", "send B=3 add name=y"}:          {"16"},
 		{"send A=2 replaces=a", "send A=2.0 replaces=a"}: {"12 undecided", "10 undecided undecided"},
 		{"replace a b", "replace b a"}:                   {"1", "10", "0 undecided undecided"},
 	} {
@@ -130,14 +132,36 @@ func sendDeliveries(t testing.TB, sheetCount int) (checkSum func()) {
 	for index := range sheetCount {
 		totals := fmt.Sprintf("Camp_%d=1", index%300)
 		for item := range 39 {
-			totals += fmt.Sprintf(",Camp_%d:Tent_%d=%d", index%300, item, index)
+			totals += fmt.Sprintf(",Camp_%d:Tent_%d=%d", index%300, item, index+1)
 		}
-		s.runLines("send " + totals + " add")
+		s.runLines(fmt.Sprintf("send %s add name=%d.csv", totals, index))
 	}
 	return func() {
 		sum, _, err := s.service.Sum(t.Context(), formatDay(1), "")
 		if err != nil || !sum.Complete || sum.Items[0].Quantity != fmt.Sprint(sheetCount) {
 			t.Fatalf("the totals are %+v, %v; expected a complete sum with %d of rice", sum.Items, err, sheetCount)
+		}
+	}
+}
+
+func TestSumAsksAboutAnEditAmongManyDeliveries(t *testing.T) {
+	s := newScript(t)
+	for index := range 20 {
+		s.runLines(fmt.Sprintf("first: send A=%d add name=%[1]d.csv", 20-index))
+	}
+	s.runCommand("edit: send A=101 add name=1.csv")
+	s.runLines("sum day1 -> 210 undecided\nreplace edit first\nsum day1 -> 310")
+}
+
+func TestFindSimilarSites(t *testing.T) {
+	for pair, isSimilar := range map[string]bool{
+		"Hilltop/Hiltop": true, "Camp 7/cmap-7": true, "Camp 7/Cam 7": true, "Riverside/Riverzide": true, "São Bento/Sao Bentto": true, "Киев/Києв": true,
+		"Camp 7/Camp 8": false, "Camp 1/Camp 11": false, "Camp A/Camp B": false, "Zone II/Zone III": false, "Camp East/Camp West": false, "Camp 7/Cmap 8": false,
+	} {
+		left, right, _ := strings.Cut(pair, "/")
+		similar := findSimilarSites(map[string]string{supply.FoldSite(left): left, supply.FoldSite(right): right})
+		if len(similar) != map[bool]int{true: 2}[isSimilar] {
+			t.Errorf("%s gives %q; expected isSimilar=%t", pair, similar, isSimilar)
 		}
 	}
 }

@@ -15,22 +15,25 @@ type siteList struct {
 	decisions       []client.SiteDecision
 	listed, excused map[string]string // to the spelling
 	closingDays     map[string]string
+	confirmed       map[string]bool
 	acceptsAbsence  bool
+	acceptedSenders []string // by formatAcceptance
 }
 
 func (r *Resolution) getSiteList(day string) *siteList {
 	if r.siteLists[day] != nil {
 		return r.siteLists[day]
 	}
-	list := &siteList{listed: map[string]string{}, excused: map[string]string{}, closingDays: map[string]string{}}
+	list := &siteList{listed: map[string]string{}, excused: map[string]string{}, closingDays: map[string]string{}, confirmed: map[string]bool{}}
 	r.siteLists[day] = list
 	for _, entry := range listEffective(r.records.logs[siteDecisionLog]) {
 		action := client.SiteAction(entry.Action)
-		if !isDay(day) || entry.Day > day || entry.Day < day && action != client.SiteExpect && action != client.SiteClose {
+		if !isDay(day) || entry.Day > day || entry.Day < day && (action == client.SiteExcuse || action == client.SiteAccept) {
 			continue
 		}
 		list.decisions = append(list.decisions, client.SiteDecision{ID: entry.Token, Action: action, Day: entry.Day, Sites: entry.Sites})
 		list.acceptsAbsence = list.acceptsAbsence || action == client.SiteAccept
+		list.acceptedSenders = append(list.acceptedSenders, entry.Others...)
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
@@ -41,6 +44,8 @@ func (r *Resolution) getSiteList(day string) *siteList {
 				if entry.Day < day {
 					delete(list.listed, site)
 				}
+			case client.SiteConfirm:
+				list.confirmed[site] = true
 			default:
 				list.excused[site] = name
 			}
@@ -78,7 +83,7 @@ func (r *Resolution) getSiteName(day, site string) string {
 
 // hasStockCount ignores a sheet of quantities received, although it was not sent as a delivery.
 func (r *Resolution) hasStockCount(day, site string) bool {
-	return slices.ContainsFunc(r.claims[siteKey{scope: day, site: site}], func(c claim) bool { return c.sheet.deliveryHash == "" })
+	return slices.ContainsFunc(r.claims[siteKey{scope: day, site: site}], func(c claim) bool { return c.sheet.kind != supply.KindReceived })
 }
 
 // findPreviousDay returns the latest day before day that has a sheet with totals, or "".
@@ -109,25 +114,29 @@ func (r *Resolution) findExpectedSites(day string) map[string]expectation {
 }
 
 // addSiteReports compares the sites of the sum's day with the expected ones.
-func (r *Resolution) addSiteReports(sum *client.Sum, unreachableCount int) {
+func (r *Resolution) addSiteReports(sum *client.Sum) {
 	list, expected := r.getSiteList(sum.Day), r.findExpectedSites(sum.Day)
 	sum.SiteDecisions = list.decisions
-	if len(expected) == 0 && !list.acceptsAbsence {
-		sum.UnreachableDevices = unreachableCount
-	}
-	present := map[string]expectation{}
+	present, sites := map[string]string{}, map[string]expectation{}
 	for key := range r.claims {
 		if key.scope == sum.Day {
-			present[key.site] = expectation{name: r.getSiteName(key.scope, key.site)}
+			present[key.site] = r.getSiteName(key.scope, key.site)
+			sites[key.site] = expectation{name: present[key.site]}
 		}
 	}
-	sites := maps.Clone(present)
+	var similar map[string][]string
+	if len(list.listed) == 0 { // with a list, each other name is asked about
+		similar = findSimilarSites(present)
+	}
 	maps.Copy(sites, expected)
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		_, hasSheet := present[site]
 		_, isExpected := expected[site]
 		report := client.SiteReport{Site: sites[site].name, State: client.SiteSilent}
 		switch {
+		case similar[site] != nil && !list.confirmed[site]:
+			report.State, report.SimilarSite = client.SiteSimilar, present[similar[site][0]]
+			report.Reason = "its name is one edit away from " + report.SimilarSite + ", so one site may count twice"
 		case !isExpected && len(expected) > 0 && list.closingDays[site] != sum.Day:
 			report.State = client.SiteNew
 		case r.hasStockCount(sum.Day, site) || hasSheet && !sites[site].needsStockCount:
@@ -148,11 +157,11 @@ func (r *Resolution) addSiteReports(sum *client.Sum, unreachableCount int) {
 // DecideSites appends a decision whose Day is set, unless the log has one with its ID and action. Only an owner may change the list of sites.
 func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision, isOwner bool) (client.SiteDecision, error) {
 	needsSites, isAction := map[client.SiteAction]bool{
-		client.SiteExpect: true, client.SiteClose: true, client.SiteExcuse: true, client.SiteAccept: false, client.SiteUndo: false,
+		client.SiteExpect: true, client.SiteClose: true, client.SiteExcuse: true, client.SiteConfirm: true, client.SiteAccept: false, client.SiteUndo: false,
 	}[decision.Action]
 	if !isAction || needsSites != (len(decision.Sites) > 0) || slices.Contains(decision.Sites, "") {
 		return decision, newError(client.CodeInvalidRequest,
-			"action is %q with the sites %q; expected expect, close or excuse with names, or accept or undo without", decision.Action, decision.Sites)
+			"action is %q with the sites %q; expected expect, close, excuse or confirm with names, or accept or undo without", decision.Action, decision.Sites)
 	}
 	_, dayErr := FormatDayPrefix(decision.Day)
 	entries, err := s.refreshLog(ctx, &s.siteDecisions)
@@ -169,7 +178,10 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 	}) {
 		return decision, newError(client.CodeForbidden, "changing the list of sites needs the node's own token, not a guest token")
 	}
-	if !hasEntry(entries, entry) {
+	if decision.Action == client.SiteAccept {
+		entry.Others, err = s.listAcceptances(ctx, decision.Day)
+	}
+	if err == nil && !hasEntry(entries, entry) {
 		err = s.appendEntry(ctx, siteDecisionLog, &entry, outcomeTimeout)
 	}
 	return decision, err

@@ -90,7 +90,7 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 func (r *Resolution) explainConflict(v, other *version) (client.Question, string) {
 	switch isRival := slices.Contains(r.listRivals(v), other); {
 	case !isRival && v.isDelivery && other.isDelivery:
-		return client.QuestionSameSite, "there already is a delivery with the same cells"
+		return client.QuestionSameSite, "there already is a delivery with the same file name or half of the same totals"
 	case !isRival:
 		sharedSites := slices.DeleteFunc(slices.Clone(other.siteNames), func(name string) bool { return !v.hasSite(supply.FoldSite(name)) })
 		kind := map[bool]string{false: "a stock count", true: "a delivery"}[other.isDelivery]
@@ -108,6 +108,9 @@ func (r *Resolution) describeCounted(v *version) string {
 	var notes []string
 	if len(v.rows) == 0 && !r.records.AcceptsAnyOutput {
 		notes = append(notes, "it has no rows")
+	}
+	if v.sent.IsDelivery && !v.isDelivery {
+		notes = append(notes, "it is no delivery, because its quantities are titled as stock")
 	}
 	if v.repetition != nil {
 		firstID := cmp.Or(v.repetition.Others...)

@@ -2,15 +2,22 @@ package supply
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 )
 
 const (
 	omissionPrefix = "tally: note: "
-	deliveryPrefix = "tally: delivery with the content hash "
 	// MaxOmissionsSize is the size of the stderr that an outcome keeps.
 	MaxOmissionsSize = 4 << 10
+)
+
+// Kind is what the title of a sheet's quantities says that they are. It is the first line of stderr, and empty for a neutral title.
+type Kind string
+
+// The values of Kind.
+const (
+	KindStock    Kind = "tally: the quantities are stock on hand\n"
+	KindReceived Kind = "tally: the quantities were received\n"
 )
 
 // Omission is one line for a person, which names rows, columns or a worksheet
@@ -18,12 +25,9 @@ const (
 type Omission string
 
 // FormatStderr returns the stderr of a successful run, or an error if an outcome would truncate it.
-// deliveryHash covers the cells of a sheet whose quantities are titled as received, and is 0 for any other.
-func FormatStderr(omissions []Omission, deliveryHash uint64) (string, error) {
+func FormatStderr(omissions []Omission, kind Kind) (string, error) {
 	var stderr strings.Builder
-	if deliveryHash != 0 {
-		stderr.WriteString(deliveryPrefix + strconv.FormatUint(deliveryHash, 16) + "\n")
-	}
+	stderr.WriteString(string(kind))
 	for _, omission := range omissions {
 		stderr.WriteString(omissionPrefix + string(omission) + "\n")
 	}
@@ -33,14 +37,14 @@ func FormatStderr(omissions []Omission, deliveryHash uint64) (string, error) {
 	return stderr.String(), nil
 }
 
-// ParseDeliveryHash returns the hash that FormatStderr has written, or "".
-func ParseDeliveryHash(stderr string) string {
-	line, isDelivery := strings.CutPrefix(stderr, deliveryPrefix)
-	if !isDelivery {
-		return ""
+// ParseKind returns the kind that FormatStderr has written.
+func ParseKind(stderr string) Kind {
+	for _, kind := range []Kind{KindStock, KindReceived} {
+		if strings.HasPrefix(stderr, string(kind)) {
+			return kind
+		}
 	}
-	hash, _, _ := strings.Cut(line, "\n")
-	return hash
+	return ""
 }
 
 // ParseOmissions parses the stderr of a successful run of any version of tally.

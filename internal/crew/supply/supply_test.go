@@ -77,10 +77,10 @@ func TestFoldName(t *testing.T) {
 func TestOmissionsRoundTrip(t *testing.T) {
 	const releasedStderr = "tally: note: skipped the sheet's own totals in row 4, 5\ntally: note: skipped the worksheet \"A\"\n"
 	omissions := ParseOmissions(releasedStderr)
-	if stderr, err := FormatStderr(omissions, 0); len(omissions) != 2 || stderr != releasedStderr || err != nil {
+	if stderr, err := FormatStderr(omissions, ""); len(omissions) != 2 || stderr != releasedStderr || err != nil {
 		t.Errorf("%q gave %q, %v; expected %q", omissions, stderr, err, releasedStderr)
 	}
-	if _, err := FormatStderr([]Omission{Omission(strings.Repeat("a", model.MaxStderrSize-len(omissionPrefix)))}, 0); err == nil {
+	if _, err := FormatStderr([]Omission{Omission(strings.Repeat("a", model.MaxStderrSize-len(omissionPrefix)))}, ""); err == nil {
 		t.Error("a list above model.MaxStderrSize gave no error")
 	}
 }

@@ -32,6 +32,8 @@ type Mesh struct {
 	BlockedPrefix string
 
 	UnreachableCount, ListingCount int
+	// DeviceNumber is the device of the next requests. Those with lower numbers have left the view.
+	DeviceNumber byte
 
 	mutex    sync.Mutex
 	programs map[model.Digest]model.BlobRef
@@ -91,13 +93,17 @@ func (m *Mesh) Submit(_ context.Context, submission node.Submission) (model.Answ
 
 // RunTally returns the outcome of this mesh's tally.
 func RunTally(content string) *model.Outcome {
+	var kind supply.Kind
+	if strings.Contains(content, ",stock,") {
+		kind, content = supply.KindStock, strings.Replace(content, ",stock,", ",quantity,", 1)
+	}
 	totals, err := supply.ParseTotals([]byte(strings.TrimPrefix(content, "\ufeff")))
 	if err != nil {
 		return &model.Outcome{ExitCode: 1, Stderr: []byte("tally: " + err.Error() + "\n")}
 	}
 	var output bytes.Buffer
 	_ = supply.WriteTotals(&output, totals) // a buffer takes any write
-	return &model.Outcome{Output: output.Bytes(), OutputRef: model.MakeBlobRef(output.Bytes())}
+	return &model.Outcome{Output: output.Bytes(), OutputRef: model.MakeBlobRef(output.Bytes()), Stderr: []byte(kind)}
 }
 
 // SetJob stores a job of the program with digest ("sha256:HEX"). It is pending if outcome is nil.
@@ -139,7 +145,12 @@ func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser,
 
 // GetStatus returns a status with UnreachableCount missing devices.
 func (m *Mesh) GetStatus() node.Status {
-	return node.Status{Status: model.Status{FieldSize: m.UnreachableCount}, HasDiskSpace: true}
+	return node.Status{Status: model.Status{Device: model.DeviceID{m.DeviceNumber}, FieldSize: m.UnreachableCount}, HasDiskSpace: true}
+}
+
+// GetView returns a view with one member.
+func (m *Mesh) GetView() node.View {
+	return node.View{Members: []*model.Member{{Peer: model.Peer{Device: model.DeviceID{m.DeviceNumber}}}}}
 }
 
 // maxPageLength is exceeded only in the tests of large sums.
