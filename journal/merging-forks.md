@@ -28,7 +28,11 @@ Images of the mesh's current view made no fork at all: their branch looked like 
 
 "An idle side never wins" is no total order, because three histories fork at different epochs. With histories of 5, 3 and 4 devices that meet at once, 15 of 100 seeds did not merge. In the one that I traced, each lost to the next and no quorum remained. A cycle needs a history that wins with one rank and loses with a lower one. One rank for all its forks would let an idle side win, so a history now waits 15 s before it fixes a different rank. That left 4 of 300.
 
-Those had another cause, as did 2 of 300 seeds in which two sides lose their quorums while they meet. One device held a rank above the other side's, while the rest of its side had moved, so it waited for good with its jobs. It now moves once half of its view has answered from another history under new IDs. Both tests pass 300 seeds. Two sides that both gave way were never seen.
+Those had another cause, as did 2 of 300 seeds in which two sides lose their quorums while they meet. One device held a rank above the other side's, while the rest of its side had moved, so it waited for good with its jobs. It now moves once half of its view has answered from another history under new IDs. Both tests pass 300 seeds.
+
+Two sides could still both give way, because each could record the fork without a rank while the other lacked a quorum. `crossed-moves` shows it with delayed snapshots, and Spin once both sides may lose their quorums. Fixing a rank in every record would bring back the stray image's "idle". So a device that has accepted its side's record now moves only to a fixed rank, and asks for one. The cycle of three still rests on the 15 s. Ranking by the epoch of the latest write is a total order, but would let three restarted devices beat 4,000.
+
+One seed in 150,000 set aside an outcome from before the fork: a lone recovered device held the saved record, ran the job again, and won. No client had read the second outcome, but reads leave no record, so the mesh cannot know that. It is a conflict, and the checker requires that both sides had committed and that the loser's outcome is listed.
 
 ## Forks without a branch
 

@@ -124,6 +124,8 @@ lineage-without-common-epoch            NO_FALSE_FORK      -DEPOCHS=4 -DWITHOUT_
 lineage-without-epoch-margin            SHARED_EPOCH       -DEPOCHS=4 -DWITHOUT_EPOCH_MARGIN
 lineage-without-recorded-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_RECORDED_RANK
 lineage-without-accepted-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_ACCEPTED_RANK
+lineage-without-accepted-record         ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_ACCEPTED_RECORD
+lineage-without-winner-record           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_WINNER_RECORD
 lineage-without-writes-rank             IDLE_NEVER_WINS    -DEPOCHS=1 -DWITHOUT_WRITES_RANK
 lineage-without-winner-majority         WINNER_WORKS       -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
 lineage-reach-side-stops                reached            -DEPOCHS=1 -DREACH=SIDE_STOPS

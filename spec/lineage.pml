@@ -104,18 +104,17 @@ proctype compareHistories() {
 
 /*
  * Two forked sides of three devices. Their ranks keep changing, and notices are delayed and repeated.
- * Single devices lose their quorum on both sides, and all devices do on at most one.
+ * Any device may lack a quorum at any time. A side first decides its record, and then or at once its rank.
  */
 #define ALL_DEVICES 7
 #define NO_RANK     255
 
-bool hadWrites[2], hasWrites[2], hasQuorum[2], hasHadMajority[2];
+bool hadWrites[2], hasWrites[2], hasHadMajority[2];
 bool isLarger; /* Side 0 has the higher field size. */
-byte proposedRank[2] = NO_RANK; /* The value of the view that records the side's rank. */
-byte accepted[2], moved[2]; /* Sets of devices. */
-byte outageSide;
+byte proposedRank[2] = NO_RANK; /* The value of the view that fixes the side's rank. */
+byte recorded[2], accepted[2], moved[2]; /* The devices that have accepted the record, accepted the rank, and moved. */
 
-/* The latest notice of each side with a majority. */
+/* The latest notice of each side with a majority and a decided record. */
 byte noticeCurrentRank[2] = NO_RANK, noticeRecordedRank[2] = NO_RANK;
 
 /* Side 1 has the higher branch hash. */
@@ -130,7 +129,7 @@ byte noticeCurrentRank[2] = NO_RANK, noticeRecordedRank[2] = NO_RANK;
 
 #define hasStopped(side)  isMajority(countOf(moved[side]), ALL_DEVICES)
 #define isDecided(side)   isMajority(countOf(accepted[side]), ALL_DEVICES)
-#define hasMajority(side) (hasQuorum[side] && !hasStopped(side))
+#define hasMajority(side) (hasHadMajority[side] && !hasStopped(side))
 
 #ifdef WITHOUT_WINNER_MAJORITY
 #define canWin(side) (moved[side] != ALL_DEVICES)
@@ -150,14 +149,26 @@ byte noticeCurrentRank[2] = NO_RANK, noticeRecordedRank[2] = NO_RANK;
 #ifdef WITHOUT_RECORDED_RANK
 #define isOutranked(side, device) isAbove(noticeCurrentRank[1 - side], currentRank(side))
 #else
-#define isRecordOutranked(side) isAbove(noticeRecordedRank[1 - side], proposedRank[side])
-#define isOutranked(side, device) (isDecided(side) && isRecordOutranked(side) || (!hasMajority(side) || moved[side] == 0) && \
-	(hasAccepted(side, device) -> isRecordOutranked(side) : isAbove(noticeCurrentRank[1 - side], staleRank(side, device))))
+#ifdef WITHOUT_ACCEPTED_RECORD
+#define needsFixedRank(side, device) hasAccepted(side, device)
+#else
+#define needsFixedRank(side, device) contains(recorded[side], device)
+#endif
+#define isOutranked(side, device) (hasStopped(side) || isDecided(side) && isAbove(noticeRecordedRank[1 - side], proposedRank[side]) || \
+	isAbove((needsFixedRank(side, device) -> noticeRecordedRank[1 - side] : noticeCurrentRank[1 - side]), \
+		(hasAccepted(side, device) -> proposedRank[side] : staleRank(side, device))))
+#endif
+
+#ifdef WITHOUT_WINNER_RECORD
+#define hasRecord(side) true
+#else
+#define hasRecord(side) isMajority(countOf(recorded[side]), ALL_DEVICES)
 #endif
 
 inline stepDevice(device, side) {
 	if
-	:: d_step { proposedRank[side] != NO_RANK && !contains(moved[side], device) -> accepted[side] = accepted[side] | bitOf(device) }
+	:: d_step { !contains(moved[side], device) -> recorded[side] = recorded[side] | bitOf(device) }
+	:: d_step { proposedRank[side] != NO_RANK && contains(recorded[side], device) && !contains(moved[side], device) -> accepted[side] = accepted[side] | bitOf(device) }
 	:: d_step {
 		!contains(moved[side], device) && isOutranked(side, device) ->
 		moved[side] = moved[side] | bitOf(device);
@@ -175,9 +186,8 @@ inline stepDevice(device, side) {
 
 inline stepSide(side) {
 	if
-	:: d_step { !hasStopped(side) -> hasQuorum[side] = true; hasHadMajority[side] = true }
-	:: d_step { side == outageSide -> hasQuorum[side] = false }
-	:: d_step { canWin(side) -> noticeCurrentRank[side] = currentRank(side); noticeRecordedRank[side] = (isDecided(side) -> proposedRank[side] : NO_RANK) }
+	:: d_step { !hasStopped(side) -> hasHadMajority[side] = true }
+	:: d_step { canWin(side) && hasRecord(side) -> noticeCurrentRank[side] = currentRank(side); noticeRecordedRank[side] = (isDecided(side) -> proposedRank[side] : NO_RANK) }
 	:: d_step { hasMajority(side) -> hasWrites[side] = true }
 	:: d_step { hasMajority(side) -> isLarger = !isLarger }
 	:: d_step { hasMajority(side) && proposedRank[side] == NO_RANK -> proposedRank[side] = currentRank(side) }
@@ -191,7 +201,6 @@ proctype exchangeNotices() {
 	byte choice;
 
 	atomic {
-		select(outageSide : 0 .. 1);
 		select(choice : 0 .. 3);
 		hadWrites[0] = contains(choice, 0); hasWrites[0] = hadWrites[0];
 		hadWrites[1] = contains(choice, 1); hasWrites[1] = hadWrites[1]

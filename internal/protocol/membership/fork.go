@@ -102,6 +102,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *riva
 	}
 	if other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
+		notice.NeedsFixedRank = f.needsFixedRank(other)
 		if other.InviteGeneration < policy.InviteGeneration {
 			notice.RetainedKeys = policy.RetainedKeys
 		}

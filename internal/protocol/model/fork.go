@@ -46,9 +46,9 @@ func (p *Policy) FindFork(id uint64) int {
 	return slices.IndexFunc(p.Forks, func(record ForkRecord) bool { return record.ID == id })
 }
 
-// FindForkRank returns the recorded rank in the fork of id, or nil. The policy may be nil.
+// FindForkRank returns the recorded rank in the fork of id, or nil.
 func (p *Policy) FindForkRank(id uint64) *Rank {
-	if p == nil || p.FindFork(id) < 0 {
+	if p.FindFork(id) < 0 {
 		return nil
 	}
 	return p.Forks[p.FindFork(id)].Rank

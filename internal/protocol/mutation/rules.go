@@ -33,6 +33,7 @@ var (
 	BarrierCountsField     = defineRule("V6-barrier-counts-field")
 	ForkIsRefused          = defineRule("V7-fork-is-refused")
 	LowerRankYields        = defineRule("V7-lower-rank-yields")
+	RecordNeedsFixedRank   = defineRule("V7-record-needs-fixed-rank")
 
 	OnlyVotersPromise      = defineRule("J1-only-voters-promise")
 	ContinuesFromHighest   = defineRule("J2-continues-from-highest")

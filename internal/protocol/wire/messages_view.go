@@ -45,11 +45,12 @@ type HistoryNotice struct {
 	InviteGeneration    uint32
 
 	// The remaining fields are set only in answer to a notice of another history.
-	CurrentRank  model.Rank
-	IsRecorded   bool              // the sender's view has a record of the fork
-	RecordedRank *model.Rank       // of that record
-	RetainedKeys []model.PublicKey // if InviteGeneration is above the receiver's
-	Snapshot     *model.Snapshot   // in answer to a NoticeSnapshotRequest
+	CurrentRank    model.Rank
+	IsRecorded     bool              // the sender's view has a record of the fork
+	RecordedRank   *model.Rank       // of that record
+	NeedsFixedRank bool              // the sender moves only to a RecordedRank
+	RetainedKeys   []model.PublicKey // if InviteGeneration is above the receiver's
+	Snapshot       *model.Snapshot   // in answer to a NoticeSnapshotRequest
 }
 
 func (m *HistoryNotice) code(c *coder) {
@@ -66,6 +67,7 @@ func (m *HistoryNotice) code(c *coder) {
 	codeRank(c, &m.CurrentRank)
 	codeBool(c, &m.IsRecorded)
 	codeOptional(c, &m.RecordedRank, codeRank)
+	codeBool(c, &m.NeedsFixedRank)
 	codeList(c, &m.RetainedKeys, codePublicKey)
 	codeOptional(c, &m.Snapshot, codeSnapshot)
 }

@@ -3,18 +3,8 @@ package sim
 import (
 	"time"
 
-	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 )
-
-// applyAmendment requires that amendment succeeds on d.
-func (s *simulation) applyAmendment(d *device, amendment membership.Amendment) {
-	err, p := membership.ErrAmendmentTimeout, d.process
-	s.callCore(p, func(done func()) { p.core.Amend(amendment, func(result error) { err = result; done() }) })
-	if err != nil {
-		s.fail("set-up", "the amendment on %s returned %v; expected nil", d.name, err)
-	}
-}
 
 // moveDevices replaces all link faults by a cut between moved and the other devices, and advances time by duration.
 func (s *simulation) moveDevices(moved []*device, duration time.Duration) {

@@ -86,47 +86,6 @@ func TestImagesThatStopBeforeTheirBranchAreMerged(t *testing.T) {
 	})
 }
 
-// releaseAllHistories ends the checks that follow one history, for a test that judges by requireMergedJobs.
-func (s *simulation) releaseAllHistories() {
-	s.fork = &fork{side: s.selectDevices().invert(), viewHashes: map[model.Digest]bool{}}
-	for _, d := range s.listDevices() {
-		d.isForked = true
-	}
-}
-
-// splitHistory cuts remnant off for as long as linkFaults is not cleared, and lets it abandon others.
-func (s *simulation) splitHistory(remnant, others []*device) {
-	side := s.selectDevices(remnant...)
-	s.dropMessages(side, side.invert(), classAll)
-	s.dropMessages(side.invert(), side, classAll)
-	s.runFor(time.Second)
-	s.abandonDevices(remnant[0], others)
-	s.runFor(30 * time.Second)
-	s.abandonDevices(others[0], remnant)
-	s.runFor(30 * time.Second)
-}
-
-// requireMergedJobs requires that all devices become members of one history, whose groups have committed every answered outcome.
-func (s *simulation) requireMergedJobs() {
-	isMerged := func() bool {
-		devices := s.listDevices()
-		return !slices.ContainsFunc(devices, func(d *device) bool {
-			if d.process == nil || !d.process.core.GetStatus().IsMember || d.process.core.GetView().PresentCount != len(devices) {
-				return true
-			}
-			return slices.ContainsFunc(s.fork.answers, func(answer history.Operation) bool {
-				key := model.HashJobID(answer.JobID)
-				record := d.readRecord(key)
-				return d.process.core.GetView().GetGroup(key.GetShard()).FindDevice(d.id) >= 0 &&
-					(record.GetStage() != model.StageCommitted || fingerprintOutcome(record.Outcome) != answer.Outcome)
-			})
-		})
-	}
-	if !s.runUntil(2*history.CommitTimeout, isMerged) {
-		s.fail("fork-survives", "the devices are not in one history with all jobs after %v", 2*history.CommitTimeout)
-	}
-}
-
 // The largest history has no write since the smallest forked from it, so it loses to that, which loses to the third, which loses to the largest.
 func TestThreeHistoriesDoNotLoseInACycle(t *testing.T) {
 	t.Parallel()

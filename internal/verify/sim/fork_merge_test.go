@@ -10,14 +10,6 @@ import (
 	"cepheid.example/ceres/internal/verify/history"
 )
 
-func (s *simulation) abandonDevices(proposer *device, abandoned []*device) {
-	var recovery membership.Amendment
-	for _, d := range abandoned {
-		recovery.Abandoned = append(recovery.Abandoned, d.id)
-	}
-	s.applyAmendment(proposer, recovery)
-}
-
 // recoverSurvivors switches off 12 of 20 devices behind a cut, and lets the other 8 abandon them.
 func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 	const deviceCount, survivorCount = 20, 8
@@ -34,19 +26,6 @@ func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 	s.abandonDevices(survivors[0], lost)
 	s.runFor(30 * time.Second)
 	return survivors, lost
-}
-
-// submitJobsToSecondHistory submits jobCount new jobs through d, and requires the expected status of each.
-func (s *simulation) submitJobsToSecondHistory(d *device, jobCount, inputSize int, wait time.Duration, expected history.Status) (jobs []*trackedJob) {
-	for range jobCount {
-		job, index := s.createJob(), len(s.fork.answers)
-		s.submitToSecondHistory(d.process, s.createPayload(job, sharedProgram, inputSize), wait)
-		if !s.runUntil(history.CommitTimeout, func() bool { return len(s.fork.answers) > index }) || s.fork.answers[index].Status != expected {
-			s.fail("set-up", "job %s is not %s in the second history", job.id, expected)
-		}
-		jobs = append(jobs, job)
-	}
-	return jobs
 }
 
 // syncDisks makes the committed flags durable, so that no restarted device commits a job again.
@@ -260,5 +239,38 @@ func TestRecoveryOfTheLosingSideGivesUpNothingInTheOther(t *testing.T) {
 		}
 		s.startStoppedDevices()
 		s.verifyProgress()
+	})
+}
+
+// The remnant holds only the saved record of a job that the others commit, so its recovery must run the job again.
+func TestJobThatBothHistoriesCommitIsListedAsAConflict(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 5, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(5)
+		s.runFor(10 * time.Second)
+		remnant, others, job := s.listDevices()[0], s.listDevices()[1:], s.createJob()
+		for _, d := range s.listDevices() {
+			d.process.executorPausedUntil = s.now + 10*time.Second
+		}
+		payload := s.createPayload(job, sharedProgram, 8)
+		s.requestAnswer(others[0].process, job, payload, 0)
+		s.runFor(time.Second)
+		s.startFork(s.selectDevices(remnant))
+		s.runFor(time.Minute)
+		first := s.requestAnswer(others[0].process, job, nil, clientWait)
+		s.abandonDevices(remnant, others)
+		s.runFor(time.Minute)
+		s.submitToSecondHistory(remnant.process, payload, 0)
+		s.runFor(time.Second)
+		second := s.fork.answers[0]
+		if first.State != model.StateCommitted || second.Status != history.StatusCommitted || second.Outcome == fingerprintOutcome(first.Outcome) {
+			s.fail("set-up", "the histories have not reported two outcomes of job %s", job.id)
+		}
+		s.healFork()
+		s.requireWinners(others)
+		if listed := s.fork.superseded; len(listed) != 1 || fingerprintOutcome(listed[0].Outcome) != second.Outcome {
+			s.fail("unreported-conflict", "%d records are listed as superseded; expected only the remnant's outcome", len(listed))
+		}
 	})
 }

@@ -20,7 +20,7 @@ type fork struct {
 	views      []*placement.View // in the order of their first installation
 	// submissions holds the requests that the second history has received, and answers those that verifyMerge judges.
 	submissions, answers []history.Operation
-	// contestedIDs holds the job IDs that both histories have received.
+	// contestedIDs holds the job IDs that both histories have received, or have committed with different outcomes before healFork.
 	contestedIDs    map[string]bool
 	superseded      []*model.Record       // the arguments of KeepSuperseded
 	statesAtHealing map[bool]sideState    // by device.isForked
@@ -90,6 +90,7 @@ func (s *simulation) healFork() {
 	f := s.fork
 	f.statesAtHealing, f.blobsAtHealing = map[bool]sideState{false: s.inspectSide(false), true: s.inspectSide(true)}, map[model.Digest]bool{}
 	for _, job := range s.jobs {
+		f.contestedIDs[job.id] = f.contestedIDs[job.id] || s.hasConflictingCommits(job)
 		for _, d := range s.listDevices() {
 			if record := d.readRecord(job.key); record.HasBlobOutput() && !d.isRevoked && d.hasIntactBlob(record.Outcome.OutputRef) {
 				f.blobsAtHealing[record.Outcome.OutputRef.Digest] = true

@@ -122,6 +122,7 @@ func classifyMessage(message wire.Message) (class messageClass, key model.JobKey
 type sentMessage struct {
 	sender   *device
 	receiver *device // nil if no device has the address
+	message  wire.Message
 	class    messageClass
 	job      *trackedJob   // nil if the message is about no job
 	record   *model.Record // of an Accept
@@ -134,7 +135,7 @@ type sentMessage struct {
 // observeMessage checks the invariants that message bears on, runs the hook, and returns the class.
 func (s *simulation) observeMessage(sender *process, receiver *device, message wire.Message) messageClass {
 	class, key := classifyMessage(message)
-	sent := sentMessage{sender: sender.device, receiver: receiver, class: class}
+	sent := sentMessage{message: message, sender: sender.device, receiver: receiver, class: class}
 	if class&(classAccept|classConfirm) != 0 || s.onSend != nil {
 		sent.job = s.jobsByKey[key]
 	}

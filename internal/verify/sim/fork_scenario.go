@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/membership"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+	"cepheid.example/ceres/internal/verify/history"
+)
+
+// applyAmendment requires that amendment succeeds on d.
+func (s *simulation) applyAmendment(d *device, amendment membership.Amendment) {
+	err, p := membership.ErrAmendmentTimeout, d.process
+	s.callCore(p, func(done func()) { p.core.Amend(amendment, func(result error) { err = result; done() }) })
+	if err != nil {
+		s.fail("set-up", "the amendment on %s returned %v; expected nil", d.name, err)
+	}
+}
+
+func (s *simulation) abandonDevices(proposer *device, abandoned []*device) {
+	var recovery membership.Amendment
+	for _, d := range abandoned {
+		recovery.Abandoned = append(recovery.Abandoned, d.id)
+	}
+	s.applyAmendment(proposer, recovery)
+}
+
+// submitJobsToSecondHistory submits jobCount new jobs through d, and requires the expected status of each.
+func (s *simulation) submitJobsToSecondHistory(d *device, jobCount, inputSize int, wait time.Duration, expected history.Status) (jobs []*trackedJob) {
+	for range jobCount {
+		job, index := s.createJob(), len(s.fork.answers)
+		s.submitToSecondHistory(d.process, s.createPayload(job, sharedProgram, inputSize), wait)
+		if !s.runUntil(history.CommitTimeout, func() bool { return len(s.fork.answers) > index }) || s.fork.answers[index].Status != expected {
+			s.fail("set-up", "job %s is not %s in the second history", job.id, expected)
+		}
+		jobs = append(jobs, job)
+	}
+	return jobs
+}
+
+// releaseAllHistories ends the checks that follow one history, for a test that judges by requireMergedJobs.
+func (s *simulation) releaseAllHistories() {
+	s.fork = &fork{side: s.selectDevices().invert(), viewHashes: map[model.Digest]bool{}}
+	for _, d := range s.listDevices() {
+		d.isForked = true
+	}
+}
+
+// splitHistory cuts remnant off for as long as linkFaults is not cleared, and lets it abandon others.
+func (s *simulation) splitHistory(remnant, others []*device) {
+	side := s.selectDevices(remnant...)
+	s.dropMessages(side, side.invert(), classAll)
+	s.dropMessages(side.invert(), side, classAll)
+	s.runFor(time.Second)
+	s.abandonDevices(remnant[0], others)
+	s.runFor(30 * time.Second)
+	s.abandonDevices(others[0], remnant)
+	s.runFor(30 * time.Second)
+}
+
+// requireMergedJobs requires that all devices become members of one history, whose groups have committed every answered outcome.
+func (s *simulation) requireMergedJobs() {
+	isMerged := func() bool {
+		devices := s.listDevices()
+		return !slices.ContainsFunc(devices, func(d *device) bool {
+			if d.process == nil || !d.process.core.GetStatus().IsMember || d.process.core.GetView().PresentCount != len(devices) {
+				return true
+			}
+			return slices.ContainsFunc(s.fork.answers, func(answer history.Operation) bool {
+				key := model.HashJobID(answer.JobID)
+				record := d.readRecord(key)
+				return d.process.core.GetView().GetGroup(key.GetShard()).FindDevice(d.id) >= 0 &&
+					(record.GetStage() != model.StageCommitted || fingerprintOutcome(record.Outcome) != answer.Outcome)
+			})
+		})
+	}
+	if !s.runUntil(2*history.CommitTimeout, isMerged) {
+		s.fail("fork-survives", "the devices are not in one history with all jobs after %v", 2*history.CommitTimeout)
+	}
+}
+
+// runCrossedMoves lets each of two histories in turn commit a job and meet the other, which has no quorum then and the
+// lower rank. The snapshots that both have requested arrive together, while neither has a quorum.
+func runCrossedMoves(s *simulation) {
+	const phaseDuration = 15 * time.Second
+	s.tuning.ShardCount = 2
+	s.formMesh(s.options.DeviceCount)
+	s.runFor(phaseDuration)
+	s.releaseAllHistories()
+	devices := s.listDevices()
+	smaller, larger := devices[:(len(devices)-1)/2], devices[(len(devices)-1)/2:]
+	s.splitHistory(smaller, larger)
+	cut := slices.Clone(s.linkFaults)
+	snapshotDelay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + 7*phaseDuration}
+	s.onSend = func(sent sentMessage) {
+		notice, isNotice := sent.message.(*wire.HistoryNotice)
+		snapshotDelay.senders = slotFilter{isInverted: isNotice && notice.Snapshot != nil}
+	}
+	for _, working := range [][]*device{smaller, larger} {
+		stalled := s.selectDevices(working...).invert()
+		roundLoss := &linkFault{senders: stalled, receivers: stalled, classes: classRound}
+		s.linkFaults = append(slices.Clone(cut), roundLoss)
+		s.runFor(phaseDuration)
+		s.submitJobsToSecondHistory(working[0], 1, 8, clientWait, history.StatusCommitted)
+		s.linkFaults = []*linkFault{roundLoss, snapshotDelay}
+		s.runFor(phaseDuration)
+	}
+	s.dropMessages(allSlots, allSlots, classRound)
+	s.runFor(2 * phaseDuration)
+	hasMoved := func(d *device) bool { return d.isDestroyed }
+	if slices.ContainsFunc(smaller, hasMoved) && slices.ContainsFunc(larger, hasMoved) {
+		s.fail("both-histories-yield", "devices of each history have moved to the other")
+	}
+	s.onSend, s.linkFaults = nil, nil
+	s.requireMergedJobs()
+}
