@@ -4,17 +4,21 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/programs"
 )
 
 // hostProcess is a node that a shell script has started on an unusual host.
@@ -162,4 +166,40 @@ func TestServiceRestartsAfterACrash(t *testing.T) {
 	if regexp.MustCompile(fmt.Sprintf(`(?m)^RestartPreventExitStatus=.*\b%d\b`, exitCode)).Match(unit) {
 		t.Errorf("the unit prevents a restart after exit code %d of a crash", exitCode)
 	}
+}
+
+func killChildren(parentID int) {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parentID))
+	for _, path := range paths {
+		children, _ := os.ReadFile(path)
+		for child := range strings.FieldsSeq(string(children)) {
+			childID, err := strconv.Atoi(child)
+			if err == nil {
+				_ = syscall.Kill(childID, syscall.SIGKILL)
+			}
+		}
+	}
+}
+
+func TestExecutorsThatKeepBeingKilledAreReportedAndCauseNoOutcome(t *testing.T) {
+	t.Parallel()
+	founder := user{t: t, dataDirectory: t.TempDir()}
+	founder.runCeres(0, "init")
+	process := founder.spawnAfterScript("", "true")
+	founder.waitUntilReady()
+	const iterationCount = 500_000_000
+	submitter := founder.withStdin(string(programs.BuildSpinInput(iterationCount, 1)))
+	ctx, stopKilling := context.WithCancel(t.Context())
+	defer stopKilling()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+			killChildren(process.Process.Pid)
+		}
+	}()
+	submitter.runCeres(0, "submit", "spin", "-", "--id", "job")
+	waitUntil(t, "status reports the failures", func() bool {
+		return strings.Contains(founder.runProgram(executable, "status", "--json").stdout, "executions_failing")
+	})
+	stopKilling()
+	requireEqual(t, submitter.runCeres(0, "run", "spin", "-", "--id", "job").stdout, string(programs.ComputeSpinOutput(iterationCount, 1)))
 }
