@@ -20,3 +20,14 @@ The first version already had warm executors, one reused linear memory that is c
 **Data segments.** A profile of a Go guest had only 26% of its samples in guest code, and `evaluateConstExpr` at the top. Go's linker splits the data of `tally` into 34,546 segments to leave out zeros, and wazero evaluates and allocates for each at every instantiation. The first attempt merged only ascending segments and gained nothing, because Go's are not in address order. Sorting is safe if none overlap.
 
 **Not done.** Shared memory with spinning would remove the wake-ups of a saturated node, but burns the cores that 1,000 processes share. The package initialisers of the `ceres` binary add about 10 ms to an executor's start, once per 20 s at worst.
+
+## Real programs
+
+Shares of a CPU profile of the executor's code, for a sheet of 40 rows:
+
+| | Total | Guest code | Instantiation | Clearing memory |
+| --- | --- | --- | --- | --- |
+| `tally` | 2.4 ms | 68% | 19%, half of it table elements | 8% |
+| A Rust tally | 0.1 ms | 54% | 28%, likewise | 14% |
+
+Loading `tally` into a new executor costs far more, 86 ms: wazero validates the function bodies again (50%), the entry's SHA-256 is checked (16%), and the machine code is read (15%). Untried: caching the module without its bodies, which needs proof that the loaded code is not compiled from the empty ones, and a CRC as the entry's checksum.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -31,10 +32,10 @@ const (
 	// Fewer than minBudgetedWorkers count as that many, which leaves room for a fullReservation and a run.
 	memoryPerWorker    = 96 << 20
 	minBudgetedWorkers = 4
-	// memorySampleInterval applies while an executor is busy. A shorter call causes no sample.
-	memorySampleInterval = 10 * time.Millisecond
-	// maxNodeGrowthRate, in bytes per millisecond, sets the interval while all executors are idle.
-	maxNodeGrowthRate = 512 << 10
+	// Samples are as far apart as the processes need to fill the budget, each at maxGrowthRate bytes per millisecond.
+	maxGrowthRate     = 2 << 20
+	minSampleInterval = 10 * time.Millisecond
+	maxSampleInterval = time.Hour
 )
 
 // errMemoryShortage is a failure of the device, unlike errOutOfMemory.
@@ -48,8 +49,9 @@ type memoryBudget struct {
 	reservableSize int64
 	reservations   *semaphore.Weighted
 
-	sampleMutex sync.Mutex
-	sampleTimer *time.Timer
+	sampleMutex    sync.Mutex
+	sampleTimer    *time.Timer
+	sampleInterval atomic.Int64 // the time.Duration that applies while an executor is busy
 }
 
 // readDeviceMemory returns the size of the RAM, or the cgroup's limit if that is lower.
@@ -75,6 +77,17 @@ func newMemoryBudget(deviceMemory int64, workerCount int, takeSample func()) *me
 	b.reservations = semaphore.NewWeighted(b.reservableSize)
 	return b
 }
+
+func computeSampleInterval(freeSize int64, processCount int) time.Duration {
+	milliseconds := min(freeSize/int64(processCount)/maxGrowthRate, maxSampleInterval.Milliseconds())
+	return max(minSampleInterval, time.Duration(milliseconds)*time.Millisecond)
+}
+
+func (b *memoryBudget) getSampleInterval() time.Duration {
+	return max(minSampleInterval, time.Duration(b.sampleInterval.Load()))
+}
+
+func (b *memoryBudget) requestSample() { b.sampleTimer.Reset(0) }
 
 func (b *memoryBudget) tryReserveMemory(size int64) bool {
 	return b.reservations.TryAcquire(min(size, b.reservableSize))
@@ -138,9 +151,10 @@ func (p *Pool) enforceMemoryBudget() {
 		p.evictExecutor(usages[0].process, fmt.Errorf("%w: its executors need %d MiB, and may use %d MiB", errMemoryShortage, usedSize>>20, limit>>20))
 		usedSize -= usages[0].size
 	}
-	delay := memorySampleInterval
+	delay := computeSampleInterval(limit-usedSize, max(1, len(usages)))
+	b.sampleInterval.Store(int64(delay))
 	if !isAnyBusy {
-		delay += time.Duration(min((availableSize-usedSize)/maxNodeGrowthRate, time.Hour.Milliseconds())) * time.Millisecond
+		delay = computeSampleInterval(availableSize-usedSize, 1) // Only the calling process can grow.
 	}
 	b.sampleTimer.Reset(delay)
 }

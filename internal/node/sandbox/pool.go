@@ -117,7 +117,7 @@ func NewPool(config Config) (*Pool, error) {
 		rejections:    map[model.BlobRef]rejection{},
 	}
 	p.memory = newMemoryBudget(cmp.Or(config.DeviceMemory, readDeviceMemory()), config.Workers, p.enforceMemoryBudget)
-	p.executorConfig.sampleMemory = p.enforceMemoryBudget
+	p.executorConfig.memory = p.memory
 	p.measureSpeed = p.runSpeedExecutor
 	p.runBudget = budget{model.MaxCPUTime, stallTimeout, p.scaleCPUTime}
 	p.compileBudget = budget{maxCompileTime, compileStallTimeout, p.scaleCPUTime}
@@ -162,7 +162,7 @@ func (p *Pool) startExecutor(role executorRole, reservation int64) (*executorPro
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.executors[process] = reservation
-	p.memory.sampleTimer.Reset(0)
+	p.memory.requestSample()
 	if p.ctx.Err() != nil {
 		process.kill(ErrClosed)
 	}

@@ -65,8 +65,6 @@ type executorProcess struct {
 	config     *executorConfig
 	outputPath string
 	watchdog   *time.Timer
-	// memoryTimer runs during a call.
-	memoryTimer *time.Timer
 	// programs lists the loaded programs, least recently used first.
 	programs   []model.BlobRef
 	idleSince  time.Time
@@ -82,6 +80,7 @@ type executorProcess struct {
 	allowedTime   time.Duration // budget.cpuTime, or its latest conversion
 	startTime     time.Duration // the executor's CPU clock at its last response
 	polledTime    time.Duration // its CPU clock at the last poll
+	sampledTime   time.Duration // its CPU clock when it last requested a sample of memory
 	// stalledTime sums the nominal delays of the polls that saw no progress. A
 	// freeze of the parent, however long, adds one delay.
 	stalledTime time.Duration
@@ -94,8 +93,7 @@ type executorConfig struct {
 	inputDirectory  string
 	outputDirectory string
 	memoryCap       int
-	// sampleMemory is called when a call has lasted for memorySampleInterval.
-	sampleMemory func()
+	memory          *memoryBudget
 	// makeCommand is makeExecutorCommand, except in tests.
 	makeCommand func(arguments []string) (*exec.Cmd, error)
 	// executionCount counts the run requests that were delivered.
@@ -137,7 +135,6 @@ func startExecutor(config *executorConfig, role executorRole) (*executorProcess,
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	p.watchdog = time.AfterFunc(pollInterval, p.checkProgress)
-	p.memoryTimer = time.AfterFunc(memorySampleInterval, config.sampleMemory)
 	return p, nil
 }
 
@@ -158,10 +155,12 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	p.isBusy, p.budget, p.polledTime, p.stalledTime = true, limits, p.startTime, 0
 	p.onSlowRequest, p.allowedTime = listener.onSlowRequest, limits.cpuTime
 	p.callCount++
-	p.schedulePollLocked(pollInterval)
+	sampleInterval := p.config.memory.getSampleInterval()
+	if p.startTime-p.sampledTime >= sampleInterval/2 {
+		p.requestMemorySampleLocked() // Calls that end before their first poll allocate too.
+	}
+	p.schedulePollLocked(min(pollInterval, sampleInterval))
 	p.mutex.Unlock()
-	p.memoryTimer.Reset(memorySampleInterval)
-	defer p.memoryTimer.Stop()
 
 	var response executorResponse
 	err := errNotDelivered
@@ -210,6 +209,11 @@ func (p *executorProcess) schedulePollLocked(delay time.Duration) {
 	p.watchdog.Reset(delay)
 }
 
+func (p *executorProcess) requestMemorySampleLocked() {
+	p.sampledTime = p.polledTime
+	p.config.memory.requestSample()
+}
+
 // checkProgress is the watchdog. It never consults wall time, so no freeze of
 // either process can look like a time limit.
 func (p *executorProcess) checkProgress() {
@@ -224,6 +228,7 @@ func (p *executorProcess) checkProgress() {
 	} else {
 		p.stalledTime += p.pollDelay
 	}
+	p.requestMemorySampleLocked()
 	if p.onSlowRequest != nil && p.polledTime-p.startTime > maxBatchCPUTime {
 		go p.onSlowRequest()
 		p.onSlowRequest = nil
