@@ -45,6 +45,14 @@ func TestBenchReportsItsFigures(t *testing.T) {
 	}
 }
 
+func TestBenchKillsTheLeaderAndReportsTheSurvivors(t *testing.T) {
+	t.Parallel()
+	result := runCeres(t, "", "bench", "--nodes", "3", "--duration", "3s", "--warmup", "1s", "--rate", "50", "--fault", "leader", "--fault-at", "0s", "--json")
+	if fault := decodeSuccess[bench.Report](t, result).Fault; fault == nil || fault.VictimCount != 1 || len(fault.P99Millis) != 3 || fault.MaxP99Millis == 0 {
+		t.Errorf("unexpected report %s", result.stdout)
+	}
+}
+
 func TestBenchRunsTallyOnGeneratedSheets(t *testing.T) {
 	t.Parallel()
 	result := runCeres(t, "", "bench", "--nodes", "1", "--program", "tally", "--input-size", "1-16KiB",

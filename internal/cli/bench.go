@@ -82,7 +82,7 @@ type benchCommand struct {
 	Churn         float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
 	ChurnReturns  float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
 	Unequal       bool          `group:"Faults" help:"Unequal devices: 15% of the nodes take 20 to 100 ms to sync, and every node stalls for 300 ms about once a minute."`
-	Fault         bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause" help:"Kill or pause one node that receives no requests: ${enum}."`
+	Fault         bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause,leader,poller,site" help:"Kill or pause one node that receives no requests, or kill the leader, a poller or a site: ${enum}."`
 	FaultAt       time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
 	PauseDuration time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
 
@@ -148,7 +148,9 @@ func (c *benchCommand) Validate() error {
 		{c.EndpointsFile == "" || c.Churn == 0 && !hasFault && !c.Unequal && c.Sites == 0, "--churn, --unequal, --fault and --sites need a local mesh, not --endpoints-file"},
 		{c.Backhaul == 0 || isValidBackhaul(c.Backhaul), errBackhaulRate.Error()},
 		{c.Backhaul == 0 || c.Sites > 1 && c.InviteFile == "", "--backhaul needs 2 or more --sites, and no --invite-file"},
-		{!hasFault || c.Nodes > 1 && c.Churn == 0 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, no --churn, and --fault-at below --duration"},
+		{!hasFault || c.Nodes > 1 && c.FaultAt < c.Duration, "--fault needs 2 or more nodes, and --fault-at below --duration"},
+		{!c.Fault.HitsIdleNode() || c.Churn == 0, "--fault kill and pause exclude --churn"},
+		{c.Fault != bench.FaultSite || c.Sites > 2 || c.InviteFile != "", "--fault site needs 3 or more --sites, or --invite-file"},
 		{c.Machine.Count == 0 || c.Rate > 0 && c.Nodes%c.Machine.Count == 0, "--machine needs --rate, and a count that divides --nodes"},
 		{(c.InviteFile == "") == (len(c.Peer) == 0), "--invite-file and --peer need each other"},
 		{c.Merge == (len(c.Recordings) > 0), "--merge and recording arguments need each other"},

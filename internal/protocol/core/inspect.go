@@ -14,3 +14,6 @@ func (c *Core) CheckAccounting() error { return c.scheduler.CheckAccounting() }
 
 // GetSampledPollCount returns how many of this device's presence polls have succeeded with fewer replies than a quorum.
 func (c *Core) GetSampledPollCount() int { return c.membership.Presence.SampledPollCount }
+
+// GetPollResultCount returns how many presence requests this device has answered as a poller.
+func (c *Core) GetPollResultCount() int { return c.membership.Presence.ResultCount }

@@ -17,16 +17,6 @@ import (
 	"cepheid.example/ceres/internal/verify/load"
 )
 
-// Fault is a single fault during the measurement.
-type Fault string
-
-// The values of Fault.
-const (
-	FaultNone  Fault = "none"
-	FaultKill  Fault = "kill"
-	FaultPause Fault = "pause"
-)
-
 const (
 	// readBackSampleSize is how many committed jobs are read again, unless Config.ReadsAllBack.
 	readBackSampleSize = 2000
@@ -42,7 +32,7 @@ type Config struct {
 	Endpoints *harness.EndpointSet
 	Cluster   harness.Config
 	Churn     harness.Churn
-	// Fault hits one node that receives no requests, FaultTime after the warm-up.
+	// Fault is injected FaultTime after the warm-up.
 	Fault         Fault
 	FaultTime     time.Duration
 	PauseDuration time.Duration
@@ -99,6 +89,7 @@ type runner struct {
 	endpoints *harness.EndpointSet
 	driver    *load.Driver
 	recording Recording
+	victims   []*harness.Node // of Config.Fault
 }
 
 func (r *runner) measure(ctx context.Context) (*Report, error) {
@@ -123,7 +114,10 @@ func (r *runner) measure(ctx context.Context) (*Report, error) {
 	if config.Linger > 0 {
 		readBackTimeout = min(readBackTimeout, lingerEnd-r.driver.Recorder.Now())
 	}
-	r.recording.ReadBack = r.driver.ReadBack(ctx, sampleSize, readBackTimeout)
+	r.recordVictims()
+	if !r.hasNoSurvivor() {
+		r.recording.ReadBack = r.driver.ReadBack(ctx, sampleSize, readBackTimeout)
+	}
 	if err := harness.Sleep(ctx, lingerEnd-r.driver.Recorder.Now()); err != nil {
 		return nil, err
 	}
@@ -230,22 +224,9 @@ func (r *runner) startFaults(ctx context.Context) *errgroup.Group {
 		r.cluster.RunStalls(ctx)
 		return nil
 	})
-	if r.config.Fault == FaultNone {
-		return faults
+	if r.config.Fault != FaultNone {
+		faults.Go(r.prepareFault(ctx))
 	}
-	victim := r.cluster.PickNodes(1)[0]
-	r.endpoints.Remove(victim.GetEndpoint())
-	faults.Go(func() error {
-		if err := r.sleepUntil(ctx, r.config.Warmup+r.config.FaultTime); err != nil {
-			return err
-		}
-		fmt.Fprintf(r.config.Progress, "fault: %s %v\n", r.config.Fault, victim)
-		if r.config.Fault == FaultPause {
-			return victim.Pause(ctx, harness.PauseBoth, r.config.PauseDuration)
-		}
-		victim.Kill()
-		return nil
-	})
 	return faults
 }
 

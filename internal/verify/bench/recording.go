@@ -35,6 +35,8 @@ type Recording struct {
 
 	ReadyTime time.Duration
 	KillCount int
+	// VictimCount nodes were hit by Config.Fault.
+	VictimCount int
 	// Backlog holds the sum of the nodes' uncommitted records at every backlogInterval.
 	Backlog []int
 	// Usage and DriverCPUTime were consumed while UsageJobCount jobs completed.
@@ -111,6 +113,7 @@ func MergeRecordings(recordings []*Recording) (*Recording, error) {
 		merged.NodeCount += part.NodeCount
 		merged.ReadyTime = max(merged.ReadyTime, part.ReadyTime)
 		merged.KillCount += part.KillCount
+		merged.VictimCount += part.VictimCount
 		merged.Usage.Add(&part.Usage)
 		merged.DriverCPUTime += part.DriverCPUTime
 		merged.UsageJobCount += part.UsageJobCount

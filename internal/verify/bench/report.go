@@ -75,6 +75,7 @@ type Report struct {
 	// The other latencies and the counts of misses leave the photos out.
 	Photos *PhotoReport      `json:"photos,omitempty"`
 	Burst  *load.BurstReport `json:"burst,omitempty"`
+	Fault  *FaultReport      `json:"fault,omitempty"`
 
 	Verdict  load.Verdict `json:"verdict"`
 	Timeline []Second     `json:"timeline"`
@@ -90,6 +91,7 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 	samples := r.selectMeasuredSamples().Filter(func(sample *load.Sample) bool { return !sample.IsPhoto })
 	report := &Report{
 		Photos:          buildPhotoReport(photos, r.Timeout),
+		Fault:           r.buildFaultReport(samples),
 		Backlog:         r.Backlog,
 		NodeCount:       r.NodeCount,
 		DurationSeconds: r.Duration.Seconds(),
@@ -165,6 +167,9 @@ func (r *Report) String() string {
 		r.P50Millis, r.P90Millis, r.P99Millis, r.P999Millis, r.MaxMillis)
 	fmt.Fprintf(&text, "mean job   %s\nslowest 1%% %s\n", client.FormatPhases(r.Phases), client.FormatPhases(r.SlowestPhases))
 	fmt.Fprintf(&text, "missed     %d of %d: %d refused, %d timed out, %d not sent\n", r.MissedCount, r.JobCount, r.RefusedCount, r.TimedOutCount, r.NotSentCount)
+	if r.Fault != nil {
+		fmt.Fprintf(&text, "fault      %v\n", r.Fault)
+	}
 	if r.Burst != nil {
 		fmt.Fprintf(&text, "burst      %v\n", r.Burst)
 	}

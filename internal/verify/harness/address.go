@@ -55,7 +55,8 @@ func (p *addressPlan) getSiteRange(site int) string {
 }
 
 func (p *addressPlan) getLoopbackHost(index int) string {
-	return cmp.Or(sharedLoopbackHost, fmt.Sprintf("127.%d.%d.%d", p.network, p.getSite(index)*blocksPerSite+index/hostsPerBlock, 1+index%hostsPerBlock))
+	offset := index / p.siteCount
+	return cmp.Or(sharedLoopbackHost, fmt.Sprintf("127.%d.%d.%d", p.network, p.getSite(index)*blocksPerSite+offset/hostsPerBlock, 1+offset%hostsPerBlock))
 }
 
 func (p *addressPlan) getMeshAddress(index int) string {

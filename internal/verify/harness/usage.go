@@ -25,6 +25,7 @@ const (
 	CounterBlobBytesSent       = "blob_bytes_sent"
 	CounterBlobBytesReceived   = "blob_bytes_received"
 	CounterRepairBytesReceived = "repair_bytes_received"
+	CounterPollResultsSent     = "messages_sent/PresenceResult"
 	CounterRepairedBytes       = "repaired_bytes"
 )
 
@@ -87,6 +88,18 @@ func (c *Cluster) MeasureUsage(ctx context.Context) *Usage {
 		}
 	}
 	return total
+}
+
+// ReadCounterByNode samples all running nodes, and returns each one's value of the counter name.
+func (c *Cluster) ReadCounterByNode(ctx context.Context, name string) map[*Node]float64 {
+	nodes, values := c.ListRunningNodes(), map[*Node]float64{}
+	sampleNodes(ctx, nodes, requestTimeout)
+	for _, node := range nodes {
+		if process := node.process.Load(); process != nil && process.usage.Load() != nil {
+			values[node] = process.usage.Load().Counters[name]
+		}
+	}
+	return values
 }
 
 // CountExecutions returns the sandbox runs that all processes of the cluster have started.

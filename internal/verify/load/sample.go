@@ -32,6 +32,8 @@ type Sample struct {
 	// IsReadOnly is set if the client read the outcome through nodes other than Node.
 	IsReadOnly bool
 	IsPhoto    bool
+	// IsOnVictim is set afterwards if an injected fault has hit Node.
+	IsOnVictim bool
 	// SavedAt is the time of the first answer that showed the job saved or committed, or 0.
 	SavedAt time.Duration
 	// Phases is what AnsweringNode has reported.

@@ -39,7 +39,7 @@ type BackhaulPhase struct {
 // useBackhauls selects sites that are 6 ms wide and 50 ms apart, each behind one backhaul.
 func (s *simulation) useBackhauls() {
 	s.link = linkProfile{
-		siteCount: backhaulSiteCount, roundTripTime: 6 * time.Millisecond, siteRoundTripTime: 50 * time.Millisecond,
+		siteCount: cmp.Or(s.options.SiteCount, backhaulSiteCount), roundTripTime: 6 * time.Millisecond, siteRoundTripTime: 50 * time.Millisecond,
 		jitter: 2 * time.Millisecond, siteJitter: 8 * time.Millisecond, bitsPerSecond: fieldLink.bitsPerSecond,
 		backhaul: backhaulProfile{
 			bitsPerSecond: cmp.Or(s.options.BackhaulRate, defaultBackhaulRate), queueTime: 100 * time.Millisecond, lossProbability: fieldLink.lossProbability,

@@ -10,17 +10,39 @@ import (
 const failoverTime = 8 * time.Second
 
 func runFailover(s *simulation) {
-	s.startFailoverLoad(1)
-	s.measureFailover("the leader", (*device).isLeader)
+	s.measureRoleFailovers(2)
 	s.finishScenario()
 }
 
 func runSiteFailover(s *simulation) {
 	s.useBackhauls()
-	s.startFailoverLoad(2)
-	s.measureFailover("the leader", (*device).isLeader)
-	s.measureFailover("a site", func(d *device) bool { return d.slot.site == 1 })
+	s.measureRoleFailovers(3)
+	s.measureBackhauls("the death of a site", func() { s.measureFailover("a site", func(d *device) bool { return d.slot.site == 1 }) })
 	s.finishBackhaulScenario()
+}
+
+// measureRoleFailovers starts a load and churn that last for failureCount failures, and causes the first two.
+func (s *simulation) measureRoleFailovers(failureCount int) {
+	s.startFailoverLoad(failureCount)
+	s.startChurn(time.Duration(failureCount)*(failoverTime+settlingTime), 0.5)
+	s.measureFailover("the leader", (*device).isLeader)
+	poller := s.findBusiestPoller()
+	s.measureFailover("a poller", func(d *device) bool { return d == poller })
+}
+
+// findBusiestPoller returns the device that answers the most presence requests in the next 200 ms.
+func (s *simulation) findBusiestPoller() (busiest *device) {
+	before, maxCount := map[*process]int{}, 0
+	for _, p := range s.listReachableProcesses() {
+		before[p] = p.core.GetPollResultCount()
+	}
+	s.runFor(200 * time.Millisecond)
+	for _, p := range s.listReachableProcesses() {
+		if count := p.core.GetPollResultCount() - before[p]; count > maxCount {
+			busiest, maxCount = p.device, count
+		}
+	}
+	return busiest
 }
 
 func (d *device) isLeader() bool { return d.process != nil && d.process.core.GetStatus().IsLeader }
@@ -50,6 +72,6 @@ func (s *simulation) measureFailover(label string, isVictim func(*device) bool) 
 		tail := min(getQuantile(latencies, 0.99), settlingTime)
 		maxTail, tails = max(maxTail, tail), append(tails, fmt.Sprint(tail.Milliseconds()))
 	}
-	s.addNote("p99 in ms of each second after the death of %s: %v", label, tails)
+	s.addNote("p99 in ms of each second after the death of %s (%d devices): %v", label, len(victims), tails)
 	return maxTail
 }

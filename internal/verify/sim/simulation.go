@@ -35,6 +35,7 @@ type Options struct {
 	Duration     time.Duration // of the load
 	JobRate      float64       // submissions per second
 	BackhaulRate int64         // bits per second, for the scenarios with backhauls
+	SiteCount    int           // for the same scenarios
 	// TuningOverrides maps names of machine.Tuning fields to values.
 	TuningOverrides map[string]string
 	// IsEncoding passes every message through the wire codec instead of by pointer.
