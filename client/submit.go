@@ -34,6 +34,7 @@ func NewProgram(module []byte) Program {
 type BuiltinProgram struct {
 	Name        string `json:"name"`
 	Description string `json:"description"`
+	Size        int    `json:"size"` // of the module, which counts towards a job's 8 MiB
 }
 
 // BuiltinProgramList is the body of GET /v1/programs.

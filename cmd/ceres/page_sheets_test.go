@@ -50,7 +50,6 @@ func (b browser) tapTwice(selector string, waitForChange func()) {
 
 func TestWebPageShowsTheSum(t *testing.T) {
 	t.Parallel()
-	page := startBrowser(t)
 	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 2, NodeEnvironment: makeNoonEnvironment()})
 	u := users[0]
 	const markup = "<img id=injected src=x>"
@@ -58,14 +57,15 @@ func TestWebPageShowsTheSum(t *testing.T) {
 	u.sendFile(0, "hilltop.csv", formatSheet("Hilltop", 70)+"Hilltop,Total,70,kg\n", "run", "tally")
 	u.sendFile(0, "morning.csv", formatSheet("Riverside", 500)+"Riverside,Water,3000,L\nRiverside,Blankets,200,pcs\n", "run", "tally")
 	eveningID, _ := u.sendFile(7, "evening.csv", formatSheet("Riverside", 420)+"Riverside,Water,1800,L\n", "submit", "tally")
-	page.runActions(chromedp.Navigate(strings.TrimSpace(u.runCeres(0, "web").stdout)))
-	page.waitForText("#today", "Sheets count in the sum of")
+	page := openPage(t, u)
 	page.pressButton("Day's sum")
 	page.waitForText("#sum-state", "incomplete (sheets not counted: 1, silent sites: 1)")
 	page.waitForText("#sum-sites", markup+" is silent")
 	page.waitForText("#sum-questions", "Riverside, Blankets200 pcsnone")
 	page.waitForText("#sum-sheets > :first-child", "Left out")
 	page.checkLayout("sum")
+	description, content := page.downloadFile("Download CSV")
+	requireContains(t, description+content, "-incomplete.csv text/csv", `"Riverside","Rice",500,"kg",0`)
 	// A late answer to an earlier question does not answer this one.
 	page.runActions(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void import("/transfer.js").then(({decideSheet}) =>
 		decideSheet(%q, "confirmation", [["question", "other_day"]])).then(({state}) => window.lateState = state)`, eveningID)))
@@ -174,4 +174,12 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	page.runActions(chromedp.Evaluate[chromedp.Void]("history.back()"))
 	page.waitForCondition(`["five.csv", "six.csv"].every(name => [...document.querySelectorAll(".upload")].some(card => card.firstChild.textContent === name && card.querySelector(".ok")))`)
 	headquarters.requireSum(0, "3136")
+
+	headquarters.sendFile(0, "typo.csv", formatSheet("Cmap 6", 1), "run", "tally")
+	page.pressButton("Day's sum")
+	for _, count := range []string{"2", "1"} {
+		page.waitForText("#sum-state", "similar site names: "+count)
+		page.pressButton("The name is right")
+	}
+	page.waitForText("#sum-state", "is complete")
 }

@@ -18,7 +18,7 @@ import (
 const (
 	defaultSignInLifetime = 12 * time.Hour
 	maxSignInLifetime     = 30 * 24 * time.Hour
-	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; " +
+	contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data: blob:; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 )
 

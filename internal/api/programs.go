@@ -3,17 +3,22 @@ package api
 import (
 	"bytes"
 	"net/http"
+	"sync"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/programs"
 )
 
-func listPrograms(writer http.ResponseWriter, _ request) error {
-	var list client.BuiltinProgramList
+var listBuiltinPrograms = sync.OnceValue(func() (builtins []client.BuiltinProgram) {
 	for _, program := range programs.List() {
-		list.Builtin = append(list.Builtin, client.BuiltinProgram{Name: program.Name, Description: program.Description})
+		module, _ := programs.Load(program.Name) // it is embedded
+		builtins = append(builtins, client.BuiltinProgram{Name: program.Name, Description: program.Description, Size: len(module)})
 	}
-	return writeJSON(writer, http.StatusOK, list)
+	return builtins
+})
+
+func listPrograms(writer http.ResponseWriter, _ request) error {
+	return writeJSON(writer, http.StatusOK, client.BuiltinProgramList{Builtin: listBuiltinPrograms()})
 }
 
 func (s *Server) postProgram(writer http.ResponseWriter, request request) error {

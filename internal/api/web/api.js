@@ -25,7 +25,7 @@ export const getToken = () => localStorage.getItem(TOKEN_KEY) ?? "";
 /** Stores the token, or removes it if empty, and restarts the page without its fragment.
  * @param {string} token @returns {void} */
 export function replaceToken(token) {
-  localStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
+  localStorage.setItem(TOKEN_KEY, token);
   history.replaceState(null, "", "/");
   location.reload();
 }
@@ -35,9 +35,9 @@ function throwConnectionError() {
   throw new ApiError(0, "the node does not answer");
 }
 
-/** @param {string} path @param {RequestInit} [options] @returns {Promise<Response>} */
-export async function sendRequest(path, options = {}) {
-  const headers = { Authorization: `Bearer ${getToken()}` };
+/** @param {string} path @param {RequestInit} [options] @param {string} [token] @returns {Promise<Response>} */
+export async function sendRequest(path, options = {}, token = getToken()) {
+  const headers = { Authorization: `Bearer ${token}` };
   const response = await fetch(path, { ...options, headers, cache: "no-store" }).catch(throwConnectionError);
   if (!response.ok) throw new ApiError(response.status, (await response.json().catch(throwConnectionError)).error.message);
   return response;

@@ -57,3 +57,11 @@ export function createContainer(tag, className, children) {
 export function createTable(header, rows) {
   return createContainer("table", "", [header, ...rows].map((row) => createContainer("tr", "", row.map((cell) => createElement(row === header ? "th" : "td", cell)))));
 }
+
+/** @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text] @returns {SVGElement} */
+export function createSvgElement(tag, attributes, text = "") {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  element.textContent = text;
+  return element;
+}

@@ -1,10 +1,12 @@
 // The health figures, plots, member list and recent jobs.
 import { requestJson } from "./api.js";
-import { createElement, getElement, showText } from "./dom.js";
+import { createElement, createSvgElement, getElement, showText } from "./dom.js";
+import { formatAge } from "./format.js";
 import { showJob } from "./jobs.js";
+import { showProblems } from "./problems.js";
 
-/** @typedef {{severity: string, cause: string, remedy: string}} Problem */
-/** @typedef {{member_count: number, has_majority: boolean, blocked_shards: number, queued_jobs: number, problems: Problem[]}} Status */
+/** @typedef {import("./problems.js").Problem} Problem */
+/** @typedef {{member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
 /** @typedef {{id: string, state: string, age_s: number, latency_ms: number, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
 /** @typedef {{device_id: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
@@ -12,26 +14,8 @@ import { showJob } from "./jobs.js";
 const REQUEST_TIMEOUT_MS = 5000;
 const PLOT_MARGINS = { left: 44, top: 10, right: 4, bottom: 20 };
 
-/** @param {Problem[]} problems @returns {void} */
-export function showProblems(problems) {
-  const severity = problems[0]?.severity ?? "ok";
-  showText("health", { ok: "Healthy", warning: "Warning" }[severity] ?? "Problem", `badge ${severity}`);
-  getElement("problems").replaceChildren(...problems.map((problem) => {
-    const notice = createElement("p", "", `notice ${problem.severity}`);
-    notice.append(createElement("strong", problem.cause), `Remedy: ${problem.remedy}`);
-    return notice;
-  }));
-}
-
-/** @param {string} tag @param {Record<string, string | number>} attributes @param {string} [text] @returns {SVGElement} */
-function createSvgElement(tag, attributes, text = "") {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.textContent = text;
-  return element;
-}
-
-/** Draws series of one value per second; null is a gap. @param {string} id @param {(number | null)[][]} series @returns {void} */
+/** Draws series of one value per second; null is a gap.
+ * @param {string} id @param {(number | null)[][]} series @returns {void} */
 function drawPlot(id, series) {
   const plot = getElement(id);
   const { left, top } = PLOT_MARGINS;
@@ -66,12 +50,6 @@ function drawPlot(id, series) {
   );
 }
 
-/** @param {number} seconds @returns {string} */
-function formatAge(seconds) {
-  if (seconds < 60) return `${seconds} s`;
-  return seconds < 3600 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
-}
-
 /** Reuses the rows of jobs that are still listed, so that they keep the focus.
  * @param {RecentSubmission[]} submissions @returns {void} */
 function showRecent(submissions) {
@@ -95,7 +73,8 @@ function showRecent(submissions) {
 
 let listedEpoch = -1;
 
-/** Downloads the view only while it is displayed and has changed. @param {number} epoch @param {AbortSignal} signal @returns {Promise<void>} */
+/** Downloads the view only while it is displayed and has changed.
+ * @param {number} epoch @param {AbortSignal} signal @returns {Promise<void>} */
 async function showMembers(epoch, signal) {
   if (!getElement("members").hasAttribute("open") || epoch === listedEpoch) return;
   /** @type {{epoch: number, peers: Peer[], absent_peers: Peer[]}} */
@@ -114,9 +93,9 @@ export async function refreshMonitor() {
   /** @type {[Status & {epoch: number}, Activity]} */
   const [status, { recent, seconds }] = await Promise.all([requestJson("/v1/status", { signal }), requestJson("/v1/activity", { signal })]);
   showProblems(status.problems);
-  showText("member-count", status.member_count.toLocaleString());
+  showText("member-count", `${status.member_count.toLocaleString()} of ${status.field_size.toLocaleString()}`);
+  getElement("mesh-outdated").hidden = status.has_majority;
   showText("majority", status.has_majority ? "Yes" : "No");
-  showText("blocked-shards", status.blocked_shards.toLocaleString());
   showText("queued-jobs", status.queued_jobs.toLocaleString());
   drawPlot("throughput", [seconds.map((sample) => sample.accepted), seconds.map((sample) => sample.refused || null)]);
   drawPlot("latency", [seconds.map((sample) => sample.p50_ms || null), seconds.map((sample) => sample.p99_ms || null)]);

@@ -19,20 +19,23 @@ export const formatQuantity = (quantity, unit) => (quantity ? `${quantity} ${uni
 /** @param {Sheet | OtherSheet} sheet @returns {string} */
 export const getName = ({ name, id }) => name ?? id;
 
+/** @param {string[]} sites @returns {string} */
+export const joinSites = (sites) => sites.slice(0, MAX_NAMED_SITES).join(", ") + (sites.length > MAX_NAMED_SITES ? ` and ${sites.length - MAX_NAMED_SITES} more` : "");
+
 /** Shows the time on the sending node's clock, because phones differ in their time zones.
  * @param {import("./api.js").Origin & {sites?: string[]}} sheet @returns {string} */
 function describeOrigin({ sites = [], sent_at: sentAt, device, delivery }) {
-  const siteNames = sites.slice(0, MAX_NAMED_SITES).join(", ") + (sites.length > MAX_NAMED_SITES ? ` and ${sites.length - MAX_NAMED_SITES} more` : "");
   const sending = sentAt ? [delivery ? "delivery" : "stock count", sentAt.slice(0, 16).replace("T", " "), `device ${device}`] : [];
-  return [siteNames, ...sending].filter(Boolean).join(" · ");
+  return [joinSites(sites), ...sending].filter(Boolean).join(" · ");
 }
 
-/** @param {Sheet | undefined} sheet @returns {[string, string]} the text and its severity */
-function describeState(sheet) {
+/** @param {Sheet | undefined} sheet @param {boolean} isSheet @returns {[string, string]} the text and its severity */
+function describeState(sheet, isSheet) {
+  const notDone = isSheet ? "Not counted" : "No result";
   const reason = sheet?.reason?.replace(/tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g, (_, day, name) => (day === sheet.day ? name : `${name} on ${day}`));
   switch (sheet?.state) {
-    case undefined: return ["Not counted yet: sending…", ""];
-    case "queued": return ["Not counted yet: queued, not saved. The node sends it when the mesh is available.", "warning"];
+    case undefined: return [`${notDone} yet: sending…`, ""];
+    case "queued": return [`${notDone} yet: queued, not saved. The node sends it when the mesh is available.`, "warning"];
     case "pending": return [reason ? `Not counted yet: ${reason}.` : "Saved. Waiting for the result…", "warning"];
     case "committed": return ["Committed.", "ok"];
     case "counted":
@@ -41,7 +44,8 @@ function describeState(sheet) {
       return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
     case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
-    default: return [`Not counted: ${reason}`, "error"];
+    case "rejected": return [`Not counted: ${reason}`, "error"];
+    default: return [`${notDone}: ${reason}`, "error"];
   }
 }
 
@@ -68,9 +72,9 @@ function createComparison(sheet, other, decide) {
   ]);
 }
 
-/** @param {Sheet | undefined} sheet @param {Decide} decide @returns {HTMLElement[]} */
-export function createState(sheet, decide) {
-  const [text, severity] = describeState(sheet);
+/** @param {Sheet | undefined} sheet @param {Decide} decide @param {boolean} [isSheet] @returns {HTMLElement[]} */
+export function createState(sheet, decide, isSheet = true) {
+  const [text, severity] = describeState(sheet, isSheet);
   const state = Object.assign(createElement("p", text, `notice state ${severity}`), { role: "status" });
   if (!sheet) return [state];
   const others = sheet.others ?? [];
@@ -83,7 +87,8 @@ export function createState(sheet, decide) {
   ];
 }
 
-/** Shows the totals that leave the sum with sheet id, and asks. @param {string} id @returns {Promise<boolean>} */
+/** Shows the totals that leave the sum with sheet id, and asks.
+ * @param {string} id @returns {Promise<boolean>} */
 async function confirmRemoval(id) {
   const sheet = await getSheet(id);
   if (sheet.state !== "counted") return true;

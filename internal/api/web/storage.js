@@ -25,8 +25,11 @@ async function runTransaction(createRequest) {
 /** @returns {Promise<Upload[]>} oldest first */
 export const loadUploads = () => runTransaction((store) => store.getAll());
 
-/** @param {Upload} upload @returns {Promise<unknown>} */
-export const storeUpload = (upload) => runTransaction((store) => store.put(upload));
+/** @param {Upload} upload @returns {Promise<Upload>} the stored copy, whose content no longer depends on the user's file */
+export async function storeUpload(upload) {
+  await runTransaction((store) => store.put(upload));
+  return runTransaction((store) => store.get(upload.key));
+}
 
 /** @param {Upload} upload @returns {Promise<unknown>} */
 export const deleteUpload = (upload) => runTransaction((store) => store.delete(upload.key));

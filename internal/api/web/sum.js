@@ -1,13 +1,14 @@
 // The day's sum: what it lacks, its totals and its sheets.
 import { requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
-import { createDecisionButtons, createState, formatQuantity, getName } from "./sheet.js";
+import { createDownload, formatCsv } from "./download.js";
+import { createDecisionButtons, createState, formatQuantity, getName, joinSites } from "./sheet.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
 /** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number,
- *   site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
+ *   unreachable_senders?: {device: string, sites?: string[]}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
 const MIN_PAUSE_MS = 2000;
@@ -39,10 +40,14 @@ function createSiteNotice(text, severity, label, decision) {
 }
 
 /** @param {Sum} sum @returns {HTMLElement[]} */
-function createSiteNotices({ day, unreachable_devices: unreachableCount, site_reports: reports = [], site_decisions: decisions = [] }) {
+function createSiteNotices({ day, unreachable_devices: unreachableCount, unreachable_senders: senders = [], site_reports: reports = [], site_decisions: decisions = [] }) {
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
+  const unreachable = [
+    `Unreachable devices, which may hold sheets or corrections: ${unreachableCount}.`,
+    ...senders.map(({ device, sites = ["this day"] }) => `Device ${device} has sent sheets for ${joinSites(sites)}.`),
+  ];
   return [
-    ...(unreachableCount ? [createSiteNotice(`Unreachable devices, which may hold sheets: ${unreachableCount}.`, "warning", "They have nothing more", { action: "accept", day })] : []),
+    ...(unreachableCount ? [createSiteNotice(unreachable.join(" "), "warning", "Accept", { action: "accept", day })] : []),
     ...reports.filter(({ state }) => state === "silent").map(({ site, reason }) => (
       createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
     ...reports.filter(({ state }) => state === "similar").map(({ site, reason }) => (
@@ -99,6 +104,9 @@ function renderSum() {
   showFirstItems("sum-questions", sheets.filter(({ state }) => !SETTLED_STATES.includes(state)), createCards);
   showFirstItems("sum-items", sum.items.filter(({ item }) => matchesQuery([item], query)), createTotals);
   showFirstItems("sum-site-totals", sum.sites.filter(({ site, item }) => matchesQuery([site, item], query)), createTotals);
+  getElement("sum-download").replaceChildren(createDownload("Download CSV", `sum-${sum.day}${sum.complete ? "" : "-incomplete"}`, "csv", () => formatCsv([
+    ["site", "item", "quantity", "unit", "delivered"], ...sum.sites.map(({ site, item, quantity, unit, delivered = "0" }) => [site, item, quantity, unit, delivered]),
+  ])));
   const hasNote = (/** @type {Sheet} */ { state, reason, omissions }) => Number(state === "counted" && Boolean(reason || omissions));
   showFirstItems("sum-sheets", sheets.filter(({ state }) => SETTLED_STATES.includes(state)).sort((left, right) => hasNote(right) - hasNote(left)), createCards);
 }
@@ -125,26 +133,20 @@ function clearSum(text, severity) {
   renderSum();
 }
 
-/** Loads the sum again if it is displayed and its pause is over. @returns {Promise<void>} */
+/** Loads the sum again if it is displayed and its pause is over.
+ * @returns {Promise<void>} */
 export async function refreshSum() {
   if (!getElement("sum").hidden && performance.now() >= nextLoadTime) await loadSum();
 }
 
-/** @param {boolean} isSum @returns {Promise<void>} */
-async function selectTab(isSum) {
-  getElement("sum").hidden = !isSum;
-  getElement("send").hidden = isSum;
-  getElement("sum-tab").ariaPressed = String(isSum);
-  getElement("send-tab").ariaPressed = String(!isSum);
-  if (!isSum) return;
+/** @returns {Promise<void>} */
+export async function reloadSum() {
   clearSum("Adding up…", "");
   await loadSum();
 }
 
 /** @returns {void} */
 export function initializeSum() {
-  getElement("send-tab").addEventListener("click", () => selectTab(false));
-  getElement("sum-tab").addEventListener("click", () => selectTab(true));
-  getElement("sum-day").addEventListener("change", () => selectTab(true));
+  getElement("sum-day").addEventListener("change", reloadSum);
   getElement("sum-filter").addEventListener("input", renderSum);
 }

@@ -6,13 +6,20 @@ import { ApiError, formatIdQuery, requestJson } from "./api.js";
 /** @typedef {import("./uploads.js").Upload} Upload */
 
 export const SHEET_PROGRAM = "tally";
+export const ROUTE_PROGRAM = "route";
+export const PHOTO_PROGRAM = "triage";
 const SHEET_HEADER = "site,item,quantity,unit\n";
 const WAIT = "5s";
 // Lets 8 MiB cross a link of 0.4 Mbit/s.
 const REQUEST_TIMEOUT_MS = 200_000;
+const OUTBOX_LIFETIME_MS = 1000;
 
-/** @template T @param {string} method @param {string} path @param {ArrayBuffer} [body] @returns {Promise<T>} */
-const callNode = (method, path, body) => requestJson(path, { method, body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+/** The IDs of the queued jobs, which all uploads share. */
+let outbox = { ids: new Set(), readTime: -Infinity };
+
+/** Reads body first, because fetch reports an unreadable file like a lost connection.
+ * @template T @param {string} method @param {string} path @param {Blob} [body] @returns {Promise<T>} */
+const callNode = async (method, path, body) => requestJson(path, { method, body: await body?.arrayBuffer(), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
 /** @param {string} id @returns {Promise<Sheet>} */
 export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}`);
@@ -20,7 +27,8 @@ export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}
 /** @param {string} id @param {string} action @param {string[][]} [parameters] @returns {Promise<Sheet>} */
 export const decideSheet = (id, action, parameters) => callNode("PUT", `/v1/sheets//${action}${formatIdQuery(id)}&${new URLSearchParams(parameters)}`);
 
-/** Returns a job's state in the form of a sheet's. @param {Job} job @returns {Promise<Sheet>} */
+/** Returns a job's state in the form of a sheet's.
+ * @param {Job} job @returns {Promise<Sheet>} */
 async function describeJob({ id, outcome }) {
   if (!outcome) return { id, state: "pending" };
   if (outcome.stderr.startsWith(`${SHEET_PROGRAM}: `) || atob(outcome.output ?? "").startsWith(SHEET_HEADER) || id.startsWith(`${SHEET_PROGRAM}/`)) return getSheet(id);
@@ -52,9 +60,14 @@ async function sendContent(upload, isQueued) {
 
 /** @param {string} id @returns {Promise<boolean>} */
 async function isInOutbox(id) {
-  /** @type {{entries: Job[]}} */
-  const { entries } = await callNode("GET", "/v1/outbox");
-  return entries.some((entry) => entry.id.startsWith(id) && entry.state === "queued");
+  if (performance.now() - outbox.readTime > OUTBOX_LIFETIME_MS) {
+    /** @type {{entries: (Job & {sheet?: object})[]}} */
+    const { entries } = await callNode("GET", "/v1/outbox");
+    // A sheet that is queued again has a suffix.
+    const ids = entries.filter(({ state }) => state === "queued").map((entry) => (entry.sheet ? entry.id.replace(/\+\d+$/, "") : entry.id));
+    outbox = { ids: new Set(ids), readTime: performance.now() };
+  }
+  return outbox.ids.has(id);
 }
 
 /** @param {Upload} upload @returns {Promise<Sheet>} */
@@ -62,9 +75,10 @@ export async function advanceUpload(upload) {
   const { result } = upload;
   if (!upload.content) return readJob(upload.id);
   if (result?.state === "queued" && (await isInOutbox(result.id))) return result;
-  if (result && isSheet(upload)) {
-    // Without a sheet that the outbox has saved, the next request finds out why.
-    const saved = await getSheet(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+  // Another input may have taken an ID that the user chose, which only a submission shows.
+  if (result && (isSheet(upload) || !upload.id)) {
+    // Without a job that the outbox has saved, the next request finds out why.
+    const saved = await (isSheet(upload) ? getSheet : readJob)(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
     if (saved) return { ...saved, repeated: result.repeated };
   }
   try {
@@ -72,6 +86,8 @@ export async function advanceUpload(upload) {
     return { ...sent, repeated: result ? result.repeated : sent.repeated };
   } catch (error) {
     if (!(error instanceof ApiError) || error.status !== 503 || result) throw error;
-    return sendContent(upload, true);
+    const queued = await sendContent(upload, true);
+    outbox.ids.add(queued.id);
+    return queued;
   }
 }

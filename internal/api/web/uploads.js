@@ -1,9 +1,11 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
-import { ApiError } from "./api.js";
-import { renderCard } from "./card.js";
+import { ApiError, formatIdQuery, requestJson } from "./api.js";
 import { getElement, showText } from "./dom.js";
+import { checkSize } from "./limits.js";
+import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
+import { createPreview, showPhotos } from "./photos.js";
 import { deleteUpload, loadUploads, storeUpload } from "./storage.js";
-import { advanceUpload, getSheet } from "./transfer.js";
+import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {object} Upload
@@ -12,62 +14,72 @@ import { advanceUpload, getSheet } from "./transfer.js";
  * @property {string} program a built-in one, or empty with a module
  * @property {string} id empty if the node derives it
  * @property {Record<string, string>} answers parameters of POST /v1/sheets
- * @property {ArrayBuffer} [module]
- * @property {ArrayBuffer} [content]
+ * @property {Blob} [module]
+ * @property {Blob} [content] kept until the upload has a result, and for the drawing of a route
+ * @property {import("./photos.js").Photo} [photo]
  * @property {Sheet} [result]
  * @property {string} [problem] why the last request failed */
 
-const MAX_FINISHED_COUNT = 50;
+const MAX_FINISHED_COUNT = 10_000;
 const MAX_CONCURRENT_UPLOADS = 3;
 const MAX_REFRESHED_COUNT = 6;
 const MAX_RETRY_DELAY_MS = 8000;
 // An expired token is replaced by signing in again.
 const RETRIED_STATUS_CODES = [0, 401, 429, 503];
-const FINAL_STATES = ["counted", "committed", "replaced", "withdrawn"];
 const SHEET_STATES = ["counted", "replaced", "withdrawn", "rejected", "undecided"];
 
-/** @type {Map<Upload, HTMLElement>} */
-const cards = new Map();
+/** @type {Set<Upload>} oldest first */
+const uploads = new Set();
+/** @type {Upload[]} those that were added since all had a result */
+let batch = [];
 /** @type {Set<Upload>} uploads that a reload would forget */
 const unstored = new Set();
 const lanes = Array.from({ length: MAX_CONCURRENT_UPLOADS }, () => Promise.resolve());
 let requestCount = 0;
 let uploadCount = 0;
+let isRenderScheduled = false;
+/** @type {Upload | undefined} */
+let scrollTarget;
 /** @type {WeakMap<Upload, number>} */
 const refreshTimes = new WeakMap();
 
-/** @param {Upload} upload @returns {boolean} */
-const hasResult = ({ result }) => result !== undefined && !["pending", "queued"].includes(result.state);
-
-/** @param {Upload} upload @returns {boolean} */
-const isFinished = ({ result }) => FINAL_STATES.includes(result?.state ?? "");
-
-/** @param {Upload} upload @returns {void} */
-function showUpload(upload) {
-  if (!cards.has(upload)) {
-    cards.set(upload, document.createElement("section"));
-    getElement("uploads").prepend(/** @type {HTMLElement} */ (cards.get(upload)));
-  }
-  renderCard(/** @type {HTMLElement} */ (cards.get(upload)), upload, { resend, decide, addUpload, removeUpload });
+/** Renders at most once per frame.
+ * @returns {void} */
+export function renderUploads() {
+  if (isRenderScheduled) return;
+  isRenderScheduled = true;
+  requestAnimationFrame(() => {
+    isRenderScheduled = false;
+    showProgress(batch.filter((upload) => uploads.has(upload)));
+    showList([...uploads].reverse(), { resend, decide, addUpload, removeUpload });
+    if (scrollTarget) shownCards.get(scrollTarget)?.scrollIntoView({ block: "nearest" });
+    scrollTarget = undefined;
+    if (getElement("photos").hidden) return;
+    const photosById = new Map([...uploads].flatMap(({ result, photo }) => (photo ? [[result?.id, photo]] : [])));
+    showPhotos([...photosById.values()]);
+  });
 }
 
 /** @param {Upload} upload @returns {Promise<void>} */
 async function saveUpload(upload) {
+  const isContentNeeded = upload.program === ROUTE_PROGRAM || !hasResult(upload) || upload.result?.question === "unknown_day";
+  if (!isContentNeeded || upload.result?.state === "refused") upload.content = upload.module = undefined;
   try {
-    if (upload.name) await storeUpload(isFinished(upload) ? { ...upload, content: undefined, module: undefined } : upload);
+    const stored = upload.name ? await storeUpload(upload) : upload;
+    if (!upload.result) Object.assign(upload, { content: stored.content, module: stored.module });
     unstored.delete(upload);
   } catch (error) {
     showText("storage-error", `This browser cannot keep the list of uploads (${error}). Leave the page open until each has a result.`);
   }
   if (hasResult(upload)) unstored.delete(upload);
-  showUpload(upload);
+  renderUploads();
 }
 
 /** @param {Upload} upload @returns {void} */
 function removeUpload(upload) {
-  cards.get(upload)?.remove();
-  cards.delete(upload);
+  uploads.delete(upload);
   deleteUpload(upload).catch(console.error);
+  renderUploads();
 }
 
 /** @template T @param {() => Promise<T>} request @returns {Promise<T>} */
@@ -78,18 +90,27 @@ function scheduleRequest(request) {
   return response;
 }
 
+/** @param {Upload} upload @param {Sheet} result @returns {Promise<Upload["photo"]>} */
+async function readPhoto({ name, program, content }, { id, state }) {
+  if (program !== PHOTO_PROGRAM || state !== "committed" || !content) return undefined;
+  return { name, scores: await requestJson(`/v1/jobs//output${formatIdQuery(id)}`), preview: await createPreview(content) };
+}
+
 /** @param {Upload} upload @returns {Promise<void>} */
 async function driveUpload(upload) {
   for (let delay = 500; !hasResult(upload); delay = Math.min(2 * delay, MAX_RETRY_DELAY_MS)) {
     const previousState = upload.result?.state;
     try {
-      Object.assign(upload, { result: await scheduleRequest(() => advanceUpload(upload)), problem: "" });
+      await scheduleRequest(async () => {
+        const result = await advanceUpload(upload);
+        Object.assign(upload, { photo: await readPhoto(upload, result), result, problem: "" });
+      });
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       if (error instanceof ApiError && RETRIED_STATUS_CODES.includes(error.status)) upload.problem = `${message}; trying again`;
       else Object.assign(upload, { result: { id: upload.id, state: "refused", reason: message }, problem: "" });
     }
-    if (upload.result?.state === previousState) showUpload(upload);
+    if (upload.result?.state === previousState) renderUploads();
     else await saveUpload(upload);
     if (!hasResult(upload)) await new Promise((resolve) => setTimeout(resolve, delay));
   }
@@ -104,15 +125,16 @@ async function refreshSheet(upload) {
   const latest = await getSheet(result.id).catch((error) => (
     error.status === 404 ? { id: result.id, state: "refused", reason: "the mesh no longer has this sheet; send it again" } : result));
   if (latest.state === result.state) latest.repeated = result.repeated;
-  if (upload.result !== result || !cards.has(upload) || JSON.stringify(latest) === JSON.stringify(result)) return;
+  if (upload.result !== result || !uploads.has(upload) || JSON.stringify(latest) === JSON.stringify(result)) return;
   upload.result = latest;
   await saveUpload(upload);
 }
 
-/** Rereads the sheets that were read longest ago, because a decision on any device can change them. @returns {Promise<void>} */
+/** Rereads the shown and the unsettled sheets that were read longest ago, because a decision on any device can change them.
+ * @returns {Promise<void>} */
 export async function refreshSheets() {
   // The state of a job with its own ID takes a listing, so it is read only once.
-  const sheets = [...cards.keys()].filter((upload) => (
+  const sheets = [...uploads].filter((upload) => shownCards.has(upload) || needsAttention(upload)).filter((upload) => (
     SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day" && (upload.result?.sent_at || !refreshTimes.has(upload))));
   sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0));
   await Promise.all(sheets.slice(0, MAX_REFRESHED_COUNT).map(refreshSheet));
@@ -136,20 +158,20 @@ async function decide(upload, request) {
   await refreshSheets();
 }
 
-/** @param {Partial<Upload>} fields @param {File} [file] @param {File} [moduleFile] @returns {Promise<void>} */
-export async function addUpload(fields, file, moduleFile) {
+/** @param {Partial<Upload>} fields @returns {Promise<void>} */
+export async function addUpload(fields) {
   const key = `${Date.now()}-${String(uploadCount++).padStart(6, "0")}`.padStart(24, "0");
   /** @type {Upload} */
-  const upload = { key, name: file?.name ?? "", program: "", id: "", answers: {}, ...fields };
+  const upload = { key, name: "", program: "", id: "", answers: {}, ...fields };
+  if (batch.every(hasResult)) batch = [];
+  if (upload.content) batch.push(upload);
+  uploads.add(upload);
   unstored.add(upload);
-  showUpload(upload);
-  requestAnimationFrame(() => {
-    if (!cards.get(upload)?.previousSibling) cards.get(upload)?.scrollIntoView({ block: "nearest" });
-  });
+  scrollTarget = upload;
+  clearFilter();
+  renderUploads();
   try {
-    const size = (file?.size ?? 0) + (moduleFile?.size ?? 0);
-    if (size > 8 * 2 ** 20) throw new Error(`the upload has ${size.toLocaleString()} bytes; program plus input is limited to 8 MiB`);
-    [upload.content, upload.module] = await Promise.all([file?.arrayBuffer(), moduleFile?.arrayBuffer()]);
+    checkSize(upload);
   } catch (error) {
     upload.result = { id: "", state: "refused", reason: /** @type {Error} */ (error).message };
   }
@@ -157,16 +179,23 @@ export async function addUpload(fields, file, moduleFile) {
   await driveUpload(upload);
 }
 
-/** Lists the stored uploads, and continues those without a result. @returns {Promise<void>} */
+/** Lists the stored uploads, and continues those without a result.
+ * @returns {Promise<void>} */
 export async function restoreUploads() {
   window.addEventListener("beforeunload", (event) => {
     if (unstored.size > 0) event.preventDefault();
   });
-  const uploads = await loadUploads().catch(() => []);
-  const expired = new Set(uploads.filter(isFinished).slice(0, -MAX_FINISHED_COUNT));
-  for (const upload of uploads) {
-    if (expired.has(upload)) removeUpload(upload);
-    else showUpload(upload);
+  initializeList(renderUploads);
+  const stored = await loadUploads().catch(() => []);
+  for (const upload of stored) {
+    // Earlier releases stored an ArrayBuffer.
+    upload.content &&= new Blob([upload.content]);
+    upload.module &&= new Blob([upload.module]);
+    uploads.add(upload);
   }
-  await Promise.all(uploads.filter((upload) => !hasResult(upload)).map(driveUpload));
+  stored.filter(isFinished).slice(0, -MAX_FINISHED_COUNT).forEach(removeUpload);
+  const unsent = stored.filter((upload) => !hasResult(upload));
+  batch = batch.concat(unsent);
+  renderUploads();
+  await Promise.all(unsent.map(driveUpload));
 }

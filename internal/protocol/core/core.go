@@ -46,6 +46,8 @@ type Core struct {
 	scheduler  *scheduler.Scheduler
 	listing    *listing.Listing
 	describer  *describe.Describer
+
+	commitCount uint64
 }
 
 // CreateMesh writes the first view of a new mesh. The caller syncs storage.
@@ -99,6 +101,9 @@ func (l viewListener) ListBlockedShards(limit int) []model.Shard {
 
 // HandleEnvelope processes a message from an authenticated peer. Both arguments are retained.
 func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
+	if isCommitNotice(envelope.Message) {
+		c.commitCount++
+	}
 	if c.membership.HandleEnvelope(from, envelope) &&
 		!c.repair.HandleMessage(from, envelope.Epoch, envelope.Message) &&
 		!c.register.HandleMessage(from, envelope.Epoch, envelope.Message) &&
@@ -107,6 +112,17 @@ func (c *Core) HandleEnvelope(from *model.Peer, envelope wire.Envelope) {
 		!c.describer.HandleMessage(from, envelope.Message) {
 		c.scheduler.HandleMessage(from, envelope.Message)
 	}
+}
+
+// isCommitNotice reports whether message is the one that a commit sends to each member of the job's group.
+func isCommitNotice(message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Confirm:
+		return message.Receipt == nil
+	case *wire.Committed:
+		return message.ReplacesConfirm
+	}
+	return false
 }
 
 // FinishStep runs the work that is due, and returns when it must be called again at the latest.
@@ -134,6 +150,7 @@ func (c *Core) Read(id string, wait time.Duration, done func(model.Answer)) (can
 func (c *Core) GetStatus() model.Status {
 	status := model.Status{PendingRecords: c.register.GetPendingCount(), LostOutputs: c.register.CountLostOutputs(), ActiveTasks: c.scheduler.GetTaskCount()}
 	status.RateLimit, status.JobLimit = c.congestion.GetRateLimit(), c.scheduler.GetJobLimit()
+	status.CommitCount = c.commitCount
 	c.membership.FillStatus(&status)
 	c.repair.FillStatus(&status)
 	return status

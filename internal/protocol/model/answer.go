@@ -75,6 +75,7 @@ type Status struct {
 	// AwaitedDevices must return to restore the majority or to unblock a shard.
 	AwaitedDevices []DeviceID
 	RepairedBytes  uint64 // of the records that repair has added
+	CommitCount    uint64 // commits in this device's groups that it has been notified of; repair adds none
 	PendingRecords int    // uncommitted records on this device
 	LostOutputs    int    // those of them whose output it has failed to fetch
 	ActiveTasks    int    // jobs that this device drives

@@ -1,0 +1,14 @@
+// Numbers as a person reads them.
+
+/** @param {number} seconds @returns {string} */
+export function formatAge(seconds) {
+  if (seconds < 60) return `${seconds} s`;
+  return seconds < 3600 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+/** Uses decimal units, as a phone's file manager does.
+ * @param {number} size in bytes @param {(value: number) => number} [round] Math.floor for a limit @returns {string} */
+export const formatSize = (size, round = Math.ceil) => (size < 1e6 ? `${round(size / 1e3)} kB` : `${round(size / 1e4) / 100} MB`);
+
+/** @param {number} metres @returns {string} */
+export const formatDistance = (metres) => (metres < 1000 ? `${Math.round(metres)} m` : `${(metres / 1000).toFixed(1)} km`);

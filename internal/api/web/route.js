@@ -1,0 +1,103 @@
+// A route: its drawing over the map, its roads and its downloads.
+import { createContainer, createElement, createSvgElement, createTable } from "./dom.js";
+import { createDownload, formatGpx } from "./download.js";
+import { formatDistance } from "./format.js";
+import { readShapes } from "./geodata.js";
+
+/** @typedef {import("./geodata.js").Position} Position */
+/** @typedef {import("./geodata.js").Shape} Shape */
+/** @typedef {{distance_m: number, start_offset_m: number, end_offset_m: number, flooded_segment_count: number, profile?: string, road_notes?: string}} RouteProperties */
+
+const METRES_PER_DEGREE = 111_195;
+const MAX_ROAD_OFFSET_METRES = 1;
+const MIN_EXTENT_METRES = 200;
+const MAP_SIZE = 300;
+const MAP_MARGIN = 36;
+
+/** @param {Position} origin @param {Position} position @returns {number[]} metres to the east and to the south of origin */
+function projectPosition(origin, [longitude, latitude]) {
+  const degreesEast = ((longitude - origin[0] + 540) % 360) - 180;
+  return [degreesEast * Math.cos((origin[1] * Math.PI) / 180) * METRES_PER_DEGREE, (origin[1] - latitude) * METRES_PER_DEGREE];
+}
+
+/** @param {Position} position @param {Position[]} segment @returns {number} in metres */
+function measureOffset(position, segment) {
+  const [[x, y], [endX, endY]] = segment.map((end) => projectPosition(position, end));
+  const [width, height] = [endX - x, endY - y];
+  const fraction = Math.max(0, Math.min(1, -(x * width + y * height) / (width ** 2 + height ** 2) || 0));
+  return Math.hypot(x + fraction * width, y + fraction * height);
+}
+
+/** @param {Shape} shape @returns {Position[][]} */
+const listSegments = ({ parts }) => parts.flatMap((part) => part.slice(1).map((end, index) => [part[index], end]));
+
+/** @param {Position} position @returns {string} */
+const formatKey = ([longitude, latitude]) => `${Math.round(longitude * 1e7)},${Math.round(latitude * 1e7)}`;
+
+/** @param {Shape} route @param {Shape[]} shapes @returns {{name: string, metres: number}[]} in the order of travel */
+function listRoads(route, shapes) {
+  const roadSegments = shapes.filter(({ isRoad, isBlocked, name }) => isRoad && !isBlocked && name).flatMap((road) => listSegments(road).map((segment) => ({ name: road.name, segment })));
+  /** @type {Map<string, typeof roadSegments>} */
+  const segmentsByVertex = new Map(route.parts.flat().map((position) => [formatKey(position), []]));
+  for (const entry of roadSegments) for (const end of entry.segment) segmentsByVertex.get(formatKey(end))?.push(entry);
+  /** @type {{name: string, metres: number}[]} */
+  const roads = [];
+  for (const ends of listSegments(route)) {
+    // Only a route within one segment has no vertex of its road.
+    const candidates = segmentsByVertex.size > 2 ? ends.flatMap((end) => segmentsByVertex.get(formatKey(end)) ?? []) : roadSegments;
+    const name = candidates.find(({ segment }) => ends.every((end) => measureOffset(end, segment) < MAX_ROAD_OFFSET_METRES))?.name ?? "Unnamed road";
+    if (roads[roads.length - 1]?.name !== name) roads.push({ name, metres: 0 });
+    roads[roads.length - 1].metres += Math.hypot(...projectPosition(ends[0], ends[1]));
+  }
+  return roads;
+}
+
+/** @param {Shape} route @param {Shape[]} shapes @returns {SVGElement} */
+function drawMap(route, shapes) {
+  const positions = route.parts.flat();
+  const [[left, right], [top, bottom]] = [0, 1].map((axis) => {
+    const values = positions.map((position) => projectPosition(positions[0], position)[axis]).sort((a, b) => a - b);
+    return [values[0], values[values.length - 1]];
+  });
+  const extent = Math.max(right - left, bottom - top, MIN_EXTENT_METRES);
+  const [scale, center] = [(MAP_SIZE - 2 * MAP_MARGIN) / extent, [(left + right) / 2, (top + bottom) / 2]];
+  /** @param {Position} position @returns {number[]} */
+  const computePixel = (position) => projectPosition(positions[0], position).map((metres, axis) => Math.round(10 * ((metres - center[axis]) * scale + MAP_SIZE / 2)) / 10);
+  /** @param {Shape} shape @returns {string} */
+  const formatPath = ({ kind, parts }) => parts.filter((part) => part.length > 0).map((part) => (
+    kind === "point" ? part.map((position) => `M${computePixel(position)}h0`).join("") : `M${part.map(computePixel).join("L")}`)).join("");
+  const endpoints = [positions[0], positions[positions.length - 1]].map(computePixel).flatMap(([x, y], index) => [
+    createSvgElement("circle", { cx: x, cy: y, r: 9 }), createSvgElement("text", { x, y: y + 4, class: "endpoint" }, "AB"[index]),
+  ]);
+  const scaleMetres = 10 ** Math.floor(Math.log10(extent * 0.8));
+  const map = createSvgElement("svg", { class: "map", viewBox: `0 0 ${MAP_SIZE} ${MAP_SIZE}`, role: "img", "aria-label": "The route from A to B, with north at the top" });
+  map.append(
+    createSvgElement("path", { class: "road", d: shapes.filter(({ isRoad }) => isRoad).map(formatPath).join("") }),
+    ...shapes.filter(({ isBlocked }) => isBlocked).map((shape) => createSvgElement("path", { class: `blocked ${shape.kind}`, d: formatPath(shape) })),
+    createSvgElement("path", { class: "route", d: formatPath(route) }),
+    ...endpoints,
+    createSvgElement("path", { d: `M8,${MAP_SIZE - 12}v4h${scaleMetres * scale}v-4` }),
+    createSvgElement("text", { x: 8, y: MAP_SIZE - 16 }, formatDistance(scaleMetres)),
+    createSvgElement("text", { x: MAP_SIZE - 26, y: 16 }, "N ↑"),
+  );
+  return map;
+}
+
+/** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {string} input empty if unknown @returns {Element[]} */
+export function createRoute(output, properties, stem, input) {
+  const [[route], shapes] = [readShapes(output), readShapes(input)];
+  const track = route.parts.map((part) => part.map(([longitude, latitude]) => ({ latitude, longitude })));
+  const offsets = `The road is ${formatDistance(properties.start_offset_m)} from your start, and ${formatDistance(properties.end_offset_m)} from your destination.`;
+  const legend = input ? "Red is flooded or blocked." : "Roads and floods are shown only in the browser that asked for the route.";
+  return [
+    createElement("h3", `${formatDistance(properties.distance_m)} from A to B${properties.profile ? ` (${properties.profile})` : ""}`),
+    ...(properties.road_notes ? [createElement("p", `Notes on these roads: ${properties.road_notes}`, "notice warning")] : []),
+    drawMap(route, shapes),
+    createElement("p", `${legend} ${offsets}`, "hint"),
+    ...(input ? [createTable(["Road", "Distance"], listRoads(route, shapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
+    createContainer("div", "controls", [
+      createDownload("Download GPX", `${stem}-route`, "gpx", () => [formatGpx(stem, [], track)]),
+      createDownload("GeoJSON", `${stem}-route`, "geojson", () => [output]),
+    ]),
+  ];
+}
