@@ -19,7 +19,7 @@ func TestMain(m *testing.M) {
 }
 
 func Example() {
-	output, err := tallyOnNewMesh("site,item,quantity\nCamp 7,Rice,60\nCamp 7,Rice,40\n")
+	output, err := tallyOnNewMesh("site,item,quantity received\nCamp 7,Rice,60\nCamp 7,Rice,40\n")
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// testTimeout bounds every command and wait. No test depends on finishing sooner.
 	testTimeout = 90 * time.Second
-	tallyInput  = "site,item,quantity\nCamp 7,Rice,60\nCamp 7,Rice,40\n"
+	tallyInput  = "site,item,quantity\nCamp 7,Rice,140\nCamp 7,Rice,-40\n"
 	tallyOutput = "site,item,quantity,unit\nCamp 7,Rice,100,\n"
 	// memoryLimitModule is a command whose _start grows its memory by 1,000 pages and then traps.
 	memoryLimitModule = "\x00asm\x01\x00\x00\x00" + "\x01\x04\x01\x60\x00\x00" + "\x03\x02\x01\x00" + "\x05\x03\x01\x00\x01" +

@@ -40,6 +40,7 @@ var (
 		usage user v vehicle version voltage waterway wheelchair whitewater width wikidata wikimedia wikipedia winter_road z_order zone`)
 	// noteKeys hold free text, which OpenStreetMap also has.
 	noteKeys = makeSet("comment description fixme note")
+	nameKeys = makeSet("name title")
 	// assessmentKeys hold what a crew has seen.
 	assessmentKeys = makeSet("comments info notes remark remarks state")
 	// neutralValues are directions and traffic signs that restrict no profile.
@@ -55,8 +56,8 @@ func mayRestrict(key string) bool {
 // isUnderstood reports whether a tag of a road is interpreted or is known to restrict nothing.
 func isUnderstood(candidate tag, tags tagList) bool {
 	key := candidate.key
-	if key == "name" || key == "title" { // "t max" is also part of "Saint Maxime"
-		return candidate.value != "avoid" && (!containsAny(candidate.value, restrictionPhrases) || strings.Contains(candidate.value, "t maxi"))
+	if nameKeys[key] {
+		return isPlainName(candidate.value)
 	}
 	if candidate.isRoutine() || roadKeys[key] || key[0] == '@' {
 		return true
@@ -93,7 +94,7 @@ func isSpeedSign(sign string, tags tagList) bool {
 // addAnnotations records the tags of an open road that are not understood.
 func (r *request) addAnnotations(f *feature, s shape) error {
 	for _, candidate := range f.tags {
-		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount || isUnderstood(candidate, f.tags) || f.tags.isDeclaredPassable() {
+		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount && !isFreeText(candidate) || isUnderstood(candidate, f.tags) || f.tags.isDeclaredPassable() {
 			continue
 		}
 		if len(r.annotations) == maxMarkerCount {
@@ -105,24 +106,38 @@ func (r *request) addAnnotations(f *feature, s shape) error {
 		}
 		candidate.value = strings.Clone(candidate.value[:min(len(candidate.value), maxNoteSize)])
 		r.network.markOutline(s.vertices)
-		r.annotationCounts[candidate.key]++
+		if !isFreeText(candidate) {
+			r.annotationCounts[candidate.key]++
+		}
 		r.annotations = append(r.annotations, annotation{candidate, s.vertices, f.location, isExported})
 	}
 	return nil
 }
 
-// checkAnnotations returns an error if the indexed route uses a road with an annotation. The notes of
-// an export cannot be told from a crew's and are on many routes, so it returns those instead.
+// isFreeText reports whether a tag can say something else on each road, however many roads have its key.
+func isFreeText(candidate tag) bool {
+	return candidate.key != "state" && hasWord(candidate.key, noteKeys, assessmentKeys, nameKeys) && !isMappingNote(candidate)
+}
+
+// isMappingNote reports whether a note is about the map: a "fixme", a note on another key such as "note:name", a date or a link.
+func isMappingNote(note tag) bool {
+	name, suffix, _ := strings.Cut(note.key, ":")
+	return name == "fixme" || note.value == "fixme" || slices.Contains(textKeys, suffix) || strings.Trim(note.value, "0123456789_-./ ") == "" ||
+		strings.HasPrefix(note.value, "http") && !strings.Contains(note.value, " ")
+}
+
+// checkAnnotations returns an error if the indexed route uses a road with an annotation.
+// It returns the notes that are ignored, or are an export's notes about the map.
 func (r *request) checkAnnotations(b *blocker) (notes []string, err error) {
 	var first annotation
 	var keys []string
 	for _, next := range r.annotations {
 		name, _, _ := strings.Cut(next.key, ":")
-		isColumn, quotedKey := r.annotationCounts[next.key] == minColumnRoadCount, fmt.Sprintf("%.60q", next.key)
+		isColumn, quotedKey := r.annotationCounts[next.key] == minColumnRoadCount && !isFreeText(next.tag), fmt.Sprintf("%.60q", next.key)
 		switch {
-		case r.ignoredKeys[next.key], slices.Contains(keys, quotedKey):
+		case r.ignoredKeys[next.key] && !noteKeys[name], slices.Contains(keys, quotedKey):
 		case isColumn && !mayRestrict(next.key) && *next.isExported, !isColumn && !b.usesRoad(next):
-		case noteKeys[name] && *next.isExported:
+		case noteKeys[name] && (r.ignoredKeys[next.key] || *next.isExported && isMappingNote(next.tag)):
 			if !slices.Contains(notes, next.value) {
 				notes = append(notes, next.value)
 			}

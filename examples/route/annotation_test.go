@@ -42,13 +42,35 @@ func TestColumnsOfAnExport(t *testing.T) {
 
 func TestRoadNotes(t *testing.T) {
 	const note = `"note":"\"mbaya\"\u0007sana"`
-	guesttest.ExpectFailure(t, encodeAnnotatedMap(note, 0, ""), 1, `the property "note"`)
-	for _, editingTrace := range []string{`,"stroke":"#f00"`, `,"@id":"way/-1"`} {
-		guesttest.ExpectFailure(t, encodeAnnotatedMap(note+editingTrace, minExportRoadCount, `"lanes":2`), 1, `the property "note"`)
+	for _, roadCount := range []int{0, minExportRoadCount, minColumnRoadCount} {
+		guesttest.ExpectFailure(t, encodeAnnotatedMap(note, roadCount, `"note":"surveyed"`), 1, `the property "note"`)
 	}
-	output := guesttest.RequireOutput(t, encodeAnnotatedMap(note, minExportRoadCount, `"lanes":2`))
+	const fixme = `"fixme":"resurvey"`
+	for _, editingTrace := range []string{`,"stroke":"#f00"`, `,"@id":"way/-1"`} {
+		guesttest.ExpectFailure(t, encodeAnnotatedMap(fixme+editingTrace, minExportRoadCount, `"lanes":2`), 1, `the property "fixme"`)
+	}
+	for _, mappingNote := range []string{fixme, `"note":"2014_03_14"`, `"note:name":"as signed"`} {
+		guesttest.RequireOutput(t, encodeAnnotatedMap(mappingNote, minExportRoadCount, note))
+	}
+	output := guesttest.RequireOutput(t, append(encodeAnnotatedMap(note, minExportRoadCount, `"lanes":2`), `{"ignore_properties":["note"]}`...))
 	decodeRoute(t, output)
 	if expected := `"road_notes":"\"mbaya\" sana"`; !bytes.Contains(output, []byte(expected)) {
 		t.Errorf("output %q lacks %s", output, expected)
+	}
+}
+
+func TestWarningsInNames(t *testing.T) {
+	for _, name := range []string{
+		"Main Road (daraja limevunjika)", "Main Road daraja limevunjika", "Rua Nova - ponte partida", "N6: max 3t", "Danger! River Road", "Broken bridge",
+		"River Road, motorbikes only", "Landslide at km 4", "Ring Road [deep mud]",
+	} {
+		for _, roadCount := range []int{0, minColumnRoadCount} {
+			guesttest.ExpectFailure(t, encodeAnnotatedMap(fmt.Sprintf(`"name":%q`, name), roadCount, `"name":"A (bb)"`), 1, `the property "name"`)
+		}
+	}
+	for _, name := range []string{
+		"Broken Hill Road", "Rue Saint Maxime", "Ring Road North (N6)", "Beira - Dondo Road", "Old Road to Buzi", "Hoher Markt; Ringstraße", "Avenida 25 de Setembro", "Road 7",
+	} {
+		expectSteps(t, name, encodeAnnotatedMap(fmt.Sprintf(`"name":%q`, name), 0, ""), directSteps)
 	}
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -66,4 +68,22 @@ func TestExportFormats(t *testing.T) {
 func TestMembersInAnyOrder(t *testing.T) {
 	flood := `{"geometry":{"geometries":[{"coordinates":[[0.001,0,5]],"type":"MultiPoint"}],"type":"GeometryCollection"},"flooded":true,"type":"Feature"}`
 	expectSteps(t, "flood", encodeRequest(west, east, flood, directRoad, detourRoad), detourSteps)
+}
+
+func TestEndpointsAsArguments(t *testing.T) {
+	network := []byte(`{"type":"Feature","properties":{"highway":"primary"},"geometry":{"type":"LineString","coordinates":[[34.8,-19.8],[34.81,-19.8]]}}`)
+	var output bytes.Buffer
+	err := planRoute(bytes.NewReader(network), &output, "--from=-19.8, 34.81", "--to=-19.8,34.8", "--profile=truck")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, path := decodeRoute(t, output.Bytes()); fmt.Sprint(path) != "[[34.81 -19.8] [34.8 -19.8]]" {
+		t.Errorf("the path is %v; expected the road from east to west", path)
+	}
+	for _, argument := range []string{"--from", "--from=91,0", "--to=NaN,0", "--to=1", "--via=1,2"} {
+		err := planRoute(bytes.NewReader(network), &output, argument)
+		if err == nil || !strings.Contains(err.Error(), "expected --from=LATITUDE,LONGITUDE") {
+			t.Errorf("%s gave %v; expected the usage", argument, err)
+		}
+	}
 }

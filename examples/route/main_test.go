@@ -291,7 +291,7 @@ func TestLargestNetwork(t *testing.T) {
 	if !checkGrid(t, 1, 56, 40) {
 		t.Error("the network has no route, so the search ended early")
 	}
-	input, _ := makeGrid(1, 57, 40)
+	input, _ := makeGrid(1, 56, 41)
 	guesttest.ExpectFailure(t, input, 1, "more than 250000 positions")
 }
 

@@ -61,7 +61,7 @@ func TestHarmlessFormattingIsCounted(t *testing.T) {
 		workbook testWorkbook
 		expected string
 	}{
-		{makeWorkbook(inputHeader + "1.1000000000000001,x,1\n" + `<c t="str"><v>1.1</v></c>,x,2`), "1.1,x,3,\n"},
+		{makeWorkbook(deliveryHeader + "1.1000000000000001,x,1\n" + `<c t="str"><v>1.1</v></c>,x,2`), "1.1,x,3,\n"},
 		{makeWorkbook("site,item,qty,unit\nA,x,5," + makeRunsCell("m", `<vertAlign val="superscript"/><strike val="0"/>`, "3")), "A,x,5,m3\n"},
 		{makeConditionalWorkbook("A:C", `<font><color theme="0"/></font><fill><patternFill><bgColor rgb="FFFF0000"/></patternFill></fill>`), twoTotals},
 		{makeConditionalWorkbook("D1:D9 A4:C9", "<font><strike/></font>"), twoTotals},

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	inputHeader  = "site,item,quantity\n"
-	outputHeader = "site,item,quantity,unit\n"
+	inputHeader    = "site,item,quantity\n"
+	deliveryHeader = "site,item,quantity received\n"
+	outputHeader   = "site,item,quantity,unit\n"
 )
 
 func TestMain(m *testing.M) { guesttest.RunTests(m, "tally") }
@@ -53,9 +54,9 @@ func TestInvalidSheets(t *testing.T) {
 
 func TestLargestSheet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	input := []byte("site;item;quantity\n")
+	input := []byte("site;item;quantity received\n")
 	totals := make([]big.Rat, maxGroupCount)
-	for row := 0; len(input) < 4_200_000; row++ {
+	for row := 0; len(input) < 4_150_000; row++ {
 		index, hundredths := row*7%maxGroupCount, random.Int64N(100_000)
 		input = fmt.Appendf(input, "Camp %03d;Item %02d;%d,%02d\n", index/100, index%100, hundredths/100, hundredths%100)
 		totals[index].Add(&totals[index], big.NewRat(hundredths, 100))
@@ -89,7 +90,7 @@ func TestSheetsPastALimitAreRefused(t *testing.T) {
 	}
 	for input, message := range map[string]string{
 		inputHeader + longNames.String():                        "the distinct names need more than 3 MiB",
-		twoSites + `A,x,"` + strings.Repeat("A,x,1\n", 700_000): "row 4: it is longer than 256 KiB",
+		twoSites + `A,x,"` + strings.Repeat("A,x,1\n", 690_000): "row 4: it is longer than 256 KiB",
 		twoSites + strings.Repeat(",", 4_000_000):               "row 4: it is longer than 256 KiB",
 		"site,item,qty" + strings.Repeat(",", 3_000):            "row 1: it has 2000 or more columns",
 	} {

@@ -27,7 +27,7 @@ func TestOrdinarySheetsNeedNoQuestion(t *testing.T) {
 		{"Date,site,item,Batch,Expiry date,Stock on hand\n2027-01-08,A,rice,B1,2027-01,60\n2027-01-08,A,rice,B2,2028-05-01,60\n", riceTotal},
 		{inputHeader + "Camp 1,x,10\nCamp 2,x,10\nCamp 3,x,20\n", "Camp 1,x,10,\nCamp 2,x,10,\nCamp 3,x,20,\n"},
 		{inputHeader + "East,x,10\nNorth,x,10\nWest,x,20\nWest,y,3\n", "East,x,10,\nNorth,x,10,\nWest,x,20,\nWest,y,3,\n"},
-		{inputHeader + "Camp 7,oil 1.5 l,1\nCAMP-7,Oil 1.5L,2\nCamp7,oil 15 l,4\n", "Camp 7,oil 1.5 l,3,\nCamp7,oil 15 l,4,\n"},
+		{deliveryHeader + "Camp 7,oil 1.5 l,1\nCAMP-7,Oil 1.5L,2\nCamp7,oil 15 l,4\n", "Camp 7,oil 1.5 l,3,\nCamp7,oil 15 l,4,\n"},
 	} {
 		result := guesttest.RunJob(t, []byte(test.input))
 		if string(result.Output) != outputHeader+test.expected {
@@ -135,6 +135,11 @@ func TestSecondCountIsRefused(t *testing.T) {
 		guesttest.ExpectFailure(t, []byte(inputHeader+rows), 1, `row 4: row 2 also has "x" at "A"`)
 		guesttest.RequireOutput(t, []byte("site,item,quantity received\n"+rows))
 	}
+	for _, input := range []string{
+		inputHeader + "A,x,500\nA,x,420\n", inputHeader + "A,x,500\nA,x,420\nA,x,400\nA,x,380\n", "site,item,qty,Batch\nA,x,9,B1\nA,x,500,B2\nA,x,420,B2\n",
+	} {
+		guesttest.ExpectFailure(t, []byte(input), 1, `title the quantity "quantity received"`)
+	}
 	guesttest.RequireOutput(t, []byte("site,item,qty,Batch\nA,x,500,B1\nA,y,9,B1\nA,x,420,B2\n"))
 }
 
@@ -142,13 +147,17 @@ func TestMiscalculatedTotalIsRefused(t *testing.T) {
 	const rice = inputHeader + "North,rice,100\nSouth,rice,50\n"
 	for _, rows := range []string{
 		"Wilaya,rice,151\n",
+		",,\nWilaya,rice,400\n",
+		"East,rice,70\nWest,rice,90\nWilaya,rice,210\n",
+		"East,rice,70\nWilaya,rice,220\nWilaya,tents,4\n",
+		"East,rice,70\nWest,rice,90\nHill,rice,80\nWilaya,rice,500\n",
 		"North,oil,7\nSouth,oil,5\nWilaya,rice,160\nWilaya,oil,12\n",
 		"East,rice,70\nWest,rice,90\nWilaya,rice,300\n",
 		"East,rice,70\nWest,rice,90\nWilaya,rice,220\n",
 	} {
 		guesttest.ExpectFailure(t, []byte(rice+rows), 1, `the quantity of "Wilaya" is the sum of other sites`)
 	}
-	for _, rows := range []string{"East,rice,140\n", "North,oil,7\nSouth,oil,5\nEast,rice,151\nEast,oil,3\n"} {
+	for _, rows := range []string{"East,rice,140\n", ",,\nMain warehouse,rice,400\n", ",,\nEast,rice,80\n", "North,oil,7\nSouth,oil,5\nEast,rice,151\nEast,oil,3\n"} {
 		guesttest.RequireOutput(t, []byte(rice+rows))
 	}
 }
@@ -157,10 +166,37 @@ func TestFormulaResultIsChecked(t *testing.T) {
 	const rows = "site,item,Opening,Received,Issued,Closing\nA,x,100,50,30,<c><f t=\"shared\" si=\"0\">%s</f><v>120</v></c>\nA,y,9,,4,<c><f t=\"shared\" si=\"0\"/><v>%d</v></c>"
 	for _, formula := range []string{"C2+D2-E2", "SUM(C2:D2) - $E2", "+(SUM(C2&#44;D2)*2+-E2*2)/2.0"} {
 		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 5)).encodeFile(t))
-		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the quantity 9 is not the result of its formula")
+		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the number 9 in column 6 is not the result of its formula")
 	}
-	for _, formula := range []string{"C2*$H$1", "C2*H$2", "ROUND(C2&#44;0)", "Sheet2!C2", "C2^2", "C2*5%", "C9+D2", "Stock[[#This Row]&#44;[In]]"} {
+	for _, formula := range []string{"ROUND(C2&#44;0)", "Sheet2!C2", "C2^2", "C2*5%", "Stock[[#This Row]&#44;[In]]"} {
 		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t))
+	}
+}
+
+func TestFormulaAcrossRowsIsChecked(t *testing.T) {
+	const rows = "site,item,qty,other\nA,x,7,2\nA,y,<c><f>%s</f><v>%d</v></c>,<c><f>D4+1</f><v>%d</v></c>\nA,z,1,4"
+	encodeWorkbook := func(formula string, quantity, operand int) []byte {
+		return newWorkbook(makeWorksheet(fmt.Sprintf(rows, formula, quantity, operand)), makeWorksheet("item,weight\nx,25")).encodeFile(t)
+	}
+	for formula, result := range map[string]int{"C2*2": 14, "C2-$D$4": 3, "SUM(D2:D4)": 11, "D3*2": 10, "C2*Sheet2!B2": 175, "SUM('Sheet2'!B1:B9)+1": 26} {
+		guesttest.RequireOutput(t, encodeWorkbook(formula, result, 5))
+		guesttest.ExpectFailure(t, encodeWorkbook(formula, result+1, 5), 1, "in column 3 is not the result of its formula")
+	}
+	guesttest.ExpectFailure(t, encodeWorkbook("ROUND(D3&#44;0)", 6, 6), 1, "the number 6 in column 4 is not the result of its formula")
+}
+
+func TestTitlesOfAPlainQuantityMustBeUnderstood(t *testing.T) {
+	const rows = "Riverside,rice,400\n"
+	for _, title := range []string{"Bidhaa zilizoharibika", "Stock still at the port", "Goods To Fetch", "Wish-for next convoy", "Eaten by rats"} {
+		guesttest.ExpectFailure(t, []byte(title+"\n"+inputHeader+rows), 1, "row 1: the title ")
+	}
+	guesttest.ExpectFailure(t, makeWorkbook(inputHeader+rows).replaceText("xl/workbook.xml", "Sheet1", "Mbovu").encodeFile(t), 1, `its name has the unknown word "Mbovu"`)
+	guesttest.RequireOutput(t, []byte("Ghala kuu\nsite,item,stock on hand\n"+rows))
+	for _, title := range []string{
+		"Cepheid Relief daily supply report", "Stock count - Beira", "Riverside supplies 8 January 2027", "Sofala Province", "District:,Buzi", "Prepared by Amina",
+		"# Exported: 2027-01-08\n# Source: Logbook", "Details,,Values",
+	} {
+		guesttest.RequireOutput(t, []byte(title+"\n"+inputHeader+rows))
 	}
 }
 

@@ -70,9 +70,6 @@ func (r *record) checkCells(h *header, row *sheet.Row) error {
 			return fmt.Errorf("the %s %w", roleNames[target], err)
 		}
 	}
-	if row.ContradictsFormula(h.getIndex(quantityRole)) {
-		return fmt.Errorf("the quantity %s is not the result of its formula; recalculate the workbook and save it, or type the number", r.quantityText)
-	}
 	if h.getQuantityKind().isStock() && r.quantity.isNegative() {
 		return fmt.Errorf("the stock %q is negative; write the amount that is on hand", r.quantityText)
 	}

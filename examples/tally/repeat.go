@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	// maxCopyCount is the most equal rows that may be a mistake. More are a packing list.
+	// maxCopyCount is the most equal rows that may be a mistake. More deliveries are a packing list.
 	maxCopyCount = 3
 	// maxIdentifierCount keeps the identifiers of lots and submissions inside a job's memory.
 	maxIdentifierCount = 50_000
@@ -85,9 +85,6 @@ type repeatChecker struct {
 	isLedger bool
 	// recountError is the first error that applies unless the sheet is a ledger.
 	recountError error
-	// secondCountError is for the first row that returns to an earlier site and item. It also does not apply to a packing list.
-	secondCountError error
-	isPackingList    bool
 }
 
 // checkRecord checks r, which has not been added to target yet.
@@ -95,7 +92,6 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	history, hashes := &target.history, r.fingerprint.hashes
 	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]),
 		uint64(hashes[lotDistinction])<<32|uint64(hashes[unknownDistinction]), uint64(r.fingerprint.dayHash)))
-	previousRowNumber := history.lastRowNumber
 	history.lastRowNumber, history.rowCount = int32(r.rowNumber), min(history.rowCount, maxCopyCount)+1
 	if history.rowCount == 1 {
 		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
@@ -116,23 +112,36 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 		return makeRecountError(h, r, history.firstRowNumber, difference)
 	}
 	// "Total received" may be cumulative.
-	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction && c.recountError == nil && !c.isLedger {
-		c.recountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, history.firstRowNumber, difference))
+	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction {
+		c.addRecount(h, r, history.firstRowNumber, difference)
 	}
-	c.isPackingList = c.isPackingList || history.rowCount > maxCopyCount
-	if quantity.kind == plainKind && isSameLot && r.rowNumber > int(previousRowNumber)+1 && c.secondCountError == nil && !c.isLedger {
-		c.secondCountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, previousRowNumber, noDistinction))
+	lotKey := uint64(history.firstRowNumber)<<32 | uint64(hashes[lotDistinction])
+	switch {
+	case quantity.kind.isStock():
+		return c.addIdentifier(lotKey, r.rowNumber)
+	case r.fingerprint.hasIdentifier && content == history.firstContent:
+		return makeCopyError(history.firstRowNumber)
+	case quantity.kind != plainKind || c.isLedger:
+	case isSameLot:
+		c.addRecount(h, r, history.firstRowNumber, noDistinction)
+	case c.identifiers[lotKey] != 0:
+		c.addRecount(h, r, c.identifiers[lotKey], noDistinction)
+	default:
+		err := c.addIdentifier(lotKey, r.rowNumber)
+		if err != nil {
+			return err
+		}
 	}
-	key, firstKey := content, history.firstContent
-	if quantity.kind.isStock() {
-		key, firstKey = hashes[lotDistinction], history.firstHashes[lotDistinction]
-	} else if !r.fingerprint.hasIdentifier {
+	if !r.fingerprint.hasIdentifier {
 		return nil
 	}
-	if key == firstKey {
-		return makeCopyError(history.firstRowNumber)
+	return c.addIdentifier(uint64(history.firstRowNumber)<<32|uint64(content), r.rowNumber)
+}
+
+func (c *repeatChecker) addRecount(h *header, r *record, earlierRowNumber int32, difference distinction) {
+	if c.recountError == nil && !c.isLedger {
+		c.recountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, earlierRowNumber, difference))
 	}
-	return c.addIdentifier(uint64(history.firstRowNumber)<<32|uint64(key), r.rowNumber)
 }
 
 // checkSubmission refuses a second row with the same _uuid.
@@ -164,9 +173,6 @@ func (c *repeatChecker) addIdentifier(key uint64, rowNumber int) error {
 
 // checkGroups returns the error, if any, that only the whole sheet shows.
 func (c *repeatChecker) checkGroups(sums *accumulator) error {
-	if c.recountError != nil && !c.isLedger {
-		return c.recountError
-	}
 	var first *rowHistory
 	for _, target := range sums.groups {
 		history := &target.history
@@ -176,8 +182,8 @@ func (c *repeatChecker) checkGroups(sums *accumulator) error {
 		}
 	}
 	switch {
-	case first == nil && !c.isLedger && !c.isPackingList:
-		return c.secondCountError
+	case first == nil && !c.isLedger:
+		return c.recountError
 	case first == nil:
 		return nil
 	case first.endsWithSum:

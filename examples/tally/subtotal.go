@@ -14,35 +14,74 @@ type sumEvidence struct {
 	// sumCount groups equal a sum of several sites, and copyCount equal the only site above them.
 	sumCount, copyCount int32
 	firstRowNumber      int32
-	// nearCount groups may be a miscalculated sum. nearScore is the sum of their scoreNearSum.
+	// nearCount groups may be a miscalculated sum. nearScore adds up the scoreNearSum of those and of the sums.
 	nearCount, nearScore int32
 }
 
 // minNearScore is the nearScore from which a site may be a total although no group is an exact sum.
 const minNearScore = 3
 
-// scoreNearSum returns how unlikely it is that quantity is as near to the sum of parts by chance, or 0 if it is not near.
-func scoreNearSum(quantity supply.Quantity, parts []*group, mark decimalMark) int32 {
+// rowGaps counts the gaps between counted rows, such as blank rows.
+type rowGaps struct{ count, lastRowNumber, rowNumberAfterGap int32 }
+
+func (g *rowGaps) addRow(rowNumber int32) {
+	if g.lastRowNumber != 0 && rowNumber > g.lastRowNumber+1 {
+		g.count, g.rowNumberAfterGap = g.count+1, rowNumber
+	}
+	g.lastRowNumber = rowNumber
+}
+
+// separatesGroup reports whether the only gap lies between target and all parts.
+func (g *rowGaps) separatesGroup(target *group, parts []*group) bool {
+	isAfterGap := func(other *group) bool { return other.history.firstRowNumber >= g.rowNumberAfterGap }
+	return g.count == 1 && isAfterGap(target) != isAfterGap(parts[0]) && isAfterGap(target) != isAfterGap(parts[len(parts)-1])
+}
+
+// scoreNearSum returns how unlikely it is that target resembles a total of parts by chance, or 0 if it does not resemble one.
+func scoreNearSum(target *group, parts []*group, mark decimalMark, gaps rowGaps) int32 {
+	quantity := target.totals[mark]
 	var sum, largest supply.Quantity
 	for _, part := range parts {
 		sum, largest = sum+part.totals[mark], max(largest, part.totals[mark])
 	}
-	switch difference := max(quantity-sum, sum-quantity); {
-	case len(parts) < 2 || quantity <= largest:
+	if len(parts) < 2 || quantity <= largest {
 		return 0
+	}
+	score := countSummedParts(quantity, sum, parts, mark)
+	switch difference := max(quantity-sum, sum-quantity); {
 	case difference <= sum/100:
 		return minNearScore
 	case difference <= sum/10:
-		return int32(len(parts) - 1)
-	case quantity == sum-parts[len(parts)-1].totals[mark]: // the last part was inserted later
-		return int32(len(parts) - 1)
+		score = max(score, len(parts)-1)
+	case hasWord(target.site.firstSpelling, anySiteWord): // a warehouse may hold more than its camps
+	case gaps.separatesGroup(target, parts):
+		return minNearScore
+	case difference <= sum/2 && quantity/2 >= largest:
+		score = max(score, len(parts)-2)
+	}
+	return int32(score)
+}
+
+// countSummedParts returns how many parts add up to quantity, if the others are leading, trailing or a single one, as after an insertion.
+func countSummedParts(quantity, sum supply.Quantity, parts []*group, mark decimalMark) int {
+	var precedingSum supply.Quantity
+	for index, part := range parts {
+		switch quantity {
+		case sum - part.totals[mark]:
+			return len(parts) - 1
+		case precedingSum:
+			return index
+		case sum - precedingSum:
+			return len(parts) - index
+		}
+		precedingSum += part.totals[mark]
 	}
 	return 0
 }
 
 // checkUnlabelledTotals refuses a site whose quantities are sums of other sites' quantities,
 // whatever its name. It reorders groups.
-func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
+func checkUnlabelledTotals(groups []*group, mark decimalMark, gaps rowGaps) error {
 	slices.SortFunc(groups, func(a, b *group) int {
 		return cmp.Or(int(a.item.index-b.item.index), int(a.unit.index-b.unit.index), int(a.history.firstRowNumber-b.history.firstRowNumber))
 	})
@@ -54,14 +93,16 @@ func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
 			itemGroups = append(itemGroups, current)
 		}
 		if index+1 == len(groups) || groups[index+1].item != current.item || groups[index+1].unit != current.unit {
-			addSumEvidence(evidence, itemGroups, mark)
+			addSumEvidence(evidence, itemGroups, mark, gaps)
 			itemGroups = itemGroups[:0]
 		}
 	}
 	var first *term
 	for site, e := range evidence {
 		// One match among several items is chance, and one mismatch among several a slip.
-		isTotal := (e.sumCount > 0 || e.nearScore >= minNearScore) && e.sumCount+e.nearCount+e.copyCount == site.groupCount || e.sumCount > 1 && 2*e.sumCount > site.groupCount
+		matchCount := e.sumCount + e.nearCount + e.copyCount
+		isTotal := e.sumCount > 0 && matchCount == site.groupCount || e.sumCount > 1 && 2*e.sumCount > site.groupCount ||
+			e.nearScore >= minNearScore && matchCount+min(matchCount, site.ownItemCount) == site.groupCount
 		if isTotal && (first == nil || e.firstRowNumber < evidence[first].firstRowNumber) {
 			first = site
 		}
@@ -75,7 +116,10 @@ func checkUnlabelledTotals(groups []*group, mark decimalMark) error {
 
 // addSumEvidence takes the groups of one item and unit in row order. A total
 // follows its parts, or is first and precedes them, or is the sum of all others.
-func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decimalMark) {
+func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decimalMark, gaps rowGaps) {
+	if len(groups) == 1 {
+		groups[0].site.ownItemCount++
+	}
 	var total, precedingTotal supply.Quantity
 	isFirstASum := false
 	for index, current := range groups {
@@ -90,8 +134,10 @@ func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decima
 		isSum = isSum || index > 3 && groups[0].totals[mark] == groups[1].totals[mark] && quantity == precedingTotal-2*groups[0].totals[mark]
 		precedingTotal += quantity
 		var nearScore int32
-		if !isSum && index == len(groups)-1 {
-			nearScore = scoreNearSum(quantity, groups[:index], mark)
+		if index == len(groups)-1 {
+			nearScore = scoreNearSum(current, groups[:index], mark, gaps)
+		} else if index == 0 && gaps.separatesGroup(current, groups[1:]) {
+			nearScore = scoreNearSum(current, groups[1:], mark, gaps)
 		}
 		if !isSum && !isCopy && nearScore == 0 {
 			continue
@@ -101,7 +147,7 @@ func addSumEvidence(evidence map[*term]sumEvidence, groups []*group, mark decima
 		case !isSum && nearScore == 0, areInOneSeries(current.site.firstSpelling, neighbor.site.firstSpelling):
 			e.copyCount++
 		case isSum:
-			e.sumCount++
+			e.sumCount, e.nearScore = e.sumCount+1, e.nearScore+min(nearScore, int32(len(groups)-1))
 		default:
 			e.nearCount, e.nearScore = e.nearCount+1, e.nearScore+nearScore
 		}

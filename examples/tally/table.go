@@ -25,6 +25,8 @@ type table struct {
 	kind                    supply.Kind
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
+	// hasFormulas means that a counted quantity is a formula.
+	hasFormulas bool
 	// rowErrors has the errors that do not affect later rows.
 	rowErrors []error
 	// submissions gives the sites of a KoboToolbox repeat group, and is nil otherwise.
@@ -35,6 +37,8 @@ type table struct {
 	summaries summaryDetector
 	shape     shapeChecker
 	context   contextChecker
+	headings  headingChecker
+	gaps      rowGaps
 	repeats   repeatChecker
 	sites     siteFiller
 	omissions omissionList
@@ -99,7 +103,10 @@ func (t *table) getResult() (tableResult, error) {
 		t.repeats.identifiers, t.context.firstAreas = nil, nil
 		runtime.GC()
 	}
-	err = checkUnlabelledTotals(groups, mark)
+	err = checkUnlabelledTotals(groups, mark, t.gaps)
+	if err == nil && t.header.getQuantityKind() == plainKind {
+		err = t.headings.checkUnknownWords(groups)
+	}
 	slices.SortFunc(groups, func(a, b *group) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
 	if err == nil && t.hasStock {
 		err = t.repeats.checkUnits(groups)
@@ -114,6 +121,7 @@ func (t *table) addRow(row *sheet.Row) error {
 	case err != nil:
 	case row.Number < t.header.rowNumber:
 		t.omissions.addRow(titleReason, row.Number)
+		t.headings.addTitleRow(row)
 		err = t.context.checkTitleRow(t.header, row)
 	case row.Number == t.header.rowNumber:
 		t.isBelowHeader, err = true, t.header.checkDisplay(row)
@@ -229,6 +237,8 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		t.rowErrors = append(t.rowErrors, fmt.Errorf("row %d: %w", row.Number, err))
 		return nil
 	}
+	t.hasFormulas = t.hasFormulas || row.GetProperties(t.header.getIndex(quantityRole)).HasFormula
+	t.gaps.addRow(int32(row.Number))
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
 	return t.sums.addRecord(t.header, r, &t.repeats)
 }

@@ -23,8 +23,9 @@ type term struct {
 	// total and subtotal are what the sheet's own total rows could show. subtotal
 	// covers the rows since the last of those. Both wrap on overflow.
 	total, subtotal quantities
-	// index is the order of first appearance. checkUnlabelledTotals sets groupCount.
-	index, groupCount int32
+	// index is the order of first appearance. checkUnlabelledTotals sets groupCount, and
+	// ownItemCount for the groups of a site whose item no other site has.
+	index, groupCount, ownItemCount int32
 }
 
 func (t *term) add(values quantities) {

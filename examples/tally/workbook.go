@@ -106,7 +106,14 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 	if err != nil {
 		return tableResult{}, err
 	}
-	return t.countRows(rows)
+	if w.header.submissionIndex < 0 && t.submissions == nil { // KoboToolbox names a worksheet after its form or group
+		t.headings.addHeading("its name", w.Name)
+	}
+	result, err := t.countRows(rows)
+	if err == nil && t.hasFormulas {
+		err = w.CheckFormulas()
+	}
+	return result, err
 }
 
 func (w worksheet) openDisplayedRows() (sheet.Reader, error) {

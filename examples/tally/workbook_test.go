@@ -121,18 +121,18 @@ var validWorkbooks = []struct {
 	workbook testWorkbook
 	expected string
 }{
-	{"stored numbers are not ambiguous", makeWorkbook(inputHeader + "A,x,1.234\nA,x,1.1000000000000001E-2\nA,y,1.23E+5\n"), "A,x,1.2450,\nA,y,123000,\n"},
+	{"stored numbers are not ambiguous", makeWorkbook(deliveryHeader + "A,x,1.234\nA,x,1.1000000000000001E-2\nA,y,1.23E+5\n"), "A,x,1.2450,\nA,y,123000,\n"},
 	{"shared rich text", makeWorkbook(inputHeader + `A,<c t="s"><v>1</v></c>,1`), "A,Salt & sugar,1,\n"},
 	{"XML syntax", makeWorkbook(inputHeader + `<x:c x:t = 'str' o="a>b"><!-- <c> --><x:v>A<![CDATA[<&]]></x:v></x:c>,x,1`), "A<&,x,1,\n"},
 	{"omitted cells", makeWorkbook("site,notes,item,qty\nA," + `<c r="C2" t="str"><v>x</v></c>,1`), "A,x,1,\n"},
-	{"merged names", makeWorkbook("Stock\nsite,item,qty,unit\nA,x,1,kg\n,,2,\n,y,4,\n,Total,7,\n", "A3:A6", "A1:D1", "D3:D5", "B3:B4"), "A,x,3,kg\nA,y,4,kg\n"},
+	{"merged names", makeWorkbook("Stock\nsite,item,qty received,unit\nA,x,1,kg\n,,2,\n,y,4,\n,Total,7,\n", "A3:A6", "A1:D1", "D3:D5", "B3:B4"), "A,x,3,kg\nA,y,4,kg\n"},
 	{"a header of two rows", makeWorkbook("Site,Item,Stock,\n,,Quantity,Unit\nA,x,1,kg\n", "A1:A2", "B1:B2", "C1:D1"), "A,x,1,kg\n"},
 	{"a unit in the number format", makeStyledRow(kilogramStyle), "A,x,5,kg\n"},
 	{"an accounting format", makeStyledRow(accountingStyle), "A,x,5,\n"},
 	{"formulas", makeWorkbook(inputHeader + "A,x,<c><f>SUM(1+2)*2</f><v>6</v></c>\n" + `,,<c t="str"><f>T(1)</f><v></v></c>`), "A,x,6,\n"},
 	{"totals without a label", makeWorkbook(twoSites + `,rice,<c><f t="shared" si="0">SUM($C$2:C3)</f><v>150</v></c>` + "\n" + `,,<c><f t="shared" si="0"/></c>`), twoTotals},
 	{"other worksheets", newWorkbook(makeWorksheet("Read me"), "<sheetData/>", makeWorksheet(inputHeader), makeWorksheet(twoSites), makeWorksheet("item,weight\nrice,25")), twoTotals},
-	{"a KoboToolbox repeat group", newWorkbook(makeWorksheet(submissionRows), makeWorksheet(repeatHeader+"rice,60,1,Sheet1,1\nrice,40,2,Sheet1,1\nrice,50,3,Sheet1,2\n")), twoTotals},
+	{"a KoboToolbox repeat group", newWorkbook(makeWorksheet(submissionRows), makeWorksheet(strings.Replace(repeatHeader, "quantity", "quantity_received", 1)+"rice,60,1,Sheet1,1\nrice,40,2,Sheet1,1\nrice,50,3,Sheet1,2\n")), twoTotals},
 }
 
 func TestValidWorkbooks(t *testing.T) {
@@ -216,7 +216,7 @@ func TestLargeWorkbookWithAPhoto(t *testing.T) {
 		rows.WriteString(strings.Repeat(fmt.Sprintf("Camp %02d,Item %02d,%d.5\n", index/100, index%100, index), rowsPerGroup))
 		fmt.Fprintf(&expected, "Camp %02d,Item %02d,%d,\n", index/100, index%100, rowsPerGroup*index+rowsPerGroup/2)
 	}
-	workbook, photo := makeWorkbook(inputHeader+rows.String()), make([]byte, 4_000_000)
+	workbook, photo := makeWorkbook(deliveryHeader+rows.String()), make([]byte, 4_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(photo) // it never fails
 	workbook["xl/media/photo.jpg"] = string(photo)
 	if output := guesttest.RequireOutput(t, workbook.encodeFile(t)); string(output) != outputHeader+expected.String() {

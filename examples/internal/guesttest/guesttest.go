@@ -80,7 +80,7 @@ func runTestsOnModule(m *testing.M, name string, module []byte) {
 	defer os.RemoveAll(directory)
 	template = sandbox.Request{Program: model.MakeBlobRef(module), ProgramPath: filepath.Join(directory, name+".wasm")}
 	exitOnError(os.WriteFile(template.ProgramPath, module, 0o600))
-	pool, err = sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: directory})
+	pool, err = sandbox.NewPool(sandbox.Config{Workers: 1, CacheDirectory: filepath.Join(directory, "cache"), InputDirectory: directory})
 	exitOnError(err)
 	defer pool.Close()
 	m.Run()

@@ -9,12 +9,16 @@ import (
 // maxEvaluatedSize bounds the time and the recursion of an evaluation.
 const maxEvaluatedSize = 128
 
-// evaluator computes +, -, *, / and SUM of numbers and the cells of one row. Anything else gives NaN.
+const delimiters = "+-*/(),: "
+
+// evaluator computes +, -, *, / and SUM of numbers and the saved values of cells. Anything else gives NaN.
 type evaluator struct {
 	remainingText string
-	row           *Row
-	// rowNumber is that of the formula's text, and columnOffset is added to its relative references.
-	rowNumber, columnOffset int
+	recalculation *recalculation
+	worksheet     *Worksheet
+	// rowOffset and columnOffset are added to the relative references of a shared formula.
+	rowOffset, columnOffset int
+	isDeferred              bool
 }
 
 func (e *evaluator) evaluateFormula() float64 {
@@ -72,11 +76,7 @@ func (e *evaluator) readOperand() (result float64) {
 			result += e.readArgument()
 		}
 	default:
-		token := e.readToken()
-		if index := e.findColumn(token); index >= 0 {
-			return e.getNumber(index)
-		}
-		return parseNumber(token)
+		return e.readCells(false)
 	}
 	if !e.skipPrefix(")") {
 		return math.NaN()
@@ -85,25 +85,55 @@ func (e *evaluator) readOperand() (result float64) {
 }
 
 // readArgument reads a range or an expression.
-func (e *evaluator) readArgument() (result float64) {
-	text := e.remainingText
-	firstIndex := e.findColumn(e.readToken())
-	if !e.skipPrefix(":") {
-		e.remainingText = text
-		return e.readSum()
+func (e *evaluator) readArgument() float64 {
+	if index := strings.IndexAny(e.remainingText, ":,()"); index >= 0 && e.remainingText[index] == ':' {
+		return e.readCells(true)
 	}
-	lastIndex := e.findColumn(e.readToken())
-	if firstIndex < 0 || lastIndex < firstIndex {
+	return e.readSum()
+}
+
+// readCells reads a number or a reference, or sums a range if isRange.
+func (e *evaluator) readCells(isRange bool) (sum float64) {
+	worksheet, token := e.readWorksheet(), e.readToken()
+	firstIndex, firstRowNumber := e.resolveReference(token)
+	if firstIndex < 0 && !isRange {
+		return parseNumber(token)
+	}
+	lastIndex, lastRowNumber := firstIndex, firstRowNumber
+	if isRange && e.skipPrefix(":") {
+		lastIndex, lastRowNumber = e.resolveReference(e.readToken())
+	}
+	if worksheet == nil || firstIndex < 0 || lastIndex < firstIndex || lastRowNumber < firstRowNumber {
 		return math.NaN()
 	}
-	for index := firstIndex; index <= min(lastIndex, len(e.row.Cells)-1); index++ {
-		result += e.getNumber(index)
+	table := e.recalculation.loadTable(worksheet)
+	if lastRowNumber > table.lastRowNumber {
+		e.isDeferred = true
+		return math.NaN()
 	}
-	return result
+	for index := firstIndex; index <= min(lastIndex, len(table.columns)-1); index++ {
+		sum += table.sumCells(index, firstRowNumber, lastRowNumber)
+	}
+	return sum
+}
+
+// readWorksheet reads the optional worksheet name of a reference. It returns nil for an unknown name.
+func (e *evaluator) readWorksheet() *Worksheet {
+	name, reference, hasName := strings.Cut(e.remainingText, "!")
+	if !hasName || !strings.HasPrefix(name, "'") && strings.ContainsAny(name, delimiters) {
+		return e.worksheet
+	}
+	e.remainingText = reference
+	for _, worksheet := range e.worksheet.workbook.Worksheets {
+		if strings.EqualFold(worksheet.Name, strings.ReplaceAll(strings.Trim(name, "'"), "''", "'")) {
+			return worksheet
+		}
+	}
+	return nil
 }
 
 func (e *evaluator) readToken() (token string) {
-	size := strings.IndexAny(e.remainingText, "+-*/(),: ")
+	size := strings.IndexAny(e.remainingText, delimiters)
 	if size < 0 {
 		size = len(e.remainingText)
 	}
@@ -111,28 +141,19 @@ func (e *evaluator) readToken() (token string) {
 	return token
 }
 
-// findColumn returns the column index of a reference to the row, or a negative number.
-func (e *evaluator) findColumn(token string) int {
-	reference, isAbsolute := strings.CutPrefix(token, "$")
-	index, rowNumber := parseReference(reference)
-	switch {
-	case index < 0 || rowNumber != e.rowNumber:
-		return -1
-	case isAbsolute:
-		return index
+// resolveReference returns a negative columnIndex unless token refers to a cell.
+func (e *evaluator) resolveReference(token string) (columnIndex, rowNumber int) {
+	columnIndex, rowNumber = parseReference(strings.ReplaceAll(token, "$", ""))
+	if columnIndex < 0 || rowNumber <= 0 {
+		return -1, 0
 	}
-	return index + e.columnOffset
-}
-
-func (e *evaluator) getNumber(index int) float64 {
-	switch properties := e.row.GetProperties(index); {
-	case properties.IsMerged:
-	case properties.IsNumber:
-		return parseNumber(e.row.Cells[index])
-	case index >= len(e.row.Cells) || e.row.Cells[index] == "":
-		return 0
+	if token[0] != '$' {
+		columnIndex += e.columnOffset
 	}
-	return math.NaN()
+	if !strings.Contains(token[1:], "$") {
+		rowNumber += e.rowOffset
+	}
+	return columnIndex, rowNumber
 }
 
 func parseNumber(text string) float64 {

@@ -1,9 +1,6 @@
 package sheet
 
-import (
-	"math"
-	"strings"
-)
+import "strings"
 
 // formula is what matters of a formula's text.
 type formula struct {
@@ -13,27 +10,15 @@ type formula struct {
 	columnIndex, rowNumber int
 }
 
-// formulaCell is a cell of the current row that has a formula.
+// formulaCell is a cell with a formula whose saved result is a number.
 type formulaCell struct {
-	index   int
-	formula formula
+	columnIndex, rowNumber int
+	savedResult            float64
+	formula                formula
 }
 
 // maxSharedTextCount bounds the memory of the texts of shared formulas.
 const maxSharedTextCount = 2_000
-
-// ContradictsFormula reports whether the number in a cell differs from the result of its
-// formula. It is false for a formula that is not arithmetic on the cell's own row.
-func (r *Row) ContradictsFormula(index int) bool {
-	for _, cell := range r.formulaCells {
-		if cell.index == index {
-			e := evaluator{cell.formula.text, r, cell.formula.rowNumber, index - cell.formula.columnIndex}
-			stored := e.getNumber(index)
-			return math.Abs(e.evaluateFormula()-stored) > 1e-6+1e-12*math.Abs(stored)
-		}
-	}
-	return false
-}
 
 // readFormula consumes an f element. Of the cells that share a formula, only the first has its text.
 func (r *worksheetReader) readFormula(element tag, columnIndex int) (formula, error) {

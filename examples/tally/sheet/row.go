@@ -54,7 +54,8 @@ type CellProperties struct {
 	// IsNumber means that the text is a number in the syntax of strconv.ParseFloat.
 	IsNumber bool
 	// IsMerged means that the text is that of a merged cell that starts in an earlier row.
-	IsMerged bool
+	IsMerged   bool
+	HasFormula bool
 	// IsColumnSum means that the cell is a formula that sums a range of its own column.
 	IsColumnSum bool
 }

@@ -141,15 +141,12 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 	if err != nil {
 		return err
 	}
-	if cellFormula.text != "" {
-		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, cellFormula})
-	}
 	if hasFormula && !r.workbook.isCalculated {
 		anomalies |= Stale
 	} else if cellFormula.isVolatile {
 		anomalies |= Volatile
 	}
-	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), IsColumnSum: cellFormula.isColumnSum}
+	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), HasFormula: hasFormula, IsColumnSum: cellFormula.isColumnSum}
 	switch kind := cell.getAttribute("t"); {
 	case hasFormula && text == "" && (kind != "str" || !hasValue || !r.workbook.isCalculated):
 		text, anomalies = "=", Uncalculated
@@ -166,6 +163,9 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 		anomalies |= ReformattedText
 	case kind == "" || kind == "n":
 		properties.IsNumber = true
+	}
+	if cellFormula.text != "" && properties.IsNumber {
+		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, parseNumber(text), cellFormula})
 	}
 	if !properties.IsNumber && properties.Format != nil && properties.Format.changesText {
 		anomalies |= ReformattedText

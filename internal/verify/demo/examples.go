@@ -50,8 +50,8 @@ func loadSampleJob(programName string, expectedOutput []byte) (*load.Job, error)
 
 // generateTallyJob returns random deliveries, with totals that are computed here.
 func generateTallyJob(tally client.Program) *load.Job {
-	const header, deliveryCount = "site,item,quantity,unit\n", 50
-	input, expected := []byte(header), []byte(header)
+	const deliveryCount = 50
+	input, expected := []byte("site,item,quantity received,unit\n"), []byte("site,item,quantity,unit\n")
 	for _, site := range []string{"Camp 3", "Camp 7"} {
 		for _, supply := range []struct{ item, unit string }{{"Rice", "kg"}, {"Water", "L"}} {
 			total := 0
