@@ -93,7 +93,7 @@ func runCrossedMoves(s *simulation) {
 	smaller, larger := devices[:(len(devices)-1)/2], devices[(len(devices)-1)/2:]
 	s.splitHistory(smaller, larger)
 	cut := slices.Clone(s.linkFaults)
-	snapshotDelay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + 7*phaseDuration}
+	snapshotDelay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + 5*phaseDuration}
 	s.onSend = func(sent sentMessage) {
 		notice, isNotice := sent.message.(*wire.HistoryNotice)
 		snapshotDelay.senders = slotFilter{isInverted: isNotice && notice.Snapshot != nil}
@@ -102,6 +102,9 @@ func runCrossedMoves(s *simulation) {
 		stalled := s.selectDevices(working...).invert()
 		roundLoss := &linkFault{senders: stalled, receivers: stalled, classes: classRound}
 		s.linkFaults = append(slices.Clone(cut), roundLoss)
+		for _, d := range working {
+			s.restartDevice(d) // A leader would otherwise fix a rank for a notice of the previous meeting.
+		}
 		s.runFor(phaseDuration)
 		s.submitJobsToSecondHistory(working[0], 1, 8, clientWait, history.StatusCommitted)
 		s.linkFaults = []*linkFault{roundLoss, snapshotDelay}
