@@ -40,7 +40,7 @@ A severe recovery had to decide a change that its side had accepted, which start
 
 My first fix flagged the decision, so that the next view started a branch. A scripted test showed that this is too late: with both sides in the same epoch, the majority gave up its history for the remnant's. The minority of a severe recovery now ignores such a change, since its quorum never promised to meet the others'. Images cannot do that, because they look like a power cut. A device that gets a decision with another parent therefore presents its view as a branch. Clones among those devices displaced their originals and then left, which stopped 7 of 100 seeds, so a clone must now install the views before it is admitted.
 
-One case remains. Nine originals commit 20 jobs and stop, images of their last view start, and the originals return: 0 to 8 of the jobs were missing from their groups in five seeds, and no fork was reported. The views equal those of a power cut, so only the records differ. C7 after every branch would find them, at the price of verifying every copy after every power cut. It was not built.
+One case remained. Nine originals commit 20 jobs and stop, images of their last view start, and the originals return: 0 to 8 of the jobs were missing from their groups in five seeds, and no fork was reported. The views equal those of a power cut, so only the records differ. [C7 now follows every branch](restored-snapshots.md).
 
 ## The loser's records
 

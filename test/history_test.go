@@ -126,6 +126,40 @@ func TestSmallerHistoryStopsAndItsJobsCommitAgain(t *testing.T) {
 	requireOutcomeOnAll(t, cluster, uncontested)
 }
 
+// The originals decide no view after the images are made, so the views equal those of a power cut.
+func TestOriginalsThatReturnAfterTheirImagesKeepTheirJobs(t *testing.T) {
+	t.Parallel()
+	cluster, originals := startGroupedCluster(t, 3, 3)
+	committed := commitJobs(t, originals[0].GetEndpoint().Client, "shared/", 20)
+	images, err := cluster.CreateNodes(len(originals))
+	requireNoError(t, err)
+	for index, original := range originals {
+		requireNoError(t, original.SnapshotDisk())
+		requireNoError(t, images[index].RestoreDisk(original))
+	}
+	maps.Copy(committed, commitJobs(t, originals[0].GetEndpoint().Client, "later/", 20))
+	runChecksum(t, originals[0], "tally", "first")
+	for _, original := range originals {
+		// These writes sync the committed flags of the earlier jobs.
+		maps.Copy(committed, commitJobs(t, original.GetEndpoint().Client, "last/"+original.GetDeviceID(), 1))
+	}
+	harness.KillNodes(originals)
+
+	startAsImages(t, cluster, images)
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	second := runChecksum(t, images[0], "tally", "second")
+	requireNoError(t, cluster.StartNodes(t.Context(), originals))
+	for _, original := range originals {
+		waitUntil(t, "the original lists the conflict", func() bool { return hasProblem(t, original, "superseded") })
+	}
+	requireOutcomeOnAll(t, cluster, second)
+	waitUntil(t, "the images list every job with its output", func() bool {
+		listed := decodeListing(t, runCeres(t, "", "list", "--json", "--data-dir", images[0].DataDirectory).stdout)
+		delete(listed, "tally")
+		return maps.Equal(listed, committed)
+	})
+}
+
 func TestBootsOfOneImageFormOneMesh(t *testing.T) {
 	t.Parallel()
 	cluster, founders := startGroupedCluster(t, 1, 7)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/subtle"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -17,13 +16,18 @@ func (l *Ledger) DisputeCommitted(key model.JobKey, record *model.Record) {
 	}
 }
 
+// DisputeSaved adds the Saved that record holds or has replaced to the disputed records (C7).
+func (l *Ledger) DisputeSaved(record *model.Record) {
+	l.putDisputed(&model.Record{Job: record.Job, Ballot: record.Ballot, Receipt: record.Receipt})
+}
+
 func (l *Ledger) removeCommitted(key model.JobKey, record *model.Record) {
 	shard := key.GetShard()
 	summary := l.loadSummary(shard)
 	l.storage.Delete(makeCommittedKey(shard, model.Position{Sequence: record.Outcome.Sequence, Key: key}))
 	l.storage.Delete(makeJobKey(prefixIndex, key))
 	l.storage.Delete(makeJobKey(prefixBlob, key))
-	subtle.XORBytes(summary.current.Fingerprint[:], summary.current.Fingerprint[:], key[:])
+	toggleOutcome(&summary.current.Fingerprint, key, record.Outcome)
 	l.storeSummary(shard, summary)
 }
 

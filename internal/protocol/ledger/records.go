@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 
@@ -101,7 +100,7 @@ func (l *Ledger) PutCommitted(key model.JobKey, record *model.Record) {
 	if !outcome.OutputRef.IsInline() {
 		setValue(l, wire.BlobRefFormat, makeJobKey(prefixBlob, key), &outcome.OutputRef)
 	}
-	l.addToSummary(summary, model.Position{Sequence: outcome.Sequence, Key: key})
+	l.addToSummary(summary, key, outcome)
 	l.RaiseConfirmedEpoch(record.Ballot.Epoch)
 }
 
@@ -123,15 +122,20 @@ func (l *Ledger) GetNextSequence(shard model.Shard) uint64 {
 	return l.loadSummary(shard).current.NextSequence
 }
 
-// ComputePrefixFingerprint returns the XOR of the committed keys before end.
+// GetFingerprint returns the XOR of the keys and execution IDs of the committed records of shard.
+func (l *Ledger) GetFingerprint(shard model.Shard) model.JobKey {
+	return l.loadSummary(shard).current.Fingerprint
+}
+
+// ComputePrefixFingerprint returns the fingerprint of the committed records before end.
 // It reads only the records from end on.
 func (l *Ledger) ComputePrefixFingerprint(shard model.Shard, end model.Position) model.JobKey {
 	if end == (model.Position{}) {
 		return model.JobKey{}
 	}
-	fingerprint := l.loadSummary(shard).current.Fingerprint
+	fingerprint := l.GetFingerprint(shard)
 	l.ScanCommitted(shard, end, func(entry Entry) bool {
-		subtle.XORBytes(fingerprint[:], fingerprint[:], entry.Position.Key[:])
+		toggleOutcome(&fingerprint, entry.Position.Key, entry.DecodeRecord().Outcome)
 		return true
 	})
 	return fingerprint

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -19,9 +20,20 @@ type shardSummary struct {
 	unsummarizedCount int
 }
 
-func (s *shardSummary) addRecord(position model.Position) {
-	s.current.NextSequence = max(s.current.NextSequence, position.Sequence+1)
-	subtle.XORBytes(s.current.Fingerprint[:], s.current.Fingerprint[:], position.Key[:])
+// toggleOutcome adds the outcome of key to fingerprint, or removes it.
+func toggleOutcome(fingerprint *model.JobKey, key model.JobKey, outcome *model.Outcome) {
+	subtle.XORBytes(fingerprint[:], fingerprint[:], key[:])
+	subtle.XORBytes(fingerprint[:], fingerprint[:], outcome.ExecutionID[:])
+}
+
+func (s *shardSummary) addEntry(entry Entry) bool {
+	s.addRecord(entry.Position.Key, entry.DecodeRecord().Outcome)
+	return true
+}
+
+func (s *shardSummary) addRecord(key model.JobKey, outcome *model.Outcome) {
+	s.current.NextSequence = max(s.current.NextSequence, outcome.Sequence+1)
+	toggleOutcome(&s.current.Fingerprint, key, outcome)
 	s.unsummarizedCount++
 }
 
@@ -31,21 +43,34 @@ func (l *Ledger) loadSummary(shard model.Shard) *shardSummary {
 		summary = &shardSummary{}
 		if stored := getValue(l, wire.ShardSummaryFormat, makeShardKey(prefixSummary, shard)); stored != nil {
 			summary.current, summary.storedSequence = *stored, stored.NextSequence
-			l.scanCommitted(shard, model.Position{Sequence: stored.NextSequence}, func(entry Entry) bool {
-				summary.addRecord(entry.Position)
-				return true
-			})
+			l.scanCommitted(shard, model.Position{Sequence: stored.NextSequence}, summary.addEntry)
 		}
 		l.summaries[shard] = summary
 	}
 	return summary
 }
 
+// UpgradeSummaries recomputes the summaries of disk formats 1 and 2 from their records.
+func (l *Ledger) UpgradeSummaries() {
+	var shards []model.Shard
+	scanPrefix(l, wire.ShardSummaryFormat, prefixSummary, func(key []byte, stored *wire.ShardSummary) {
+		if stored.LacksExecutions {
+			shards = append(shards, model.Shard(binary.BigEndian.Uint16(key)))
+		}
+	})
+	for _, shard := range shards {
+		summary := &shardSummary{}
+		l.scanCommitted(shard, model.Position{}, summary.addEntry)
+		l.summaries[shard] = summary
+		l.storeSummary(shard, summary)
+	}
+}
+
 // addToSummary accounts for a new record. The first one of a shard stores a summary, so an empty shard needs no scan.
-func (l *Ledger) addToSummary(summary *shardSummary, position model.Position) {
-	summary.addRecord(position)
-	if summary.storedSequence == 0 || position.Sequence < summary.storedSequence || summary.unsummarizedCount > maxUnsummarizedRecords {
-		l.storeSummary(position.Key.GetShard(), summary)
+func (l *Ledger) addToSummary(summary *shardSummary, key model.JobKey, outcome *model.Outcome) {
+	summary.addRecord(key, outcome)
+	if summary.storedSequence == 0 || outcome.Sequence < summary.storedSequence || summary.unsummarizedCount > maxUnsummarizedRecords {
+		l.storeSummary(key.GetShard(), summary)
 	}
 }
 

@@ -1,7 +1,10 @@
 package membership
 
 import (
+	"maps"
+
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/tree"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -20,6 +23,34 @@ func (m *Membership) getClonePriority() uint64 {
 		priority |= 2 << (incarnationBits + hashBits + sizeBits)
 	}
 	return priority
+}
+
+// discardCloneJoins drops each request from another address to replace a process that has answered round.
+// Clones could otherwise displace a whole group, whose latest writes they lack.
+func (l *leader) discardCloneJoins(round *tree.Round) {
+	maps.DeleteFunc(l.joins, func(device model.DeviceID, pending pendingJoin) bool {
+		index, listed := l.env.View.FindMember(device)
+		if !mayBeCloneOf(pending.Member, listed) {
+			return false
+		}
+		votes := round.GetMemberVotes(index)
+		return votes.Present != 0 && votes.Restarted == 0
+	})
+}
+
+// mayBeCloneOf reports whether listed, which may be nil, is present as another process than member and at another address.
+func mayBeCloneOf(member, listed *model.Member) bool {
+	return listed != nil && !listed.IsAbsent() && listed.Incarnation != member.Incarnation && listed.Address != member.Address
+}
+
+// probeListedProcess starts the exchange of priorities with the process that the view lists for this device, if that still runs.
+func (m *Membership) probeListedProcess() {
+	if m.env.View == nil {
+		return
+	}
+	if _, listed := m.env.View.FindMember(m.env.Self.Device); mayBeCloneOf(m.env.Self, listed) {
+		m.env.Send(&model.Peer{Address: listed.Address}, &wire.ViewRequest{})
+	}
 }
 
 // handleCloneMessage answers another process with this device's ID. Only an address can name that process.

@@ -233,6 +233,7 @@ func (j *joiner) poll() {
 		}
 	}
 	j.schedulePoll(interval/2 + env.DrawDuration(interval/2))
+	j.probeListedProcess()
 	isForwarded := j.isForwarded
 	j.isForwarded = false
 	if isForwarded && j.joinCount%widePollPeriod != 0 {

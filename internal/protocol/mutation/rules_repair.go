@@ -7,4 +7,5 @@ var (
 	MergeAwaitsPresent      = defineRule("C3-restarted-awaits-present")
 	RestoreIsRemembered     = defineRule("C3-restore-is-remembered")
 	RecoveryVerifiesRecords = defineRule("C7-recovery-verifies-records")
+	BranchVerifiesRecords   = defineRule("C7-branch-verifies-records")
 )

@@ -112,6 +112,14 @@ func (v *View) GetBranchHash() uint64 {
 	return hash
 }
 
+// GetVerificationEpoch returns the epoch of the latest branch, recovery or fork record, or 0. Records of earlier ballots need C7.
+func (v *View) GetVerificationEpoch() model.Epoch {
+	if len(v.Lineage) == 0 || mutation.IsRemoved(mutation.BranchVerifiesRecords) {
+		return v.Policy.GetVerificationEpoch()
+	}
+	return max(v.Policy.GetVerificationEpoch(), v.Lineage[len(v.Lineage)-1].Epoch)
+}
+
 // GetHistory returns what tells this view's history from another.
 func (v *View) GetHistory() model.History {
 	return model.History{Epoch: v.Epoch, Hash: v.GetShortHash(), Lineage: v.Lineage}

@@ -23,6 +23,8 @@ type Coverage interface {
 	IsCatchingUp(shard model.Shard) bool
 	// CanServe reports whether a stored committed record is known to have survived any recovery (C7).
 	CanServe(key model.JobKey, record *model.Record) bool
+	// ReportReplaced receives a record with the saved flag that one with another spec replaces (C7).
+	ReportReplaced(record *model.Record)
 	// ListAwaitedDevices returns the devices that a blocked shard waits for, or nil.
 	ListAwaitedDevices(shard model.Shard) []model.DeviceID
 }

@@ -30,6 +30,7 @@ type catchUp struct {
 	passCount int
 	offers    []*model.Peer
 	merged    []mergedSource
+	holders   []holder
 	transfer  *transfer
 	awaited   []model.DeviceID
 	timer     machine.Timer
@@ -116,6 +117,9 @@ func (r *Repair) stopCatchUp(s *shard) {
 }
 
 func (r *Repair) finishCatchUp(s *shard) {
+	if !r.isVerified(s.id) && r.isHeldByWholeGroup(s) {
+		r.markVerified(s, r.getVerificationEpoch())
+	}
 	r.stopCatchUp(s)
 	r.updateVerification(s)
 }

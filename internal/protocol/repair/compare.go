@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -13,18 +14,24 @@ import (
 // A comparison precedes the transfers from a source. One request covers every shard that may need that
 // source, so the shards in which it has nothing to add cost a bit each and no round trip of their own.
 
-// addComparison puts into request the shards that this pass has yet to merge from device, and returns their catch-ups.
-func (r *Repair) addComparison(request *wire.SyncRequest, device model.DeviceID) (catchUps []*catchUp) {
+// comparedShard is a shard as it was when a comparison was requested.
+type comparedShard struct {
+	catchUp     *catchUp
+	fingerprint model.JobKey
+}
+
+// addComparison puts into request the shards that this pass has yet to merge from device, and returns them.
+func (r *Repair) addComparison(request *wire.SyncRequest, device model.DeviceID) (compared []comparedShard) {
 	for _, s := range r.shards {
 		if s != nil && s.catchUp != nil && s.needsComparison(device) {
-			request.ComparedShards, catchUps = append(request.ComparedShards, s.id), append(catchUps, s.catchUp)
+			request.ComparedShards, compared = append(request.ComparedShards, s.id), append(compared, comparedShard{s.catchUp, r.ledger.GetFingerprint(s.id)})
 		}
 	}
 	for batch := range slices.Chunk(request.ComparedShards, wire.ComparisonBatchSize) {
 		_, fingerprint := r.summarizeBatch(batch)
 		request.Fingerprints = append(request.Fingerprints, fingerprint)
 	}
-	return catchUps
+	return compared
 }
 
 func (s *shard) needsComparison(device model.DeviceID) bool {
@@ -48,10 +55,9 @@ type shardContent struct {
 func (r *Repair) summarizeBatch(batch wire.ShardSet) (contents [wire.ComparisonBatchSize]shardContent, fingerprint wire.BatchFingerprint) {
 	var encoded []byte
 	for index, id := range batch {
-		content, nextSequence := &contents[index], r.ledger.GetNextSequence(id)
-		keys := r.ledger.ComputePrefixFingerprint(id, model.Position{Sequence: nextSequence})
-		content.hasCommitted = nextSequence != 0
-		fingerprint.Committed ^= binary.BigEndian.Uint64(keys[8:]) // The first half holds the shard.
+		content, outcomes := &contents[index], r.ledger.GetFingerprint(id)
+		content.hasCommitted = r.ledger.GetNextSequence(id) != 0
+		fingerprint.Committed ^= binary.BigEndian.Uint64(outcomes[8:]) // The first half holds the shard.
 		r.ledger.ScanPending(id, model.JobKey{}, func(entry ledger.Entry) bool {
 			record := entry.DecodeRecord()
 			content.hasPending = true
@@ -85,10 +91,12 @@ func (r *Repair) answerComparison(request *wire.SyncRequest, reply *wire.SyncRep
 			}
 			state := r.describeShard(id, false)
 			encodedState = wire.ShardStateFormat.Append(encodedState[:0], &state)
+			isEqual := own.Committed == theirs.Committed
+			encodedState = strconv.AppendBool(encodedState, isEqual)
 			index, isKnown := matchIndexes[string(encodedState)]
 			if !isKnown {
 				index = len(reply.Matches)
-				matchIndexes[string(encodedState)], reply.Matches = index, append(reply.Matches, wire.ShardMatch{State: state})
+				matchIndexes[string(encodedState)], reply.Matches = index, append(reply.Matches, wire.ShardMatch{State: state, IsEqual: isEqual})
 			}
 			reply.Matches[index].Shards = append(reply.Matches[index].Shards, id)
 		}
@@ -97,27 +105,33 @@ func (r *Repair) answerComparison(request *wire.SyncRequest, reply *wire.SyncRep
 
 // applyComparison counts the source as merged in each matching shard, and releases the transfers of the others.
 func (r *Repair) applyComparison(l *link, peer *model.Peer, source mergedSource, reply *wire.SyncReply) {
-	states := make(map[model.Shard]*wire.ShardState)
+	matches := make(map[model.Shard]*wire.ShardMatch)
 	for index := range reply.Matches {
 		for _, id := range reply.Matches[index].Shards {
-			states[id] = &reply.Matches[index].State
+			matches[id] = &reply.Matches[index]
 		}
 	}
 	for index, id := range l.request.ComparedShards {
-		s, c := r.shards[id], l.compared[index]
-		state := states[id]
-		if s.catchUp != c || s.verification != nil || state != nil && !r.requireCheck(s, state.VerifiedEpoch, peer) {
+		s, c := r.shards[id], l.compared[index].catchUp
+		if s.catchUp != c || s.verification != nil {
+			continue
+		}
+		match := matches[id]
+		if match != nil && match.IsEqual {
+			r.addHolder(s, source, l.compared[index].fingerprint, match.State.VerifiedEpoch)
+		}
+		if match != nil && !r.requireCheck(s, match.State.VerifiedEpoch, peer) {
 			continue
 		}
 		if _, isStalled := slices.BinarySearch(reply.StalledShards, id); isStalled {
 			c.hasStalledJob = true
 			r.prioritizeShard(id)
 		}
-		if state != nil {
-			r.completeTransfer(s, source, state)
+		if match != nil {
+			r.completeTransfer(s, source, &match.State)
 		}
 		// A match carries no groups, so unknown epochs take a query.
-		if state != nil && len(r.findUnknownEpochs(s)) == 0 {
+		if match != nil && len(r.findUnknownEpochs(s)) == 0 {
 			r.skipSource(s, source.device)
 			continue
 		}

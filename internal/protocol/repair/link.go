@@ -40,7 +40,7 @@ type link struct {
 	queue         []*transfer
 	inFlight      []*transfer
 	request       *wire.SyncRequest // nil unless a reply is awaited
-	compared      []*catchUp        // of request.ComparedShards
+	compared      []comparedShard   // of request.ComparedShards
 	attempts      []attempt
 	pageSize      int
 	answeredCount int // pages in the last reply
@@ -222,6 +222,9 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 		isFull = isFull || !page.IsLast && !page.PrefixDiffers
 		if t := transfers[index]; t.isCurrent() {
 			source.droppedBefore = page.State.DroppedBefore
+			if query := &l.request.Queries[index]; !query.Cursor.IsPastPrefix && (page.IsLast || page.Cursor.IsPastPrefix) {
+				r.addHolder(t.shard, source, query.PrefixFingerprint, page.State.VerifiedEpoch)
+			}
 			r.admitPage(t, page, from, source)
 		}
 	}

@@ -107,6 +107,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 	if page.Shard != t.shard.id || isVoid && !mutation.IsRemoved(mutation.TransferChecksSession) {
 		return false
 	}
+	downgradeRecords(t.shard, page.ShardPage)
 	var encoded []byte
 	for _, record := range page.Records {
 		key := model.HashJobID(record.ID)

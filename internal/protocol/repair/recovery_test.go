@@ -92,6 +92,7 @@ func TestFormerHolderKeepsARecordThatTheGroupLacksUntilItsJobCommits(t *testing.
 			outcome.Outcome.ExecutionID[0], expected = 1, []string{id}
 		}
 		holder.storeRecord(outcome)
+		holder.isDiskLow = true
 		m.runFor(time.Minute)
 		if !slices.Equal(holder.supersededIDs, expected) || holder.shards[0].handover != nil {
 			t.Errorf("jobs %q are superseded, and the shard is dropped: %t; expected %q and true", holder.supersededIDs, holder.shards[0].handover == nil, expected)

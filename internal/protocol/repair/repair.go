@@ -73,6 +73,8 @@ type Repair struct {
 
 	// admittedAt is valid while this process is a member.
 	startedAt, admittedAt time.Duration
+	// unverifiedAt is when this process installed the verification epoch.
+	unverifiedAt time.Duration
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
@@ -99,6 +101,7 @@ type Repair struct {
 // New loads the stored coverage.
 func New(env *machine.Env, store *ledger.Ledger, records Records, barrier Barrier) *Repair {
 	r := &Repair{env: env, ledger: store, records: records, barrier: barrier, startedAt: env.Now(), shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
+	store.UpgradeSummaries()
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
 	r.branchEpoch = slices.Max(append(store.ListBranchEpochs(), 0))
 	r.scheduleDisputeCheck()
@@ -173,7 +176,7 @@ func (r *Repair) FillStatus(status *model.Status) {
 			}
 		}
 	}
-	if r.catchUpCount == 0 && r.getRecoveryEpoch() == 0 {
+	if r.catchUpCount == 0 && r.getVerificationEpoch() == 0 {
 		return
 	}
 	for _, s := range r.shards {
@@ -206,7 +209,7 @@ func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, messag
 		r.prioritizeShard(message.Key.GetShard())
 		return false
 	case *wire.Accept:
-		return r.getRecoveryEpoch() != 0 && !r.isVerified(model.HashJobID(message.Record.ID).GetShard())
+		return r.getVerificationEpoch() != 0 && !r.canAccept(model.HashJobID(message.Record.ID))
 	case *wire.Committed, *wire.Confirm:
 		return senderEpoch < r.getRecoveryEpoch()
 	case *wire.VerifyRequest:

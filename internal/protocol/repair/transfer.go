@@ -105,7 +105,6 @@ func (r *Repair) admitPage(t *transfer, page wire.ShardPage, peer *model.Peer, s
 	if !r.requireCheck(t.shard, page.State.VerifiedEpoch, peer) {
 		return
 	}
-	downgradeRecords(t.shard, &page)
 	if claimed := r.claimPage(t.shard, page); claimed != nil {
 		r.receivePage(t, receivedPage{claimed, peer, source})
 	} else {

@@ -11,9 +11,15 @@ import (
 )
 
 // startLongVerification returns a mesh of 3 whose members verify 200 records of shard 0, one per batch.
+// Each member has an early record of its own, so no fingerprint matches.
 func startLongVerification(t *testing.T) *testMesh {
 	m := newTestMesh(t, 3, 3, func(tuning *machine.Tuning) { tuning.RepairKeyCount = 1 })
 	m.fillShards(200, 10)
+	for index, id := range ledgertest.ListJobIDs(0, 204)[201:] {
+		record := ledgertest.MakeCommitted(id, 0, 10)
+		record.Ballot.Epoch = 1000 // which needs no verification
+		m.devices[index].storeRecord(record)
+	}
 	m.abandonDevices(nil)
 	return m
 }

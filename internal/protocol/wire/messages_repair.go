@@ -38,7 +38,7 @@ func codeOptionalKey(c *coder, key *model.JobKey) {
 type ShardQuery struct {
 	Shard  model.Shard
 	Cursor Cursor
-	// PrefixFingerprint is the XOR of the receiver's keys before Cursor.NextCommitted.
+	// PrefixFingerprint summarizes the receiver's outcomes before Cursor.NextCommitted.
 	PrefixFingerprint model.JobKey
 	// KnownKeys are the receiver's committed keys from Cursor.NextCommitted up to KnownUntil.
 	KnownKeys  []model.JobKey
@@ -102,6 +102,8 @@ type ShardPage struct {
 type ShardMatch struct {
 	State  ShardState
 	Shards ShardSet
+	// IsEqual means that the source has every committed record of the receiver too.
+	IsEqual bool
 }
 
 // SyncReply answers the request's comparison and a prefix of its queries.
@@ -136,6 +138,7 @@ func (m *SyncReply) code(c *coder) {
 	codeList(c, &m.Matches, func(c *coder, match *ShardMatch) {
 		codeShardState(c, &match.State)
 		codeShardSet(c, &match.Shards)
+		codeBool(c, &match.IsEqual)
 	})
 	codeShardSet(c, &m.StalledShards)
 }

@@ -10,14 +10,19 @@ type OutcomeID struct {
 
 // VerifyRequest asks which of the sender's committed records the receiver lacks (C7).
 type VerifyRequest struct {
-	ID       uint64
-	Shard    model.Shard
-	Outcomes []OutcomeID
+	ID    uint64
+	Shard model.Shard
+	// PrefixFingerprint summarizes the sender's outcomes below the sequence PrefixEnd.
+	PrefixEnd         uint64
+	PrefixFingerprint model.JobKey
+	Outcomes          []OutcomeID
 }
 
 func (m *VerifyRequest) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeShard(c, &m.Shard)
+	codeUint(c, &m.PrefixEnd)
+	codeOptionalKey(c, &m.PrefixFingerprint)
 	codeList(c, &m.Outcomes, func(c *coder, outcome *OutcomeID) {
 		codeJobKey(c, &outcome.Key)
 		codeArray(c, outcome.ExecutionID[:])
@@ -30,6 +35,7 @@ type VerifyReply struct {
 	Shard         model.Shard
 	VerifiedEpoch model.Epoch
 	IsCovered     bool
+	PrefixDiffers bool
 	// MissingIndexes are those of the request's Outcomes that the sender has not committed.
 	MissingIndexes []uint32
 }
@@ -39,5 +45,6 @@ func (m *VerifyReply) code(c *coder) {
 	codeShard(c, &m.Shard)
 	codeUint(c, &m.VerifiedEpoch)
 	codeBool(c, &m.IsCovered)
+	codeBool(c, &m.PrefixDiffers)
 	codeList(c, &m.MissingIndexes, codeUint[uint32])
 }

@@ -82,7 +82,7 @@ type ShardState struct {
 	Gaps []model.PastInterval
 	// Claims holds the uncovered epochs whose confirmed writes this copy has, unless it is an old disk (C3).
 	Claims model.EpochSet
-	// VerifiedEpoch is the latest Policy.GetVerificationEpoch for which this copy is verified (C7), or 0.
+	// VerifiedEpoch is the latest View.GetVerificationEpoch for which this copy is verified (C7), or 0.
 	VerifiedEpoch model.Epoch
 }
 
@@ -114,10 +114,17 @@ func codeShardCoverage(c *coder, state *ShardState) {
 // ShardSummary describes the committed records of a shard that are below NextSequence.
 type ShardSummary struct {
 	NextSequence uint64       // above every Outcome.Sequence
-	Fingerprint  model.JobKey // XOR of all keys
+	Fingerprint  model.JobKey // XOR of all keys and execution IDs
+	// LacksExecutions means that Fingerprint is the XOR of the keys alone, as in disk formats 1 and 2.
+	LacksExecutions bool
 }
 
 func codeShardSummary(c *coder, summary *ShardSummary) {
 	codeUint(c, &summary.NextSequence)
 	codeJobKey(c, &summary.Fingerprint)
+	if c.isDecoding && len(c.data) == 0 {
+		summary.LacksExecutions = true
+		return
+	}
+	codeBool(c, &summary.LacksExecutions)
 }

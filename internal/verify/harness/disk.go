@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,6 +26,16 @@ func (n *Node) BackUpDisk() error {
 		return fmt.Errorf("back up the disk of %v: it is running", n)
 	}
 	return replaceDirectory(n.getBackupDirectory(), n.DataDirectory)
+}
+
+// SnapshotDisk is BackUpDisk for a running node, which it suspends meanwhile.
+func (n *Node) SnapshotDisk() error {
+	process := n.process.Load()
+	if process == nil {
+		return fmt.Errorf("take a snapshot of %v: it is not running", n)
+	}
+	targets := []*os.Process{process.command.Process}
+	return errors.Join(setSuspended(targets, true), replaceDirectory(n.getBackupDirectory(), n.DataDirectory), setSuspended(targets, false))
 }
 
 // RestoreDisk replaces the data directory of a stopped node with the backup of source:

@@ -28,15 +28,6 @@ func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 	return survivors, lost
 }
 
-// syncDisks makes the committed flags durable, so that no restarted device commits a job again.
-func (s *simulation) syncDisks() {
-	s.runFor(5 * time.Second)
-	for _, p := range s.listReachableProcesses() {
-		p.scheduleCallback(0, func() { p.Sync(func() {}) })
-	}
-	s.runFor(time.Second)
-}
-
 // The lost devices are found later, start out of range, and get no request.
 func TestIdleHistoryDoesNotReplaceAHistoryWithCommits(t *testing.T) {
 	t.Parallel()

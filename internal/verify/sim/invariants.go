@@ -205,11 +205,11 @@ func (s *simulation) findInterval(shard model.Shard, epoch model.Epoch) (group *
 	return group, end
 }
 
-// isWithdrawn reports whether record can stem from a committed one that has lost its flag after a recovery or a fork (C7).
+// isWithdrawn reports whether record can stem from a committed one that has lost its flag after a branch or a fork (C7).
 func (s *simulation) isWithdrawn(job *trackedJob, record *model.Record) bool {
 	held := summarizeRecord(record)
 	return held.isDone && slices.ContainsFunc(job.writes, func(w write) bool {
-		return w.isDone && w.isConfirmed && w.ballot.Epoch < s.latestView.Policy.GetVerificationEpoch() && !held.isBefore(&w)
+		return w.isDone && w.isConfirmed && w.ballot.Epoch < s.latestView.GetVerificationEpoch() && !held.isBefore(&w)
 	})
 }
 

@@ -85,6 +85,19 @@ func (s *simulation) drawOtherProcess(excluded *device) *process {
 	return s.drawProcess(func(p *process) bool { return p.device != excluded && p.isMember() })
 }
 
+// forgetAnswers makes the clients of jobs count as never answered.
+func (s *simulation) forgetAnswers(jobs []*trackedJob) {
+	for _, job := range jobs {
+		job.writes, job.isSaved, job.isCommitted = nil, false, false
+		for index, operation := range s.history.Operations {
+			if operation.JobID == job.id {
+				operation.Status, operation.ReportedSpec, operation.Outcome = history.StatusUnavailable, history.Fingerprint{}, history.Outcome{}
+				s.history.Operations[index] = operation
+			}
+		}
+	}
+}
+
 // giveUpShard destroys and abandons every copy of shard but that of holder, once the mesh has forgotten that one.
 // The clients of lostJobs then count as never answered.
 func (s *simulation) giveUpShard(shard model.Shard, holder *device, lostJobs []*trackedJob) {
@@ -100,15 +113,7 @@ func (s *simulation) giveUpShard(shard model.Shard, holder *device, lostJobs []*
 			s.destroyDevice(d)
 		}
 	}
-	for _, job := range lostJobs {
-		job.writes, job.isSaved, job.isCommitted = nil, false, false
-		for index, operation := range s.history.Operations {
-			if operation.JobID == job.id {
-				operation.Status, operation.ReportedSpec, operation.Outcome = history.StatusUnavailable, history.Fingerprint{}, history.Outcome{}
-				s.history.Operations[index] = operation
-			}
-		}
-	}
+	s.forgetAnswers(lostJobs)
 	s.runFor(30 * time.Second)
 	s.drawOtherProcess(holder).amend(amendment)
 	s.runFor(history.CommitTimeout)

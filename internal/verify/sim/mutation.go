@@ -14,6 +14,7 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.MergeAwaitsPresent:      "several-images",
 	mutation.RestoreIsRemembered:     "restarted-backups",
 	mutation.RecoveryVerifiesRecords: "late-return",
+	mutation.BranchVerifiesRecords:   "restored-snapshots",
 
 	mutation.PollFollowsRecovery:        "poll-after-recovery",
 	mutation.MarkNeedsWitnesses:         "single-witness",

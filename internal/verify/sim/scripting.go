@@ -45,3 +45,12 @@ func (s *simulation) startDevices(devices []*device) {
 		s.startDevice(d)
 	}
 }
+
+// syncDisks makes the committed flags durable, so that no restarted device commits a job again.
+func (s *simulation) syncDisks() {
+	s.runFor(5 * time.Second)
+	for _, p := range s.listReachableProcesses() {
+		p.scheduleCallback(0, func() { p.Sync(func() {}) })
+	}
+	s.runFor(time.Second)
+}
