@@ -171,3 +171,26 @@ T2 is missed by half. The wrong guess was that a new bottleneck would appear. Sh
 | Receiving and decoding datagrams | 8% |
 
 The cost is now what each of five replicas does for each job: a `Prepare`, an `Accept`, a `Confirm` and their writes. A free API and driver would give only 1.25 times the rate. Twice needs one consensus round for many jobs, or fewer replicas, and both change the protocol.
+
+## More clients than the mesh can serve
+
+The rate fell as clients were added: 32,000 to 35,000 jobs/s with 1,024 on streams, 38,000 to 41,000 with 2,048, about 20,000 with 4,096 and 8,000 to 16,000 with 8,000. The counters showed two dropped messages and 6.4 `Accept`s per job instead of 4.
+
+A batch of the event loop took all replies but only 512 group requests, although a device receives three of those for every two replies. Large batches thus starved them. One member's queue overflowed, the others marked it and stopped waiting for it, and it then had repair to do as well.
+
+8,000 clients, runs of 4 s, 16 cores of a virtual machine whose host was busy (the same build gave 16,000 and 36,000 jobs/s with 1,024 clients):
+
+| Window of leases | Group requests per other event | `Accept` retry at 3 × the mean | Thousand jobs/s | Dropped messages per job |
+| --- | --- | --- | --- | --- |
+| none | fixed 512 | no | 13, 16 | 2 with 4,096 clients |
+| 512 | fixed 512 | no | 17, 19 | about 1 |
+| 512 | fixed 512 | yes | 18, 23 | 1.1, 1.2 |
+| none | 2 | yes | 20, 23, 24 | 0.01 to 0.4 |
+| 512 | 2 | no | 12, 24, 30 | 0 to 0.06 |
+| 512 | 2 | yes | 38, 38, 20, 31, 33 | 0 to 0.07 |
+| 512 | 1 | yes | 42, 31, 25 | 0 to 0.1 |
+| 512 | 16 | yes | 23, 17 | 0.2, 0.3 |
+| 256 | fixed 512 | yes | 34, 26 | 0 |
+| **256** | **2** | **yes** | 35, 28 | 0 |
+
+The smaller window was kept because it dropped nothing and refused the fewest. A rule against dispatching jobs that only wait for their groups changed nothing (21, 20, 38 without it) and was left out.

@@ -17,8 +17,10 @@ const (
 	maxQueuedSize   = 16 << 20
 	// maxBatchSize bounds the steps whose output waits for one flush.
 	maxBatchSize = 1024
-	// maxGroupRequestBatchSize bounds the group requests that any other event waits for.
-	maxGroupRequestBatchSize = maxQueuedEvents / wire.GroupRequestBatchCount
+	// A batch takes groupRequestBatchSize group requests, or groupRequestsPerEvent for each other event if that is more.
+	// In a small mesh a device receives three for every two replies, and its own jobs would otherwise starve them.
+	groupRequestBatchSize = maxQueuedEvents / wire.GroupRequestBatchCount
+	groupRequestsPerEvent = 2
 	// pacingInterval is the least time between the starts of two batches of a paced loop.
 	pacingInterval = 500 * time.Microsecond
 )
@@ -155,7 +157,8 @@ func (l *eventLoop) startAndUnlock() {
 
 // runQueueAndUnlock runs the queued events. If more have arrived, the caller must have it called again.
 func (l *eventLoop) runQueueAndUnlock() (hasMore bool) {
-	events, isHealthy := l.groupRequests.moveEvents(l.queue.events, maxGroupRequestBatchSize), !l.isStopped
+	requestCount := max(groupRequestBatchSize, groupRequestsPerEvent*len(l.queue.events))
+	events, isHealthy := l.groupRequests.moveEvents(l.queue.events, requestCount), !l.isStopped
 	l.queue = eventQueue{events: l.spareEvents}
 	l.mutex.Unlock()
 

@@ -119,3 +119,31 @@ func TestRepliesOvertakeAFullQueueOfGroupRequests(t *testing.T) {
 		t.Errorf("the reply ran at index %d; expected 0", slices.Index(order, wire.Message(reply)))
 	}
 }
+
+func TestManyRepliesDoNotStarveGroupRequests(t *testing.T) {
+	const replyCount = 1000
+	synctest.Test(t, func(t *testing.T) {
+		var loop *eventLoop
+		var requestCount, requestCountAtNextBatch int
+		loop = startEventLoop(func(events []event) bool {
+			for _, next := range events {
+				if next.run != nil {
+					next.run()
+				} else if wire.IsGroupRequest(next.envelope.Message) {
+					requestCount++
+				}
+			}
+			return true
+		}, true)
+		defer loop.stop()
+		loop.post(func() {
+			loop.tryPost(slices.Repeat([]event{{envelope: wire.Envelope{Message: &wire.Prepare{}}}}, maxQueuedEvents)...)
+			loop.tryPost(slices.Repeat([]event{{envelope: wire.Envelope{Message: &wire.Promise{}}}}, replyCount-1)...)
+			loop.post(func() { loop.post(func() { requestCountAtNextBatch = requestCount }) })
+		})
+		synctest.Wait()
+		if requestCountAtNextBatch != 2*replyCount {
+			t.Errorf("%d group requests ran with %d other events; expected %d", requestCountAtNextBatch, replyCount, 2*replyCount)
+		}
+	})
+}

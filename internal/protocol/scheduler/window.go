@@ -22,6 +22,8 @@ const (
 	proposalOverhead = 400
 	// minRadioRoundTrip is the idle round trip below which the network is wired, and processors limit the rate.
 	minRadioRoundTrip = 2 * time.Millisecond
+	// wiredWindowLength replaces windowSize there. More proposals would overflow the members' event queues.
+	wiredWindowLength = 256
 	// claimTimeout keeps the jobs of blocked shards, and long runs, from occupying the window.
 	claimTimeout = time.Second
 )
@@ -45,6 +47,9 @@ type windowClaim struct {
 }
 
 func (e *executor) isWindowFull(window *leaseWindow) bool {
+	if e.isNetworkWired() {
+		return window.proposalCount >= wiredWindowLength
+	}
 	return window.proposalSize >= windowSize && window.proposalCount >= minProposalsPerWorker*int(e.env.Self.Workers)
 }
 
@@ -91,10 +96,10 @@ func (e *executor) estimateLocalWait(job *model.Job) time.Duration {
 	return max(e.estimateWait(), 2*e.estimateUplinkWait(&e.ownWindow))
 }
 
-// findWindow returns nil on a wired network, and for a job that is large, or that a device has leased before.
+// findWindow returns nil for a job that is large, or that a device has leased before.
 func (t *task) findWindow() *leaseWindow {
 	switch e := &t.scheduler.executor; {
-	case e.isNetworkWired(), t.scheduler.getUploadSize(t.job) > 0, t.predecessor.Epoch != 0:
+	case t.scheduler.getUploadSize(t.job) > 0, t.predecessor.Epoch != 0:
 	case t.role == roleRemoteWorker && !t.dispatchers[0].isObserver:
 		return &e.dispatchWindow
 	case t.isNew():
