@@ -145,7 +145,9 @@ func TestOriginalsThatReturnAfterTheirImagesKeepTheirJobs(t *testing.T) {
 	}
 	harness.KillNodes(originals)
 
-	startAsImages(t, cluster, images)
+	for image := range slices.Chunk(images, 1) {
+		startAsImages(t, cluster, image) // All addresses are new, so each image needs the earlier ones as --peer.
+	}
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	second := runChecksum(t, images[0], "tally", "second")
 	requireNoError(t, cluster.StartNodes(t.Context(), originals))
