@@ -24,6 +24,7 @@ var (
 	exemptionGroupFailed       = defineExemption("group-failed")
 	exemptionGivenUp           = defineExemption("given-up")
 	exemptionForked            = defineExemption("forked")
+	exemptionForkedRerun       = defineExemption("forked-rerun")
 	exemptionForkedBallot      = defineExemption("forked-ballot")
 )
 

@@ -265,3 +265,44 @@ func TestJobThatBothHistoriesCommitIsListedAsAConflict(t *testing.T) {
 		}
 	})
 }
+
+// A lone device holds a job as saved, abandons the others, runs the job again, and outranks them with a new job.
+func TestResultFromBeforeAForkSurvivesASecondRun(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(5)
+		s.runFor(10 * time.Second)
+		devices := s.listDevices()
+		lone, others := devices[0], devices[1:]
+		lone.process.scheduleCallback(0, func() { lone.process.core.SetAcceptingJobs(false) })
+		s.runFor(5 * time.Second)
+		for _, d := range others {
+			d.process.executorPausedUntil = s.now + time.Second
+		}
+		job := s.createJob()
+		s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), 0)
+		s.runUntil(time.Second/2, func() bool { return lone.readRecord(job.key) != nil })
+		s.startFork(s.selectDevices(lone))
+		first := s.requestAnswer(others[0].process, job, nil, clientWait)
+		if record := lone.readRecord(job.key); first.State != model.StateCommitted || record == nil || record.IsDone() {
+			s.fail("set-up", "the job has state %d, and %s holds %v; expected a commit and a Saved", first.State, lone.name, record)
+		}
+		s.syncDisks()
+		s.abandonDevices(lone, others)
+		lone.process.scheduleCallback(0, func() { lone.process.core.SetAcceptingJobs(true) })
+		s.runFor(30 * time.Second)
+		s.submitJobsToSecondHistory(lone, 1, 8, clientWait, history.StatusCommitted)
+
+		s.healFork()
+		s.requireWinners([]*device{lone})
+		if actual := lone.readRecord(job.key).Outcome; fingerprintResult(actual) != fingerprintResult(first.Outcome) {
+			s.fail("second-outcome", "the merged mesh has the result %v; expected %v", actual, first.Outcome)
+		}
+		if !slices.ContainsFunc(s.fork.superseded, func(record *model.Record) bool {
+			return record.IsDone() && record.Outcome.ExecutionID == first.Outcome.ExecutionID
+		}) {
+			s.fail("unreported-conflict", "no device lists the first execution of job %s", job.id)
+		}
+	})
+}

@@ -87,8 +87,11 @@ func runCrossedMoves(s *simulation) {
 	const phaseDuration = 15 * time.Second
 	s.tuning.ShardCount = 2
 	s.formMesh(s.options.DeviceCount)
+	shared, _ := s.commitNewJob(clientWait)
+	s.requestAnswer(s.drawProcess(isReachable), shared, nil, clientWait)
 	s.runFor(phaseDuration)
 	s.releaseAllHistories()
+	s.fork.answers = slices.Clone(s.history.Operations)
 	devices := s.listDevices()
 	smaller, larger := devices[:(len(devices)-1)/2], devices[(len(devices)-1)/2:]
 	s.splitHistory(smaller, larger)

@@ -20,8 +20,10 @@ type fork struct {
 	views      []*placement.View // in the order of their first installation
 	// submissions holds the requests that the second history has received, and answers those that verifyMerge judges.
 	submissions, answers []history.Operation
-	// contestedIDs holds the job IDs that both histories have received, or have committed with different outcomes before healFork.
-	contestedIDs    map[string]bool
+	// contestedIDs holds the job IDs that both histories have received, and rerunIDs those
+	// that they had committed with different executions at healFork.
+	contestedIDs, rerunIDs map[string]bool
+
 	superseded      []*model.Record       // the arguments of KeepSuperseded
 	statesAtHealing map[bool]sideState    // by device.isForked
 	blobsAtHealing  map[model.Digest]bool // those of which a record's holder had an intact copy
@@ -89,8 +91,9 @@ func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 func (s *simulation) healFork() {
 	f := s.fork
 	f.statesAtHealing, f.blobsAtHealing = map[bool]sideState{false: s.inspectSide(false), true: s.inspectSide(true)}, map[model.Digest]bool{}
+	f.rerunIDs = map[string]bool{}
 	for _, job := range s.jobs {
-		f.contestedIDs[job.id] = f.contestedIDs[job.id] || s.hasConflictingCommits(job)
+		f.rerunIDs[job.id] = s.hasConflictingCommits(job)
 		for _, d := range s.listDevices() {
 			if record := d.readRecord(job.key); record.HasBlobOutput() && !d.isRevoked && d.hasIntactBlob(record.Outcome.OutputRef) {
 				f.blobsAtHealing[record.Outcome.OutputRef.Digest] = true

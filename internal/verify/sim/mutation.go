@@ -16,6 +16,7 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.RecoveryVerifiesRecords: "late-return",
 	mutation.BranchVerifiesRecords:   "restored-snapshots",
 
+	mutation.RecordNeedsFixedRank:       "crossed-moves",
 	mutation.PollFollowsRecovery:        "poll-after-recovery",
 	mutation.MarkNeedsWitnesses:         "single-witness",
 	mutation.SealStopsPolls:             "stale-poller",
