@@ -81,8 +81,8 @@ func (s *simulation) requireMergedJobs() {
 	}
 }
 
-// runCrossedMoves lets each of two histories in turn commit a job and meet the other, which has no quorum then and the
-// lower rank. The snapshots that both have requested arrive together, while neither has a quorum.
+// runCrossedMoves lets each of two histories in turn meet the other, which has no quorum then and the lower rank, because the
+// larger one shrinks in between. The snapshots that both have requested arrive together, while neither has a quorum.
 func runCrossedMoves(s *simulation) {
 	const phaseDuration = 15 * time.Second
 	s.tuning.ShardCount = 2
@@ -95,26 +95,37 @@ func runCrossedMoves(s *simulation) {
 	devices := s.listDevices()
 	smaller, larger := devices[:(len(devices)-1)/2], devices[(len(devices)-1)/2:]
 	s.splitHistory(smaller, larger)
+	s.submitJobsToSecondHistory(smaller[0], 1, 8, clientWait, history.StatusCommitted)
+	s.submitJobsToSecondHistory(larger[0], 1, 8, clientWait, history.StatusCommitted)
 	cut := slices.Clone(s.linkFaults)
-	snapshotDelay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + 5*phaseDuration}
+	snapshotDelay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + 8*phaseDuration}
 	s.onSend = func(sent sentMessage) {
 		notice, isNotice := sent.message.(*wire.HistoryNotice)
 		snapshotDelay.senders = slotFilter{isInverted: isNotice && notice.Snapshot != nil}
 	}
-	for _, working := range [][]*device{smaller, larger} {
-		stalled := s.selectDevices(working...).invert()
-		roundLoss := &linkFault{senders: stalled, receivers: stalled, classes: classRound}
+	meetStalledHistory := func(stalled []*device) {
+		roundLoss := &linkFault{senders: s.selectDevices(stalled...), receivers: s.selectDevices(stalled...), classes: classRound}
 		s.linkFaults = append(slices.Clone(cut), roundLoss)
-		for _, d := range working {
-			s.restartDevice(d) // A leader would otherwise fix a rank for a notice of the previous meeting.
-		}
 		s.runFor(phaseDuration)
-		s.submitJobsToSecondHistory(working[0], 1, 8, clientWait, history.StatusCommitted)
 		s.linkFaults = []*linkFault{roundLoss, snapshotDelay}
 		s.runFor(phaseDuration)
+		s.linkFaults = slices.Clone(cut)
 	}
+	meetStalledHistory(smaller)
+	for _, d := range smaller {
+		s.restartDevice(d) // Their leader would otherwise fix a rank for a notice of that meeting.
+	}
+	for _, d := range larger[len(smaller)-1:] {
+		s.callCore(d.process, func(done func()) { d.process.core.LeavePermanently(func(error) { done() }) })
+		s.destroyDevice(d)
+		s.runFor(phaseDuration / 3)
+	}
+	larger = larger[:len(smaller)-1]
+	s.runFor(phaseDuration)
+	meetStalledHistory(larger)
+	s.linkFaults = nil
 	s.dropMessages(allSlots, allSlots, classRound)
-	s.runFor(2 * phaseDuration)
+	s.runFor(snapshotDelay.endTime + phaseDuration - s.now)
 	hasMoved := func(d *device) bool { return d.isDestroyed }
 	if slices.ContainsFunc(smaller, hasMoved) && slices.ContainsFunc(larger, hasMoved) {
 		s.fail("both-histories-yield", "devices of each history have moved to the other")
