@@ -50,6 +50,9 @@ type Layout struct {
 
 	once   sync.Once
 	sorted []localMember
+
+	sitesOnce sync.Once
+	sites     []Site
 }
 
 func compareLocalMembers(left, right localMember) int {
