@@ -33,6 +33,10 @@ func startBrowser(t *testing.T) browser {
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
 	ctx, _ = chromedp.NewContext(ctx)
 	t.Cleanup(func() {
+		if t.Failed() {
+			text, _ := chromedp.Run(ctx, chromedp.Evaluate[string]("document.body.innerText")) // empty if the browser has failed
+			t.Logf("the page shows:\n%.3000s", text)
+		}
 		if err := chromedp.Cancel(ctx); err != nil {
 			t.Errorf("close the browser: %v", err)
 		}

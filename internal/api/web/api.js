@@ -10,6 +10,8 @@
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
 
 const TOKEN_KEY = "ceres-token";
+// Covers the socket's buffer on a slow link, and the node's time to answer.
+const STALL_TIMEOUT_MS = 120_000;
 
 export class ApiError extends Error {
   /** @param {number} status 0 if no response arrived @param {string} message */
@@ -45,6 +47,32 @@ export async function sendRequest(path, options = {}, token = getToken()) {
 
 /** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
 export const requestJson = async (path, options) => (await sendRequest(path, options)).json().catch(throwConnectionError);
+
+/** Uses XMLHttpRequest, because fetch reports no upload progress. Only a stall times out, so a slow link loses no upload.
+ * @template T @param {string} method @param {string} path @param {Blob} [blob] @param {(fraction: number) => void} [onProgress] @returns {Promise<T>} */
+export async function sendBlob(method, path, blob, onProgress) {
+  // Reading first tells an unreadable file from a lost connection.
+  const body = await blob?.arrayBuffer();
+  const request = Object.assign(new XMLHttpRequest(), { responseType: "json" });
+  let timer = 0;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => request.abort(), STALL_TIMEOUT_MS);
+  };
+  request.upload.addEventListener("progress", ({ loaded, total }) => {
+    restartTimer();
+    onProgress?.(loaded / total);
+  });
+  request.open(method, path);
+  request.setRequestHeader("Authorization", `Bearer ${getToken()}`);
+  restartTimer();
+  request.send(body);
+  await new Promise((resolve) => request.addEventListener("loadend", resolve));
+  clearTimeout(timer);
+  if (!request.response) throwConnectionError();
+  if (request.status >= 400) throw new ApiError(request.status, request.response.error.message);
+  return request.response;
+}
 
 /** Puts the ID in the query, because a browser resolves the path segments "." and ".." even when they are escaped.
  * @param {string} id @returns {string} */

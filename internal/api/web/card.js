@@ -36,7 +36,7 @@ function createControls(upload, result, actions) {
 export function renderCard(card, upload, actions) {
   const { result } = upload;
   // A card that is unchanged keeps its focus, and is not read aloud again.
-  const signature = JSON.stringify([result, upload.problem]);
+  const signature = JSON.stringify([result, upload.problem, upload.sentFraction]);
   if (card.dataset.signature === signature) return;
   card.dataset.signature = signature;
   card.className = "card upload";
@@ -44,6 +44,7 @@ export function renderCard(card, upload, actions) {
   card.replaceChildren(
     createElement("h2", upload.name || result?.name || upload.id),
     ...createState(result, (request) => actions.decide(upload, request), upload.program === SHEET_PROGRAM || Boolean(result?.day)),
+    ...(upload.sentFraction ? [Object.assign(document.createElement("progress"), { value: upload.sentFraction, ariaLabel: "Sent so far" })] : []),
     ...(upload.problem ? [createElement("p", `Error: ${upload.problem}`, "notice error")] : []),
     createContainer("div", "controls", result ? createControls(upload, result, actions) : []),
     ...(hasOutput ? [createOutputDetails(upload, result, !card.previousSibling && !(result.others && result.sent_at))] : []),

@@ -45,11 +45,14 @@ function readElements(elements) {
 
 /** @param {string} text OSM XML @returns {Shape[]} */
 function readXml(text) {
-  return readElements(Array.from(new DOMParser().parseFromString(text, "text/xml").querySelectorAll("node, way"), (element) => ({
-    id: element.id, type: element.tagName, lat: Number(element.getAttribute("lat")), lon: Number(element.getAttribute("lon")),
-    nodes: Array.from(element.getElementsByTagName("nd"), (node) => node.getAttribute("ref") ?? ""),
-    tags: Object.fromEntries(Array.from(element.getElementsByTagName("tag"), (tag) => [tag.getAttribute("k"), tag.getAttribute("v")])),
-  })));
+  return readElements(Array.from(new DOMParser().parseFromString(text, "text/xml").querySelectorAll("node, way"), (element) => {
+    const [nodes, tags] = [/** @type {string[]} */ ([]), /** @type {Tags} */ ({})];
+    for (let child = element.firstElementChild; child; child = child.nextElementSibling) {
+      if (child.tagName === "nd") nodes.push(child.getAttribute("ref") ?? "");
+      else tags[child.getAttribute("k") ?? ""] = child.getAttribute("v");
+    }
+    return { id: element.id, type: element.tagName, lat: Number(element.getAttribute("lat")), lon: Number(element.getAttribute("lon")), nodes, tags };
+  }));
 }
 
 /** @param {GeoJson} object @param {Tags} [tags] of the enclosing feature @returns {Shape[]} */
@@ -73,4 +76,10 @@ export function readShapes(text) {
     if (token === "}" && depth === 0) documents.push(readObject(JSON.parse(text.slice(startIndex, index + 1))));
   }
   return documents.flat();
+}
+
+/** @param {Blob} file in UTF-8, or in UTF-16 with a byte-order mark @returns {Promise<Shape[]>} */
+export async function loadShapes(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  return readShapes(new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]]).decode(bytes));
 }

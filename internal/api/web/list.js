@@ -24,13 +24,16 @@ export const needsAttention = (upload) => hasResult(upload) && !isFinished(uploa
 /** @param {Upload[]} batch @returns {void} */
 export function showProgress(batch) {
   const finishedCount = batch.filter(isFinished).length;
+  const sentCount = batch.reduce((count, { result, sentFraction = 0 }) => count + (result ? 1 : sentFraction), 0);
   const counts = Object.entries({
     "to send; keep this page open": batch.filter(({ result }) => !result).length,
     "queued on the node": batch.filter(({ result }) => result?.state === "queued").length,
+    "saved and waiting": batch.filter(({ result }) => result?.state === "pending").length,
     "to check": batch.filter(needsAttention).length,
   }).filter(([, count]) => count > 0).map(([label, count]) => `${count} ${label}`);
   getElement("progress").hidden = batch.length < 2;
-  Object.assign(getElement("progress-bar"), { max: Math.max(1, batch.length), value: finishedCount });
+  // Sending a file is one half of its part of the bar, and its result the other.
+  Object.assign(getElement("progress-bar"), { max: Math.max(1, 2 * batch.length), value: sentCount + batch.filter(hasResult).length });
   showText("progress-text", [`${finishedCount} of ${batch.length} done`, ...counts].join(" · "));
 }
 

@@ -3,6 +3,7 @@ import { formatIdQuery, requestJson, sendRequest } from "./api.js";
 import { createElement, createTable } from "./dom.js";
 import { createDownload, formatCsv, getStem } from "./download.js";
 import { formatSize } from "./format.js";
+import { loadShapes } from "./geodata.js";
 import { createPhoto } from "./photos.js";
 import { createRoute } from "./route.js";
 import { formatQuantity } from "./sheet.js";
@@ -43,7 +44,7 @@ async function createOutput(upload, { id, name, totals }) {
   const text = await output.text();
   const object = parseObject(text);
   const route = object?.features?.[0]?.properties;
-  if (route?.flooded_segment_count !== undefined) return createRoute(text, route, stem, (await upload.content?.text()) ?? "");
+  if (route?.flooded_segment_count !== undefined) return createRoute(text, route, stem, (upload.content && (await loadShapes(upload.content).catch(console.error))) ?? []);
   if (object?.water_fraction !== undefined) {
     return [...createPhoto(upload.photo ?? { name: stem, scores: object }), createDownload("Download JSON", `${stem}-triage`, "json", () => [output])];
   }

@@ -39,13 +39,13 @@ export async function refreshOverview() {
   getElement("mesh-sites").replaceChildren(
     ...sites.filter((site) => site.present_count === 0).map(({ address }) => (
       createElement("p", `No device answers at the site of ${address}. Call its crew, and have them check their power and their link.`, "notice warning"))),
-    createTable(["Site, by one address", "Present", "Lost", "Workers"], sites.map((site) => (
+    createTable(["Site of", "Present", "Lost", "Workers"], sites.map((site) => (
       [`${site.address}${site.self ? " (here)" : ""}`, ...[site.present_count, site.lost_count, site.workers].map(String)]))),
   );
-  const rows = lostDevices.map(({ device_id: id, address, age_s: age }) => [id.slice(0, 8), address, `${formatAge(age)} ago`]);
+  const rows = lostDevices.map(({ device_id: id, address, age_s: age }) => [`${id.slice(0, 8)} at ${address.replace(/:\d+$/, "")}`, `${formatAge(age)} ago`]);
   getElement("lost-devices").replaceChildren(...(rows.length === 0 ? [] : [
     createElement("h2", "Lost most recently"),
-    createTable(["Device", "Address", "Lost"], rows),
+    createTable(["Device", "Lost"], rows),
     createElement("p", "A device joins again by itself once it is switched on and in range.", "hint"),
   ]));
 }

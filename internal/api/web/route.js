@@ -83,18 +83,18 @@ function drawMap(route, shapes) {
   return map;
 }
 
-/** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {string} input empty if unknown @returns {Element[]} */
-export function createRoute(output, properties, stem, input) {
-  const [[route], shapes] = [readShapes(output), readShapes(input)];
+/** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {Shape[]} shapes empty if unknown @returns {Element[]} */
+export function createRoute(output, properties, stem, shapes) {
+  const [route] = readShapes(output);
   const track = route.parts.map((part) => part.map(([longitude, latitude]) => ({ latitude, longitude })));
   const offsets = `The road is ${formatDistance(properties.start_offset_m)} from your start, and ${formatDistance(properties.end_offset_m)} from your destination.`;
-  const legend = input ? "Red is flooded or blocked." : "Roads and floods are shown only in the browser that asked for the route.";
+  const legend = shapes.length > 0 ? "Red is flooded or blocked." : "This browser does not have the map, so it shows no roads or floods.";
   return [
     createElement("h3", `${formatDistance(properties.distance_m)} from A to B${properties.profile ? ` (${properties.profile})` : ""}`),
     ...(properties.road_notes ? [createElement("p", `Notes on these roads: ${properties.road_notes}`, "notice warning")] : []),
     drawMap(route, shapes),
     createElement("p", `${legend} ${offsets}`, "hint"),
-    ...(input ? [createTable(["Road", "Distance"], listRoads(route, shapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
+    ...(shapes.length > 0 ? [createTable(["Road", "Distance"], listRoads(route, shapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
     createContainer("div", "controls", [
       createDownload("Download GPX", `${stem}-route`, "gpx", () => [formatGpx(stem, [], track)]),
       createDownload("GeoJSON", `${stem}-route`, "geojson", () => [output]),

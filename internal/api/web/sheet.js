@@ -35,7 +35,7 @@ function describeState(sheet, isSheet) {
   const reason = sheet?.reason?.replace(/tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g, (_, day, name) => (day === sheet.day ? name : `${name} on ${day}`));
   switch (sheet?.state) {
     case undefined: return [`${notDone} yet: sending…`, ""];
-    case "queued": return [`${notDone} yet: queued, not saved. The node sends it when the mesh is available.`, "warning"];
+    case "queued": return [`${notDone} yet: queued, not saved. The node sends it as soon as the mesh can take it.`, "warning"];
     case "pending": return [reason ? `Not counted yet: ${reason}.` : "Saved. Waiting for the result…", "warning"];
     case "committed": return ["Committed.", "ok"];
     case "counted":

@@ -1,8 +1,11 @@
 // Keeps the uploads in the browser, so that a reload or a closed tab forgets none.
 
 /** @typedef {import("./uploads.js").Upload} Upload */
+/** @typedef {{createRequest: (store: IDBObjectStore) => IDBRequest, size: number, resolve: (request: IDBRequest) => void, reject: (error: unknown) => void}} Operation */
 
 const STORE_NAME = "uploads";
+// Sending can begin once a file is stored, so a batch of photos takes several transactions.
+const MAX_TRANSACTION_SIZE = 4 * 2 ** 20;
 
 /** @type {Promise<IDBDatabase>} */
 const database = new Promise((resolve, reject) => {
@@ -12,24 +15,47 @@ const database = new Promise((resolve, reject) => {
   request.onerror = () => reject(request.error);
 });
 
-/** @template T @param {(store: IDBObjectStore) => IDBRequest<T>} createRequest @returns {Promise<T>} */
-async function runTransaction(createRequest) {
-  const transaction = (await database).transaction(STORE_NAME, "readwrite", { durability: "strict" });
-  const request = createRequest(transaction.objectStore(STORE_NAME));
+/** @type {Operation[]} */
+const operations = [];
+let isRunning = false;
+
+/** Shares transactions among operations, because each transaction syncs the disk.
+ * @returns {Promise<void>} */
+async function runOperations() {
+  isRunning = true;
+  while (operations.length > 0) {
+    let size = 0;
+    const count = operations.findIndex((operation) => (size += operation.size) > MAX_TRANSACTION_SIZE) + 1;
+    const batch = operations.splice(0, count || operations.length);
+    try {
+      const transaction = (await database).transaction(STORE_NAME, "readwrite", { durability: "strict" });
+      const requests = batch.map(({ createRequest }) => createRequest(transaction.objectStore(STORE_NAME)));
+      await new Promise((resolve, reject) => Object.assign(transaction, { oncomplete: resolve, onabort: () => reject(transaction.error) }));
+      batch.forEach(({ resolve }, index) => resolve(requests[index]));
+    } catch (error) {
+      for (const { reject } of batch) reject(error);
+    }
+  }
+  isRunning = false;
+}
+
+/** @template T @param {(store: IDBObjectStore) => IDBRequest<T>} createRequest @param {number} size of the blobs that it writes
+ * @param {boolean} [isUrgent] puts it first @returns {Promise<T>} */
+function runOperation(createRequest, size, isUrgent = false) {
   return new Promise((resolve, reject) => {
-    transaction.oncomplete = () => resolve(request.result);
-    transaction.onabort = () => reject(transaction.error);
+    operations[isUrgent ? "unshift" : "push"]({ createRequest, size, resolve: (request) => resolve(request.result), reject });
+    if (!isRunning) runOperations();
   });
 }
 
 /** @returns {Promise<Upload[]>} oldest first */
-export const loadUploads = () => runTransaction((store) => store.getAll());
-
-/** @param {Upload} upload @returns {Promise<Upload>} the stored copy, whose content no longer depends on the user's file */
-export async function storeUpload(upload) {
-  await runTransaction((store) => store.put(upload));
-  return runTransaction((store) => store.get(upload.key));
-}
+export const loadUploads = () => runOperation((store) => store.getAll(), 0);
 
 /** @param {Upload} upload @returns {Promise<unknown>} */
-export const deleteUpload = (upload) => runTransaction((store) => store.delete(upload.key));
+export const storeUpload = (upload) => runOperation((store) => store.put(upload), (upload.content?.size ?? 0) + (upload.module?.size ?? 0));
+
+/** @param {Upload} upload @returns {Promise<Upload>} the stored copy, whose content no longer depends on the user's file */
+export const loadUpload = (upload) => runOperation((store) => store.get(upload.key), 0, true);
+
+/** @param {Upload} upload @returns {Promise<unknown>} */
+export const deleteUpload = (upload) => runOperation((store) => store.delete(upload.key), 0);

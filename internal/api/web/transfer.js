@@ -1,5 +1,5 @@
 // One attempt to bring an upload to its result. Every request may be repeated.
-import { ApiError, formatIdQuery, requestJson } from "./api.js";
+import { ApiError, formatIdQuery, requestJson, sendBlob } from "./api.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -9,17 +9,19 @@ export const SHEET_PROGRAM = "tally";
 export const ROUTE_PROGRAM = "route";
 export const PHOTO_PROGRAM = "triage";
 const SHEET_HEADER = "site,item,quantity,unit\n";
-const WAIT = "5s";
-// Lets 8 MiB cross a link of 0.4 Mbit/s.
-const REQUEST_TIMEOUT_MS = 200_000;
+// Short, so that the next file is sent while this one runs.
+const SUBMIT_WAIT = "300ms";
+const READ_WAIT = "2s";
+const REQUEST_TIMEOUT_MS = 120_000;
 const OUTBOX_LIFETIME_MS = 1000;
+// After these, the node's outbox takes over the retries, so that the page can be closed.
+const QUEUED_STATUS_CODES = [429, 503];
 
 /** The IDs of the queued jobs, which all uploads share. */
 let outbox = { ids: new Set(), readTime: -Infinity };
 
-/** Reads body first, because fetch reports an unreadable file like a lost connection.
- * @template T @param {string} method @param {string} path @param {Blob} [body] @returns {Promise<T>} */
-const callNode = async (method, path, body) => requestJson(path, { method, body: await body?.arrayBuffer(), signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+/** @template T @param {string} method @param {string} path @returns {Promise<T>} */
+const callNode = (method, path) => requestJson(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
 /** @param {string} id @returns {Promise<Sheet>} */
 export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}`);
@@ -38,23 +40,23 @@ async function describeJob({ id, outcome }) {
 }
 
 /** @param {string} id @returns {Promise<Sheet>} */
-export const readJob = async (id) => describeJob(await callNode("GET", `/v1/jobs/${formatIdQuery(id)}&wait=${WAIT}`));
+export const readJob = async (id) => describeJob(await callNode("GET", `/v1/jobs/${formatIdQuery(id)}&wait=${READ_WAIT}`));
 
 /** @param {Upload} upload @returns {boolean} */
 const isSheet = ({ program, id, answers }) => program === SHEET_PROGRAM && (!id || Boolean(answers.replaces));
 
-/** @param {Upload} upload @param {boolean} isQueued @returns {Promise<Sheet>} */
-async function sendContent(upload, isQueued) {
+/** @param {Upload} upload @param {boolean} isQueued @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
+async function sendContent(upload, isQueued, onProgress) {
   if (isSheet(upload)) {
-    const query = new URLSearchParams({ name: upload.name, wait: WAIT, queue: String(isQueued), ...upload.answers });
-    return callNode("POST", `/v1/sheets?${query}`, upload.content);
+    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), ...upload.answers });
+    return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   /** @type {{digest: string}} */
-  const { digest } = await callNode("POST", `/v1/programs${upload.program && `?builtin=${encodeURIComponent(upload.program)}`}`, upload.module);
+  const { digest } = await sendBlob("POST", `/v1/programs${upload.program && `?builtin=${encodeURIComponent(upload.program)}`}`, upload.module);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
   /** @type {Job} */
-  const job = await callNode(method, `${target}program=${digest}&wait=${WAIT}`, upload.content);
+  const job = await sendBlob(method, `${target}program=${digest}&wait=${SUBMIT_WAIT}`, upload.content, onProgress);
   return isQueued ? { id: job.id, state: "queued" } : describeJob(job);
 }
 
@@ -70,23 +72,23 @@ async function isInOutbox(id) {
   return outbox.ids.has(id);
 }
 
-/** @param {Upload} upload @returns {Promise<Sheet>} */
-export async function advanceUpload(upload) {
+/** @param {Upload} upload @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
+export async function advanceUpload(upload, onProgress) {
   const { result } = upload;
   if (!upload.content) return readJob(upload.id);
   if (result?.state === "queued" && (await isInOutbox(result.id))) return result;
-  // Another input may have taken an ID that the user chose, which only a submission shows.
-  if (result && (isSheet(upload) || !upload.id)) {
+  // Another input may have taken the ID of a queued job, which only a submission shows.
+  if (result && (isSheet(upload) || !upload.id || result.state === "pending")) {
     // Without a job that the outbox has saved, the next request finds out why.
     const saved = await (isSheet(upload) ? getSheet : readJob)(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
     if (saved) return { ...saved, repeated: result.repeated };
   }
   try {
-    const sent = await sendContent(upload, false);
+    const sent = await sendContent(upload, false, onProgress);
     return { ...sent, repeated: result ? result.repeated : sent.repeated };
   } catch (error) {
-    if (!(error instanceof ApiError) || error.status !== 503 || result) throw error;
-    const queued = await sendContent(upload, true);
+    if (!(error instanceof ApiError) || !QUEUED_STATUS_CODES.includes(error.status) || result) throw error;
+    const queued = await sendContent(upload, true, onProgress);
     outbox.ids.add(queued.id);
     return queued;
   }

@@ -1,10 +1,11 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
 import { ApiError, formatIdQuery, requestJson } from "./api.js";
 import { getElement, showText } from "./dom.js";
+import { createLimiter } from "./limiter.js";
 import { checkSize } from "./limits.js";
 import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
 import { createPreview, showPhotos } from "./photos.js";
-import { deleteUpload, loadUploads, storeUpload } from "./storage.js";
+import { deleteUpload, loadUpload, loadUploads, storeUpload } from "./storage.js";
 import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -18,10 +19,10 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
  * @property {Blob} [content] kept until the upload has a result, and for the drawing of a route
  * @property {import("./photos.js").Photo} [photo]
  * @property {Sheet} [result]
+ * @property {number} [sentFraction] of content, while it is being sent
  * @property {string} [problem] why the last request failed */
 
 const MAX_FINISHED_COUNT = 10_000;
-const MAX_CONCURRENT_UPLOADS = 3;
 const MAX_REFRESHED_COUNT = 6;
 const MAX_RETRY_DELAY_MS = 8000;
 // An expired token is replaced by signing in again.
@@ -34,8 +35,8 @@ const uploads = new Set();
 let batch = [];
 /** @type {Set<Upload>} uploads that a reload would forget */
 const unstored = new Set();
-const lanes = Array.from({ length: MAX_CONCURRENT_UPLOADS }, () => Promise.resolve());
-let requestCount = 0;
+// A browser opens six connections to a host. Reads have their own limit, so that they neither delay nor wait for a batch.
+const [scheduleSend, scheduleRead] = [createLimiter(3), createLimiter(2)];
 let uploadCount = 0;
 let isRenderScheduled = false;
 /** @type {Upload | undefined} */
@@ -65,8 +66,11 @@ async function saveUpload(upload) {
   const isContentNeeded = upload.program === ROUTE_PROGRAM || !hasResult(upload) || upload.result?.question === "unknown_day";
   if (!isContentNeeded || upload.result?.state === "refused") upload.content = upload.module = undefined;
   try {
-    const stored = upload.name ? await storeUpload(upload) : upload;
-    if (!upload.result) Object.assign(upload, { content: stored.content, module: stored.module });
+    if (upload.name) await storeUpload(upload);
+    if (upload.name && !upload.result) {
+      const { content, module } = await loadUpload(upload);
+      Object.assign(upload, { content, module });
+    }
     unstored.delete(upload);
   } catch (error) {
     showText("storage-error", `This browser cannot keep the list of uploads (${error}). Leave the page open until each has a result.`);
@@ -82,14 +86,6 @@ function removeUpload(upload) {
   renderUploads();
 }
 
-/** @template T @param {() => Promise<T>} request @returns {Promise<T>} */
-function scheduleRequest(request) {
-  const index = requestCount++ % lanes.length;
-  const response = lanes[index].then(request);
-  lanes[index] = response.then(() => {}, () => {});
-  return response;
-}
-
 /** @param {Upload} upload @param {Sheet} result @returns {Promise<Upload["photo"]>} */
 async function readPhoto({ name, program, content }, { id, state }) {
   if (program !== PHOTO_PROGRAM || state !== "committed" || !content) return undefined;
@@ -98,11 +94,15 @@ async function readPhoto({ name, program, content }, { id, state }) {
 
 /** @param {Upload} upload @returns {Promise<void>} */
 async function driveUpload(upload) {
-  for (let delay = 500; !hasResult(upload); delay = Math.min(2 * delay, MAX_RETRY_DELAY_MS)) {
+  const showProgressOfFile = (/** @type {number} */ fraction) => {
+    upload.sentFraction = fraction;
+    renderUploads();
+  };
+  for (let delay = 100; !hasResult(upload); delay = Math.min(2 * delay, MAX_RETRY_DELAY_MS)) {
     const previousState = upload.result?.state;
     try {
-      await scheduleRequest(async () => {
-        const result = await advanceUpload(upload);
+      await (upload.content && !upload.result ? scheduleSend : scheduleRead)(async () => {
+        const result = await advanceUpload(upload, showProgressOfFile).finally(() => delete upload.sentFraction);
         Object.assign(upload, { photo: await readPhoto(upload, result), result, problem: "" });
       });
     } catch (error) {
