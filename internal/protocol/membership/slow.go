@@ -45,8 +45,10 @@ func (j *speedJudge) observeRound(request *wire.RoundRequest) {
 	switch {
 	case j.Tree.IsFlat():
 		j.setSlow(false)
-	case j.isListedAsSlow():
-		j.setSlow(env.Now() < j.slowUntil && 2*env.View.SlowCount <= env.View.PresentCount)
+	case env.Self.IsSlow:
+		// The view lags behind the requests, so a decision that followed the listed flag would oscillate.
+		hasRoom := hasRoomForSlowMember(env.View, 0) || j.isListedAsSlow() && 2*env.View.SlowCount <= env.View.PresentCount
+		j.setSlow(env.Now() < j.slowUntil && hasRoom)
 	default:
 		// Under congestion the transfers that follow would do more harm than a slow member.
 		j.setSlow(median != 0 && env.SyncTime > threshold && hasRoomForSlowMember(env.View, 0) && !env.IsCongested())

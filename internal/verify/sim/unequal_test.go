@@ -54,3 +54,32 @@ func TestOnlyABusyMeshSendsEachAcceptOnce(t *testing.T) {
 		}
 	})
 }
+
+// A fifth of the syncs of some devices is slow, so their upper quartile keeps crossing the threshold while views reach them late.
+func TestStarvedDevicesKeepTheirSlowFlags(t *testing.T) {
+	t.Parallel()
+	const deviceCount, starvedCount, duration = 40, 8, time.Minute
+	runOnSeedCount(t, 4, func(s *simulation) {
+		s.tuning.ShardCount = 64
+		s.formMesh(deviceCount)
+		hasRequested, withdrawalCount := map[*device]bool{}, 0
+		s.onSend = func(sent sentMessage) {
+			if join, isJoin := sent.message.(*wire.Join); isJoin && join.Member.Device == sent.sender.id {
+				if hasRequested[sent.sender] && !join.Member.IsSlow {
+					withdrawalCount++
+				}
+				hasRequested[sent.sender] = join.Member.IsSlow
+			}
+		}
+		s.startLoad(loadProfile{rate: 20, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, duration)
+		s.scheduleRepeatedly(20, duration, func() {
+			for _, d := range s.listDevices()[deviceCount-starvedCount:] {
+				d.slot.isSlow, d.slot.extraDelay = s.random.drawChance(0.2), 600*time.Millisecond
+			}
+		})
+		s.runFor(duration)
+		if withdrawalCount > 0 || s.latestView.SlowCount == 0 {
+			t.Errorf("%d members are slow, and %d requests cleared a flag; expected some, and 0", s.latestView.SlowCount, withdrawalCount)
+		}
+	})
+}
