@@ -38,9 +38,9 @@ linters:
         node:
           files: ["**/internal/node/**", "!$test"]
           list-mode: lax
-          allow: [cepheid.example/ceres/internal/node/, cepheid.example/ceres/internal/programs, cepheid.example/ceres/internal/protocol/]
+          allow: [cepheid.example/ceres/internal/node/, cepheid.example/ceres/internal/programs, cepheid.example/ceres/internal/protocol/, cepheid.example/ceres/internal/version]
           deny:
-            - { pkg: cepheid.example/ceres/, desc: the node imports only the protocol and the programs }
+            - { pkg: cepheid.example/ceres/, desc: "the node imports only the protocol, the programs and the version" }
         verify:
           files: ["!**/internal/verify/**", "!**/internal/cli/**", "!**/cmd/**", "!**/bench/**", "!$test"]
           deny:

@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 	"cepheid.example/ceres/internal/verify/history"
 	"cepheid.example/ceres/internal/verify/load"
@@ -19,7 +21,10 @@ import (
 // sourceInsertion adds text after each occurrence of anchor in a file below internal/.
 type sourceInsertion struct{ path, anchor, text string }
 
-const addedFieldInitializer = "Extensions: model.AddedField,"
+const (
+	addedFieldInitializer = "Extensions: model.AddedField,"
+	nextVersion           = "next"
+)
 
 // nextReleaseInsertions add a message type, and a field to each envelope and to the values that the device creates.
 var nextReleaseInsertions = []sourceInsertion{
@@ -63,11 +68,26 @@ func buildNextRelease(t *testing.T) (executablePath string) {
 	requireNoError(t, err)
 	overlayPath, executablePath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "ceres")
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", executablePath, "../cmd/ceres").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath,
+		"-ldflags=-X cepheid.example/ceres/internal/version.release="+nextVersion, "-o", executablePath, "../cmd/ceres").CombinedOutput()
 	if err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return executablePath
+}
+
+func countUpgradedMembers(t *testing.T, node *harness.Node) (count int) {
+	nodeClient, err := client.Open(node.DataDirectory)
+	requireNoError(t, err)
+	defer nodeClient.Close()
+	view, err := nodeClient.GetView(t.Context())
+	requireNoError(t, err)
+	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
+		if peer.Version == nextVersion {
+			count++
+		}
+	}
+	return count
 }
 
 func TestRollingUpgrade(t *testing.T) {
@@ -87,11 +107,23 @@ func TestRollingUpgrade(t *testing.T) {
 
 	requireNoError(t, os.Remove(installed))
 	requireNoError(t, os.Symlink(nextRelease, installed))
-	for _, node := range cluster.ListNodes() {
+	for oldNodes := cluster.ListNodes(); len(oldNodes) > 0; {
+		// The leader goes first, because old members forward an added field in a round only under an upgraded one.
+		index := max(0, slices.IndexFunc(oldNodes, func(node *harness.Node) bool {
+			status, err := node.GetStatus(t.Context())
+			requireNoError(t, err)
+			return status.Leader
+		}))
+		node := oldNodes[index]
+		oldNodes = slices.Concat(oldNodes[:index], oldNodes[index+1:])
 		cluster.GetEndpoints().Remove(node.GetEndpoint()) // A device that has left refuses its own clients.
 		requireNoError(t, node.Shutdown())
 		requireNoError(t, cluster.StartNode(t.Context(), node))
 		requireNoError(t, cluster.WaitUntilReady(t.Context()))
+		upgradedCount := countUpgradedMembers(t, node)
+		if upgradedCount != nodeCount-len(oldNodes) {
+			t.Errorf("%d members have version %q; expected %d", upgradedCount, nextVersion, nodeCount-len(oldNodes))
+		}
 	}
 
 	latency := running.Stop().Summarize(clientTimeout)

@@ -17,6 +17,7 @@ func TestVersionAndHelp(t *testing.T) {
 	stopNode := u.startNode("--workers", "0")
 	requireEqual(t, u.getStatus().Version, version)
 	requireContains(t, u.runCeres(0, "status").stdout, version)
+	requireContains(t, u.runCeres(0, "peers").stdout, version)
 	requireContains(t, stopNode(), version)
 
 	requireEqual(t, u.runCeres(0, "help").stdout, u.runCeres(0, "--help").stdout)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -27,7 +28,7 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		return console.PrintJSON(view)
 	}
 	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
-	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "STATE"}}
+	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "STATE"}}
 	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
 		state := "member"
 		switch {
@@ -36,7 +37,7 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		case peer.Absent:
 			state = "absent"
 		}
-		rows = append(rows, []string{peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed), state})
+		rows = append(rows, []string{peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed), cmp.Or(peer.Version, "unknown"), state})
 	}
 	return console.printTable(rows)
 }

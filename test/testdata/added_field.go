@@ -45,6 +45,10 @@ func observeMessages(messages []transport.Message) {
 	}
 }
 
+func hasAddedField(extensions model.Extensions) bool {
+	return extensions.Decode()[1000] == model.AddedField.Decode()[1000]
+}
+
 func observeValue(value reflect.Value, sender string) {
 	switch kind := value.Kind(); {
 	case kind == reflect.Pointer || kind == reflect.Interface:
@@ -55,7 +59,7 @@ func observeValue(value reflect.Value, sender string) {
 		}
 	case kind == reflect.Struct:
 		for description, field := range value.Fields() {
-			if description.Name == "Extensions" && field.String() == string(model.AddedField) {
+			if description.Name == "Extensions" && hasAddedField(model.Extensions(field.String())) {
 				recordObservation(value.Type().Name() + " from " + sender)
 			}
 			observeValue(field, sender)
