@@ -166,9 +166,8 @@ func testTerminal(t *testing.T, submitter, _ user) {
 }
 
 func testPythonClient(t *testing.T, submitter, reader user) {
-	python := findProgram(t, "python3")
 	runPython := func(program, input string) result {
-		return submitter.runProgram(python, "../../examples/python/ceres_client.py", submitter.dataDirectory, program, writeFile(t, t.TempDir(), "input", input), "python/é ..")
+		return submitter.runPython("../../examples/python/run_job.py", submitter.dataDirectory, program, writeFile(t, t.TempDir(), "input", input), "python/é ..")
 	}
 	requireEqual(t, runPython("tally", tallyInput), result{stdout: tallyOutput})
 	requireEqual(t, reader.runCeres(0, "get", "python/é ..").stdout, tallyOutput)

@@ -82,11 +82,9 @@ func TestTokenSources(t *testing.T) {
 		requireContains(t, u.runCeres(6, append([]string{"status"}, flags...)...).stderr, "the token was not sent")
 	}
 	t.Run("Python", func(t *testing.T) {
-		const script = `import dataclasses, pathlib, sys
-sys.path.append("../../examples/python")
-from ceres_client import Client
-dataclasses.replace(Client.from_data_directory(pathlib.Path(sys.argv[1])), retry_timeout_seconds=0).upload_program(b"")`
-		requireContains(t, u.runProgram(findProgram(t, "python3"), "-B", "-c", script, u.dataDirectory).stderr, "is not the node")
+		const script = "import sys, ceres_client; ceres_client.Client.from_data_directory(sys.argv[1], retry_timeout_seconds=0).get_status()"
+		u := user{t: t, dataDirectory: u.dataDirectory}
+		requireContains(t, u.runPython("-c", script, u.dataDirectory).stderr, "is not the node")
 	})
 	requireEqual(t, authorization.Load(), nil)
 	writeFile(t, u.dataDirectory, client.TokenFileName, "from-directory")

@@ -1,0 +1,226 @@
+"""One method for each operation of the HTTP API."""
+
+import hashlib
+import json
+import secrets
+import threading
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
+from typing import Literal, TypeVar, Unpack, cast
+
+from . import models
+from .errors import IncompleteSumError, NodeError, UnreachableError
+from .transport import Query, Request, Transport, format_duration, format_path
+
+# The node reads at least this many lines of a job stream while the client reads no answer.
+MAX_STREAM_LINE_COUNT = 128
+# It exceeds the longest wait of a line.
+STREAM_TIMEOUT_SECONDS = 480
+
+Model = TypeVar("Model")
+
+
+@lru_cache(maxsize=4)
+def compute_digest(module: bytes) -> str:
+    return "sha256:" + hashlib.sha256(module).hexdigest()
+
+
+@dataclass(frozen=True)
+class Submission:
+    """A job to run. It counts once per `id`, which by default is derived from the program and the input."""
+
+    program: bytes | str = field(repr=False)
+    """A WASI module, which is uploaded if the node lacks it, or a digest."""
+    input: bytes = field(default=b"", repr=False)
+    id: str | None = None
+
+    def make_request(self, collection: Literal["jobs", "outbox"]) -> Request:
+        query = {"program": self.program if isinstance(self.program, str) else compute_digest(self.program)}
+        if self.id is None:
+            return Request("POST", f"/v1/{collection}", query, self.input)
+        return Request("PUT", format_path(collection, self.id), query, self.input)
+
+
+def encode_json(value: Mapping[str, object]) -> bytes:
+    return json.dumps(value).encode()
+
+
+class Endpoints:
+    """Each method returns the node's answer, or raises a `CeresError`."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._upload_lock = threading.Lock()
+        self._upload_counts: Counter[str] = Counter()
+
+    def _request_json(self, _model: type[Model], request: Request) -> Model:
+        return cast(Model, json.loads(self._transport.send_request(request).content))
+
+    def _send_with_program(self, model: type[Model], request: Request, program: bytes | str) -> Model:
+        """Uploads a missing module, once for all concurrent calls, and repeats `request`."""
+        if isinstance(program, str):
+            return self._request_json(model, request)
+        digest = compute_digest(program)
+        upload_count = self._upload_counts[digest]
+        try:
+            return self._request_json(model, request)
+        except NodeError as error:
+            if error.code != "program_missing":
+                raise
+        with self._upload_lock:
+            if self._upload_counts[digest] == upload_count:
+                self.upload_program(program)
+                self._upload_counts[digest] += 1
+        return self._request_json(model, request)
+
+    def list_programs(self) -> list[models.BuiltinProgram]:
+        return self._request_json(models.BuiltinProgramList, Request("GET", "/v1/programs"))["builtin"]
+
+    def upload_program(self, module: bytes) -> str:
+        """Stores a WASI module on the node, and returns its digest."""
+        return self._request_json(models.Program, Request("POST", "/v1/programs", body=module))["digest"]
+
+    def install_builtin_program(self, name: str) -> str:
+        """Stores a built-in program on the node, and returns its digest."""
+        return self._request_json(models.Program, Request("POST", "/v1/programs", {"builtin": name}))["digest"]
+
+    def submit_job(self, submission: Submission, *, wait_seconds: float = 0, phases: bool = False) -> models.Job:
+        """Returns once the job is committed, or is saved and `wait_seconds` have elapsed."""
+        request = submission.make_request("jobs")
+        request = replace(request, query={**request.query, "phases": phases}, wait_seconds=wait_seconds)
+        return self._send_with_program(models.Job, request, submission.program)
+
+    def submit_job_stream(self, lines: Sequence[models.StreamRequest]) -> list[models.StreamAnswer]:
+        """Submits up to 128 small jobs in one request. Returns their answers in the order of `lines`, refusals included."""
+        if len(lines) > MAX_STREAM_LINE_COUNT or any("cancel" in line for line in lines):
+            raise ValueError(f"lines has {len(lines)} elements; expected at most {MAX_STREAM_LINE_COUNT}, and none with cancel")
+        request = Request("POST", "/v1/job-stream", body=b"\n".join(map(encode_json, lines)), timeout_seconds=STREAM_TIMEOUT_SECONDS)
+        answers: list[models.StreamAnswer] = [json.loads(line) for line in self._transport.send_request(request).content.splitlines()]
+        if len(answers) != len(lines):
+            raise UnreachableError(f"the job stream ended after {len(answers)} of {len(lines)} answers")
+        return sorted(answers, key=lambda answer: answer["line"])
+
+    def get_job(self, job_id: str, *, wait_seconds: float = 0) -> models.Job:
+        """Raises a `NodeError` with the code not_found only if the job was never saved."""
+        return self._request_json(models.Job, Request("GET", format_path("jobs", job_id), wait_seconds=wait_seconds))
+
+    def _get_output(self, job_id: str) -> bytes:
+        return self._transport.send_request(Request("GET", format_path("jobs", job_id, "/output"))).content
+
+    def describe_job(self, job_id: str) -> models.Description:
+        return self._request_json(models.Description, Request("GET", format_path("jobs", job_id, "/description")))
+
+    def get_job_page(
+        self, prefix: str = "", *, cursor: str | None = None, outputs: bool = False, records: bool = False, partial: bool = False
+    ) -> models.JobPage:
+        """With `partial`, shards that cannot answer are in failed_shards, and are no error."""
+        query: Query = {"prefix": prefix, "cursor": cursor, "outputs": outputs, "records": records, "partial": partial}
+        return self._request_json(models.JobPage, Request("GET", "/v1/jobs", query))
+
+    def enqueue_job(self, submission: Submission) -> models.OutboxEntry:
+        """Writes the job to the node's outbox. It is not saved until the mesh is available."""
+        return self._send_with_program(models.OutboxEntry, submission.make_request("outbox"), submission.program)
+
+    def list_outbox(self) -> list[models.OutboxEntry]:
+        return self._request_json(models.Outbox, Request("GET", "/v1/outbox"))["entries"]
+
+    def remove_outbox_entry(self, job_id: str) -> None:
+        self._transport.send_request(Request("DELETE", format_path("outbox", job_id), is_idempotent=False))
+
+    def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
+        """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""
+        return self._request_json(models.Sheet, Request("POST", "/v1/sheets", {**cast(Query, options), "queue": queue}, content, wait_seconds))
+
+    def get_sheet(self, sheet_id: str) -> models.Sheet:
+        return self._request_json(models.Sheet, Request("GET", format_path("sheets", sheet_id)))
+
+    def _decide_sheet(self, sheet_id: str, suffix: str, query: Query) -> models.Sheet:
+        return self._request_json(models.Sheet, Request("PUT", format_path("sheets", sheet_id, suffix), query))
+
+    def confirm_sheet(self, sheet_id: str, *other_ids: str, question: str | None = None) -> models.Sheet:
+        """Counts an undecided sheet as it is. With `question`, it changes nothing if the open question is another one."""
+        return self._decide_sheet(sheet_id, "/confirmation", {"other_id": other_ids, "question": question})
+
+    def replace_sheets(self, sheet_id: str, *other_ids: str) -> models.Sheet:
+        """Counts `sheet_id` instead of `other_ids`."""
+        return self._decide_sheet(sheet_id, "/replacement", {"other_id": other_ids})
+
+    def withdraw_sheet(self, sheet_id: str) -> models.Sheet:
+        return self._decide_sheet(sheet_id, "/withdrawal", {})
+
+    def assign_sheet(self, sheet_id: str, day: str) -> models.Sheet:
+        """`day` is YYYY-MM-DD, or "none" for no day's sum."""
+        return self._decide_sheet(sheet_id, "/day", {"day": day})
+
+    def undo_decision(self, sheet_id: str, decision_id: str) -> models.Sheet:
+        return self._decide_sheet(sheet_id, "/undo", {"decision": decision_id})
+
+    def decide_sites(self, decision: models.SiteDecision) -> models.SiteDecision:
+        """Generates a missing ID, so that a retry does not repeat the decision."""
+        body = encode_json({"id": secrets.token_hex(8), **decision})
+        return self._request_json(models.SiteDecision, Request("POST", "/v1/site-decisions", body=body))
+
+    def get_today(self) -> models.Today:
+        return self._request_json(models.Today, Request("GET", "/v1/today"))
+
+    def get_sum(self, day: str | None = None, *, prefix: str | None = None, allow_incomplete: bool = False) -> models.Sum:
+        """Adds up the sheets of `day` (by default today) or under `prefix`. Raises `IncompleteSumError` if the totals may be wrong."""
+        result = self._request_json(models.Sum, Request("GET", "/v1/sum", {"day": day, "prefix": prefix}))
+        if not result["complete"] and not allow_incomplete:
+            raise IncompleteSumError(result)
+        return result
+
+    def get_status(self) -> models.Status:
+        return self._request_json(models.Status, Request("GET", "/v1/status"))
+
+    def get_view(self) -> models.View:
+        return self._request_json(models.View, Request("GET", "/v1/peers"))
+
+    def get_overview(self) -> models.Overview:
+        return self._request_json(models.Overview, Request("GET", "/v1/overview"))
+
+    def get_activity(self) -> models.Activity:
+        return self._request_json(models.Activity, Request("GET", "/v1/activity"))
+
+    def get_metrics(self) -> str:
+        """Returns Prometheus text."""
+        return self._transport.send_request(Request("GET", "/metrics")).content.decode()
+
+    def get_openapi_document(self) -> str:
+        return self._transport.send_request(Request("GET", "/v1/openapi.yaml")).content.decode()
+
+    def set_paused(self, is_paused: bool) -> None:
+        """Stops or resumes the execution of jobs on this device."""
+        self._transport.send_request(Request("PUT", "/v1/execution", body=encode_json({"paused": is_paused})))
+
+    def create_sign_in(self, lifetime_seconds: float = 12 * 3600) -> models.SignIn:
+        return self._request_json(models.SignIn, Request("POST", "/v1/sign-ins", {"lifetime": format_duration(lifetime_seconds)}))
+
+    def get_policy(self) -> models.Policy:
+        return self._request_json(models.Policy, Request("GET", "/v1/policy"))
+
+    def change_policy(self, command: models.SignedCommand) -> models.Policy:
+        """The caller signs `command`, because the standard library has no Ed25519."""
+        return self._request_json(models.Policy, Request("POST", "/v1/policy/commands", body=encode_json(command), is_idempotent=False))
+
+    def plan_recovery(self) -> models.RecoveryPlan:
+        return self._request_json(models.RecoveryPlan, Request("GET", "/v1/recovery"))
+
+    def recover_mesh(self, *abandoned_device_ids: str, force: bool = False) -> models.Policy:
+        """Trusts restarted disks, and abandons the devices with the jobs that only they store. It cannot be undone."""
+        body = encode_json({"abandon": abandoned_device_ids, "force": force})
+        return self._request_json(models.Policy, Request("POST", "/v1/recovery", body=body, is_idempotent=False))
+
+    def resize_field(self) -> models.Status:
+        """Lowers the field size to the connected members."""
+        return self._request_json(models.Status, Request("POST", "/v1/resize", is_idempotent=False))
+
+    def leave_mesh(self) -> models.Status:
+        """Removes this device from the mesh until its node restarts."""
+        return self._request_json(models.Status, Request("POST", "/v1/leave", is_idempotent=False))
+
+    def set_drop_filter(self, *destinations: str) -> None:
+        """For tests: the node sends nothing to these mesh addresses."""
+        self._transport.send_request(Request("PUT", "/v1/faults/drop-filter", body=encode_json({"destinations": destinations})))

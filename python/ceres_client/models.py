@@ -1,0 +1,516 @@
+# Code generated from openapi.yaml by "go test ./internal/api -run TestPythonModels -update-python-models". DO NOT EDIT.
+"""The JSON objects of the HTTP API. A node of a later release may add keys and values."""
+
+from typing import Literal, NotRequired, TypedDict
+
+
+State = Literal["saved", "committed", "queued", "rejected"]
+
+
+class ActivityRecent(TypedDict):
+    age_s: int
+    failure: NotRequired[str]
+    """The whole reason why the job did not succeed, and so is not counted."""
+    id: str
+    latency_ms: float
+    state: State
+    """Only an outbox entry is queued or rejected."""
+
+
+class ActivitySecond(TypedDict):
+    accepted: int
+    p50_ms: float
+    p99_ms: float
+    refused: int
+    """With status 429 or 503."""
+
+
+class Activity(TypedDict):
+    recent: list[ActivityRecent]
+    """Newest first, each with the state in which it was answered."""
+    seconds: list[ActivitySecond]
+    """Oldest first. The percentiles are at most 19% too high."""
+
+
+class BuiltinProgram(TypedDict):
+    description: str
+    name: str
+    size: NotRequired[int]
+    """Of the module, which counts towards a job's 8 MiB."""
+
+
+class BuiltinProgramList(TypedDict):
+    builtin: list[BuiltinProgram]
+
+
+class Phase(TypedDict):
+    ms: float
+    name: Literal["intake", "placement", "remote", "lease", "queue", "run", "write", "stragglers", "majority", "restart", "answer"]
+
+
+class DescriptionDevice(TypedDict):
+    activity: Literal["none", "waiting", "dispatched", "unplaced", "fetching", "queued", "running", "committing"]
+    address: str
+    device_id: str
+    in_group: bool
+    phases: NotRequired[list[Phase]]
+    """Where a job's time went on one device."""
+    record: Literal["none", "accepted", "saved", "done", "committed"]
+    replied: bool
+    voter: bool
+
+
+class DescriptionLease(TypedDict):
+    epoch: int
+    granted_by: int
+    holder: str
+    remaining_ms: int
+    round: int
+
+
+DescriptionTakeover = TypedDict("DescriptionTakeover", {"age_ms": int, "from": str, "lapsed": bool, "seen_by": int, "to": str})
+
+
+class Description(TypedDict):
+    awaited_devices: list[str]
+    devices: list[DescriptionDevice]
+    """The group, then this device and the lease holder if they are outside it."""
+    epoch: int
+    failure: NotRequired[str]
+    """The whole reason why the job did not succeed, and so is not counted."""
+    group_since_epoch: int
+    id: str
+    lease: NotRequired[DescriptionLease]
+    shard: int
+    state: Literal["committed", "saved", "not_found", "unknown"]
+    takeovers: list[DescriptionTakeover]
+    """The changes of lease holder that the group's running processes remember, oldest first."""
+    waits_for: str
+    """What must happen next; empty for committed and not_found."""
+    worker: NotRequired[str]
+
+
+class DropFilter(TypedDict):
+    destinations: list[str]
+
+
+ErrorCode = Literal["invalid_request", "invalid_program", "unauthorized", "forbidden", "not_found", "unknown_path", "method_not_allowed", "spec_mismatch", "too_large", "program_missing", "overloaded", "internal", "not_member", "no_majority", "shard_blocked", "timeout", "disk_full", "output_unavailable", "payload_lost", "outbox_full", "shutting_down"]
+
+
+class ErrorDetail(TypedDict):
+    awaited_devices: NotRequired[list[str]]
+    code: ErrorCode
+    message: str
+
+
+class ErrorResponse(TypedDict):
+    error: ErrorDetail
+
+
+class Execution(TypedDict):
+    paused: bool
+
+
+Kind = Literal["result", "limit_exceeded"]
+
+
+Limit = Literal["time", "memory", "output"]
+
+
+class Outcome(TypedDict):
+    cpu_ms: int
+    execution_id: str
+    """Unique to each run of the sandbox."""
+    exit_code: int
+    kind: Kind
+    """A result has any exit code, or is a trap."""
+    limit: NotRequired[Limit]
+    output: NotRequired[str]
+    """Base64. Present up to 64 KiB."""
+    output_sha256: str
+    output_size: int
+    stderr: str
+    """The last 4 KiB, with U+FFFD for invalid UTF-8."""
+    worker: str
+
+
+class Receipt(TypedDict):
+    epoch: int
+    group: list[str]
+    stored_by: list[str]
+
+
+class Spec(TypedDict):
+    input_sha256: str
+    input_size: int
+    program: str
+
+
+class Job(TypedDict):
+    id: str
+    outcome: NotRequired[Outcome]
+    """Identical on every read from every device."""
+    phases: NotRequired[list[Phase]]
+    """Where a job's time went on one device."""
+    receipt: NotRequired[Receipt]
+    """stored_by is a majority of group."""
+    spec: Spec
+    state: State
+    """Only an outbox entry is queued or rejected."""
+
+
+class ShardFailure(TypedDict):
+    awaited_devices: list[str]
+    code: str
+    """An error code."""
+    shard: int
+
+
+class ListedResult(TypedDict):
+    exit_code: int
+    failure: NotRequired[str]
+    """The whole reason why the job did not succeed, and so is not counted."""
+    kind: Kind
+    """A result has any exit code, or is a trap."""
+    limit: NotRequired[Limit]
+    output: NotRequired[str]
+    """Base64. Present on request, up to 32 KiB."""
+    output_sha256: str
+    output_size: int
+    stderr: NotRequired[str]
+    """Present if outputs were requested and the job succeeded."""
+
+
+class ListedJob(TypedDict):
+    id: str
+    result: NotRequired[ListedResult]
+    """The summary of a committed job's outcome."""
+    spec: Spec
+    state: State
+    """Only an outbox entry is queued or rejected."""
+
+
+class JobPage(TypedDict):
+    failed_shards: list[ShardFailure]
+    jobs: list[ListedJob]
+    next_cursor: NotRequired[str]
+    """Absent on the last page."""
+
+
+class SheetOptions(TypedDict):
+    add: NotRequired[bool]
+    again: NotRequired[bool]
+    confirm_day: NotRequired[bool]
+    day: NotRequired[str]
+    name: NotRequired[str]
+    other_sites: NotRequired[bool]
+    replaces: NotRequired[str]
+    separate: NotRequired[bool]
+
+
+class OutboxEntry(TypedDict):
+    id: str
+    reason: NotRequired[str]
+    """Why the entry was rejected."""
+    sheet: NotRequired[SheetOptions]
+    """The parameters of a queued sheet. Its entry stays until the sheet counts, or is corrected or withdrawn."""
+    spec: Spec
+    state: State
+    """Only an outbox entry is queued or rejected."""
+
+
+class Outbox(TypedDict):
+    entries: list[OutboxEntry]
+
+
+class OverviewLostDevice(TypedDict):
+    address: str
+    age_s: int
+    device_id: str
+
+
+class OverviewSite(TypedDict):
+    address: str
+    """The host of one device."""
+    lost_count: int
+    """In the last hour."""
+    present_count: int
+    self: bool
+    workers: int
+
+
+class Overview(TypedDict):
+    lost_devices: list[OverviewLostDevice]
+    """The latest 20 that this process saw leave in the last hour, and that have not returned."""
+    sampled_backlog: int
+    """Saved jobs without an outcome."""
+    sampled_commits: int
+    """A counter. Two readings and their uptime_ms give a rate."""
+    sampled_share: float
+    """The share of all job IDs that this node stores. Divide a sampled figure by it to estimate the mesh's."""
+    sites: list[OverviewSite]
+    """The devices by --site label or subnet."""
+    uptime_ms: int
+
+
+class Policy(TypedDict):
+    abandoned_devices: list[str]
+    challenge: str
+    """Valid for one command to this node."""
+    invite_generation: int
+    mesh_id: str
+    revoked_keys: list[str]
+
+
+class Program(TypedDict):
+    digest: str
+
+
+class RecoveryPlanMissingDevice(TypedDict):
+    address: NotRequired[str]
+    device_id: str
+
+
+class RecoveryPlan(TypedDict):
+    answering_count: int
+    blocked_shards: int
+    """Across the mesh; known only with a quorum."""
+    catching_up_shards: int
+    epoch: int
+    has_quorum: bool
+    member_count: int
+    missing_devices: list[RecoveryPlanMissingDevice]
+    restarted_count: int
+    step: Literal["none", "mild", "severe"]
+    """The mildest step that may help."""
+
+
+class SheetLastDecision(TypedDict):
+    action: Literal["replace", "replaced", "confirm", "withdraw", "assign", "delivery"]
+    id: str
+
+
+class OtherSheetDifference(TypedDict):
+    item: str
+    other_quantity: str
+    quantity: str
+    site: str
+    unit: str
+
+
+class OtherSheet(TypedDict):
+    delivery: NotRequired[bool]
+    device: NotRequired[str]
+    """The first digits of the sending node's ID."""
+    difference_count: int
+    differences: list[OtherSheetDifference]
+    """At most 50. A quantity is empty if its sheet lacks the total."""
+    id: str
+    name: NotRequired[str]
+    """The file's name."""
+    sent_at: NotRequired[str]
+    """By the sending node's clock."""
+
+
+class Total(TypedDict):
+    delivered: NotRequired[str]
+    """The part of quantity that comes from deliveries."""
+    item: str
+    quantity: str
+    """An exact decimal number."""
+    sheet_count: int
+    site: NotRequired[str]
+    unit: str
+
+
+class Sheet(TypedDict):
+    assigned_day: NotRequired[str]
+    """The day, or none, to which the sheet was assigned."""
+    day: NotRequired[str]
+    """The sheet's day, or none. Absent if it has not been given one."""
+    delivery: NotRequired[bool]
+    device: NotRequired[str]
+    """The first digits of the sending node's ID."""
+    id: str
+    last_decision: NotRequired[SheetLastDecision]
+    name: NotRequired[str]
+    """The file's name."""
+    omissions: NotRequired[list[str]]
+    """The rows and worksheets that tally left out."""
+    other_id: NotRequired[str]
+    """The job that the reason or the question is about."""
+    others: NotRequired[list[OtherSheet]]
+    """The sheets that it must replace or add to."""
+    question: NotRequired[Literal["same_site", "unknown_site", "other_day", "unknown_day", "other_sites", "already_corrected", "unassigned"]]
+    """What makes the sheet undecided."""
+    reason: NotRequired[str]
+    """Why the sheet is not counted, or what else its sender must know."""
+    repeated: NotRequired[bool]
+    """The mesh had this content before the request."""
+    sent_at: NotRequired[str]
+    """By the sending node's clock."""
+    sites: NotRequired[list[str]]
+    state: Literal["counted", "pending", "queued", "rejected", "undecided", "replaced", "withdrawn", "duplicate"]
+    totals: NotRequired[list[Total]]
+
+
+class SignIn(TypedDict):
+    certificate_sha256: NotRequired[str]
+    """The self-signed certificate of an HTTPS URL, on a node started with --web."""
+    expires_at: str
+    loopback: bool
+    """Only the node's own device can open the URL."""
+    qr_png: str
+    """Base64."""
+    token: str
+    url: str
+
+
+class SignedCommand(TypedDict):
+    command: str
+    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (the current one plus 1) or \"revoke\" (device IDs)."""
+    signature: str
+    """Base64. Ed25519 by the administrator key, over \"ceres command v1\", a zero byte and command."""
+
+
+class SiteDecision(TypedDict):
+    action: Literal["expect", "close", "excuse", "confirm", "accept", "undo"]
+    day: NotRequired[str]
+    """The default is today."""
+    id: NotRequired[str]
+    """A repetition with the same id changes nothing. For undo, the decision to cancel."""
+    sites: NotRequired[list[str]]
+
+
+class Problem(TypedDict):
+    cause: str
+    code: str
+    remedy: str
+    severity: Literal["error", "warning"]
+
+
+class Status(TypedDict):
+    absent_count: int
+    """Members that are gone but still vote on the next view."""
+    active_tasks: int
+    """Jobs that this device drives."""
+    avoided_shard_ids: list[int]
+    """The shards that are blocked on any member. Generated job IDs avoid them."""
+    awaited_devices: list[str]
+    blocked_shard_ids: list[int]
+    blocked_shards: int
+    """The number of this device's shards that wait for awaited_devices."""
+    device_id: str
+    epoch: int
+    executions: int
+    """Sandbox runs started by this process."""
+    field_size: int
+    """The most members that were present at once in the last 24 hours. Jobs need more than half of it."""
+    free_disk_bytes: int
+    has_fork: bool
+    """This device has met another history of the mesh."""
+    has_majority: bool
+    held_shards: int
+    leader: bool
+    """Runs the heartbeat rounds of this epoch."""
+    member: bool
+    member_count: int
+    mesh_address: str
+    paused: bool
+    pending_records: int
+    """Uncommitted records on this device."""
+    problems: list[Problem]
+    """Root causes, the most severe first."""
+    queued_jobs: int
+    ready: bool
+    """A member that has caught up."""
+    resend_job_ids: list[str]
+    """The first 100 jobs that this device held and that the mesh has given another outcome after a fork or a recovery."""
+    running_jobs: int
+    unsynced_shards: int
+    uptime_s: int
+    version: str
+    """The version of the node's program."""
+    workers: int
+
+
+class StreamAnswer(TypedDict):
+    error: NotRequired[ErrorDetail]
+    job: NotRequired[Job]
+    line: int
+    """The line of the request's body that this answers."""
+    retry_after: NotRequired[int]
+    """In seconds, with status 429."""
+    status: int
+    """The status of the same PUT. 200, 202 and 409 have job, and all from 400 have error."""
+
+
+class StreamRequest(TypedDict):
+    cancel: NotRequired[int]
+    """Ends the wait for the job of that line, as closing its PUT would. This line gets no answer."""
+    id: NotRequired[str]
+    """1 to 256 bytes of UTF-8."""
+    input: NotRequired[str]
+    """Base64. At most 32 KiB before encoding."""
+    phases: NotRequired[bool]
+    """As the parameter of a PUT."""
+    program: NotRequired[str]
+    wait: NotRequired[str]
+    """As the parameter of a PUT."""
+
+
+class SiteReport(TypedDict):
+    reason: NotRequired[str]
+    similar_site: NotRequired[str]
+    site: str
+    state: Literal["reported", "new", "silent", "excused", "closed", "similar"]
+
+
+class SumUnreachableSender(TypedDict):
+    device: str
+    sheet_count: int
+    sites: NotRequired[list[str]]
+
+
+class Sum(TypedDict):
+    complete: bool
+    """Every shard has answered, every sheet is counted, replaced, withdrawn or a duplicate, no site is silent or similar, and unreachable_devices is absent."""
+    day: NotRequired[str]
+    days: NotRequired[list[str]]
+    """The days that may have sheets."""
+    failed_shards: list[ShardFailure]
+    items: list[Total]
+    prefix: str
+    sheets: list[Sheet]
+    site_decisions: NotRequired[list[SiteDecision]]
+    site_reports: NotRequired[list[SiteReport]]
+    sites: list[Total]
+    unreachable_devices: NotRequired[int]
+    """Devices that may have sheets in their outboxes and are not accepted."""
+    unreachable_senders: NotRequired[list[SumUnreachableSender]]
+    """Those among them that have sent sheets of the day."""
+
+
+class Today(TypedDict):
+    day: str
+    doubt: NotRequired[str]
+
+
+class Peer(TypedDict):
+    absent: bool
+    """Unresponsive, but counted in the view's size."""
+    address: str
+    device_id: str
+    self: bool
+    speed: int
+    """Sandbox speed score; 0 is unknown."""
+    version: NotRequired[str]
+    """The version of the peer's program. Absent if it has announced none."""
+    workers: int
+
+
+class View(TypedDict):
+    absent_peers: list[Peer]
+    epoch: int
+    group_size: int
+    peers: list[Peer]
