@@ -20,7 +20,7 @@ def read_endpoints(path: Path) -> dict[str, str]:
     rows = [line.split() for line in path.read_text().splitlines() if line.strip()]
     if not rows or any(len(row) != 2 for row in rows):
         raise ValueError(f"{path}: expected one HOST:PORT and token per line")
-    return {address: token for address, token in rows}
+    return dict(rows)
 
 
 async def record_remote(options: argparse.Namespace) -> None:

@@ -64,8 +64,7 @@ class Checker:
         # A void answer can end a client's polling, and a void submission may still reach the larger side.
         unpolled_ids = {call.job_id for call in self.void_calls if call.result}
         self.calls = [
-            remove_answer(call) if self.is_void(call) else replace(call, is_poll=False) if call.job_id in unpolled_ids else call
-            for call in self.all_calls
+            remove_answer(call) if self.is_void(call) else replace(call, is_poll=False) if call.job_id in unpolled_ids else call for call in self.all_calls
         ]
         self.faults = sorted((entry for entry in entries if isinstance(entry, Fault)), key=lambda fault: fault.start)
         calls_by_id: dict[str, list[Call]] = defaultdict(list)
@@ -148,9 +147,7 @@ class Checker:
     def check_no_invented_jobs(self) -> Cases:
         for job in self.jobs:
             invented = [
-                call
-                for call in job.acknowledgements
-                if not any(put.start < call.end and call.spec in ("", put.submitted_spec) for put in job.submissions)
+                call for call in job.acknowledgements if not any(put.start < call.end and call.spec in ("", put.submitted_spec) for put in job.submissions)
             ]
             yield f"{describe_call(invented[0])} before any such submission" if invented else None
 
@@ -297,9 +294,7 @@ class Checker:
                 f"{sum(bool(call.result) for call in calls)} with an outcome"
             )
         lines += [
-            f"without faults: {entry.execution_count} executions of {entry.job_count} jobs"
-            for entry in self.entries
-            if isinstance(entry, ExecutionCount)
+            f"without faults: {entry.execution_count} executions of {entry.job_count} jobs" for entry in self.entries if isinstance(entry, ExecutionCount)
         ]
         return "\n".join(lines)
 

@@ -186,7 +186,7 @@ class FaultInjector:
             job = guest.create_job(self.generator, guest.Mode.SPIN, 100000, 3000, has_new_program=True)
             call = await self.recorder.put_job(job_id, job, 0, submitter.endpoint)
             holders = [nodes_by_id[device_id] for device_id in call.stored_by if device_id in nodes_by_id]
-            kinds = {node: "empty-disk" for node in holders[: (len(call.group) - 1) // 2]}
+            kinds = dict.fromkeys(holders[: (len(call.group) - 1) // 2], "empty-disk")
             if len(self.mesh.nodes) > 8:
                 is_in_group = submitter in [nodes_by_id.get(device_id) for device_id in call.group]
                 kinds.setdefault(submitter, "kill" if is_in_group else "empty-disk")
@@ -198,7 +198,7 @@ class FaultInjector:
     async def replace_disks(self) -> None:
         async with self.suspend_churn():
             await self.mesh.wait_until_ready("before disks", self.mesh.nodes, share=0.99)
-            kinds = {node: "old-disk" for node in self.backups}
+            kinds = dict.fromkeys(self.backups, "old-disk")
             others = self.generator.sample([node for node in self.mesh.nodes if node not in kinds], 2)
             kinds.update(zip(others[: 1 if len(self.mesh.nodes) < 7 else 2], ("cloned-disk", "damaged-disk")))
             await asyncio.gather(*(self.cycle_node(node, kind, 0) for node, kind in kinds.items()))

@@ -96,9 +96,7 @@ class HealthCheck:
 
 
 Entry = Call | Listing | Fault | Fork | ExecutionCount | HealthCheck
-ENTRY_TYPES: dict[str, type[Entry]] = {
-    entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, Fork, ExecutionCount, HealthCheck)
-}
+ENTRY_TYPES: dict[str, type[Entry]] = {entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, Fork, ExecutionCount, HealthCheck)}
 
 
 class HistoryWriter:

@@ -26,7 +26,7 @@ class JobStream:
         answer = self.answers[line_number] = asyncio.get_running_loop().create_future()
         await asyncio.wait([answer, self.task], timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
         if answer.done():
-            return answer.result()
+            return bytes(answer.result())
         self.send_line({"cancel": line_number})
         return b""
 

@@ -77,10 +77,7 @@ class Mesh:
         self.recorder = recorder
         # The subnet depends on the process ID, so that concurrent audits use different addresses.
         subnet = f"127.{40 + os.getpid() % 200}"
-        self.nodes = [
-            Node(index, f"{subnet}.{index // 250}.{index % 250 + 1}", directory / f"node-{index}")
-            for index in range(node_count)
-        ]
+        self.nodes = [Node(index, f"{subnet}.{index // 250}.{index % 250 + 1}", directory / f"node-{index}") for index in range(node_count)]
         # These nodes are backed up while they are the whole mesh, so their backups are a quorum of their view.
         self.founders = self.nodes[: min(3, (node_count - 1) // 2)]
 
@@ -104,9 +101,7 @@ class Mesh:
         ]  # fmt: skip
         node.is_image = False
         with (self.log_directory / f"node-{node.index}.log").open("ab") as log:
-            node.process = process = subprocess.Popen(
-                command, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "1"}, process_group=0
-            )
+            node.process = process = subprocess.Popen(command, stdout=log, stderr=log, env={**os.environ, "GOMAXPROCS": "1"}, process_group=0)
         deadline = get_time() + START_TIMEOUT_S
         token_path = node.data_directory / "api-token"
         while process.poll() is None and get_time() < deadline:
@@ -155,9 +150,7 @@ class Mesh:
             shutil.rmtree(self.get_backup_path(node, name), ignore_errors=True)
         with pause_processes(nodes):
             await asyncio.sleep(0.3)
-            await asyncio.gather(
-                *(asyncio.to_thread(shutil.copytree, node.data_directory, self.get_backup_path(node, name)) for node in nodes)
-            )
+            await asyncio.gather(*(asyncio.to_thread(shutil.copytree, node.data_directory, self.get_backup_path(node, name)) for node in nodes))
 
     async def run_command(self, node: Node, *arguments: str) -> tuple[int, str]:
         """Return the exit code and the output of a ceres command for node."""

@@ -120,9 +120,7 @@ class Recorder:
             await self.send(endpoint, "POST", "/v1/programs", job.module)
         return call
 
-    async def read_job(
-        self, job_id: str, wait_s: int = 0, endpoint: str = "", operation: str = "get", is_poll: bool = False
-    ) -> Call:
+    async def read_job(self, job_id: str, wait_s: int = 0, endpoint: str = "", operation: str = "get", is_poll: bool = False) -> Call:
         call = Call(operation, job_id, endpoint or self.choose_endpoint(), get_time(), is_poll=is_poll)
         call.is_final = self.is_stopping
         suffix = {"get": f"?wait={wait_s}s", "output": f"/output?wait={wait_s}s", "description": "/description"}[operation]

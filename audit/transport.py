@@ -26,10 +26,7 @@ async def open_connection(address: str) -> AsyncIterator[tuple[asyncio.StreamRea
 
 
 def format_head(address: str, token: str, method: str, path: str, framing_header: str) -> bytes:
-    return (
-        f"{method} {path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n"
-        f"{framing_header}\r\nConnection: close\r\n\r\n"
-    ).encode()
+    return (f"{method} {path} HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n{framing_header}\r\nConnection: close\r\n\r\n").encode()
 
 
 async def read_head(reader: asyncio.StreamReader) -> Response:
@@ -50,9 +47,7 @@ async def read_response(reader: asyncio.StreamReader) -> Response:
     return replace(head, body=await reader.readexactly(int(head.headers.get("content-length", "0"))))
 
 
-async def send_request(
-    address: str, token: str, method: str, path: str, body: bytes = b"", timeout_s: float = 10
-) -> Response:
+async def send_request(address: str, token: str, method: str, path: str, body: bytes = b"", timeout_s: float = 10) -> Response:
     try:
         async with asyncio.timeout(timeout_s), open_connection(address) as (reader, writer):
             writer.write(format_head(address, token, method, path, f"Content-Length: {len(body)}") + body)

@@ -3,6 +3,7 @@
 
 Sends random sheets and decisions to one node of a release, and archives its data directory with the sums that it reports.
 """
+
 import json
 import pathlib
 import random
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from typing import Any
 
 binary, archive = sys.argv[1:3]
 random.seed(sys.argv[3] if len(sys.argv) > 3 else "0")
@@ -19,14 +21,14 @@ root = scratch / "root"
 data_directory = root / "node"
 
 
-def run_ceres(*arguments):
+def run_ceres(*arguments: object) -> dict[str, Any]:
     result = subprocess.run([binary, *map(str, arguments), "--json", "--data-dir", data_directory], capture_output=True, text=True)
-    return json.loads(result.stdout.splitlines()[0])
+    return dict(json.loads(result.stdout.splitlines()[0]))
 
 
-def write_sheet(contents):
+def write_sheet(contents: list[str]) -> pathlib.Path:
     site = random.choice(["Camp 1", "Camp 1", "Camp1", "Camp 2", "Camp 3", "Camp 4"])
-    rows = "".join(f"{site},{item},{random.randint(1, 6)},kg\n" for item in ["Rice", "Beans", "Soap"][:random.randint(1, 3)])
+    rows = "".join(f"{site},{item},{random.randint(1, 6)},kg\n" for item in ["Rice", "Beans", "Soap"][: random.randint(1, 3)])
     content = random.choice(["site,item,quantity,unit\n" + rows] * 9 + ["photo " + rows] + random.sample(contents, min(2, len(contents))))
     contents.append(content)
     path = scratch / random.choice(["stock.csv", "stock (1).csv", "morning.csv", "evening.csv", f"sheet-{len(contents)}.csv"])
@@ -34,7 +36,7 @@ def write_sheet(contents):
     return path
 
 
-def play_day(day, contents):
+def play_day(day: str, contents: list[str]) -> None:
     for _ in range(24):
         sheets = run_ceres("sum", day)["sheets"]
         job_id, choice = random.choice(sheets)["id"] if sheets else None, random.randrange(12) if sheets else 0
@@ -54,9 +56,9 @@ def play_day(day, contents):
                 run_ceres("assign", random.choice([day, day, "2026-12-01", "none"]), own_id)
 
 
-def start_node():
-    process = subprocess.Popen([binary, "node", "--data-dir", data_directory, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", "--no-discovery",
-                                "--workers", "1", "--compile-cache-dir", scratch / "cache"], stderr=subprocess.DEVNULL)
+def start_node() -> subprocess.Popen[bytes]:
+    flags = ["--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--no-discovery", "--workers=1", f"--compile-cache-dir={scratch / 'cache'}"]
+    process = subprocess.Popen([binary, "node", "--data-dir", data_directory, *flags], stderr=subprocess.DEVNULL)
     while not run_ceres("status").get("ready"):
         time.sleep(0.1)
     return process
@@ -70,7 +72,8 @@ for _ in range(2):  # Each restart adds a view, whose hash the tests check.
     node = start_node()
 try:
     status = run_ceres("status")
-    days, sent_contents = ["2026-12-01", "2026-12-02", "2026-12-03", time.strftime("%Y-%m-%d")], []
+    days = ["2026-12-01", "2026-12-02", "2026-12-03", time.strftime("%Y-%m-%d")]
+    sent_contents: list[str] = []
     for played_day in days:
         play_day(played_day, sent_contents)
     scopes = days + [f"--prefix=own/{day}/" for day in days]

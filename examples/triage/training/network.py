@@ -48,9 +48,7 @@ def compute_features(rgb: Tensor) -> Tensor:
 class Network(nn.Module):
     def __init__(self) -> None:
         super().__init__()
-        self.convolutions = nn.ModuleList(
-            nn.Conv2d(layer.input_count, layer.output_count, 3, layer.stride, layer.dilation, layer.dilation) for layer in LAYERS
-        )
+        self.convolutions = nn.ModuleList(nn.Conv2d(layer.input_count, layer.output_count, 3, layer.stride, layer.dilation, layer.dilation) for layer in LAYERS)
         self.normalizations = nn.ModuleList(nn.BatchNorm2d(layer.output_count) for layer in LAYERS[:-1])
 
     def forward(self, values: Tensor) -> Tensor:
@@ -77,7 +75,7 @@ def load_network(checkpoint_path: Path) -> Network:
 
 
 def stack_photos(photos: list[Image.Image]) -> Tensor:
-    return torch.from_numpy(numpy.stack(photos)).permute(0, 3, 1, 2).contiguous() / 255
+    return torch.from_numpy(numpy.stack([numpy.asarray(photo) for photo in photos])).permute(0, 3, 1, 2).contiguous() / 255
 
 
 @torch.no_grad()
@@ -105,7 +103,7 @@ def format_header(network: Network) -> str:
     convolutions = [*map(nn.utils.fuse_conv_bn_eval, network.convolutions, network.normalizations), network.convolutions[-1]]
     for layer, convolution in zip(LAYERS, convolutions):
         integers, scales = quantize_weights(convolution.weight.permute(0, 2, 3, 1).flatten(1))
-        lines.append("{%d, %d, %d, %d," % layer)
+        lines.append("{" + ", ".join(map(str, layer)) + ",")
         for values in (scales, convolution.bias):
             lines.append("(const float[]){" + ",".join(f"{value:.5e}f" for value in values.tolist()) + "},")
         lines.append("(const int8_t[]){")

@@ -156,7 +156,7 @@ def train_network(data_directory: Path, step_count: int) -> Network:
     for step in range(step_count):
         names = random.choices(list(SOURCES), [source.sampling_weight for source in SOURCES.values()], k=BATCH_SIZE)
         crops = [sample_crop(examples[name], SOURCES[name]) for name in names]
-        masks = torch.from_numpy(numpy.stack([crop.mask for crop in crops])).unsqueeze(1)
+        masks = torch.from_numpy(numpy.stack([numpy.asarray(crop.mask) for crop in crops])).unsqueeze(1)
         features = compute_features(jitter_colours(stack_photos([crop.photo for crop in crops])))
         with torch.autocast("cpu", torch.bfloat16):
             logits = network(features)
