@@ -83,7 +83,13 @@ func (r *Runner) HandleRequest(from *model.Peer, message *wire.BarrierRequest) {
 
 // OnViewInstalled restarts the unanswered requests in the new epoch. Their marks
 // keep their meaning, because a client ignores the result if its group has changed.
+//
+// Without a majority of the field it drops them. Their marks would confirm no write,
+// but cost the marked members their claims if the mesh stopped in this epoch (C3).
 func (r *Runner) OnViewInstalled() {
+	if r.env.LacksFieldMajority {
+		r.takeRequests(func(request) bool { return true })
+	}
 	r.batches, r.confirmedMarks, r.lastStartedAt = nil, nil, 0
 	r.startTimer.Stop()
 	r.ScheduleRound()
