@@ -125,6 +125,7 @@ lineage-without-epoch-margin            SHARED_EPOCH       -DEPOCHS=4 -DWITHOUT_
 lineage-without-recorded-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_RECORDED_RANK
 lineage-without-accepted-rank           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_ACCEPTED_RANK
 lineage-without-accepted-record         ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_ACCEPTED_RECORD
+lineage-without-diverged-record         ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_DIVERGED_RECORD
 lineage-without-winner-record           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_WINNER_RECORD
 lineage-without-writes-rank             IDLE_NEVER_WINS    -DEPOCHS=1 -DWITHOUT_WRITES_RANK
 lineage-without-winner-majority         WINNER_WORKS       -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
@@ -136,6 +137,8 @@ claims-without-marks          FRESH_READ   -DWITHOUT_C3_CLAIM_MARKS
 claims-without-copies         FRESH_READ   -DWITHOUT_C3_CLAIM_COPIES
 
 recovery-all                  none
+recovery-original             none         -DORIGINAL
+recovery-without-branch       ONE_OUTCOME  -DORIGINAL -DWITHOUT_C7_BRANCH
 recovery-without-withholding  ONE_OUTCOME  -DWITHOUT_C7_WITHHOLDING
 recovery-without-majority     ONE_OUTCOME  -DWITHOUT_C7_MAJORITY
 recovery-without-downgrade    ONE_OUTCOME  -DWITHOUT_C7_DOWNGRADE

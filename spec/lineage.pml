@@ -110,6 +110,7 @@ proctype compareHistories() {
 #define NO_RANK     255
 
 bool hadWrites[2], hasWrites[2], hasHadMajority[2];
+bool lacksBranch; /* Side 1 has another view, but has not reached its branch. So it has confirmed no write. */
 bool isLarger; /* Side 0 has the higher field size. */
 byte proposedRank[2] = NO_RANK; /* The value of the view that fixes the side's rank. */
 byte recorded[2], accepted[2], moved[2]; /* The devices that have accepted the record, accepted the rank, and moved. */
@@ -154,7 +155,13 @@ byte noticeCurrentRank[2] = NO_RANK, noticeRecordedRank[2] = NO_RANK;
 #else
 #define needsFixedRank(side, device) contains(recorded[side], device)
 #endif
-#define isOutranked(side, device) (hasStopped(side) || isDecided(side) && isAbove(noticeRecordedRank[1 - side], proposedRank[side]) || \
+#ifdef WITHOUT_DIVERGED_RECORD
+#define ignoresRanks(side, device) ((side) == 1 && lacksBranch)
+#else
+#define ignoresRanks(side, device) ((side) == 1 && lacksBranch && !contains(recorded[1], device))
+#endif
+#define isOutranked(side, device) (hasStopped(side) || ignoresRanks(side, device) && noticeCurrentRank[0] != NO_RANK || \
+	isDecided(side) && isAbove(noticeRecordedRank[1 - side], proposedRank[side]) || \
 	isAbove((needsFixedRank(side, device) -> noticeRecordedRank[1 - side] : noticeCurrentRank[1 - side]), \
 		(hasAccepted(side, device) -> proposedRank[side] : staleRank(side, device))))
 #endif
@@ -203,7 +210,11 @@ proctype exchangeNotices() {
 	atomic {
 		select(choice : 0 .. 3);
 		hadWrites[0] = contains(choice, 0); hasWrites[0] = hadWrites[0];
-		hadWrites[1] = contains(choice, 1); hasWrites[1] = hadWrites[1]
+		hadWrites[1] = contains(choice, 1); hasWrites[1] = hadWrites[1];
+		if
+		:: !hadWrites[1] -> lacksBranch = true
+		:: skip
+		fi
 	}
 	do
 	:: stepSide(0)

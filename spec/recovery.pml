@@ -3,7 +3,9 @@
  * closed epochs. Device 3 has returned with the first outcome, which any member may merge at any time.
  * Two ballots compete. The group is constant, because ceres.pml checks how a majority's write survives.
  *
- * Parameters: WITHOUT_* removes one clause; see check.sh.
+ * Parameters:
+ *   ORIGINAL   the group has started from images, and device 0 is the one original that has returned
+ *   WITHOUT_*  removes one clause; see check.sh
  */
 
 #define HOLDER        3
@@ -123,6 +125,12 @@ proctype runBallot(byte ballot) {
 init {
 	atomic {
 		storeRecord(HOLDER, FIRST_OUTCOME, FIRST_OUTCOME, true);
+#ifdef ORIGINAL
+		storeRecord(0, FIRST_OUTCOME, FIRST_OUTCOME, true);
+#endif
+#ifdef WITHOUT_C7_BRANCH
+		device[0].isVerified = true; device[1].isVerified = true; device[2].isVerified = true;
+#endif
 		run runMember(0); run runMember(1); run runMember(2);
 		run runBallot(2); run runBallot(3)
 	}
