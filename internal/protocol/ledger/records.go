@@ -68,7 +68,16 @@ func (e Entry) DecodeRecord() *model.Record { return decodeValue(wire.RecordForm
 
 // ScanPending visits the uncommitted records of shard in key order, from the given key or the zero key.
 func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(Entry) bool) {
-	l.storage.Scan(makeScanStart(prefixPending, shard, from), makeShardBound(prefixPending, shard+1), func(key, data []byte) bool {
+	l.scanPendingFrom(makeScanStart(prefixPending, shard, from), shard, visit)
+}
+
+// ScanPendingShards visits the uncommitted records of the shards from first to last, in key order.
+func (l *Ledger) ScanPendingShards(first, last model.Shard, visit func(Entry) bool) {
+	l.scanPendingFrom(makeShardBound(prefixPending, first), last, visit)
+}
+
+func (l *Ledger) scanPendingFrom(start []byte, last model.Shard, visit func(Entry) bool) {
+	l.storage.Scan(start, makeShardBound(prefixPending, last+1), func(key, data []byte) bool {
 		return visit(Entry{model.Position{Key: model.JobKey(key[1:])}, data})
 	})
 }
