@@ -85,5 +85,22 @@ func runLostMarks(s *simulation) {
 	}
 	s.healPartition(cut)
 	s.startDevices(others)
+	if s.withholdVerification(group) {
+		s.runFor(20 * time.Second)
+		s.restartDevice(group[1]) // This ends the interval.
+		s.runFor(10 * time.Second)
+		s.checkDisks()
+		s.linkFaults = nil
+	}
 	s.finishScenario()
+}
+
+// withholdVerification drops the messages of C7 within group on odd seeds, and reports whether it does. After a
+// mass restart, C7 would supply a write that a member lacks, and so hide that its coverage was false until then.
+func (s *simulation) withholdVerification(group []*device) bool {
+	if s.options.Seed%2 == 0 {
+		return false
+	}
+	s.dropMessages(s.selectDevices(group...), s.selectDevices(group...), classOther)
+	return true
 }

@@ -45,6 +45,7 @@ func runRestoredWitnesses(s *simulation) {
 		s.backUpDevice(d)
 	}
 	s.writeWithoutMember(group, func() {
+		s.withholdVerification(group)
 		for _, d := range removeDevices(s.listDevices(), group[0]) {
 			if slices.Contains(witnesses, d) {
 				s.restoreImage(d, d.backup, isDetected)
