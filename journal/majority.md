@@ -87,6 +87,10 @@ F was at first the peak of the present members. A replacement that joined before
 
 The first form of that rule never admitted the last joiner in 3% of the random seeds. A small mesh ended its heartbeats at the quorum, so someone always looked silent, and the joiner's backoff let its request expire before the timeout. The heartbeat now waits for all members, and an expired request keeps its age.
 
+### A resize that answered too early
+
+`ceres resize` ended with the first view in which the field size did not exceed the present members. Another leader's view could satisfy that without any resize. The command then reported success with the old size, and its own ballot was decided later, when no operator expected it (seed 950133977). Withdrawing the ballot is impossible once a member has accepted it. The command now ends only with a decision that made a resize, which closes the epoch of every earlier ballot. After a timeout it may still take effect, as its error says.
+
 ## Marks that survive a restart
 
 Any quorum with restarted votes used to mark every member, so each shard then needed five of its seven. After an evening the last view's groups are among the few devices that went last, and two or three of a group may be back.
@@ -100,6 +104,19 @@ Any quorum with restarted votes used to mark every member, so each shard then ne
 A view that was accepted before the cut and decided after it blocked 33 to 39%, because a device claimed only the epoch on its disk. It now claims every epoch before its admission.
 
 C3 also waited for the copy of every present member, so one that answered heartbeats but delivered nothing blocked 32 to 36%. Deleting that wait passed 25,000 seeds and was wrong: no random run has images of two devices in a group. Two that return before their eviction claim an epoch for each other, and voted without its jobs beside five running members in 3 of 10 scripted seeds. The wait is back, and skips a minority of the group after 10 s with a quorum. Those members then count as failed, so a job is lost only if half of its group has failed.
+
+### Marks without a majority
+
+Nine devices stop 5 s apart under load, and the first seven return. Up to 3.5% of the shards stayed blocked, because the two last members that were back had lost their claims to marks of the final epoch. No write had been confirmed in it: the field's majority was already gone, but a failed barrier leaves its marks too. The rule that several marks wait for the early barrier had no effect up to 13 members, where none is requested.
+
+| Change | Seeds with over 2% blocked | Seeds with any blocked shard |
+| --- | --- | --- |
+| None | 3 of 150 | not counted |
+| A runner without a field majority drops its requests at each view (my first guess) | 1 of 80 | 22 of 80 |
+| Several marks need evidence of a majority in small views too | 0 of 300 | 14 of 300 |
+| Both (chosen) | 0 of 450 | 13 of 450 |
+
+The second change costs one round trip, only if two members are silent and the acceptances are no majority of the view.
 
 ## Two of three devices
 

@@ -32,7 +32,20 @@ Those had another cause, as did 2 of 300 seeds in which two sides lose their quo
 
 Two sides could still both give way, because each could record the fork without a rank while the other lacked a quorum. `crossed-moves` shows it with delayed snapshots, and Spin once both sides may lose their quorums. Fixing a rank in every record would bring back the stray image's "idle". So a device that has accepted its side's record now moves only to a fixed rank, and asks for one. The cycle of three still rests on the 15 s. Ranking by the epoch of the latest write is a total order, but would let three restarted devices beat 4,000.
 
-One seed in 150,000 set aside an outcome from before the fork: a lone recovered device held the saved record, ran the job again, and won. No client had read the second outcome, but reads leave no record, so the mesh cannot know that. It is a conflict, and the checker requires that both sides had committed and that the loser's outcome is listed.
+The first two forms of that scenario passed without the rule. They let the larger side's rank rise between the meetings, but a device compares again when the snapshot arrives, so one rank has to fall. The larger side now shrinks, and 20 of 20 seeds catch the removal.
+
+## A second run of an earlier job
+
+One seed in 150,000 set aside an outcome from before the fork: a lone recovered device held the saved record, ran the job again, and won. Two outcomes are then committed, and either may have been read. None of these options was built:
+
+| Option | Verdict |
+| --- | --- |
+| The side that gave nothing up wins | It was idle. Every ID that crews had sent again after the recovery would then change its outcome. |
+| A takeover adds nothing to the rank | The lone device wins with its first new job instead. |
+| After a severe step, run an earlier saved job only when a client asks | It breaks P4 in every recovery that has no fork, and a single read restores the conflict. |
+| The earlier outcome replaces the later one in the winner | Any holder may serve a committed record, so reads would alternate until another verification. The winner's clients would see the change in place of the loser's, whenever an old disk returns. |
+
+Guests are deterministic, so the second run has the same result and differs in worker, CPU time and execution ID. The checker counts the case as `forked-rerun`, and requires that result and a listed conflict. `TestResultFromBeforeAForkSurvivesASecondRun` scripts it. A run near the time limit, or an unconfirmed record of another spec, can still change the result.
 
 ## Forks without a branch
 
