@@ -1,0 +1,67 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/machine/machinetest"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/tree"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+func TestV1ProposerContinuesAnAcceptedChange(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	s.membership.Amend(Amendment{InviteGeneration: 2}, func(error) {})
+	prepare := s.grantRound(s.awaitRound(), wire.Findings{}, 1, 2)
+	accepted := wire.ViewVote{Accepted: makeBallot(1), Change: &model.ViewChange{Removed: []model.DeviceID{s.GetPeer(4).Device}}}
+	accept := s.grantRound(prepare, wire.Findings{Vote: accepted}, 1, 2)
+	if accept == nil || accept.Call.Change != accepted.Change {
+		t.Fatalf("phase 2 is %+v; expected the accepted change", accept)
+	}
+	s.grantRound(accept, wire.Findings{}, 1)
+	if s.Env.View.Epoch != machinetest.Epoch {
+		t.Fatal("two acceptances of five have decided a view")
+	}
+	s.grantRound(accept, wire.Findings{}, 2)
+	if view := s.Env.View; view.Epoch != machinetest.Epoch+1 || len(view.Members) != 4 {
+		t.Errorf("view %d has %d members; expected the next view with 4", view.Epoch, len(view.Members))
+	}
+}
+
+func TestV2OnlySilentMembersAreEvicted(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	answering, startTime := slices.Clone(s.Env.View.Members[:4]), s.Now()
+	round := s.awaitRound()
+	for s.Env.View.Epoch == machinetest.Epoch && s.Now()-startTime < 10*s.Env.Tuning.EvictionTimeout {
+		round = s.grantRound(round, wire.Findings{}, 1, 2, 3)
+		if round == nil {
+			round = s.awaitRound()
+		}
+	}
+	if view := s.Env.View; !slices.Equal(view.ListPresentMembers(), answering) || view.FieldSize != 5 {
+		t.Errorf("view %d has %d present members and field size %d; expected the 4 that answer, and 5", view.Epoch, view.PresentCount, view.FieldSize)
+	}
+}
+
+func TestV5RestartedVotesNeedALargerQuorum(t *testing.T) {
+	for _, test := range []struct {
+		size     int
+		votes    tree.VoteCount
+		expected bool
+	}{
+		{5, tree.VoteCount{Total: 2}, false},
+		{5, tree.VoteCount{Total: 3}, true},
+		{5, tree.VoteCount{Total: 3, Restarted: 1}, false},
+		{5, tree.VoteCount{Total: 4, Restarted: 4}, true},
+		{5, tree.VoteCount{Total: 4, Restarted: 4, Copied: 1}, true},
+		{5, tree.VoteCount{Total: 4, Restarted: 4, Copied: 2}, false},
+		{100, tree.VoteCount{Total: 55, Restarted: 55}, false},
+		{100, tree.VoteCount{Total: 56, Restarted: 56}, true},
+	} {
+		s := newScript(t, machinetest.MakeSnapshot(test.size, test.size, 3))
+		if actual := s.membership.leader.getQuorumRule().isMet(test.votes); actual != test.expected {
+			t.Errorf("%+v of %d members are a quorum: %t; expected %t", test.votes, test.size, actual, test.expected)
+		}
+	}
+}
