@@ -1,6 +1,3 @@
-// Package core assembles the protocol's state machines into one device. It has
-// no goroutine, clock, socket or disk: the real node and the simulator both drive
-// it, from one goroutine, through machine.Host and machine.Storage.
 package core
 
 import (

@@ -1,8 +1,3 @@
-// Package listing lists the jobs of the whole mesh, by applying the read rule J7
-// to every shard: replies from a majority of voters, then a barrier in the same interval.
-//
-// A listing is a sequence of pages, each a range of job keys. A job's key never
-// changes, so no job is in two pages, and no device keeps state between pages.
 package listing
 
 import (
@@ -45,8 +40,13 @@ func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize i
 	if cause == model.CauseNone {
 		for index, active := range l.pages {
 			if active == nil {
-				l.pages[index] = &page{Listing: l, index: index, id: l.env.AllocateID(), filter: filter, from: from, maxSize: maxSize, done: done}
-				l.pages[index].start()
+				p := &page{env: l.env, barrier: l.barrier, reader: l.reader, id: l.env.AllocateID(), filter: filter, from: from, maxSize: maxSize}
+				p.onFinished = func(result model.ListPage) {
+					l.pages[index] = nil
+					l.env.Emit(func() { done(result) })
+				}
+				l.pages[index] = p
+				p.start()
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package listing
 import (
 	"slices"
 
+	"cepheid.example/ceres/internal/protocol/barrier"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -13,13 +14,15 @@ const windowGrowth = 16
 
 // page reads consecutive shards in parallel until they are exhausted or maxSize is reached.
 type page struct {
-	*Listing
-	index   int // in Listing.pages
-	id      uint64
-	filter  model.ListFilter
-	from    model.JobKey
-	maxSize int
-	done    func(model.ListPage)
+	env     *machine.Env
+	barrier *barrier.Client
+	reader  Reader
+
+	id         uint64
+	filter     model.ListFilter
+	from       model.JobKey
+	maxSize    int
+	onFinished func(model.ListPage)
 
 	shards []*shard // consecutive, from the shard of from
 	size   int      // of all shards
@@ -122,6 +125,5 @@ func (p *page) finish(result model.ListPage) {
 	p.stopLinks()
 	p.stallTimer.Stop()
 	p.retryTimer.Stop()
-	p.pages[p.index] = nil
-	p.env.Emit(func() { p.done(result) })
+	p.onFinished(result)
 }

@@ -1,10 +1,3 @@
-// Package machine is the runtime of the protocol's deterministic state machines:
-// the interfaces through which they reach the world, their timers, and the gate
-// that holds their output until the disk has caught up.
-//
-// A driver (the real node or the simulator) calls the state machines from one
-// goroutine. One such call is a step. The driver runs every callback as a step
-// of its own, never from inside the Host method that registered it.
 package machine
 
 import (

@@ -1,12 +1,3 @@
-// Package tree runs rounds: one call delivered to every member of the view,
-// with the replies gathered as sets (B2). Barriers, heartbeats and both phases
-// of a view change are rounds.
-//
-// The view is cut into subtrees of up to 2√N members with neighbouring addresses.
-// The origin sends the call to one relay in each, so a call crosses a site's
-// backhaul once per subtree. It picks another relay when it has to retransmit, so
-// no member is a fixed point of failure. A subtree has at most 64 members, which
-// makes each set of replies one integer.
 package tree
 
 import (

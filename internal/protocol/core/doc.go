@@ -1,0 +1,26 @@
+// Package core assembles the protocol's state machines into one device. It has no goroutine, clock,
+// socket or disk: the real node and the simulator both drive it, from one goroutine, through
+// machine.Host and machine.Storage. It decides nothing itself.
+//
+// # Where the rules of docs/protocol.md are
+//
+//	V1 to V7          membership
+//	J1 to J7          register; listing applies J7 to all shards
+//	B1, B2            barrier and tree; membership answers the rounds
+//	B3                presence
+//	B4, B5            membership issues and stores the marks; register uses them
+//	C1 to C7          repair
+//	O1 to O3          scheduler
+//
+// # Normal path
+//
+// Core.Submit passes a job to the scheduler, which takes a lease through the register, runs the
+// job, and has the register write its outcome. Core.HandleEnvelope offers a message to membership,
+// then to repair, and then to the others.
+//
+// # Invariants
+//
+//   - Membership passes on only messages of this history. It defers those that need a later view.
+//   - Repair precedes the register, so that it can withhold what C7 forbids.
+//   - Repair stores its coverage in the step that stores the view, before any other machine sees that view.
+package core

@@ -1,0 +1,20 @@
+// Package listing lists the jobs of the whole mesh, by applying the read rule J7
+// to every shard: replies from a majority of voters, then a barrier in the same interval.
+//
+// # Normal path
+//
+//	Listing.ListPage -> a page opens shards (page.go) -> one ListRequest per device (link.go)
+//	                 -> each member scans its ledger (source.go) -> merged segments, barrier (shard.go) -> done
+//
+// # States
+//
+// A page opens consecutive shards until it is full, and ends when all are finished. A shard
+// is reading, then waiting for its barrier and for the single reads of its unconfirmed records,
+// and then finished or failed. The end of its interval before the barrier restarts it.
+//
+// # Invariants
+//
+//   - A page is a range of job keys. A key never changes, so no job is in two pages.
+//   - A shard without J7's proof is reported as failed, never as empty.
+//   - No device keeps state between pages.
+package listing
