@@ -31,6 +31,7 @@ const (
 	CodeSpecMismatch      Code = "spec_mismatch"      // 409: see Error.Job
 	CodeTooLarge          Code = "too_large"          // 413
 	CodeProgramMissing    Code = "program_missing"    // 422
+	CodeSharedMissing     Code = "shared_missing"     // 422: nothing is published under a name or digest
 	CodeOverloaded        Code = "overloaded"         // 429
 	CodeInternal          Code = "internal"           // 500
 	CodeNotMember         Code = "not_member"         // 503

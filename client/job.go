@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // State is the progress of a job.
@@ -22,6 +23,8 @@ type Job struct {
 	ID    string `json:"id"`
 	State State  `json:"state"`
 	Spec  Spec   `json:"spec"`
+	// Origin is set for StateCommitted, unless an earlier release has saved the job.
+	Origin *Origin `json:"origin,omitempty"`
 	// Receipt is set whenever a submission returns StateSaved.
 	Receipt *Receipt `json:"receipt,omitempty"`
 	// Outcome is set for StateCommitted.
@@ -50,6 +53,33 @@ type Spec struct {
 	Program     string `json:"program"` // sha256:HEX
 	InputSHA256 string `json:"input_sha256"`
 	InputSize   int    `json:"input_size"`
+	// The remaining fields are the job's [Parameters], with each name resolved.
+	Arguments    []string          `json:"arguments,omitempty"`
+	Environment  map[string]string `json:"environment,omitempty"`
+	SharedInputs []Content         `json:"shared,omitempty"`
+}
+
+// Equal reports whether both specs describe the same job.
+func (s *Spec) Equal(other Spec) bool {
+	parameters := s.GetParameters()
+	return s.Program == other.Program && s.InputSHA256 == other.InputSHA256 && s.InputSize == other.InputSize && parameters.EqualsParameters(other.GetParameters())
+}
+
+// GetParameters returns the parameters that submit the same job again.
+func (s *Spec) GetParameters() Parameters {
+	parameters := Parameters{Arguments: s.Arguments, Environment: s.Environment}
+	for _, content := range s.SharedInputs {
+		parameters.SharedInputs = append(parameters.SharedInputs, content.Digest)
+	}
+	return parameters
+}
+
+// Origin says who sent a job. If several devices have, it names one, and the same one on every read.
+type Origin struct {
+	DeviceID   string    `json:"device_id"`
+	DeviceName string    `json:"device_name,omitempty"`
+	Time       time.Time `json:"time"` // by that device's clock, in whole seconds
+	FileName   string    `json:"file,omitempty"`
 }
 
 // Receipt is the evidence that a job is saved: StoredBy is a majority of Group.

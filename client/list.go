@@ -25,6 +25,8 @@ type ListedJob struct {
 	ID    string `json:"id"`
 	State State  `json:"state"`
 	Spec  Spec   `json:"spec"`
+	// Origin is as in [Job], and is usually set for a saved job too.
+	Origin *Origin `json:"origin,omitempty"`
 	// Result is set for StateCommitted.
 	Result *ListedResult `json:"result,omitempty"`
 }

@@ -12,6 +12,9 @@ type OutboxEntry struct {
 	State  State  `json:"state"`
 	Spec   Spec   `json:"spec"`
 	Reason string `json:"reason,omitempty"` // for StateRejected
+	// SharedInputs are the names and digests that the node resolves when it submits the job.
+	SharedInputs []string `json:"shared,omitempty"`
+	FileName     string   `json:"file,omitempty"`
 	// Sheet is set for an entry of [Client.EnqueueSheet]. Such an entry stays until its sheet is settled.
 	Sheet *SheetOptions `json:"sheet,omitempty"`
 }

@@ -34,6 +34,8 @@ type StreamRequest struct {
 	Input          []byte `json:"input,omitempty"`
 	Wait           string `json:"wait,omitempty"`
 	IncludesPhases bool   `json:"phases,omitempty"`
+	Parameters
+	FileName string `json:"file,omitempty"`
 	// Cancel is the number of an earlier line whose client no longer waits.
 	Cancel uint64 `json:"cancel,omitempty"`
 }

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"net/http"
 	"net/url"
@@ -20,7 +18,8 @@ const uploadTimeout = 2 * time.Minute
 
 // Program names a WASI command module.
 type Program struct {
-	Digest string `json:"digest"` // sha256:HEX
+	// Digest is sha256:HEX. A submission also accepts the name of a built-in or published program.
+	Digest string `json:"digest"`
 	// Module is optional. If it is set, a submission uploads it to a node that lacks it.
 	Module []byte `json:"-"`
 }
@@ -47,6 +46,9 @@ type Submission struct {
 	ID      string // 1 to 256 bytes of UTF-8; see DeriveJobID
 	Program Program
 	Input   []byte
+	Parameters
+	// FileName is recorded in the job's [Origin], cut to 255 bytes.
+	FileName string
 	// Wait is how long the node waits for the commit. With 0 it answers once the job is saved.
 	// It is shortened to end before the context's deadline. An overloaded node refuses a job that would take longer.
 	Wait time.Duration
@@ -58,9 +60,7 @@ type Submission struct {
 
 // DeriveJobID returns an ID that depends only on the program and the input, so that sending them again runs nothing twice.
 func DeriveJobID(programDigest string, input []byte) string {
-	inputDigest := sha256.Sum256(input)
-	digest := sha256.Sum256(append([]byte(programDigest), inputDigest[:]...))
-	return hex.EncodeToString(digest[:12])
+	return hashJob(programDigest, input, "")
 }
 
 // GenerateJobID returns a random job ID outside avoidedShards, which is usually
@@ -98,8 +98,9 @@ func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error
 
 // sendJob never waits for a job stream to open: until then, each job is a PUT.
 func (c *Client) sendJob(ctx context.Context, submission *Submission) (*Job, error) {
-	// JSON cannot carry an ID with invalid UTF-8 to the node that refuses it.
-	if submission.AvoidsStream || len(submission.Input) > MaxStreamInputSize || model.ValidateJobID(submission.ID) != nil || ctx.Err() != nil {
+	// JSON cannot carry invalid UTF-8 to the node that refuses it, and parameters may not fit in a line.
+	if submission.AvoidsStream || submission.HasParameters() || len(submission.FileName) > model.MaxFileNameSize ||
+		len(submission.Input) > MaxStreamInputSize || model.ValidateJobID(submission.ID) != nil || ctx.Err() != nil {
 		return putSubmission[Job](ctx, c, "/v1/jobs/", submission)
 	}
 	isConcurrent := c.submissionCount.Add(1) > 1
@@ -107,7 +108,7 @@ func (c *Client) sendJob(ctx context.Context, submission *Submission) (*Job, err
 	stream := c.findOpenStream(isConcurrent)
 	if stream != nil {
 		call := stream.startCall(&StreamRequest{
-			ID: submission.ID, Program: submission.Program.Digest, Input: submission.Input,
+			ID: submission.ID, Program: submission.Program.Digest, Input: submission.Input, FileName: submission.FileName,
 			Wait: submission.computeWait(ctx).String(), IncludesPhases: submission.IncludesPhases,
 		})
 		if call != nil {
@@ -126,7 +127,14 @@ func (s *Submission) computeWait(ctx context.Context) time.Duration {
 }
 
 func putSubmission[T any](ctx context.Context, c *Client, collection string, submission *Submission) (*T, error) {
-	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest)
+	err := submission.checkKeys()
+	if err != nil {
+		return nil, err
+	}
+	path := collection + escapeJobID(submission.ID) + "?program=" + url.QueryEscape(submission.Program.Digest) + submission.formatQuery()
+	if submission.FileName != "" {
+		path += "&file=" + url.QueryEscape(submission.FileName)
+	}
 	if wait := submission.computeWait(ctx); wait > 0 {
 		path += "&" + formatWait(wait)
 	}

@@ -32,6 +32,7 @@ type RecentSubmission struct {
 	State         State   `json:"state"`
 	AgeSeconds    int64   `json:"age_s"`
 	LatencyMillis float64 `json:"latency_ms"`
+	FileName      string  `json:"file,omitempty"`
 	// Failure is the whole reason why the job is not counted, if that was known at the time of the answer.
 	Failure string `json:"failure,omitempty"`
 }

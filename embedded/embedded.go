@@ -46,6 +46,8 @@ type Config struct {
 	APIAddress string
 	// WebAddress, if set, is a HOST:PORT that serves the web page and the API over HTTPS.
 	WebAddress string
+	// Name is shown beside the device ID, and recorded in the jobs that the device sends. It has at most 32 bytes.
+	Name string
 	// Site labels the device's camp. It is needed only where several camps share one address range.
 	Site string
 	// Peers are the mesh addresses of existing devices.
@@ -98,6 +100,7 @@ func Start(config Config) (*Node, error) {
 		Invite:                config.Invite,
 		ListenAddress:         config.ListenAddress,
 		AdvertiseAddress:      config.AdvertiseAddress,
+		Name:                  config.Name,
 		Site:                  config.Site,
 		Peers:                 config.Peers,
 		DisableDiscovery:      config.DisableDiscovery,

@@ -156,7 +156,7 @@ func (u user) checkCommittedJobs(expectedJobs []client.Job) {
 	defer nodeClient.Close()
 	for _, expected := range expectedJobs {
 		job := decodeJSON[client.Job](u.t, u.runProgram(executable, "get", expected.ID, "--json", "--timeout", "1m").stdout)
-		if job.Spec != expected.Spec || !reflect.DeepEqual(job.Outcome, expected.Outcome) {
+		if !job.Spec.Equal(expected.Spec) || !reflect.DeepEqual(job.Outcome, expected.Outcome) {
 			u.t.Fatalf("job %q is %+v with %+v; expected %+v with %+v", expected.ID, job.Spec, job.Outcome, expected.Spec, expected.Outcome)
 		}
 		_, err := nodeClient.ReadOutput(u.t.Context(), &job) // verifies the digest

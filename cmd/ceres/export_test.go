@@ -98,7 +98,7 @@ func TestExportOfEarlierVersions(t *testing.T) {
 			if slices.Contains(unconfirmedIDs[path], expected.ID) {
 				expected.State = export.StateUnconfirmed
 			}
-			if actual.State != expected.State || actual.Spec != expected.Spec || !reflect.DeepEqual(actual.Outcome, expected.Outcome) {
+			if actual.State != expected.State || !actual.Spec.Equal(expected.Spec) || !reflect.DeepEqual(actual.Outcome, expected.Outcome) {
 				t.Errorf("%s: job %q is %+v; expected %+v", path, expected.ID, actual, expected)
 			}
 		}

@@ -19,11 +19,12 @@ const (
 )
 
 type recentSubmission struct {
-	id      string
-	state   client.State
-	failure string
-	time    time.Time
-	latency time.Duration
+	id       string
+	fileName string
+	state    client.State
+	failure  string
+	time     time.Time
+	latency  time.Duration
 }
 
 type secondSummary struct {
@@ -57,14 +58,14 @@ func (l *activityLog) getSummary(second int64) *secondSummary {
 	return summary
 }
 
-func (l *activityLog) recordSubmission(now time.Time, id string, state client.State, failure string, latency time.Duration) {
-	doublings := math.Log2(max(1, convertToMillis(latency)/minLatencyMillis))
+func (l *activityLog) recordSubmission(submission recentSubmission) {
+	doublings := math.Log2(max(1, convertToMillis(submission.latency)/minLatencyMillis))
 	bucket := min(int(math.Ceil(doublings*bucketsPerDoubling)), latencyBucketCount-1)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.recent[l.submissionCount%recentSubmissionCount] = recentSubmission{id, state, failure, now, latency}
+	l.recent[l.submissionCount%recentSubmissionCount] = submission
 	l.submissionCount++
-	summary := l.getSummary(l.getSecond(now))
+	summary := l.getSummary(l.getSecond(submission.time))
 	summary.acceptedCount++
 	summary.latencyCounts[bucket]++
 }
@@ -82,7 +83,7 @@ func (l *activityLog) summarizeActivity(now time.Time) client.Activity {
 	for age := range min(l.submissionCount, recentSubmissionCount) {
 		submission := l.recent[(l.submissionCount-1-age)%recentSubmissionCount]
 		activity.Recent = append(activity.Recent, client.RecentSubmission{
-			ID: submission.id, State: submission.state, Failure: submission.failure,
+			ID: submission.id, FileName: submission.fileName, State: submission.state, Failure: submission.failure,
 			AgeSeconds: int64(now.Sub(submission.time).Seconds()), LatencyMillis: convertToMillis(submission.latency),
 		})
 	}

@@ -1,9 +1,7 @@
 package api
 
 import (
-	"bytes"
 	"io"
-	"net/http"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -34,9 +32,6 @@ func (s *Server) readBody(request request) (body []byte, release func(), err err
 	if err != nil {
 		return nil, nil, err
 	}
-	if buffered, isBuffered := request.Body.(*bufferedBody); isBuffered {
-		return buffered.content, func() {}, nil
-	}
 	reader := &meteredReader{Reader: io.LimitReader(request.Body, model.MaxPayloadSize+1), server: s}
 	release = func() { s.bufferedBodySize.Add(-reader.chargedSize) }
 	body, err = io.ReadAll(reader)
@@ -48,33 +43,4 @@ func (s *Server) readBody(request request) (body []byte, release func(), err err
 		return nil, nil, err
 	}
 	return body, release, nil
-}
-
-// readProgramAndInput returns the program parameter and the body of a request. The caller calls release as for readBody.
-func (s *Server) readProgramAndInput(request request) (program model.Digest, input []byte, release func(), err error) {
-	program, err = parseProgramDigest(request.query)
-	if err != nil {
-		return program, nil, nil, err
-	}
-	input, release, err = s.readBody(request)
-	return program, input, release, err
-}
-
-// bufferedBody is a body that readBody has charged already.
-type bufferedBody struct {
-	io.Reader
-	content []byte
-}
-
-// deriveJobID gives a request the job ID of its program and body.
-func (s *Server) deriveJobID(handle handler) handler {
-	return func(writer http.ResponseWriter, request request) error {
-		program, input, release, err := s.readProgramAndInput(request)
-		if err != nil {
-			return err
-		}
-		defer release()
-		request.jobID, request.Body = client.DeriveJobID(program.String(), input), &bufferedBody{bytes.NewReader(input), input}
-		return handle(writer, request)
-	}
 }

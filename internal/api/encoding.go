@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -65,21 +64,6 @@ func parseWait(query url.Values) (time.Duration, error) {
 	return min(wait, maxWait), err
 }
 
-func parseProgramDigest(query url.Values) (model.Digest, error) {
-	return parseDigestText(query.Get("program"))
-}
-
-func parseDigestText(program string) (model.Digest, error) {
-	text, hasPrefix := strings.CutPrefix(program, "sha256:")
-	var digest model.Digest
-	if hasPrefix && len(text) == hex.EncodedLen(len(digest)) {
-		if _, err := hex.Decode(digest[:], []byte(text)); err == nil {
-			return digest, nil
-		}
-	}
-	return digest, newError(client.CodeInvalidRequest, "parameter program is %.256q; expected sha256: and 64 hexadecimal digits, as POST /v1/programs returns", program)
-}
-
 // checkPayloadSize refuses an oversized body before any of it is read.
 func checkPayloadSize(size int64) error {
 	if size > model.MaxPayloadSize {
@@ -97,7 +81,15 @@ func formatDeviceIDs(devices []model.DeviceID) []string {
 }
 
 func convertSpec(spec model.Spec) client.Spec {
-	return client.Spec{Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:]), InputSize: int(spec.Input.Size)}
+	parameters := spec.Parameters.Decode()
+	converted := client.Spec{
+		Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:]), InputSize: int(spec.Input.Size),
+		Arguments: parameters.Arguments, Environment: parameters.Environment,
+	}
+	for _, ref := range parameters.SharedInputs {
+		converted.SharedInputs = append(converted.SharedInputs, convertContent(ref))
+	}
+	return converted
 }
 
 // convertOutcome returns the JSON form of outcome, which is a pure function of

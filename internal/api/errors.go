@@ -40,6 +40,7 @@ var statusCodes = map[client.Code]int{
 	client.CodeSpecMismatch:      http.StatusConflict,
 	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	client.CodeProgramMissing:    http.StatusUnprocessableEntity,
+	client.CodeSharedMissing:     http.StatusUnprocessableEntity,
 	client.CodeOverloaded:        http.StatusTooManyRequests,
 	client.CodeInternal:          http.StatusInternalServerError,
 	client.CodeNotMember:         http.StatusServiceUnavailable,

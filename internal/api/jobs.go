@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -14,14 +15,29 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
+// putJob derives the job ID if the path has none.
 func (s *Server) putJob(writer http.ResponseWriter, request request) error {
-	program, programErr := parseProgramDigest(request.query)
+	parameters, parametersErr := parseParameters(request)
 	wait, waitErr := parseWait(request.query)
-	err := cmp.Or(programErr, waitErr, checkPayloadSize(request.ContentLength))
+	submission := node.Submission{ID: request.jobID, Input: request.Body, InputSize: request.ContentLength, Wait: wait, FileName: request.query.Get("file")}
+	err := cmp.Or(parametersErr, waitErr, checkPayloadSize(request.ContentLength))
+	if err == nil {
+		err = s.resolveNames(request.Context(), &submission, request.query.Get("program"), &parameters)
+	}
 	if err != nil {
 		return err
 	}
-	submission := node.Submission{ID: request.jobID, Program: program, Input: request.Body, InputSize: request.ContentLength, Wait: wait}
+	if submission.ID == "" {
+		input, release, err := s.readBody(request)
+		if err != nil {
+			return err
+		}
+		defer release()
+		for index, ref := range submission.Parameters.SharedInputs {
+			parameters.SharedInputs[index] = ref.Digest.String()
+		}
+		submission.ID, submission.Input = parameters.DeriveJobID(submission.Program.String(), input), bytes.NewReader(input)
+	}
 	job, err := s.runSubmission(request.Context(), submission, request.query.Get("phases") == "true")
 	if err != nil {
 		return err
@@ -37,14 +53,15 @@ func (s *Server) runSubmission(ctx context.Context, submission node.Submission, 
 		s.recordError(err)
 		return nil, err
 	}
-	s.recordSubmission(start, job.ID, job.State, job.Outcome.DescribeFailure())
+	s.recordSubmission(start, recentSubmission{id: job.ID, fileName: submission.FileName, state: job.State, failure: job.Outcome.DescribeFailure()})
 	return job, nil
 }
 
-func (s *Server) recordSubmission(start time.Time, id string, state client.State, failure string) {
-	end := time.Now()
-	s.activity.recordSubmission(end, id, state, failure, end.Sub(start))
-	s.metrics.submissionSeconds[state].Observe(end.Sub(start).Seconds())
+func (s *Server) recordSubmission(start time.Time, submission recentSubmission) {
+	submission.time = time.Now()
+	submission.latency = submission.time.Sub(start)
+	s.activity.recordSubmission(submission)
+	s.metrics.submissionSeconds[submission.state].Observe(submission.latency.Seconds())
 }
 
 func (s *Server) recordError(err error) {
@@ -67,7 +84,8 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 	case err != nil:
 		return nil, err
 	case answer.Spec != spec:
-		return nil, newSpecMismatch(job, convertSpec(spec))
+		submitted := convertSpec(spec)
+		return nil, newSpecMismatch(job, submitted, describeParameterDifference(job.Spec.GetParameters(), submitted.GetParameters()))
 	case answer.Phases != nil:
 		s.metrics.phases.addJob(answer.Phases)
 	}
@@ -77,13 +95,16 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 	return job, nil
 }
 
-func newSpecMismatch(existing *client.Job, submitted client.Spec) error {
+func newSpecMismatch(existing *client.Job, submitted client.Spec, parameterDifference string) error {
 	difference, remedy := "input", "correct a sheet with `ceres correct`, and submit any other job under a new ID"
 	if existing.Spec.Program != submitted.Program {
 		difference = "program"
 	}
 	if existing.Spec.InputSHA256 == submitted.InputSHA256 {
 		remedy = "the input is the same, so if that program is another release of this one, the job already counts"
+	}
+	if parameterDifference != "" {
+		difference, remedy = parameterDifference, "submit it under a new ID"
 	}
 	response := newError(client.CodeSpecMismatch, "job ID %q is already %s with a different %s, so this submission was not stored; %s", existing.ID, existing.State, difference, remedy)
 	response.Job = existing
@@ -145,18 +166,12 @@ func (s *Server) getOutput(writer http.ResponseWriter, request request) error {
 	}
 	defer output.Close()
 	outcome, header := answer.Outcome, writer.Header()
-	header.Set("Content-Type", "application/octet-stream")
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Content-Length", strconv.Itoa(int(outcome.OutputRef.Size)))
 	header.Set(client.HeaderKind, string(classifyOutcome(outcome)))
 	header.Set(client.HeaderExitCode, strconv.FormatUint(uint64(outcome.ExitCode), 10))
 	if outcome.Limit != model.LimitNone {
 		header.Set(client.HeaderLimit, outcome.Limit.String())
 	}
-	if _, err := io.Copy(writer, output); err != nil {
-		// The status is already sent. Aborting keeps the client from accepting a prefix.
-		panic(http.ErrAbortHandler)
-	}
+	writeBytes(writer, output, outcome.OutputRef.Size)
 	return nil
 }
 
@@ -164,7 +179,7 @@ func (s *Server) getOutput(writer http.ResponseWriter, request request) error {
 // cannot fetch an output that the outcome embeds it fails, because omitting the
 // output would make two reads differ (P2).
 func (s *Server) convertAnswer(ctx context.Context, id string, answer *model.Answer) (*client.Job, error) {
-	job := &client.Job{ID: id, State: client.StateSaved, Spec: convertSpec(answer.Spec)}
+	job := &client.Job{ID: id, State: client.StateSaved, Spec: convertSpec(answer.Spec), Origin: convertOrigin(answer.Origin)}
 	if answer.State != model.StateCommitted {
 		if receipt := answer.Receipt; receipt != nil {
 			job.Receipt = &client.Receipt{Epoch: uint64(receipt.Epoch), Group: formatDeviceIDs(receipt.Group), StoredBy: formatDeviceIDs(receipt.ListStoredBy())}

@@ -119,7 +119,7 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 		converted.NextCursor = hex.EncodeToString(page.Next[:])
 	}
 	for index, job := range page.Jobs {
-		listed := client.ListedJob{ID: job.ID, State: client.StateSaved, Spec: convertSpec(job.Spec)}
+		listed := client.ListedJob{ID: job.ID, State: client.StateSaved, Spec: convertSpec(job.Spec), Origin: convertOrigin(job.Origin)}
 		if job.Outcome != nil {
 			outcome := convertOutcome(job.Outcome, job.Outcome.Output)
 			listed.State, listed.Result = client.StateCommitted, &client.ListedResult{

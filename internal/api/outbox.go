@@ -5,27 +5,43 @@ import (
 	"net/http"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
 )
 
 func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
 	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: entry.Rejection, Sheet: entry.Sheet}
+	converted.Spec.Arguments, converted.Spec.Environment = entry.Parameters.Arguments, entry.Parameters.Environment
+	converted.SharedInputs, converted.FileName = entry.Parameters.SharedInputs, entry.FileName
 	if entry.Rejection != "" {
 		converted.State = client.StateRejected
 	}
 	return converted
 }
 
+// putOutboxEntry derives the job ID if the path has none.
 func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) error {
-	program, input, release, err := s.readProgramAndInput(request)
+	parameters, err := parseParameters(request)
+	if err != nil {
+		return err
+	}
+	program, err := s.shared.ResolveProgram(request.Context(), request.query.Get("program"))
+	if err != nil {
+		return err
+	}
+	input, release, err := s.readBody(request)
 	if err != nil {
 		return err
 	}
 	defer release()
-	entry, err := s.config.Outbox.Add(request.jobID, program, input)
+	job := outbox.Job{ID: request.jobID, Program: program, Input: input, Parameters: parameters, FileName: node.TrimFileName(request.query.Get("file"))}
+	if job.ID == "" {
+		job.ID = parameters.DeriveJobID(program.String(), input)
+	}
+	entry, err := s.config.Outbox.Add(job)
 	if errors.Is(err, outbox.ErrSpecMismatch) {
 		existing := convertOutboxEntry(entry)
-		return newSpecMismatch(&client.Job{ID: existing.ID, State: existing.State, Spec: existing.Spec}, client.Spec{Program: program.String()})
+		return newSpecMismatch(&client.Job{ID: existing.ID, State: existing.State, Spec: existing.Spec}, client.Spec{Program: program.String()}, describeParameterDifference(entry.Parameters, parameters))
 	}
 	if err != nil {
 		return err

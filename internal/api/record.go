@@ -7,7 +7,7 @@ import (
 
 // ConvertRecord returns the JSON form of record's spec and outcome, without a state and without the output's bytes.
 func ConvertRecord(record *model.Record) client.Job {
-	job := client.Job{ID: record.ID, Spec: convertSpec(record.Spec)}
+	job := client.Job{ID: record.ID, Spec: convertSpec(record.Spec), Origin: convertOrigin(record.Origin)}
 	if record.IsDone() {
 		job.Outcome = convertOutcome(record.Outcome, nil)
 	}

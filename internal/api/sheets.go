@@ -19,11 +19,10 @@ const (
 
 // parseStrictQuery refuses what URL.Query would silently drop.
 func parseStrictQuery(request request) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return nil, newError(client.CodeInvalidRequest, "query is malformed: %v", err)
+	if request.queryErr != nil {
+		return nil, newError(client.CodeInvalidRequest, "query is malformed: %v", request.queryErr)
 	}
-	return query, nil
+	return request.query, nil
 }
 
 func parseSheetOptions(query url.Values) (options client.SheetOptions, isQueued bool, err error) {
@@ -81,7 +80,7 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 		failure = result.Reason
 	}
 	if result.Question != client.QuestionUnknownDay {
-		s.recordSubmission(start, result.ID, state, failure)
+		s.recordSubmission(start, recentSubmission{id: result.ID, fileName: options.Name, state: state, failure: failure})
 	}
 	if options.Replaces != "" || options.Day != "" || options.IsSeparate || options.CountsAgain || options.IsDelivery {
 		s.config.Outbox.TriggerFlush()

@@ -149,9 +149,13 @@ func (s *jobStream) handleLine(line uint64, content []byte) error {
 	s.mutex.Lock()
 	s.cancels[line] = cancel
 	s.mutex.Unlock()
-	includesPhases := fields.IncludesPhases // The closure must not keep fields.Input.
+	includesPhases, program, parameters := fields.IncludesPhases, fields.Program, fields.Parameters // The closure must not keep fields.Input.
 	s.jobs.Go(func() {
-		job, err := s.server.runSubmission(ctx, submission, includesPhases)
+		var job *client.Job
+		err := s.server.resolveNames(ctx, &submission, program, &parameters)
+		if err == nil {
+			job, err = s.server.runSubmission(ctx, submission, includesPhases)
+		}
 		s.cancelJob(line)
 		s.results <- streamResult{line: line, job: job, err: err, isCounted: true}
 	})
@@ -166,11 +170,10 @@ func parseStreamRequest(fields *client.StreamRequest) (node.Submission, error) {
 	if len(fields.Input) > client.MaxStreamInputSize {
 		return node.Submission{}, newError(client.CodeTooLarge, "input has %d bytes; submit one above %d bytes with PUT /v1/jobs/{id}", len(fields.Input), client.MaxStreamInputSize)
 	}
-	program, programErr := parseDigestText(fields.Program)
 	wait, waitErr := parseDurationText("wait", cmp.Or(fields.Wait, "0"))
 	// Unlike a bytes.Reader, net.Buffers releases the input once the device has copied it.
-	submission := node.Submission{ID: fields.ID, Program: program, Input: &net.Buffers{fields.Input}, InputSize: int64(len(fields.Input)), Wait: min(wait, maxWait)}
-	return submission, cmp.Or(sheet.CheckJobID(fields.ID), programErr, waitErr)
+	submission := node.Submission{ID: fields.ID, FileName: fields.FileName, Input: &net.Buffers{fields.Input}, InputSize: int64(len(fields.Input)), Wait: min(wait, maxWait)}
+	return submission, cmp.Or(sheet.CheckJobID(fields.ID), waitErr)
 }
 
 func (s *jobStream) cancelJob(line uint64) {

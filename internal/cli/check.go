@@ -15,6 +15,7 @@ import (
 
 type checkCommand struct {
 	jobArguments
+	parameterFlags
 	jsonFlag
 }
 
@@ -46,11 +47,16 @@ type checkReport struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context, console *Console) error {
+	parameters, err := c.makeParameters(c.Input != "", nil)
+	if err != nil {
+		return err
+	}
 	program, input, err := c.loadJob(ctx, console)
 	if err != nil {
 		return err
 	}
-	result, err := runLocally(ctx, program.Module, input)
+	values := model.ParameterValues{Arguments: parameters.Arguments, Environment: parameters.Environment}
+	result, err := runLocally(ctx, program.Module, input, values.Encode())
 	if _, isInvalid := errors.AsType[*sandbox.InvalidModuleError](err); isInvalid {
 		return newUsageError("%s: %v", c.Program, err)
 	}
@@ -99,13 +105,13 @@ type localRun struct {
 
 // runLocally runs module once in a private sandbox. The result's Output is set for any size,
 // and its CPUTime is that of the reference core if this device is slower.
-func runLocally(ctx context.Context, module, input []byte) (result localRun, err error) {
+func runLocally(ctx context.Context, module, input []byte, parameters model.Parameters) (result localRun, err error) {
 	directory, err := os.MkdirTemp("", "ceres-check-")
 	if err != nil {
 		return result, err
 	}
 	defer os.RemoveAll(directory)
-	request := sandbox.Request{Program: model.MakeBlobRef(module), ProgramPath: filepath.Join(directory, "program.wasm"), Input: input}
+	request := sandbox.Request{Program: model.MakeBlobRef(module), ProgramPath: filepath.Join(directory, "program.wasm"), Input: input, Parameters: parameters}
 	if err := os.WriteFile(request.ProgramPath, module, 0o600); err != nil {
 		return result, err
 	}

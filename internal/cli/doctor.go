@@ -137,7 +137,7 @@ func checkSandbox(ctx context.Context, report *doctorReport) {
 		report.addError("sandbox_failed", "reinstall the executable", "%v", err)
 		return
 	}
-	result, err := runLocally(ctx, module, input)
+	result, err := runLocally(ctx, module, input, "")
 	switch {
 	case err != nil:
 		report.addError("sandbox_failed", remedy, "the sandbox cannot run a job: %v", err)

@@ -48,7 +48,7 @@ func chooseExitCode(err error) int {
 	}
 	code, _ := errors.AsType[client.Code](err)
 	switch code {
-	case client.CodeNotFound:
+	case client.CodeNotFound, client.CodeSharedMissing:
 		return exitNotFound
 	case client.CodeSpecMismatch:
 		return exitSpecMismatch

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"path/filepath"
-
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 )
@@ -19,7 +17,10 @@ type idFlags struct {
 }
 
 // selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.
-func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool) (bool, error) {
+func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool, parameters *client.Parameters) (bool, error) {
+	if builtinName == sheet.ProgramName && parameters.HasParameters() {
+		return false, newUsageError("%s takes no --env, --shared or arguments after --", sheet.ProgramName)
+	}
 	areSheets := builtinName == sheet.ProgramName && f.ID == "" && !f.RandomID && !hasPrefix
 	if !areSheets && f.makeSheetOptions("") != (client.SheetOptions{}) {
 		return false, newUsageError("--day, --add, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
@@ -35,16 +36,12 @@ func warnOutsideDay(console *Console, builtinName, id string) {
 }
 
 func (f *idFlags) makeSheetOptions(path string) client.SheetOptions {
-	options := client.SheetOptions{Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
-	if path != "" && path != stdinPath {
-		options.Name = filepath.Base(path)
-	}
-	return options
+	return client.SheetOptions{Name: getFileName(path), Day: f.Day, ConfirmsDay: f.ConfirmDay, IsDelivery: f.Add, IsSeparate: f.Separate, CountsAgain: f.Again}
 }
 
-func (f *idFlags) makeJobID(session *session, program client.Program, input []byte) string {
+func (f *idFlags) makeJobID(session *session, program client.Program, input []byte, parameters *client.Parameters) string {
 	if f.RandomID {
 		return client.GenerateJobID(session.status.AvoidedShardIDs...)
 	}
-	return client.DeriveJobID(program.Digest, input)
+	return parameters.DeriveJobID(program.Digest, input)
 }

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"cepheid.example/ceres/client"
@@ -38,7 +40,7 @@ func newJobWriter(format string, includesOutputs bool, output io.Writer, console
 		if includesOutputs {
 			header = append(header, "output_encoding", "output")
 		}
-		_ = w.writeRow(append(header, "failure")) // The output keeps its first error for Flush.
+		_ = w.writeRow(append(header, "failure", "sent_at", "device_id", "device_name", "file", "parameters")) // The output keeps its first error for Flush.
 	}
 	return w
 }
@@ -83,7 +85,25 @@ func (w *jobWriter) makeJobRow(job *client.ListedJob) []string {
 	if !w.includesOutputs {
 		cells = cells[:5]
 	}
-	return slices.Concat([]string{job.ID, string(job.State), job.Spec.Program, job.Spec.InputSHA256}, cells, []string{failure})
+	return slices.Concat([]string{job.ID, string(job.State), job.Spec.Program, job.Spec.InputSHA256}, cells, []string{failure}, makeOriginCells(job.Origin), []string{formatParameters(&job.Spec)})
+}
+
+// makeOriginCells returns the cells sent_at, device_id, device_name and file.
+func makeOriginCells(origin *client.Origin) []string {
+	if origin == nil {
+		return make([]string, 4)
+	}
+	return []string{origin.Time.Format(time.RFC3339), origin.DeviceID, origin.DeviceName, origin.FileName}
+}
+
+// formatParameters returns a JSON object, or "" if the job has no parameters.
+func formatParameters(spec *client.Spec) string {
+	parameters := spec.GetParameters()
+	if !parameters.HasParameters() {
+		return ""
+	}
+	encoded, _ := json.Marshal(parameters) // fails for no string
+	return string(encoded)
 }
 
 // mergeOutput writes all rows of a job's output or none, and names on stderr each job that it leaves out.

@@ -17,6 +17,7 @@ type nodeCommand struct {
 	Listen          string     `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
 	Advertise       string     `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string   `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
+	Name            string     `env:"CERES_NAME" placeholder:"NAME" help:"The device's name in peers and in the jobs that it sends; at most 32 bytes."`
 	Site            string     `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. Needed only where several camps share one address range."`
 	NoDiscovery     bool       `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
 	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
@@ -99,6 +100,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		AdvertiseAddress:      c.Advertise,
 		APIAddress:            c.API,
 		WebAddress:            c.Web,
+		Name:                  c.Name,
 		Site:                  c.Site,
 		Peers:                 c.Peers,
 		DisableDiscovery:      c.NoDiscovery,

@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -15,7 +16,7 @@ import (
 const stdinPath = "-"
 
 type programArgument struct {
-	Program string `arg:"" help:"A WASI preview 1 module, or the name of a built-in program."`
+	Program string `arg:"" help:"A WASI preview 1 module, or the name of a built-in or published program."`
 }
 
 // getBuiltinName is empty for a file, which is preferred to the built-in program of the same name.
@@ -36,6 +37,23 @@ func (a *programArgument) loadProgram() (client.Program, error) {
 		return client.NewProgram(module), nil
 	}
 	module, err := readPayloadFile(a.Program, 0)
+	return client.NewProgram(module), err
+}
+
+// loadMeshProgram is loadProgram that also reads a published program.
+func (a *programArgument) loadMeshProgram(ctx context.Context, flags *meshFlags) (client.Program, error) {
+	program, localErr := a.loadProgram()
+	if localErr == nil || shared.CheckName(a.getBuiltinName()) != nil {
+		return program, localErr
+	}
+	session, err := flags.openSession(ctx)
+	if err != nil {
+		return program, newUsageError("%v. Published programs cannot be read: %v", localErr, err)
+	}
+	module, err := session.readShared(ctx, a.Program)
+	if errors.Is(err, client.CodeNotFound) {
+		err = newUsageError("%v, and `ceres shared` the published ones", localErr)
+	}
 	return client.NewProgram(module), err
 }
 

@@ -10,6 +10,8 @@ import (
 
 type runCommand struct {
 	jobArguments
+	parameterFlags
+	sharedFlag
 	idFlags
 	meshFlags
 }
@@ -21,15 +23,24 @@ Examples:
 
 	ceres run tally stock.csv
 	ceres run route roads.geojson --id route/camp-7/0900
+	ceres run route --shared roads --shared floods -- --from=-19.61,34.74 --to=-19.59,34.77
 	ceres run ./resize.wasm photo.jpg > small.jpg`
 }
 
 func (c *runCommand) Run(ctx context.Context, console *Console) error {
-	program, input, err := c.loadJob(ctx, console)
+	parameters, err := c.makeParameters(c.Input != "", c.Shared)
 	if err != nil {
 		return err
 	}
-	isSheet, err := c.selectsSheets(c.getBuiltinName(), false)
+	program, err := c.loadMeshProgram(ctx, &c.meshFlags)
+	if err != nil {
+		return err
+	}
+	input, err := readInput(ctx, console, c.Input, program)
+	if err != nil {
+		return err
+	}
+	isSheet, err := c.selectsSheets(c.getBuiltinName(), false, &parameters)
 	if err != nil {
 		return err
 	}
@@ -40,13 +51,18 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if isSheet {
 		return c.runSheet(ctx, console, session, input)
 	}
+	parameters, err = session.resolveParameters(ctx, parameters, c.Timeout)
+	if err != nil {
+		return err
+	}
 	id := string(c.ID)
 	if id == "" {
-		id = c.makeJobID(session, program, input)
+		id = c.makeJobID(session, program, input, &parameters)
 		console.printNotice("job ID: %s", id)
 	}
 	warnOutsideDay(console, c.getBuiltinName(), id)
-	job, err := session.submitJob(ctx, client.Submission{ID: id, Program: program, Input: input, Wait: pollDuration}, c.getBuiltinName(), c.Timeout)
+	submission := client.Submission{ID: id, Program: program, Input: input, Parameters: parameters, FileName: getFileName(c.Input), Wait: pollDuration}
+	job, err := session.submitJob(ctx, submission, c.getBuiltinName(), c.Timeout)
 	if err != nil {
 		return suggestRetry(err, id)
 	}

@@ -111,7 +111,7 @@ func (s *session) submitJob(ctx context.Context, submission client.Submission, b
 		return nodeClient.Submit(ctx, submission)
 	})
 	mismatch, isResponse := errors.AsType[*client.Error](err)
-	if isResponse && mismatch.Job != nil && isBuiltinJob(mismatch.Job, builtinName, submission.Input) {
+	if isResponse && mismatch.Job != nil && isBuiltinJob(mismatch.Job, builtinName, submission.Input) && submission.EqualsParameters(mismatch.Job.Spec.GetParameters()) {
 		return s.getJob(ctx, submission.ID, submission.Wait)
 	}
 	return job, err

@@ -11,6 +11,8 @@ import (
 type submitCommand struct {
 	programArgument
 	Inputs []string `arg:"" optional:"" name:"input" help:"One file per job; - is stdin. The default is one job with empty input."`
+	parameterFlags
+	sharedFlag
 	idFlags
 	Prefix      *string `xor:"id" placeholder:"PREFIX" help:"Make each ID from this prefix and the file's base name."`
 	Queue       bool    `help:"If the mesh is unavailable, keep the job in the node's outbox, which submits it later."`
@@ -75,10 +77,14 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	areSheets, err := c.selectsSheets(c.getBuiltinName(), c.Prefix != nil)
+	parameters, err := c.makeParameters(len(c.Inputs) > 0, c.Shared)
+	if err != nil {
+		return err
+	}
+	areSheets, err := c.selectsSheets(c.getBuiltinName(), c.Prefix != nil, &parameters)
 	var program client.Program
 	if err == nil && !areSheets { // The node reads a sheet with its own tally.
-		program, err = c.loadProgram()
+		program, err = c.loadMeshProgram(ctx, &c.meshFlags)
 	}
 	if err != nil {
 		return err
@@ -87,14 +93,22 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	timeout := c.Timeout
+	if c.Queue {
+		timeout = min(timeout, queueRetryTimeout)
+	}
+	parameters, err = session.resolveParameters(ctx, parameters, timeout)
+	if err != nil && (!c.Queue || !client.IsRetryable(err)) { // The outbox resolves names later.
+		return err
+	}
 	for index, item := range items {
 		if c.RandomID {
-			items[index].id = c.makeJobID(session, program, nil)
+			items[index].id = c.makeJobID(session, program, nil, nil)
 			console.printNotice("job ID: %s (%s)", items[index].id, escapeLine(item.path))
 		}
 	}
 	warnOutsideDay(console, c.getBuiltinName(), items[0].id)
-	batch := &batch{console: console, session: session, program: program, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
+	batch := &batch{console: console, session: session, program: program, parameters: parameters, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
 	if areSheets {
 		batch.makeSheetOptions = c.makeSheetOptions
 	}

@@ -25,6 +25,7 @@ type batch struct {
 	console     *Console
 	session     *session
 	program     client.Program
+	parameters  client.Parameters
 	builtinName string
 	queues      bool
 	isSingle    bool
@@ -62,12 +63,12 @@ func (b *batch) submitItem(ctx context.Context, result *submitResult) error {
 		return b.submitSheet(ctx, result, client.SheetSubmission{SheetOptions: b.makeSheetOptions(result.File), Content: input, Wait: sheetWait})
 	}
 	if result.ID == "" {
-		result.ID = client.DeriveJobID(b.program.Digest, input)
+		result.ID = b.parameters.DeriveJobID(b.program.Digest, input)
 		if b.isSingle {
 			b.console.printNotice("job ID: %s", result.ID)
 		}
 	}
-	return b.submitJob(ctx, result, client.Submission{ID: result.ID, Program: b.program, Input: input})
+	return b.submitJob(ctx, result, client.Submission{ID: result.ID, Program: b.program, Input: input, Parameters: b.parameters, FileName: getFileName(result.File)})
 }
 
 func (b *batch) submitJob(ctx context.Context, result *submitResult, submission client.Submission) error {

@@ -95,7 +95,15 @@ func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 	}
 	requests := make([]sandbox.Request, len(jobs))
 	for index, job := range jobs {
-		requests[index] = sandbox.Request{Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input}
+		requests[index] = sandbox.Request{Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input, Parameters: job.Spec.Parameters}
+		for _, ref := range job.Spec.Parameters.Decode().SharedInputs {
+			path, err := d.blobs.GetPath(ref)
+			if err != nil {
+				return nil, err
+			}
+			d.blobs.MarkReusable(ref)
+			requests[index].SharedPaths = append(requests[index].SharedPaths, path)
+		}
 		if !job.Spec.Input.IsInline() {
 			if requests[index].InputPath, err = d.blobs.GetPath(job.Spec.Input); err != nil {
 				return nil, err

@@ -22,6 +22,12 @@ type Submission struct {
 	Input     io.Reader
 	InputSize int64         // -1 if unknown
 	Wait      time.Duration // how long to wait for the outcome; 0 returns once saved
+	// Parameters must be valid. OpenSharedInput returns the bytes of one of their shared inputs that the device lacks.
+	Parameters      model.ParameterValues
+	OpenSharedInput func(ctx context.Context, ref model.BlobRef) (io.ReadCloser, error)
+	// FileName and Time are for the job's origin. The default Time is the present.
+	FileName string
+	Time     time.Time
 }
 
 // Submit submits a job. If the answer is saved or committed with another spec
@@ -43,12 +49,19 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		n.counters.refusals[model.RefusalMemoryLimit].Add(1)
 		return model.MakeRefusal(model.RefusalMemoryLimit), model.Spec{}, nil
 	}
-	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program}}
+	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program, Parameters: submission.Parameters.Encode()}, Origin: d.makeOrigin(&submission, receivedAt)}
 	if err := d.readInput(job, submission.Input, submission.InputSize); err != nil {
 		return model.Answer{}, model.Spec{}, err
 	}
 	if !job.Spec.Input.IsInline() {
 		defer d.blobs.Pin(job.Spec.Input)()
+	}
+	for _, ref := range submission.Parameters.SharedInputs {
+		defer d.blobs.Pin(ref)()
+		err := d.loadSharedInput(ctx, &submission, ref)
+		if err != nil {
+			return model.Answer{}, model.Spec{}, err
+		}
 	}
 	n.counters.submissions.Add(1)
 	answer, err := d.submitJob(ctx, job, submission.Wait, receivedAt)
@@ -137,8 +150,8 @@ func (d *driver) requestAnswer(ctx context.Context, size int, start func(done fu
 // readInput sets job.Spec.Input, and either sets job.Input or stores a blob.
 // declaredSize is negative if unknown.
 func (d *driver) readInput(job *model.Job, reader io.Reader, declaredSize int64) error {
-	maxSize := model.MaxPayloadSize - int64(job.Spec.Program.Size)
-	if declaredSize > maxSize {
+	maxSize := model.MaxPayloadSize - int64(job.Spec.ComputePayloadSize())
+	if max(declaredSize, 0) > maxSize {
 		return makeInputSizeError(job)
 	}
 	if reader == nil {
@@ -187,6 +200,10 @@ func readPrefix(reader io.Reader, size int64) ([]byte, error) {
 
 func makeInputSizeError(job *model.Job) error {
 	programSize := job.Spec.Program.Size
+	if sharedSize := job.Spec.Parameters.ComputeSharedSize(); sharedSize > 0 {
+		return fmt.Errorf("%w: program, shared inputs and input may have %d bytes together; the program has %d and the shared inputs have %d",
+			ErrTooLarge, model.MaxPayloadSize, programSize, sharedSize)
+	}
 	return fmt.Errorf("%w: program plus input may have %d bytes, and the program has %d, so the input may have %d",
 		ErrTooLarge, model.MaxPayloadSize, programSize, model.MaxPayloadSize-programSize)
 }

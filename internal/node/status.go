@@ -62,6 +62,7 @@ type counters struct {
 // Status is the health of a device.
 type Status struct {
 	model.Status
+	DeviceName string
 	Counters
 	Address         string // advertised HOST:PORT
 	Workers         int
@@ -100,6 +101,7 @@ func (n *Node) GetStatus() Status {
 	if err != nil {
 		status.Device, status.JoinError = d.device.ID, context.Cause(d.context).Error()
 	}
+	status.DeviceName = n.config.Name
 	traffic, freeSize := d.transport.GetCounters(), d.disk.getFreeSize()
 	status.Counters = Counters{
 		Submissions:         n.counters.submissions.Load(),

@@ -20,9 +20,12 @@ const maxListedSupersededJobs = 100
 // supersededJob is the content of a JSON file in supersededName. The file beside it holds the output, or the
 // input of a job that was only saved, unless this device lacked that.
 type supersededJob struct {
-	JobID   string `json:"id"`
-	Program string `json:"program"`
-	Input   string `json:"input"`
+	JobID        string            `json:"id"`
+	Program      string            `json:"program"`
+	Input        string            `json:"input"`
+	Arguments    []string          `json:"arguments,omitempty"`
+	Environment  map[string]string `json:"environment,omitempty"`
+	SharedInputs []string          `json:"shared,omitempty"`
 	// The remaining fields are zero for a job without an outcome.
 	Output   string `json:"output"`
 	Limit    string `json:"limit,omitempty"`
@@ -52,6 +55,11 @@ func (d *driver) writeSuperseded(record *model.Record) error {
 		return err
 	}
 	job := supersededJob{JobID: record.ID, Program: record.Spec.Program.Digest.String(), Input: record.Spec.Input.Digest.String()}
+	parameters := record.Spec.Parameters.Decode()
+	job.Arguments, job.Environment = parameters.Arguments, parameters.Environment
+	for _, ref := range parameters.SharedInputs {
+		job.SharedInputs = append(job.SharedInputs, ref.Digest.String())
+	}
 	var stem string
 	if outcome := record.Outcome; outcome != nil {
 		job.Output, job.Limit, job.ExitCode = outcome.OutputRef.Digest.String(), outcome.Limit.String(), outcome.ExitCode
@@ -59,7 +67,7 @@ func (d *driver) writeSuperseded(record *model.Record) error {
 		stem = filepath.Join(directory, hex.EncodeToString(outcome.ExecutionID[:]))
 		err = d.writePayload(stem+".output", outcome.OutputRef, outcome.Output)
 	} else {
-		name := model.HashJobID(job.JobID + job.Program + job.Input)
+		name := model.HashJobID(job.JobID + job.Program + job.Input + string(record.Spec.Parameters))
 		stem = filepath.Join(directory, hex.EncodeToString(name[:]))
 		err = d.writePayload(stem+".input", record.Spec.Input, record.Input)
 	}

@@ -22,16 +22,21 @@ const (
 	formatVersion = 1
 	// sheetFormatVersion adds header.Sheet, without which a release that knows only version 1 would count the sheet again.
 	sheetFormatVersion = 2
-	maxHeaderSize      = 8192
-	jobSuffix          = ".job"
-	programSuffix      = ".wasm"
+	// parametersFormatVersion adds header.Parameters, without which a release would submit another job.
+	parametersFormatVersion = 3
+	maxHeaderSize           = 64 << 10
+	jobSuffix               = ".job"
+	programSuffix           = ".wasm"
 )
 
 type header struct {
-	Version int
-	ID      string
-	Spec    model.Spec
-	Sheet   *queuedSheet `json:",omitempty"`
+	Version    int
+	ID         string
+	Spec       model.Spec
+	Sheet      *queuedSheet      `json:",omitempty"`
+	Parameters client.Parameters `json:",omitzero"`
+	FileName   string            `json:",omitempty"`
+	Time       time.Time         `json:",omitzero"`
 }
 
 type queuedSheet struct {
@@ -51,7 +56,10 @@ func formatProgramFileName(program model.BlobRef) string {
 }
 
 func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
-	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec}
+	fields := header{Version: formatVersion, ID: entry.ID, Spec: entry.Spec, Parameters: entry.Parameters, FileName: entry.FileName, Time: entry.queueTime}
+	if entry.Parameters.HasParameters() {
+		fields.Version = parametersFormatVersion
+	}
 	if entry.Sheet != nil {
 		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.queueTime}
 	}
@@ -65,7 +73,7 @@ func formatHeaderLine(encoded []byte) []byte {
 
 func decodeHeader(fileName string, content io.Reader) (header, error) {
 	var decoded header
-	line, err := bufio.NewReaderSize(content, maxHeaderSize).ReadSlice('\n')
+	line, err := bufio.NewReader(io.LimitReader(content, maxHeaderSize)).ReadBytes('\n')
 	if err != nil {
 		return header{}, fmt.Errorf("read header: %w", err)
 	}
@@ -75,8 +83,8 @@ func decodeHeader(fileName string, content io.Reader) (header, error) {
 		return header{}, errors.New("header checksum mismatch")
 	case err != nil:
 		return header{}, fmt.Errorf("decode header: %w", err)
-	case decoded.Version != formatVersion && decoded.Version != sheetFormatVersion:
-		return header{}, fmt.Errorf("format version is %d; expected %d or %d", decoded.Version, formatVersion, sheetFormatVersion)
+	case decoded.Version < formatVersion || decoded.Version > parametersFormatVersion:
+		return header{}, fmt.Errorf("format version is %d; expected %d to %d", decoded.Version, formatVersion, parametersFormatVersion)
 	case formatJobFileName(decoded.ID) != fileName:
 		return header{}, errors.New("job ID does not match the file name")
 	}

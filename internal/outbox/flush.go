@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -79,17 +80,27 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 		o.rejectEntry(entry, err.Error())
 		return nil
 	}
-	answer, err := o.submitEntry(ctx, entry)
-	switch {
-	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrInvalidModule):
+	submission := node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, FileName: entry.FileName, Time: entry.queueTime}
+	var answer model.Answer
+	err := o.shared.SetParameters(ctx, &submission, &entry.Parameters)
+	if err == nil {
+		answer, err = o.submitEntry(ctx, entry, submission)
+	}
+	switch unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err); {
+	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrInvalidModule), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeSharedMissing):
 		o.rejectEntry(entry, err.Error())
+	case isUnavailable:
+		return checkCause(unavailable.Answer.Cause)
+	case errors.Is(err, node.ErrOutputUnavailable): // a shared input of this entry
 	case err != nil:
 		return err
 	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
 		return checkCause(answer.Cause)
 	case answer.Spec.Input != entry.Spec.Input:
 		o.rejectEntry(entry, "the job ID is saved with another input")
-	case answer.Spec != entry.Spec:
+	case answer.Spec.Parameters != submission.Parameters.Encode():
+		o.rejectEntry(entry, "the job ID is saved with other arguments, environment variables or versions of its shared inputs")
+	case answer.Spec.Program != entry.Spec.Program:
 		o.rejectEntry(entry, "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing")
 	default:
 		return o.finishEntry(entry)
@@ -116,8 +127,8 @@ func (o *Outbox) finishEntry(entry *Entry) error {
 	return nil
 }
 
-func (o *Outbox) submitEntry(ctx context.Context, entry *Entry) (model.Answer, error) {
-	answer, err := o.submitInput(ctx, entry)
+func (o *Outbox) submitEntry(ctx context.Context, entry *Entry, submission node.Submission) (model.Answer, error) {
+	answer, err := o.submitInput(ctx, entry, submission)
 	if !errors.Is(err, node.ErrUnknownProgram) {
 		return answer, err
 	}
@@ -128,15 +139,16 @@ func (o *Outbox) submitEntry(ctx context.Context, entry *Entry) (model.Answer, e
 	if _, err := o.device.PutProgram(ctx, bytes.NewReader(module)); err != nil {
 		return model.Answer{}, err
 	}
-	return o.submitInput(ctx, entry)
+	return o.submitInput(ctx, entry, submission)
 }
 
-func (o *Outbox) submitInput(ctx context.Context, entry *Entry) (model.Answer, error) {
+func (o *Outbox) submitInput(ctx context.Context, entry *Entry, submission node.Submission) (model.Answer, error) {
 	input, err := readBlob(filepath.Join(o.directory, entry.fileName), entry.Spec.Input)
 	if err != nil {
 		return model.Answer{}, err
 	}
-	answer, _, err := o.device.Submit(ctx, node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, Input: bytes.NewReader(input), InputSize: int64(len(input))})
+	submission.Input, submission.InputSize = bytes.NewReader(input), int64(len(input))
+	answer, _, err := o.device.Submit(ctx, submission)
 	return answer, err
 }
 

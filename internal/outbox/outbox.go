@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/atomicfile"
@@ -33,20 +34,20 @@ const (
 // Errors of the package, for errors.Is.
 var (
 	ErrFull         = errors.New("outbox is full")
-	ErrSpecMismatch = errors.New("job ID is already queued with another program or input")
+	ErrSpecMismatch = errors.New("job ID is already queued with another program, input or parameters")
 	ErrNotFound     = errors.New("job ID is not in the outbox")
 )
 
 // Device is the part of [node.Node] that an outbox uses.
-type Device interface {
-	sheet.Device
-	OpenProgram(digest model.Digest) (io.ReadCloser, error)
-}
+type Device = shared.Device
 
 // Entry is a job that is not known to be saved.
 type Entry struct {
-	ID   string
-	Spec model.Spec
+	ID string
+	// Spec lacks Parameters, whose names are resolved at each submission.
+	Spec       model.Spec
+	Parameters client.Parameters
+	FileName   string // for the job's origin
 	// Rejection is the reason why the job can never be saved. A rejected entry
 	// stays until it is removed, so that its owner learns of it.
 	Rejection string
@@ -63,6 +64,7 @@ type Outbox struct {
 	directory     string
 	device        Device
 	sheets        *sheet.Service
+	shared        *shared.Service
 	logger        *slog.Logger
 	retryInterval time.Duration
 	added         chan struct{}
@@ -81,7 +83,7 @@ type Outbox struct {
 // Open loads the outbox in directory, which it creates if necessary.
 func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error) {
 	o := &Outbox{
-		directory: directory, device: device, sheets: sheet.NewService(device), logger: logger, retryInterval: time.Second,
+		directory: directory, device: device, sheets: sheet.NewService(device), shared: shared.NewService(device), logger: logger, retryInterval: time.Second,
 		added:             make(chan struct{}, 1),
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
@@ -117,7 +119,7 @@ func (o *Outbox) loadEntry(fileName string) error {
 	}
 	defer file.Close()
 	decoded, err := decodeHeader(fileName, file)
-	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, fileName: fileName}
+	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, Parameters: decoded.Parameters, FileName: decoded.FileName, fileName: fileName, queueTime: decoded.Time}
 	if decoded.Sheet != nil {
 		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
 		o.lastSequence = max(o.lastSequence, entry.sequence)
@@ -162,9 +164,23 @@ func (o *Outbox) computeGrowth(spec model.Spec) int64 {
 	return int64(spec.Input.Size) + int64(spec.Program.Size)
 }
 
+// Job is the argument of Add.
+type Job struct {
+	ID         string
+	Program    model.Digest
+	Input      []byte
+	Parameters client.Parameters
+	FileName   string
+}
+
 // Add returns once the job is durable on this device. It is idempotent. With
 // ErrSpecMismatch it returns the entry that holds the ID.
-func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, error) {
+func (o *Outbox) Add(job Job) (Entry, error) {
+	id, program, input := job.ID, job.Program, job.Input
+	err := shared.CheckParameters(program, &job.Parameters)
+	if err != nil {
+		return Entry{}, err
+	}
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
 	programRef, module, err := o.findProgram(program)
@@ -175,11 +191,11 @@ func (o *Outbox) Add(id string, program model.Digest, input []byte) (Entry, erro
 		return Entry{}, fmt.Errorf("%w: program plus input is %d bytes; the limit is %d", node.ErrTooLarge, size, model.MaxPayloadSize)
 	}
 	spec := model.Spec{Program: programRef, Input: model.MakeBlobRef(input)}
-	entry := &Entry{ID: id, Spec: spec, fileName: formatJobFileName(id)}
+	entry := &Entry{ID: id, Spec: spec, Parameters: job.Parameters, FileName: job.FileName, fileName: formatJobFileName(id), queueTime: time.Now()}
 	if existing := o.entries[id]; existing != nil {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		if existing.Spec != spec {
+		if existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters) {
 			return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
 		}
 		return *existing, nil

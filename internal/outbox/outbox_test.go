@@ -86,7 +86,7 @@ func openOutbox(t *testing.T, directory string, device Device) *Outbox {
 func addJobs(t *testing.T, outbox *Outbox, inputs map[string]string) {
 	t.Helper()
 	for id, input := range inputs {
-		if _, err := outbox.Add(id, testProgram.Digest, []byte(input)); err != nil {
+		if _, err := outbox.Add(Job{ID: id, Program: testProgram.Digest, Input: []byte(input)}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -150,14 +150,14 @@ func TestAddIsIdempotentAndRefusesAnotherSpec(t *testing.T) {
 	outbox := openOutbox(t, t.TempDir(), newFakeDevice())
 	addJobs(t, outbox, map[string]string{"a": "first"})
 	addJobs(t, outbox, map[string]string{"a": "first"})
-	if entry, err := outbox.Add("a", testProgram.Digest, []byte("second")); !errors.Is(err, ErrSpecMismatch) || entry.Spec.Input != model.MakeBlobRef([]byte("first")) {
+	if entry, err := outbox.Add(Job{ID: "a", Program: testProgram.Digest, Input: []byte("second")}); !errors.Is(err, ErrSpecMismatch) || entry.Spec.Input != model.MakeBlobRef([]byte("first")) {
 		t.Errorf("Add returned %+v, %v; expected the first entry and ErrSpecMismatch", entry, err)
 	}
-	if _, err := outbox.Add("b", testProgram.Digest, make([]byte, model.MaxPayloadSize-len(testModule)+1)); !errors.Is(err, node.ErrTooLarge) {
+	if _, err := outbox.Add(Job{ID: "b", Program: testProgram.Digest, Input: make([]byte, model.MaxPayloadSize-len(testModule)+1)}); !errors.Is(err, node.ErrTooLarge) {
 		t.Errorf("Add of an oversized job returned %v", err)
 	}
 	outbox.size = MaxSize
-	if _, err := outbox.Add("b", testProgram.Digest, []byte("x")); !errors.Is(err, ErrFull) {
+	if _, err := outbox.Add(Job{ID: "b", Program: testProgram.Digest, Input: []byte("x")}); !errors.Is(err, ErrFull) {
 		t.Errorf("Add beyond MaxSize returned %v", err)
 	}
 	requireCounts(t, outbox, 1, 0)
@@ -185,7 +185,7 @@ func TestEntryReplacedDuringSubmissionIsKept(t *testing.T) {
 	addJobs(t, outbox, map[string]string{"a": "first"})
 	device.onSubmit = func() {
 		removeErr := outbox.Remove("a")
-		if _, err := outbox.Add("a", testProgram.Digest, []byte("second")); err != nil || removeErr != nil {
+		if _, err := outbox.Add(Job{ID: "a", Program: testProgram.Digest, Input: []byte("second")}); err != nil || removeErr != nil {
 			t.Error(err, removeErr)
 		}
 	}

@@ -29,15 +29,30 @@ def compute_digest(module: bytes) -> str:
 
 @dataclass(frozen=True)
 class Submission:
-    """A job to run. It counts once per `id`, which by default is derived from the program and the input."""
+    """A job to run. It counts once per `id`, which by default is derived from all fields but `file`."""
 
     program: bytes | str = field(repr=False)
-    """A WASI module, which is uploaded if the node lacks it, or a digest."""
+    """A WASI module, which is uploaded if the node lacks it, a digest, or a built-in or published name."""
     input: bytes = field(default=b"", repr=False)
     id: str | None = None
+    arguments: Sequence[str] = ()
+    environment: Mapping[str, str] | None = None
+    shared: Sequence[str] = ()
+    """Published names or digests, whose content precedes `input` on stdin."""
+    file: str | None = None
+    """The file name that the job's origin records."""
 
     def make_request(self, collection: Literal["jobs", "outbox"]) -> Request:
-        query = {"program": self.program if isinstance(self.program, str) else compute_digest(self.program)}
+        environment = self.environment or {}
+        if any("=" in key for key in environment):
+            raise ValueError("a key of environment has an equals sign")
+        query: Query = {
+            "program": self.program if isinstance(self.program, str) else compute_digest(self.program),
+            "arg": self.arguments,
+            "env": [f"{key}={value}" for key, value in environment.items()],
+            "shared": self.shared,
+            "file": self.file,
+        }
         if self.id is None:
             return Request("POST", f"/v1/{collection}", query, self.input)
         return Request("PUT", format_path(collection, self.id), query, self.input)
@@ -128,6 +143,20 @@ class Endpoints:
 
     def remove_outbox_entry(self, job_id: str) -> None:
         self._transport.send_request(Request("DELETE", format_path("outbox", job_id), is_idempotent=False))
+
+    def publish_file(self, name: str, content: bytes, *, file: str | None = None) -> models.SharedFile:
+        """Makes `content` the latest version of `name`: a program if it is a WASI module, and otherwise an input."""
+        return self._request_json(models.SharedFile, Request("PUT", format_path("shared", name), {"file": file}, content))
+
+    def list_shared_files(self, *names: str) -> list[models.SharedFile]:
+        """Without `names`, returns all files."""
+        return self._request_json(models.SharedFileList, Request("GET", "/v1/shared", {"name": names}))["files"]
+
+    def read_shared_file(self, name_or_digest: str) -> bytes:
+        return self._transport.send_request(Request("GET", format_path("shared", name_or_digest))).content
+
+    def unpublish_file(self, name: str) -> None:
+        self._transport.send_request(Request("DELETE", format_path("shared", name), is_idempotent=False))
 
     def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
         """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""

@@ -11,6 +11,7 @@ class ActivityRecent(TypedDict):
     age_s: int
     failure: NotRequired[str]
     """The whole reason why the job did not succeed, and so is not counted."""
+    file: NotRequired[str]
     id: str
     latency_ms: float
     state: State
@@ -41,6 +42,11 @@ class BuiltinProgram(TypedDict):
 
 class BuiltinProgramList(TypedDict):
     builtin: list[BuiltinProgram]
+
+
+class Content(TypedDict):
+    digest: str
+    size: int
 
 
 class Phase(TypedDict):
@@ -94,7 +100,7 @@ class DropFilter(TypedDict):
     destinations: list[str]
 
 
-ErrorCode = Literal["invalid_request", "invalid_program", "unauthorized", "forbidden", "not_found", "unknown_path", "method_not_allowed", "spec_mismatch", "too_large", "program_missing", "overloaded", "internal", "not_member", "no_majority", "shard_blocked", "timeout", "disk_full", "output_unavailable", "payload_lost", "outbox_full", "shutting_down"]
+ErrorCode = Literal["invalid_request", "invalid_program", "unauthorized", "forbidden", "not_found", "unknown_path", "method_not_allowed", "spec_mismatch", "too_large", "program_missing", "shared_missing", "overloaded", "internal", "not_member", "no_majority", "shard_blocked", "timeout", "disk_full", "output_unavailable", "payload_lost", "outbox_full", "shutting_down"]
 
 
 class ErrorDetail(TypedDict):
@@ -109,6 +115,14 @@ class ErrorResponse(TypedDict):
 
 class Execution(TypedDict):
     paused: bool
+
+
+class Origin(TypedDict):
+    device_id: str
+    device_name: NotRequired[str]
+    file: NotRequired[str]
+    time: str
+    """By that device's clock."""
 
 
 Kind = Literal["result", "limit_exceeded"]
@@ -141,13 +155,18 @@ class Receipt(TypedDict):
 
 
 class Spec(TypedDict):
+    arguments: NotRequired[list[str]]
+    environment: NotRequired[dict[str, str]]
     input_sha256: str
     input_size: int
     program: str
+    shared: NotRequired[list[Content]]
 
 
 class Job(TypedDict):
     id: str
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
     outcome: NotRequired[Outcome]
     """Identical on every read from every device."""
     phases: NotRequired[list[Phase]]
@@ -183,6 +202,8 @@ class ListedResult(TypedDict):
 
 class ListedJob(TypedDict):
     id: str
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
     result: NotRequired[ListedResult]
     """The summary of a committed job's outcome."""
     spec: Spec
@@ -209,9 +230,11 @@ class SheetOptions(TypedDict):
 
 
 class OutboxEntry(TypedDict):
+    file: NotRequired[str]
     id: str
     reason: NotRequired[str]
     """Why the entry was rejected."""
+    shared: NotRequired[list[str]]
     sheet: NotRequired[SheetOptions]
     """The parameters of a queued sheet. Its entry stays until the sheet counts, or is corrected or withdrawn."""
     spec: Spec
@@ -283,6 +306,20 @@ class RecoveryPlan(TypedDict):
     restarted_count: int
     step: Literal["none", "mild", "severe"]
     """The mildest step that may help."""
+
+
+class SharedFile(TypedDict):
+    digest: str
+    kind: Literal["input", "program"]
+    name: str
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
+    size: int
+    version: int
+
+
+class SharedFileList(TypedDict):
+    files: list[SharedFile]
 
 
 class SheetLastDecision(TypedDict):
@@ -401,6 +438,7 @@ class Status(TypedDict):
     blocked_shards: int
     """The number of this device's shards that wait for awaited_devices."""
     device_id: str
+    device_name: NotRequired[str]
     epoch: int
     executions: int
     """Sandbox runs started by this process."""
@@ -446,8 +484,11 @@ class StreamAnswer(TypedDict):
 
 
 class StreamRequest(TypedDict):
+    arguments: NotRequired[list[str]]
     cancel: NotRequired[int]
     """Ends the wait for the job of that line, as closing its PUT would. This line gets no answer."""
+    environment: NotRequired[dict[str, str]]
+    file: NotRequired[str]
     id: NotRequired[str]
     """1 to 256 bytes of UTF-8."""
     input: NotRequired[str]
@@ -455,6 +496,8 @@ class StreamRequest(TypedDict):
     phases: NotRequired[bool]
     """As the parameter of a PUT."""
     program: NotRequired[str]
+    """As the parameter of a PUT."""
+    shared: NotRequired[list[str]]
     wait: NotRequired[str]
     """As the parameter of a PUT."""
 
@@ -501,6 +544,7 @@ class Peer(TypedDict):
     """Unresponsive, but counted in the view's size."""
     address: str
     device_id: str
+    name: NotRequired[str]
     self: bool
     speed: int
     """Sandbox speed score; 0 is unknown."""

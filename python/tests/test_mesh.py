@@ -47,6 +47,7 @@ class MeshTest(unittest.TestCase):
             self.check_https,
             self.check_monitoring,
             self.check_outbox,
+            self.check_shared_files,
             self.check_administration,
         ):
             with self.subTest(check.__name__):
@@ -192,6 +193,16 @@ class MeshTest(unittest.TestCase):
         self.assertEqual(self.reader.read_output(self.reader.get_job(derived_id)), b"queued")
         self.client.remove_outbox_entry("a/b")
         self.assertEqual(self.client.list_outbox(), [])
+
+    def check_shared_files(self) -> None:
+        published = self.client.publish_file("roads", COPY_TO_STDOUT + b"roads ", file="roads.osm")
+        self.assertEqual(self.reader.list_shared_files(), [published])
+        self.assertEqual(self.reader.read_shared_file("roads"), COPY_TO_STDOUT + b"roads ")
+        job = self.reader.run_job(Submission(BEHAVIORS_MODULE, b"trip", arguments=["", "a b"], environment={"K": "V"}, shared=["roads"], file="trip.txt"))
+        self.assertEqual(self.reader.read_output(job), b"roads trip")
+        self.assertEqual((job["spec"]["arguments"], job["spec"]["environment"], job["origin"]["file"]), (["", "a b"], {"K": "V"}, "trip.txt"))
+        self.client.unpublish_file("roads")
+        self.assertEqual(self.reader.list_shared_files(), [])
 
     def check_administration(self) -> None:
         self.assertEqual(self.client.get_policy()["invite_generation"], 1)

@@ -136,7 +136,7 @@ func CheckJobID(id string) error {
 	if index >= 0 && strings.HasSuffix(log, sheetLogSuffix) ||
 		slices.ContainsFunc([]string{indexPrefix, assignmentPrefix, undatedPrefix}, func(prefix string) bool { return strings.HasPrefix(id, prefix) }) ||
 		slices.ContainsFunc([]string{undecidedSuffix, confirmedSuffix, datedSuffix, movedSuffix}, func(suffix string) bool { return strings.HasSuffix(id, suffix) }) {
-		return newError(client.CodeInvalidRequest, "job ID %q is reserved for the records of sheets; choose another ID", id)
+		return newError(client.CodeInvalidRequest, "job ID %q is reserved for the records of sheets and shared files; choose another ID", id)
 	}
 	return nil
 }

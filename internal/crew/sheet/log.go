@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -108,7 +109,7 @@ func (s *Service) submitRecord(ctx context.Context, id string, value record, wai
 	if err != nil {
 		return nil, false, err
 	}
-	return s.submitJob(ctx, id, s.record, input, wait)
+	return s.submitJob(ctx, node.Submission{ID: id, Wait: wait}, s.record, input)
 }
 
 // readRecord returns nil if the record was never saved.

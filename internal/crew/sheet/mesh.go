@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,6 +45,9 @@ var (
 	recordDigest  = model.MakeBlobRef(recordModule).Digest
 	recordProgram = recordDigest.String()
 )
+
+// GetRecordModule returns the program that copies its input to its output.
+func GetRecordModule() []byte { return slices.Clone(recordModule) }
 
 // Device is the part of [node.Node] that a service uses.
 type Device interface {
@@ -144,14 +148,15 @@ func (s *Service) requireOutcome(ctx context.Context, id string, saved *model.An
 	return committed, err
 }
 
-// submitJob returns the job that holds id, and whether it has the submitted spec.
-func (s *Service) submitJob(ctx context.Context, id string, program *program, input []byte, wait time.Duration) (*model.Answer, bool, error) {
+// submitJob returns the job that holds submission.ID, and whether it has the submitted spec.
+func (s *Service) submitJob(ctx context.Context, submission node.Submission, program *program, input []byte) (*model.Answer, bool, error) {
 	module, err := program.getReference()
 	if err != nil {
 		return nil, false, err
 	}
 	submit := func() (model.Answer, model.Spec, error) {
-		return s.device.Submit(ctx, node.Submission{ID: id, Program: module.Digest, Input: bytes.NewReader(input), InputSize: int64(len(input)), Wait: wait})
+		submission.Program, submission.Input, submission.InputSize = module.Digest, bytes.NewReader(input), int64(len(input))
+		return s.device.Submit(ctx, submission)
 	}
 	answer, spec, err := submit()
 	if errors.Is(err, node.ErrUnknownProgram) {

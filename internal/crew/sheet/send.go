@@ -192,7 +192,7 @@ func (r *sending) runTally() {
 	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
 		return
 	}
-	saved, _, err := r.submitJob(r.ctx, r.id, r.tally, r.Content, r.Wait)
+	saved, _, err := r.submitJob(r.ctx, node.Submission{ID: r.id, Wait: r.Wait, FileName: r.Name, Time: r.startTime}, r.tally, r.Content)
 	if err == nil && (r.Replaces != "" || r.IsSeparate) {
 		saved, err = r.requireOutcome(r.ctx, r.id, saved)
 	}

@@ -45,6 +45,15 @@ func (s *Store) Pin(ref model.BlobRef) (unpin func()) {
 	})
 }
 
+// MarkReusable makes Collect cache the blob, if it is present, like a program.
+func (s *Store) MarkReusable(ref model.BlobRef) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if e := s.entries[ref.Digest]; e != nil {
+		e.isReusable = true
+	}
+}
+
 // Collect deletes blobs that are not in the result of listReferenced, and
 // returns their total size. It calls listReferenced once, without a lock. A blob
 // that is used after that call has begun survives, however stale the result is.
@@ -78,7 +87,7 @@ func (s *Store) listGarbage(referenced map[model.Digest]struct{}, cacheSize int6
 		switch _, isReferenced := referenced[digest]; {
 		case isReferenced:
 			e.lastUse = now
-		case e.isProgram:
+		case e.isProgram || e.isReusable:
 			programs = append(programs, digest)
 		default:
 			garbage = append(garbage, digest)

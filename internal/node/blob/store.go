@@ -70,6 +70,8 @@ type Store struct {
 type entry struct {
 	size      uint32
 	isProgram bool
+	// isReusable marks a shared input, which is cached like a program until the process ends.
+	isReusable bool
 	// isSynced is false for a file that was found at start-up or has just been
 	// renamed, until it is known to be intact and durable.
 	isSynced bool

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +20,8 @@ import (
 )
 
 const (
+	// programName is the guest's first argument.
+	programName = "job"
 	// clockOrigin is the guest's wall time at its start: 2022-01-01T00:00:00Z.
 	clockOrigin = 1640995200
 	// clockStep is how far the guest's clock advances at each reading.
@@ -43,12 +47,11 @@ func newGuest(outputPath string) (*guest, error) {
 		return nil, fmt.Errorf("reserve %d bytes of linear memory: %w", model.MaxMemorySize, err)
 	}
 	g := &guest{memory: linearMemory{buffer: buffer}, stdout: guestOutput{path: outputPath}}
-	g.ctx = experimental.WithMemoryAllocator(context.Background(), &g.memory)
-	g.config = wazero.NewModuleConfig().WithName("").WithArgs("job").
+	g.ctx = experimental.WithMemoryAllocator(context.WithValue(context.Background(), guestKey{}, g), &g.memory)
+	g.config = wazero.NewModuleConfig().WithName("").WithArgs(programName).
 		WithStdin(&g.stdin).WithStdout(&g.stdout).WithStderr(&g.stderr).WithRandSource(&g.random).
 		WithNanotime(g.readClock, sys.ClockResolution(clockStep)).
-		WithWalltime(g.readWallClock, sys.ClockResolution(clockStep)).
-		WithNanosleep(func(nanoseconds int64) { g.clock += time.Duration(nanoseconds) })
+		WithWalltime(g.readWallClock, sys.ClockResolution(clockStep))
 	g.reset()
 	return g, nil
 }
@@ -72,9 +75,22 @@ func (g *guest) reset() {
 	g.random.Seed([32]byte{})
 }
 
+func (g *guest) makeConfig(parameters *model.ParameterValues) wazero.ModuleConfig {
+	config := g.config
+	if len(parameters.Arguments) > 0 {
+		config = config.WithArgs(append([]string{programName}, parameters.Arguments...)...)
+	}
+	for _, key := range slices.Sorted(maps.Keys(parameters.Environment)) {
+		config = config.WithEnv(key, parameters.Environment[key])
+	}
+	return config
+}
+
 // run executes program. The slices of the response are valid until reset.
 func (g *guest) run(program *loadedProgram, request *executorRequest) (response executorResponse, err error) {
-	if err := g.stdin.open(request); err != nil {
+	parameters := request.parameters.Decode()
+	err = g.stdin.open(request, parameters.SharedInputs)
+	if err != nil {
 		return response, err
 	}
 	if runtime.GOMAXPROCS(0) > 1 {
@@ -82,7 +98,7 @@ func (g *guest) run(program *loadedProgram, request *executorRequest) (response 
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	}
 	startTime := readOwnCPUClock()
-	instance, runErr := program.runtime.InstantiateModule(g.ctx, program.module, g.config)
+	instance, runErr := program.runtime.InstantiateModule(g.ctx, program.module, g.makeConfig(&parameters))
 	if runErr == nil {
 		_ = instance.Close(g.ctx) // it owns no file
 	}

@@ -20,7 +20,7 @@ import (
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "4"
+	protocolVersion  = "5"
 )
 
 // executorSettings is the command line of an executor.
@@ -54,13 +54,15 @@ const (
 )
 
 type requestHeader struct {
-	Operation     operation
-	HasNext       bool // another request of the batch follows
-	Program       model.BlobRef
-	InputRef      model.BlobRef
-	PathSize      uint32
-	InlineSize    uint32
-	CacheCapacity int64
+	Operation       operation
+	HasNext         bool // another request of the batch follows
+	Program         model.BlobRef
+	InputRef        model.BlobRef
+	PathSize        uint32
+	ParametersSize  uint32
+	SharedPathsSize uint32
+	InlineSize      uint32
+	CacheCapacity   int64
 }
 
 type status uint8
@@ -94,8 +96,10 @@ type responseHeader struct {
 
 type executorRequest struct {
 	requestHeader
-	path  string
-	input []byte
+	path        string
+	input       []byte
+	parameters  model.Parameters
+	sharedPaths string // separated by NUL
 }
 
 type executorResponse struct {
@@ -118,7 +122,8 @@ func (s *frameStream) writeRequests(requests []executorRequest) error {
 	for index := range requests {
 		request := &requests[index]
 		request.HasNext, request.PathSize, request.InlineSize = index+1 < len(requests), uint32(len(request.path)), uint32(len(request.input))
-		s.appendFrame(&request.requestHeader, []byte(request.path), request.input)
+		request.ParametersSize, request.SharedPathsSize = uint32(len(request.parameters)), uint32(len(request.sharedPaths))
+		s.appendFrame(&request.requestHeader, []byte(request.path+string(request.parameters)+request.sharedPaths), request.input)
 	}
 	return s.flush()
 }
@@ -127,11 +132,15 @@ func (s *frameStream) writeRequests(requests []executorRequest) error {
 func (s *frameStream) readRequests() (requests []executorRequest, err error) {
 	for {
 		var request executorRequest
-		body, err := s.readFrame(&request.requestHeader, func() uint32 { return request.PathSize + request.InlineSize })
+		body, err := s.readFrame(&request.requestHeader, func() uint32 {
+			return request.PathSize + request.ParametersSize + request.SharedPathsSize + request.InlineSize
+		})
 		if err != nil {
 			return nil, err
 		}
-		request.path, request.input = string(body[:request.PathSize]), body[request.PathSize:]
+		request.path, body = string(body[:request.PathSize]), body[request.PathSize:]
+		request.parameters, body = model.Parameters(body[:request.ParametersSize]), body[request.ParametersSize:]
+		request.sharedPaths, request.input = string(body[:request.SharedPathsSize]), body[request.SharedPathsSize:]
 		if requests = append(requests, request); !request.HasNext {
 			return requests, nil
 		}

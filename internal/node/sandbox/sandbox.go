@@ -55,8 +55,11 @@ type Request struct {
 	// Input is the guest's stdin, unless InputPath is set.
 	Input []byte
 	// InputPath is a file with the guest's stdin. Its content must match InputRef.
-	InputPath string
-	InputRef  model.BlobRef
+	InputPath  string
+	InputRef   model.BlobRef
+	Parameters model.Parameters
+	// SharedPaths has the file of each shared input of Parameters.
+	SharedPaths []string
 }
 
 // Doubt says why a failed execution may not be the job's own failure.

@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"hash"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/tetratelabs/wazero/sys"
 
@@ -20,34 +22,53 @@ const fileBufferSize = 64 << 10
 // caller has recorded the cause; the guest must not get to handle it.
 func abortGuest() { panic(sys.NewExitError(1)) }
 
-// guestInput is the guest's stdin. A read is short only at the end of the
-// input, whether that is inline or in a file.
+// guestInput is the guest's stdin: the shared inputs, and then the input, which
+// is inline or in a file. A read is short only at the end of all of them.
 type guestInput struct {
 	inline bytes.Reader
-	file   *os.File
+	files  []*os.File
 	reader io.Reader
 	err    error // a failure of this device
 }
 
-func (i *guestInput) open(request *executorRequest) (err error) {
-	if request.path == "" {
-		i.inline.Reset(request.input)
+func (i *guestInput) open(request *executorRequest, sharedInputs []model.BlobRef) error {
+	i.inline.Reset(request.input)
+	if request.path == "" && len(sharedInputs) == 0 {
 		i.reader = &i.inline
 		return nil
 	}
-	if i.file, err = os.Open(request.path); err != nil {
-		return err
+	refs, paths := sharedInputs, strings.FieldsFunc(request.sharedPaths, func(character rune) bool { return character == 0 })
+	if len(paths) != len(refs) {
+		return fmt.Errorf("the request has %d paths for %d shared inputs", len(paths), len(refs))
 	}
-	hash := sha256.New()
-	size, err := io.Copy(hash, i.file)
-	if err != nil {
-		return err
+	if request.path != "" {
+		refs, paths = append(refs, request.InputRef), append(paths, request.path)
+		i.inline.Reset(nil)
 	}
-	if model.Digest(hash.Sum(nil)) != request.InputRef.Digest {
-		return ErrCorruptInput
+	var parts []io.Reader
+	for index, path := range paths {
+		part, err := i.openFile(path, refs[index])
+		if err != nil {
+			return err
+		}
+		parts = append(parts, part)
 	}
-	i.reader = bufio.NewReaderSize(io.NewSectionReader(i.file, 0, size), fileBufferSize)
+	i.reader = bufio.NewReaderSize(io.MultiReader(append(parts, &i.inline)...), fileBufferSize)
 	return nil
+}
+
+func (i *guestInput) openFile(path string, ref model.BlobRef) (io.Reader, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	i.files = append(i.files, file)
+	hash := sha256.New()
+	size, err := io.Copy(hash, file)
+	if err == nil && model.Digest(hash.Sum(nil)) != ref.Digest {
+		err = ErrCorruptInput
+	}
+	return io.NewSectionReader(file, 0, size), err
 }
 
 func (i *guestInput) Read(buffer []byte) (int, error) {
@@ -62,8 +83,8 @@ func (i *guestInput) Read(buffer []byte) (int, error) {
 }
 
 func (i *guestInput) reset() {
-	if i.file != nil {
-		_ = i.file.Close() // it was only read
+	for _, file := range i.files {
+		_ = file.Close() // it was only read
 	}
 	*i = guestInput{}
 }

@@ -40,7 +40,11 @@ func makeDisputedKey(record *model.Record) []byte {
 	if record.IsDone() {
 		return append(key, record.Outcome.ExecutionID[:]...)
 	}
-	return slices.Concat(key, record.Spec.Program.Digest[:8], record.Spec.Input.Digest[:8])
+	input := record.Spec.Input.Digest
+	if record.Spec.Parameters != "" {
+		input = model.MakeBlobRef(append(input[:], record.Spec.Parameters...)).Digest
+	}
+	return slices.Concat(key, record.Spec.Program.Digest[:8], input[:8])
 }
 
 // ScanDisputed visits the disputed records in key order, starting at from.

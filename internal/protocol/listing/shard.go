@@ -225,7 +225,7 @@ func (s *shard) checkFinished() {
 }
 
 func (s *shard) addJob(entry *wire.ListEntry) {
-	s.jobs = append(s.jobs, model.ListedJob{ID: entry.ID, Spec: entry.Spec, Outcome: entry.Outcome})
+	s.jobs = append(s.jobs, model.ListedJob{ID: entry.ID, Spec: entry.Spec, Origin: entry.Origin, Outcome: entry.Outcome})
 	if entry.Stage == model.StageSaved || entry.Stage == model.StageCommitted || mutation.IsRemoved(mutation.ListingResolvesRecords) {
 		s.addSize(estimateEntrySize(entry))
 		return
@@ -252,7 +252,7 @@ func (s *shard) resolveJob(index int, answer model.Answer) {
 	case model.StateNotFound:
 		job.ID = ""
 	default:
-		job.Spec, job.Outcome = answer.Spec, trimOutcome(answer.Outcome, &s.page.filter)
+		job.Spec, job.Origin, job.Outcome = answer.Spec, answer.Origin, trimOutcome(answer.Outcome, &s.page.filter)
 	}
 	s.checkFinished()
 	s.page.advance()

@@ -39,6 +39,7 @@ type Answer struct {
 	Spec           Spec
 	Receipt        *Receipt // set for StateSaved
 	Outcome        *Outcome // set for StateCommitted
+	Origin         Origin   // set for StateCommitted
 	Holders        []Peer   // for StateCommitted with a blob output: devices to fetch it from
 	Cause          Cause
 	RefusalReason  RefusalReason // set for CauseOverloaded

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -14,7 +16,7 @@ import (
 // Limits of a job.
 const (
 	MaxJobIDSize   = 256
-	MaxPayloadSize = 8 << 20 // program plus input
+	MaxPayloadSize = 8 << 20 // program, shared inputs and input
 	MaxOutputSize  = 8 << 20
 	MaxStderrSize  = 4 << 10
 	MaxMemorySize  = 16 << 20
@@ -59,7 +61,19 @@ func ValidateJobID(id string) error {
 // Digest is a SHA-256 digest.
 type Digest [32]byte
 
-func (d Digest) String() string { return "sha256:" + hex.EncodeToString(d[:]) }
+const digestPrefix = "sha256:"
+
+func (d Digest) String() string { return digestPrefix + hex.EncodeToString(d[:]) }
+
+// ParseDigest is the inverse of Digest.String.
+func ParseDigest(text string) (digest Digest, isValid bool) {
+	digits, hasPrefix := strings.CutPrefix(text, digestPrefix)
+	if !hasPrefix || len(digits) != hex.EncodedLen(len(digest)) {
+		return digest, false
+	}
+	_, err := hex.Decode(digest[:], []byte(digits))
+	return digest, err == nil
+}
 
 // BlobRef names a byte string by its content.
 type BlobRef struct {
@@ -77,8 +91,14 @@ func (r BlobRef) IsInline() bool { return r.Size <= MaxInlineSize }
 
 // Spec is what a job ID is bound to once it is saved.
 type Spec struct {
-	Program BlobRef
-	Input   BlobRef
+	Program    BlobRef
+	Input      BlobRef
+	Parameters Parameters
+}
+
+// ComputePayloadSize returns the bytes that count towards MaxPayloadSize.
+func (s *Spec) ComputePayloadSize() uint32 {
+	return s.Program.Size + s.Parameters.ComputeSharedSize() + s.Input.Size
 }
 
 // Job is a submission.
@@ -86,6 +106,7 @@ type Job struct {
 	ID         string
 	Spec       Spec
 	Input      []byte // set if Spec.Input.IsInline(), until the job has an outcome
+	Origin     Origin
 	Extensions Extensions
 }
 
@@ -96,10 +117,16 @@ func (j *Job) IsComplete() bool {
 
 // ListBlobs returns the blobs that are needed to run the job.
 func (j *Job) ListBlobs() []BlobRef {
-	if j.Spec.Input.IsInline() {
-		return []BlobRef{j.Spec.Program}
+	refs := []BlobRef{j.Spec.Program}
+	if !j.Spec.Input.IsInline() {
+		refs = append(refs, j.Spec.Input)
 	}
-	return []BlobRef{j.Spec.Program, j.Spec.Input}
+	for _, ref := range j.Spec.Parameters.Decode().SharedInputs {
+		if !slices.Contains(refs, ref) {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
 }
 
 // Limit names the limit that a job exceeded.

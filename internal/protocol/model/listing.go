@@ -67,6 +67,7 @@ func matchPrefix(id, pattern string) bool {
 type ListedJob struct {
 	ID      string
 	Spec    Spec
+	Origin  Origin   // may be missing before the commit
 	Outcome *Outcome // without Stderr, and with Output only if the filter includes outputs
 }
 

@@ -66,7 +66,7 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 		}
 		return max(p.doneStartedAt, p.uplinkProgressAt)+transferTime < cutoff
 	case p.saved != nil && !p.saved.isStopped:
-		return p.savedStartedAt+time.Duration(p.job.Spec.Program.Size+p.job.Spec.Input.Size)*byteTime < cutoff
+		return p.savedStartedAt+time.Duration(p.job.Spec.ComputePayloadSize())*byteTime < cutoff
 	}
 	return false
 }

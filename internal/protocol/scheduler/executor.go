@@ -308,7 +308,8 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 }
 
 func canShareBatch(first, second *model.Job) bool {
-	return first.Spec.Program == second.Spec.Program && first.Spec.Input.IsInline() && second.Spec.Input.IsInline()
+	return first.Spec.Program == second.Spec.Program && first.Spec.Input.IsInline() && second.Spec.Input.IsInline() &&
+		first.Spec.Parameters.ComputeSharedSize()+second.Spec.Parameters.ComputeSharedSize() == 0
 }
 
 func (e *executor) startBatch(queue *runQueue, tasks []*task) {

@@ -76,7 +76,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 // A call of cancel, as a step of its own, says that the client has gone.
 func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) (cancel func()) {
 	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec, done: done}
-	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.Program.Size+job.Spec.Input.Size)*time.Second/minUploadRate
+	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.ComputePayloadSize())*time.Second/minUploadRate
 	switch {
 	case s.answerLocally(key, c):
 	case !s.env.HasMajority():
@@ -163,7 +163,7 @@ func (s *Scheduler) refuseClient(c *client, cause model.Cause) {
 }
 
 func (s *Scheduler) makeCommittedAnswer(key model.JobKey, record *model.Record, source *model.Peer) model.Answer {
-	answer := model.Answer{State: model.StateCommitted, Spec: record.Spec, Outcome: record.Outcome}
+	answer := model.Answer{State: model.StateCommitted, Spec: record.Spec, Origin: record.Origin, Outcome: record.Outcome}
 	if !record.Outcome.OutputRef.IsInline() {
 		answer.Holders = s.register.ListSources(key, source)
 	}

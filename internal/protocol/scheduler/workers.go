@@ -179,7 +179,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) {
 			return
 		}
-		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size)*machine.ByteTransferTime
+		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size+job.Spec.Parameters.ComputeSharedSize())*machine.ByteTransferTime
 		cost += c.estimateProgramWait(job.Spec.Program, now) + w.estimateSpeedPenalty(c.member, job)
 		if witness != nil && witness.Device == c.member.Device {
 			cost += witnessPenalty

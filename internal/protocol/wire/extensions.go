@@ -21,13 +21,15 @@ func codeExtendedUint[T unsigned](c *coder, value *T, bitCount int, extensions *
 	}
 	codeUint(c, &packed)
 	c.require(packed < 2*extensionBit, "no unknown flag")
-	if packed&extensionBit != 0 {
-		codeString(c, (*string)(extensions))
-		c.require(!c.isDecoding || *extensions != "" && extensions.IsValid(), "whole extensions in tag order")
-	}
+	codeIf(c, packed&extensionBit != 0, extensions, codeExtensions)
 	if c.isDecoding {
 		*value = T(packed &^ extensionBit)
 	}
+}
+
+func codeExtensions(c *coder, extensions *model.Extensions) {
+	codeString(c, (*string)(extensions))
+	c.require(!c.isDecoding || *extensions != "" && extensions.IsValid(), "whole extensions in tag order")
 }
 
 // codeExtendedFlags is codeFlags for a value with extensions. The number of flags is part of the format.

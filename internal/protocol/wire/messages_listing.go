@@ -38,6 +38,7 @@ func (m *ListRequest) code(c *coder) {
 type ListEntry struct {
 	ID      string
 	Spec    model.Spec
+	Origin  model.Origin
 	Stage   model.RecordStage
 	Outcome *model.Outcome // for StageCommitted; without the Stderr of a failure
 }
@@ -48,7 +49,7 @@ func codeRecordStage(c *coder, stage *model.RecordStage) {
 }
 
 func codeListEntry(c *coder, entry *ListEntry) {
-	codeString(c, &entry.ID)
+	codeIDAndOrigin(c, &entry.ID, &entry.Origin, new(model.Extensions))
 	codeSpec(c, &entry.Spec)
 	codeRecordStage(c, &entry.Stage)
 	codeOptional(c, &entry.Outcome, codeOutcome)

@@ -61,7 +61,7 @@ func (m *mockMesh) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	if job.Outcome = new(*job.Outcome); m.corrupt != nil {
 		m.corrupt(&job, m.requestCount)
 	}
-	if isSubmit && spec != job.Spec {
+	if isSubmit && !spec.Equal(job.Spec) {
 		writeError(writer, http.StatusConflict, client.CodeSpecMismatch, &job)
 		return
 	}

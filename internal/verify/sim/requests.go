@@ -22,6 +22,8 @@ type trackedJob struct {
 	holders   []model.DeviceID
 	firstSlot *slot   // of the first request
 	writes    []write // seen on the network
+	// origins has the origin that was answered with each execution.
+	origins map[[16]byte]model.Origin
 }
 
 // request is a submission or a read that a process has not answered yet.
@@ -71,7 +73,11 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 		for _, ref := range payload.ListBlobs() {
 			p.storeBlob(ref)
 		}
-		cancel = p.core.Submit(payload, wait, handleAnswer)
+		submitted := *payload
+		if s.options.IsEncoding { // Only these runs pay for the bytes of an origin.
+			submitted.Origin = model.Origin{Device: p.device.id, UnixSeconds: 1 + uint32(r.operationIndex)}
+		}
+		cancel = p.core.Submit(&submitted, wait, handleAnswer)
 	})
 	return func() { p.scheduleCallback(2*time.Microsecond, func() { cancel() }) }
 }
@@ -101,12 +107,23 @@ func (s *simulation) recordAnswer(p *process, r *request, answer model.Answer) {
 		}
 		r.job.isCommitted = true
 		operation.Outcome = fingerprintOutcome(answer.Outcome)
+		s.checkOrigin(r.job, &answer)
 	}
 	s.traceHash = mixHash(s.traceHash, uint64(operation.Status)+binary.LittleEndian.Uint64(operation.Outcome.Whole[:]))
 	if s.options.Trace != nil {
 		s.tracef("%s ANSWERS %s of %s: %s %s", p.device.name, operation.Kind, r.job.id, operation.Status, s.formatValue(answer))
 	}
 	s.schedule(time.Microsecond, func() { r.done(answer) })
+}
+
+func (s *simulation) checkOrigin(job *trackedJob, answer *model.Answer) {
+	if job.origins == nil {
+		job.origins = map[[16]byte]model.Origin{}
+	}
+	if earlier, isKnown := job.origins[answer.Outcome.ExecutionID]; isKnown && earlier != answer.Origin && !job.isGivenUp {
+		s.fail("second-origin", "%s has the origin %v, and had %v with the same outcome", job.id, answer.Origin, earlier)
+	}
+	job.origins[answer.Outcome.ExecutionID] = answer.Origin
 }
 
 // abortRequests fails the requests of a process that has stopped.
@@ -142,7 +159,7 @@ func convertDevices(devices []model.DeviceID) []history.DeviceID {
 }
 
 func fingerprintSpec(spec model.Spec) history.Fingerprint {
-	return history.MakeFingerprint(spec.Program.Digest[:], spec.Input.Digest[:])
+	return history.MakeFingerprint(spec.Program.Digest[:], spec.Input.Digest[:], []byte(spec.Parameters))
 }
 
 // fingerprintResult omits the last byte of the output's digest, which depends on the worker's architecture.

@@ -1,0 +1,173 @@
+// Package shared publishes inputs and programs under names, without a protocol of its own.
+//
+// The content of a file is the output of a job that copies its input, and whose ID is the digest.
+// Each name has a log of its versions, and one more log lists the names. A name is
+// resolved anew for each job, so a job never gets a version that was replaced before it was sent.
+package shared
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// The prefixes of job IDs, which sheet.CheckJobID reserves.
+const (
+	contentPrefix    = "ceres/shared/content/"
+	versionLogPrefix = "ceres/shared/version/"
+	nameLog          = "ceres/shared/name/"
+)
+
+const (
+	// contentTimeout bounds the wait for the commit of a file's content.
+	contentTimeout = 2 * time.Minute
+	// entryTimeout bounds the wait for the commit of a log entry, which only adds its origin.
+	entryTimeout   = 2 * time.Second
+	maxCachedSizes = 4096
+)
+
+// copyModule has an added custom section, so that no sum takes its jobs for the records of sheets.
+var (
+	copyModule = slices.Concat(sheet.GetRecordModule(), []byte("\x00\x07\x06shared"))
+	copyDigest = model.MakeBlobRef(copyModule).Digest
+)
+
+// Device is the part of [node.Node] that a service uses.
+type Device interface {
+	sheet.Device
+	OpenProgram(digest model.Digest) (io.ReadCloser, error)
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	device        Device
+	installations singleflight.Group // by digest
+
+	mutex        sync.Mutex
+	knownLengths map[string]int // by log prefix
+	sizes        map[model.Digest]uint32
+}
+
+// NewService returns a service with empty caches.
+func NewService(device Device) *Service {
+	return &Service{device: device, knownLengths: map[string]int{}, sizes: map[model.Digest]uint32{}}
+}
+
+func newError(code client.Code, format string, arguments ...any) error {
+	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func checkAnswer(answer model.Answer, err error) (model.Answer, error) {
+	if err == nil && answer.State == model.StateUnavailable {
+		err = &sheet.UnavailableError{Answer: answer}
+	}
+	return answer, err
+}
+
+// submitCopy runs copyModule on input. It returns the job that holds the ID, and whether that has the submitted spec.
+func (s *Service) submitCopy(ctx context.Context, submission node.Submission, input []byte) (model.Answer, bool, error) {
+	err := s.installProgram(ctx, copyDigest, func(context.Context) ([]byte, error) { return copyModule, nil })
+	if err != nil {
+		return model.Answer{}, false, err
+	}
+	submission.Program, submission.Input, submission.InputSize = copyDigest, bytes.NewReader(input), int64(len(input))
+	answer, spec, err := s.device.Submit(ctx, submission)
+	answer, err = checkAnswer(answer, err)
+	return answer, answer.Spec == spec, err
+}
+
+// installProgram stores the module on the device, unless it is there.
+func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadModule func(context.Context) ([]byte, error)) error {
+	_, err, _ := s.installations.Do(digest.String(), func() (any, error) {
+		stored, err := s.device.OpenProgram(digest)
+		if err == nil {
+			return nil, stored.Close()
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), contentTimeout) // Other requests share the result.
+		defer cancel()
+		module, err := loadModule(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s.device.PutProgram(ctx, bytes.NewReader(module))
+	})
+	return err
+}
+
+// storeContent returns once every device can read content by its digest.
+func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content []byte, fileName string) error {
+	id := contentPrefix + ref.Digest.String()
+	answer, err := checkAnswer(s.device.Get(ctx, id, 0))
+	if err == nil && answer.Outcome == nil {
+		answer, _, err = s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
+	}
+	switch {
+	case err != nil:
+		return err
+	case answer.Outcome == nil:
+		return newError(client.CodeTimeout, "job %q, which stores the file, has not run within %v; repeating the request is safe", id, contentTimeout)
+	case answer.Outcome.OutputRef != ref:
+		return newError(client.CodeInternal, "job %q has the output %s; expected the file", id, answer.Outcome.OutputRef.Digest)
+	}
+	return nil
+}
+
+// findContent returns the committed job whose output has digest.
+func (s *Service) findContent(ctx context.Context, digest model.Digest) (model.Answer, error) {
+	answer, err := checkAnswer(s.device.Get(ctx, contentPrefix+digest.String(), 0))
+	if err == nil && (answer.Outcome == nil || answer.Outcome.OutputRef.Digest != digest) {
+		err = newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
+	}
+	return answer, err
+}
+
+// OpenContent returns the verified bytes of a published file.
+func (s *Service) OpenContent(ctx context.Context, ref model.BlobRef) (io.ReadCloser, error) {
+	answer, err := s.findContent(ctx, ref.Digest)
+	if err != nil {
+		return nil, err
+	}
+	return s.device.OpenOutput(ctx, &answer)
+}
+
+func (s *Service) readContent(ctx context.Context, ref model.BlobRef) ([]byte, error) {
+	reader, err := s.OpenContent(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(reader)
+	return content, errors.Join(err, reader.Close())
+}
+
+// findSize reads the mesh once per digest.
+func (s *Service) findSize(ctx context.Context, digest model.Digest) (uint32, error) {
+	s.mutex.Lock()
+	size, isKnown := s.sizes[digest]
+	s.mutex.Unlock()
+	if isKnown {
+		return size, nil
+	}
+	answer, err := s.findContent(ctx, digest)
+	if err != nil {
+		return 0, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.sizes) == maxCachedSizes {
+		clear(s.sizes)
+	}
+	s.sizes[digest] = answer.Outcome.OutputRef.Size
+	return answer.Outcome.OutputRef.Size, nil
+}

@@ -1,0 +1,82 @@
+package shared
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// A log is the jobs PREFIX1, PREFIX2, ... The value of an entry is its job's arguments, which are fixed once the job is saved.
+type entry struct {
+	index  int // 0 for the empty log
+	values []string
+	origin model.Origin
+}
+
+// maxSkippedCount is how many consecutive entries a recovery may have lost without hiding the later ones.
+const maxSkippedCount = 1
+
+// readEntry returns the zero entry if the job was never saved.
+func (s *Service) readEntry(ctx context.Context, prefix string, index int) (entry, error) {
+	if index == 0 {
+		return entry{}, nil
+	}
+	answer, err := checkAnswer(s.device.Get(ctx, prefix+strconv.Itoa(index), 0))
+	if err != nil || answer.State == model.StateNotFound {
+		return entry{}, err
+	}
+	return entry{index, answer.Spec.Parameters.Decode().Arguments, answer.Origin}, nil
+}
+
+// findLastEntry is linearizable. It needs one round of reads if the log has not grown since the last call.
+func (s *Service) findLastEntry(ctx context.Context, prefix string) (entry, error) {
+	for start, offsets := s.getKnownLength(prefix), []int{0, 1, 1 + maxSkippedCount}; ; {
+		entries, errs := make([]entry, len(offsets)), make([]error, len(offsets))
+		var reads sync.WaitGroup
+		for index, offset := range offsets {
+			reads.Go(func() { entries[index], errs[index] = s.readEntry(ctx, prefix, start+offset) })
+		}
+		reads.Wait()
+		last, err := slices.MaxFunc(entries, func(a, b entry) int { return a.index - b.index }), cmp.Or(errs[:3]...)
+		switch {
+		case last.index > start:
+			offsets = []int{0, 1, 1 + maxSkippedCount, 4, 16, 64, 256}
+		case err != nil:
+			return entry{}, err
+		case last.index == start:
+			s.setKnownLength(prefix, start)
+			return last, nil
+		}
+		start = last.index // 0 if a recovery has removed the known entry
+	}
+}
+
+// appendEntry writes values at the first free index after lastIndex.
+func (s *Service) appendEntry(ctx context.Context, prefix string, lastIndex int, fileName string, values ...string) (entry, error) {
+	for index := lastIndex + 1; ; index++ {
+		submission := node.Submission{ID: prefix + strconv.Itoa(index), Parameters: model.ParameterValues{Arguments: values}, FileName: fileName, Wait: entryTimeout}
+		answer, isOwn, err := s.submitCopy(ctx, submission, nil)
+		if err != nil || isOwn {
+			return entry{index, values, answer.Origin}, err
+		}
+	}
+}
+
+func (s *Service) getKnownLength(prefix string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.knownLengths[prefix]
+}
+
+func (s *Service) setKnownLength(prefix string, length int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.knownLengths[prefix] = length; length == 0 {
+		delete(s.knownLengths, prefix)
+	}
+}
