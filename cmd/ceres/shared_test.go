@@ -249,3 +249,14 @@ func TestSavedJobRunsWithoutItsSubmitter(t *testing.T) {
 	requireEqual(t, string(job.Outcome.Output), string(programs.ComputeChecksumOutput([]byte(content))))
 	requireEqual(t, job.Origin.DeviceID, deviceID)
 }
+
+func TestPublishedTableIsNoSheet(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0].withStdin(tallyOutput)
+	u.runCeres(0, "publish", "table", "-")
+	u.runCeres(0, "run", "tally", "-")
+	requireEqual(t, strings.Count(u.runCeres(0, "list").stdout, "\n"), 1)
+	requireEqual(t, strings.Count(u.runCeres(0, "list", "--format", "merged-csv").stdout, "Camp 7,Rice,100"), 1)
+	requireContains(t, u.runCeres(0, "list", "--prefix", "ceres/shared/").stdout, "ceres/shared/version/table/1")
+}

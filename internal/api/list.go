@@ -59,7 +59,7 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 		return response
 	}
 	if !includesRecords {
-		page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return sheet.IsRecord(job.ID, job.Spec) })
+		page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return sheet.IsHidden(job.ID, job.Spec, filter.Prefix) })
 	}
 	s.addStderr(request.Context(), &page)
 	return writeJSON(writer, http.StatusOK, convertPage(&page, filter.IncludesOutputs))

@@ -180,7 +180,7 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 		if sheet.IsResolverInput(entry.ID, entry.Spec.Program) && (index == 0 || entry.State == client.StateCommitted) {
 			d.sheets.AddOutcome(entry.ID, copies[0].Spec, merged.outcome, output)
 		}
-		if !strings.HasPrefix(entry.ID, prefix) || sheet.IsRecord(entry.ID, copies[0].Spec) {
+		if !strings.HasPrefix(entry.ID, prefix) || sheet.IsHidden(entry.ID, copies[0].Spec, prefix) {
 			continue
 		}
 		err := writer.Add(entry, output)

@@ -25,9 +25,9 @@ import (
 
 // The prefixes of job IDs, which sheet.CheckJobID reserves.
 const (
-	contentPrefix    = "ceres/shared/content/"
-	versionLogPrefix = "ceres/shared/version/"
-	nameLog          = "ceres/shared/name/"
+	contentPrefix    = sheet.SharedFilePrefix + "content/"
+	versionLogPrefix = sheet.SharedFilePrefix + "version/"
+	nameLog          = sheet.SharedFilePrefix + "name/"
 )
 
 const (

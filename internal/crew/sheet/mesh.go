@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -107,8 +108,14 @@ func NewService(device Device) *Service {
 	}
 }
 
-// IsRecord reports whether a job is the bookkeeping of this package.
-func IsRecord(id string, spec model.Spec) bool {
+// SharedFilePrefix starts the IDs of the jobs that store published files.
+const SharedFilePrefix = indexPrefix + "shared/"
+
+// IsHidden reports whether a listing of prefix omits a job: a record, or a published file unless prefix selects only those.
+func IsHidden(id string, spec model.Spec, prefix string) bool {
+	if strings.HasPrefix(id, SharedFilePrefix) {
+		return !strings.HasPrefix(prefix, SharedFilePrefix)
+	}
 	_, revisionNumbers := splitRevisions(id)
 	return spec.Program.Digest == recordDigest && revisionNumbers == nil
 }

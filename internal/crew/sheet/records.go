@@ -70,6 +70,9 @@ func (r *Records) AddOutcome(id string, spec model.Spec, outcome *model.Outcome,
 
 // Add takes one job of a listing with records and outputs. It keeps no reference to the output.
 func (r *Records) Add(listed *client.ListedJob) {
+	if strings.HasPrefix(listed.ID, SharedFilePrefix) {
+		return
+	}
 	if _, revisionNumbers := splitRevisions(listed.ID); listed.Spec.Program == recordProgram && revisionNumbers == nil {
 		r.addRecord(listed)
 		return

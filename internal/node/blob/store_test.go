@@ -231,3 +231,18 @@ func TestPinnedBlobSurvivesConcurrentPutAndCollect(t *testing.T) {
 	}
 	group.Wait()
 }
+
+func TestCollectCachesReusableBlobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openTestStore(t, t.TempDir())
+		reusable := putBytes(t, store, []byte{1})
+		putBytes(t, store, []byte{2})
+		store.MarkReusable(reusable)
+		time.Sleep(time.Hour)
+		collectGarbage(t, store, CollectExpired)
+		requireContents(t, store, reusable)
+		time.Sleep(time.Hour)
+		collectGarbage(t, store, CollectAll)
+		requireContents(t, store)
+	})
+}
