@@ -36,12 +36,12 @@ type contention struct {
 	slowdown   float64
 	slowdownAt time.Duration
 	// runQueueWeight, from 0 to 1, discounts the threads that do not slow a run, such as those of other containers.
-	runQueueWeight            float64
-	runEndedAt, ownRunEndedAt time.Duration
+	runQueueWeight                float64
+	runEndedAt, ownPauseStartedAt time.Duration
 }
 
 func makeContention(now time.Duration) contention {
-	return contention{runQueueWeight: initialRunQueueWeight, runEndedAt: now - maxPause, ownRunEndedAt: now - maxPause}
+	return contention{runQueueWeight: initialRunQueueWeight, runEndedAt: now - maxPause, ownPauseStartedAt: now - maxPause}
 }
 
 // getRunQueueLength returns the number of threads with which a run would now share its core.
@@ -49,8 +49,8 @@ func (e *executor) getRunQueueLength() float64 {
 	return e.contention.runQueueWeight * e.env.Host.GetRunQueueLength()
 }
 
-// recordContention takes a sample from a run of b that has just ended. isOwn is false for a dispatched job.
-func (e *executor) recordContention(cpuTime time.Duration, b *batch, isOwn bool) {
+// recordContention takes a sample from the run of t in b, which has just ended.
+func (e *executor) recordContention(cpuTime time.Duration, b *batch, t *task) {
 	if cpuTime < minLongRunTime {
 		return
 	}
@@ -60,8 +60,12 @@ func (e *executor) recordContention(cpuTime time.Duration, b *batch, isOwn bool)
 		c.slowdown, c.slowdownAt = slowdown, now
 	}
 	c.runQueueWeight, c.runEndedAt = min(1, runQueueTolerance*slowdown/max(1, e.env.Host.GetRunQueueLength())), now
-	if isOwn {
-		c.ownRunEndedAt = now
+	switch {
+	case t.role == roleRemoteWorker:
+	case t.isAwaited():
+		c.ownPauseStartedAt = now
+	default:
+		c.ownPauseStartedAt = b.startedAt // The clients of this device have had nothing from the run.
 	}
 }
 
@@ -99,7 +103,7 @@ func (e *executor) isPausing(job *model.Job, deadline time.Duration, isOwn bool)
 	switch {
 	case !e.hasFreeSlot():
 	case isOwn:
-		idleTime = e.env.Now() - e.contention.ownRunEndedAt
+		idleTime = e.env.Now() - e.contention.ownPauseStartedAt
 	default:
 		idleTime = e.env.Now() - e.contention.runEndedAt
 	}

@@ -196,7 +196,8 @@ func (s *Scheduler) getDeadline(message *wire.Dispatch) time.Duration {
 }
 
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
-	hasPermit := s.executor.hasFreeSavePermit()
+	hasLargeOutput := s.uploads.isLarge(s.executor.outputSizes[message.Job.Spec.Program.Digest])
+	hasPermit := s.executor.hasFreeSavePermit() && (!hasLargeOutput || !s.isAtOutputLimit(message.Job))
 	if message.MaxWaitMillis == urgentWaitMillis || isSlow(s.env.Self) {
 		hasPermit = s.executor.hasFreeUrgentPermit()
 	}

@@ -85,7 +85,7 @@ type executor struct {
 	failures         failureTable
 	runTimes         map[model.Digest]time.Duration
 	compiledPrograms programList
-	// outputSizes holds the size of each known program's last output.
+	// outputSizes holds the expected output size of each program that has run here.
 	outputSizes map[model.Digest]uint32
 
 	// queues share the workers' time equally, so that long jobs in one do not starve short ones in another.
@@ -330,8 +330,8 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 		if err == nil {
 			e.compiledPrograms.add(jobs[index].Spec.Program)
 			tasks[index].scheduler.recordRunTime(jobs[index], time.Duration(outcome.CPUMillis)*time.Millisecond+runOverhead)
-			e.recordContention(time.Duration(outcome.CPUMillis)*time.Millisecond, b, tasks[index].role != roleRemoteWorker)
-			e.outputSizes[jobs[index].Spec.Program.Digest] = outcome.OutputRef.Size
+			e.recordContention(time.Duration(outcome.CPUMillis)*time.Millisecond, b, tasks[index])
+			e.recordOutputSize(jobs[index], outcome.OutputRef.Size)
 			e.releaseSavePermit(tasks[index])
 		}
 		tasks[index].finishRun(jobs[index].Spec, outcome, err)

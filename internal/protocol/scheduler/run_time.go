@@ -64,3 +64,12 @@ func (s *Scheduler) recordRunTime(job *model.Job, runTime time.Duration) {
 		}
 	}
 }
+
+// recordOutputSize expects the program's next output to be like this one. A large size only decays,
+// so that one small output among large ones does not lift the limits on saving.
+func (e *executor) recordOutputSize(job *model.Job, size uint32) {
+	if previous := e.outputSizes[job.Spec.Program.Digest]; int(previous) >= e.env.Tuning.MinUploadSize {
+		size = max(size, previous/4*3)
+	}
+	e.outputSizes[job.Spec.Program.Digest] = size
+}

@@ -65,7 +65,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 		env: env, register: jobs, inquiries: make(map[model.JobKey]*inquiry), tasks: make(map[model.JobKey]*task),
 		executor:   executor{env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()), runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32)},
 		congestion: makeCongestionGate(env, jobs),
-		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime},
+		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
 	}
 	s.workers = workerTable{env: env, executor: &s.executor}
 	return s

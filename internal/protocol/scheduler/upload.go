@@ -22,6 +22,10 @@ const (
 	// saveDelayDivisor is the share of its upload time by which an input is held back while
 	// its job runs. A job that finishes first commits without any upload of its input.
 	saveDelayDivisor = 3
+	// A device saves at most maxUntestedOutputs jobs with large outputs unless one has ended within
+	// uplinkTestLifetime, because all workers behind its backhaul may receive such jobs at once.
+	maxUntestedOutputs = 2
+	uplinkTestLifetime = 5 * time.Second
 )
 
 // uploadPriority orders the waiting uploads. Only a saved job has a deadline.
@@ -53,6 +57,29 @@ type uploadQueue struct {
 	// byteTime is the smoothed time per byte from the start of an upload to its confirmation.
 	byteTime   time.Duration
 	startTimer machine.Timer
+	// outputDeadlines holds the time by which a field link would have carried each unconfirmed large output.
+	outputDeadlines map[model.JobKey]time.Duration
+	// wasOutputLate means that the latest output to end had missed its deadline.
+	wasOutputLate bool
+	testedUntil   time.Duration // uplinkTestLifetime after that end
+}
+
+// trackOutput starts the deadline of the output of key, which has begun to leave.
+func (q *uploadQueue) trackOutput(key model.JobKey) {
+	if _, isTracked := q.outputDeadlines[key]; !isTracked {
+		q.outputDeadlines[key] = q.env.Now() + commitRoundTrips*q.env.RoundTrip.GetMean() + uploadTimeoutFactor*time.Duration(q.activeSize)*machine.ByteTransferTime
+	}
+}
+
+// hasOverdueOutput reports whether an unconfirmed output is late, or follows a late one. It then waits at a bottleneck,
+// such as a backhaul that other workers fill too. byteTime would show that only when many more jobs have been saved.
+func (q *uploadQueue) hasOverdueOutput() bool {
+	for _, deadline := range q.outputDeadlines {
+		if q.wasOutputLate || deadline < q.env.Now() {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *uploadQueue) estimateTime(size int64) time.Duration { return time.Duration(size) * q.byteTime }
@@ -186,9 +213,20 @@ func (t *task) canUploadOutputInTime() bool {
 	if !q.isLarge(size) {
 		return true
 	}
+	if t.scheduler.isAtOutputLimit(t.job) {
+		return false
+	}
 	backlog := q.activeSize + q.waitingSize + int64(t.scheduler.executor.permits.count)*int64(size)
 	memberCount := len(t.env.View.GetGroup(t.key.GetShard()).Members)
 	return q.estimateTime(int64(size)+int64(memberCount)*backlog) <= maxOutputBacklog
+}
+
+// isAtOutputLimit reports whether this device takes no further saved job with a large output, because its backhaul may be full.
+func (s *Scheduler) isAtOutputLimit(job *model.Job) bool {
+	q := &s.uploads
+	savedCount := s.executor.permits.count + len(q.outputDeadlines)
+	isUntested := s.executor.hasRunProgram(job) && s.env.Now() >= q.testedUntil
+	return q.hasOverdueOutput() || q.wasOutputLate && savedCount > 0 || isUntested && savedCount >= maxUntestedOutputs
 }
 
 // commitOutcome writes Done, once a large output has its turn on the uplink. It reports
@@ -209,6 +247,7 @@ func (t *task) commitOutcome() bool {
 		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, priority, t.resumeCommit) {
 			return true
 		}
+		t.scheduler.uploads.trackOutput(t.key)
 	}
 	return t.proposal.Commit(t.outcomeSpec, *t.outcome, t.isOutcomeStored)
 }
@@ -223,16 +262,22 @@ func (t *task) resumeCommit() {
 func (t *task) releaseUploads() {
 	t.scheduler.uploads.release(&t.inputUpload)
 	t.scheduler.uploads.release(&t.outputUpload)
+	q := &t.scheduler.uploads
+	if deadline, isTracked := q.outputDeadlines[t.key]; isTracked {
+		q.wasOutputLate, q.testedUntil = deadline < t.env.Now(), t.env.Now()+uplinkTestLifetime
+	}
+	delete(q.outputDeadlines, t.key)
 }
 
 func (q *uploadQueue) hasWaitingOutput() bool {
-	return len(q.waiting) > 0 && q.waiting[0].priority != priorityInput
+	return len(q.waiting) > 0 && q.waiting[0].priority != priorityInput || q.hasOverdueOutput()
 }
 
 // estimateOutputWait returns how long the job's output would wait for the uplink, if it is like its program's last.
 func (s *Scheduler) estimateOutputWait(job *model.Job) time.Duration {
-	if s.uploads.activeSize == 0 {
-		return 0
+	size := s.executor.outputSizes[job.Spec.Program.Digest]
+	if s.uploads.isLarge(size) && s.uploads.hasOverdueOutput() {
+		return maxOutputBacklog
 	}
-	return s.uploads.estimateWait(s.executor.outputSizes[job.Spec.Program.Digest])
+	return s.uploads.estimateWait(size)
 }
