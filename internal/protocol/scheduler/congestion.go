@@ -13,8 +13,9 @@ const (
 	congestionDelay = 250 * time.Millisecond
 	// barrierCongestionDelay is the same for a barrier. It exceeds the time to replace a dead runner.
 	barrierCongestionDelay = 1500 * time.Millisecond
-	// congestionMemory is how long after the last sign of congestion the limit is lifted.
-	congestionMemory = 10 * time.Second
+	// congestionWindow is how long after the last sign of congestion the limit is lifted. It outlasts the loss of the
+	// majority that a deep queue causes, during which nothing is measured. Each finished job raises the limit meanwhile.
+	congestionWindow = 30 * time.Second
 	// firstCutSlack keeps one slow moment from refusing the jobs of a lightly loaded device.
 	firstCutSlack = 4
 	// A device that sees no majority, perhaps because of overload, still looks up committed records.
@@ -39,7 +40,7 @@ func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGat
 	return congestionGate{env: env, register: jobs, limit: maxAdmissionLimit}
 }
 
-// checkCongestion reports whether quorum round trips or barriers show standing
+// checkCongestion reports whether quorum round trips, barriers or the leader show standing
 // queues. If so, it lowers the limit, at most once per round trip.
 func (c *congestionGate) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
@@ -49,8 +50,9 @@ func (c *congestionGate) checkCongestion() bool {
 	if !c.env.IsCongested() {
 		maxBarrierDelay *= 2 // Random loss alone sometimes delays one barrier that long.
 	}
-	if !hasQueue && c.register.GetBarrierDelay() <= maxBarrierDelay {
-		if now-c.lastCutAt > congestionMemory {
+	// The leader's backoff shows a deep queue before this device's own few round trips do.
+	if !hasQueue && c.env.Congestion.Backoff == 0 && c.register.GetBarrierDelay() <= maxBarrierDelay {
+		if now-c.lastCutAt > congestionWindow {
 			c.limit = maxAdmissionLimit
 		}
 		return false
@@ -64,7 +66,7 @@ func (c *congestionGate) checkCongestion() bool {
 // GetJobLimit returns the number of unsaved jobs to which congestion limits this device, or 0 without a limit.
 func (s *Scheduler) GetJobLimit() int {
 	c := &s.congestion
-	if c.limit == maxAdmissionLimit || s.env.Now()-c.lastCutAt > congestionMemory {
+	if c.limit == maxAdmissionLimit || s.env.Now()-c.lastCutAt > congestionWindow {
 		return 0
 	}
 	return c.limit
