@@ -12,8 +12,7 @@ type accounts struct {
 	Backlog, OwnBacklog                                                                     time.Duration
 }
 
-// CheckAccounting recomputes the scheduler's totals from its tasks, and returns an error if one
-// differs or if a task waits for a save permit that it would never get. The simulator calls it between steps.
+// CheckAccounting returns an error if an invariant of the package documentation does not hold. The simulator calls it between steps.
 func (s *Scheduler) CheckAccounting() error {
 	e := &s.executor
 	tasks := make(map[*task]struct{}, len(s.tasks))
@@ -28,8 +27,8 @@ func (s *Scheduler) CheckAccounting() error {
 	var expected accounts
 	stalledCount := 0
 	for t := range tasks {
-		if (t.proposal != nil) != (t.phase == phaseProposing) || (t.remote != nil) != (t.phase == phaseDispatched) {
-			return fmt.Errorf("a task in phase %d has a proposal: %t, and a dispatch: %t", t.phase, t.proposal != nil, t.remote != nil)
+		if violation := t.findStateViolation(); violation != "" {
+			return fmt.Errorf("the task of job %s is %q, but %s", t.job.ID, t.formatState(), violation)
 		}
 		if t.saving.hasPermit() {
 			expected.PermitCount++
@@ -72,4 +71,24 @@ func (s *Scheduler) CheckAccounting() error {
 		return fmt.Errorf("%d deferred tasks are not queued for a save permit, or one is free (%d in use)", stalledCount, e.permits.count)
 	}
 	return nil
+}
+
+// findStateViolation returns the invariant that the parts of the task's state violate, or "".
+func (t *task) findStateViolation() string {
+	isProposing := t.phase == phaseProposing
+	switch {
+	case (t.scheduler.tasks[t.key] == t) == (t.phase == phaseEnded):
+		return "a task is registered exactly until it ends"
+	case (t.proposal != nil) != isProposing:
+		return "a task has a proposal exactly while proposing"
+	case (t.remote != nil) != (t.phase == phaseDispatched):
+		return "a task has a dispatch exactly while dispatched"
+	case !isProposing && (t.slot.state == slotQueued || t.slot.state == slotReserved && !t.claim.isWaiting):
+		return "a waiting slot needs a proposal or a position in a lease window"
+	case !isProposing && t.saving.isPending():
+		return "a pending save needs a proposal"
+	case t.role == roleRemoteWorker && len(t.dispatchers) == 0:
+		return "a remote worker has an origin"
+	}
+	return ""
 }

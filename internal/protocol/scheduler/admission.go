@@ -7,17 +7,23 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// This file is the admission policy. It compares the scheduler's estimates with their limits, and names the limit that refuses a request:
+// Step 2: admission compares the scheduler's estimates with their limits, and names the limit that refuses a request:
 // at its arrival (admitJob, admitRead), or later while its job is unsaved (the refuse methods of task).
 // journal/admission-policy.md has the effect of removing each limit.
 
 const (
+	// maxTasks bounds the jobs that one device drives.
+	maxTasks = 8192
+	// maxTaskInputSize is the total of the tasks' inline inputs, in bytes, from which no new job is accepted.
+	maxTaskInputSize = 24 << 20
+	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
+	maxUploadBacklog = 20 * time.Second
 	// maxAdmittedWait is the longest expected queue of a device's own jobs that a new one may join.
 	maxAdmittedWait = 8 * time.Second
-	// maxOverloadedWait takes its place for declineMemory after a worker has declined a job, and if no other
+	// maxOverloadedWait replaces it for declineWindow after a worker has declined a job, and if no other
 	// worker is known. A longer queue would then add only latency and lease renewals.
 	maxOverloadedWait = 1500 * time.Millisecond
-	declineMemory     = time.Second
+	declineWindow     = time.Second
 	// minOverloadedQueueLength raises maxOverloadedWait for long jobs, of which a few queue by chance far below the capacity.
 	minOverloadedQueueLength = 6
 )
@@ -25,7 +31,7 @@ const (
 // admission holds the state from which this device judges the load of the workers and of its uplink.
 type admission struct {
 	unsavedSize int64 // of the large inputs of the admitted jobs that are not saved yet
-	// workersBusyUntil is declineMemory after the last declined job.
+	// workersBusyUntil is declineWindow after the last declined job.
 	workersBusyUntil time.Duration
 	// meshOverloadedUntil is overloadPeriod after another overloaded device last declined a job. A queue is then no longer due to chance.
 	meshOverloadedUntil time.Duration
@@ -52,10 +58,10 @@ func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoi
 	return choice, reason
 }
 
-// admitRead returns why a read of key must be refused. Unless it can join an inquiry, it costs the network nearly as much as a job.
+// admitRead returns why a read of key must be refused. Unless it can join a waiterSet, it costs the network nearly as much as a job.
 func (s *Scheduler) admitRead(key model.JobKey) model.RefusalReason {
 	switch {
-	case s.inquiries[key] != nil:
+	case s.waiters[key] != nil:
 	case s.congestion.checkCongestion() && s.register.GetReadCount() >= s.congestion.limit:
 		return model.RefusalConcurrencyLimit
 	case !s.register.Congestion.AdmitRequest():
@@ -131,7 +137,7 @@ func (t *task) refuseExcessJob() bool {
 func (t *task) refuseLateJob() {
 	if t.owner != nil && t.owner.isOwner {
 		t.scheduler.executor.recordOverload()
-		t.scheduler.inquiries[t.key].answer(t.owner, model.MakeRefusal(model.RefusalDeadline))
+		t.scheduler.waiters[t.key].answer(t.owner, model.MakeRefusal(model.RefusalDeadline))
 	}
 }
 
@@ -141,24 +147,12 @@ func (t *task) OnCongestion() bool {
 	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner(model.RefusalRateLimit)
 }
 
-// explainTimeout returns the answer for a client that has heard nothing of the task's job.
-func (t *task) explainTimeout() model.Answer {
-	switch {
-	case t.saving.isConfirmed:
-	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
-		return model.Answer{Cause: model.CauseSlowWorker}
-	case t.saving.isDeferred():
-		return model.MakeRefusal(model.RefusalSavePermits)
-	}
-	return model.Answer{Cause: model.CauseTimeout}
-}
-
 // isNew reports whether the task's client still waits, and no earlier proposal can have written the job.
 func (t *task) isNew() bool { return t.isAdmitted && t.predecessor.Epoch == 0 && t.owner.isOwner }
 
 // refuseOwner answers the client that started the task, and reports whether that ended the task.
 func (t *task) refuseOwner(reason model.RefusalReason) bool {
-	t.scheduler.inquiries[t.key].answer(t.owner, model.MakeRefusal(reason))
+	t.scheduler.waiters[t.key].answer(t.owner, model.MakeRefusal(reason))
 	if t.isAwaited() {
 		return false
 	}
@@ -174,4 +168,12 @@ func (s *Scheduler) canSaveInTime(job *model.Job, choice workerChoice) bool {
 		return true
 	}
 	return s.executor.hasRunProgram(job) && choice.remote == nil && s.executor.isAccepting()
+}
+
+func (t *task) leaveAdmission() {
+	if t.isAdmitted {
+		t.isAdmitted = false
+		t.scheduler.admission.unsavedSize -= int64(t.admittedSize)
+		t.scheduler.congestion.finishJob()
+	}
 }

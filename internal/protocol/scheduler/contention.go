@@ -18,7 +18,6 @@ const (
 	slowdownWindow = 10 * time.Second
 	// minLongRunTime is the CPU time from which a run spans several of the kernel's time slices.
 	minLongRunTime = 20 * time.Millisecond
-
 	// The pause begins at the run queue length at which a run takes 1/waitShareDivisor of its client's wait, and
 	// reaches maxPause at twice that length. One node with its executors and compilers stays below minRunQueueLimit.
 	waitShareDivisor = 6

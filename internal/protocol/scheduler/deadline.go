@@ -17,8 +17,6 @@ const (
 	overloadPeriod = 2 * time.Second
 	// commitRoundTrips covers the dispatch or the lease, the write of the outcome and its barrier.
 	commitRoundTrips = 4
-	// maxSavePostponement leaves other clients of the job time for "saved" within their request timeout.
-	maxSavePostponement = 4 * time.Second
 )
 
 // makeDeadline returns the time by which a client that waits for wait expects the outcome of job, or 0 if it cannot expect one.
@@ -62,71 +60,4 @@ func (t *task) isTooLate() bool {
 	s := t.scheduler
 	return t.deadline != 0 && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime() &&
 		(s.executor.isOverloaded() || s.executor.getRunQueueLength() > minRunQueueLimit)
-}
-
-// getSaveDelay returns how much longer the job's client can do without "saved".
-func (t *task) getSaveDelay() time.Duration {
-	return min(t.deadline-t.scheduler.estimateCommitTime(), t.startedAt+maxSavePostponement) - t.env.Now()
-}
-
-// saveOrPostpone saves the job, but not while its client waits for the outcome and needs no answer yet.
-// Until then its input stays on the worker, and the job can be dropped unless it has started.
-func (t *task) saveOrPostpone() {
-	s := t.scheduler
-	delay := t.getSaveDelay()
-	isQueued := t.slot.state != slotRunning && s.executor.estimateWaitOf(t) > 0
-	if !isQueued && !t.isAwaited() || t.saving.isRequested || t.saving.hasPermit() || s.getUploadSize(t.job) > 0 {
-		t.save()
-		return
-	}
-	if !t.isAwaited() {
-		delay = t.env.Tuning.SaveDelay
-	} else if delay <= 0 {
-		t.save()
-		return
-	}
-	t.saving.permit = permitPostponed
-	t.env.StartTimer(&t.saving.timer, delay, t.endPostponement)
-}
-
-func (t *task) endPostponement() {
-	if !t.dropUnneededJob() {
-		t.save()
-	}
-}
-
-// dropUnneededJob ends a task whose job is neither saved nor started, if its client has gone or it is too late. It reports whether it did.
-func (t *task) dropUnneededJob() bool {
-	if !t.saving.isPending() || t.slot.state == slotRunning || t.outcome != nil || t.mayBeSaved() {
-		return false
-	}
-	q, isTooLate := t.scheduler.inquiries[t.key], t.isTooLate()
-	if isTooLate {
-		t.refuseLateJob()
-	}
-	switch {
-	case !t.isAwaited():
-		t.proposal.Release()
-		t.end()
-	case isTooLate && t.role == roleRemoteWorker && !q.hasSubmitter():
-		t.proposal.Release()
-		t.returnToOrigin()
-	}
-	return t.phase == phaseEnded
-}
-
-// cancelClient answers a client that has gone, unless it has an answer, and stops the work that only it waited for.
-func (s *Scheduler) cancelClient(key model.JobKey, c *client) {
-	q := s.inquiries[key]
-	if !q.hasClient(c) {
-		return
-	}
-	q.answer(c, model.Answer{Cause: model.CauseTimeout})
-	switch t := s.tasks[key]; {
-	case t == nil || c.spec == nil || t.isAwaited():
-	case t.phase == phaseDispatched:
-		t.abandonDispatch()
-	default:
-		t.dropUnneededJob()
-	}
 }

@@ -2,27 +2,19 @@ package scheduler
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
+// Step 4: the origin sends a job to another worker, and polls that worker until the commit.
+
 const (
 	// dispatchPollInterval is how often a device checks on the worker that it waits for.
 	dispatchPollInterval = 400 * time.Millisecond
 	// maxUnansweredSends is the number of silent retransmission timeouts after which the job goes to another worker.
 	maxUnansweredSends = 4
-	// dispatcherTimeout is how long after its last poll a dispatcher is assumed to wait.
-	dispatcherTimeout = 3 * time.Second
-	// maxDispatchers bounds the devices that one task notifies; the others learn of the commit by polling.
-	maxDispatchers = 16
-	// maxRemoteWait is the longest queue that a worker lets other devices' jobs join, so that no flood starves its own.
-	maxRemoteWait = 2 * time.Second
-	// urgentDispatchInterval is how often a saved job that this device cannot run is sent to a worker whatever
-	// its queue. New jobs could otherwise keep every queue too long and every save permit in use, past the 60 s of P4.
-	urgentDispatchInterval = 2 * time.Second
 	// urgentWaitMillis in Dispatch.MaxWaitMillis marks such a job.
 	urgentWaitMillis = math.MaxUint32
 )
@@ -34,16 +26,6 @@ type dispatch struct {
 	sentAt          time.Duration
 	isAccepted      bool
 	unansweredCount int
-}
-
-// dispatcher is a device that has sent a job to this one.
-type dispatcher struct {
-	peer       *model.Peer
-	id         uint64
-	heardAt    time.Duration
-	isObserver bool
-	isHedging  bool
-	evidence   *model.Answer
 }
 
 func (t *task) dispatchTo(choice workerChoice) {
@@ -85,25 +67,6 @@ func (t *task) pollWorker() {
 	d.unansweredCount++
 }
 
-// abandonDispatch tells the worker that the client has gone. If that message is lost, the worker finds out after dispatcherTimeout.
-func (t *task) abandonDispatch() {
-	if t.role == roleSubmitter && !t.saving.isConfirmed && !t.isHedging() {
-		t.env.Send(&t.remote.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: t.remote.message.ID, IsAbandoned: true})
-		t.end()
-	}
-}
-
-func (t *task) replaceWorker() {
-	t.phaseTimer.Stop() // The task may now wait for an upload slot, with no worker to poll.
-	t.excluded = append(t.excluded, t.remote.worker.Device)
-	t.setPhase(phaseWaiting)
-	if t.role == roleTakeover || t.saving.isConfirmed || t.isAwaited() {
-		t.reassignWorker()
-	} else {
-		t.end()
-	}
-}
-
 func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	d := t.remote
 	roundTrip := time.Duration(0)
@@ -117,7 +80,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		return
 	}
 	if status.State == wire.DispatchDeclined {
-		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineMemory
+		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineWindow
 		if !status.ExceedsShare || !t.refuseExcessJob() {
 			t.replaceWorker()
 		}
@@ -139,123 +102,21 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	}
 }
 
-func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
-	key := model.HashJobID(message.Job.ID)
-	t := s.tasks[key]
-	s.executor.failures.recordWitness(key, message.Witness)
-	s.adoptRunTime(message)
-	switch {
-	case t != nil && t.phase == phaseDispatched:
-		// Two devices that dispatch one job to each other must not wait for each other.
-	case t != nil:
-		if t.findDispatcher(message.ID) == nil && len(t.dispatchers) < maxDispatchers {
-			t.dispatchers = append(t.dispatchers, dispatcher{peer: from, id: message.ID, isObserver: true})
-		}
-		if t.phase == phaseWaiting && message.Predecessor.Epoch != 0 {
-			t.predecessor = message.Predecessor
-			t.propose()
-		}
-	case s.register.GetCommitted(key) != nil:
-	case s.exceedsShare(message):
-		s.env.Send(from, &wire.DispatchStatus{Key: key, ID: message.ID, State: wire.DispatchDeclined, Load: s.executor.getLoad(), ExceedsShare: true})
-		return
-	case s.canAcceptDispatch(message):
-		t = s.addTask(key, message.Job, roleRemoteWorker)
-		t.dispatchers, t.predecessor = []dispatcher{{peer: from, id: message.ID}}, message.Predecessor
-		t.deadline = s.getDeadline(message)
-		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
-			s.executor.grantSavePermit(t)
-		}
-		t.proposeOrPostpone()
-		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {
-			t.fetchBlobs(missing)
-		}
-	}
-	s.handleDispatchPoll(from, &wire.DispatchPoll{Key: key, ID: message.ID, IsHedging: message.IsHedging})
-}
-
-func (s *Scheduler) handleDispatchPoll(from *model.Peer, poll *wire.DispatchPoll) {
-	t := s.tasks[poll.Key]
-	if d := t.findDispatcher(poll.ID); d != nil {
-		d.isHedging = poll.IsHedging
-		if poll.IsAbandoned {
-			d.heardAt = s.env.Now() - dispatcherTimeout
-			t.dropUnneededJob()
-		}
-	}
-	if !poll.IsAbandoned {
-		s.answerDispatcher(from, poll.Key, poll.ID)
-	}
-}
-
-func (s *Scheduler) getDeadline(message *wire.Dispatch) time.Duration {
-	if message.DeadlineMillis == 0 {
-		return 0
-	}
-	return s.env.Now() + time.Duration(message.DeadlineMillis)*time.Millisecond
-}
-
-func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
-	hasLargeOutput := s.uploads.isLarge(s.executor.outputSizes[message.Job.Spec.Program.Digest])
-	hasPermit := s.executor.hasFreeSavePermit() && (!hasLargeOutput || !s.isAtOutputLimit(message.Job))
-	if message.MaxWaitMillis == urgentWaitMillis || isSlow(s.env.Self) {
-		hasPermit = s.executor.hasFreeUrgentPermit()
-	}
-	// A job whose lease another device has held may be saved.
-	if message.Predecessor.Epoch != 0 && !hasPermit || !s.executor.failures.canRetry(message.Job) {
-		return false
-	}
-	deadline, isOverloaded := s.getDeadline(message), message.IsOverloaded || s.executor.isOverloaded()
-	if message.MaxWaitMillis != urgentWaitMillis &&
-		(isOverloaded && s.wouldMissDeadline(message.Job, deadline, false) || s.executor.isPausing(message.Job, deadline, false)) {
-		return false
-	}
-	load := s.executor.getLoad()
-	return load.IsAccepting && load.WaitMillis+uint32(s.estimateOutputWait(message.Job).Milliseconds()) <= message.MaxWaitMillis && s.hasTaskCapacity()
-}
-
-func (t *task) findDispatcher(id uint64) *dispatcher {
-	if t != nil && t.phase != phaseDispatched {
-		if index := slices.IndexFunc(t.dispatchers, func(d dispatcher) bool { return d.id == id }); index >= 0 {
-			return &t.dispatchers[index]
-		}
-	}
-	return nil
-}
-
-func (s *Scheduler) answerDispatcher(to *model.Peer, key model.JobKey, id uint64) {
-	if d := s.tasks[key].findDispatcher(id); d != nil {
-		d.heardAt = s.env.Now()
-		s.tasks[key].sendStatus(d)
-	} else if record := s.register.GetCommitted(key); record != nil {
-		s.env.Send(to, &wire.Committed{Record: record})
+func (t *task) replaceWorker() {
+	t.phaseTimer.Stop() // The task may now wait for an upload slot, with no worker to poll.
+	t.excluded = append(t.excluded, t.remote.worker.Device)
+	t.setPhase(phaseWaiting)
+	if t.role == roleTakeover || t.saving.isConfirmed || t.isAwaited() {
+		t.reassignWorker()
 	} else {
-		load, failure := s.executor.getLoad(), s.executor.failures.jobs[key]
-		// Otherwise the dispatcher would wait for this device as for a busy one.
-		load.IsAccepting = load.IsAccepting && failure.isRetryDue(s.env.Now())
-		s.env.Send(to, &wire.DispatchStatus{Key: key, ID: id, State: wire.DispatchDeclined, Load: load, Witness: failure.witness})
+		t.end()
 	}
 }
 
-func (t *task) sendStatus(d *dispatcher) {
-	status := &wire.DispatchStatus{Key: t.key, ID: d.id, State: wire.DispatchRunning, Load: t.scheduler.executor.getLoad()}
-	if d.isObserver {
-		status.State = wire.DispatchObserved
+// abandonDispatch tells the worker that the client has gone. If that message is lost, the worker finds out after dispatcherTimeout.
+func (t *task) abandonDispatch() {
+	if t.role == roleSubmitter && !t.saving.isConfirmed && !t.isHedging() {
+		t.env.Send(&t.remote.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: t.remote.message.ID, IsAbandoned: true})
+		t.end()
 	}
-	if d.evidence != nil {
-		status.Receipt, status.Spec = d.evidence.Receipt, d.evidence.Spec
-	}
-	t.env.Send(d.peer, status)
-}
-
-// declineOrigin returns a job that this device cannot run after all. If its origin has
-// stopped waiting, or this device has clients of its own, the task looks for a worker itself.
-func (t *task) declineOrigin() {
-	if t.scheduler.inquiries[t.key].hasSubmitter() || !t.isAwaited() {
-		t.becomeSubmitter()
-		t.findSlot(true)
-		return
-	}
-	t.proposal.Release()
-	t.returnToOrigin()
 }

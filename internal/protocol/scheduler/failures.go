@@ -131,8 +131,8 @@ func (f *failureTable) canRetry(job *model.Job) bool {
 	return (hasBlobs || failure.isRetryDue(f.env.Now())) && (!isSlow(f.env.Self) || !f.needsFastWorker(job))
 }
 
-// judgeFailure returns the outcome of doubt if it is the job's own, and otherwise records it and returns nil.
-func (f *failureTable) judgeFailure(key model.JobKey, spec model.Spec, doubt *machine.DoubtfulOutcomeError) *model.Outcome {
+// classifyFailure returns the outcome of doubt if it is the job's own, and otherwise records it and returns nil.
+func (f *failureTable) classifyFailure(key model.JobKey, spec model.Spec, doubt *machine.DoubtfulOutcomeError) *model.Outcome {
 	own := wire.Witness{
 		Device: f.env.Self.Device, Spec: spec, Limit: doubt.Outcome.Limit, ExitCode: doubt.Outcome.ExitCode,
 		IsSlow: isSlow(f.env.Self) && !mutation.IsRemoved(mutation.SlowWorkerDefers),

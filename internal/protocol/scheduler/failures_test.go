@@ -87,7 +87,7 @@ func TestSlowWorkersFailureDoesNotReplaceAWitness(t *testing.T) {
 	if !failures.needsFastWorker(job) {
 		t.Error("the job may still go to a slow worker")
 	}
-	if failures.judgeFailure(key, job.Spec, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{}, NeedsWitness: true}) == nil {
+	if failures.classifyFailure(key, job.Spec, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{}, NeedsWitness: true}) == nil {
 		t.Error("the crash on a second fast worker is not an outcome")
 	}
 }

@@ -28,7 +28,7 @@ func (t *task) isHedging() bool { return t.slot.state == slotRunning && !isSlow(
 func (t *task) handOffLongRun() bool {
 	now := t.env.Now()
 	if t.slot.state != slotRunning || now-t.slot.startsAt < getRunTimeout(t.env.Self) || !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() ||
-		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return d.isHedging && now-d.heardAt < dispatcherTimeout }) {
+		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return d.isHedging && now-d.polledAt < dispatcherTimeout }) {
 		return false
 	}
 	t.excluded = nil

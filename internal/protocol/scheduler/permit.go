@@ -1,56 +1,18 @@
 package scheduler
 
-import (
-	"slices"
-	"time"
-
-	"cepheid.example/ceres/internal/protocol/machine"
-	"cepheid.example/ceres/internal/protocol/model"
-)
-
-// maxSavedWorkTime bounds the saved jobs that run on or wait for one worker. A saved job must
-// commit within 60 s (P4), and any job may reach the time limit whatever its program took before,
-// so no estimate can keep that promise. Further jobs wait unsaved, and only while a client waits too.
-const maxSavedWorkTime = 4 * model.MaxCPUTime
-
-// urgentPermitsPerWorker further permits are only for urgent dispatches, because deferred tasks take every other one that is released.
-const urgentPermitsPerWorker = 1
-
-// While no worker accepts jobs, a mesh saves about maxUnplacedJobs, so that a single worker can
-// run them within 60 s of resuming. One device saves at most half of them, because others may do so at once.
-const maxUnplacedJobs = 6
-
-// workerSearchTime is how long a job that may not be saved looks for an accepting worker before it is refused.
-const workerSearchTime = time.Second
-
-type permitState uint8
+import "cepheid.example/ceres/internal/protocol/model"
 
 const (
-	permitNone      permitState = iota
-	permitPostponed             // the job is queued, and its client needs no answer yet
-	permitDeferred              // the job should be saved, and waits for a permit
-	permitHeld
+	// maxSavedWorkTime bounds the saved jobs that run on or wait for one worker. A saved job must
+	// commit within 60 s (P4), and any job may reach the time limit whatever its program took before,
+	// so no estimate can keep that promise. Further jobs wait unsaved, and only while a client waits too.
+	maxSavedWorkTime = 4 * model.MaxCPUTime
+	// urgentPermitsPerWorker further permits are only for urgent dispatches, because deferred tasks take every other one that is released.
+	urgentPermitsPerWorker = 1
+	// While no worker accepts jobs, a mesh saves about maxUnplacedJobs, so that a single worker can
+	// run them within 60 s of resuming. One device saves at most half of them, because others may do so at once.
+	maxUnplacedJobs = 6
 )
-
-// saveState is a task's progress in writing Saved.
-type saveState struct {
-	permit permitState
-	// isRequested means that each new lease writes Saved, and isConfirmed that there is a receipt.
-	isRequested, isConfirmed bool
-	timer                    machine.Timer
-}
-
-func (s *saveState) hasPermit() bool  { return s.permit == permitHeld }
-func (s *saveState) isDeferred() bool { return s.permit == permitDeferred }
-
-// isPending reports whether the job waits unsaved.
-func (s *saveState) isPending() bool { return s.permit == permitPostponed || s.isDeferred() }
-
-func (s *saveState) cancelDeferral() {
-	if s.isPending() {
-		s.permit = permitNone
-	}
-}
 
 // savePermits counts the tasks whose jobs may be saved and have not run. A task that moves keeps
 // its permit until another worker has given it one, so that moving jobs makes no room for more.
@@ -121,11 +83,6 @@ func (t *task) reviewDispatchPermit() {
 	}
 }
 
-// mayBeSaved reports whether some device may have reported the job as saved.
-func (t *task) mayBeSaved() bool {
-	return t.saving.isConfirmed || t.role == roleTakeover || t.proposal.HasRecord()
-}
-
 // acquireSavePermit reports whether the job may be saved now. Otherwise the task saves it
 // when a permit is free or, without a slot, when it next looks for a worker.
 func (t *task) acquireSavePermit() bool {
@@ -153,32 +110,4 @@ func (t *task) acquireSavePermit() bool {
 func (t *task) canSaveUnplacedJob() bool {
 	share := float64(len(t.env.View.GetGroup(t.key.GetShard()).Members)) / float64(t.env.View.PresentCount)
 	return share >= 2.0/3 && float64(t.scheduler.register.GetPendingCount()+1) <= maxUnplacedJobs*share*share && t.scheduler.executor.permits.count < maxUnplacedJobs/2
-}
-
-// reviewPendingTask drops an unsaved job that is no longer needed, and moves one that would wait too long.
-func (t *task) reviewPendingTask() {
-	t.scheduler.executor.grantDeferredPermits() // The uplink may have room again.
-	if t.saving.hasPermit() {
-		return
-	}
-	if q := t.scheduler.inquiries[t.key]; q != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
-		q.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
-	}
-	switch {
-	case t.dropUnneededJob():
-	case t.saving.permit == permitPostponed && !t.scheduler.executor.isOverloaded():
-		t.excluded = nil
-		t.findSlot(true)
-	case t.saving.isDeferred() && t.role == roleRemoteWorker && t.scheduler.executor.estimateWaitOf(t) > maxRemoteWait:
-		t.declineOrigin()
-	case t.slot.state == slotNone || t.env.Now() >= t.scheduler.admission.workersBusyUntil:
-		t.excluded = nil
-		t.findSlot(true)
-	}
-}
-
-// hasBusyWorker reports whether a known worker accepts jobs but has no free slot.
-func (w *workerTable) hasBusyWorker() bool {
-	now := w.env.Now()
-	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.isBusyAt(now) })
 }

@@ -90,7 +90,8 @@ type compilation struct {
 func (s *Scheduler) AddProgram(program model.BlobRef, onCompiledElsewhere func()) {
 	c := s.findCompilation(program)
 	if c == nil {
-		if c = s.addCompilation(program); c == nil {
+		c = s.addCompilation(program)
+		if c == nil {
 			return
 		}
 		s.env.Host.CompileProgram(program, func(err error) { s.finishCompilation(c, err) })

@@ -18,25 +18,7 @@ const (
 	minGroupTimeout = 750 * time.Millisecond
 	// wrongOutputBackoff leaves time to try several other workers after a run has not reproduced a lost output.
 	wrongOutputBackoff = 45 * time.Second
-	// A job that has lost maxLostLeases holders runs only on a device that has been a member
-	// for minStableTime. Devices that keep restarting are idle, and would attract it again and again.
-	maxLostLeases = 2
-	minStableTime = 10 * time.Second
 )
-
-// recordMembership notes when the current incarnation became a member.
-func (s *Scheduler) recordMembership() {
-	if s.env.IsMember && s.memberIncarnation != s.env.Self.Incarnation {
-		s.memberIncarnation, s.stableAt = s.env.Self.Incarnation, s.env.Now()+minStableTime
-	}
-}
-
-// deferToStableWorkers keeps the job off this device while that has only just joined, if earlier holders have failed.
-func (t *task) deferToStableWorkers() {
-	if t.proposal.GetLostLeaseCount() >= maxLostLeases && t.env.Now() < t.scheduler.stableAt {
-		t.scheduler.executor.failures.avoidJob(t.key, t.scheduler.stableAt)
-	}
-}
 
 // checkProgress ends or moves an attempt that makes no progress, and reports whether it did.
 func (t *task) checkProgress() bool {
@@ -51,7 +33,7 @@ func (t *task) checkProgress() bool {
 	case t.proposal.IsStalled(t.mayBeSaved()):
 		t.abandonAttempt(nil)
 		return true
-	case t.isCutOffFromGroup():
+	case t.isGroupUnreachable():
 		t.releaseLease()
 		return true
 	case !isUnplaced:
@@ -66,9 +48,9 @@ func (t *task) checkProgress() bool {
 	return true
 }
 
-// isCutOffFromGroup reports whether a dispatched job's Prepares stay unanswered. The origin's polls are
+// isGroupUnreachable reports whether a dispatched job's Prepares stay unanswered. The origin's polls are
 // still answered then, so it would wait until its client's timeout. In a congestion, no other worker would do better.
-func (t *task) isCutOffFromGroup() bool {
+func (t *task) isGroupUnreachable() bool {
 	return t.role == roleRemoteWorker && t.outcome == nil && t.slot.state != slotRunning && !t.env.IsCongested() &&
 		t.proposal.IsUnanswered(max(minGroupTimeout, maxUnansweredSends*t.env.RoundTrip.GetTimeout()))
 }
@@ -103,7 +85,7 @@ func (t *task) yieldLease() {
 // releaseLease returns the job to its origin. A task with clients of its own tries again once a holder has had time to take over.
 func (t *task) releaseLease() {
 	t.proposal.Release()
-	if t.role == roleRemoteWorker && !t.scheduler.inquiries[t.key].hasSubmitter() {
+	if t.role == roleRemoteWorker && !t.scheduler.waiters[t.key].hasSubmitter() {
 		t.returnToOrigin()
 		return
 	}

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -102,24 +101,4 @@ func (w *workerTable) recordCommit(record *model.Record) {
 		w.credits = make(map[model.Digest]int)
 	}
 	w.credits[program] = min(w.credits[program]+1, creditPerRun*maxCreditedRuns*int(self.Workers))
-}
-
-// canRunJob reports whether this device may take job, beside otherSlotCount other slots.
-func (s *Scheduler) canRunJob(job *model.Job, excluded []model.DeviceID, otherSlotCount int) bool {
-	return s.isAbleToRun(job, excluded) && (!isSlow(s.env.Self) || s.workers.mayStartSlowRun(job, otherSlotCount))
-}
-
-func (s *Scheduler) isAbleToRun(job *model.Job, excluded []model.DeviceID) bool {
-	return s.executor.isAccepting() && !slices.Contains(excluded, s.env.Self.Device) && s.executor.failures.canRetry(job)
-}
-
-func (t *task) canRunHere() bool {
-	if t.role == roleRemoteWorker {
-		return t.scheduler.isAbleToRun(t.job, t.excluded) // An origin chooses a slow worker only if it finds no fast one.
-	}
-	otherSlotCount := t.scheduler.executor.slotCount
-	if t.slot.state != slotNone {
-		otherSlotCount--
-	}
-	return t.scheduler.canRunJob(t.job, t.excluded, otherSlotCount)
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// maxUploadBacklog is the longest time in which all admitted inputs must be expected to be saved.
-	maxUploadBacklog = 20 * time.Second
 	// maxOutputBacklog is the longest time in which the outputs of saved jobs must be expected to reach their groups.
 	maxOutputBacklog = 30 * time.Second
 	// An upload stops counting as active after uploadTimeoutFactor times its expected time
@@ -19,9 +17,6 @@ const (
 	minUploadTimeout    = 2 * time.Second
 	// maxByteTime bounds the estimate at about 1 Mbit/s.
 	maxByteTime = 8 * time.Microsecond
-	// saveDelayDivisor is the share of its upload time by which an input is held back while
-	// its job runs. A job that finishes first commits without any upload of its input.
-	saveDelayDivisor = 3
 	// A device saves at most maxUntestedOutputs jobs with large outputs unless one has ended within
 	// uplinkTestLifetime, because all workers behind its backhaul may receive such jobs at once.
 	maxUntestedOutputs = 2
@@ -184,23 +179,6 @@ func (t *task) acquireInputUpload(start func()) bool {
 	return !t.isInputLocal() || t.scheduler.uploads.acquire(&t.inputUpload, t.scheduler.getUploadSize(t.job), priorityInput, start)
 }
 
-// scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
-// otherwise after a delay. A worker that still fetches a large input forwards it as it arrives.
-func (t *task) scheduleSave() {
-	size, delay := t.scheduler.getUploadSize(t.job), t.env.Tuning.SaveDelay
-	saveTime := delay
-	if t.isInputLocal() {
-		uploadTime := min(t.scheduler.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
-		saveTime, delay = saveTime+uploadTime, delay+uploadTime/saveDelayDivisor
-	}
-	switch {
-	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching():
-		t.saveOrPostpone()
-	case !t.saving.isConfirmed && !t.saving.isPending() && !t.saving.timer.IsRunning():
-		t.env.StartTimer(&t.saving.timer, delay, t.saveOrPostpone)
-	}
-}
-
 // canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the saved
 // jobs before it are like its program's last, or the largest if there is none. Each member forwards the outputs
 // of its groups, so the backlog counts once per member, as if they all had one like it.
@@ -227,36 +205,6 @@ func (s *Scheduler) isAtOutputLimit(job *model.Job) bool {
 	savedCount := s.executor.permits.count + len(q.outputDeadlines)
 	isUntested := s.executor.hasRunProgram(job) && s.env.Now() >= q.testedUntil
 	return q.hasOverdueOutput() || q.wasOutputLate && savedCount > 0 || isUntested && savedCount >= maxUntestedOutputs
-}
-
-// commitOutcome writes Done, once a large output has its turn on the uplink. It reports
-// false if the outcome is for another spec than the job's.
-func (t *task) commitOutcome() bool {
-	isOriginal := t.outcomeSpec == t.job.Spec && t.role != roleTakeover
-	if isOriginal && !t.outcome.OutputRef.IsInline() && t.scheduler.getUploadSize(t.job) == 0 {
-		t.save() // With the input on the group, a lost output can be recomputed.
-	}
-	if isOriginal && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) {
-		if !t.inputUpload.isActive {
-			t.scheduler.uploads.release(&t.inputUpload)
-		}
-		priority := priorityUnsavedOutput
-		if t.mayBeSaved() {
-			priority = prioritySavedOutput
-		}
-		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, priority, t.resumeCommit) {
-			return true
-		}
-		t.scheduler.uploads.trackOutput(t.key)
-	}
-	return t.proposal.Commit(t.outcomeSpec, *t.outcome, t.isOutcomeStored)
-}
-
-func (t *task) resumeCommit() {
-	if t.phase == phaseProposing && t.outcome != nil && !t.commitOutcome() {
-		t.outcome = nil
-		t.findSlot(false)
-	}
 }
 
 func (t *task) releaseUploads() {

@@ -20,8 +20,6 @@ const (
 	overloadedProbeInterval = 8 * time.Second
 	// refusalPeriod is how long a worker that was silent or not accepting jobs is skipped.
 	refusalPeriod = 3 * time.Second
-	// minRemoteGain is how much sooner a remote worker must start a job than this device, beyond twice its cost.
-	minRemoteGain = 50 * time.Millisecond
 	// unknownWorkerPenalty makes an untried worker a worse choice than a known free one.
 	unknownWorkerPenalty = 100 * time.Millisecond
 	// witnessPenalty ranks the witness of a job's failure behind other workers, because a second failure there confirms nothing (O2).
@@ -56,15 +54,6 @@ type workerTable struct {
 	credits map[model.Digest]int
 }
 
-// workerChoice is where a job is expected to start first.
-type workerChoice struct {
-	remote *model.Member // nil for this device
-	// maxWait is the queue at the remote worker beyond which the choice was wrong.
-	maxWait time.Duration
-	// isUrgent replaces maxWait for a saved job that this device cannot run.
-	isUrgent bool
-}
-
 func (w *workerTable) onViewInstalled() {
 	w.speeds.isCurrent = false
 	for _, c := range w.candidates {
@@ -84,8 +73,8 @@ func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
 	return nil
 }
 
-// obtainCandidate returns the entry of member. A full table loses its most distant or busy entry.
-func (w *workerTable) obtainCandidate(member *model.Member) *candidate {
+// findOrAddCandidate returns the entry of member. A full table loses its most distant or busy entry.
+func (w *workerTable) findOrAddCandidate(member *model.Member) *candidate {
 	if c := w.findCandidate(member.Device); c != nil {
 		return c
 	}
@@ -109,7 +98,7 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	if member == nil || !isWorker(member) {
 		return
 	}
-	c, now := w.obtainCandidate(member), w.env.Now()
+	c, now := w.findOrAddCandidate(member), w.env.Now()
 	c.freeAt, c.skippedUntil = now+time.Duration(load.WaitMillis)*time.Millisecond, 0
 	c.isAccepting, c.compiledPrograms = load.IsAccepting, load.CompiledPrograms
 	if !load.IsAccepting {
@@ -123,7 +112,7 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 
 // recordDispatch assumes that the job occupies its worker until the worker reports otherwise.
 func (w *workerTable) recordDispatch(member *model.Member, job *model.Job, runTime time.Duration) {
-	c := w.obtainCandidate(member)
+	c := w.findOrAddCandidate(member)
 	c.freeAt = max(c.freeAt, w.env.Now()) + max(runTime/time.Duration(member.Workers), w.executor.estimateSendTime(w.executor.estimateProposalSize(job)))
 	c.recordCompilation(job.Spec.Program, w.env.Now())
 }
@@ -195,42 +184,16 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		consider(c)
 	}
 	if unknownCost := w.env.RoundTrip.GetTimeout() + unknownWorkerPenalty; best == nil || bestCost > unknownCost {
-		if member := w.drawUnknownWorker(isFastOnly); member != nil {
+		member := w.drawUnknownWorker(isFastOnly)
+		if member != nil {
 			consider(&candidate{member: member, roundTrip: unknownCost})
 		}
 	}
 	return best, bestCost
 }
 
-func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID, deadline time.Duration) workerChoice {
-	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && s.checkLocalQueue(job, deadline) == model.RefusalNone
-	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateLocalWait(job), s.uploads.estimateWait(job.Spec.Input.Size))
-}
-
-func (s *Scheduler) chooseWorkerFor(t *task) workerChoice {
-	if now := s.env.Now(); t.mayBeSaved() && !t.canRunHere() && now >= t.urgentAt {
-		if remote, _ := s.workers.findBestRemote(t.job, t.excluded, unusableWait); remote != nil {
-			t.urgentAt = now + urgentDispatchInterval
-			return workerChoice{remote: remote, isUrgent: true}
-		}
-	}
-	return s.compareWorkers(t.job, t.excluded, t.canRunHere(), s.executor.estimateWaitOf(t), 0)
-}
-
-func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, canRunHere bool, localWait, uploadWait time.Duration) workerChoice {
-	var local workerChoice
-	localCost := localWait + s.estimateOutputWait(job)
-	if !canRunHere {
-		localCost = unusableWait
-	} else {
-		localCost += s.executor.compiledPrograms.estimateCompilationTime(job.Spec.Program) + s.workers.estimateSpeedPenalty(s.env.Self, job)
-	}
-	if localCost <= minRemoteGain || len(excluded) >= maxExclusions {
-		return local
-	}
-	remote, remoteCost := s.workers.findBestRemote(job, excluded, maxRemoteWait)
-	if remote == nil || localCost <= 2*remoteCost+uploadWait+minRemoteGain {
-		return local
-	}
-	return workerChoice{remote: remote, maxWait: localCost / 2}
+// hasBusyWorker reports whether a known worker accepts jobs but has no free slot.
+func (w *workerTable) hasBusyWorker() bool {
+	now := w.env.Now()
+	return slices.ContainsFunc(w.candidates, func(c *candidate) bool { return c.isBusyAt(now) })
 }

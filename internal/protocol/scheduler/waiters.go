@@ -36,8 +36,8 @@ type client struct {
 	timer        machine.Timer
 }
 
-// inquiry holds the clients of one job ID, which share their reads.
-type inquiry struct {
+// waiterSet holds the clients of one job ID, which share their reads.
+type waiterSet struct {
 	scheduler *Scheduler
 	env       *machine.Env
 	key       model.JobKey
@@ -47,125 +47,125 @@ type inquiry struct {
 }
 
 func (s *Scheduler) addClient(key model.JobKey, c *client, wait, timeout time.Duration) {
-	q := s.inquiries[key]
-	if q == nil {
-		q = &inquiry{scheduler: s, env: s.env, key: key}
-		s.inquiries[key] = q
+	w := s.waiters[key]
+	if w == nil {
+		w = &waiterSet{scheduler: s, env: s.env, key: key}
+		s.waiters[key] = w
 	}
-	q.clients = append(q.clients, c)
+	w.clients = append(w.clients, c)
 	s.clientCount++
-	s.env.StartTimer(&c.timer, wait, func() { q.endWait(c, max(0, timeout-wait)) })
+	s.env.StartTimer(&c.timer, wait, func() { w.endWait(c, max(0, timeout-wait)) })
 	if t := s.tasks[key]; c.spec == nil || !c.isOwner && (t == nil || t.job.Spec != *c.spec) {
 		c.needsRead = true
-		q.startRead()
+		w.startRead()
 	}
 }
 
-func (q *inquiry) endWait(c *client, remaining time.Duration) {
+func (w *waiterSet) endWait(c *client, remaining time.Duration) {
 	c.isDue = true
 	if c.evidence != nil {
-		q.answer(c, *c.evidence)
+		w.answer(c, *c.evidence)
 		return
 	}
 	if !c.isOwner && !c.needsRead {
 		// The wait was spent on the commit, so the read gets time of its own.
-		remaining = max(remaining, q.env.Tuning.RequestTimeout/4)
+		remaining = max(remaining, w.env.Tuning.RequestTimeout/4)
 		c.needsRead = true
-		q.startRead()
+		w.startRead()
 	}
-	q.env.StartTimer(&c.timer, remaining, func() {
-		cause := cmp.Or(c.timeoutCause, q.scheduler.getUnavailableCause())
-		if t := q.scheduler.tasks[q.key]; cause == model.CauseTimeout && t != nil {
-			q.answer(c, t.explainTimeout())
+	w.env.StartTimer(&c.timer, remaining, func() {
+		cause := cmp.Or(c.timeoutCause, w.scheduler.getUnavailableCause())
+		if t := w.scheduler.tasks[w.key]; cause == model.CauseTimeout && t != nil {
+			w.answer(c, t.explainTimeout())
 			return
 		}
-		q.answer(c, model.Answer{Cause: cause})
+		w.answer(c, model.Answer{Cause: cause})
 	})
 }
 
-func (q *inquiry) answer(c *client, answer model.Answer) {
+func (w *waiterSet) answer(c *client, answer model.Answer) {
 	c.timer.Stop()
 	if !c.isOwner {
 		answer.Phases = nil
 	}
 	c.isOwner = false
-	q.scheduler.clientCount--
-	q.clients = slices.DeleteFunc(q.clients, func(other *client) bool { return other == c })
-	if len(q.clients) == 0 {
-		q.read.Cancel()
-		q.readTimer.Stop()
-		delete(q.scheduler.inquiries, q.key)
+	w.scheduler.clientCount--
+	w.clients = slices.DeleteFunc(w.clients, func(other *client) bool { return other == c })
+	if len(w.clients) == 0 {
+		w.read.Cancel()
+		w.readTimer.Stop()
+		delete(w.scheduler.waiters, w.key)
 	}
 	c.done(answer)
 }
 
-func (q *inquiry) answerAll(answer model.Answer) {
-	for len(q.clients) > 0 {
-		q.answer(q.clients[len(q.clients)-1], answer)
+func (w *waiterSet) answerAll(answer model.Answer) {
+	for len(w.clients) > 0 {
+		w.answer(w.clients[len(w.clients)-1], answer)
 	}
 }
 
 // refuseSubmitters answers the submissions that have no evidence of a saved job.
-func (q *inquiry) refuseSubmitters(answer model.Answer) {
-	for _, c := range slices.Clone(q.clients) {
+func (w *waiterSet) refuseSubmitters(answer model.Answer) {
+	for _, c := range slices.Clone(w.clients) {
 		if c.spec != nil && c.evidence == nil {
-			q.answer(c, answer)
+			w.answer(c, answer)
 		}
 	}
 }
 
 // addEvidence records that the job is saved, and answers c if that is all it waits for.
-func (q *inquiry) addEvidence(c *client, answer model.Answer) {
+func (w *waiterSet) addEvidence(c *client, answer model.Answer) {
 	c.evidence = &answer
 	if c.isDue || c.spec != nil && *c.spec != answer.Spec {
-		q.answer(c, answer)
+		w.answer(c, answer)
 	}
 }
 
 // demoteOwner makes c rely on reads, because the job turned out to be driven by someone else.
-func (q *inquiry) demoteOwner(c *client) {
+func (w *waiterSet) demoteOwner(c *client) {
 	c.isOwner = false
 	if c.evidence == nil {
 		c.needsRead = true
-		q.startRead()
+		w.startRead()
 	}
 }
 
-func (q *inquiry) hasClient(c *client) bool { return q != nil && slices.Contains(q.clients, c) }
+func (w *waiterSet) hasClient(c *client) bool { return w != nil && slices.Contains(w.clients, c) }
 
-func (q *inquiry) hasSubmitter() bool {
-	return q != nil && slices.ContainsFunc(q.clients, func(c *client) bool { return c.spec != nil })
+func (w *waiterSet) hasSubmitter() bool {
+	return w != nil && slices.ContainsFunc(w.clients, func(c *client) bool { return c.spec != nil })
 }
 
-func (q *inquiry) startRead() {
-	if q.read != nil {
+func (w *waiterSet) startRead() {
+	if w.read != nil {
 		return
 	}
-	q.readTimer.Stop()
-	for _, c := range q.clients {
+	w.readTimer.Stop()
+	for _, c := range w.clients {
 		c.isInRead = true
 	}
-	q.read = q.scheduler.register.StartRead(q.key, q.handleReadResult)
+	w.read = w.scheduler.register.StartRead(w.key, w.handleReadResult)
 }
 
-func (q *inquiry) handleReadResult(answer model.Answer) {
-	q.read = nil
-	for _, c := range slices.Clone(q.clients) {
+func (w *waiterSet) handleReadResult(answer model.Answer) {
+	w.read = nil
+	for _, c := range slices.Clone(w.clients) {
 		switch {
 		case !c.isInRead:
 		case answer.State == model.StateSaved:
-			q.addEvidence(c, answer)
+			w.addEvidence(c, answer)
 		case answer.Cause == model.CausePayloadLost && c.spec != nil:
 			c.timeoutCause = answer.Cause // The submission may bring the blobs back.
 		case c.evidence == nil && (answer.State == model.StateUnavailable || c.spec == nil):
-			q.answer(c, answer)
+			w.answer(c, answer)
 		}
 	}
-	if len(q.clients) == 0 {
+	if len(w.clients) == 0 {
 		return
 	}
 	delay := pollInterval
-	for _, c := range q.clients {
+	for _, c := range w.clients {
 		if c.needsRead && !c.isInRead {
 			delay = 0
 		} else if c.needsRead && c.evidence == nil {
@@ -173,5 +173,17 @@ func (q *inquiry) handleReadResult(answer model.Answer) {
 		}
 		c.isInRead = false
 	}
-	q.env.StartTimer(&q.readTimer, delay, q.startRead)
+	w.env.StartTimer(&w.readTimer, delay, w.startRead)
+}
+
+// explainTimeout returns the answer for a client that has heard nothing of the task's job.
+func (t *task) explainTimeout() model.Answer {
+	switch {
+	case t.saving.isConfirmed:
+	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
+		return model.Answer{Cause: model.CauseSlowWorker}
+	case t.saving.isDeferred():
+		return model.MakeRefusal(model.RefusalSavePermits)
+	}
+	return model.Answer{Cause: model.CauseTimeout}
 }

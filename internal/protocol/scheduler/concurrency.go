@@ -24,25 +24,25 @@ const (
 	lookupInterval = 4 * time.Second
 )
 
-// congestionGate limits the jobs that this device has admitted and not yet saved. The
+// concurrencyLimiter limits the jobs that this device has admitted and not yet saved. The
 // limit shrinks while quorum round trips show standing queues, and grows otherwise,
 // so an overloaded mesh refuses work before it spends any quorum traffic on it.
-type congestionGate struct {
-	env           *machine.Env
-	register      *register.Register
-	jobCount      int
-	limit         int
-	lookupsPaidAt time.Duration
-	lastCutAt     time.Duration
+type concurrencyLimiter struct {
+	env                *machine.Env
+	register           *register.Register
+	jobCount           int
+	limit              int
+	lookupTokensFullAt time.Duration
+	lastCutAt          time.Duration
 }
 
-func makeCongestionGate(env *machine.Env, jobs *register.Register) congestionGate {
-	return congestionGate{env: env, register: jobs, limit: maxAdmissionLimit}
+func makeConcurrencyLimiter(env *machine.Env, jobs *register.Register) concurrencyLimiter {
+	return concurrencyLimiter{env: env, register: jobs, limit: maxAdmissionLimit}
 }
 
 // checkCongestion reports whether quorum round trips, barriers or the leader show standing
 // queues. If so, it lowers the limit, at most once per round trip.
-func (c *congestionGate) checkCongestion() bool {
+func (c *concurrencyLimiter) checkCongestion() bool {
 	roundTrip, now := &c.env.RoundTrip, c.env.Now()
 	queueDelay, pathDelay := c.register.Congestion.GetQueueDelay(), c.register.Congestion.GetPathDelay()
 	hasQueue := queueDelay > pathDelay+congestionDelay && c.register.Congestion.IsLoadSuspected()
@@ -74,24 +74,24 @@ func (s *Scheduler) GetJobLimit() int {
 
 // isAtLimit reports whether congestion forbids more than count jobs or takeovers in progress.
 // It updates the limit first, because in a severe overload, and on a device without clients, no job finishes.
-func (c *congestionGate) isAtLimit(count int) bool {
+func (c *concurrencyLimiter) isAtLimit(count int) bool {
 	c.checkCongestion()
 	return count >= c.limit
 }
 
-// startLookup reports whether the budget allows a lookup without a majority. If so, a successful one calls refundLookup.
-func (c *congestionGate) startLookup() bool {
+// takeLookupToken reports whether the budget allows a lookup without a majority. If so, a successful one calls returnLookupToken.
+func (c *concurrencyLimiter) takeLookupToken() bool {
 	now := c.env.Now()
-	if c.lookupsPaidAt-now > (lookupBurst-1)*lookupInterval {
+	if c.lookupTokensFullAt-now > (lookupBurst-1)*lookupInterval {
 		return false
 	}
-	c.lookupsPaidAt = max(c.lookupsPaidAt, now) + lookupInterval
+	c.lookupTokensFullAt = max(c.lookupTokensFullAt, now) + lookupInterval
 	return true
 }
 
-func (c *congestionGate) refundLookup() { c.lookupsPaidAt -= lookupInterval }
+func (c *concurrencyLimiter) returnLookupToken() { c.lookupTokensFullAt -= lookupInterval }
 
-func (c *congestionGate) finishJob() {
+func (c *concurrencyLimiter) finishJob() {
 	if !c.checkCongestion() {
 		c.limit = min(maxAdmissionLimit, c.limit+1)
 	}
@@ -99,4 +99,4 @@ func (c *congestionGate) finishJob() {
 }
 
 // startJob accounts for an admitted job. It is followed by one call of finishJob.
-func (c *congestionGate) startJob() { c.jobCount++ }
+func (c *concurrencyLimiter) startJob() { c.jobCount++ }

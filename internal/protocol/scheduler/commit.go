@@ -1,0 +1,71 @@
+package scheduler
+
+import (
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// Step 10: the outcome is written, and its commit ends the task and answers the clients.
+
+func (t *task) resumeCommit() {
+	if t.phase == phaseProposing && t.outcome != nil && !t.commitOutcome() {
+		t.outcome = nil
+		t.findSlot(false)
+	}
+}
+
+// commitOutcome writes Done, once a large output has its turn on the uplink. It reports
+// false if the outcome is for another spec than the job's.
+func (t *task) commitOutcome() bool {
+	isOriginal := t.outcomeSpec == t.job.Spec && t.role != roleTakeover
+	if isOriginal && !t.outcome.OutputRef.IsInline() && t.scheduler.getUploadSize(t.job) == 0 {
+		t.save() // With the input on the group, a lost output can be recomputed.
+	}
+	if isOriginal && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) {
+		if !t.inputUpload.isActive {
+			t.scheduler.uploads.release(&t.inputUpload)
+		}
+		priority := priorityUnsavedOutput
+		if t.mayBeSaved() {
+			priority = prioritySavedOutput
+		}
+		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, priority, t.resumeCommit) {
+			return true
+		}
+		t.scheduler.uploads.trackOutput(t.key)
+	}
+	return t.proposal.Commit(t.outcomeSpec, *t.outcome, t.isOutcomeStored)
+}
+
+// OnCommitted ends the job's task and answers its clients.
+func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
+	delete(s.executor.failures.jobs, key)
+	var phases *model.PhaseTimes
+	if t := s.tasks[key]; t != nil {
+		phases = s.recordTiming(t)
+		s.workers.recordCommit(record)
+		for _, dispatcher := range t.dispatchers {
+			// A loss would cost dispatchPollInterval.
+			if s.env.ClaimRedundancy(1) {
+				s.env.SendRedundantly(dispatcher.peer, &wire.Committed{Record: record})
+			} else {
+				s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
+			}
+		}
+		s.uploads.finish(&t.outputUpload)
+		t.end()
+	}
+	if waiters := s.waiters[key]; waiters != nil {
+		answer := s.makeCommittedAnswer(key, record, source)
+		answer.Phases = phases
+		waiters.answerAll(answer)
+	}
+}
+
+func (s *Scheduler) makeCommittedAnswer(key model.JobKey, record *model.Record, source *model.Peer) model.Answer {
+	answer := model.Answer{State: model.StateCommitted, Spec: record.Spec, Origin: record.Origin, Outcome: record.Outcome}
+	if !record.Outcome.OutputRef.IsInline() {
+		answer.Holders = s.register.ListSources(key, source)
+	}
+	return answer
+}

@@ -1,0 +1,173 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// Beside steps 8 and 9, a job that does not commit soon is saved: after a delay, when its client needs an answer, and with a permit.
+
+const (
+	// maxSavePostponement leaves other clients of the job time for "saved" within their request timeout.
+	maxSavePostponement = 4 * time.Second
+	// saveDelayDivisor is the share of its upload time by which an input is held back while
+	// its job runs. A job that finishes first commits without any upload of its input.
+	saveDelayDivisor = 3
+	// workerSearchTime is how long a job that may not be saved looks for an accepting worker before it is refused.
+	workerSearchTime = time.Second
+)
+
+type permitState uint8
+
+const (
+	permitNone      permitState = iota
+	permitPostponed             // the job is queued, and its client needs no answer yet
+	permitDeferred              // the job should be saved, and waits for a permit
+	permitHeld
+)
+
+// saveState is a task's progress in writing Saved.
+type saveState struct {
+	permit permitState
+	// isRequested means that each new lease writes Saved, and isConfirmed that there is a receipt.
+	isRequested, isConfirmed bool
+	timer                    machine.Timer
+}
+
+func (s *saveState) hasPermit() bool { return s.permit == permitHeld }
+
+func (s *saveState) isDeferred() bool { return s.permit == permitDeferred }
+
+// isPending reports whether the job waits unsaved.
+func (s *saveState) isPending() bool { return s.permit == permitPostponed || s.isDeferred() }
+
+func (s *saveState) cancelDeferral() {
+	if s.isPending() {
+		s.permit = permitNone
+	}
+}
+
+// scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
+// otherwise after a delay. A worker that still fetches a large input forwards it as it arrives.
+func (t *task) scheduleSave() {
+	size, delay := t.scheduler.getUploadSize(t.job), t.env.Tuning.SaveDelay
+	saveTime := delay
+	if t.isInputLocal() {
+		uploadTime := min(t.scheduler.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
+		saveTime, delay = saveTime+uploadTime, delay+uploadTime/saveDelayDivisor
+	}
+	switch {
+	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching():
+		t.saveOrPostpone()
+	case !t.saving.isConfirmed && !t.saving.isPending() && !t.saving.timer.IsRunning():
+		t.env.StartTimer(&t.saving.timer, delay, t.saveOrPostpone)
+	}
+}
+
+// saveOrPostpone saves the job, but not while its client waits for the outcome and needs no answer yet.
+// Until then its input stays on the worker, and the job can be dropped unless it has started.
+func (t *task) saveOrPostpone() {
+	s := t.scheduler
+	delay := t.getSaveDelay()
+	isQueued := t.slot.state != slotRunning && s.executor.estimateWaitOf(t) > 0
+	if !isQueued && !t.isAwaited() || t.saving.isRequested || t.saving.hasPermit() || s.getUploadSize(t.job) > 0 {
+		t.save()
+		return
+	}
+	if !t.isAwaited() {
+		delay = t.env.Tuning.SaveDelay
+	} else if delay <= 0 {
+		t.save()
+		return
+	}
+	t.saving.permit = permitPostponed
+	t.env.StartTimer(&t.saving.timer, delay, t.endPostponement)
+}
+
+// getSaveDelay returns how much longer the job's client can do without "saved".
+func (t *task) getSaveDelay() time.Duration {
+	return min(t.deadline-t.scheduler.estimateCommitTime(), t.startedAt+maxSavePostponement) - t.env.Now()
+}
+
+func (t *task) endPostponement() {
+	if !t.dropUnneededJob() {
+		t.save()
+	}
+}
+
+func (t *task) save() {
+	t.saving.isRequested = true
+	if t.saving.permit == permitPostponed {
+		t.saving.permit = permitNone
+	}
+	if !t.saving.isConfirmed && t.phase == phaseProposing && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
+		t.proposal.Save()
+	}
+}
+
+// OnSaved implements register.Driver.
+func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
+	t.saving.isConfirmed = true
+	t.scheduler.uploads.finish(&t.inputUpload)
+	t.leaveAdmission()
+	answer := model.Answer{State: model.StateSaved, Spec: spec, Receipt: receipt}
+	if t.owner != nil && t.owner.isOwner {
+		t.scheduler.waiters[t.key].addEvidence(t.owner, answer)
+	}
+	if t.role == roleRemoteWorker {
+		t.dispatchers[0].evidence = &answer
+		t.sendStatus(&t.dispatchers[0])
+	}
+	if t.outputUpload.isWaiting() {
+		t.resumeCommit() // The output now has prioritySavedOutput.
+	}
+}
+
+// mayBeSaved reports whether some device may have reported the job as saved.
+func (t *task) mayBeSaved() bool {
+	return t.saving.isConfirmed || t.role == roleTakeover || t.proposal.HasRecord()
+}
+
+// reviewPendingTask drops an unsaved job that is no longer needed, and moves one that would wait too long.
+func (t *task) reviewPendingTask() {
+	t.scheduler.executor.grantDeferredPermits() // The uplink may have room again.
+	if t.saving.hasPermit() {
+		return
+	}
+	if waiters := t.scheduler.waiters[t.key]; waiters != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
+		waiters.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
+	}
+	switch {
+	case t.dropUnneededJob():
+	case t.saving.permit == permitPostponed && !t.scheduler.executor.isOverloaded():
+		t.excluded = nil
+		t.findSlot(true)
+	case t.saving.isDeferred() && t.role == roleRemoteWorker && t.scheduler.executor.estimateWaitOf(t) > maxRemoteWait:
+		t.declineOrigin()
+	case t.slot.state == slotNone || t.env.Now() >= t.scheduler.admission.workersBusyUntil:
+		t.excluded = nil
+		t.findSlot(true)
+	}
+}
+
+// dropUnneededJob ends a task whose job is neither saved nor started, if its client has gone or it is too late. It reports whether it did.
+func (t *task) dropUnneededJob() bool {
+	if !t.saving.isPending() || t.slot.state == slotRunning || t.outcome != nil || t.mayBeSaved() {
+		return false
+	}
+	waiters, isTooLate := t.scheduler.waiters[t.key], t.isTooLate()
+	if isTooLate {
+		t.refuseLateJob()
+	}
+	switch {
+	case !t.isAwaited():
+		t.proposal.Release()
+		t.end()
+	case isTooLate && t.role == roleRemoteWorker && !waiters.hasSubmitter():
+		t.proposal.Release()
+		t.returnToOrigin()
+	}
+	return t.phase == phaseEnded
+}
