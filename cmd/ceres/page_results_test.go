@@ -46,6 +46,12 @@ func (b browser) downloadFile(label string) (description, content string) {
 	return download[0], download[1]
 }
 
+func loadProgram(t *testing.T, name string) string {
+	module, err := programs.Load(name)
+	requireNoError(t, err)
+	return string(module)
+}
+
 func loadSample(t *testing.T, program string) string {
 	sample, err := programs.LoadSample(program)
 	requireNoError(t, err)
@@ -73,9 +79,7 @@ func TestWebPageRanksPhotosAfterANodeRestart(t *testing.T) {
 		writeFile(t, directory, "=dry.jpg", dryPhoto.String()), writeFile(t, directory, "river & road.jpg", loadSample(t, "triage")),
 		writeFile(t, directory, "notes.jpg", "text"), writeFile(t, directory, "huge.jpg", strings.Repeat("x", 8<<20-1)))
 	page.waitForText("#progress", "0 of 4 done · 3 to send")
-	triage, err := programs.Load("triage")
-	requireNoError(t, err)
-	page.waitForState(fmt.Sprintf("the input has 8.39 MB; the limit for triage is %v MB", float64((8<<20-len(triage))/10_000)/100))
+	page.waitForState(fmt.Sprintf("the input has 8.39 MB; the limit for triage is %v MB", float64((8<<20-len(loadProgram(t, "triage")))/10_000)/100))
 	page.waitForCondition(`document.querySelector("#uploads").textContent.split("trying again").length === 4`)
 	page.checkLayout("offline")
 	requireNoError(t, os.RemoveAll(directory))
@@ -137,6 +141,54 @@ func TestWebPageDrawsARoute(t *testing.T) {
 	page.waitForText(newestCard+" h3", "(foot)")
 	page.waitForCondition(`document.querySelector(".map .blocked.point") !== null`)
 	page.checkLayout("trip")
+}
+
+func TestWebPageRoutesOverPublishedMaps(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	page, directory := openPage(t, users[0]), t.TempDir()
+	formatFlood := func(position string) string {
+		return `{"type":"Feature","properties":{"flooded":true},"geometry":{"type":"Point","coordinates":[` + position + `]}}`
+	}
+	page.runActions(chromedp.SetValue("#program", "route"), chromedp.SetValue("#start", "1, 2"), chromedp.SetValue("#end", "1, 2.002"))
+	page.pressButton("Submit")
+	page.waitForText("#form-error", "Choose a file")
+	page.runActions(chromedp.Click("#publish-form summary"), chromedp.SetValue("#publish-name", "district"),
+		chromedp.SetUploadFiles("#publish-file", []string{writeFile(t, directory, "map.osm", makeGridMap(3))}))
+	page.pressButton("Publish")
+	page.waitForText("#publish-state", "map.osm is published as version 1 of district")
+	// The form does not list these yet. Only the first is a map.
+	users[1].runCeres(0, "publish", "floods", writeFile(t, directory, "today.txt", formatFlood("2.001,1")))
+	users[1].runCeres(0, "publish", "roster", writeFile(t, directory, "roster.txt", "text"))
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "445\u00a0m from A to B")
+	page.waitForText(newestCard+" .origin", users[0].getStatus().DeviceID[:8])
+	page.checkLayout("published")
+	id, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](`document.querySelector(".job-id").textContent`))
+	requireNoError(t, err)
+
+	users[1].runCeres(0, "publish", "floods", writeFile(t, directory, "later.txt", formatFlood("2.001,1.002")))
+	otherPage := openPage(t, users[2])
+	otherPage.addCard(chromedp.SendKeys("#lookup-id", id+"\r"))
+	otherPage.waitForText(newestCard+" h2", "1, 2 to 1, 2.002")
+	otherPage.waitForText(newestCard+" details", "without the latest published version of: floods.")
+	otherPage.waitForText(newestCard+" table", "Route 3222")
+	otherPage.waitForCondition(`document.querySelector(".map .blocked.point") !== null`)
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
+}
+
+func TestWebPageRunsAPublishedProgram(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1})
+	directory := t.TempDir()
+	users[0].runCeres(0, "publish", "planner", writeFile(t, directory, "planner.wasm", loadProgram(t, "route")))
+	users[0].runCeres(0, "publish", "roads", writeFile(t, directory, "map.osm", makeGridMap(3)))
+	page := openPage(t, users[0])
+	page.waitForText("#program", "planner: published")
+	page.runActions(chromedp.SetValue("#program", "planner"), chromedp.Click("#shared-list input"), chromedp.SetValue("#arguments", "--from=1,2\n--to=1,2.001\n"))
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "111\u00a0m from A to B")
 }
 
 func TestWebPageShowsTheWholeMesh(t *testing.T) {

@@ -136,7 +136,7 @@ func TestWebPage(t *testing.T) {
 	page.waitForState("in no day's sum")
 	page.waitForText(newestCard+" table", "Camp 7, Rice100")
 	page.waitForText(newestCard+" table", markup)
-	page.waitForText("#recent", longID)
+	page.waitForText("#recent", markup)
 	page.checkLayout("result")
 	page.pressButton("Mesh")
 	page.waitForCondition(`document.querySelector("#injected") === null && document.querySelector("#latency .series-1.dots").getTotalLength() > 0`)
@@ -164,6 +164,8 @@ func TestWebPage(t *testing.T) {
 	page.submitFile("a.txt", "", "text")
 	page.waitForState("Committed")
 	page.waitForText(newestCard+" .job-id", decodeJSON[client.Job](t, users[1].withStdin("text").runCeres(0, "run", "checksum", "-", "--json").stdout).ID)
+	page.addCard(chromedp.SetValue("#lookup-id", "A.TX"), chromedp.SendKeys("#lookup-id", "\r"))
+	page.waitForText(newestCard+" h2", "a.txt")
 	page.runActions(chromedp.SetValue("#program", "tally"))
 
 	isolateNode(t, cluster, cluster.ListNodes()[0])

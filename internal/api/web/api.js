@@ -1,10 +1,11 @@
 // The node's HTTP API. The types are a subset of /v1/openapi.yaml.
 
 /** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
-/** @typedef {{id: string, state: string, receipt?: {group: string[], stored_by: string[]}, outcome?: Outcome}} Job */
+/** @typedef {{device_id: string, device_name?: string, time: string, file?: string}} JobOrigin */
+/** @typedef {{id: string, state: string, spec: {input_size: number, shared?: {digest: string}[]}, origin?: JobOrigin, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
- *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, totals?: Total[]}} Sheet */
+ *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, totals?: Total[], origin?: JobOrigin}} Sheet */
 /** @typedef {{name?: string, sent_at?: string, device?: string, delivery?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */

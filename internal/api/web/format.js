@@ -1,4 +1,4 @@
-// Numbers as a person reads them.
+// Numbers and times as a person reads them.
 
 /** @param {number} seconds @returns {string} */
 export function formatAge(seconds) {
@@ -11,4 +11,9 @@ export function formatAge(seconds) {
 export const formatSize = (size, round = Math.ceil) => (size < 1e6 ? `${round(size / 1e3)} kB` : `${round(size / 1e4) / 100} MB`);
 
 /** @param {number} metres @returns {string} */
-export const formatDistance = (metres) => (metres < 1000 ? `${Math.round(metres)} m` : `${(metres / 1000).toFixed(1)} km`);
+export const formatDistance = (metres) => (metres < 1000 ? `${Math.round(metres)}\u00a0m` : `${(metres / 1000).toFixed(1)} km`);
+
+/** @param {import("./api.js").JobOrigin} origin @returns {string} */
+export function describeSender({ device_id: id, device_name: name, time }) {
+  return `${new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })} · ${name ?? `device ${id.slice(0, 8)}`}`;
+}

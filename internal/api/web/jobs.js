@@ -2,6 +2,7 @@
 import { formatIdQuery, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { formatLimit, programSizes } from "./limits.js";
+import { initializeShared, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
 import { ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 import { initializeTrip, readTrip } from "./trip.js";
@@ -9,24 +10,37 @@ import { addUpload, restoreUploads } from "./uploads.js";
 
 const MAX_FOUND_COUNT = 10;
 
+/** @type {Set<string>} */
+const builtinNames = new Set();
+
 /** @returns {string} */
 const generateJobId = () => Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /** @returns {File | undefined} */
 const getModule = () => (getInput("program").value ? undefined : getInput("module").files?.[0]);
 
-/** Each file is one job, except that the files of a route are the layers of one map.
- * @param {string} program @returns {{name: string, content: Blob}[]} */
+/** Each file is one job, except that the files of a route are the layers of one map. Without a file there is one job, if it has parameters.
+ * @param {string} program @returns {Partial<import("./uploads.js").Upload>[]} */
 function listInputs(program) {
   const files = Array.from(getInput("input").files ?? []);
-  if (program !== ROUTE_PROGRAM) return files.map((file) => ({ name: file.name, content: file }));
-  const trip = readTrip();
-  return [{ name: trip.name || files.map(({ name }) => name).join(" + "), content: new Blob([...files, trip.text]) }];
+  const trip = program === ROUTE_PROGRAM ? readTrip() : undefined;
+  const shared = getElement("shared").hidden ? [] : listSelectedInputs();
+  const jobArguments = trip?.arguments ?? (getElement("arguments-field").hidden ? [] : getInput("arguments").value.split("\n").filter(Boolean));
+  if (files.length + shared.length + (trip ? 0 : jobArguments.length) === 0) throw new Error("Choose a file.");
+  const fields = {
+    parameters: [...shared.map(({ name }) => ["shared", name]), ...jobArguments.map((argument) => ["arg", argument])],
+    sharedSize: shared.reduce((sum, { size }) => sum + size, 0),
+  };
+  if (files.length > 0 && !trip) return files.map((file) => ({ ...fields, name: file.name, content: file }));
+  const name = trip?.name || [...shared, ...files].map((file) => file.name).join(" + ") || jobArguments.join(" ");
+  return [{ ...fields, name, content: new Blob(files) }];
 }
 
-/** @returns {void} */
-function submitFiles() {
+/** @returns {Promise<void>} */
+async function submitFiles() {
   const [program, id] = [getInput("program").value, getInput("job-id").value.trim()];
+  // A flood layer may have been published since the form was opened.
+  if (program === ROUTE_PROGRAM) await refreshSharedFiles();
   try {
     const inputs = listInputs(program);
     if (id && inputs.length > 1) throw new Error(`A job ID names one job, but ${inputs.length} files are selected.`);
@@ -44,12 +58,24 @@ function submitFiles() {
 /** @returns {void} */
 function showProgramFields() {
   const program = getInput("program").value;
+  const isRoute = program === ROUTE_PROGRAM;
   getElement("module-field").hidden = program !== "";
   getInput("module").required = program === "";
-  getElement("trip").hidden = program !== ROUTE_PROGRAM;
+  getElement("trip").hidden = !isRoute;
+  getElement("arguments-field").hidden = builtinNames.has(program);
+  getElement("shared").hidden = getElement("publish-form").hidden = builtinNames.has(program) && !isRoute;
   getElement("day-field").hidden = getElement("delivery-field").hidden = getElement("today").hidden = program !== SHEET_PROGRAM;
   const limit = formatLimit(program, getModule());
-  showText("input-label", program === ROUTE_PROGRAM ? `Files with roads and floods, up to ${limit} together` : `Files, up to ${limit} each`);
+  showText("input-label", isRoute ? `Your own roads and floods; all maps together up to ${limit}` : `Files, up to ${limit} each`);
+}
+
+/** @returns {Promise<void>} */
+async function showPublishedFiles() {
+  await refreshSharedFiles();
+  for (const { name, size } of sharedFiles.filter(({ kind }) => kind === "program")) {
+    if (!programSizes.has(name)) getElement("program").lastChild?.before(new Option(`${name}: published`, name));
+    programSizes.set(name, size);
+  }
 }
 
 /** The node chooses the day, because phones differ in their time zones and clocks.
@@ -65,16 +91,24 @@ export function showJob(id) {
   addUpload({ id });
 }
 
-/** Shows the job with the ID query, or else the sheets of today whose ID, name or site contains it.
+/** @param {string} query @returns {Promise<string[]>} the IDs of today's sheets and the node's recent jobs whose ID, file name or site contains query */
+async function listMatchingIds(query) {
+  /** @type {[import("./sum.js").Sum, import("./monitor.js").Activity]} */
+  const [{ sheets }, { recent }] = await Promise.all([getSum(""), requestJson("/v1/activity")]);
+  const matches = [...sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query)), ...recent.filter(({ id, file }) => matchesQuery([id, file], query))];
+  return [...new Set(matches.map(({ id }) => id))];
+}
+
+/** Shows the job with the ID query, or else those that match it.
  * @param {string} query @returns {Promise<void>} */
 async function findJobs(query) {
   showText("lookup-state", "Searching…");
   try {
     const isJob = await requestJson(`/v1/jobs/${formatIdQuery(query)}`).then(() => true, (error) => error.status !== 404);
-    const found = isJob ? [{ id: query }] : (await getSum("")).sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query));
-    for (const { id } of found.slice(0, MAX_FOUND_COUNT)) showJob(id);
-    const summary = found.length > MAX_FOUND_COUNT ? `${MAX_FOUND_COUNT} of ${found.length} matching sheets are shown.` : "";
-    showText("lookup-state", found.length > 0 ? summary : "No sheet of today has this name or site, and a job with this ID was never saved.");
+    const found = isJob ? [query] : await listMatchingIds(query);
+    for (const id of found.slice(0, MAX_FOUND_COUNT)) showJob(id);
+    const summary = found.length > MAX_FOUND_COUNT ? `${MAX_FOUND_COUNT} of ${found.length} matching jobs are shown.` : "";
+    showText("lookup-state", found.length > 0 ? summary : "No sheet of today or recent job of this node matches, and a job with this ID was never saved.");
   } catch (error) {
     showText("lookup-state", `Error: ${/** @type {Error} */ (error).message}`);
   }
@@ -82,13 +116,22 @@ async function findJobs(query) {
 
 /** @param {{builtin: {name: string, description: string, size: number}[]}} programs @returns {void} */
 export function initializeJobs({ builtin }) {
-  for (const { name, size } of builtin) programSizes.set(name, size);
+  for (const { name, size } of builtin) {
+    builtinNames.add(name);
+    programSizes.set(name, size);
+  }
   getElement("program").append(
     ...builtin.map(({ name, description }) => new Option(`${name}: ${description}`, name)),
     new Option("Your own WebAssembly module…", ""),
   );
   for (const id of ["program", "module"]) getElement(id).addEventListener("change", showProgramFields);
+  getElement("program").addEventListener("change", () => {
+    resetChoices(getInput("program").value === ROUTE_PROGRAM);
+    showPublishedFiles();
+  });
   showProgramFields();
+  showPublishedFiles();
+  initializeShared();
   initializeTrip();
   getElement("input").addEventListener("change", () => showToday().catch(console.error));
   getElement("random-id").addEventListener("click", () => (getInput("job-id").value = generateJobId()));

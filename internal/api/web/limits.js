@@ -14,8 +14,8 @@ export const formatLimit = (program, module) => formatSize(getMaxInputSize(progr
 
 /** Throws if the node would refuse the upload for its size.
  * @param {import("./uploads.js").Upload} upload @returns {void} */
-export function checkSize({ program, module, content }) {
-  if (content && content.size > getMaxInputSize(program, module)) {
-    throw new Error(`the input has ${formatSize(content.size)}; the limit for ${program || "this module"} is ${formatLimit(program, module)}. Send a smaller file.`);
+export function checkSize({ program, module, content, sharedSize = 0 }) {
+  if (content && content.size + sharedSize > getMaxInputSize(program, module)) {
+    throw new Error(`the input has ${formatSize(content.size + sharedSize)}; the limit for ${program || "this module"} is ${formatLimit(program, module)}. Send a smaller file.`);
   }
 }

@@ -41,7 +41,7 @@ export function showProgress(batch) {
 export function showList(uploads, actions) {
   const [query, isFiltered] = [getInput("list-filter").value, getInput("attention").checked];
   const matches = uploads.filter((upload) => (
-    (!isFiltered || needsAttention(upload)) && matchesQuery([upload.name, upload.id, ...(upload.result?.sites ?? [])], query)));
+    (!isFiltered || needsAttention(upload)) && matchesQuery([upload.name, upload.id, upload.result?.name, upload.result?.id, ...(upload.result?.sites ?? [])], query)));
   const shown = new Set(matches.slice(0, shownCount));
   for (const [upload, card] of shownCards) {
     if (shown.has(upload)) continue;

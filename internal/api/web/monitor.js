@@ -7,7 +7,7 @@ import { showProblems } from "./problems.js";
 
 /** @typedef {import("./problems.js").Problem} Problem */
 /** @typedef {{member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
-/** @typedef {{id: string, state: string, age_s: number, latency_ms: number, failure?: string}} RecentSubmission */
+/** @typedef {{id: string, state: string, age_s: number, latency_ms: number, file?: string, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
 /** @typedef {{device_id: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
 
@@ -55,9 +55,9 @@ function drawPlot(id, series) {
 function showRecent(submissions) {
   const list = getElement("recent");
   const latest = submissions.filter(({ id }, index) => submissions.findIndex((other) => other.id === id) === index);
-  if (latest.length !== list.children.length || latest.some(({ id }, index) => list.children[index].firstChild?.textContent !== id)) {
-    list.replaceChildren(...latest.map(({ id }) => {
-      const [row, button] = [createElement("li", ""), createElement("button", id)];
+  if (latest.length !== list.children.length || latest.some(({ id }, index) => list.children[index].getAttribute("title") !== id)) {
+    list.replaceChildren(...latest.map(({ id, file }) => {
+      const [row, button] = [Object.assign(createElement("li", ""), { title: id }), createElement("button", file ?? id)];
       button.addEventListener("click", () => showJob(id));
       row.append(button, createElement("small", ""));
       return row;

@@ -3,7 +3,7 @@ import { formatIdQuery, requestJson, sendRequest } from "./api.js";
 import { createElement, createTable } from "./dom.js";
 import { createDownload, formatCsv, getStem } from "./download.js";
 import { formatSize } from "./format.js";
-import { loadShapes } from "./geodata.js";
+import { createMapWarnings, loadMaps } from "./maps.js";
 import { createPhoto } from "./photos.js";
 import { createRoute } from "./route.js";
 import { formatQuantity } from "./sheet.js";
@@ -37,25 +37,31 @@ function createTally(totals, stem) {
 }
 
 /** @param {Upload} upload @param {Sheet} result @returns {Promise<Element[]>} */
-async function createOutput(upload, { id, name, totals }) {
+async function createOutput(upload, { id, name, totals, reason = "" }) {
   const stem = getStem(upload.name || name || id);
   if (totals) return createTally(totals, stem);
   const output = await (await sendRequest(`/v1/jobs//output${formatIdQuery(id)}`)).blob();
   const text = await output.text();
   const object = parseObject(text);
   const route = object?.features?.[0]?.properties;
-  if (route?.flooded_segment_count !== undefined) return createRoute(text, route, stem, (upload.content && (await loadShapes(upload.content).catch(console.error))) ?? []);
+  /** @type {import("./api.js").Job} */
+  const { spec, outcome } = await requestJson(`/v1/jobs/${formatIdQuery(id)}`);
+  if (route?.flooded_segment_count !== undefined) {
+    const [warnings, shapes] = await Promise.all([createMapWarnings(spec), loadMaps(spec, upload.content).catch(console.error)]);
+    return [...warnings, ...createRoute(text, route, stem, shapes ?? [])];
+  }
   if (object?.water_fraction !== undefined) {
     return [...createPhoto(upload.photo ?? { name: stem, scores: object }), createDownload("Download JSON", `${stem}-triage`, "json", () => [output])];
   }
-  /** @type {import("./api.js").Job} */
-  const { outcome } = await requestJson(`/v1/jobs/${formatIdQuery(id)}`);
+  const stderr = outcome?.stderr ?? "";
   const isText = !/[\0\uFFFD]/.test(text);
   const preview = text.length > MAX_PREVIEW_SIZE ? `${text.slice(0, MAX_PREVIEW_SIZE)}\n… (truncated; download the rest)` : text;
   const textExtension = object ? "json" : "txt";
   return [
-    ...[outcome?.stderr ?? "", isText ? preview : ""].filter(Boolean).map((part) => createElement("pre", part)),
-    createDownload(`Download ${formatSize(output.size)}`, `${stem}-output`, isText ? textExtension : "bin", () => [output]),
+    ...[reason.includes(stderr) ? "" : stderr, isText ? preview : ""].filter(Boolean).map((part) => createElement("pre", part)),
+    output.size === 0
+      ? createElement("p", "No output.", "hint")
+      : createDownload(`Download ${formatSize(output.size)}`, `${stem}-output`, isText ? textExtension : "bin", () => [output]),
   ];
 }
 

@@ -1,5 +1,6 @@
 // A sheet's state, its question and the buttons that decide about it, for an upload's card and for the day's sum.
 import { createButton, createContainer, createElement, createTable } from "./dom.js";
+import { describeSender } from "./format.js";
 import { decideSheet, getSheet } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -79,7 +80,7 @@ export function createState(sheet, decide, isSheet = true) {
   if (!sheet) return [state];
   const others = sheet.others ?? [];
   return [
-    createElement("p", describeOrigin(sheet), "hint origin"),
+    createElement("p", sheet.origin ? describeSender(sheet.origin) : describeOrigin(sheet), "hint origin"),
     state,
     ...(sheet.omissions ?? []).map((omission) => createElement("p", `Left out: ${omission}`, "notice warning")),
     ...others.map((other) => createComparison(sheet, other, decide)),

@@ -31,12 +31,13 @@ export const decideSheet = (id, action, parameters) => callNode("PUT", `/v1/shee
 
 /** Returns a job's state in the form of a sheet's.
  * @param {Job} job @returns {Promise<Sheet>} */
-async function describeJob({ id, outcome }) {
+async function describeJob({ id, outcome, origin }) {
   if (!outcome) return { id, state: "pending" };
   if (outcome.stderr.startsWith(`${SHEET_PROGRAM}: `) || atob(outcome.output ?? "").startsWith(SHEET_HEADER) || id.startsWith(`${SHEET_PROGRAM}/`)) return getSheet(id);
-  if (outcome.kind === "limit_exceeded") return { id, state: "failed", reason: `the job exceeded its ${outcome.limit} limit` };
-  if (outcome.exit_code !== 0) return { id, state: "failed", reason: `the job exited with code ${outcome.exit_code}: ${outcome.stderr}` };
-  return { id, state: "committed" };
+  const job = { id, origin, name: origin?.file };
+  if (outcome.kind === "limit_exceeded") return { ...job, state: "failed", reason: `the job exceeded its ${outcome.limit} limit` };
+  if (outcome.exit_code !== 0) return { ...job, state: "failed", reason: `the job exited with code ${outcome.exit_code}: ${outcome.stderr}` };
+  return { ...job, state: "committed" };
 }
 
 /** @param {string} id @returns {Promise<Sheet>} */
@@ -51,12 +52,12 @@ async function sendContent(upload, isQueued, onProgress) {
     const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), ...upload.answers });
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
-  /** @type {{digest: string}} */
-  const { digest } = await sendBlob("POST", `/v1/programs${upload.program && `?builtin=${encodeURIComponent(upload.program)}`}`, upload.module);
+  const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
+  const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(upload.parameters ?? [])]);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
   /** @type {Job} */
-  const job = await sendBlob(method, `${target}program=${digest}&wait=${SUBMIT_WAIT}`, upload.content, onProgress);
+  const job = await sendBlob(method, `${target}${query}`, upload.content, onProgress);
   return isQueued ? { id: job.id, state: "queued" } : describeJob(job);
 }
 

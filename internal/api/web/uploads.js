@@ -12,9 +12,11 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
 /** @typedef {object} Upload
  * @property {string} key sorts by age
  * @property {string} name of the file; empty for a job that was only looked up
- * @property {string} program a built-in one, or empty with a module
+ * @property {string} program a built-in or published one, or empty with a module
  * @property {string} id empty if the node derives it
  * @property {Record<string, string>} answers parameters of POST /v1/sheets
+ * @property {string[][]} [parameters] "arg" and "shared" of POST /v1/jobs
+ * @property {number} [sharedSize] of its shared inputs
  * @property {Blob} [module]
  * @property {Blob} [content] kept until the upload has a result, and for the drawing of a route
  * @property {import("./photos.js").Photo} [photo]
