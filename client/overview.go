@@ -20,7 +20,8 @@ type Overview struct {
 
 // SiteOverview describes the devices with one --site label or, without a label, in one subnet.
 type SiteOverview struct {
-	Address      string `json:"address"` // the host of one of them
+	Address      string `json:"address"`               // the host of one of them
+	DeviceName   string `json:"device_name,omitempty"` // the first of their names in byte order
 	PresentCount int    `json:"present_count"`
 	LostCount    int    `json:"lost_count"` // in the last hour
 	Workers      int    `json:"workers"`
@@ -30,6 +31,7 @@ type SiteOverview struct {
 // LostDevice is a device that is no longer present.
 type LostDevice struct {
 	DeviceID   string `json:"device_id"`
+	DeviceName string `json:"device_name,omitempty"`
 	Address    string `json:"address"`
 	AgeSeconds int64  `json:"age_s"`
 }

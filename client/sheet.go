@@ -57,6 +57,7 @@ type SheetOrigin struct {
 	Name       string    `json:"name,omitempty"` // of the file
 	SentAt     time.Time `json:"sent_at,omitzero"`
 	Device     string    `json:"device,omitempty"` // the first digits of the sending node's ID
+	DeviceName string    `json:"device_name,omitempty"`
 	IsDelivery bool      `json:"delivery,omitempty"`
 }
 

@@ -38,6 +38,7 @@ func (s SiteState) IsSettled() bool { return s != SiteSilent && s != SiteSimilar
 // Sender is a device that has sent sheets of a day.
 type Sender struct {
 	Device     string   `json:"device"` // as in SheetOrigin
+	DeviceName string   `json:"device_name,omitempty"`
 	SheetCount int      `json:"sheet_count"`
 	Sites      []string `json:"sites,omitempty"`
 }

@@ -147,5 +147,11 @@ func TestWebPageTimings(t *testing.T) {
 		page.runActions(chromedp.SetValue("#program", "route"), chromedp.SetValue("#start", "1, 2"), chromedp.SetValue("#end", end))
 		measure(fmt.Sprintf("a route on %.3f MB", float64(len(roads))/1e6), func() { page.submitPaths("route", path) }, newestCard+":has(.map):has(table) h2", end)
 	}
+	users[1].runCeres(0, "publish", "roads", writeFile(t, t.TempDir(), "map.osm", makeGridMap(220)))
+	page.runActions(chromedp.Evaluate[chromedp.Void](`void (document.querySelector("#input").value = "")`))
+	for _, end := range []string{"1.2, 2.2", "1.21, 2.2"} {
+		page.runActions(chromedp.SetValue("#end", end))
+		measure("a route on that map, published", func() { page.pressButton("Submit") }, newestCard+":has(.map):has(table) h2", end)
+	}
 	measure("the mesh", func() { page.pressButton("Mesh") }, "#mesh-sites", "(here)")
 }

@@ -193,10 +193,12 @@ func TestWebPageRunsAPublishedProgram(t *testing.T) {
 
 func TestWebPageShowsTheWholeMesh(t *testing.T) {
 	t.Parallel()
-	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeArguments: []string{"--name", "<b>Clinic"}, NodeEnvironment: makeNoonEnvironment()})
 	page := openPage(t, users[0])
+	lostDevice := "<b>Clinic (" + users[2].getStatus().DeviceID[:8] + ")"
+	users[2].sendFile(0, "hilltop.csv", formatSheet("Hilltop", 70), "run", "tally")
 	page.pressButton("Mesh")
-	page.waitForText("#mesh-sites", "(here)303")
+	page.waitForText("#mesh-sites", "<b>Clinic (here)303")
 	for _, u := range users {
 		u.runCeres(0, "pause")
 	}
@@ -204,12 +206,16 @@ func TestWebPageShowsTheWholeMesh(t *testing.T) {
 	page.waitForText("#mesh-backlog", "1")
 	users[1].runCeres(0, "resume")
 	page.waitForCondition(`parseFloat(document.querySelector("#mesh-rate").textContent) > 0`)
-	lostID := users[2].getStatus().DeviceID
 	cluster.ListNodes()[2].Kill()
-	page.waitForText("#lost-devices", lostID[:8])
+	page.waitForText("#lost-devices", lostDevice)
 	page.waitForText("#member-count", "2 of 3")
 	page.waitForText("#problems", "Keep all of them charged")
 	page.checkLayout("mesh")
+	page.pressButton("Day's sum")
+	page.waitForText("#sum-sites", "Sheets for Hilltop came from "+lostDevice)
+	page.waitForText("#sum-sheets .origin", lostDevice)
+	requireContains(t, users[0].runCeres(10, "sum").stderr, `("<b>Clinic") has sent sheets for Hilltop`)
+	page.pressButton("Mesh")
 	requireNoError(t, cluster.StartNode(t.Context(), cluster.ListNodes()[2]))
 	page.waitForText("#lost-count", "0")
 

@@ -111,7 +111,14 @@ func describeOrigin(origin client.SheetOrigin) string {
 	if origin.SentAt.IsZero() {
 		return ""
 	}
-	return fmt.Sprintf(": %s %q, sent %s from device %s", describeKind(origin), origin.Name, formatSendTime(origin), origin.Device)
+	return fmt.Sprintf(": %s %q, sent %s from %s", describeKind(origin), origin.Name, formatSendTime(origin), describeSender(origin.Device, origin.DeviceName))
+}
+
+func describeSender(shortID, name string) string {
+	if name == "" {
+		return "device " + shortID
+	}
+	return fmt.Sprintf("device %s (%q)", shortID, name)
 }
 
 func describeKind(origin client.SheetOrigin) string {

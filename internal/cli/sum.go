@@ -130,7 +130,7 @@ func checkDevices(sum *client.Sum) error {
 	}
 	var text strings.Builder
 	for _, sender := range sum.UnreachableSenders {
-		text.WriteString("\n  " + escapeLine("device "+sender.Device+" has sent sheets for "+cmp.Or(sheet.JoinSites(sender.Sites), "that day")))
+		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+" has sent sheets for "+cmp.Or(sheet.JoinSites(sender.Sites), "that day")))
 	}
 	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable, and may hold sheets or corrections%s\n"+
 		"  If they have nothing more to send: ceres sites accept --day %s", sum.UnreachableDevices, &text, sum.Day)

@@ -250,11 +250,14 @@ class OverviewLostDevice(TypedDict):
     address: str
     age_s: int
     device_id: str
+    device_name: NotRequired[str]
 
 
 class OverviewSite(TypedDict):
     address: str
     """The host of one device."""
+    device_name: NotRequired[str]
+    """The name of one device."""
     lost_count: int
     """In the last hour."""
     present_count: int
@@ -339,6 +342,7 @@ class OtherSheet(TypedDict):
     delivery: NotRequired[bool]
     device: NotRequired[str]
     """The first digits of the sending node's ID."""
+    device_name: NotRequired[str]
     difference_count: int
     differences: list[OtherSheetDifference]
     """At most 50. A quantity is empty if its sheet lacks the total."""
@@ -368,6 +372,7 @@ class Sheet(TypedDict):
     delivery: NotRequired[bool]
     device: NotRequired[str]
     """The first digits of the sending node's ID."""
+    device_name: NotRequired[str]
     id: str
     last_decision: NotRequired[SheetLastDecision]
     name: NotRequired[str]
@@ -511,6 +516,7 @@ class SiteReport(TypedDict):
 
 class SumUnreachableSender(TypedDict):
     device: str
+    device_name: NotRequired[str]
     sheet_count: int
     sites: NotRequired[list[str]]
 

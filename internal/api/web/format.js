@@ -13,7 +13,11 @@ export const formatSize = (size, round = Math.ceil) => (size < 1e6 ? `${round(si
 /** @param {number} metres @returns {string} */
 export const formatDistance = (metres) => (metres < 1000 ? `${Math.round(metres)}\u00a0m` : `${(metres / 1000).toFixed(1)} km`);
 
+/** Keeps the ID, because two devices can have one name.
+ * @param {string} id @param {string} [name] @returns {string} */
+export const describeDevice = (id, name) => (name ? `${name} (${id.slice(0, 8)})` : `device ${id.slice(0, 8)}`);
+
 /** @param {import("./api.js").JobOrigin} origin @returns {string} */
 export function describeSender({ device_id: id, device_name: name, time }) {
-  return `${new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })} · ${name ?? `device ${id.slice(0, 8)}`}`;
+  return `${new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })} · ${describeDevice(id, name)}`;
 }

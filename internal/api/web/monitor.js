@@ -1,7 +1,7 @@
 // The health figures, plots, member list and recent jobs.
 import { requestJson } from "./api.js";
 import { createElement, createSvgElement, getElement, showText } from "./dom.js";
-import { formatAge } from "./format.js";
+import { describeDevice, formatAge } from "./format.js";
 import { showJob } from "./jobs.js";
 import { showProblems } from "./problems.js";
 
@@ -9,7 +9,7 @@ import { showProblems } from "./problems.js";
 /** @typedef {{member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
 /** @typedef {{id: string, state: string, age_s: number, latency_ms: number, file?: string, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
-/** @typedef {{device_id: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
+/** @typedef {{device_id: string, name?: string, version?: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
 
 const REQUEST_TIMEOUT_MS = 5000;
 const PLOT_MARGINS = { left: 44, top: 10, right: 4, bottom: 20 };
@@ -81,8 +81,8 @@ async function showMembers(epoch, signal) {
   const view = await requestJson("/v1/peers", { signal });
   listedEpoch = view.epoch;
   getElement("member-list").replaceChildren(...[...view.peers, ...view.absent_peers].map((peer) => {
-    const row = createElement("li", `${peer.device_id.slice(0, 8)}${peer.self ? " (this node)" : ""}`);
-    row.append(createElement("small", peer.absent ? "absent" : peer.address));
+    const row = createElement("li", `${describeDevice(peer.device_id, peer.name)}${peer.self ? ", this node" : ""}`);
+    row.append(createElement("small", [peer.absent ? "absent" : peer.address, peer.version].filter(Boolean).join(" · ")));
     return row;
   }));
 }

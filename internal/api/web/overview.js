@@ -1,10 +1,10 @@
 // The whole mesh: its load, its sites and the devices that it has lost.
 import { requestJson } from "./api.js";
 import { createElement, createTable, getElement, showText } from "./dom.js";
-import { formatAge } from "./format.js";
+import { describeDevice, formatAge } from "./format.js";
 
-/** @typedef {{address: string, present_count: number, lost_count: number, workers: number, self: boolean}} Site */
-/** @typedef {{sites: Site[], lost_devices: {device_id: string, address: string, age_s: number}[],
+/** @typedef {{address: string, device_name?: string, present_count: number, lost_count: number, workers: number, self: boolean}} Site */
+/** @typedef {{sites: Site[], lost_devices: {device_id: string, device_name?: string, address: string, age_s: number}[],
  *   sampled_share: number, sampled_commits: number, sampled_backlog: number, uptime_ms: number}} Overview */
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -37,12 +37,13 @@ export async function refreshOverview() {
   showLoad(overview);
   showText("lost-count", sites.reduce((count, site) => count + site.lost_count, 0).toLocaleString());
   getElement("mesh-sites").replaceChildren(
-    ...sites.filter((site) => site.present_count === 0).map(({ address }) => (
-      createElement("p", `No device answers at the site of ${address}. Call its crew, and have them check their power and their link.`, "notice warning"))),
+    ...sites.filter((site) => site.present_count === 0).map((site) => (
+      createElement("p", `No device answers at the site of ${site.device_name ?? site.address}. Call its crew, and have them check their power and their link.`, "notice warning"))),
     createTable(["Site of", "Present", "Lost", "Workers"], sites.map((site) => (
-      [`${site.address}${site.self ? " (here)" : ""}`, ...[site.present_count, site.lost_count, site.workers].map(String)]))),
+      [`${site.device_name ?? site.address}${site.self ? " (here)" : ""}`, ...[site.present_count, site.lost_count, site.workers].map(String)]))),
   );
-  const rows = lostDevices.map(({ device_id: id, address, age_s: age }) => [`${id.slice(0, 8)} at ${address.replace(/:\d+$/, "")}`, `${formatAge(age)} ago`]);
+  const rows = lostDevices.map(({ device_id: id, device_name: name, address, age_s: age }) => (
+    [`${describeDevice(id, name)} at ${address.replace(/:\d+$/, "")}`, `${formatAge(age)} ago`]));
   getElement("lost-devices").replaceChildren(...(rows.length === 0 ? [] : [
     createElement("h2", "Lost most recently"),
     createTable(["Device", "Lost"], rows),

@@ -1,6 +1,6 @@
 // A sheet's state, its question and the buttons that decide about it, for an upload's card and for the day's sum.
 import { createButton, createContainer, createElement, createTable } from "./dom.js";
-import { describeSender } from "./format.js";
+import { describeDevice, describeSender } from "./format.js";
 import { decideSheet, getSheet } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -25,8 +25,8 @@ export const joinSites = (sites) => sites.slice(0, MAX_NAMED_SITES).join(", ") +
 
 /** Shows the time on the sending node's clock, because phones differ in their time zones.
  * @param {import("./api.js").Origin & {sites?: string[]}} sheet @returns {string} */
-function describeOrigin({ sites = [], sent_at: sentAt, device, delivery }) {
-  const sending = sentAt ? [delivery ? "delivery" : "stock count", sentAt.slice(0, 16).replace("T", " "), `device ${device}`] : [];
+function describeOrigin({ sites = [], sent_at: sentAt, device = "", device_name: deviceName, delivery }) {
+  const sending = sentAt ? [delivery ? "delivery" : "stock count", sentAt.slice(0, 16).replace("T", " "), describeDevice(device, deviceName)] : [];
   return [joinSites(sites), ...sending].filter(Boolean).join(" · ");
 }
 

@@ -2,13 +2,14 @@
 import { requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
+import { describeDevice } from "./format.js";
 import { createDecisionButtons, createState, formatQuantity, getName, joinSites } from "./sheet.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
 /** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number,
- *   unreachable_senders?: {device: string, sites?: string[]}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
+ *   unreachable_senders?: {device: string, device_name?: string, sites?: string[]}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
 const MIN_PAUSE_MS = 2000;
@@ -44,7 +45,7 @@ function createSiteNotices({ day, unreachable_devices: unreachableCount, unreach
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   const unreachable = [
     `Unreachable devices, which may hold sheets or corrections: ${unreachableCount}.`,
-    ...senders.map(({ device, sites = ["this day"] }) => `Device ${device} has sent sheets for ${joinSites(sites)}.`),
+    ...senders.map(({ device, device_name: name, sites = ["this day"] }) => `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`),
   ];
   return [
     ...(unreachableCount ? [createSiteNotice(unreachable.join(" "), "warning", "Accept", { action: "accept", day })] : []),

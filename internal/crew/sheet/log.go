@@ -65,6 +65,7 @@ type record struct {
 	Day        string          `json:"day,omitempty"`
 	Name       string          `json:"name,omitempty"`
 	Device     string          `json:"device,omitempty"`
+	DeviceName string          `json:"device_name,omitempty"`
 	Time       time.Time       `json:"time,omitzero"`
 	IsDelivery bool            `json:"delivery,omitempty"`
 	// IsDated means that the sheet was sent after a sender had gone back from its day, and so not by the clock that was ahead.

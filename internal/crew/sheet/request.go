@@ -50,9 +50,9 @@ func (s *Service) newRequest(ctx context.Context) *request {
 	}
 }
 
-func (s *Service) getDeviceName() string { return FormatDevice(s.device.GetStatus().Device) }
+func (s *Service) getShortDeviceID() string { return FormatDevice(s.device.GetStatus().Device) }
 
-// FormatDevice returns the name of a device in records.
+// FormatDevice returns the short ID of a device in records.
 func FormatDevice(device model.DeviceID) string { return device.String()[:8] }
 
 func (r *request) getSheet() *version { return r.versions[r.id] }
@@ -163,7 +163,7 @@ func (r *request) appendToSheet(id string, entry record) {
 	if r.err != nil || hasEntry(entries, entry) {
 		return
 	}
-	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getDeviceName()
+	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getShortDeviceID()
 	r.err = r.appendEntry(r.ctx, log, &entry, outcomeTimeout)
 	r.records.addEntries(log, &entry)
 	r.resolveRecords()

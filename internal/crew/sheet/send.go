@@ -146,7 +146,8 @@ func (r *sending) claimContent(sent record) {
 	entries, _ := r.days.getEntries()
 	days := listDays(entries)
 	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
-	sent.Name, sent.Device = r.Name, r.getDeviceName()
+	status := r.device.GetStatus()
+	sent.Name, sent.Device, sent.DeviceName = r.Name, FormatDevice(status.Device), status.DeviceName
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
 	var claimed, first *record
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
@@ -242,7 +243,7 @@ func (r *sending) applyAnswers() {
 	} else if r.Replaces != "" && r.Replaces != r.id {
 		// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
 		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry *record) bool {
-			isEarlier := entry.Device == r.getDeviceName() && entry.Time.Before(r.startTime)
+			isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
 			return !isEarlier && (entry.Action == actionWithdraw || entry.Action == actionReplaced || entry.Action == actionUndo)
 		})
 		r.replaceSheets([]string{r.Replaces}, func(target *version) bool {

@@ -38,7 +38,7 @@ func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Condition
 	for _, sheet := range sum.Sheets {
 		if sheet.Device != "" && !conditions.Reachable[sheet.Device] {
 			known := senders[sheet.Device]
-			senders[sheet.Device] = client.Sender{Device: sheet.Device, SheetCount: known.SheetCount + 1, Sites: append(known.Sites, sheet.Sites...)}
+			senders[sheet.Device] = client.Sender{Device: sheet.Device, DeviceName: sheet.DeviceName, SheetCount: known.SheetCount + 1, Sites: append(known.Sites, sheet.Sites...)}
 		}
 	}
 	for _, device := range slices.Sorted(maps.Keys(senders)) {

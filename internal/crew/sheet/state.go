@@ -52,7 +52,7 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 }
 
 func (v *version) getOrigin() client.SheetOrigin {
-	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, IsDelivery: v.isDelivery}
+	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, DeviceName: v.sent.DeviceName, IsDelivery: v.isDelivery}
 }
 
 // findQuestion returns the first open question about a live sheet, and the sheets that it refers to. Without one, reason is empty.
