@@ -35,6 +35,8 @@ type Env struct {
 	IsIsolated  bool            // the driver has found that only relays connect this device to the majority
 	// LacksFieldMajority means that the leader has a quorum of the view, but too few members for a barrier (V6).
 	LacksFieldMajority bool
+	// DeviceMarks holds the opening marks of View, and the site marks of its epoch (B4).
+	DeviceMarks model.Marks
 	// RestoredBefore is the epoch that admitted the data directory after it was last known to be
 	// restored, or 0. It is above all epochs until then. The directory may lack any earlier write.
 	RestoredBefore model.Epoch

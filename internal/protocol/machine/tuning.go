@@ -46,6 +46,10 @@ type Tuning struct {
 	RatePerPoller float64
 	// PollInterval is the least time between two polls of a busy poller, and IdlePollInterval that of one with few requests.
 	PollInterval, IdlePollInterval time.Duration
+	// PollIntervalPerSite times the number of sites replaces both with sites. Polls then take at most two datagrams of a backhaul in that time.
+	PollIntervalPerSite time.Duration
+	// LocalPollInterval is the least time between two polls of a site's members.
+	LocalPollInterval time.Duration
 	// WitnessCount and SpareWitnessCount are proposed for model.ViewParameters.
 	WitnessCount, SpareWitnessCount int
 	// MaxMarkedShare is the share of the view, rounded up, that may have device marks (B4). Each leaves its shards one source fewer.
@@ -104,6 +108,8 @@ func DefaultTuning() Tuning {
 		RatePerPoller:       1500,
 		PollInterval:        20 * time.Millisecond,
 		IdlePollInterval:    100 * time.Millisecond,
+		PollIntervalPerSite: 3 * time.Millisecond,
+		LocalPollInterval:   50 * time.Millisecond,
 		WitnessCount:        12,
 		SpareWitnessCount:   2,
 		MaxMarkedShare:      1.0 / 32,

@@ -12,6 +12,10 @@ const (
 	spareDivisor  = 18
 )
 
+func addSpares(requiredCount int) int {
+	return requiredCount + minSpareCount + requiredCount/spareDivisor
+}
+
 // plan is the size of a poll. Its zero value means that no poll can succeed.
 type plan struct {
 	sampleSize, requiredCount int
@@ -30,7 +34,7 @@ func getQuorumSize(count int) int { return (count+getChangeLimit(count))/2 + 1 }
 func makePlan(count, presentCount, maxSize int) plan {
 	quorumSize := getQuorumSize(count)
 	for requiredCount := 1; quorumSize <= presentCount; requiredCount++ {
-		sampleSize := min(presentCount, requiredCount+minSpareCount+requiredCount/spareDivisor)
+		sampleSize := min(presentCount, addSpares(requiredCount))
 		if sampleSize > maxSize {
 			break
 		}

@@ -189,6 +189,8 @@ func (r *Register) checkWrites() {
 // HandleMessage processes a message whose view is installed, and reports whether it belongs to the register.
 func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, message wire.Message) bool {
 	switch message := message.(type) {
+	case *wire.SiteMarks:
+		r.checkWrites()
 	case *wire.Prepare:
 		r.Congestion.AdoptSignal(message.Congestion)
 		r.handlePrepare(from, message)

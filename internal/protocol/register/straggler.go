@@ -18,7 +18,7 @@ func (p *Proposal) findStraggler(answered model.GroupMask) int {
 	}
 	first, count := -1, 0
 	for position, member := range slices.Backward(p.group.Members) {
-		if !answered.Contains(position) && !p.env.View.OpeningMarks.ContainsDevice(member.Device) {
+		if !answered.Contains(position) && !p.env.DeviceMarks.ContainsDevice(member.Device) {
 			first, count = position, count+1
 		}
 	}

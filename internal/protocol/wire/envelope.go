@@ -44,6 +44,7 @@ var messagePrototypes = []Message{
 	&PresenceRequest{}, &PresencePoll{}, &PresenceReply{}, &PresenceResult{}, &PollNotice{},
 	&WitnessRequest{}, &WitnessReply{},
 	&CompileRequest{},
+	&SitePoll{}, &SiteCount{}, &SiteMarks{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {

@@ -41,3 +41,32 @@ type PresenceResult struct {
 }
 
 func (m *PresenceResult) code(c *coder) { codeUint(c, &m.Sequence) }
+
+// SitePoll asks its receiver to poll the members of its site in the view of Epoch, until ExpectedCount have replied.
+type SitePoll struct {
+	ID            uint64
+	Epoch         model.Epoch
+	ExpectedCount uint16
+}
+
+func (m *SitePoll) code(c *coder) {
+	codeRandomUint(c, &m.ID)
+	codeUint(c, &m.Epoch)
+	codeUint(c, &m.ExpectedCount)
+}
+
+// SiteCount reports that Count members have replied to a poll that began after the SitePoll with this ID arrived.
+type SiteCount struct {
+	ID    uint64
+	Count uint16
+}
+
+func (m *SiteCount) code(c *coder) {
+	codeRandomUint(c, &m.ID)
+	codeUint(c, &m.Count)
+}
+
+// SiteMarks reports that a barrier of the envelope's epoch has confirmed a device mark on each present member of Sites (B4).
+type SiteMarks struct{ Sites []model.SiteID }
+
+func (m *SiteMarks) code(c *coder) { codeList(c, &m.Sites, codeUint) }

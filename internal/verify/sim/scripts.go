@@ -34,6 +34,9 @@ var scripts = []script{
 	{configurePolls, (*swarm).cutOffQuorumOfClosedView},
 	{configurePolls, (*swarm).submitBehindPoll},
 	{configurePolls, (*swarm).cutOffMostPresentMembers},
+	{configureSitePolls, (*swarm).submitBehindSiteCounts},
+	{configureSitePolls, (*swarm).cutAcrossSites},
+	{configureSitePolls, (*swarm).writePastSilentSite},
 	{configureWitnesses, (*swarm).witnessAroundSeal},
 }
 

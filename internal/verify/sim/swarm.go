@@ -53,6 +53,9 @@ func runSwarm(s *simulation) {
 		s.backUpDevice(d)
 	}
 	s.onSend = w.handleSentMessage
+	if s.link.siteCount > 1 && s.random.drawChance(0.5) {
+		w.signalSites(duration)
+	}
 	if selected != nil {
 		s.schedule(s.random.drawDuration(0, duration/3), func() { selected.start(w) })
 	}
@@ -145,6 +148,7 @@ func (w *swarm) drawTuning() {
 	tuning.MaxPollSize = drawChoice(random, 8, 256, 256)
 	tuning.RatePerPoller = drawChoice(random, tuning.RatePerPoller, 0.1)
 	tuning.PollInterval, tuning.IdlePollInterval = tuning.BarrierInterval/2, tuning.BarrierInterval
+	tuning.PollIntervalPerSite, tuning.LocalPollInterval = tuning.BarrierInterval/8, tuning.BarrierInterval
 	tuning.WitnessCount, tuning.SpareWitnessCount = drawChoice(random, 1, 2, 3, 4, 16), random.IntN(3)
 	tuning.MaxMarkedShare = drawChoice(random, tuning.MaxMarkedShare, 0.3)
 	tuning.LeaseDuration = w.tick * drawChoice[time.Duration](random, 1, 3, 3)

@@ -1,0 +1,115 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// maxSiteRequests allows for a poller and a standby in each site, in two epochs.
+const maxSiteRequests = 4 * maxSiteCount
+
+type siteRequest struct {
+	*wire.SitePoll
+	from *model.Peer
+}
+
+// localPoll counts the members of this device's site for the requests that arrived before it started.
+type localPoll struct {
+	sample
+	expectedCount int
+	requests      []siteRequest
+}
+
+// siteCounter answers the pollers of all sites with shared polls, so a member's load does not grow with their number.
+type siteCounter struct {
+	*Presence
+	requests      []siteRequest // the latest of each poller and epoch
+	polls         []*localPoll  // unfinished, oldest first
+	lastStartedAt time.Duration
+	startTimer    machine.Timer
+	// latency estimates the time from the start of a poll to three quarters of its expected replies.
+	latency machine.Estimator
+}
+
+func (c *siteCounter) addRequest(added siteRequest) {
+	if mutation.IsRemoved(mutation.SiteCountStartsAfterPoll) && len(c.polls) > 0 {
+		c.polls[len(c.polls)-1].requests = append(c.polls[len(c.polls)-1].requests, added)
+	}
+	index := slices.IndexFunc(c.requests, func(other siteRequest) bool {
+		return other.from.IsSameProcess(added.from) && other.Epoch == added.Epoch
+	})
+	switch {
+	case index >= 0 && c.requests[index].ID < added.ID:
+		c.requests[index] = added
+	case index < 0 && len(c.requests) < maxSiteRequests:
+		c.requests = append(c.requests, added)
+	}
+	c.schedulePolls()
+}
+
+// isViewInstalled is false for a request that must wait for its view.
+func (c *siteCounter) isViewInstalled(waiting siteRequest) bool {
+	return waiting.Epoch <= c.env.View.Epoch
+}
+
+func (c *siteCounter) schedulePolls() {
+	if slices.ContainsFunc(c.requests, c.isViewInstalled) {
+		c.env.AdvanceTimer(&c.startTimer, max(0, c.lastStartedAt+c.env.Tuning.LocalPollInterval-c.env.Now()), c.startPolls)
+	}
+}
+
+func (c *siteCounter) startPolls() {
+	c.lastStartedAt = c.env.Now()
+	if c.previousView != nil {
+		c.startPoll(c.previousView)
+	}
+	c.startPoll(c.env.View)
+	c.requests = slices.DeleteFunc(c.requests, c.isViewInstalled)
+}
+
+func (c *siteCounter) startPoll(view *placement.View) {
+	started := &localPoll{}
+	for _, waiting := range c.requests {
+		if waiting.Epoch == view.Epoch {
+			started.requests, started.expectedCount = append(started.requests, waiting), max(started.expectedCount, int(waiting.ExpectedCount))
+		}
+	}
+	site := view.FindSiteOfDevice(c.env.Self.Device)
+	if site == nil || len(started.requests) == 0 {
+		return
+	}
+	started.sample = c.makeSample(view)
+	started.awaited = c.drawMembers(slices.Clone(site.Members), min(len(site.Members), addSpares(started.expectedCount)))
+	c.polls = append(c.polls[max(0, len(c.polls)+1-maxPolls):], started)
+	c.sendPoll(&started.sample)
+}
+
+func (c *siteCounter) handleReply(from *model.Peer, reply *wire.PresenceReply) {
+	index := slices.IndexFunc(c.polls, func(other *localPoll) bool { return other.id == reply.ID })
+	if index < 0 || !c.polls[index].addReply(from) {
+		return
+	}
+	answered := c.polls[index]
+	if answered.replyCount == (3*answered.expectedCount+3)/4 {
+		c.latency.AddSample(c.env.Now() - answered.startedAt)
+	}
+	if answered.replyCount < answered.expectedCount {
+		c.env.AdvanceTimer(&answered.timer, c.latency.GetTimeout(), func() { c.sendCounts(answered) })
+		return
+	}
+	answered.timer.Stop()
+	c.polls = slices.Delete(c.polls, index, index+1)
+	c.sendCounts(answered)
+}
+
+func (c *siteCounter) sendCounts(answered *localPoll) {
+	for _, waiting := range answered.requests {
+		c.env.Send(waiting.from, &wire.SiteCount{ID: waiting.ID, Count: uint16(answered.replyCount)})
+	}
+}

@@ -1,0 +1,105 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+const (
+	// Beyond maxSiteCount sites, or with more than maxSiteSize members in one, barrier rounds are cheaper than polls.
+	maxSiteCount = 48
+	maxSiteSize  = 512
+)
+
+// findOwnSite returns this device's site, or nil unless polls go site by site.
+func (p *Presence) findOwnSite() *placement.Site {
+	view := p.env.View
+	if !p.env.Congestion.HasSites || p.env.Tuning.MaxPollSize == 0 {
+		return nil
+	}
+	sites := view.ListSites()
+	if len(sites) < 2 || len(sites) > maxSiteCount || slices.ContainsFunc(sites, func(site placement.Site) bool { return len(site.Members) > maxSiteSize }) {
+		return nil
+	}
+	return view.FindSiteOfDevice(p.env.Self.Device)
+}
+
+// getSiteInterval returns the least time between two polls of all sites.
+func (p *Presence) getSiteInterval() time.Duration {
+	return p.env.Tuning.PollIntervalPerSite * time.Duration(len(p.env.View.ListSites()))
+}
+
+// countSpareMembers returns how many members a poll from own should be able to lack: the two largest other sites, or a fifth.
+func countSpareMembers(view *placement.View, own *placement.Site) int {
+	largest, second := 0, 0
+	for _, site := range view.ListSites() {
+		if size := len(site.Members); site.ID != own.ID {
+			largest, second = max(largest, size), max(second, min(largest, size))
+		}
+	}
+	return max(largest+second, view.PresentCount/5)
+}
+
+// sendSitePolls asks each site's poller for an equal share of its members. A repeated poll asks for all of them, and the standbys too.
+func (p *poller) sendSitePolls(started *poll, own *placement.Site) {
+	view, isRepeat := started.view, len(started.requests) == 0
+	started.requiredCount, started.siteCounts = getQuorumSize(p.getPollCount()), make(map[model.SiteID]int)
+	reliableCount, send := view.PresentCount-countSpareMembers(view, own), p.env.Send
+	if isRepeat || reliableCount < started.requiredCount {
+		reliableCount, send = started.requiredCount, p.env.SendRedundantly
+	}
+	for _, site := range view.ListSites() {
+		message := &wire.SitePoll{ID: started.id, Epoch: view.Epoch, ExpectedCount: uint16((len(site.Members)*started.requiredCount + reliableCount - 1) / reliableCount)}
+		first, standby := p.findPollerPair(site.Members)
+		if site.ID == own.ID {
+			first = p.env.Self
+		}
+		send(&first.Peer, message)
+		if site.ID != own.ID && (isRepeat || p.monitor.isOverdue(site.ID)) {
+			p.env.Send(&standby.Peer, message)
+		}
+	}
+	p.env.StartTimer(&started.timer, p.latency.GetTimeout(), func() {
+		if started.isFinished {
+			p.monitor.probeMissingSites(started)
+		} else if !isRepeat {
+			p.schedulePoll()
+		}
+	})
+}
+
+// handleSiteCount also credits the count to the earlier polls of the same view, because it follows their requests too.
+func (p *poller) handleSiteCount(from *model.Peer, reply *wire.SiteCount) {
+	index := slices.IndexFunc(p.polls, func(other *poll) bool { return other.id == reply.ID })
+	if index < 0 {
+		return
+	}
+	view := p.polls[index].view
+	site := view.FindSiteOfDevice(from.Device)
+	if site == nil {
+		return
+	}
+	p.monitor.recordCount(site.ID, p.env.Now()-p.polls[index].startedAt)
+	for ; index >= 0 && p.polls[index].view == view && p.polls[index].siteCounts != nil; index-- {
+		answered := p.polls[index]
+		addedCount := max(0, int(reply.Count)-answered.siteCounts[site.ID])
+		if mutation.IsRemoved(mutation.SiteCountsOnce) {
+			addedCount = int(reply.Count)
+		}
+		answered.siteCounts[site.ID] += addedCount
+		answered.replyCount += addedCount
+		if !answered.isFinished && answered.replyCount >= answered.requiredCount {
+			p.latency.AddSample(p.env.Now() - answered.startedAt)
+			p.sendResults(p.polls[:index+1])
+			p.monitor.recordMajority(answered)
+			if index > 0 && p.polls[index-1].siteCounts != nil {
+				p.monitor.probeMissingSites(p.polls[index-1]) // Under load this precedes the timeout.
+			}
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// formSites returns once the leader has detected the sites. The load lasts for duration more.
+func (s *simulation) formSites(deviceCount, shardCount int, duration time.Duration) {
+	s.tuning.ShardCount = shardCount
+	s.useBackhauls()
+	s.formMesh(deviceCount)
+	s.startLoad(loadProfile{rate: 200, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, settlingTime+duration)
+	s.runFor(settlingTime)
+}
+
+// countSentMessages runs for duration, and returns how many messages of type T were sent.
+func countSentMessages[T wire.Message](s *simulation, duration time.Duration) (count int) {
+	s.onSend = func(sent sentMessage) {
+		if _, isCounted := sent.message.(T); isCounted {
+			count++
+		}
+	}
+	s.runFor(duration)
+	s.onSend = nil
+	return count
+}
+
+func TestJobsWithSitesTakeTwoRoundTrips(t *testing.T) {
+	t.Parallel()
+	const duration, maxMedian = 5 * time.Second, 125 * time.Millisecond
+	requireNoFailure(t, func(s *simulation) {
+		s.formSites(160, 256, duration)
+		first := len(s.statistics.samples)
+		s.runFor(duration + time.Second)
+		var latencies []time.Duration
+		for _, measured := range s.statistics.samples[first:] {
+			latencies = append(latencies, measured.latency)
+		}
+		slices.Sort(latencies)
+		if median := getQuantile(latencies, 0.5); median > maxMedian {
+			t.Errorf("p50 is %v; expected at most %v", median, maxMedian)
+		}
+	})
+}
+
+// The half has the whole group, and either whole sites or a part of each.
+func TestHalfOfTheViewPassesNoSitePoll(t *testing.T) {
+	t.Parallel()
+	const deviceCount = 64
+	runOnSeedCount(t, 6, func(s *simulation) {
+		s.formSites(deviceCount, 1, 0)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		others := removeDevices(s.listDevices(), group...)
+		if s.options.Seed%2 == 0 {
+			slices.SortStableFunc(others, func(left, right *device) int { return left.slot.site - right.slot.site })
+		}
+		s.startPartition(s.selectDevices(slices.Concat(group, others)[:deviceCount/2]...), false, time.Hour)
+		job, answer := s.createJob(), model.Answer{}
+		s.sendRequest(group[0].process, job, s.createPayload(job, sharedProgram, 8), time.Second, func(received model.Answer) { answer = received })
+		if countSentMessages[*wire.SitePoll](s, clientTimeout) == 0 || answer.State != model.StateUnavailable {
+			t.Errorf("the job after the cut has state %v; expected a SitePoll and StateUnavailable", answer.State)
+		}
+	})
+}
+
+func TestStalledDevicesCauseNoSiteMarks(t *testing.T) {
+	t.Parallel()
+	const duration, stallTime = 15 * time.Second, 300 * time.Millisecond
+	requireNoFailure(t, func(s *simulation) {
+		s.formSites(80, 64, duration)
+		s.scheduleRepeatedly(16, duration, func() { s.pauseProcess(s.drawProcess(isAnyProcess), stallTime, false) })
+		if count := countSentMessages[*wire.SiteMarks](s, duration); count > 0 {
+			t.Errorf("%d SiteMarks were sent; expected 0", count)
+		}
+	})
+}
+
+// A group that loses half of its members waits for the evictions, so the limit applies to the other jobs.
+func TestSiteDeathDelaysFewJobs(t *testing.T) {
+	t.Parallel()
+	const duration, maxTail = 3 * time.Second, 300 * time.Millisecond
+	requireNoFailure(t, func(s *simulation) {
+		s.formSites(160, 256, duration)
+		site := s.drawProcess(func(p *process) bool { return p.device.isLeader() }).device.slot.site
+		first := len(s.statistics.samples)
+		s.crashDevices(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.slot.site != site }))
+		s.runFor(duration + clientWait)
+		var latencies []time.Duration
+		for _, measured := range s.statistics.samples[first:] {
+			latencies = append(latencies, measured.latency)
+		}
+		slices.Sort(latencies)
+		if tail := getQuantile(latencies, 0.9); tail > maxTail {
+			t.Errorf("p90 after the death of the leader's site is %v; expected at most %v", tail, maxTail)
+		}
+	})
+}
