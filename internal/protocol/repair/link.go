@@ -116,10 +116,17 @@ func (r *Repair) sendRequests() {
 		slices.SortStableFunc(l.queue, compareUrgency)
 	}
 	slices.SortStableFunc(r.waitingLinks, func(left, right *link) int { return compareUrgency(left.queue[0], right.queue[0]) })
-	for len(r.waitingLinks) > 0 && r.windowUsage+r.waitingLinks[0].pageSize <= window {
-		l := r.waitingLinks[0]
-		l.isWaiting, r.waitingLinks = false, r.waitingLinks[1:]
+	for len(r.waitingLinks) > 0 {
+		index := r.selectLink()
+		if index < 0 || r.windowUsage+r.waitingLinks[index].pageSize > window {
+			return
+		}
+		l := r.waitingLinks[index]
+		l.isWaiting, r.waitingLinks = false, slices.Delete(r.waitingLinks, index, index+1)
 		request, skipped := r.makeRequest(l)
+		if len(request.Queries) > 0 {
+			r.pacer.nextRequestAt = r.env.Now() + r.getPageInterval()
+		}
 		if len(request.Queries)+len(request.ComparedShards) > 0 {
 			r.windowUsage += l.pageSize
 			l.request, l.windowUsage = request, l.pageSize
@@ -237,7 +244,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 
 func (r *Repair) resizePages(l *link, isFull bool, pageDelay time.Duration) {
 	switch {
-	case !isFull:
+	case !isFull || r.getPageInterval() > 0:
 		l.pageSize = r.getMinPageSize()
 	case pageDelay < fastPageDelay:
 		l.pageSize = min(r.env.Tuning.RepairPageSize, l.pageSize*pageGrowthFactor)

@@ -78,7 +78,8 @@ type Repair struct {
 
 	links         map[model.DeviceID]*link
 	waitingLinks  []*link // with queued transfers and no request in flight
-	windowUsage   int     // bytes of the pages that are requested or wait for blobs
+	pacer         pacer
+	windowUsage   int // bytes of the pages that are requested or wait for blobs
 	repairedBytes uint64
 	fetchingPages map[*wire.ShardPage]struct{}
 	replyLatency  machine.Estimator

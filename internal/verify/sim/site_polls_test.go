@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -98,5 +99,26 @@ func TestSiteDeathDelaysFewJobs(t *testing.T) {
 		if tail := getQuantile(latencies, 0.9); tail > maxTail {
 			t.Errorf("p90 after the death of the leader's site is %v; expected at most %v", tail, maxTail)
 		}
+	})
+}
+
+func TestCatchUpsAfterASiteDeathArePacedAndFinish(t *testing.T) {
+	t.Parallel()
+	const historyTime, period, maxBitsPerSecond = 20 * time.Second, 250 * time.Millisecond, 5e6
+	requireNoFailure(t, func(s *simulation) {
+		s.formSites(80, 256, 2*historyTime)
+		s.startLoad(loadProfile{rate: 400, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, historyTime)
+		s.runFor(historyTime)
+		s.crashDevices(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.slot.site != 1 }))
+		var peakByteCount int64
+		for range 2 * settlingTime / period {
+			s.takeTraffic()
+			s.runFor(period)
+			peakByteCount = max(peakByteCount, s.takeTraffic()[reflect.TypeFor[*wire.SyncReply]()].ByteCount)
+		}
+		if rate := 8 * float64(peakByteCount) / period.Seconds() / (backhaulSiteCount - 1); rate == 0 || rate > maxBitsPerSecond {
+			t.Errorf("repair sends up to %.0f bit/s per site; expected at most %.0f", rate, maxBitsPerSecond)
+		}
+		s.awaitReadiness("the death of a site", settlingTime)
 	})
 }
