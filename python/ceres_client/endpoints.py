@@ -54,7 +54,9 @@ class Submission:
             "file": self.file,
         }
         if self.id is None:
-            return Request("POST", f"/v1/{collection}", query, self.input)
+            # The outbox resolves names later, and gives such a job a random ID.
+            has_random_id = collection == "outbox" and bool(self.shared)
+            return Request("POST", f"/v1/{collection}", query, self.input, is_idempotent=not has_random_id)
         return Request("PUT", format_path(collection, self.id), query, self.input)
 
 

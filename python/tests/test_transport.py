@@ -61,6 +61,11 @@ class TransportTest(unittest.TestCase):
             self.start_server(NO_RESPONSE, COMMITTED).recover_mesh()
         self.assertEqual(self.requests, ["POST /v1/recovery"])
 
+    def test_does_not_repeat_a_queued_job_with_a_random_id(self) -> None:
+        with self.assertRaises(UnreachableError):
+            self.start_server(NO_RESPONSE, COMMITTED).enqueue_job(Submission("route", shared=["roads"]))
+        self.assertEqual(self.requests, ["POST /v1/outbox"])
+
     def test_foreign_404_is_not_a_missing_job(self) -> None:
         for body in ("<html>", "[]", "{}", '{"error": "text"}'):
             with self.subTest(body), self.assertRaises(NodeError) as caught:
