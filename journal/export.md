@@ -57,3 +57,5 @@ Escaping an ID reversibly can triple its 256 bytes, and needs rules for case, no
 ## From the mesh
 
 A listing omits stderr, the worker and the execution ID, so each job is read once more, and both sources write identical lines. That makes the mesh about three times slower than the directories ([timings](../docs/export.md#timings)). Following repeats the listing, because the protocol has no feed of commits. A feed would be cheaper on a large history.
+
+100,000 outputs took 27 s in one run to a virtual disk, and 4.3 to 4.9 s to a RAM disk, because each file is synced.

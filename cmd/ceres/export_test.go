@@ -6,6 +6,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"crypto/sha256"
+	"encoding/csv"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/export"
@@ -26,6 +28,8 @@ type exportResult struct {
 	report  export.Report
 	entries map[string][]export.Entry
 	stderr  string
+	// rows has the cells of the table by job ID and column.
+	rows map[string]map[string]string
 }
 
 func readFile(t *testing.T, elements ...string) string {
@@ -40,13 +44,22 @@ func (u user) runExport(expectedExitCode int, arguments ...string) exportResult 
 	u.t.Helper()
 	directory := u.t.TempDir()
 	stderr := u.runCeres(expectedExitCode, append([]string{"export", directory}, arguments...)...).stderr
-	exported := exportResult{decodeJSON[export.Report](u.t, readFile(u.t, directory, export.ReportName)), map[string][]export.Entry{}, stderr}
+	exported := exportResult{decodeJSON[export.Report](u.t, readFile(u.t, directory, export.ReportName)), map[string][]export.Entry{}, stderr, map[string]map[string]string{}}
 	requireEqual(u.t, exported.report.Complete, expectedExitCode == 0 || expectedExitCode == 3)
 	for line := range strings.Lines(readFile(u.t, directory, export.IndexName)) {
 		entry := decodeJSON[export.Entry](u.t, line)
 		exported.entries[entry.ID] = append(exported.entries[entry.ID], entry)
 		if entry.Outcome != nil && entry.Error == "" {
 			requireEqual(u.t, fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(u.t, directory, entry.File)))), entry.Outcome.OutputSHA256)
+		}
+	}
+	table, err := csv.NewReader(strings.NewReader(readFile(u.t, directory, export.TableName))).ReadAll()
+	requireNoError(u.t, err)
+	requireEqual(u.t, len(table)-1, strings.Count(readFile(u.t, directory, export.IndexName), "\n"))
+	for _, cells := range table[1:] {
+		exported.rows[cells[0]] = map[string]string{}
+		for index, column := range table[0] {
+			exported.rows[cells[0]][column] = cells[index]
 		}
 	}
 	return exported
@@ -179,6 +192,32 @@ func TestExport(t *testing.T) {
 		requireNoError(t, os.Truncate(newestLog, int64(len(readFile(t, newestLog))/2)))
 	}
 	requireContains(t, u.runExport(6, u.dataDirectory, users[1].dataDirectory, users[2].dataDirectory).stderr, "lacks its latest writes", "too_few_copies")
+}
+
+func TestExportNamesSendersAndParameters(t *testing.T) {
+	t.Parallel()
+	u := user{t: t, dataDirectory: t.TempDir()}
+	u.runCeres(0, "init")
+	stopNode := u.startNode("--workers", "1", "--name", "Boat 2")
+	u.runCeres(0, "publish", "roads", writeFile(t, t.TempDir(), "roads.osm", "roads"))
+	inputPath := writeFile(t, t.TempDir(), "=north, 1.txt", "input")
+	job := decodeJSON[client.Job](t, u.runCeres(0, "run", "checksum", inputPath, "--json", "--shared", "roads", "--env", "K=V", "--", "-x").stdout)
+	u.runCeres(3, "run", "triage", inputPath, "--id", "failed")
+	deviceID, fromMesh := u.getStatus().DeviceID, u.runExport(3)
+	stopNode()
+
+	requireEqual(t, len(fromMesh.rows), 2)
+	row := fromMesh.rows[job.ID]
+	requireEqual(t, row["output_file"], fromMesh.entries[job.ID][0].File)
+	requireContains(t, row["output_file"], "outputs/_north__1_txt.")
+	requireEqual(t, [4]string{row["device_id"], row["device_name"], row["file"], row["failure"]}, [4]string{deviceID, "Boat 2", "'=north, 1.txt", ""})
+	requireEqual(t, row["sent_at"], job.Origin.Time.Format(time.RFC3339))
+	requireContains(t, row["parameters"], `"-x"`, `"K":"V"`, job.Spec.SharedInputs[0].Digest)
+	requireContains(t, fromMesh.rows["failed"]["failure"], "JPEG")
+	requireContains(t, fromMesh.rows["failed"]["output_file"], "outputs/failed.")
+	fromDirectory := u.runExport(3, u.dataDirectory)
+	requireEqual(t, reflect.DeepEqual(fromDirectory.rows, fromMesh.rows), true)
+	requireEqual(t, reflect.DeepEqual(fromDirectory.entries, fromMesh.entries), true)
 }
 
 func TestExportReportsDirectoriesThatDisagree(t *testing.T) {

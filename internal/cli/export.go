@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -25,7 +27,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Writes each output to a file, each job to a line of jobs.jsonl, each day's totals and sheet states to sums/, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete and no job in it has failed.
+	return `Writes each output to a file, each job with its sender to jobs.csv and jobs.jsonl, each day's totals and sheet states to sums/, and what is missing to report.json. It prints each job's ID, state and file. The exit code is 0 only if the export is complete and no job in it has failed.
 
 Examples:
 
@@ -67,19 +69,18 @@ const offlineExportHint = "Without a majority, name the data directories that ar
 
 func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source exportSource) error {
 	sums := &sumExport{source: source, sheetIDs: map[string]bool{}}
+	var table *csvWriter
 	writer, err := export.NewWriter(c.OutputDirectory, chooseExtension, func(entry *export.Entry) error {
 		sums.noteEntry(entry)
-		if c.JSON {
-			return console.PrintJSON(entry)
-		}
-		if failure := entry.Outcome.DescribeFailure(); failure != "" {
-			console.printNotice("%s: %s", escapeLine(entry.ID), escapeLine(failure))
-		}
-		_, err := fmt.Fprintf(console.Stdout, "%s\t%s\t%s\n", escapeLine(entry.ID), entry.State, escapeLine(entry.File+entry.Error))
-		return err
+		return errors.Join(table.writeTable([][]string{makeExportRow(entry)}), c.printEntry(console, entry))
 	})
 	if err != nil {
 		return newUsageError("%v", err)
+	}
+	table = newCSVWriter(writer.GetTable(), &Console{})
+	err = table.writeTable([][]string{exportColumns})
+	if err != nil {
+		return err
 	}
 	gaps, problems, exportErr := source.Export(ctx, c.Prefix, writer)
 	if exportErr == nil {
@@ -112,6 +113,27 @@ func (c *exportCommand) exportJobs(ctx context.Context, console *Console, source
 		}
 	}
 	return newExitError(exitCode, "the export may be incomplete; see %s%s", filepath.Join(c.OutputDirectory, export.ReportName), describeReport(report))
+}
+
+func (c *exportCommand) printEntry(console *Console, entry *export.Entry) error {
+	if c.JSON {
+		return console.PrintJSON(entry)
+	}
+	if failure := entry.Outcome.DescribeFailure(); failure != "" {
+		console.printNotice("%s: %s", escapeLine(entry.ID), escapeLine(failure))
+	}
+	_, err := fmt.Fprintf(console.Stdout, "%s\t%s\t%s\n", escapeLine(entry.ID), entry.State, escapeLine(entry.File+entry.Error))
+	return err
+}
+
+var exportColumns = []string{"id", "state", "output_file", "failure", "sent_at", "device_id", "device_name", "file", "program", "parameters"}
+
+func makeExportRow(entry *export.Entry) []string {
+	return slices.Concat(
+		[]string{entry.ID, string(entry.State), entry.File, cmp.Or(entry.Outcome.DescribeFailure(), entry.Error)},
+		makeOriginCells(entry.Origin),
+		[]string{entry.Spec.Program, formatParameters(&entry.Spec)},
+	)
 }
 
 func describeReport(report *export.Report) string {

@@ -17,8 +17,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-func checkFileName(t rapid.TB, id string) string {
-	name := makeFileName(id, "")
+func checkFileName(t rapid.TB, job *client.Job) string {
+	id, name := job.ID, makeFileName(job, "")
 	elements := strings.Split(name, "/")
 	if !filepath.IsLocal(name) || len(elements) > 2 || strings.ContainsAny(name, "\\:*?\"<>| ~\x00\n") {
 		t.Fatalf("ID %q has the file name %q", id, name)
@@ -39,13 +39,22 @@ func TestFileNamesAreLocalAndDistinct(t *testing.T) {
 		"a", "A", "a.", "a ", "a_", "a/", "/a", "a/b", "A/b", "a//b", `a\b`, ".", "..", "../a", "../../a", "/", "C:a", "-a",
 		"con", "CON/x", "nul.txt", "\u00e9", "e\u0301", "\x00", "\n", "😀", "😁", long + "1", long + "2", long + "/1",
 	} {
-		folded := norm.NFC.String(cases.Fold().String(checkFileName(t, id)))
+		folded := norm.NFC.String(cases.Fold().String(checkFileName(t, &client.Job{ID: id})))
 		if other, exists := ids[folded]; exists {
 			t.Errorf("IDs %q and %q share the name %q", id, other, folded)
 		}
 		ids[folded] = id
 	}
-	rapid.Check(t, func(t *rapid.T) { checkFileName(t, rapid.StringN(1, -1, model.MaxJobIDSize).Draw(t, "id")) })
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.StringN(1, -1, model.MaxJobIDSize).Draw(t, "text")
+		checkFileName(t, &client.Job{ID: text})
+		origin := &client.Origin{FileName: text}
+		derived := checkFileName(t, &client.Job{ID: client.DeriveJobID("", nil), Origin: origin})
+		random := checkFileName(t, &client.Job{ID: client.GenerateJobID(), Origin: origin})
+		if stem := sanitizeName(text) + "."; derived == random || !strings.HasPrefix(derived, stem) || !strings.HasPrefix(random, stem) {
+			t.Fatalf("the names are %q and %q; expected distinct ones that start with %q", derived, random, stem)
+		}
+	})
 }
 
 func TestWriterKeepsEachConflictingOutput(t *testing.T) {

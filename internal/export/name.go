@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"cepheid.example/ceres/client"
 )
 
 const (
@@ -18,12 +20,19 @@ const (
 
 var windowsDeviceName = regexp.MustCompile(`(?i)^(con|prn|aux|nul|com[0-9]|lpt[0-9])$`)
 
+// generatedID matches the results of client.DeriveJobID and client.GenerateJobID.
+var generatedID = regexp.MustCompile(`^([0-9a-f]{24}|[a-z2-7]{26})$`)
+
 // makeFileName returns [DIRECTORY/]STEM.HASH for a job ID, which is split at its last slash.
+// The stem of a generated ID is the name of the input file, if the job has one.
 // Only the hash of the exact ID and variant keeps names distinct, so a file system may fold case or
 // normalize Unicode. A directory's name has no dot, so it equals no file's name.
-func makeFileName(id, variant string) string {
-	digest := sha256.Sum256([]byte(variant + "/" + id))
-	directory, base := path.Split(id)
+func makeFileName(job *client.Job, variant string) string {
+	digest := sha256.Sum256([]byte(variant + "/" + job.ID))
+	directory, base := path.Split(job.ID)
+	if job.Origin != nil && job.Origin.FileName != "" && generatedID.MatchString(job.ID) {
+		base = job.Origin.FileName
+	}
 	name := sanitizeName(base) + "." + strings.ToLower(base32.StdEncoding.EncodeToString(digest[:nameHashSize]))
 	if directory == "" {
 		return name

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 // Entries of the output directory; see docs/export.md.
 const (
 	IndexName       = "jobs.jsonl"
+	TableName       = "jobs.csv"
 	ReportName      = "report.json"
 	outputsName     = "outputs"
 	sumsName        = "sums"
@@ -73,11 +75,11 @@ type Writer struct {
 	chooseExtension func(output []byte) string
 	onEntry         func(*Entry) error
 
-	mutex       sync.Mutex
-	index       *os.File
-	directories map[string]bool
-	failedIDs   map[string]bool
-	report      Report
+	mutex        sync.Mutex
+	index, table *os.File
+	directories  map[string]bool
+	failedIDs    map[string]bool
+	report       Report
 }
 
 // ErrNotEmpty keeps an export from replacing a file or mixing with another export.
@@ -104,8 +106,15 @@ func NewWriter(directory string, chooseExtension func(output []byte) string, onE
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
+	w.table, err = w.createFile(TableName)
+	if err != nil {
+		return nil, errors.Join(err, w.index.Close(), root.Close())
+	}
 	return w, nil
 }
+
+// GetTable returns the file TableName, which the caller fills and Finish makes durable.
+func (w *Writer) GetTable() io.Writer { return w.table }
 
 func (w *Writer) createFile(name string) (*os.File, error) {
 	return w.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -122,7 +131,7 @@ func (w *Writer) Add(entry Entry, output []byte) error {
 		if entry.State != client.StateCommitted {
 			directory, variant = unconfirmedName, entry.Outcome.ExecutionID
 		}
-		entry.File = path.Join(directory, makeFileName(entry.ID, variant)+w.chooseExtension(output))
+		entry.File = path.Join(directory, makeFileName(&entry.Job, variant)+w.chooseExtension(output))
 		err := w.writeOutput(entry.File, output)
 		if err != nil {
 			return fmt.Errorf("write the output of job %q: %w", entry.ID, err)
@@ -203,7 +212,7 @@ func (w *Writer) Finish(prefix string, gaps []Gap, problems []string) (*Report, 
 	report.FailedCount = len(w.failedIDs)
 	report.Complete = len(report.IncompleteDays)+len(gaps)+len(problems)+report.PendingCount+report.UnconfirmedCount+report.ConflictCount+report.MissingOutputCount == 0
 	content, err := json.MarshalIndent(report, "", " ")
-	err = errors.Join(err, w.index.Sync(), w.index.Close(), w.root.Close())
+	err = errors.Join(err, w.index.Sync(), w.index.Close(), w.table.Sync(), w.table.Close(), w.root.Close())
 	for directory := range w.directories {
 		err = errors.Join(err, atomicfile.SyncDirectory(filepath.Join(w.root.Name(), directory)))
 	}
