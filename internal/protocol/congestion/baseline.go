@@ -65,14 +65,16 @@ func (b *baseline) advanceWindow(now time.Duration, isLoadCarried bool) {
 	if now-b.window.startedAt < minWindowLength || b.window.sampleCount < fullSampleCount {
 		return
 	}
-	if learned := b.previous; learned.sampleCount > 0 {
-		weight := 1.0
-		if b.isKnown && learned.startRate > 1.1*b.startRate {
-			weight = 0 // The higher load may have caused the change.
-		} else if b.isKnown {
-			weight = 0.5
-		}
-		b.adopt(b.smoothedLoss+weight*(learned.loss-b.smoothedLoss), b.delay+weight*(learned.delay-b.delay))
+	switch learned := b.previous; {
+	case learned.sampleCount == 0:
+	case !b.isKnown:
+		b.adopt(learned.loss, learned.delay)
+		b.startRate = learned.startRate
+	case learned.startRate > 1.1*b.startRate:
+		// The higher load may have caused any change. startRate lags, so that a slow growth shows as a rise too.
+		b.startRate += (learned.startRate - b.startRate) / 3
+	default:
+		b.adopt((b.smoothedLoss+learned.loss)/2, (b.delay+learned.delay)/2)
 		b.startRate = learned.startRate
 	}
 	b.window, b.previous = period{startedAt: now}, b.window.makeMeasurement(now)
@@ -85,7 +87,7 @@ func (b *baseline) lower(measured measurement) {
 	b.smoothedLoss += (measured.loss - b.smoothedLoss) * min(maxLossWeight, weight)
 	b.loss = min(b.loss, max(ordinaryLoss, b.smoothedLoss))
 	b.delay += min(0, max(0, measured.delay+measured.delayError)-b.delay) * min(maxDelayWeight, weight)
-	if bound := measured.delay + 4*measured.delayError + minTargetDelay; measured.timedCount >= minSampleCount && bound < b.delay {
+	if bound := measured.delay + 4*measured.delayError + minNoticeableDelay; measured.timedCount >= minSampleCount && bound < b.delay {
 		b.delay = max(0, bound)
 	}
 }

@@ -47,6 +47,7 @@ type Monitor struct {
 	demand, usualDemand      float64
 	demandAt, suspectedUntil time.Duration
 
+	bucket                tokenBucket
 	paths                 pathTable
 	probes                map[uint64]*probe
 	queueDelay, sampledAt time.Duration
@@ -65,12 +66,12 @@ func New(env *machine.Env, rounds *tree.Tree) *Monitor {
 	return m
 }
 
-// AdmitRequest reports whether a client's job or read may start. The decision is random, because
-// a token bucket would let every idle device start one at once, however low the limit.
+// AdmitRequest reports whether a client's job or read may start.
 func (m *Monitor) AdmitRequest() bool {
+	probability := m.bucket.takeToken(getRateLimit(m.env), m.env.Now())
 	m.recordDemand()
 	report := m.openReport()
-	if limit := getRateLimit(m.env); m.demand > limit && m.env.Random.Float64()*m.demand >= limit {
+	if probability < 1 && m.env.Random.Float64() >= probability {
 		report.RefusalCount++
 		return false
 	}

@@ -15,8 +15,9 @@ func (c *controller) isCongestionProven(measured measurement, isComplete bool) b
 	case !c.isLoadSuspected(measured):
 		return false
 	}
+	isBurst := c.env.Congestion.HasSites && c.load.exceedsRate(burstFactor*c.baseline.startRate)
 	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
-		delay > minFullQueueDelay+2*measured.delayError && measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005
+		delay > minFullQueueDelay+2*measured.delayError && (isBurst || measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005)
 }
 
 // isLoadSuspected reports whether the load may be the cause of the loss and delay in measured. Radios, routes

@@ -79,6 +79,14 @@ func (p *period) makeMeasurement(now time.Duration) measurement {
 	}
 }
 
+// countActiveDevices estimates how many devices have started requests under limit, which may be infinite.
+func (p *period) countActiveDevices(limit float64, now time.Duration) (count float64) {
+	for _, sample := range p.demands {
+		count += sample.startCount / min(sample.demand, limit)
+	}
+	return count / max(now-p.startedAt, decisionInterval).Seconds()
+}
+
 // findLimit returns the rate limit under which factor times as much would have started as under
 // limit, which may be infinite. It is at most maxLimit.
 func (p *period) findLimit(limit, factor, maxLimit float64) float64 {

@@ -61,11 +61,11 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 		minShare  float64 // of the capacity must commit after the onset
 	}{
 		"ten times the capacity":    {func(*simulation) {}, 10, 0.6},
-		"loss without delay":        {func(s *simulation) { s.link.backhaul.queueTime = 15 * time.Millisecond }, 4, 0.12},
+		"loss without delay":        {func(s *simulation) { s.link.backhaul.queueTime = 15 * time.Millisecond }, 4, 0.35},
 		"delay without loss":        {func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }, 4, 0.5},
-		"random loss of 10%":        {func(s *simulation) { s.link.backhaul.lossProbability = 0.1 }, 4, 0.3},
-		"bursty loss":               {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 100*time.Millisecond }, 4, 0.4},
-		"a site behind a satellite": {func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 4, 0.25},
+		"random loss of 10%":        {func(s *simulation) { s.link.backhaul.lossProbability = 0.1 }, 4, 0.35},
+		"bursty loss":               {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 100*time.Millisecond }, 4, 0.55},
+		"a site behind a satellite": {func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 4, 0.45},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSeedSubtests(t, func(t *testing.T, seed uint64) {
@@ -87,14 +87,28 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 	}
 }
 
+// T21 at a fifth of its size.
+func TestClientsThatRetryAndReadKeepTheGoodput(t *testing.T) {
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
+		phases := runOnBackhauls(t, seed, func(s *simulation) { s.options.DeviceCount, s.link.backhaul.bitsPerSecond = 200, 2e6 }, func(s *simulation) {
+			s.startChurn(testPhaseDuration, 0.5)
+			s.runRetryingLoad("burst", 400, testPhaseDuration/2)
+			s.runRetryingLoad("settling", fieldJobRate, settlingTime)
+			s.runRetryingLoad("afterwards", fieldJobRate, settlingTime)
+		})
+		requireGoodput(t, phases[0], 240)
+		requireGoodput(t, phases[2], 0.99*phases[2].OfferedRate)
+	})
+}
+
 // The load is a quarter of the capacity throughout. A change that looks like congestion may refuse jobs only briefly.
 func TestDistanceAndRandomLossAreNoCongestion(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		change   func(*simulation)
 		minShare float64 // of the jobs in the first phase must commit
 	}{
-		"random loss rises to 15%": {func(s *simulation) { s.link.backhaul.lossProbability = 0.15 }, 0.35},
-		"loss becomes bursty":      {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 200*time.Millisecond }, 0.85},
+		"random loss rises to 15%": {func(s *simulation) { s.link.backhaul.lossProbability = 0.15 }, 0.9},
+		"loss becomes bursty":      {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 200*time.Millisecond }, 0.95},
 		"all routes get longer":    {func(s *simulation) { s.link.siteRoundTripTime = 400 * time.Millisecond }, 0.7},
 		"a site goes down": {func(s *simulation) {
 			for _, d := range s.listDevices() {
