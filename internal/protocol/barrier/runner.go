@@ -43,10 +43,8 @@ type Batch struct {
 type Runner struct {
 	env  *machine.Env
 	tree *tree.Tree
-	// IsLeader makes the rounds count as the leader's heartbeats.
-	IsLeader bool
-	// IsPaused holds new rounds while this device closes the epoch.
-	IsPaused bool
+
+	isLeader, isPaused bool
 
 	requests       []request
 	lastSequences  map[model.DeviceID]uint64
@@ -62,6 +60,12 @@ type Runner struct {
 func NewRunner(env *machine.Env, rounds *tree.Tree) *Runner {
 	return &Runner{env: env, tree: rounds, lastSequences: make(map[model.DeviceID]uint64)}
 }
+
+// SetLeader makes the rounds count as the leader's heartbeats, or ends that.
+func (r *Runner) SetLeader(isLeader bool) { r.isLeader = isLeader }
+
+// SetPaused holds new rounds while this device closes the epoch, or ends that.
+func (r *Runner) SetPaused(isPaused bool) { r.isPaused = isPaused }
 
 // HandleRequest queues a request for the next round. While no quorum is in sight it
 // drops the request, and leaves the network to the heartbeats that look for one.
@@ -136,7 +140,7 @@ func (r *Runner) MakeBatch() *Batch {
 }
 
 func (r *Runner) startRound() {
-	if r.IsPaused || len(r.requests) == 0 || len(r.batches) > 0 && r.batches[len(r.batches)-1].lastNumber == r.lastNumber {
+	if r.isPaused || len(r.requests) == 0 || len(r.batches) > 0 && r.batches[len(r.batches)-1].lastNumber == r.lastNumber {
 		return
 	}
 	if len(r.batches) == maxActiveRounds {
@@ -144,16 +148,17 @@ func (r *Runner) startRound() {
 	}
 	batch := r.MakeBatch()
 	r.batches, r.lastStartedAt = append(r.batches, batch), r.env.Now()
-	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.IsLeader, Marks: batch.Marks}
+	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.isLeader, Marks: batch.Marks}
 	batch.round = r.tree.StartRound(call, tree.PresentMembers, func(round *tree.Round) { r.CheckBatch(batch, round) })
 	// Only the oldest round retransmits: it is the closest to a majority.
-	batch.round.IsMuted = len(r.batches) > 1
+	batch.round.SetMuted(len(r.batches) > 1)
 }
 
 func (r *Runner) stopOldestRound() {
 	r.batches[0].round.Stop()
-	if r.batches = r.batches[1:]; len(r.batches) > 0 {
-		r.batches[0].round.IsMuted = false
+	r.batches = r.batches[1:]
+	if len(r.batches) > 0 {
+		r.batches[0].round.SetMuted(false)
 	}
 }
 

@@ -61,12 +61,11 @@ type pendingAmendment struct {
 	abandonedCount int
 }
 
-// Amend makes this device propose views until one contains the amendment, and then calls done.
-func (m *Membership) Amend(amendment Amendment, done func(error)) {
-	l, self := &m.leader, m.env.Self
+func (l *leader) amend(amendment Amendment, done func(error)) {
+	self := l.env.Self
 	hasOwnKey := func(device model.DeviceID) bool { return device.GetKeyFingerprint() == self.Device.GetKeyFingerprint() }
 	switch {
-	case m.env.View == nil || m.env.SelfIndex < 0 && !amendment.IsRecovery():
+	case l.env.View == nil || l.env.SelfIndex < 0 && !amendment.IsRecovery():
 		done(errNotListed)
 		return
 	case l.amendment != nil:
@@ -76,15 +75,15 @@ func (m *Membership) Amend(amendment Amendment, done func(error)) {
 		done(fmt.Errorf("%w: a device cannot exclude itself or a copy of its data directory; use another device", ErrAmendmentRefused))
 		return
 	}
-	pending := &pendingAmendment{Amendment: amendment, startEpoch: m.env.View.Epoch, startedAt: m.env.Now(), done: done}
-	if err := pending.checkViewSize(m.env.View); err != nil {
+	pending := &pendingAmendment{Amendment: amendment, startEpoch: l.env.View.Epoch, startedAt: l.env.Now(), done: done}
+	if err := pending.checkViewSize(l.env.View); err != nil {
 		done(err)
 		return
 	}
 	l.amendment = pending
-	m.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
+	l.env.StartTimer(&l.amendment.timer, amendmentTimeout, func() { l.finishAmendment(ErrAmendmentTimeout) })
 	switch {
-	case m.env.SelfIndex < 0:
+	case l.env.SelfIndex < 0:
 		l.delegateRecovery(pending)
 		return
 	case l.isLeading:
@@ -94,13 +93,13 @@ func (m *Membership) Amend(amendment Amendment, done func(error)) {
 		l.startLeading()
 	}
 	for _, member := range amendment.Silent {
-		l.silence[member.Device] = m.env.Tuning.EvictionTimeout
+		l.silence[member.Device] = l.env.Tuning.EvictionTimeout
 	}
 }
 
 // delegateRecovery asks the first member that answers to propose the recovery, until a view with it lists this device.
 func (l *leader) delegateRecovery(pending *pendingAmendment) {
-	l.SurveyMembers(func(survey Survey) {
+	l.surveyMembers(func(survey Survey) {
 		answering := slices.Concat(survey.Running, survey.Restarted)
 		switch {
 		case l.amendment != pending:

@@ -16,7 +16,7 @@ func (m *Membership) getClonePriority() uint64 {
 	if view := m.env.View; view != nil {
 		priority |= (uint64(view.FieldSize)<<hashBits | view.GetBranchHash()>>(56-hashBits)) << incarnationBits
 	}
-	if !m.isUnadmittedCopy {
+	if !m.installer.isUnadmittedCopy {
 		priority |= 1 << (incarnationBits + hashBits + sizeBits)
 	}
 	if m.env.HasQuorum() {
@@ -44,12 +44,12 @@ func mayBeCloneOf(member, listed *model.Member) bool {
 }
 
 // probeListedProcess starts the exchange of priorities with the process that the view lists for this device, if that still runs.
-func (m *Membership) probeListedProcess() {
-	if m.env.View == nil {
+func (j *joiner) probeListedProcess() {
+	if j.env.View == nil {
 		return
 	}
-	if _, listed := m.env.View.FindMember(m.env.Self.Device); mayBeCloneOf(m.env.Self, listed) {
-		m.env.Send(&model.Peer{Address: listed.Address}, &wire.ViewRequest{})
+	if _, listed := j.env.View.FindMember(j.env.Self.Device); mayBeCloneOf(j.env.Self, listed) {
+		j.env.Send(&model.Peer{Address: listed.Address}, &wire.ViewRequest{})
 	}
 }
 

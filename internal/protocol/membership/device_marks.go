@@ -20,7 +20,7 @@ func (m *Membership) resetDeviceMarks() {
 // getMarkLimit returns how many members may have opening marks: Tuning.MaxMarkedShare, or as many as have
 // device marks now, which is more after the failure of a site. A flat view needs none, because its barriers are quick.
 func (l *leader) getMarkLimit() int {
-	if l.Tree.IsFlat() {
+	if l.tree.IsFlat() {
 		return 0
 	}
 	markedCount := 0

@@ -3,9 +3,11 @@ package membership
 import (
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/placement"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -21,7 +23,13 @@ func IsSmallRemnant(remnantCount, memberCount int) bool { return 3*remnantCount 
 
 // forkGuard keeps the messages of other histories out, and decides which history goes on (V7).
 type forkGuard struct {
-	*Membership
+	env      *machine.Env
+	ledger   *ledger.Ledger
+	voter    *voter
+	viewSync *viewSync
+	joiner   *joiner
+	leader   *leader
+
 	hasFork bool
 	// isAbandoned means that a recovery has gone on without this device, which therefore helps to start no mesh.
 	isAbandoned bool
@@ -35,6 +43,35 @@ type forkGuard struct {
 	latestRank model.Rank
 	nextRankAt time.Duration
 	queryTimer machine.Timer
+	forkEvidence
+}
+
+// forkEvidence is reset with each view.
+type forkEvidence struct {
+	// suspectsFork means that a peer has presented a branch after the view, which its members may not have decided.
+	suspectsFork bool
+	// hasDiverged means that a peer of the same branch has another view for this epoch.
+	hasDiverged bool
+	// movedMembers have answered from another history under a new device ID.
+	movedMembers map[model.DeviceID]bool
+}
+
+func (f *forkGuard) start(origin Origin) {
+	f.isAbandoned = origin.IsAbandoned
+	if origin.LostFork != nil {
+		f.resumeAfterLoss(origin.LostFork)
+	}
+}
+
+func (f *forkGuard) onViewInstalled(previous *placement.View) {
+	f.forkEvidence = forkEvidence{}
+	f.observeFixedRanks(previous)
+}
+
+// refuseDecision follows a decision for the installed epoch that has another parent.
+func (f *forkGuard) refuseDecision(from *model.Peer, decision *model.Decision) {
+	f.hasDiverged = f.hasDiverged || !decision.Change.StartsBranch
+	f.refusePeer(from)
 }
 
 // admitEnvelope reports whether envelope may belong to this device's history. One of a later epoch is checked again with its view.
@@ -68,8 +105,8 @@ func (f *forkGuard) isOtherBranch(envelope wire.Envelope) bool {
 // have decided that branch, this side decides another, and the fork shows. Otherwise this member soon has no quorum, and follows.
 func (f *forkGuard) challengeBranch() bool {
 	accepted := f.voter.vote.Change
-	f.voter.suspectsFork = f.env.HasQuorum() && (accepted == nil || !accepted.StartsBranch)
-	return f.voter.suspectsFork
+	f.suspectsFork = f.env.HasQuorum() && (accepted == nil || !accepted.StartsBranch)
+	return f.suspectsFork
 }
 
 // refusePeer starts the exchange of notices with a peer whose message was dropped. It reports
@@ -87,14 +124,14 @@ func (f *forkGuard) refusePeer(peer *model.Peer) {
 // getHistory lists a view that has diverged as a branch, because its side may never get a quorum for the deferred one.
 func (f *forkGuard) getHistory() model.History {
 	history := f.env.View.GetHistory()
-	if f.voter.hasDiverged && f.env.View.GetBranchHash() != history.Hash {
+	if f.hasDiverged && f.env.View.GetBranchHash() != history.Hash {
 		history.Lineage = history.Lineage.Append(model.Branch{Epoch: history.Epoch, Hash: history.Hash})
 	}
 	return history
 }
 
 // sendNotice describes this history to a peer. other is the peer's, or nil if that is unknown or the same.
-func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *rival) {
+func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *otherHistory) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
@@ -106,7 +143,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *riva
 		if other.InviteGeneration < policy.InviteGeneration {
 			notice.RetainedKeys = policy.RetainedKeys
 		}
-		if other.Kind == wire.NoticeSnapshotRequest && f.history.reserveTransfer(to.Device, other.History.Epoch) {
+		if other.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, other.History.Epoch) {
 			notice.Snapshot = view.MakeSnapshot()
 		}
 	}
@@ -117,7 +154,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *riva
 }
 
 func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
-	view, other := f.env.View, f.findRival(notice)
+	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
 		f.requestRecord(other)
 	}
@@ -140,7 +177,7 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 }
 
 // resolveFork moves this device to other if that outranks it. It queries peer again for as long as that answers from another history.
-func (f *forkGuard) resolveFork(peer *model.Peer, other *rival) {
+func (f *forkGuard) resolveFork(peer *model.Peer, other *otherHistory) {
 	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
 	switch now := f.env.Now(); {
 	case !f.isOutrankedBy(other):
@@ -159,7 +196,7 @@ func (f *forkGuard) reportFork(peer *model.Peer) {
 	}
 	f.hasFork = true
 	// The peer's side may gain a majority or more members later, so stay in contact.
-	f.AddContact(model.Peer{Address: peer.Address})
+	f.joiner.addContact(model.Peer{Address: peer.Address})
 }
 
 // loseFork ends this process. It handles no further message, so it casts no vote after its decision.
@@ -183,7 +220,7 @@ func (f *forkGuard) loseFork(fork *model.LostFork) {
 func (f *forkGuard) resumeAfterLoss(fork *model.LostFork) {
 	f.hasFork, f.formerAddresses = true, fork.Addresses
 	for _, address := range fork.Addresses {
-		f.AddContact(model.Peer{Address: address})
+		f.joiner.addContact(model.Peer{Address: address})
 	}
 }
 

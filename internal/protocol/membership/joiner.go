@@ -7,6 +7,7 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/tree"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -31,7 +32,13 @@ const (
 // joiner gets this device into the view and out of it, and looks for newer
 // views whenever the leader is silent.
 type joiner struct {
-	*Membership
+	env       *machine.Env
+	tree      *tree.Tree
+	installer *installer
+	viewSync  *viewSync
+	leader    *leader
+	forks     *forkGuard
+
 	contacts    []model.Peer
 	responsive  *model.Peer   // answered the last poll
 	isForwarded bool          // a member has passed the last request to its leader
@@ -50,15 +57,30 @@ type joiner struct {
 	leaveTimer       machine.Timer
 }
 
-// AddContact adds a peer through which to look for the mesh.
-func (m *Membership) AddContact(contact model.Peer) {
-	j := &m.joiner
-	if contact.Device == m.env.Self.Device || contact.Address == m.env.Self.Address {
+func (j *joiner) start(contacts []model.Peer) {
+	j.startedAt = j.env.Now()
+	for _, contact := range contacts {
+		j.addContact(contact)
+	}
+}
+
+// addLeaveVotes tells the origin of a round that this device has asked to leave.
+func (j *joiner) addLeaveVotes(votes *wire.Votes, bit uint64) {
+	if j.isLeaving {
+		votes.Leaving = bit
+	}
+	if j.isLeavePermanent {
+		votes.Permanent = bit
+	}
+}
+
+func (j *joiner) addContact(contact model.Peer) {
+	if contact.Device == j.env.Self.Device || contact.Address == j.env.Self.Address {
 		return
 	}
-	if j.hasMoved(&contact) && !m.env.HasQuorum() {
+	if j.hasMoved(&contact) && !j.env.HasQuorum() {
 		// The transport learns the new address from this exchange, in both directions.
-		m.env.Send(&contact, &wire.ViewRequest{})
+		j.env.Send(&contact, &wire.ViewRequest{})
 	}
 	j.contacts = slices.DeleteFunc(j.contacts, func(known model.Peer) bool { return known.Address == contact.Address })
 	if len(j.contacts) == maxContacts {
@@ -67,30 +89,26 @@ func (m *Membership) AddContact(contact model.Peer) {
 	j.contacts = append(j.contacts, contact)
 }
 
-// Leave asks for this device to be removed from the view, and calls done when it is or cannot be.
-func (m *Membership) Leave(done func()) {
-	j := &m.joiner
+func (j *joiner) leave(done func()) {
 	j.isLeaving, j.onLeft = true, done
 	timeout := leaveTimeout
-	if !m.env.HasQuorum() || m.env.View.PresentCount <= getMinPresentCount(m.env.View.FieldSize) {
+	if !j.env.HasQuorum() || j.env.View.PresentCount <= getMinPresentCount(j.env.View.FieldSize) {
 		timeout = 0
 	}
-	m.env.StartTimer(&j.leaveTimer, timeout, done)
+	j.env.StartTimer(&j.leaveTimer, timeout, done)
 }
 
-// LeavePermanently asks for this device to be removed from the view and from the field size (V6), and calls done when it
-// is or cannot be. After an error the process stays a member.
-func (m *Membership) LeavePermanently(done func(error)) {
-	j, view := &m.joiner, m.env.View
+func (j *joiner) leavePermanently(done func(error)) {
+	view := j.env.View
 	switch {
-	case j.isLeaving || !m.env.HasQuorum():
+	case j.isLeaving || !j.env.HasQuorum():
 		done(fmt.Errorf("%w: this device is already leaving, or is no member of a view with a quorum", ErrAmendmentRefused))
 	case view.PresentCount <= getMinPresentCount(view.FieldSize-1):
 		done(makeTooFewMembersError(view.PresentCount-1, view.FieldSize-1))
 	default:
 		j.isLeaving, j.isLeavePermanent = true, true
 		j.onLeft = func() {
-			if !m.env.IsMember {
+			if !j.env.IsMember {
 				done(nil)
 				return
 			}
@@ -98,20 +116,19 @@ func (m *Membership) LeavePermanently(done func(error)) {
 			j.schedulePoll(0)
 			done(ErrAmendmentTimeout)
 		}
-		m.env.StartTimer(&j.leaveTimer, amendmentTimeout, j.onLeft)
+		j.env.StartTimer(&j.leaveTimer, amendmentTimeout, j.onLeft)
 	}
 }
 
-// SetAddress changes this process's address. Its entry in the view follows, and no interval ends.
-func (m *Membership) SetAddress(address string) {
-	self := *m.env.Self
-	self.Address, m.env.Self = address, &self
-	m.joiner.resetBackoff()
-	m.joiner.schedulePoll(0)
+func (j *joiner) setAddress(address string) {
+	self := *j.env.Self
+	self.Address, j.env.Self = address, &self
+	j.resetBackoff()
+	j.schedulePoll(0)
 }
 
 func (j *joiner) isListedCorrectly() bool {
-	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address && j.isListedAsSlow() == j.env.Self.IsSlow
+	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address && isListedAsSlow(j.env) == j.env.Self.IsSlow
 }
 
 func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
@@ -120,7 +137,7 @@ func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
 		j.referral = hint.Neighbour
 	}
 	if hint.Moved != nil && j.hasMoved(&hint.Moved.Peer) {
-		j.AddContact(hint.Moved.Peer)
+		j.addContact(hint.Moved.Peer)
 	}
 }
 
@@ -129,10 +146,10 @@ func (j *joiner) findNeighbour() *model.Member {
 	switch {
 	case j.env.View == nil:
 		return j.referral
-	case j.Tree.IsFlat():
+	case j.tree.IsFlat():
 		return nil
 	}
-	return j.Tree.GetLayout().FindNeighbour(j.env.View, j.env.Self)
+	return j.tree.GetLayout().FindNeighbour(j.env.View, j.env.Self)
 }
 
 // hasMoved reports whether the view lists peer's device under another address.
@@ -172,7 +189,7 @@ func (j *joiner) onViewInstalled(transition Transition) {
 	case j.isLeaving:
 		if j.leaveTimer.IsRunning() {
 			// Stay briefly, in case this device decided the view and is the only one that knows it.
-			j.env.AdvanceTimer(&j.leaveTimer, j.Tree.Latency.GetTimeout(), j.onLeft)
+			j.env.AdvanceTimer(&j.leaveTimer, j.tree.Latency.GetTimeout(), j.onLeft)
 		}
 	case transition.WasMember || transition.Decision == nil || previousIncarnation != j.getListedIncarnation():
 		j.schedulePoll(0)
@@ -228,7 +245,8 @@ func (j *joiner) poll() {
 		interval, fanOut = j.getJoinInterval(), pollFanOut
 		j.joinCount++
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
-		if message = join; j.leader.isLeading {
+		message = join
+		if j.leader.isLeading {
 			j.leader.addJoin(join)
 		}
 	}
@@ -263,7 +281,7 @@ func (j *joiner) poll() {
 		contact := j.contacts[index]
 		env.Send(&contact, message)
 	}
-	if sources := j.history.sources; env.View != nil && len(sources) > 0 && !j.history.fetchTimer.IsRunning() {
+	if sources := j.viewSync.sources; env.View != nil && len(sources) > 0 && !j.viewSync.fetchTimer.IsRunning() {
 		// The fetch has failed. These peers may be the only reachable ones, and the installed view may not list them.
 		env.Send(sources[env.Random.IntN(len(sources))].peer, &wire.ViewRequest{})
 	}
@@ -290,8 +308,8 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 	if isFromJoiner {
 		// Members that have all moved can find each other only through the devices that they each reach.
 		hint := &wire.ViewHint{Moved: j.moved, IsJoinForwarded: j.env.HasQuorum() && (j.leader.isLeading || j.leader.knownLeader != nil)}
-		if senderEpoch == 0 && !j.Tree.IsFlat() {
-			hint.Neighbour = j.Tree.GetLayout().FindNeighbour(j.env.View, join.Member)
+		if senderEpoch == 0 && !j.tree.IsFlat() {
+			hint.Neighbour = j.tree.GetLayout().FindNeighbour(j.env.View, join.Member)
 		}
 		j.env.Send(from, hint)
 		if len(j.leader.unreachable) > 0 && join.Replaces == 0 {

@@ -16,7 +16,8 @@ func SelectRememberedPeers(members []*model.Member, self model.DeviceID, stored 
 	missingCount := 0
 	for offset := 0; offset < len(members) && len(addresses) < MaxRememberedPeers; offset++ {
 		if member := members[(selfIndex+offset)%len(members)]; member.Device != self && member.Address != "" {
-			if addresses = append(addresses, member.Address); !slices.Contains(stored, member.Address) {
+			addresses = append(addresses, member.Address)
+			if !slices.Contains(stored, member.Address) {
 				missingCount++
 			}
 		}

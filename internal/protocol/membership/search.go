@@ -27,11 +27,11 @@ func (j *joiner) getSearchTime() time.Duration {
 	switch {
 	case j.forks.isAbandoned:
 		return searchHeartbeats * interval
-	case j.memberIncarnation != 0 || mutation.IsRemoved(mutation.RestartedSearchesFirst):
+	case j.installer.memberIncarnation != 0 || mutation.IsRemoved(mutation.RestartedSearchesFirst):
 		return 0
-	case j.history.getEpoch() == 1 && len(j.contacts) == 0:
+	case j.viewSync.getEpoch() == 1 && len(j.contacts) == 0:
 		return 0 // A new founder has had no address, so no device can know of it.
-	case j.history.fetchTimer.IsRunning() && uptime < maxSearchHeartbeats*interval:
+	case j.viewSync.fetchTimer.IsRunning() && uptime < maxSearchHeartbeats*interval:
 		return max(searchHeartbeats*interval-uptime, interval/2)
 	}
 	return max(searchHeartbeats*interval-uptime, 0)
@@ -78,7 +78,7 @@ func (j *joiner) rememberRemoved(transition Transition) {
 	}
 	for _, device := range transition.Decision.Change.Removed {
 		if _, member := transition.Previous.FindMember(device); member != nil && !j.env.View.Policy.IsRevoked(device) {
-			j.AddContact(model.Peer{Address: member.Address})
+			j.addContact(model.Peer{Address: member.Address})
 		}
 	}
 }

@@ -5,15 +5,20 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/placement"
+	"cepheid.example/ceres/internal/protocol/tree"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // slowSyncFactor times the median sync time of other members, plus Tuning.SlowSyncMargin, makes a member slow.
 const slowSyncFactor = 3
 
-// speedJudge sets Member.IsSlow of this device. The flag affects only speed.
-type speedJudge struct {
-	*Membership
+// slowDetector sets Member.IsSlow of this device. The flag affects only speed.
+type slowDetector struct {
+	env  *machine.Env
+	tree *tree.Tree
+	// onChanged follows each change of Env.Self that the view must learn.
+	onChanged func()
+
 	// peerSyncTimes holds the sync times of the latest relays, which are random members.
 	peerSyncTimes machine.Window
 	// slowUntil is the earliest time at which the flag is cleared. Each change moves all shards of the device.
@@ -25,46 +30,46 @@ func hasRoomForSlowMember(view *placement.View, addedCount int) bool {
 	return 3*(view.SlowCount+addedCount+1) <= view.PresentCount
 }
 
-func (m *Membership) isListedAsSlow() bool {
-	return m.env.SelfIndex >= 0 && m.env.View.Members[m.env.SelfIndex].IsSlow
+func isListedAsSlow(env *machine.Env) bool {
+	return env.SelfIndex >= 0 && env.View.Members[env.SelfIndex].IsSlow
 }
 
-func (j *speedJudge) observeRound(request *wire.RoundRequest) {
-	env := j.env
+func (d *slowDetector) observeRound(request *wire.RoundRequest) {
+	env := d.env
 	if request.RelaySyncMicros != 0 {
-		j.peerSyncTimes.AddSample(time.Duration(request.RelaySyncMicros) * time.Microsecond)
+		d.peerSyncTimes.AddSample(time.Duration(request.RelaySyncMicros) * time.Microsecond)
 	}
 	if request.Call.Kind != wire.CallHeartbeat || !env.IsMember {
 		return
 	}
-	median := j.peerSyncTimes.ComputeQuantile(0.5)
+	median := d.peerSyncTimes.ComputeQuantile(0.5)
 	threshold := slowSyncFactor*median + env.Tuning.SlowSyncMargin
 	if env.SyncTime == 0 || env.SyncTime > threshold/2 {
-		j.slowUntil = env.Now() + env.Tuning.SlowHoldTime
+		d.slowUntil = env.Now() + env.Tuning.SlowHoldTime
 	}
 	switch {
-	case j.Tree.IsFlat():
-		j.setSlow(false)
+	case d.tree.IsFlat():
+		d.setSlow(false)
 	case env.Self.IsSlow:
 		// The view lags behind the requests, so a decision that followed the listed flag would oscillate.
-		hasRoom := hasRoomForSlowMember(env.View, 0) || j.isListedAsSlow() && 2*env.View.SlowCount <= env.View.PresentCount
-		j.setSlow(env.Now() < j.slowUntil && hasRoom)
+		hasRoom := hasRoomForSlowMember(env.View, 0) || isListedAsSlow(env) && 2*env.View.SlowCount <= env.View.PresentCount
+		d.setSlow(env.Now() < d.slowUntil && hasRoom)
 	default:
 		// Under congestion the transfers that follow would do more harm than a slow member.
-		j.setSlow(median != 0 && env.SyncTime > threshold && hasRoomForSlowMember(env.View, 0) && !env.IsCongested())
+		d.setSlow(median != 0 && env.SyncTime > threshold && hasRoomForSlowMember(env.View, 0) && !env.IsCongested())
 	}
 }
 
 // inheritFlag lets a restarted process join as slow if its device was, so that it copies no shards.
-func (j *speedJudge) inheritFlag() {
-	j.slowUntil = j.env.Now() + j.env.Tuning.SlowHoldTime
-	j.setSlow(j.isListedAsSlow())
+func (d *slowDetector) inheritFlag() {
+	d.slowUntil = d.env.Now() + d.env.Tuning.SlowHoldTime
+	d.setSlow(isListedAsSlow(d.env))
 }
 
-func (j *speedJudge) setSlow(isSlow bool) {
-	if self := *j.env.Self; self.IsSlow != isSlow {
-		self.IsSlow, j.env.Self = isSlow, &self
-		j.env.Logger.Info("speed class changed", "is_slow", isSlow, "sync_time", j.env.SyncTime, "peer_sync_time", j.peerSyncTimes.ComputeQuantile(0.5))
-		j.joiner.schedulePoll(0)
+func (d *slowDetector) setSlow(isSlow bool) {
+	if self := *d.env.Self; self.IsSlow != isSlow {
+		self.IsSlow, d.env.Self = isSlow, &self
+		d.env.Logger.Info("speed class changed", "is_slow", isSlow, "sync_time", d.env.SyncTime, "peer_sync_time", d.peerSyncTimes.ComputeQuantile(0.5))
+		d.onChanged()
 	}
 }

@@ -21,9 +21,8 @@ type Survey struct {
 	HasQuorum bool
 }
 
-// SurveyMembers calls done once every member has answered, or after a timeout.
-func (m *Membership) SurveyMembers(done func(Survey)) {
-	env, view := m.env, m.env.View
+func (l *leader) surveyMembers(done func(Survey)) {
+	env, view := l.env, l.env.View
 	if view == nil {
 		env.Emit(func() { done(Survey{}) })
 		return
@@ -31,8 +30,9 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 	var round *tree.Round
 	timer := new(machine.Timer)
 	finishSurvey := func() {
-		if round.Stop(); env.View == view {
-			survey := m.summarizeRound(round)
+		round.Stop()
+		if env.View == view {
+			survey := l.summarizeRound(round)
 			env.Emit(func() { done(survey) })
 			return
 		}
@@ -57,16 +57,16 @@ func (m *Membership) SurveyMembers(done func(Survey)) {
 		env.StartTimer(timer, env.Tuning.HeartbeatInterval/2, func() { pollMembers(remainingCount - 1) })
 	}
 	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
-	round = m.Tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, func(round *tree.Round) {
+	round = l.tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, func(round *tree.Round) {
 		if round.Tally.Present.Total == len(view.Members) {
 			env.AdvanceTimer(timer, 0, finishSurvey)
 		}
 	})
 }
 
-func (m *Membership) summarizeRound(round *tree.Round) Survey {
-	survey := Survey{Epoch: m.env.View.Epoch, HasQuorum: m.leader.isPresentQuorum(round)}
-	for index, member := range m.env.View.Members {
+func (l *leader) summarizeRound(round *tree.Round) Survey {
+	survey := Survey{Epoch: l.env.View.Epoch, HasQuorum: l.isPresentQuorum(round)}
+	for index, member := range l.env.View.Members {
 		switch votes := round.GetMemberVotes(index); {
 		case votes.Present == 0:
 			survey.Silent = append(survey.Silent, member)

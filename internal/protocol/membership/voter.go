@@ -1,14 +1,26 @@
 package membership
 
 import (
+	"cepheid.example/ceres/internal/protocol/ledger"
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
+	"cepheid.example/ceres/internal/protocol/presence"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-// voter answers rounds for the installed view. It is reset with each view.
+// voter answers rounds for the installed view.
 type voter struct {
-	*Membership
+	env       *machine.Env
+	ledger    *ledger.Ledger
+	presence  *presence.Presence
+	installer *installer
+
+	epochState
+}
+
+// epochState is reset with each view.
+type epochState struct {
 	vote  wire.ViewVote
 	marks model.Marks
 	// hasLostMarks means that a process with disk format 1 or 2 may have recorded more than marks.
@@ -17,36 +29,40 @@ type voter struct {
 	witnessedMarks, lateMarks model.Marks
 	// sealingRound is the accept round whose marks were recorded just before sealing.
 	sealingRound uint64
-	// suspectsFork means that a peer has presented a branch after the view, which its members may not have decided (V7).
-	suspectsFork bool
-	// hasDiverged means that a peer of the same branch has another view for this epoch (V7).
-	hasDiverged bool
-	// movedMembers have answered from another history under a new device ID (V7).
-	movedMembers map[model.DeviceID]bool
+}
+
+// loadVote restores what an earlier process voted and recorded in the stored view.
+func (v *voter) loadVote() {
+	if vote := v.ledger.GetVote(); vote != nil && vote.Promised.Epoch == v.env.View.Epoch {
+		v.vote, v.env.IsSealed = *vote, vote.Change != nil
+	}
+	v.loadMarks()
+}
+
+func (v *voter) onViewInstalled(transition Transition) {
+	witnessedMarks := v.witnessedMarks
+	v.epochState = epochState{}
+	if transition.isConsecutive(v.env.View) {
+		v.carryWitnessedMarks(witnessedMarks)
+	}
 }
 
 // describeProcess returns the votes that do not depend on the call.
 func (v *voter) describeProcess(bit uint64) wire.Votes {
 	votes, listed := wire.Votes{Present: bit}, v.env.View.Members[v.env.SelfIndex]
-	if v.joiner.isLeaving {
-		votes.Leaving = bit
-	}
-	if v.joiner.isLeavePermanent {
-		votes.Permanent = bit
-	}
 	if v.env.View.Epoch <= v.env.RestoredBefore {
 		votes.WitnessLost = bit
 	}
 	// An evicted process that is listed as absent has been running since before this view, like a member.
-	if listed.Incarnation == v.memberIncarnation {
+	if listed.Incarnation == v.installer.memberIncarnation {
 		return votes
 	}
 	votes.Restarted = bit
-	if v.isUnadmittedCopy {
+	if v.installer.isUnadmittedCopy {
 		votes.Copied = bit
 	}
 	// An absent member confirms no barrier.
-	if !listed.IsAbsent() && (v.hasLostMarks || v.isUnadmittedCopy) {
+	if !listed.IsAbsent() && (v.hasLostMarks || v.installer.isUnadmittedCopy) {
 		votes.MarksLost = bit
 	}
 	return votes
@@ -62,7 +78,7 @@ func (v *voter) castVote(request *wire.RoundRequest, bit uint64) (wire.Votes, wi
 		votes.Confirmed = bit
 	}
 	// A marked member catches up only once the epoch is closed. The opening mark of a silent one needs no view.
-	findings := wire.Findings{NeedsViewChange: env.IsSealed || v.suspectsFork ||
+	findings := wire.Findings{NeedsViewChange: env.IsSealed ||
 		len(v.marks)+len(v.witnessedMarks)+len(v.lateMarks) > 0 || env.IsMember && env.View.OpeningMarks.ContainsDevice(env.Self.Device)}
 	if call.Ballot.Epoch != env.View.Epoch {
 		return votes, findings
@@ -82,10 +98,11 @@ func (v *voter) castVote(request *wire.RoundRequest, bit uint64) (wire.Votes, wi
 		if !env.IsSealed {
 			env.IsSealed, v.sealingRound = true, request.ID
 		}
-		v.Presence.OnChangeAccepted(call.Change)
+		v.presence.OnChangeAccepted(call.Change)
 		vote.Accepted, vote.Change, findings.Marks = call.Ballot, call.Change, v.listClosingMarks(call.Change)
 	}
 	if vote.Promised != v.vote.Promised || vote.Accepted != v.vote.Accepted {
+		machine.Assert(vote.Promised.Compare(v.vote.Promised) >= 0, "V1: a promise is never lowered")
 		v.vote = vote
 		if !mutation.IsRemoved(mutation.ViewVoteIsDurable) {
 			v.ledger.PutVote(&vote)

@@ -64,7 +64,7 @@ func (l *leader) listImpliedMarks(round *tree.Round) model.Marks {
 	for _, member := range view.ListPresentMembers() {
 		isExact := l.hasWitnessQuorum(round, view, member, isMassRestart) &&
 			(view.Epoch == 1 || mutation.IsRemoved(mutation.ClosingChecksPreviousView) ||
-				l.previousView != nil && l.hasWitnessQuorum(round, l.previousView, member, isMassRestart || followsMassRestart))
+				l.installer.previousView != nil && l.hasWitnessQuorum(round, l.installer.previousView, member, isMassRestart || followsMassRestart))
 		if !isExact && !mutation.IsRemoved(mutation.ClosingImpliesMarks) {
 			marks = append(marks, model.MakeDeviceMark(member.Device))
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
@@ -47,9 +48,16 @@ type viewTransfer struct {
 	deadline time.Duration
 }
 
-// history keeps this device's view up to date with its peers', and serves views to those that lag.
-type history struct {
-	*Membership
+// viewSync keeps this device's view up to date with its peers', and serves views to those that lag.
+type viewSync struct {
+	env       *machine.Env
+	ledger    *ledger.Ledger
+	listener  Listener
+	installer *installer
+	voter     *voter
+	joiner    *joiner
+	forks     *forkGuard
+
 	deferred    []deferredEnvelope
 	installedAt time.Duration
 
@@ -60,70 +68,70 @@ type history struct {
 	transfers []viewTransfer
 }
 
-func (h *history) getEpoch() model.Epoch {
-	if h.env.View == nil {
+func (s *viewSync) getEpoch() model.Epoch {
+	if s.env.View == nil {
 		return 0
 	}
-	return h.env.View.Epoch
+	return s.env.View.Epoch
 }
 
-func (h *history) recordView() {
-	view := h.env.View
-	h.installedAt = h.env.Now()
-	h.sources = slices.DeleteFunc(h.sources, func(source viewSource) bool { return source.epoch <= view.Epoch })
+func (s *viewSync) recordView() {
+	view := s.env.View
+	s.installedAt = s.env.Now()
+	s.sources = slices.DeleteFunc(s.sources, func(source viewSource) bool { return source.epoch <= view.Epoch })
 }
 
 // handleEnvelope consumes the messages that transfer views and defers those
 // from a later epoch. It reports whether the message remains to be processed.
-func (h *history) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool {
-	epochBefore, isConsumed := h.getEpoch(), true
+func (s *viewSync) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool {
+	epochBefore, isConsumed := s.getEpoch(), true
 	switch message := envelope.Message.(type) {
 	case *wire.ViewHint:
-		h.joiner.handleHint(from, message)
+		s.joiner.handleHint(from, message)
 	case *wire.ViewRequest:
-		h.serveViews(from, envelope.Epoch)
+		s.serveViews(from, envelope.Epoch)
 	case *wire.ViewDecisions:
 		for index, decision := range message.Decisions {
-			if epochBefore != 0 && message.From+model.Epoch(index) == h.getEpoch() {
-				h.handleDecision(from, decision)
+			if epochBefore != 0 && message.From+model.Epoch(index) == s.getEpoch() {
+				s.handleDecision(from, decision)
 			}
 		}
-		h.acknowledgeTransfer(from, envelope.Epoch)
+		s.acknowledgeTransfer(from, envelope.Epoch)
 	case *wire.ViewSnapshot:
-		h.handleSnapshot(from, message.Snapshot)
-		h.acknowledgeTransfer(from, envelope.Epoch)
+		s.handleSnapshot(from, message.Snapshot)
+		s.acknowledgeTransfer(from, envelope.Epoch)
 	case *wire.RoundRequest:
 		if announcement := message.Call.Announcement; announcement != nil && epochBefore != 0 && envelope.Epoch == epochBefore+1 {
-			h.handleAnnouncement(from, announcement)
+			s.handleAnnouncement(from, announcement)
 		}
 		isConsumed = false
 	default:
 		isConsumed = false
 	}
-	if h.getEpoch() != epochBefore {
-		h.fetchTimer.Stop()
-		h.fetchCount = 0
-		h.releaseDeferred()
+	if s.getEpoch() != epochBefore {
+		s.fetchTimer.Stop()
+		s.fetchCount = 0
+		s.releaseDeferred()
 	}
-	if envelope.Epoch <= h.getEpoch() {
+	if envelope.Epoch <= s.getEpoch() {
 		// The view that has just been installed may be of another branch than the envelope.
-		return !isConsumed && h.env.View != nil && (h.getEpoch() == epochBefore || h.forks.admitEnvelope(from, envelope))
+		return !isConsumed && s.env.View != nil && (s.getEpoch() == epochBefore || s.forks.admitEnvelope(from, envelope))
 	}
-	if h.isIndependentOfNextView(envelope) {
-		h.scheduleFetch(from, envelope.Epoch)
+	if s.isIndependentOfNextView(envelope) {
+		s.scheduleFetch(from, envelope.Epoch)
 		return true
 	}
-	if !isConsumed && len(h.deferred) < maxDeferredEnvelopes {
-		h.deferred = append(h.deferred, deferredEnvelope{from, envelope})
+	if !isConsumed && len(s.deferred) < maxDeferredEnvelopes {
+		s.deferred = append(s.deferred, deferredEnvelope{from, envelope})
 	}
-	h.scheduleFetch(from, envelope.Epoch)
+	s.scheduleFetch(from, envelope.Epoch)
 	return false
 }
 
 // isIndependentOfNextView reports whether envelope is a register message from the next epoch of
 // this branch whose ballot belongs to an installed view. It need not wait for the sender's view.
-func (h *history) isIndependentOfNextView(envelope wire.Envelope) bool {
-	view := h.env.View
+func (s *viewSync) isIndependentOfNextView(envelope wire.Envelope) bool {
+	view := s.env.View
 	if view == nil || envelope.Epoch != view.Epoch+1 || envelope.BranchHash != view.GetBranchHash() {
 		return false
 	}
@@ -139,106 +147,105 @@ func (h *history) isIndependentOfNextView(envelope wire.Envelope) bool {
 }
 
 // handleAnnouncement installs the next view if its change is known. A ballot proposes only one change.
-func (h *history) handleAnnouncement(from *model.Peer, announcement *wire.Announcement) {
+func (s *viewSync) handleAnnouncement(from *model.Peer, announcement *wire.Announcement) {
 	decision := announcement.Decision
-	if vote := &h.voter.vote; decision.Change == nil && (vote.Accepted == announcement.Ballot || mutation.IsRemoved(mutation.DecisionNeedsBallot)) {
+	if vote := &s.voter.vote; decision.Change == nil && (vote.Accepted == announcement.Ballot || mutation.IsRemoved(mutation.DecisionNeedsBallot)) {
 		decision.Change = vote.Change
 	}
 	if decision.Change != nil {
-		h.handleDecision(from, &decision)
+		s.handleDecision(from, &decision)
 	}
 }
 
-func (h *history) handleDecision(from *model.Peer, decision *model.Decision) {
-	if decision.Change.StartsBranch && h.forks.challengeBranch() {
+func (s *viewSync) handleDecision(from *model.Peer, decision *model.Decision) {
+	if decision.Change.StartsBranch && s.forks.challengeBranch() {
 		return
 	}
-	if decision.ParentHash == h.env.View.GetShortHash() || mutation.IsRemoved(mutation.ForkIsRefused) {
-		h.applyDecision(decision)
+	if decision.ParentHash == s.env.View.GetShortHash() || mutation.IsRemoved(mutation.ForkIsRefused) {
+		s.installer.applyDecision(decision)
 	} else {
-		h.voter.hasDiverged = h.voter.hasDiverged || !decision.Change.StartsBranch
-		h.forks.refusePeer(from)
+		s.forks.refuseDecision(from, decision)
 	}
 }
 
-func (h *history) handleSnapshot(from *model.Peer, snapshot *model.Snapshot) {
-	if view := h.env.View; view != nil {
+func (s *viewSync) handleSnapshot(from *model.Peer, snapshot *model.Snapshot) {
+	if view := s.env.View; view != nil {
 		if snapshot.Epoch <= view.Epoch {
 			return
 		}
 		_, isForked := view.GetHistory().FindFork(model.History{Epoch: snapshot.Epoch, Hash: placement.ShortenHash(snapshot.Hash), Lineage: snapshot.Lineage})
 		if isForked && !mutation.IsRemoved(mutation.ForkIsRefused) {
-			h.forks.refusePeer(from)
+			s.forks.refusePeer(from)
 			return
 		}
-		if h.env.HasQuorum() && snapshot.Epoch-view.Epoch <= model.Epoch(h.env.Tuning.ViewHistoryLength) {
+		if s.env.HasQuorum() && snapshot.Epoch-view.Epoch <= model.Epoch(s.env.Tuning.ViewHistoryLength) {
 			// The sender has only just joined. Other members have the decisions, and a snapshot would end this membership.
 			return
 		}
 	}
-	h.applySnapshot(snapshot)
+	s.installer.applySnapshot(snapshot)
 }
 
-func (h *history) releaseDeferred() {
-	deferred := h.deferred
-	h.deferred = nil
+func (s *viewSync) releaseDeferred() {
+	deferred := s.deferred
+	s.deferred = nil
 	for _, waiting := range deferred {
-		h.listener.HandleEnvelope(waiting.from, waiting.envelope)
+		s.listener.HandleEnvelope(waiting.from, waiting.envelope)
 	}
 }
 
 // observeEpoch follows a message that was handled without its view. The leader's next round brings a direct successor.
-func (h *history) observeEpoch(source *model.Peer, epoch model.Epoch) {
-	if epoch > h.getEpoch()+1 || epoch > h.getEpoch() && !h.env.HasQuorum() {
-		h.scheduleFetch(source, epoch)
+func (s *viewSync) observeEpoch(source *model.Peer, epoch model.Epoch) {
+	if epoch > s.getEpoch()+1 || epoch > s.getEpoch() && !s.env.HasQuorum() {
+		s.scheduleFetch(source, epoch)
 	}
 }
 
-func (h *history) scheduleFetch(source *model.Peer, epoch model.Epoch) {
-	h.sources = slices.DeleteFunc(h.sources, func(known viewSource) bool { return known.peer.Device == source.Device })
-	if len(h.sources) == maxViewSources {
-		h.sources = slices.Delete(h.sources, 0, 1)
+func (s *viewSync) scheduleFetch(source *model.Peer, epoch model.Epoch) {
+	s.sources = slices.DeleteFunc(s.sources, func(known viewSource) bool { return known.peer.Device == source.Device })
+	if len(s.sources) == maxViewSources {
+		s.sources = slices.Delete(s.sources, 0, 1)
 	}
-	h.sources = append(h.sources, viewSource{source, epoch})
-	if h.fetchTimer.IsRunning() {
+	s.sources = append(s.sources, viewSource{source, epoch})
+	if s.fetchTimer.IsRunning() {
 		return
 	}
 	delay := time.Duration(0)
-	if h.env.IsSealed && epoch == h.getEpoch()+1 {
+	if s.env.IsSealed && epoch == s.getEpoch()+1 {
 		// The decision is probably on its way down the tree.
-		delay = h.env.RoundTrip.GetMean() / 2
+		delay = s.env.RoundTrip.GetMean() / 2
 	}
-	h.env.StartTimer(&h.fetchTimer, delay, h.fetchViews)
+	s.env.StartTimer(&s.fetchTimer, delay, s.fetchViews)
 }
 
-func (h *history) fetchViews() {
+func (s *viewSync) fetchViews() {
 	const maxFetchAttempts = 4
-	if len(h.sources) == 0 || h.fetchCount == maxFetchAttempts {
-		h.fetchCount, h.deferred = 0, nil
+	if len(s.sources) == 0 || s.fetchCount == maxFetchAttempts {
+		s.fetchCount, s.deferred = 0, nil
 		return
 	}
-	source, timeout := h.sources[len(h.sources)-1], h.env.RoundTrip.GetBackoff(h.fetchCount)
-	if h.env.View == nil {
+	source, timeout := s.sources[len(s.sources)-1], s.env.RoundTrip.GetBackoff(s.fetchCount)
+	if s.env.View == nil {
 		// The source ignores a repeated request while its transfer runs.
 		timeout = max(timeout, snapshotTimeout)
-	} else if source.epoch-h.getEpoch() > model.Epoch(h.env.Tuning.ViewHistoryLength) {
-		timeout = max(timeout, snapshotTimeout<<h.fetchCount)
+	} else if source.epoch-s.getEpoch() > model.Epoch(s.env.Tuning.ViewHistoryLength) {
+		timeout = max(timeout, snapshotTimeout<<s.fetchCount)
 	}
-	if h.fetchCount == 0 && !h.env.IsMember {
+	if s.fetchCount == 0 && !s.env.IsMember {
 		// A member hears of a view from its relay, which is near. A joiner may have heard from any site.
-		if neighbour := h.joiner.findNeighbour(); neighbour != nil {
+		if neighbour := s.joiner.findNeighbour(); neighbour != nil {
 			source.peer = &neighbour.Peer
 		}
 	}
-	h.fetchCount++
-	h.env.Send(source.peer, &wire.ViewRequest{})
-	h.env.StartTimer(&h.fetchTimer, timeout, h.fetchViews)
+	s.fetchCount++
+	s.env.Send(source.peer, &wire.ViewRequest{})
+	s.env.StartTimer(&s.fetchTimer, timeout, s.fetchViews)
 }
 
 // acknowledgeTransfer ends the viewTransfer of source. If senderEpoch is still ahead, the next fetch does.
-func (h *history) acknowledgeTransfer(source *model.Peer, senderEpoch model.Epoch) {
-	if h.env.SelfIndex < 0 && senderEpoch <= h.getEpoch() {
-		h.env.Send(source, &wire.ViewRequest{})
+func (s *viewSync) acknowledgeTransfer(source *model.Peer, senderEpoch model.Epoch) {
+	if s.env.SelfIndex < 0 && senderEpoch <= s.getEpoch() {
+		s.env.Send(source, &wire.ViewRequest{})
 	}
 }
 
@@ -248,48 +255,48 @@ func computeSnapshotTimeout(memberCount int) time.Duration {
 
 // reserveTransfer reports whether device may get a reply now. Acknowledgements pace the replies
 // to unlisted devices, so their rate follows the path and not the number of requests.
-func (h *history) reserveTransfer(device model.DeviceID, theirEpoch model.Epoch) bool {
-	if _, listed := h.env.View.FindMember(device); listed != nil {
+func (s *viewSync) reserveTransfer(device model.DeviceID, theirEpoch model.Epoch) bool {
+	if _, listed := s.env.View.FindMember(device); listed != nil {
 		return true
 	}
-	h.transfers = slices.DeleteFunc(h.transfers, func(transfer viewTransfer) bool { return transfer.deadline <= h.env.Now() })
-	if len(h.transfers) == maxViewTransfers || slices.ContainsFunc(h.transfers, func(transfer viewTransfer) bool { return transfer.device == device }) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool { return transfer.deadline <= s.env.Now() })
+	if len(s.transfers) == maxViewTransfers || slices.ContainsFunc(s.transfers, func(transfer viewTransfer) bool { return transfer.device == device }) {
 		return false
 	}
-	timeout := computeSnapshotTimeout(len(h.env.View.Members))
-	h.transfers = append(h.transfers, viewTransfer{device, theirEpoch, h.env.Now() + timeout})
+	timeout := computeSnapshotTimeout(len(s.env.View.Members))
+	s.transfers = append(s.transfers, viewTransfer{device, theirEpoch, s.env.Now() + timeout})
 	return true
 }
 
-func (h *history) serveViews(to *model.Peer, theirEpoch model.Epoch) {
-	h.transfers = slices.DeleteFunc(h.transfers, func(transfer viewTransfer) bool {
+func (s *viewSync) serveViews(to *model.Peer, theirEpoch model.Epoch) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool {
 		return transfer.device == to.Device && transfer.epoch != theirEpoch
 	})
-	if theirEpoch >= h.getEpoch() || !h.reserveTransfer(to.Device, theirEpoch) {
+	if theirEpoch >= s.getEpoch() || !s.reserveTransfer(to.Device, theirEpoch) {
 		return
 	}
 	reply := &wire.ViewDecisions{From: theirEpoch}
 	var encoded []byte
-	for epoch := theirEpoch; epoch < h.getEpoch() && len(encoded) < maxDecisionsSize; epoch++ {
-		decision := h.ledger.GetDecision(epoch)
+	for epoch := theirEpoch; epoch < s.getEpoch() && len(encoded) < maxDecisionsSize; epoch++ {
+		decision := s.ledger.GetDecision(epoch)
 		if decision == nil {
-			h.env.Send(to, &wire.ViewSnapshot{Snapshot: h.env.View.MakeSnapshot()})
+			s.env.Send(to, &wire.ViewSnapshot{Snapshot: s.env.View.MakeSnapshot()})
 			return
 		}
 		reply.Decisions, encoded = append(reply.Decisions, decision), wire.DecisionFormat.Append(encoded, decision)
 	}
-	for index, transfer := range h.transfers {
+	for index, transfer := range s.transfers {
 		if transfer.device == to.Device {
 			// The loss of a short reply must not block its receiver for a snapshot's timeout.
-			h.transfers[index].deadline = h.env.Now() + snapshotTimeout + time.Duration(len(encoded))*byteTransferTime
+			s.transfers[index].deadline = s.env.Now() + snapshotTimeout + time.Duration(len(encoded))*byteTransferTime
 		}
 	}
-	h.env.Send(to, reply)
+	s.env.Send(to, reply)
 }
 
 // sendViewHint tells the sender of a round of a closed epoch to fetch views.
-func (h *history) sendViewHint(to *model.Peer) {
-	if h.env.Now()-h.installedAt >= hintDelay {
-		h.env.Send(to, &wire.ViewHint{})
+func (s *viewSync) sendViewHint(to *model.Peer) {
+	if s.env.Now()-s.installedAt >= hintDelay {
+		s.env.Send(to, &wire.ViewHint{})
 	}
 }
