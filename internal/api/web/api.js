@@ -52,8 +52,8 @@ export const requestJson = async (path, options) => (await sendRequest(path, opt
 /** Uses XMLHttpRequest, because fetch reports no upload progress. Only a stall times out, so a slow link loses no upload.
  * @template T @param {string} method @param {string} path @param {Blob} [blob] @param {(fraction: number) => void} [onProgress] @returns {Promise<T>} */
 export async function sendBlob(method, path, blob, onProgress) {
-  // Reading first tells an unreadable file from a lost connection.
-  const body = await blob?.arrayBuffer();
+  // Reading one byte tells an unreadable file from a lost connection. Reading all would copy it through the main thread.
+  await blob?.slice(0, 1).arrayBuffer();
   const request = Object.assign(new XMLHttpRequest(), { responseType: "json" });
   let timer = 0;
   const restartTimer = () => {
@@ -67,7 +67,7 @@ export async function sendBlob(method, path, blob, onProgress) {
   request.open(method, path);
   request.setRequestHeader("Authorization", `Bearer ${getToken()}`);
   restartTimer();
-  request.send(body);
+  request.send(blob && new Blob([blob]));
   await new Promise((resolve) => request.addEventListener("loadend", resolve));
   clearTimeout(timer);
   if (!request.response) throwConnectionError();
