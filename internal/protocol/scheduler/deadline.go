@@ -58,6 +58,5 @@ func (s *Scheduler) wouldMissDeadline(job *model.Job, deadline time.Duration, is
 // isTooLate reports whether, in an overload, a waiting job would miss its deadline even as the next to run.
 func (t *task) isTooLate() bool {
 	s := t.scheduler
-	return t.deadline != 0 && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime() &&
-		(s.executor.isOverloaded() || s.executor.getRunQueueLength() > minRunQueueLimit)
+	return t.deadline != 0 && s.executor.isOverloaded() && s.estimateLateness(t.job, t.deadline, s.executor.estimateFirstFinish()) > s.estimateCommitTime()
 }

@@ -86,9 +86,6 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		}
 		return
 	}
-	if !d.isAccepted && t.scheduler.executor.isOverloaded() {
-		t.scheduler.admission.workersBusyUntil = 0
-	}
 	t.recordUsage()
 	d.isAccepted, d.unansweredCount = true, 0
 	t.scheduler.executor.releaseSavePermit(t)

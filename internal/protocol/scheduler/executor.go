@@ -45,7 +45,7 @@ func (e *executor) hasFreeSlot() bool { return e.slotCount < int(e.env.Self.Work
 func (e *executor) getLoad() wire.Load {
 	return wire.Load{
 		IsAccepting:      e.isAccepting() && e.env.HasMajority() && e.env.Host.HasDiskSpace(),
-		WaitMillis:       uint32(max(e.estimateDispatchWait(), e.estimateUplinkWait(&e.dispatchWindow)).Milliseconds()),
+		WaitMillis:       uint32(max(e.estimateWait(), e.estimateUplinkWait(&e.dispatchWindow)).Milliseconds()),
 		CompiledPrograms: e.compiledPrograms,
 	}
 }
@@ -65,15 +65,6 @@ func (e *executor) estimateWait() time.Duration {
 		return 0
 	}
 	return max(e.estimateDrainTime(e.backlog), e.getBusyTime())
-}
-
-// estimateDispatchWait is estimateWait for another device's job. In an overload the own jobs that it
-// would overtake do not count, because they would keep every less served device out.
-func (e *executor) estimateDispatchWait() time.Duration {
-	if !e.isOverloaded() || e.hasFreeSlot() {
-		return e.estimateWait()
-	}
-	return max(e.estimateFirstFinish()+e.estimateQueueTime(0, false), e.getBusyTime())
 }
 
 // estimateOwnWait returns the time until the waiting jobs that this device admitted have run.

@@ -107,11 +107,7 @@ func (t *task) isFetching() bool { return t.cancelFetch != nil }
 func (e *executor) reserve(t *task) {
 	if t.slot.state == slotNone && t.outcome == nil {
 		t.saving.cancelDeferral() // Without a slot it was not queued for a permit.
-		wait := e.estimateWait()
-		if t.role == roleRemoteWorker {
-			wait = e.estimateDispatchWait()
-		}
-		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + wait}
+		t.slot = slot{state: slotReserved, expectedTime: e.estimateRunTime(t.job), startsAt: e.env.Now() + e.estimateWait()}
 		t.recordUsage()
 		if e.slotCount == 0 {
 			e.env.Host.PreloadProgram(t.job.Spec.Program) // during the round trip of the lease
