@@ -59,7 +59,7 @@ func (s *Scheduler) CheckAccounting() error {
 		}
 	}
 	actual := accounts{
-		e.permits.count, e.slotCount, s.congestion.jobCount, s.recoveryCount, s.taskInputSize,
+		e.permits.count, e.slotCount, s.concurrency.jobCount, s.recoveryCount, s.taskInputSize,
 		e.ownWindow.proposalCount + e.dispatchWindow.proposalCount,
 		e.ownWindow.proposalSize + e.ownWindow.waitingSize + e.dispatchWindow.proposalSize + e.dispatchWindow.waitingSize,
 		e.backlog, e.ownBacklog,

@@ -50,7 +50,7 @@ func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoi
 		s.executor.recordOverload()
 	case !s.canSaveInTime(job, choice):
 		reason = model.RefusalUploadBacklog
-	case s.congestion.isAtLimit(s.congestion.jobCount):
+	case s.concurrency.isAtLimit(s.concurrency.jobCount):
 		reason = model.RefusalConcurrencyLimit
 	case !s.register.Congestion.AdmitRequest():
 		reason = model.RefusalRateLimit
@@ -62,7 +62,7 @@ func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoi
 func (s *Scheduler) admitRead(key model.JobKey) model.RefusalReason {
 	switch {
 	case s.waiters[key] != nil:
-	case s.congestion.checkCongestion() && s.register.GetReadCount() >= s.congestion.limit:
+	case s.concurrency.checkCongestion() && s.register.GetReadCount() >= s.concurrency.limit:
 		return model.RefusalConcurrencyLimit
 	case !s.register.Congestion.AdmitRequest():
 		return model.RefusalRateLimit
@@ -174,6 +174,6 @@ func (t *task) leaveAdmission() {
 	if t.isAdmitted {
 		t.isAdmitted = false
 		t.scheduler.admission.unsavedSize -= int64(t.admittedSize)
-		t.scheduler.congestion.finishJob()
+		t.scheduler.concurrency.finishJob()
 	}
 }

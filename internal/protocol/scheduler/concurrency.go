@@ -65,7 +65,7 @@ func (c *concurrencyLimiter) checkCongestion() bool {
 
 // GetJobLimit returns the number of unsaved jobs to which congestion limits this device, or 0 without a limit.
 func (s *Scheduler) GetJobLimit() int {
-	c := &s.congestion
+	c := &s.concurrency
 	if c.limit == maxAdmissionLimit || s.env.Now()-c.lastCutAt > congestionWindow {
 		return 0
 	}

@@ -43,7 +43,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.addClient(key, c, wait, timeout)
 		t := s.addTask(key, job, roleSubmitter)
 		t.owner, t.isAdmitted, t.deadline = c, true, deadline
-		s.congestion.startJob()
+		s.concurrency.startJob()
 		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)
 		t.assignWorker(choice)
@@ -86,14 +86,14 @@ func (s *Scheduler) answerLocally(key model.JobKey, c *client) bool {
 
 // lookUpWithoutMajority briefly looks for a committed record, which is the only answer that needs no majority.
 func (s *Scheduler) lookUpWithoutMajority(key model.JobKey, c *client) {
-	if !s.congestion.takeLookupToken() {
+	if !s.concurrency.takeLookupToken() {
 		s.refuseClient(c, s.getUnavailableCause())
 		return
 	}
 	done := c.done
 	c.done = func(answer model.Answer) {
 		if answer.State != model.StateUnavailable {
-			s.congestion.returnLookupToken()
+			s.concurrency.returnLookupToken()
 		}
 		done(answer)
 	}

@@ -26,11 +26,11 @@ type Scheduler struct {
 	compilations []*compilation
 	timings      []timing // oldest first
 
-	executor   executor
-	workers    workerTable
-	admission  admission
-	congestion concurrencyLimiter
-	uploads    uploadQueue
+	executor    executor
+	workers     workerTable
+	admission   admission
+	concurrency concurrencyLimiter
+	uploads     uploadQueue
 }
 
 // New returns an idle scheduler.
@@ -41,8 +41,8 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 			env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()),
 			runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32),
 		},
-		congestion: makeConcurrencyLimiter(env, jobs),
-		uploads:    uploadQueue{env: env, byteTime: machine.ByteTransferTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
+		concurrency: makeConcurrencyLimiter(env, jobs),
+		uploads:     uploadQueue{env: env, byteTime: machine.ByteTransferTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
 	}
 	s.workers = workerTable{env: env, executor: &s.executor}
 	return s

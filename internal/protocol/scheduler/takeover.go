@@ -17,7 +17,7 @@ const (
 
 // OnLeaseLapsed takes over a job whose record this device holds.
 func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
-	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || s.congestion.isAtLimit(s.recoveryCount) || !s.env.HasMajority() {
+	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || s.concurrency.isAtLimit(s.recoveryCount) || !s.env.HasMajority() {
 		return
 	}
 	t := s.addTask(key, &record.Job, roleTakeover)

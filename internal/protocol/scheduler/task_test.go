@@ -90,7 +90,7 @@ func TestInputsOfTasksAreBounded(t *testing.T) {
 func TestTakeoverLimitIsLiftedWithoutClients(t *testing.T) {
 	const jobCount = 3
 	s, driver := makeScheduler(model.Member{})
-	s.congestion.limit = 1 // as after an overload
+	s.concurrency.limit = 1 // as after an overload
 	driver.now += 2 * congestionWindow
 	for index := range byte(jobCount) {
 		s.OnLeaseLapsed(model.JobKey{index}, &model.Record{})
