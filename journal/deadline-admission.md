@@ -49,7 +49,7 @@ The other load varied between the phases of a run, so these ratios are rough.
 ## Wrong guesses
 
 - **A free slot can always take a job.** Where workers share cores, fewer runs at once are each faster at the same total rate. So a worker whose runs are late pauses. Equal pauses failed, because all workers then start together again: with runs of 4.5 s, random pauses raised 59% to 78% at the same mean. An integrating controller (last pause plus lateness) gave 69 to 81% and needs more state. Runs of 6 s reach only 35 to 50% with either. If other programs cause the slowdown, the pause gives them the cores and gains nothing.
-- **Deadlines alone are fair.** They left a device without workers 3 to 5% of the mean, since a worker's own clients fill each free position first. Comparing shares alone gave it 0%, because the worker's own queue exceeded the 2 s that a dispatched job may join. An overloaded worker now reports the wait of the dispatched queue.
+- **Deadlines alone are fair.** They left a device without workers 3 to 5% of the mean, since a worker's own clients fill each free position first. Comparing shares alone gave it 0%, because the worker's own queue exceeded the 2 s that a dispatched job may join. An overloaded worker then reported the wait of the dispatched queue, until [that stopped mattering](admission-policy.md#the-parts-of-each-control).
 - **A queued unsaved job can stay where it is.** Saved ones move to a worker that becomes free. Without that, one busy submitter at 70% utilization, with jobs of 50 ms to 4 s and `wait=10s`, had 8.4% refused in place of 3.8%. Now it is 5.0% (6.0% against 3.9% with `wait=5s`), over 40 seeds. That is what the deadline costs below the capacity.
 
 ## A slow processor
@@ -85,7 +85,7 @@ With batches of 256, a device of normal speed is often the least served one, and
 
 The simulator only models the loop. Eight real nodes, one of them at a lower priority, varied too much on the loaded machine to show a difference.
 
-## 1,000 processes still miss the target
+## 1,000 processes
 
 `ceres chaos retry-storm --nodes 1000 --data-dir /dev/shm` at `df20524`, on an otherwise idle 32-core virtual machine:
 
@@ -97,3 +97,21 @@ The simulator only models the loop. Eight real nodes, one of them at a lower pri
 | Time to drain the saved jobs, s | 3.6, 1.4, 3.5 |
 
 No healthy device was evicted, latency was normal as soon as the overload ended, and the checker found no violation. In the first run it could not check P4 for 18 jobs, which were first seen committed after their deadline. With fewer than 0.2 outcomes per device, the least served one got none.
+
+### Pacing by the host's run queue
+
+A worker learnt of competition only when a run ended, and by then all 1,000 had started. It now reads the number of runnable threads per core. From 6 to 12 of them, its pause after a long run grows from 0 to 16 s. All nodes of a host compute the same pause, so they take turns.
+
+The same command, alternated with `2cf60da` on an idle machine, in two series:
+
+| Version | Outcomes within 4 s, % of the peak | Least served device, % of the mean |
+| --- | --- | --- |
+| `2cf60da` | 0, 0, 29 and 0, 2, 17 | 0 in all |
+| The run queue (`aa77278`), with a sampler of CPU time beside it | 98, 106, 93 | 0, 62, 60 |
+| Also: the pause after a run whose client has gone counts from the run's start | 105, 92, 113 | 60, 58, 54 |
+
+The run queue stayed near 9 per core, and most outcomes took 1 to 2 s. In the run that missed, 2 devices had no outcome and 19 jobs timed out. I took the timeouts for the cause and added the last rule. Three runs cannot prove its gain, and the simulator, whose runs are never that uneven, shows none.
+
+The fairness figure is coarse: the mean is 1.4 to 1.8 outcomes per device, and the least served device has one. Above 200 jobs/s every device would need two. Values above 100% mean that the closed loop which measures the peak is itself up to 13% below the capacity.
+
+Other programs' threads hurt. On a machine with heavy and changing other load, single runs gave 32 and 68%. There, a pause that starts at 3 threads per core, and ignores the runs' own slowdown, gave 93 and 140% of an earlier peak. I left it at 6, because a device that merely has other work would then refuse jobs.

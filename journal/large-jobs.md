@@ -28,3 +28,7 @@ A fixed number of upload slots in the API was rejected: a few slow phones would 
 - Up to 13 workers then queued at the submitter, which took up to 7 s.
 
 I guessed that the last was the cause, and let a queued receiver move to any holder with a free slot. The submitter then sent 4 to 5 copies instead of 4 to 13, but the burst took 14, 17 and 27 s, so the change was dropped. The bottleneck is the order on the submitter's uplink: jobs of a program should wait until one of them is saved. That was not built.
+
+## Outliers of the benchmarks
+
+Of 27 jobs that copy 8 MiB to their output on 30 nodes, most were saved in 4.7 to 5.2 s, and two in 8.6 and 8.8 s. In two of six bursts of 200 such inputs, 19 and 44 submissions were refused and repeated.
