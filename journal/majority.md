@@ -87,6 +87,8 @@ F was at first the peak of the present members. A replacement that joined before
 
 The first form of that rule never admitted the last joiner in 3% of the random seeds. A small mesh ended its heartbeats at the quorum, so someone always looked silent, and the joiner's backoff let its request expire before the timeout. The heartbeat now waits for all members, and an expired request keeps its age.
 
+A joiner that had failed since its request still counted beside its replacement (seed 7501629, where three of five devices then had no majority). Its admission cleared its silence, but the replacement's wait went on. Each admission of a process now restarts the waits. `single-contact` formed 1,000 devices in 31.7 s with and without that, on one seed. Comparing addresses was the other option, and would miss a replacement on other hardware.
+
 ### A resize that answered too early
 
 `ceres resize` ended with the first view in which the field size did not exceed the present members. Another leader's view could satisfy that without any resize. The command then reported success with the old size, and its own ballot was decided later, when no operator expected it (seed 950133977). Withdrawing the ballot is impossible once a member has accepted it. The command now ends only with a decision that made a resize, which closes the epoch of every earlier ballot. After a timeout it may still take effect, as its error says.

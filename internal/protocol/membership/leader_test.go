@@ -65,3 +65,28 @@ func TestV5RestartedVotesNeedALargerQuorum(t *testing.T) {
 		}
 	}
 }
+
+// Member 4 restarts and fails. Its request arrives late, while its replacement waits for its eviction.
+func TestV6FailedJoinerAndItsReplacementCountOnce(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	failed, replacement := *s.Env.View.Members[4], &model.Member{Peer: model.Peer{Device: model.DeviceID{0xff, 0xff}, Incarnation: 1}}
+	failed.Incarnation++
+	requestJoin := func(join *wire.Join) {
+		s.Deliver(&join.Member.Peer, wire.Envelope{Epoch: s.Env.View.Epoch, BranchHash: s.Env.View.GetBranchHash(), Message: join})
+	}
+	round := s.awaitRound()
+	startTime := s.Now()
+	for !s.Env.View.ListsProcess(&replacement.Peer) && s.Now()-startTime < 4*s.Env.Tuning.EvictionTimeout {
+		requestJoin(&wire.Join{Member: replacement})
+		if s.Env.View.Epoch == machinetest.Epoch && s.Now()-startTime > s.Env.Tuning.EvictionTimeout/2 {
+			requestJoin(&wire.Join{Member: &failed, Replaces: 1})
+		}
+		round = s.grantRound(round, wire.Findings{}, 1, 2, 3)
+		if round == nil {
+			round = s.awaitRound()
+		}
+	}
+	if view := s.Env.View; !view.ListsProcess(&replacement.Peer) || view.FieldSize != 5 {
+		t.Errorf("view %d has %d members and field size %d; expected the replacement, and 5", view.Epoch, len(view.Members), view.FieldSize)
+	}
+}
