@@ -149,3 +149,15 @@ A sender would need quadratic time to read all of a site's deliveries, so it sto
 - On a day that began under an earlier release, each node lists the day once before its first sheet. A request about a job with its own ID takes a listing too.
 - Every sum transfers the outputs of the previous day, and of all `tally` jobs whose IDs name no day.
 - The sum of 100,000 sheets was measured without link delay, and without a previous day.
+
+## Timings on a loaded machine
+
+Three nodes with two workers each and a RAM disk, on a 32-core AMD EPYC virtual machine with a load average of 45 to 55 from other work. Each sheet has 40 rows for one of 300 sites, and batches are deliveries. Commands are timed from start to exit, in at least three runs.
+
+| | 1 sheet | 1,000 | 100,000 |
+| --- | --- | --- | --- |
+| `ceres submit tally` | 0.03–0.07 s | 2.6–3.1 s | 555 s, in one run at twice that load |
+| `ceres sum` | 0.06–0.11 s for 12 | 0.3 s | 12–15 s, and up to 510 MiB on the node |
+| On field links: `submit`; `correct`; `sum` of 20 | 0.47–0.51 s; 1.1 s; 0.9 s | | |
+
+A sum also lists the previous day, and receives each output from up to 7 devices, so run it on a laptop with a good link.

@@ -28,3 +28,13 @@ A full decode of 12 megapixels needs 18 MB, so the decoder keeps only block mean
 The first saturates because a plain gradient has energy at every odd frequency. A 20-pixel motion blur scores 0.45 to 0.67. The threshold was chosen on the same four photos, and the water colours are not fitted to any data.
 
 Dropping `fmt` and `encoding/json` cut the module from 3.13 MB to 2.35 MB, which raises the largest photo from 5.3 MB to 6.0 MB. One of the four, at 6.3 MB, still does not fit.
+
+## A line counter in three languages
+
+The programs of [writing-jobs.md](../docs/writing-jobs.md), in three runs of `ceres check` on 4.8 MB, on a shared AMD EPYC virtual machine:
+
+| Compiler | Module | CPU time | Memory |
+| --- | --- | --- | --- |
+| Go 1.26 | 2.6 MB | 50 to 104 ms | 2.9 MiB |
+| Rust 1.63 | 73 KB | 35 to 69 ms | 1.1 MiB |
+| clang 14 | 19 KB | 30 to 31 ms | 128 KiB |

@@ -56,6 +56,16 @@ Escaping an ID reversibly can triple its 256 bytes, and needs rules for case, no
 
 ## From the mesh
 
-A listing omits stderr, the worker and the execution ID, so each job is read once more, and both sources write identical lines. That makes the mesh about three times slower than the directories ([timings](../docs/export.md#timings)). Following repeats the listing, because the protocol has no feed of commits. A feed would be cheaper on a large history.
+A listing omits stderr, the worker and the execution ID, so each job is read once more, and both sources write identical lines. That makes the mesh about three times slower than the directories ([timings](#timings-of-the-command)). Following repeats the listing, because the protocol has no feed of commits. A feed would be cheaper on a large history.
 
 100,000 outputs took 27 s in one run to a virtual disk, and 4.3 to 4.9 s to a RAM disk, because each file is synced.
+
+## Timings of the command
+
+Three runs of the command, with three nodes, a RAM disk and `GOMAXPROCS=3`, on a shared 32-core AMD EPYC virtual machine. On a disk, each file also costs a sync.
+
+| Jobs | From the mesh | From three directories |
+| --- | --- | --- |
+| 100 of 300 bytes | 0.08–0.10 s | 0.16–0.17 s |
+| 20 of 8 MB | 0.21–0.23 s | 0.21–0.25 s |
+| 100,000 of 300 bytes | 11 s | 4.7–6.1 s |

@@ -44,3 +44,15 @@ The page first used plain HTTP, because a phone without internet access cannot v
 | A second listener, `--web`, with a self-signed certificate | One browser warning per phone. |
 
 The last was chosen. It defeats a listener outright, and an active outsider if the user compares the fingerprint.
+
+## Timings of the clients
+
+Three nodes on a shared 32-core AMD EPYC virtual machine, with a RAM disk and no link delay. The job is `tally` (4 MB) on its sample. Ranges cover three or four runs, each the median of 50 requests, or one job whose program is uploaded and compiled first.
+
+| Interface | Status | Read an output | Run, hot program | Run, cold program |
+| --- | --- | --- | --- | --- |
+| Go | 0.2 ms | 0.2 ms | 5.3–6.4 ms | 1.0–1.5 s |
+| Python | 0.4–0.5 ms | 0.4 ms | 4.3–4.9 ms | |
+| The web page's requests over HTTPS, with the module in each | 0.6–0.9 ms | 0.5–0.6 ms | 34–43 ms | 0.9–1.6 s |
+
+From Python, a job that echoes 8 MB takes 0.21–0.25 s, also over HTTPS, and `run_jobs` takes 6.7–7.5 s for 10,000 small jobs.

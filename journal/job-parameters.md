@@ -28,3 +28,16 @@ Names are logs of jobs, whose values are their arguments, so a value is readable
 As an extension, a device ID and a time would add 24 bytes to each Accept. As flags beside the ID's length, with the device omitted if it sends the envelope, they add 5, and 21 to a stored record.
 
 A proposer that repeats a `Done` kept its own copy of the job, because only that has the input. With origins, two committed copies then differed. It now takes the origin of the `Done`. The simulator's check `second-origin` failed on 3 of the first 270 seeds without that rule, when every run had origins. Only runs that encode messages have them: with 5 more bytes, `TestGradualOverloadIsLimited` failed on 2 of 24 seeds, one of them its own, and on 1 of 24 without.
+
+## Timings on a loaded machine
+
+Medians of 3 to 7 requests, on `ceres cluster --nodes 12` with a RAM disk on a busy 32-core AMD EPYC virtual machine. `field` links have 50 ms round trips.
+
+| Map | Link | Publish: HTTP, command | Route: HTTP, command | Route with the map as its input |
+| --- | --- | --- | --- | --- |
+| 4 KB | none | 13, 58 ms | 23, 143 ms | 31 ms |
+| 4 KB | `field` | 0.62, 0.73 s | 0.27, 0.38 s | 0.14 s |
+| 3.8 MB | none | 0.11, 0.21 s | 1.3, 2.2 s | 1.3 s |
+| 3.8 MB | `field` | 1.1, 1.2 s | 2.1, 1.8 s | 1.6 s |
+
+Names cost two round trips. `route` itself takes 1.2 to 2.2 s on the large map. A device fetches a file once, and caches it like a program.

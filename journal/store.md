@@ -66,3 +66,12 @@ A test of damage earlier in the log failed at first: a new database creates its 
 ## A full disk hung the start
 
 A node restarted on a full tmpfs never came up and ignored SIGTERM. `pebble.Open` flushes the replayed log before it returns, and retries a failed flush at once and forever; a commit in a write stall waits for the same flush. Both calls now run on another goroutine, and the store gives up on them one second after pebble reports a background error.
+
+## Costs of the store
+
+`TMPDIR=/dev/shm GOMAXPROCS=1 go test -run '^$' -bench . ./internal/node/store`, with a RAM disk, on 5 cores of a shared 32-core AMD EPYC virtual machine. Ranges of three runs:
+
+| Operation | Time |
+| --- | --- |
+| Lookup of an absent key among 90,000 records, 1 or 16 lookups per commit | 2.7 or 1.8–1.9 µs |
+| Lookup plus synced 300-byte write, compactions included, 1 or 16 writes per sync | 13–16 or 7.9–10.8 µs |

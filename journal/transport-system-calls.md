@@ -43,3 +43,24 @@ The rate queue is simulated lazily at each arrival, so it adds no wake-ups of it
 `UDP_SEGMENT` and `UDP_GRO`. Bulk data moves at 125 MB/s with both ends on one core, about half of that time in system calls, so they could at most double it on a fast LAN. They would gain nothing at 20 Mbit/s, where datagrams leave one or two at a time.
 
 The priority of DSCP-marked datagrams in a real qdisc was not measured, because the test kernel has no `prio` qdisc. A test checks only that the mark arrives.
+
+## Costs of the transport
+
+On 5 cores of a shared 32-core AMD EPYC virtual machine, over loopback, with both ends in one process and `GOMAXPROCS=1`. Ranges of three runs:
+
+```sh
+go test -run '^$' -bench 'Requests|FirstContact|SetMembers|Handshake' -cpu 1 -count 3 ./internal/node/transport
+```
+
+| Operation | Time | Allocations |
+| --- | --- | --- |
+| 200-byte request and its reply | 17–18 µs | 0 |
+| The same, 32 in a batch | 1.8–2.0 µs | 0 |
+| 1,100-byte request and its reply, 32 in a batch | 6.4–7.6 µs | 0 |
+| 16 KiB request and its reply | 115–127 µs | 4 |
+| 1 MiB request and its reply | 6.9–7.7 ms | 8 |
+| First contact with a member, one end | 48–50 µs | 850–880 bytes retained |
+| Handshake, both ends | 347–376 µs | |
+| Installing a view of 4,000 members | 0.15–0.19 µs | |
+
+An 8 KiB message on the link above arrives in 33 ms (p50), 34 ms (p95) and 102 to 106 ms (p99): `go test -run '^$' -bench FieldLink -benchtime 1500x ./internal/node/transport`.

@@ -66,3 +66,12 @@ A stall is measured below TLS, as time blocked in reads of a body or in writes, 
 ## Crashes under systemd
 
 The unit treated exit code 2 as final, and the Go runtime uses it for a panic. `GOTRACEBACK=crash` would end with a signal instead, and leave core files that hold the keys. The unit now restarts after every exit. A missing invite then repeats in the log every 2 s, and the node joins as soon as the file is there.
+
+## The shares of the limit of open files
+
+| Limit of open files | Workers, at most | API connections |
+| --- | --- | --- |
+| 256 | 8 | 48 |
+| 1,024 | 32 | 192 |
+| 4,096 | 128 | 1,536 |
+| 6,000 or more | A 32nd of the limit | 2,304 |

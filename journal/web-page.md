@@ -30,3 +30,14 @@ The overview of 4,000 members and 5,000 departures took 1.6 ms and 5 kB, before 
 The output of `route` has no roads, and adding them would put a map into every outcome. The page therefore parses the maps itself, and fetches published ones by the digests in the job's spec. It recognizes fewer markings than `route` does, which affects only the drawing. Of 8 s for a 3.7 MB map, about 5 s are spent in the browser; the parsed maps of the last route are kept.
 
 A route that omits a flood layer is unsafe. So published maps are selected by default, the list is read again on submission, and a result names each map whose latest version it did not use.
+
+## Timings on a loaded machine
+
+Three nodes with two workers each, on a shared 32-core AMD EPYC with a load average of 50 to 125. Chromium is slowed four times, and uses HTTPS on loopback. Times run from the tap to the result, in three runs of `go test ./cmd/ceres -run TestWebPageTimings -time-page -v`.
+
+| Action | Small | Large |
+| --- | --- | --- |
+| Sheets | One: 0.2–0.4 s | 10,000 totals: 0.9–1.3 s; 500 sheets: 20–23 s |
+| The day's sum | 0.1–0.2 s | Those 502 sheets: 0.6–0.8 s |
+| Photos | 640 × 480: 0.5–0.6 s | 6.8 MB: 1.2–1.5 s; 20 of them: 8.5–9.7 s |
+| A route | 2 kB: 0.5 s | 3.7 MB: 7.4–9.4 s; published: 6.7–9.3 s, then 3.3–4.3 s |

@@ -1,4 +1,3 @@
-// Package export writes a mesh's outcomes to ordinary files, and reads them from data directories without a majority.
 package export
 
 import (

@@ -1,13 +1,3 @@
-// Package sheet counts stock sheets by one rule: a site has one sheet a day,
-// unless a person has said that another one adds to it.
-//
-// A sheet is a job of the built-in tally. Everything else is a record: a job that
-// copies a short text, and so a value that is written once. The records NAME0,
-// NAME1, ... form an append-only log, and each sheet has a log of its decisions.
-//
-// [Records.Resolve] is the pure function from jobs and records to states. A sum gives
-// it a listing, and a request about one sheet the part that this sheet's state depends on.
-// A request that fails halfway leaves a question or nothing, and any node can repeat it.
 package sheet
 
 import (

@@ -1,9 +1,3 @@
-// Package discovery finds devices of one mesh on the local links, with
-// multicast DNS (RFC 6762) and a DNS-SD subtype (RFC 6763) for each mesh.
-//
-// What it finds is an unauthenticated address; the transport's handshake decides
-// whether the device there is admitted. A mesh in which every device is
-// connected sends nothing.
 package discovery
 
 import (

@@ -1,8 +1,3 @@
-// Package identity creates, stores and verifies the keys of a mesh.
-//
-// The administrator key signs one invite key per generation, and an invite key
-// signs device keys. The resulting certificate proves admission, so a device
-// that has joined does not keep the invite.
 package identity
 
 import (

@@ -1,8 +1,3 @@
-// Package reachability checks this device's direct paths to its peers. Rounds travel through
-// relays in small datagrams, so being a member proves little about the paths that jobs need.
-//
-// A healthy device sends one probe in each interval. Only if that fails, or its
-// traffic looks wrong, does it survey a sample of its peers.
 package reachability
 
 import (

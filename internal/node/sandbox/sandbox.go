@@ -1,13 +1,3 @@
-// Package sandbox runs WASI preview 1 programs under the limits of a job.
-//
-// A guest is never compiled or run in the calling process, because a module of a
-// few bytes can exhaust the compiler's memory and running guest code cannot be
-// preempted. A Pool re-executes the current binary as executor subprocesses and
-// supervises their CPU clocks. The main function of that binary, and TestMain of
-// any test that uses a Pool, must call RunExecutorIfRequested first.
-//
-// A Result without a Doubt is a property of the job and may be committed. An error
-// is a property of this device: the job should run again, preferably elsewhere.
 package sandbox
 
 import (

@@ -1,11 +1,3 @@
-// Package store implements machine.Storage on pebble.
-//
-// Writes collect in a memory buffer. At the end of a step that needs a sync, a
-// background goroutine commits the whole buffer as one synced batch, so the
-// caller never performs a write system call and every step is atomic.
-//
-// The methods of Store are not safe for concurrent use. A read that fails
-// panics with a *FatalError, which unwinds the current step.
 package store
 
 import (

@@ -1,9 +1,3 @@
-// Package transport carries opaque messages between the devices of a mesh, in
-// encrypted, authenticated UDP datagrams on one port.
-//
-// Delivery is unreliable and unordered, and no datagram is accepted twice.
-// Members of the installed view exchange datagrams without a handshake; anyone
-// else first proves a certificate. docs/transport.md describes the wire format.
 package transport
 
 import (
