@@ -9,11 +9,15 @@ import tempfile
 from pathlib import Path
 
 from .checker import Checker, run_checks
+from .crews import Crews
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
 from .recorder import Recorder
 from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
-from .shrink_faults import ShrinkFaultInjector
+from .site_faults import SiteFaultInjector
+from .topology import Topology, summarize_backhauls
+
+COUNTED_MESSAGES = ("PresencePoll", "SitePoll", "WitnessRequest")
 
 
 def read_endpoints(path: Path) -> dict[str, str]:
@@ -23,12 +27,18 @@ def read_endpoints(path: Path) -> dict[str, str]:
     return dict(rows)
 
 
+async def generate_load(crews: Crews, rate: float) -> None:
+    await asyncio.gather(crews.recorder.generate_load(rate), crews.generate_load())
+
+
 async def record_remote(options: argparse.Namespace) -> None:
     recorder = Recorder(read_endpoints(options.endpoints), HistoryWriter(options.history), options.seed)
+    crews = Crews(recorder, options.seed)
+    await crews.publish_first_versions()
     if options.fault_free_duration > 0:
         await recorder.measure_executions(options.rate, options.fault_free_duration)
     print(f"faults may start now, at {get_time():.3f}", file=sys.stderr)
-    load = asyncio.create_task(recorder.generate_load(options.rate))
+    load = asyncio.create_task(generate_load(crews, options.rate))
     deadline = get_time() + options.duration
     while get_time() < deadline:
         await asyncio.sleep(1)
@@ -36,24 +46,32 @@ async def record_remote(options: argparse.Namespace) -> None:
     load.cancel()
     print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
     await recorder.read_back()
+    await crews.read_final_sums()
 
 
 async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
     recorder = Recorder({}, HistoryWriter(options.output / "history.jsonl"), options.seed)
-    mesh = Mesh(options.binary.resolve(), options.nodes, data_directory, options.output, recorder)
+    crews, topology = Crews(recorder, options.seed), Topology(options.nodes, options.sites, options.site_labels)
+    if options.backhaul:
+        topology.create_backhauls(options.backhaul * 1e6)
+    mesh = Mesh(options.binary.resolve(), topology, data_directory, options.output, recorder)
     try:
         start = get_time()
         await mesh.create()
         print(f"{len(recorder.tokens)} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
+        await crews.publish_first_versions()
         await recorder.measure_executions(options.rate, options.fault_free_duration)
-        load = asyncio.create_task(recorder.generate_load(options.rate))
-        injector = ShrinkFaultInjector(mesh, options.seed, options.partition_duration)
+        load = asyncio.create_task(generate_load(crews, options.rate))
+        injector = SiteFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration)
         load.cancel()
         counts = await recorder.count_sent_messages()
-        print(f"the running nodes sent {counts['PresencePoll']} PresencePoll and {counts['WitnessRequest']} WitnessRequest", file=sys.stderr)
+        print(f"the running nodes sent { {name: counts[name] for name in COUNTED_MESSAGES} }", file=sys.stderr)
+        if options.backhaul:
+            print(summarize_backhauls(), file=sys.stderr)
         print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
         await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
+        await crews.read_final_sums()
         await injector.check_no_fork()
         await mesh.stop_nodes(mesh.nodes)
     finally:
@@ -80,6 +98,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--binary", type=Path, required=True, help="the ceres executable")
     local.add_argument("--output", type=Path, required=True, help="a new directory for the history and the logs")
     local.add_argument("--nodes", type=int, default=40, choices=range(5, 1001), metavar="5..1000")
+    local.add_argument("--sites", type=int, default=1, choices=range(1, 49), metavar="1..48", help="sites that are 50 ms apart (default 1)")
+    local.add_argument("--site-labels", action="store_true", help="name the sites with --site, and let them share subnets")
+    local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")
     local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
     local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
     local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")

@@ -2,9 +2,10 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from .crew_checker import Cases, CrewChecker
 from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
 
 COMMIT_DEADLINE_S = 60
@@ -15,14 +16,12 @@ ERROR_CODES = {
     401: {"unauthorized"},
     404: {"not_found"},
     409: {"spec_mismatch"},
-    422: {"program_missing"},
+    422: {"program_missing", "shared_missing"},
     429: {"overloaded"},
     503: {"no_majority", "shard_blocked", "not_member", "timeout", "disk_full", "output_unavailable", "payload_lost", "shutting_down"},
 }
 # A job's state never moves to a lower rank.
 STATE_RANKS = {"not_found": 0, "saved": 1, "committed": 2}
-# A check yields one item per case: None if the promise held, or a description of the violation.
-Cases = Iterator[str | None]
 
 
 class JobHistory:
@@ -51,13 +50,14 @@ def get_state_rank(call: Call) -> int | None:
 def remove_answer(call: Call) -> Call:
     return Call(
         call.operation, call.job_id, call.endpoint, call.start, call.end,
-        submitted_spec=call.submitted_spec, expected_result=call.expected_result,
+        submitted_spec=call.submitted_spec, expected_result=call.expected_result, submitted_file=call.submitted_file,
     )  # fmt: skip
 
 
 class Checker:
     def __init__(self, entries: list[Entry]) -> None:
         self.entries = entries
+        self.crews = CrewChecker(entries)
         self.forks = [entry for entry in entries if isinstance(entry, Fork)]
         self.all_calls = [entry for entry in entries if isinstance(entry, Call)]
         self.void_calls = [call for call in self.all_calls if self.is_void(call)]
@@ -150,6 +150,18 @@ class Checker:
                 call for call in job.acknowledgements if not any(put.start < call.end and call.spec in ("", put.submitted_spec) for put in job.submissions)
             ]
             yield f"{describe_call(invented[0])} before any such submission" if invented else None
+
+    def check_senders(self) -> Cases:
+        for job in self.saved_jobs:
+            origins = {call.origin: call for call in job.commits if call.origin}
+            submissions = {(put.submitted_spec, put.submitted_file) for put in job.submissions}
+            if origins:
+                is_valid = len(origins) == 1 and all((call.spec, call.origin_file) in submissions for call in origins.values())
+                yield None if is_valid else f"{job.job_id!r} has the origins {list(origins)}; expected one, of a submission with its spec"
+
+    def check_shared_files(self) -> Cases:
+        yield from self.crews.check_shared_files()
+        yield from (f"{describe_call(call)} {call.error_message}" for call in self.calls if call.error_code == "shared_missing")
 
     def get_commit_deadline(self, job: JobHistory) -> float:
         """Return the end of the first 60 s after the save in which a majority, with the job's shard, was available."""
@@ -278,6 +290,8 @@ class Checker:
             f"answered in a job stream: {sum(call.is_streamed and call.status > 0 for call in self.all_calls)}",
             f"faults: {dict(Counter(fault.kind for fault in self.faults))}",
             f"complete listings: {sum(isinstance(entry, Listing) for entry in self.entries)}",
+            f"sheets: {dict(Counter(call.state or str(call.status or 'none') for calls in self.crews.calls_by_site.values() for call in calls))}",
+            f"sums: {len(self.crews.sums)}, {sum(total.has_all_shards for total in self.crews.sums)} with all shards",
             f"longest time from save to commit: {max((job.commit_time - job.save_time for job in polled_jobs), default=0):.1f} s",
             f"saved jobs that met a blocked shard, the exception to P4: {sum(job.was_blocked for job in self.saved_jobs)}",
         ]
@@ -317,6 +331,11 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "fork report": Checker.check_fork_reports,
     "fork list": Checker.check_fork_lists,
     "origin": Checker.check_no_invented_jobs,
+    "sender": Checker.check_senders,
+    "shared files": Checker.check_shared_files,
+    "sum totals": lambda checker: checker.crews.check_sums(),
+    "sum questions": lambda checker: checker.crews.check_questions(),
+    "crew minority": lambda checker: checker.crews.check_minority(),
     "listing": Checker.check_listings,
     "description": Checker.check_descriptions,
     "format": Checker.check_format,

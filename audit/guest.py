@@ -2,14 +2,16 @@
 
 import enum
 import hashlib
+import json
 import random
 import struct
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 MODULE = Path(__file__).with_name("guest.wasm").read_bytes()
 TRAP_EXIT_CODE = 134
+PROGRAM_NAME = "job"
 
 
 class Mode(enum.IntEnum):
@@ -21,9 +23,23 @@ class Mode(enum.IntEnum):
     EXCEED_TIME = 5
     EXCEED_MEMORY = 6
     EXCEED_OUTPUT = 7
+    PARAMETERS = 8
 
 
 LIMITS = {Mode.EXCEED_TIME: "time", Mode.EXCEED_MEMORY: "memory", Mode.EXCEED_OUTPUT: "output"}
+
+
+@dataclass(frozen=True)
+class Parameters:
+    arguments: tuple[str, ...] = ()
+    environment: dict[str, str] = field(default_factory=dict)
+    shared_inputs: tuple[bytes, ...] = ()
+
+    def list_shared_digests(self) -> list[str]:
+        return ["sha256:" + compute_sha256(content) for content in self.shared_inputs]
+
+    def list_variables(self) -> list[str]:
+        return [f"{key}={value}" for key, value in sorted(self.environment.items())]
 
 
 @dataclass(frozen=True)
@@ -33,6 +49,7 @@ class Job:
     input: bytes
     spec: str
     expected_result: str
+    parameters: Parameters = field(default_factory=Parameters)
 
 
 def compute_sha256(data: bytes) -> str:
@@ -41,6 +58,11 @@ def compute_sha256(data: bytes) -> str:
 
 def format_spec(program: str, input_size: int, input_sha256: str) -> str:
     return f"{program} {input_size} {input_sha256}"
+
+
+def format_parameters(arguments: list[str], environment: dict[str, str], shared_digests: list[str]) -> str:
+    """Return the suffix of a spec, which is empty without parameters."""
+    return json.dumps([arguments, environment, shared_digests], sort_keys=True) if arguments or environment or shared_digests else ""
 
 
 def format_result(kind: str, limit: str, exit_code: int, output_size: int, output_sha256: str) -> str:
@@ -61,3 +83,12 @@ def create_job(generator: random.Random, mode: Mode, input_size: int, parameter:
         exit_code = {Mode.EXIT: parameter, Mode.TRAP: TRAP_EXIT_CODE}.get(mode, 0)
         result = format_result("result", "", exit_code, len(output), compute_sha256(output))
     return Job(module, program_digest, data, format_spec(program_digest, len(data), compute_sha256(data)), result)
+
+
+def add_parameters(job: Job, parameters: Parameters) -> Job:
+    """Return job with parameters. Its first shared input, or else its own input, must select Mode.PARAMETERS."""
+    stdin = b"".join(parameters.shared_inputs) + job.input
+    strings = "".join(text + "\0" for text in (PROGRAM_NAME, *parameters.arguments, *parameters.list_variables()))
+    output = stdin[:24] + struct.pack("<I", zlib.adler32(stdin)) + strings.encode()
+    spec = job.spec + format_parameters(list(parameters.arguments), parameters.environment, parameters.list_shared_digests())
+    return replace(job, spec=spec, expected_result=format_result("result", "", 0, len(output), compute_sha256(output)), parameters=parameters)

@@ -4,7 +4,11 @@
   (import "wasi_snapshot_preview1" "fd_read" (func $fd_read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $fd_write (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "proc_exit" (func $proc_exit (param i32)))
-  ;; Offsets: 0 is the iovec, 8 the transferred byte count, 64 the input.
+  (import "wasi_snapshot_preview1" "args_sizes_get" (func $args_sizes_get (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "args_get" (func $args_get (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "environ_sizes_get" (func $environ_sizes_get (param i32 i32) (result i32)))
+  (import "wasi_snapshot_preview1" "environ_get" (func $environ_get (param i32 i32) (result i32)))
+  ;; Offsets: 0 is the iovec, 8 the transferred byte count, 16 a string count, 20 a size, 64 the input, 8192 the string pointers.
   (memory (export "memory") 1)
 
   (func $read_input (result i32) (local $size i32)
@@ -55,5 +59,13 @@
     ;; The first 24 input bytes, then the Adler-32 checksum of the whole input.
     (i32.store (i32.const 88) (call $compute_adler32 (local.get $size)))
     (call $write_output (i32.const 28))
+    (if (i32.eq (local.get $mode) (i32.const 8)) ;; PARAMETERS: the arguments, and then the environment
+      (then
+        (drop (call $args_sizes_get (i32.const 16) (i32.const 20)))
+        (drop (call $args_get (i32.const 8192) (i32.const 64)))
+        (call $write_output (i32.load (i32.const 20)))
+        (drop (call $environ_sizes_get (i32.const 16) (i32.const 20)))
+        (drop (call $environ_get (i32.const 8192) (i32.const 64)))
+        (call $write_output (i32.load (i32.const 20)))))
     (if (i32.eq (local.get $mode) (i32.const 3)) (then (call $proc_exit (local.get $parameter)))) ;; EXIT
     (if (i32.eq (local.get $mode) (i32.const 4)) (then unreachable)))) ;; TRAP

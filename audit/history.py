@@ -4,6 +4,7 @@ import json
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import get_args
 
 FORMAT_VERSION = 1
 CLOCK_OFFSET = time.time() - time.monotonic()
@@ -29,6 +30,7 @@ class Call:
     is_streamed: bool = False
     submitted_spec: str = ""
     expected_result: str = ""
+    submitted_file: str = ""
     error_code: str = ""
     error_message: str = ""
     format_error: str = ""
@@ -36,6 +38,8 @@ class Call:
     result: str = ""
     outcome_sha256: str = ""
     execution_id: str = ""
+    origin: str = ""
+    origin_file: str = ""
     cpu_ms: int = 0
     described_state: str = ""
     group: list[str] = field(default_factory=list)
@@ -51,6 +55,51 @@ class Listing:
     end: float
     job_ids: list[str]
     endpoints: list[str] = field(default_factory=list)
+
+
+@dataclass
+class SheetCall:
+    """One POST /v1/sheets with a single row. role is count, rival, delivery or correction."""
+
+    site: str
+    role: str
+    quantity: int
+    endpoint: str
+    start: float
+    end: float = 0
+    status: int = 0
+    state: str = ""
+    sheet_id: str = ""
+    reason: str = ""
+
+
+@dataclass
+class SumCall:
+    """An answer to GET /v1/sum, with the totals by site."""
+
+    endpoint: str
+    start: float
+    end: float
+    totals: dict[str, int]
+    undecided_sites: list[str]
+    has_all_shards: bool
+    is_final: bool
+
+
+@dataclass
+class SharedAccess:
+    """operation is publish, or job for a job on the name. is_correct says whether the answer matches the content of digest."""
+
+    operation: str
+    name: str
+    endpoint: str
+    start: float
+    end: float = 0
+    status: int = 0
+    digest: str = ""
+    version: int = 0
+    error_code: str = ""
+    is_correct: bool = True
 
 
 @dataclass
@@ -95,8 +144,8 @@ class HealthCheck:
     problem: str = ""
 
 
-Entry = Call | Listing | Fault | Fork | ExecutionCount | HealthCheck
-ENTRY_TYPES: dict[str, type[Entry]] = {entry_type.__name__: entry_type for entry_type in (Call, Listing, Fault, Fork, ExecutionCount, HealthCheck)}
+Entry = Call | Listing | SheetCall | SumCall | SharedAccess | Fault | Fork | ExecutionCount | HealthCheck
+ENTRY_TYPES: dict[str, type[Entry]] = {entry_type.__name__: entry_type for entry_type in get_args(Entry)}
 
 
 class HistoryWriter:

@@ -14,8 +14,8 @@ from pathlib import Path
 from .history import HealthCheck, get_time
 from .recorder import Recorder
 from .replies import JSONObject
+from .topology import Topology
 
-FIELD_LINK = "delay=25ms,jitter=5ms,loss=1%,rate=20mbit"
 SLOW_DISK = "sync=20ms,sync-jitter=80ms"
 SLOW_DISK_PERCENT = 15
 MESH_PORT = 17420
@@ -27,6 +27,7 @@ START_BATCH_SIZE = 25
 @dataclass(eq=False)
 class Node:
     index: int
+    site_index: int
     host: str
     data_directory: Path
     process: subprocess.Popen[bytes] | None = None
@@ -35,10 +36,13 @@ class Node:
     is_image: bool = False
     pause_count: int = 0
 
-    @property
-    def emulated_link(self) -> str:
-        has_slow_disk = self.index * SLOW_DISK_PERCENT % 100 < SLOW_DISK_PERCENT
-        return f"{FIELD_LINK},{SLOW_DISK}" if has_slow_disk else FIELD_LINK
+    def list_device_flags(self, topology: Topology) -> list[str]:
+        """Make the devices unequal: a tenth have no worker, and another tenth a slow uplink."""
+        link = [topology.format_link(self.index), "rate=4mbit" if self.index % 10 == 5 else "rate=20mbit"]
+        if self.index * SLOW_DISK_PERCENT % 100 < SLOW_DISK_PERCENT:
+            link.append(SLOW_DISK)
+        labels = [f"--site=camp-{self.site_index}"] if topology.has_labels else []
+        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels]
 
     @property
     def endpoint(self) -> str:
@@ -70,14 +74,14 @@ def pause_processes(nodes: list[Node]) -> Iterator[None]:
 
 
 class Mesh:
-    def __init__(self, binary: Path, node_count: int, directory: Path, log_directory: Path, recorder: Recorder) -> None:
+    def __init__(self, binary: Path, topology: Topology, directory: Path, log_directory: Path, recorder: Recorder) -> None:
         self.binary = binary
         self.directory = directory
         self.log_directory = log_directory
         self.recorder = recorder
-        # The subnet depends on the process ID, so that concurrent audits use different addresses.
-        subnet = f"127.{40 + os.getpid() % 200}"
-        self.nodes = [Node(index, f"{subnet}.{index // 250}.{index % 250 + 1}", directory / f"node-{index}") for index in range(node_count)]
+        self.topology = topology
+        node_count = topology.node_count
+        self.nodes = [Node(index, topology.get_site_index(index), topology.get_host(index), directory / f"node-{index}") for index in range(node_count)]
         # These nodes are backed up while they are the whole mesh, so their backups are a quorum of their view.
         self.founders = self.nodes[: min(3, (node_count - 1) // 2)]
 
@@ -94,8 +98,8 @@ class Mesh:
         command = [
             "nice", "-n", "15", str(self.binary), "node",
             f"--data-dir={node.data_directory}", f"--invite-file={self.directory}/invite",
-            f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery", "--workers=1",
-            f"--emulate-link={node.emulated_link}", f"--compile-cache-dir={self.directory}/compiled",
+            f"--listen={node.mesh_address}", f"--api={node.endpoint}", "--no-discovery",
+            *node.list_device_flags(self.topology), f"--compile-cache-dir={self.directory}/compiled",
             *(["--moved"] if node.is_image else []),
             *(f"--peer={peer.mesh_address}" for peer in random.sample(candidates, min(4, len(candidates)))),
         ]  # fmt: skip

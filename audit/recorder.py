@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import itertools
 import json
 import random
 import re
@@ -10,7 +11,7 @@ from collections.abc import Callable, Coroutine
 from urllib.parse import quote, urlencode
 
 from . import guest
-from .guest import Job, Mode
+from .guest import Job, Mode, Parameters
 from .history import Call, ExecutionCount, HistoryWriter, Listing, get_time
 from .job_stream import JobStream
 from .replies import MAX_INLINE_OUTPUT_SIZE, JSONObject, convert_stream_answer, decode_response, decode_summary
@@ -32,6 +33,11 @@ ODD_ID_SUFFIXES = (
     "/", "//", "/.", "/..", "/../x", "/output", "/description", "%2F", "%", "?wait=1s", "#", " ", "+", "\\", '"outcome":{',
     "\x00", "\n", "\x1b[2J", "a", "A", "\u00e9", "e\u0301", "\u2028", "\ufffd", "\U0001f30a", "<script>",
 )  # fmt: skip
+# These differ, but collide if a node joins, trims, sorts or normalizes them.
+SIMILAR_PARAMETERS = (
+    *(Parameters(arguments) for arguments in [(), ("",), ("", ""), ("ab",), ("a", "b"), ("b", "a"), ("a b",), ("a,b",), ("a=b",), ("\u00e9",), ("e\u0301",)]),
+    *(Parameters((), environment) for environment in [{"a": "b"}, {"a": ""}, {"a": "b=c"}, {"a": "b", "c": "d"}, {"a": "b\nc=d"}]),
+)
 Client = Callable[[str], Coroutine[None, None, None]]
 
 
@@ -44,11 +50,12 @@ class Recorder:
         self.prefix = f"audit/{random.SystemRandom().getrandbits(32):08x}/"
         self.client_count = 0
         self.skipped_client_count = 0
-        self.clients: set[asyncio.Task[None]] = set()
+        self.clients: set[asyncio.Task[object]] = set()
         self.submitters: dict[str, str] = {}
         self.saved_ids: set[str] = set()
         self.large_output_ids: set[str] = set()
         self.recent_jobs: list[tuple[str, Job]] = []
+        self.shared_inputs: list[bytes] = []
         self.streams: dict[str, JobStream] = {}
         self.is_stopping = False
 
@@ -91,7 +98,8 @@ class Recorder:
             self.streams[call.endpoint] = JobStream(call.endpoint, self.tokens[call.endpoint])
         call.is_streamed = True
         encoded_input = base64.b64encode(job.input).decode()
-        request = {"id": call.job_id, "program": job.program_digest, "input": encoded_input, "wait": f"{wait_s}s"}
+        request: JSONObject = {"id": call.job_id, "program": job.program_digest, "input": encoded_input, "wait": f"{wait_s}s", "file": call.submitted_file}
+        request |= {"arguments": job.parameters.arguments, "environment": job.parameters.environment, "shared": job.parameters.list_shared_digests()}
         return self.record_response(call, convert_stream_answer(await self.streams[call.endpoint].submit_job(request, timeout_s)))
 
     def record_response(self, call: Call, response: Response) -> Call:
@@ -111,10 +119,13 @@ class Recorder:
             self.large_output_ids.add(job_id)
         for _ in range(2):
             call = Call("put", job_id, endpoint, get_time(), submitted_spec=job.spec, expected_result=job.expected_result)
+            call.submitted_file = f"{self.generator.getrandbits(32):08x}.bin"
             if is_streamed:
                 await self.record_streamed_call(call, job, wait_s, cancel_delay_s or wait_s + RESPONSE_TIMEOUT_S)
             else:
-                await self.record_call(call, "PUT", f"?program={job.program_digest}&wait={wait_s}s", job.input, wait_s)
+                parameters = {"arg": job.parameters.arguments, "env": job.parameters.list_variables()[::-1], "shared": job.parameters.list_shared_digests()}
+                query = urlencode({"program": job.program_digest, "wait": f"{wait_s}s", "file": call.submitted_file, **parameters}, doseq=True)
+                await self.record_call(call, "PUT", f"?{query}", job.input, wait_s)
             if call.status != 422:
                 break
             await self.send(endpoint, "POST", "/v1/programs", job.module)
@@ -165,6 +176,13 @@ class Recorder:
         submissions = [self.submit_with_retries(job_id, self.choose_job(), wait_s) for wait_s in (0, 0, 10)]
         await asyncio.gather(*submissions)
 
+    async def race_parameters(self, job_id: str) -> None:
+        """Submit one program and input with three choices of arguments, environment and shared inputs."""
+        job = guest.create_job(self.generator, Mode.PARAMETERS, 100)
+        shared = [Parameters(shared_inputs=inputs) for count in (1, 2) for inputs in itertools.product(self.shared_inputs, repeat=count)]
+        choices = self.generator.choices([*SIMILAR_PARAMETERS, *shared, *shared], k=3)
+        await asyncio.gather(*(self.submit_with_retries(job_id, guest.add_parameters(job, choice), wait_s) for choice, wait_s in zip(choices, (0, 0, 10))))
+
     async def read_during_submission(self, job_id: str) -> None:
         async def read_repeatedly(operation: str) -> None:
             for _ in range(4):
@@ -198,8 +216,8 @@ class Recorder:
         self.client_count += 1
         return f"{self.prefix}{self.client_count}-"
 
-    def start_client(self, coroutine: Coroutine[None, None, None]) -> None:
-        def remove_unless_failed(task: asyncio.Task[None]) -> None:
+    def start_client(self, coroutine: Coroutine[None, None, object]) -> None:
+        def remove_unless_failed(task: asyncio.Task[object]) -> None:
             if task.cancelled() or task.exception() is None:
                 self.clients.discard(task)
 
@@ -212,7 +230,7 @@ class Recorder:
         weights: dict[Client, int] = {
             self.submit_and_wait: 38, self.submit_once_and_read: 18, self.submit_and_leave: 2, self.race_inputs: 8,
             self.read_during_submission: 5, self.resubmit: 12, self.read_old_job: 12, self.read_unknown_id: 4,
-            self.submit_odd_ids: 1, self.cancel_and_resubmit: 2,
+            self.submit_odd_ids: 1, self.cancel_and_resubmit: 2, self.race_parameters: 6,
         }  # fmt: skip
         start_time = next_listing_time = get_time()
         while True:

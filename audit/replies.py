@@ -4,7 +4,7 @@ import base64
 import json
 from typing import Any
 
-from .guest import compute_sha256, format_result, format_spec
+from .guest import compute_sha256, format_parameters, format_result, format_spec
 from .history import Call
 from .transport import Response
 
@@ -31,16 +31,23 @@ def convert_stream_answer(line: bytes) -> Response:
     return Response(answer["status"], headers, b"{%s}" % b",".join(members))
 
 
+def decode_result(result: JSONObject) -> str:
+    return format_result(result["kind"], result.get("limit", ""), result["exit_code"], result["output_size"], result["output_sha256"])
+
+
 def decode_summary(call: Call, job: JSONObject, result: JSONObject | None) -> None:
     if job["id"] != call.job_id:
         raise ValueError(f"id is {job['id']!r}")
     if job["state"] != ("committed" if result else "saved"):
         raise ValueError(f"state is {job['state']!r}, and the outcome is {result}")
-    call.spec = format_spec(job["spec"]["program"], job["spec"]["input_size"], job["spec"]["input_sha256"])
+    spec = job["spec"]
+    call.spec = format_spec(spec["program"], spec["input_size"], spec["input_sha256"])
+    call.spec += format_parameters(spec.get("arguments", []), spec.get("environment", {}), [content["digest"] for content in spec.get("shared", [])])
     if not result:
         return
     size, digest = result["output_size"], result["output_sha256"]
-    call.result = format_result(result["kind"], result.get("limit", ""), result["exit_code"], size, digest)
+    call.result = decode_result(result)
+    call.origin, call.origin_file = json.dumps(job.get("origin")), job.get("origin", {}).get("file", "")
     if "output" in result:
         output = base64.b64decode(result["output"], validate=True)
         if (len(output), compute_sha256(output)) != (size, digest):

@@ -6,10 +6,10 @@ import sys
 from collections.abc import Awaitable, Callable
 
 from .history import get_time
-from .shrink_faults import ShrinkFaultInjector
+from .site_faults import SiteFaultInjector
 
 CHURN_ONLY_DURATION_S = 12
-Injection = Callable[[ShrinkFaultInjector], Awaitable[None]]
+Injection = Callable[[SiteFaultInjector], Awaitable[None]]
 # These come last, because every earlier report of a fork is then a violation.
 FORK_INJECTIONS: dict[str, Injection] = {
     "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
@@ -34,10 +34,15 @@ DEFAULT_INJECTIONS: dict[str, Injection] = {
     "damage-outputs": lambda injector: injector.damage_outputs(),
     "leave": lambda injector: injector.leave_mesh(),
     "resize": lambda injector: injector.resize_field(),
+    "site-cut": lambda injector: injector.split_by_site(0.4),
+    "half": lambda injector: injector.split_by_site(0.5),
+    "fading": lambda injector: injector.fade_links(0.3),
     **FORK_INJECTIONS,
 }
 OTHER_INJECTIONS: dict[str, Injection] = {
     "send-only": lambda injector: injector.split_mesh(injector.partition_duration_s, "send-only-partition"),
+    "fading-narrow": lambda injector: injector.fade_links(0.45),
+    "site-loss": lambda injector: injector.destroy_site(),
     "flap": lambda injector: injector.flap_partitions(),
     "kill-majority": lambda injector: injector.restart_together(0.6, signal.SIGKILL),
     "shutdown-all": lambda injector: injector.restart_together(1, signal.SIGTERM),
@@ -47,7 +52,7 @@ OTHER_INJECTIONS: dict[str, Injection] = {
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: ShrinkFaultInjector, names: list[str], duration_s: float) -> None:
+async def run_faults(injector: SiteFaultInjector, names: list[str], duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
     injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
     start = get_time()

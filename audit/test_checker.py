@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from .checker import CHECKS, Checker, run_checks
 from .guest import compute_sha256
-from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
+from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing, SharedAccess, SheetCall, SumCall
 from .replies import JSONObject, convert_stream_answer, decode_response
 from .transport import Response
 
@@ -28,8 +28,22 @@ FORK = Fork(20, 40, ["small"], ["small", "b"], {"small": ["job"]})
 UNLISTED_FORK = replace(FORK, listed_ids={"small": []})
 SECOND_OUTCOME = replace(COMMIT, endpoint="small", start=25, end=26, outcome_sha256="second outcome", execution_id="second run")
 VOID_SAVE = replace(SAVE, endpoint="small", start=25, end=26)
+SHEET = SheetCall("Camp", "count", 1, "a", 10, 11, 200, "counted")
+CORRECTION = replace(SHEET, role="correction", quantity=10, start=12, end=13)
+DELIVERY, RIVAL = replace(SHEET, role="delivery"), replace(SHEET, role="rival")
+SUM = SumCall("b", 200, 201, {"Camp": 1}, [], True, True)
+EMPTY_SUM = replace(SUM, totals={})
+FIRST_VERSION = SharedAccess("publish", "roads", "a", 1, 2, 200, "first", 1)
+SECOND_VERSION = SharedAccess("publish", "roads", "a", 3, 4, 200, "second", 2)
+JOB_ON_NAME = SharedAccess("job", "roads", "b", 5, 6, 200, "first")
 
 VALID_HISTORIES: dict[str, list[Entry]] = {
+    "repeated sheet": [SHEET, SHEET, SUM, replace(EMPTY_SUM, start=10.5), replace(EMPTY_SUM, has_all_shards=False)],
+    "unanswered correction": [SHEET, replace(CORRECTION, state=""), SUM, replace(SUM, totals={"Camp": 10})],
+    "interrupted correction": [SHEET, replace(CORRECTION, state=""), replace(SUM, undecided_sites=["Camp"])],
+    "deliveries": [DELIVERY, replace(DELIVERY, quantity=10, state="queued"), SUM, replace(SUM, totals={"Camp": 11})],
+    "question about rivals": [RIVAL, replace(RIVAL, quantity=10), replace(EMPTY_SUM, undecided_sites=["Camp"])],
+    "job during a publication": [FIRST_VERSION, SECOND_VERSION, replace(JOB_ON_NAME, start=3.5)],
     "stale answers to concurrent reads": [*COMMITTED_JOB, NOT_FOUND, replace(PENDING, start=12.5, end=20)],
     "commit after a refusal": [SUBMISSION, NOT_FOUND, FINAL_READ],
     "mismatch": [*COMMITTED_JOB, MISMATCH],
@@ -103,6 +117,25 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("description", [DESCRIPTION]),
     ("format", [replace(BLOCKED, status=500, error_code="internal")]),
     ("format", [SAVE, replace(FINAL_READ, format_error="no id")]),
+    ("sender", [SAVE, replace(COMMIT, origin="first"), replace(FINAL_READ, origin="second")]),
+    ("sender", [SAVE, replace(FINAL_READ, origin="first", origin_file="unsent")]),
+    ("shared files", [FIRST_VERSION, SECOND_VERSION, JOB_ON_NAME]),
+    ("shared files", [FIRST_VERSION, replace(SECOND_VERSION, version=1)]),
+    ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, is_correct=False)]),
+    ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, name="floods")]),
+    ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, status=422, error_code="shared_missing")]),
+    ("shared files", [replace(SUBMISSION, status=422, error_code="shared_missing")]),
+    ("sum totals", [SHEET, SHEET, replace(SUM, totals={"Camp": 2})]),
+    ("sum totals", [SHEET, EMPTY_SUM]),
+    ("sum totals", [SHEET, CORRECTION, SUM]),
+    ("sum totals", [SHEET, CORRECTION, replace(SUM, totals={"Camp": 11})]),
+    ("sum totals", [RIVAL, replace(RIVAL, quantity=10), replace(SUM, totals={"Camp": 11})]),
+    ("sum totals", [DELIVERY, replace(DELIVERY, quantity=10), SUM]),
+    ("sum totals", [SHEET, replace(SUM, has_all_shards=False)]),
+    ("sum totals", [SUM]),
+    ("sum questions", [SHEET, replace(SUM, undecided_sites=["Camp"])]),
+    ("crew minority", [SHEET, SUM, Fault("partition", 9, 30, ["a"])]),
+    ("crew minority", [FIRST_VERSION, Fault("partition", 0, 30, ["a"])]),
     ("health", [HealthCheck(1, "node", "exited")]),
 ]
 

@@ -1,0 +1,100 @@
+"""Checks the sheets, sums and published files of a history."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .history import Entry, Fault, Fork, SharedAccess, SheetCall, SumCall
+
+# A check yields one item per case: None if the promise held, or a description of the violation.
+Cases = Iterator[str | None]
+
+
+def list_allowed_totals(calls: list[SheetCall], total: SumCall, counted: list[SheetCall]) -> set[int]:
+    """Return the totals that a site may have, given its calls and those that were counted before the sum."""
+    sent = {call.quantity for call in calls if call.start < total.end}
+    required = {call.quantity for call in counted}
+    if calls[0].role == "delivery":
+        optional = sent - required
+        return {sum(required) + quantity for quantity in (0, *optional, sum(optional))}
+    corrections = sent & {call.quantity for call in calls if call.role == "correction"}
+    if not required:
+        return sent | {0}
+    return (required & corrections) or (required | corrections)
+
+
+class CrewChecker:
+    def __init__(self, entries: list[Entry]) -> None:
+        self.forks = [entry for entry in entries if isinstance(entry, Fork)]
+        self.partitions = [entry for entry in entries if isinstance(entry, Fault) and entry.kind.endswith("partition")]
+        self.sums = [entry for entry in entries if isinstance(entry, SumCall)]
+        self.accesses = [entry for entry in entries if isinstance(entry, SharedAccess)]
+        self.calls_by_site: dict[str, list[SheetCall]] = defaultdict(list)
+        for entry in entries:
+            if isinstance(entry, SheetCall):
+                self.calls_by_site[entry.site].append(entry)
+
+    def find_fork(self, call: SheetCall | SumCall | SharedAccess) -> Fork | None:
+        return next((fork for fork in self.forks if fork.includes_answer(call.endpoint, call.start, call.end)), None)
+
+    def get_effect_time(self, call: SheetCall) -> float:
+        """Return when the answer holds for the whole mesh."""
+        fork = self.find_fork(call)
+        return max(call.end, fork.end) if fork else call.end
+
+    def check_sums(self) -> Cases:
+        for total in self.sums:
+            is_binding = total.has_all_shards and not self.find_fork(total)
+            for site in self.calls_by_site.keys() | total.totals.keys():
+                calls = self.calls_by_site.get(site)
+                if not calls:
+                    yield f"the sum at {total.start:.3f} has {site}, which nobody sent"
+                elif min(call.start for call in calls) < total.end:
+                    # A sum that asks a question about a site is incomplete, and says that it may lack that site.
+                    is_settled = is_binding and site not in total.undecided_sites
+                    counted = [call for call in calls if is_settled and call.state == "counted" and self.get_effect_time(call) < total.start]
+                    actual, allowed = total.totals.get(site, 0), list_allowed_totals(calls, total, counted)
+                    yield None if actual in allowed else f"the sum at {total.endpoint}, {total.start:.3f} has {actual} for {site}; expected one of {allowed}"
+        if self.calls_by_site:
+            yield None if any(total.is_final and total.has_all_shards for total in self.sums) else "no final sum has all shards"
+
+    def check_questions(self) -> Cases:
+        """Only rival stock counts may leave a question, or a correction that failed and was not repeated to its end."""
+        for total in self.sums:
+            if total.is_final and total.has_all_shards:
+                for site, calls in self.calls_by_site.items():
+                    states = {call.state for call in calls if call.role == "correction"}
+                    if calls[0].role == "count" and (not states or "counted" in states) and not any(map(self.find_fork, calls)):
+                        yield f"the final sum has an undecided sheet of {site}, which has one stock count" if site in total.undecided_sites else None
+
+    def check_minority(self) -> Cases:
+        for fault in self.partitions:
+            minority = set(fault.endpoints)
+            for calls in self.calls_by_site.values():
+                is_new = min(call.start for call in calls) > fault.start
+                if is_new and (fault.kind != "one-way-partition" or all(call.endpoint in minority for call in calls)):
+                    for call in calls:
+                        if call.endpoint in minority and call.end < fault.end:
+                            yield f"{call} after the cut at {fault.start:.3f}" if call.state == "counted" else None
+            for access in self.accesses:
+                if access.endpoint in minority and fault.start < access.start and access.end < fault.end:
+                    yield f"{access} after the cut at {fault.start:.3f}" if access.status in (200, 202) else None
+
+    def check_shared_files(self) -> Cases:
+        """A merge of two histories may replace a name's versions, so their order is checked only until the first fork."""
+        fork_time = min((fork.start for fork in self.forks), default=math.inf)
+        publications = [access for access in self.accesses if access.operation == "publish"]
+        by_digest = {access.digest: access for access in publications}
+        versions: dict[tuple[str, int], str] = {}
+        for access in self.accesses:
+            if access.error_code == "shared_missing" and not self.find_fork(access):
+                yield f"{access} lacks a published name"
+            if access.status not in (200, 202):
+                continue
+            source = by_digest.get(access.digest)
+            if not access.is_correct or not source or source.name != access.name or source.start > access.end:
+                yield f"{access} has content that was not published under that name, or a wrong result"
+            elif source.version and access.end < fork_time:
+                latest = max((other.version for other in publications if other.name == access.name and other.end < access.start), default=0)
+                is_valid = source.version >= latest and versions.setdefault((source.name, source.version), source.digest) == source.digest
+                yield None if is_valid else f"{access} has version {source.version}, which is reused or older than {latest}"
