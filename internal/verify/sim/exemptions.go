@@ -26,6 +26,9 @@ var (
 	exemptionForked            = defineExemption("forked")
 	exemptionForkedRerun       = defineExemption("forked-rerun")
 	exemptionForkedBallot      = defineExemption("forked-ballot")
+	exemptionWithdrawnBallot   = defineExemption("withdrawn-ballot")
+	exemptionWithdrawnInput    = defineExemption("withdrawn-input")
+	exemptionWithdrawnBlob     = defineExemption("withdrawn-blob")
 )
 
 // applyExemption returns isApplicable, and records exemption if that is true.

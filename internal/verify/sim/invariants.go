@@ -213,6 +213,12 @@ func (s *simulation) isWithdrawn(job *trackedJob, record *model.Record) bool {
 	})
 }
 
+// precedesFork reports whether the ballot of w is from before the view that recorded the latest fork.
+func (s *simulation) precedesFork(w *write) bool {
+	forks := s.latestView.Policy.Forks
+	return len(forks) > 0 && w.ballot.Epoch < forks[len(forks)-1].Epoch
+}
+
 // checkCoverage checks that a device which covers a finished interval and all
 // before it holds each write that was confirmed in it, or a higher version, with
 // its blobs unless that is committed (C6). A write may be confirmed in any epoch of its ballot's interval.
@@ -233,14 +239,14 @@ func (s *simulation) checkCoverage(p *process, job *trackedJob) {
 			return
 		}
 		held := summarizeRecord(record)
-		isCommitted := record.IsCommitted || s.isWithdrawn(job, record)
-		isOutdated := held.isBefore(confirmed) && !isCommitted &&
-			!s.applyExemption(exemptionForkedBallot, len(s.latestView.Policy.Forks) > 0 && held.hasRankOf(confirmed))
+		isOutdated := held.isBefore(confirmed) && !record.IsCommitted &&
+			!s.applyExemption(exemptionWithdrawnBallot, s.isWithdrawn(job, record)) &&
+			!s.applyExemption(exemptionForkedBallot, s.precedesFork(confirmed) && held.hasRankOf(confirmed))
 		if isOutdated || !confirmed.isPreservedBy(&held) {
 			s.fail("false-coverage", "%s covers shard %d before epoch %d, but holds job %s as %s; expected %s",
 				p.device.name, shard, coveredEnd, job.id, s.formatWrite(&held), s.formatWrite(confirmed))
 		}
-		if !isCommitted {
+		if !record.IsCommitted {
 			s.checkPayload(p, job, confirmed, record)
 		}
 	}

@@ -85,9 +85,10 @@ func (s *simulation) drawOtherProcess(excluded *device) *process {
 	return s.drawProcess(func(p *process) bool { return p.device != excluded && p.isMember() })
 }
 
-// forgetAnswers makes the clients of jobs count as never answered.
-func (s *simulation) forgetAnswers(jobs []*trackedJob) {
+// forgetAnswers makes the clients of jobs count as never answered, under exemption.
+func (s *simulation) forgetAnswers(jobs []*trackedJob, exemption Exemption) {
 	for _, job := range jobs {
+		s.applyExemption(exemption, job.isSaved || job.isCommitted)
 		job.writes, job.isSaved, job.isCommitted = nil, false, false
 		for index, operation := range s.history.Operations {
 			if operation.JobID == job.id {
@@ -113,7 +114,7 @@ func (s *simulation) giveUpShard(shard model.Shard, holder *device, lostJobs []*
 			s.destroyDevice(d)
 		}
 	}
-	s.forgetAnswers(lostJobs)
+	s.forgetAnswers(lostJobs, exemptionGivenUp)
 	s.runFor(30 * time.Second)
 	s.drawOtherProcess(holder).amend(amendment)
 	s.runFor(history.CommitTimeout)

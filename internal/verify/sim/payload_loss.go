@@ -112,9 +112,10 @@ func (d *device) holdsOutput(job *trackedJob, ref model.BlobRef) bool {
 // checkPayload checks that the uncommitted record that p holds for a confirmed write has what it takes to commit the job (J3, C6).
 func (s *simulation) checkPayload(p *process, job *trackedJob, confirmed *write, record *model.Record) {
 	switch {
-	case !confirmed.isDone && record.HasBlobOutput() && !record.KeepsInput:
+	case !confirmed.isDone && record.HasBlobOutput() && !record.KeepsInput && !s.applyExemption(exemptionWithdrawnInput, s.isWithdrawn(job, record)):
 		s.fail("missing-input", "%s covers saved job %s, but holds it as an uncommitted Done without the input", p.device.name, job.id)
-	case slices.ContainsFunc(record.ListRequiredBlobs(), func(ref model.BlobRef) bool { return !p.HasBlobFile(ref) && !s.wasDamaged(ref) }):
+	case slices.ContainsFunc(record.ListRequiredBlobs(), func(ref model.BlobRef) bool { return !p.HasBlobFile(ref) && !s.wasDamaged(ref) }) &&
+		!s.applyExemption(exemptionWithdrawnBlob, s.isWithdrawn(job, record)):
 		s.fail("missing-blob", "%s covers job %s, but lacks one of its blobs", p.device.name, job.id)
 	}
 }

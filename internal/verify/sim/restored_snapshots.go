@@ -30,7 +30,7 @@ func runRestoredSnapshots(s *simulation) {
 		s.fail("set-up", "the originals have view %d, and the images were made in view %d", s.latestView.Epoch, imageEpoch)
 	}
 	s.crashDevices(devices)
-	s.forgetAnswers(lostJobs)
+	s.forgetAnswers(lostJobs, exemptionForked)
 	s.deadlines = nil // The 60 s of the saved jobs count from the return of the originals.
 	originals := map[*device]*image{}
 	for _, d := range devices {
