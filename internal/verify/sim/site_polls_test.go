@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -120,5 +121,39 @@ func TestCatchUpsAfterASiteDeathArePacedAndFinish(t *testing.T) {
 			t.Errorf("repair sends up to %.0f bit/s per site; expected at most %.0f", rate, maxBitsPerSecond)
 		}
 		s.awaitReadiness("the death of a site", settlingTime)
+	})
+}
+
+func TestOnlyQuietBackhaulsCarrySecondCopies(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct{ jobRate, expected float64 }{{6, 2}, {60, 1}} {
+		requireNoFailure(t, func(s *simulation) {
+			s.tuning.ShardCount = 64
+			s.useBackhauls()
+			s.formMesh(320)
+			s.startLoad(loadProfile{rate: testCase.jobRate, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, 3*settlingTime)
+			s.runFor(2 * settlingTime)
+			s.takeTraffic()
+			s.runFor(settlingTime)
+			traffic := s.takeTraffic()
+			copyCount := float64(traffic[reflect.TypeFor[*wire.Accept]()].MessageCount) / float64(traffic[reflect.TypeFor[*wire.Confirm]()].MessageCount)
+			if math.Round(copyCount) != testCase.expected {
+				t.Errorf("%.2f copies of each Accept; expected %+v", copyCount, testCase)
+			}
+		})
+	}
+}
+
+func TestDeathOfLeaderOrPollerDelaysNoSecondWithSites(t *testing.T) {
+	t.Parallel()
+	const maxTail = 400 * time.Millisecond
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount, s.options.DeviceCount, s.options.JobRate = 256, 104, 400
+		s.useBackhauls()
+		s.startFailoverLoad(2)
+		leaderTail, poller := s.measureFailover("the leader", (*device).isLeader), s.findBusiestPoller()
+		if pollerTail := s.measureFailover("a poller", func(d *device) bool { return d == poller }); poller == nil || max(leaderTail, pollerTail) > maxTail {
+			t.Errorf("the highest p99 of any second is %v and %v; expected at most %v, and a poller", leaderTail, pollerTail, maxTail)
+		}
 	})
 }
