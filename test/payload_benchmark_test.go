@@ -70,7 +70,12 @@ func (m *fieldMesh) startSmallJobs(b *testing.B) (stop func()) {
 	requireNoError(b, err)
 	config := load.Config{Rate: smallJobRate, Workload: load.Workload{MinInputSize: 1 << 10, MaxInputSize: 1 << 10}, Timeout: smallJobTimeout}
 	running := driver.Start(b.Context(), config, math.MaxInt64)
-	return func() { b.ReportMetric(running.Stop().Summarize(smallJobTimeout).P99Millis, "small-p99-ms") }
+	return func() {
+		samples := running.Stop()
+		b.ReportMetric(samples.Summarize(smallJobTimeout).P99Millis, "small-p99-ms")
+		b.ReportMetric(float64(samples.Summarize(smallJobTimeout).MissedCount), "small-misses")
+		b.Log("the slowest 5% of the small jobs:", client.FormatPhases(samples.ComputeMeanPhases(0.05)))
+	}
 }
 
 // runJob returns the times until the job was saved and until it was committed.

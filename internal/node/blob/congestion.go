@@ -4,9 +4,12 @@ import "time"
 
 // Windows count chunks.
 const (
-	initialWindow = 32
-	minWindow     = 4
-	maxWindow     = 1024
+	maxInitialWindow = 32
+	// A window below minFlightSize is enforced by pacing alone, so that a later chunk still reveals a loss.
+	minFlightSize = 4
+	// minWindow lets 200 uploads share 10 Mbit/s at a round trip of 50 ms.
+	minWindow = 0.2
+	maxWindow = 1024
 )
 
 const (
@@ -15,16 +18,20 @@ const (
 	targetQueuedChunks = 16
 	// A queueing delay below minQueueDelay is indistinguishable from noise. After
 	// fastGrowthRounds such rounds the window grows by an eighth per round. Above
-	// maxQueueDelay it shrinks on any link.
+	// maxQueueDelay it shrinks on any link, until it keeps only minQueuedChunks there.
 	fastGrowthRounds = 4
 	minQueueDelay    = 2 * time.Millisecond
 	maxQueueDelay    = 15 * time.Millisecond
+	minQueuedChunks  = 0.15
+	// Above drainQueueDelay the window is cut until the queue empties, so that all senders measure the empty path.
+	drainQueueDelay = 25 * time.Millisecond
+	drainMargin     = 0.8
 	// Loss above maxLossPercent of lossSampleSize chunks is congestion at a buffer
 	// too shallow to show delay. Lower loss is taken to be radio noise.
 	maxLossPercent = 15
 	lossSampleSize = 64
 	lossReduction  = 0.7
-	// Startup ends when startupDelayedChunks consecutive chunks have waited startupQueueDelay.
+	// Startup ends when startupDelayedChunks consecutive chunks, or a quarter of a smaller window, have waited startupQueueDelay.
 	startupQueueDelay    = 12 * time.Millisecond
 	startupDelayedChunks = 16
 	// A window is paced over the round trip divided by the gain.
@@ -33,6 +40,9 @@ const (
 	// After yieldRounds crowded rounds an upload yields, at most once per yieldInterval.
 	yieldRounds   = 2
 	yieldInterval = time.Second
+	// A base delay that falls by minHiddenQueueDelay has contained a queue. The upload then pauses for at most maxHiddenQueuePause.
+	minHiddenQueueDelay = 6 * time.Millisecond
+	maxHiddenQueuePause = 500 * time.Millisecond
 	// baseDelayLifetime bounds how long a route change is mistaken for a queue.
 	baseDelayLifetime = 10 * time.Second
 
@@ -93,6 +103,7 @@ type delayController struct {
 	delayedChunkCount int // consecutive chunks above startupQueueDelay
 
 	baseDelay         minimumFilter
+	previousBaseDelay minimumFilter // its first value, or that at the latest pause for a hidden queue
 	roundMinDelay     minimumFilter
 	roundStart        time.Duration
 	crowdedRoundCount int // consecutive rounds with clearly more than the target queued
@@ -115,20 +126,20 @@ func (f *minimumFilter) addSample(sample timestamp) {
 	}
 }
 
-func (c *delayController) getWindow() int { return int(c.window) }
+func (c *delayController) getWindow() int { return max(minFlightSize, int(c.window)) }
 
 func (c *delayController) setWindow(window float64) {
 	c.window = min(max(window, minWindow), maxWindow)
 }
 
-// restart probes a path that has stopped delivering from the smallest window.
+// restart probes a path that has stopped delivering from a small window.
 func (c *delayController) restart() {
-	c.window, c.hasLeftStartup, c.delayedChunkCount = minWindow, false, 0
+	c.window, c.hasLeftStartup, c.delayedChunkCount = min(c.window, minFlightSize), false, 0
 }
 
 // resetBaseDelay forgets the delay of the empty path. The caller drains the queue.
 func (c *delayController) resetBaseDelay() {
-	c.baseDelay, c.roundMinDelay = minimumFilter{}, minimumFilter{}
+	c.baseDelay, c.previousBaseDelay, c.roundMinDelay = minimumFilter{}, minimumFilter{}, minimumFilter{}
 }
 
 func (c *delayController) handleFeedback(f feedback) {
@@ -149,7 +160,7 @@ func (c *delayController) handleFeedback(f feedback) {
 func (c *delayController) advanceStartup(f feedback) {
 	if c.getQueueDelay(f.minDelay) < startupQueueDelay {
 		c.delayedChunkCount = 0
-	} else if c.delayedChunkCount += f.ackedCount; c.delayedChunkCount >= startupDelayedChunks {
+	} else if c.delayedChunkCount += f.ackedCount; c.delayedChunkCount >= min(startupDelayedChunks, max(2, int(c.window/4))) {
 		c.setWindow(c.window / 2)
 		c.hasLeftStartup, c.roundStart, c.roundMinDelay = true, f.now, minimumFilter{}
 		return
@@ -180,10 +191,11 @@ func (c *delayController) countLoss(f feedback) {
 	c.ackedCount += f.ackedCount
 	c.lostCount += f.lostCount
 	total := c.ackedCount + c.lostCount
-	if total < lossSampleSize {
+	isCongested := c.lostCount*100 > max(total, lossSampleSize)*maxLossPercent
+	if total < lossSampleSize && !isCongested {
 		return
 	}
-	if c.lostCount*100 > total*maxLossPercent {
+	if isCongested {
 		c.setWindow(c.window * lossReduction)
 		c.hasLeftStartup, c.recoveryStart = true, f.now
 	}
@@ -195,7 +207,7 @@ func (c *delayController) countLoss(f feedback) {
 func (c *delayController) finishRound(f feedback) {
 	c.queueDelay = c.getQueueDelay(c.roundMinDelay.value)
 	chunksPerSecond := c.window / (c.roundTrip.minimum + c.queueDelay).Seconds()
-	target := min(targetQueuedChunks/float64(f.flowCount), chunksPerSecond*maxQueueDelay.Seconds())
+	target := min(targetQueuedChunks/float64(f.flowCount), minQueuedChunks+chunksPerSecond*maxQueueDelay.Seconds())
 	change := (target - chunksPerSecond*c.queueDelay.Seconds()) / 2
 	if c.emptyRoundCount++; c.queueDelay >= minQueueDelay {
 		c.emptyRoundCount = 0
@@ -205,6 +217,9 @@ func (c *delayController) finishRound(f feedback) {
 	}
 	if c.crowdedRoundCount++; change > -target/8-1 {
 		c.crowdedRoundCount = 0
+	}
+	if c.queueDelay > drainQueueDelay {
+		change = min(change, max(drainMargin*chunksPerSecond*c.roundTrip.minimum.Seconds(), c.window/2)-c.window)
 	}
 	if change < 0 || c.isWindowLimited {
 		c.setWindow(c.window + change)
@@ -216,7 +231,17 @@ func (c *delayController) finishRound(f feedback) {
 // that stays above the target suggests that another device has started an upload
 // and takes this one's queue for part of the empty path. It would keep most of
 // the link. A pause of one round trip lets it measure the true base delay.
+//
+// With many senders, one pause does not empty the queue. But all that began behind
+// it see their base delay fall, and they then pause together.
 func (c *delayController) takeYieldTime(now time.Duration) time.Duration {
+	if !c.previousBaseDelay.isSet {
+		c.previousBaseDelay = c.baseDelay
+	} else if c.getQueueDelay(c.previousBaseDelay.value) > minHiddenQueueDelay {
+		c.previousBaseDelay = c.baseDelay
+		c.setWindow(c.window * lossReduction)
+		return min(c.roundTrip.smoothed, maxHiddenQueuePause)
+	}
 	if c.crowdedRoundCount < yieldRounds || now < c.nextYieldTime {
 		return 0
 	}

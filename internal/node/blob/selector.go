@@ -19,6 +19,8 @@ const (
 	silencePolls = 4
 	// searchPolls is the wait for a source that is itself looking for a source.
 	searchPolls = 15
+	// latePolls is how long a download that has started late looks for the end of its chain.
+	latePolls = 10
 	// unavailablePolls without supply fail a fetch.
 	unavailablePolls = 30
 	// A source that reports for stalledPolls that its chunks go unacknowledged counts as absent for avoidedPolls:
@@ -62,6 +64,8 @@ type source struct {
 type sourceSelector struct {
 	sources []*source
 	current *source
+	// firstUploadCount is the first nonzero upload count that current has reported since it was selected.
+	firstUploadCount uint8
 
 	pollCount    int
 	selectedPoll int // when current was selected
@@ -125,6 +129,9 @@ func (s *sourceSelector) findSource(device model.DeviceID) *source {
 func (s *sourceSelector) recordStatus(device model.DeviceID, message status) {
 	if sender := s.findSource(device); sender != nil {
 		sender.status, sender.validUntil = message, s.pollCount+silencePolls
+		if sender == s.current && s.firstUploadCount == 0 {
+			s.firstUploadCount = message.uploadCount
+		}
 		if sender == s.current && s.isInBacklog() {
 			sender.validUntil = s.pollCount + silencePolls*backlogStride
 		}
@@ -180,13 +187,28 @@ func (s *sourceSelector) advance(missingCount int) {
 			return
 		}
 	}
+	if index := slices.IndexFunc(s.sources, s.isChainEnd); index >= 0 && s.isLate() {
+		s.selectSource(s.sources[index])
+		return
+	}
 	if age%ratePolls == 0 {
 		s.finishPeriod(missingCount)
 	}
 }
 
+// isLate reports whether a new download has found its source serving another receiver, so that each gets half of one uplink.
+// One lost request to start is enough for that: the successor in the chain has then taken this download's position.
+func (s *sourceSelector) isLate() bool {
+	return s.pollCount < latePolls && s.firstUploadCount > 1 && s.current.status.uploadCount > 1
+}
+
+// isChainEnd reports whether candidate receives the blob and forwards it to nobody.
+func (s *sourceSelector) isChainEnd(candidate *source) bool {
+	return s.getState(candidate) == stateSupplied && candidate.status.uploadCount == 0
+}
+
 func (s *sourceSelector) selectSource(selected *source) {
-	s.current, s.selectedPoll = selected, s.pollCount
+	s.current, s.selectedPoll, s.firstUploadCount = selected, s.pollCount, 0
 	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
 }
 
@@ -253,7 +275,7 @@ func (s *sourceSelector) judgeTrial(chunkCount int) {
 // needsAlternatives reports whether the other sources should be polled too.
 func (s *sourceSelector) needsAlternatives() bool {
 	isCurrentQuiet := s.current.validUntil-s.pollCount <= silencePolls-probePolls
-	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0
+	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0 || s.isLate()
 }
 
 // checkAvailability returns an error if a fetch that began at firstPoll has timed out.

@@ -118,7 +118,7 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		if len(e.uploadQueue) >= maxUploadCount || slices.Contains(e.canceledUploads, key) {
 			return
 		}
-		u = &upload{key: key, ref: message.ref, controller: delayController{window: initialWindow}}
+		u = &upload{key: key, ref: message.ref, controller: delayController{window: e.chooseInitialWindow(message.ref)}}
 		e.uploads[key] = u
 		e.uploadQueue = append(e.uploadQueue, u)
 	}
@@ -136,6 +136,21 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 	if u.streamID == message.stream {
 		u.processAck(message, e.now, e.sendingCount)
 	}
+}
+
+// chooseInitialWindow starts a large blob slowly unless another upload has shown that the uplink is fast,
+// because many devices may start at once behind one backhaul.
+func (e *Exchange) chooseInitialWindow(ref model.BlobRef) float64 {
+	if getSizeClass(ref) == 0 {
+		return maxInitialWindow
+	}
+	window := float64(minFlightSize)
+	for _, other := range e.uploadQueue {
+		if getSizeClass(other.ref) == 1 {
+			window = max(window, other.controller.window)
+		}
+	}
+	return min(window, maxInitialWindow)
 }
 
 func (e *Exchange) handleCancel(from *model.Peer, message cancel) {
@@ -199,7 +214,7 @@ func (u *upload) getRetransmitDeadline() time.Duration {
 // handleTimeout first retransmits a few chunks, whose acknowledgement reveals
 // any other loss. A second timeout means that the path is down.
 func (u *upload) handleTimeout(now time.Duration) {
-	lostCount := min(minWindow, len(u.inFlight))
+	lostCount := min(minFlightSize, len(u.inFlight))
 	if u.timeoutCount > 0 {
 		lostCount = len(u.inFlight)
 		u.controller.restart()
@@ -208,7 +223,7 @@ func (u *upload) handleTimeout(now time.Duration) {
 		u.covered.remove(sent.index)
 	}
 	u.inFlight = u.inFlight[lostCount:]
-	u.timerStart = now
+	u.timerStart, u.nextSendTime = now, min(u.nextSendTime, now)
 	u.timeoutCount++
 }
 
@@ -307,7 +322,7 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 		room := min(min(limit, u.controller.getWindow())-len(u.inFlight), maxRunLength, countChunks(source.id.size)-first)
 		u.isPaced = room > 0 && e.now < u.nextSendTime
 		if u.isPaced || room <= 0 {
-			u.controller.isWindowLimited = u.controller.isWindowLimited || len(u.inFlight) >= u.controller.getWindow()/2
+			u.controller.isWindowLimited = u.controller.isWindowLimited || len(u.inFlight) >= int(u.controller.window/2)
 			return nil
 		}
 		interval := u.controller.getChunkInterval()

@@ -1,0 +1,64 @@
+package blob
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// Job messages wait in the same queue as the chunks, and are dropped with them.
+func TestManySendersKeepASharedQueueShort(t *testing.T) {
+	for _, test := range []struct {
+		senderCount   int
+		bitsPerSecond float64
+		startInterval time.Duration
+	}{
+		{4, 10e6, time.Second}, {16, 10e6, 300 * time.Millisecond}, {48, 10e6, 0}, {48, 10e6, 100 * time.Millisecond}, {12, 2e6, time.Second},
+	} {
+		runVirtual(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
+			const idealTime = 20 * time.Second
+			devices := newTestNetwork(t, 2*test.senderCount, fieldLink, 1)
+			senders, receivers := devices[:test.senderCount], devices[test.senderCount:]
+			backhaul := &bottleneck{profile: fieldLink.withRate(test.bitsPerSecond)}
+			backhaul.profile.maxQueueDelay = 100 * time.Millisecond
+			var refs []model.BlobRef
+			for index, sender := range senders {
+				sender.uplink = backhaul
+				refs = append(refs, sender.put(makeRandomBytes(int(idealTime.Seconds()*test.bitsPerSecond/8)/len(senders), byte(index))))
+			}
+			start, stopSampling := time.Now(), sampleQueueDelay(senders[0])
+			var results []<-chan fetchResult
+			for index, receiver := range receivers {
+				results = append(results, receiver.startFetch(refs[index], senders[index]))
+				time.Sleep(test.startInterval)
+			}
+			time.Sleep(idealTime - time.Since(start))
+			delays := stopSampling()
+			for index, receiver := range receivers {
+				receiver.waitForBlob(refs[index], results[index])
+			}
+			requireAtMost(t, "duration", time.Since(start), idealTime*3/2)
+			requireAtMost(t, "median queue delay", getPercentile(delays, 50), 30*time.Millisecond)
+			requireAtMost(t, "90th percentile of the queue delay", getPercentile(delays, 90), 60*time.Millisecond)
+		})
+	}
+}
+
+// A member starts late if its Accept or a handshake is lost. Its successor has then moved to another source.
+func TestChainIsRestoredAfterALateStart(t *testing.T) {
+	for _, lateIndex := range []int{1, 3} {
+		for _, delay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
+			runVirtual(t, fmt.Sprint("device ", lateIndex, " after ", delay), func(t *testing.T) {
+				devices := newTestNetwork(t, 8, fieldLink, 1)
+				ref := devices[0].put(makeRandomBytes(MaxSize, 1))
+				start, results := time.Now(), startChain(devices, ref, lateIndex)
+				time.Sleep(delay)
+				results[lateIndex] = devices[lateIndex].startFetch(ref, listChainSources(devices, lateIndex)...)
+				waitForChain(t, devices, ref, results)
+				requireAtMost(t, "duration", time.Since(start), delay+5300*time.Millisecond)
+			})
+		}
+	}
+}
