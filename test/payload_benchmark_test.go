@@ -46,7 +46,13 @@ type fieldMesh struct {
 
 func startFieldMesh(b *testing.B, nodeCount int) *fieldMesh {
 	b.Helper()
-	cluster, err := harness.Start(b.Context(), harness.Config{Executable: executable, NodeCount: nodeCount, Link: harness.FieldLink, Workers: 2})
+	return startShapedMesh(b, harness.Config{NodeCount: nodeCount, Link: harness.FieldLink})
+}
+
+func startShapedMesh(b *testing.B, config harness.Config) *fieldMesh {
+	b.Helper()
+	config.Executable, config.Workers = executable, 2
+	cluster, err := harness.Start(b.Context(), config)
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, cluster.Close(nil)) })
 	requireNoError(b, cluster.WaitUntilReplicated(b.Context()))

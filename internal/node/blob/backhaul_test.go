@@ -62,3 +62,20 @@ func TestChainIsRestoredAfterALateStart(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayedFetchLeavesOnlyAFailedSource(t *testing.T) {
+	runVirtual(t, "slow and then dead", func(t *testing.T) {
+		devices := newTestNetwork(t, 3, fieldLink, 1)
+		relay, origin, receiver := devices[0], devices[1], devices[2]
+		relay.uplink.profile.bitsPerSecond = 1e6
+		data := makeRandomBytes(1<<20, 1)
+		ref := origin.put(data)
+		relay.put(data)
+		results := make(chan fetchResult, 1)
+		receiver.exchange.Fetch([]model.BlobRef{ref}, []model.Peer{relay.peer, origin.peer}, Relayed, func(err error) { results <- fetchResult{err: err} })
+		time.Sleep(5 * time.Second)
+		requireAtMost(t, "copies sent by the origin", origin.countCopiesSent(ref), 0.01)
+		relay.disconnect()
+		receiver.waitForBlob(ref, results)
+	})
+}

@@ -68,9 +68,10 @@ func (e *Exchange) addWaiter(ref model.BlobRef, sources []model.Peer, priority P
 		class := getSizeClass(ref)
 		e.queuedDownloads[class] = append(e.queuedDownloads[class], d)
 	}
-	if priority == Foreground {
+	if priority != Background {
 		d.priority = Foreground
 	}
+	d.selector.keepsSource = d.selector.keepsSource || priority == Relayed
 	d.selector.addSources(sources)
 	added.firstPoll = d.selector.pollCount
 	d.waiters = append(d.waiters, added)

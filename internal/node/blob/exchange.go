@@ -45,6 +45,8 @@ const (
 	Foreground Priority = iota
 	// Background is for an additional copy of a blob.
 	Background
+	// Relayed is like Foreground, but its download leaves a source only if that fails, because a faster one may be behind a backhaul.
+	Relayed
 )
 
 // Link sends authenticated datagrams without any delivery guarantee.

@@ -64,6 +64,8 @@ type source struct {
 type sourceSelector struct {
 	sources []*source
 	current *source
+	// keepsSource rules out a change from a usable source to a faster one.
+	keepsSource bool
 	// firstUploadCount is the first nonzero upload count that current has reported since it was selected.
 	firstUploadCount uint8
 
@@ -199,7 +201,7 @@ func (s *sourceSelector) advance(missingCount int) {
 // isLate reports whether a new download has found its source serving another receiver, so that each gets half of one uplink.
 // One lost request to start is enough for that: the successor in the chain has then taken this download's position.
 func (s *sourceSelector) isLate() bool {
-	return s.pollCount < latePolls && s.firstUploadCount > 1 && s.current.status.uploadCount > 1
+	return !s.keepsSource && s.pollCount < latePolls && s.firstUploadCount > 1 && s.current.status.uploadCount > 1
 }
 
 // isChainEnd reports whether candidate receives the blob and forwards it to nobody.
@@ -232,7 +234,7 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 		// A forwarder that has sent nothing yet is waiting, like this device, for the head of the chain.
 		isWaiting := missingCount == 0 && s.getState(s.current) != stateComplete
 		isNearlyDone := missingCount > 0 && missingCount < chunkCount*2*trialPeriods
-		if !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials && s.pollCount >= s.nextTrialPoll {
+		if !s.keepsSource && !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials && s.pollCount >= s.nextTrialPoll {
 			s.rate = rateRerouting
 		}
 	}

@@ -59,6 +59,8 @@ type Host interface {
 	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
 	// Calling cancel may make it fail early; done is called in any case.
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
+	// FetchRelayedBlob is like FetchBlobs, but its transfer leaves a source only if that fails, and never for a faster one.
+	FetchRelayedBlob(ref model.BlobRef, sources []model.Peer, done func(error))
 	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first.
 	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
 	// HasDiskSpace reports whether the device can store new jobs.

@@ -1,6 +1,8 @@
 package register
 
 import (
+	"slices"
+
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -162,6 +164,9 @@ func (r *Register) fetchForAccept(from *model.Peer, e *entry, accept *wire.Accep
 		return
 	}
 	e.fetching = record
+	if slices.Contains(missing, record.Spec.Program) {
+		r.RelayProgram(record.Spec.Program, from)
+	}
 	cancel := r.env.Host.FetchBlobs(missing, r.listChainSources(e.key, from, accept.Uploaders), func(err error) {
 		if e.fetching == record {
 			e.fetching = nil

@@ -56,6 +56,8 @@ type Register struct {
 	promiseFloors map[model.Shard]model.Ballot
 
 	restorer restorer
+	// relayedPrograms holds the programs that RelayProgram is fetching.
+	relayedPrograms []model.BlobRef
 
 	proposals map[model.JobKey]*Proposal
 	reads     map[model.JobKey]*Read
@@ -203,6 +205,8 @@ func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, mess
 	case *wire.Committed:
 		r.Congestion.CountReply(from)
 		r.learnCommitted(model.HashJobID(message.Record.ID), message.Record, from)
+	case *wire.RelayRequest:
+		r.handleRelayRequest(message)
 	case *wire.ReadRequest:
 		r.handleReadRequest(from, senderEpoch, message)
 	case *wire.ReadReply:

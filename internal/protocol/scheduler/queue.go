@@ -82,6 +82,9 @@ func (t *task) fetchBlobs(missing []model.BlobRef) {
 	if t.isFetching() {
 		return
 	}
+	if view := t.env.View; t.role == roleRemoteWorker && view.FindSiteOfDevice(t.dispatchers[0].peer.Device) != view.FindSiteOfDevice(t.env.Self.Device) {
+		t.scheduler.register.RelayProgram(t.job.Spec.Program, t.dispatchers[0].peer)
+	}
 	sources := t.scheduler.register.ListSources(t.key, nil)
 	switch {
 	case t.role == roleRemoteWorker && t.predecessor.Epoch != 0 && t.scheduler.getUploadSize(t.job) > 0:

@@ -45,6 +45,7 @@ var messagePrototypes = []Message{
 	&WitnessRequest{}, &WitnessReply{},
 	&CompileRequest{},
 	&SitePoll{}, &SiteCount{}, &SiteMarks{},
+	&RelayRequest{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {

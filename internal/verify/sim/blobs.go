@@ -93,6 +93,11 @@ func (p *process) FetchBlobsInBackground(refs []model.BlobRef, sources []model.P
 	return p.startFetch(&blobFetch{refs: refs, sources: sources, done: done, isBackground: true})
 }
 
+// FetchRelayedBlob skips the sources that are still fetching, because simulated transfers are not pipelined.
+func (p *process) FetchRelayedBlob(ref model.BlobRef, sources []model.Peer, done func(error)) {
+	p.FetchBlobs([]model.BlobRef{ref}, sources, done)
+}
+
 func (p *process) startFetch(fetch *blobFetch) (cancel func()) {
 	if slices.ContainsFunc(fetch.refs, func(ref model.BlobRef) bool { return !p.HasBlob(ref) }) {
 		p.runExclusively(func() { p.continueFetch(fetch) })
