@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -51,6 +52,25 @@ func TestKeptCopyIsOfferedOnlyToNewMembers(t *testing.T) {
 		if queryCount != 1 || !holder.shards[0].handover.isKept {
 			t.Fatalf("the handover is %+v after %d queries; expected a kept copy after 1", holder.shards[0].handover, queryCount)
 		}
+	}
+}
+
+func TestCopyBeyondMaxFormerShardsIsKeptWithoutOffersUntilTheDiskIsLow(t *testing.T) {
+	m := newTestMesh(t, 7, 7, func(tuning *machine.Tuning) { tuning.MaxFormerShards = 1 })
+	m.fillShards(1, testOutputSize)
+	holder := m.displaceMember()
+	offered := &shard{handover: &handover{isKept: true}}
+	holder.formerShards = append(holder.formerShards, offered)
+	firstCount := holder.countHandoverQueries()
+	m.displaceMember()
+	laterCount := holder.countHandoverQueries()
+	if firstCount != 7 || laterCount != 0 || !holder.ledger.HasRecords(0) {
+		t.Fatalf("HasRecords is %t after %d and %d queries; expected true after 7 and 0", holder.ledger.HasRecords(0), firstCount, laterCount)
+	}
+	offered.handover, holder.isDiskFull = nil, true
+	m.runFor(2 * diskCheckInterval)
+	if holder.ledger.HasRecords(0) {
+		t.Error("a low disk still has the records")
 	}
 }
 
