@@ -186,21 +186,29 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	r.env.StartTimer(&c.timer, delay, func() { r.advanceCatchUp(s) })
 }
 
-// chooseSource returns the most promising source that this pass has not tried, or nil: members of
-// the latest uncovered intervals, then former holders that offered the shard, then the current group, then successors.
+// chooseSource returns the most promising source that this pass has not tried, or nil: members of the latest
+// uncovered intervals, those of this site first, then former holders that offered the shard, then the current group, then successors.
 func (r *Repair) chooseSource(s *shard) *model.Peer {
-	c, view := s.catchUp, r.env.View
+	c, view, site := s.catchUp, r.env.View, r.env.Self.GetSiteID()
 	isUsable := func(device model.DeviceID) bool {
 		return device != r.env.Self.Device && !slices.Contains(c.tried, device) && !r.isSilent(device)
 	}
 	for _, gap := range slices.Backward(s.state.Gaps) {
 		// The rotation spreads the load, and keeps the choice equal for shards that share their group.
 		first := int(r.env.Self.Device[0])
+		var remote *model.Peer
 		for offset := range gap.Devices {
 			device := gap.Devices[(first+offset)%len(gap.Devices)]
-			if member := r.env.View.FindPresentMember(device); member != nil && isUsable(device) {
+			switch member := view.FindPresentMember(device); {
+			case member == nil || !isUsable(device):
+			case member.GetSiteID() == site:
 				return &member.Peer
+			case remote == nil:
+				remote = &member.Peer
 			}
+		}
+		if remote != nil {
+			return remote
 		}
 	}
 	for _, offer := range slices.Backward(c.offers) {
