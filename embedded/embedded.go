@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/api"
@@ -50,6 +51,8 @@ type Config struct {
 	Name string
 	// Site labels the device's camp. It is needed only where several camps share one address range.
 	Site string
+	// StableAge is the least time in the mesh after which the device holds more than the mean share of the jobs. The default is 30 minutes.
+	StableAge time.Duration
 	// Peers are the mesh addresses of existing devices.
 	Peers []string
 	// DisableDiscovery turns multicast off.
@@ -102,6 +105,7 @@ func Start(config Config) (*Node, error) {
 		AdvertiseAddress:      config.AdvertiseAddress,
 		Name:                  config.Name,
 		Site:                  config.Site,
+		StableAge:             config.StableAge,
 		Peers:                 config.Peers,
 		DisableDiscovery:      config.DisableDiscovery,
 		Workers:               config.Workers,

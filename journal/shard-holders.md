@@ -20,6 +20,8 @@ Every join and every death copies about 7 shards, 27 MB after 14 days. Should a 
 
 ## Choice
 
+[Stable devices](stable-devices.md) have since replaced the first two decisions.
+
 **No probation.** If age says nothing about how long a device will stay, it gains nothing: fewer holders each lose more. In the second fleet it saves 6% at 2 minutes and 39% at 10, of traffic that takes 3.4% of a field link. In exchange a mesh that has just started has no holders, and each device needs a second view change. It is worth building once field data shows such lifetimes.
 
 **No weights for small devices.** The fullest of 4,000 devices holds 20 shards, about 95 MB on disk, which any phone has. Weights would matter for another reason: the last row shows that knowing the devices that stay, such as those on mains power, removes repair altogether. A device cannot find that out by itself, and no option declares it yet.

@@ -18,6 +18,7 @@ type localMeshFlags struct {
 	NodeEnv       []string `group:"Local mesh" placeholder:"NAME=VALUE" sep:"none" help:"Extra environment variable of every node. Repeatable."`
 	History       int      `group:"Local mesh" placeholder:"N" help:"Start each node with about N committed outcomes of 300 bytes. A device's share of 14 days is 90000."`
 	HistoryShards int      `group:"Local mesh" placeholder:"N" help:"Put that history in only N shards, to get the shard size of a larger mesh."`
+	Stable        bool     `group:"Local mesh" help:"Start a quarter of the first nodes with --stable-after 1s."`
 	Seed          uint64   `group:"Local mesh" placeholder:"N" help:"Seed that selects the victims of faults. Default: random."`
 }
 
@@ -25,7 +26,7 @@ type localMeshFlags struct {
 func (f *localMeshFlags) buildConfig(nodeCount int, defaultLink string) harness.Config {
 	config := harness.Config{
 		NodeCount: nodeCount, ParentDirectory: f.DataDir, LogDirectory: f.LogDir, GroupSize: f.GroupSize, Workers: f.Workers,
-		Link: f.EmulateLink, NodeArguments: f.NodeFlag, NodeEnvironment: f.NodeEnv, Seed: f.Seed,
+		Link: f.EmulateLink, NodeArguments: f.NodeFlag, NodeEnvironment: f.NodeEnv, Seed: f.Seed, HasStableDevices: f.Stable,
 		History: harness.History{OutcomesPerNode: f.History, ShardCount: f.HistoryShards},
 	}
 	switch f.EmulateLink {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"cepheid.example/ceres/embedded"
 	"cepheid.example/ceres/internal/version"
@@ -13,24 +14,25 @@ import (
 
 type nodeCommand struct {
 	dataDirectoryFlag
-	InviteFile      string     `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on a device's first start, and harmless later."`
-	Listen          string     `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
-	Advertise       string     `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
-	Peers           []string   `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
-	Name            string     `env:"CERES_NAME" placeholder:"NAME" help:"The device's name in peers and in the jobs that it sends; at most 32 bytes."`
-	Site            string     `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. Needed only where several camps share one address range."`
-	NoDiscovery     bool       `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
-	API             string     `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
-	Web             string     `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
-	Workers         uint16     `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
-	DiskBudget      uint32     `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, without the outbox. The default is the whole disk."`
-	Moved           bool       `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
-	CompileCacheDir string     `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
-	LogLevel        slog.Level `env:"CERES_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	LogFormat       string     `env:"CERES_LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
-	EmulateLink     string     `env:"CERES_EMULATE_LINK" placeholder:"SPEC" help:"For tests: shape all outgoing mesh traffic, for example delay=25ms,jitter=5ms,loss=1%,rate=20mbit."`
-	FaultInjection  bool       `env:"CERES_FAULT_INJECTION" hidden:"" help:"For tests: serve the drop filter endpoint."`
-	CPUProfile      string     `env:"CERES_CPU_PROFILE" type:"path" hidden:"" help:"Write a CPU profile to this file."`
+	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on a device's first start, and harmless later."`
+	Listen          string        `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
+	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
+	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`
+	Name            string        `env:"CERES_NAME" placeholder:"NAME" help:"The device's name in peers and in the jobs that it sends; at most 32 bytes."`
+	Site            string        `env:"CERES_SITE" placeholder:"NAME" help:"The device's camp. Needed only where several camps share one address range."`
+	StableAfter     time.Duration `env:"CERES_STABLE_AFTER" placeholder:"DURATION" help:"After one to two times this long in the mesh, hold up to ten times the mean share of the jobs. The default is 30m."`
+	NoDiscovery     bool          `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
+	API             string        `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
+	Web             string        `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
+	Workers         uint16        `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
+	DiskBudget      uint32        `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, without the outbox. The default is the whole disk."`
+	Moved           bool          `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
+	CompileCacheDir string        `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
+	LogLevel        slog.Level    `env:"CERES_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	LogFormat       string        `env:"CERES_LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
+	EmulateLink     string        `env:"CERES_EMULATE_LINK" placeholder:"SPEC" help:"For tests: shape all outgoing mesh traffic, for example delay=25ms,jitter=5ms,loss=1%,rate=20mbit."`
+	FaultInjection  bool          `env:"CERES_FAULT_INJECTION" hidden:"" help:"For tests: serve the drop filter endpoint."`
+	CPUProfile      string        `env:"CERES_CPU_PROFILE" type:"path" hidden:"" help:"Write a CPU profile to this file."`
 }
 
 func (*nodeCommand) Help() string {
@@ -102,6 +104,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		WebAddress:            c.Web,
 		Name:                  c.Name,
 		Site:                  c.Site,
+		StableAge:             c.StableAfter,
 		Peers:                 c.Peers,
 		DisableDiscovery:      c.NoDiscovery,
 		Workers:               int(c.Workers),

@@ -32,6 +32,11 @@ type Tuning struct {
 	SlowSyncMargin time.Duration
 	// SlowHoldTime is how long its sync time must then stay below half of that threshold for it to return.
 	SlowHoldTime time.Duration
+	// StableAge is the least time for which a process must be a member to become stable.
+	StableAge time.Duration
+	// MaxHeldShare bounds the share of the shards that a member holds for being stable or in a small site. A quarter
+	// of 2,000 jobs a second takes about a quarter of a field link.
+	MaxHeldShare float64
 	// MinSlowRoundTrip is the idle round trip from which a device spends datagrams to save round trips.
 	MinSlowRoundTrip time.Duration
 	// BarrierInterval is the least time between two shared barrier rounds, except in a small view on a fast network.
@@ -78,7 +83,8 @@ type Tuning struct {
 	RepairKeyCount int
 	// HandoverDelay is the time from leaving a group to asking whether the shard may be dropped.
 	HandoverDelay time.Duration
-	// MaxFormerShards is how many shards a device keeps after a handover, in case it re-enters their groups.
+	// MaxFormerShards is how many shards a device goes on offering to their new members after a handover. Unless it
+	// is 0, the device keeps the others too while it has space, in case it re-enters their groups.
 	MaxFormerShards int
 }
 
@@ -101,6 +107,8 @@ func DefaultTuning() Tuning {
 		MaxFlatViewSize:     16,
 		SlowSyncMargin:      8 * time.Millisecond,
 		SlowHoldTime:        5 * time.Minute,
+		StableAge:           30 * time.Minute,
+		MaxHeldShare:        0.25,
 		MinSlowRoundTrip:    10 * time.Millisecond,
 		BarrierInterval:     50 * time.Millisecond,
 		BarrierPollShare:    0.6,

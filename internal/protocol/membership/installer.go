@@ -33,8 +33,8 @@ type installer struct {
 	nextCheckpoint *placement.View
 }
 
-// start installs the stored view, if there is one.
-func (i *installer) start(isCopy bool) {
+// start installs the stored view, if there is one. It first passes each view since the checkpoint to observe.
+func (i *installer) start(isCopy bool, observe func(*placement.View)) {
 	i.env.RestoredBefore, i.isUnadmittedCopy = i.ledger.GetRestoredBefore(), isCopy
 	if isCopy {
 		i.env.RestoredBefore = math.MaxUint64
@@ -46,8 +46,10 @@ func (i *installer) start(isCopy bool) {
 	view := i.views.BuildView(checkpoint, i.env.Tuning.ShardCount)
 	var previous *placement.View
 	for decision := i.ledger.GetDecision(view.Epoch); decision != nil; decision = i.ledger.GetDecision(view.Epoch) {
+		observe(view)
 		previous, view = view, i.views.ApplyChange(view, decision.Change)
 	}
+	observe(view)
 	i.installView(view, nil)
 	i.previousView = previous
 }

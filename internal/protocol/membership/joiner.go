@@ -127,8 +127,13 @@ func (j *joiner) setAddress(address string) {
 	j.schedulePoll(0)
 }
 
+// isEntryCurrent compares the fields of a member that change while its process runs.
+func isEntryCurrent(listed, member *model.Member) bool {
+	return listed.Address == member.Address && listed.IsSlow == member.IsSlow && listed.Stability == member.Stability
+}
+
 func (j *joiner) isListedCorrectly() bool {
-	return j.env.IsMember && j.env.View.Members[j.env.SelfIndex].Address == j.env.Self.Address && isListedAsSlow(j.env) == j.env.Self.IsSlow
+	return j.env.IsMember && isEntryCurrent(j.env.View.Members[j.env.SelfIndex], j.env.Self)
 }
 
 func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {

@@ -69,10 +69,18 @@ type Member struct {
 	Site uint32
 	// IsSlow ranks the member behind all others for groups, and as leader, relay and poller. It still votes on views.
 	IsSlow bool
+	// Stability is the number of departures after which the member is no longer stable, up to MaxStability.
+	Stability uint8
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.
 	AbsentSince Epoch
 	Extensions  Extensions
 }
+
+// MaxStability is the Stability of a member that has just proved stable.
+const MaxStability = 3
+
+// IsStable reports whether groups prefer the member.
+func (m *Member) IsStable() bool { return m.Stability != 0 }
 
 // IsAbsent reports whether the member votes on the next view but belongs to no group (V6).
 func (m *Member) IsAbsent() bool { return m.AbsentSince != 0 }

@@ -31,6 +31,15 @@ type ViewParameters struct {
 	MaxFlatSize uint16
 	// WitnessCount members record each witnessed mark, which may lack SpareWitnessCount of them (B5).
 	WitnessCount, SpareWitnessCount uint16
+	PlacementLimits
+}
+
+// PlacementLimits modify the choice of groups. With the zero value a group is the members with the highest scores.
+type PlacementLimits struct {
+	// StableShardCount is the expected number of shards in which a stable member ranks before the others.
+	StableShardCount uint16
+	// MaxSiteMembers is the most members that a group takes from one site, or 0 for no limit.
+	MaxSiteMembers uint8
 }
 
 // Decision is a decided ViewChange with the closing marks of the epoch that it ends (V3).

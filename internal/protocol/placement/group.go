@@ -10,11 +10,11 @@ import (
 // share a Group for as long as the interval lasts, so two views are in the same
 // interval of a shard if their IntervalStart is equal.
 type Group struct {
-	Members       []*model.Member // by descending score; an index is a position
+	Members       []*model.Member // an index is a position
 	IntervalStart model.Epoch
-	// minScore is the score that a device needs to enter the group.
+	// minScore is the weighted score below which no member affects the group.
 	minScore uint64
-	// ranking is Members followed by up to reserveCount of the next members by score.
+	// ranking holds the members with at least minScore, and up to reserveCount of the next ones.
 	ranking []*model.Member
 	// firstBytes holds the first byte of each member's device ID. Every device looks for
 	// itself in every changed group, and this avoids a cache miss for each member.

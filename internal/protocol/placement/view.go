@@ -54,14 +54,13 @@ func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	}
 	view.OpeningMarks, view.Parameters = snapshot.OpeningMarks, snapshot.Parameters
 	view.FieldSize = max(view.Census.GetFieldSize(), view.PresentCount)
-	selector := newSelector(view.Members, view.GroupSize)
+	selector := view.newSelector(view.Members)
 	for shard := range view.groups {
-		intervalStart := view.Epoch
+		view.groups[shard], view.floors[shard] = selector.searchGroup(model.Shard(shard))
 		if shard < len(snapshot.IntervalAges) {
-			intervalStart -= model.Epoch(snapshot.IntervalAges[shard])
+			view.groups[shard].IntervalStart -= model.Epoch(snapshot.IntervalAges[shard])
 		}
-		view.groups[shard], view.floors[shard] = selector.selectGroup(model.Shard(shard), intervalStart, 0)
-		if intervalStart == view.Epoch {
+		if view.groups[shard].IntervalStart == view.Epoch {
 			view.ChangedShards = append(view.ChangedShards, model.Shard(shard))
 		}
 	}
@@ -191,8 +190,8 @@ func (v *View) hashSuccessor(change *model.ViewChange) model.Digest {
 	return sha256.Sum256(wire.ViewChangeFormat.Append(slices.Clone(v.Hash[:]), change))
 }
 
-// ApplyChange returns the next view. It recomputes only the groups that a changed device scores into.
-func (v *View) ApplyChange(change *model.ViewChange) *View {
+// makeEntries returns the next entry of each device that change names, or nil for a removed one.
+func (v *View) makeEntries(change *model.ViewChange) map[model.DeviceID]*model.Member {
 	entries := make(map[model.DeviceID]*model.Member, len(change.Removed)+len(change.Admitted))
 	for _, device := range change.Removed {
 		entries[device] = nil
@@ -206,7 +205,12 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	for _, member := range change.Admitted {
 		entries[member.Device] = member
 	}
-	next := *v
+	return entries
+}
+
+// ApplyChange returns the next view. It recomputes only the groups that a changed device scores into.
+func (v *View) ApplyChange(change *model.ViewChange) *View {
+	next, entries := *v, v.makeEntries(change)
 	next.Epoch, next.Hash, next.ChangedShards = v.Epoch+1, v.hashSuccessor(change), nil
 	next.OpeningMarks, next.Parameters = change.OpeningMarks, cmp.Or(change.Parameters, v.Parameters)
 	next.replaceMembers(entries)
@@ -223,7 +227,7 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	if change.StartsBranch {
 		next.Lineage = v.Lineage.Append(model.Branch{Epoch: next.Epoch, Hash: next.GetShortHash(), ParentHash: v.GetShortHash()})
 	}
-	next.reselectGroups(entries)
+	next.reselectGroups(v, entries)
 	return &next
 }
 

@@ -26,15 +26,23 @@ func makeView(memberCount, shardCount int) *View {
 }
 
 func selectBySorting(view *View, shard model.Shard) []*model.Member {
-	members := slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool { return member.IsAbsent() })
+	members := slices.Clone(view.ListPresentMembers())
 	getScore := func(member *model.Member) uint64 {
-		if member.IsSlow {
-			return computeScore(getSeed(member.Device), uint64(shard)) >> slowScoreShift
-		}
-		return computeScore(getSeed(member.Device), uint64(shard))
+		scorer := view.makeScorer(member)
+		return scorer.computeWeightedScore(shard)
 	}
 	slices.SortStableFunc(members, func(left, right *model.Member) int { return cmp.Compare(getScore(right), getScore(left)) })
-	return members[:min(view.GroupSize, len(members))]
+	var withinLimit, beyondLimit []*model.Member
+	counts := map[model.SiteID]uint8{}
+	for _, member := range members {
+		counts[member.GetSiteID()]++
+		if limit := view.Parameters.MaxSiteMembers; limit == 0 || counts[member.GetSiteID()] <= limit {
+			withinLimit = append(withinLimit, member)
+		} else {
+			beyondLimit = append(beyondLimit, member)
+		}
+	}
+	return slices.Concat(withinLimit, beyondLimit)[:min(view.GroupSize, len(members))]
 }
 
 // omitRanking removes the only field that depends on the earlier views.
@@ -47,13 +55,18 @@ func omitRanking(group *Group) *Group {
 func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 	const shardCount = 32
 	rapid.Check(t, func(t *rapid.T) {
-		view := makeView(rapid.IntRange(1, 20).Draw(t, "size"), shardCount)
+		view := makeView(rapid.IntRange(1, 90).Draw(t, "size"), shardCount)
 		for range 16 {
 			change := &model.ViewChange{}
+			if rapid.IntRange(0, 3).Draw(t, "newLimits") == 0 {
+				change.Parameters.StableShardCount = rapid.SampledFrom([]uint16{1, 1024, model.ShardCount}).Draw(t, "stableShardCount")
+				change.Parameters.MaxSiteMembers = rapid.Uint8Range(0, 4).Draw(t, "maxSiteMembers")
+			}
 			for _, number := range rapid.SliceOfN(rapid.IntRange(1, 24), 0, 4).Draw(t, "numbers") {
 				member := makeMember(number, model.Incarnation(rapid.IntRange(1, 2).Draw(t, "incarnation")))
 				member.AbsentSince = model.Epoch(rapid.IntRange(0, 5).Draw(t, "absence") / 5)
 				member.IsSlow = rapid.IntRange(0, 3).Draw(t, "slowness") == 3
+				member.Stability, member.Site = rapid.Uint8Range(0, 1).Draw(t, "stability"), rapid.Uint32Range(0, 2).Draw(t, "site")
 				if number > 20 {
 					copy(member.Device[:8], makeMember(1, 1).Device[:]) // These tie in every shard.
 				}
@@ -82,6 +95,9 @@ func TestIncrementalGroupsAgreeWithSorting(t *testing.T) {
 				}
 				if !reflect.DeepEqual(omitRanking(group), expected) || !reflect.DeepEqual(omitRanking(restored.GetGroup(shard)), expected) {
 					t.Fatalf("shard %d: group %+v, restored %+v; expected %+v", shard, group, restored.GetGroup(shard), expected)
+				}
+				if expected.IntervalStart == next.Epoch && !view.MayEndInterval(change, shard) {
+					t.Fatalf("MayEndInterval is false for shard %d, whose interval ends", shard)
 				}
 				if slices.Contains(next.ChangedShards, shard) != (expected.IntervalStart == next.Epoch) {
 					t.Fatalf("shard %d with interval start %d: changed shards of epoch %d are %v", shard, expected.IntervalStart, next.Epoch, next.ChangedShards)

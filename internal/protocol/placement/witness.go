@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -41,9 +42,12 @@ func (v *View) SelectWitnesses(index int) Witnesses {
 
 // MayEndInterval reports false only if the interval of shard continues in the view that change leads to, under the same policy.
 func (v *View) MayEndInterval(change *model.ViewChange, shard model.Shard) bool {
-	scoresIntoGroup := func(device model.DeviceID) bool {
-		return computeScore(getSeed(device), uint64(shard)) >= v.groups[shard].minScore
+	group := v.groups[shard]
+	isInGroup := func(device model.DeviceID) bool { return group.FindDevice(device) >= 0 }
+	mayChangeGroup := func(member *model.Member) bool {
+		scorer := v.makeScorer(member)
+		return isInGroup(member.Device) || scorer.computeWeightedScore(shard) >= group.minScore
 	}
-	return change.Policy != nil || slices.ContainsFunc(change.Removed, scoresIntoGroup) || slices.ContainsFunc(change.Evicted, scoresIntoGroup) ||
-		slices.ContainsFunc(change.Admitted, func(member *model.Member) bool { return scoresIntoGroup(member.Device) })
+	return change.Policy != nil || cmp.Or(change.Parameters, v.Parameters).PlacementLimits != v.Parameters.PlacementLimits ||
+		slices.ContainsFunc(change.Removed, isInGroup) || slices.ContainsFunc(change.Evicted, isInGroup) || slices.ContainsFunc(change.Admitted, mayChangeGroup)
 }

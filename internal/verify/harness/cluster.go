@@ -50,6 +50,8 @@ type Config struct {
 	Link string
 	// HasUnequalDevices gives 15% of the nodes disks that take 20 to 100 ms to sync, and enables RunStalls.
 	HasUnequalDevices bool
+	// HasStableDevices makes a quarter of the initial nodes stable within 2 s.
+	HasStableDevices bool
 	// HasPrivateCaches makes each node compile programs itself, as a real device does. Otherwise they share one cache.
 	HasPrivateCaches bool
 	// SiteCount spreads the nodes over address ranges. Each node's range is added to

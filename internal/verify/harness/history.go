@@ -89,17 +89,18 @@ func (c *Cluster) preloadHistory(ctx context.Context) error {
 	}
 	nodes, history := c.ListRunningNodes(), c.config.History
 	KillNodes(nodes)
-	snapshot, devices := &model.Snapshot{GroupSize: uint8(c.GetGroupSize())}, map[*Node]model.DeviceID{}
+	devices := map[*Node]model.DeviceID{}
 	for _, stopped := range nodes {
 		device, err := hex.DecodeString(stopped.GetDeviceID())
 		if err != nil {
 			return err
 		}
 		devices[stopped] = model.DeviceID(device)
-		snapshot.Members = append(snapshot.Members, &model.Member{Peer: model.Peer{Device: devices[stopped]}})
 	}
-	slices.SortFunc(snapshot.Members, func(left, right *model.Member) int { return left.Device.Compare(right.Device) })
-	view := placement.BuildView(snapshot, cmp.Or(history.ShardCount, model.ShardCount))
+	view, err := readView(nodes[0], cmp.Or(history.ShardCount, model.ShardCount))
+	if err != nil {
+		return fmt.Errorf("preload the history: %w", err)
+	}
 	c.historyJobs = listHistoryJobs(history.OutcomesPerNode*len(nodes)/min(view.GroupSize, len(nodes)), view.GetShardCount())
 	var writers errgroup.Group
 	writers.SetLimit(min(preloadParallelism, runtime.GOMAXPROCS(0)))
@@ -113,6 +114,20 @@ func (c *Cluster) preloadHistory(ctx context.Context) error {
 		return err
 	}
 	return c.WaitUntilReplicated(ctx)
+}
+
+// readView returns the view that a stopped node has installed.
+func readView(stopped *Node, shardCount int) (*placement.View, error) {
+	storage, err := store.OpenReadOnly(filepath.Join(stopped.DataDirectory, node.StorePath))
+	if err != nil {
+		return nil, err
+	}
+	views := ledger.New(storage)
+	view := placement.BuildView(views.GetCheckpoint(), shardCount)
+	for decision := views.GetDecision(view.Epoch); decision != nil; decision = views.GetDecision(view.Epoch) {
+		view = view.ApplyChange(decision.Change)
+	}
+	return view, storage.Close()
 }
 
 func (c *Cluster) writeHistory(ctx context.Context, stopped *Node, view *placement.View, device model.DeviceID) (err error) {

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -173,6 +174,9 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	}
 	if !c.config.HasPrivateCaches {
 		arguments = append(arguments, "--compile-cache-dir", filepath.Join(c.directory, "cache"))
+	}
+	if c.config.HasStableDevices && node.Index < cmp.Or(c.config.InitialNodeCount, c.config.NodeCount) && node.Index/max(1, c.addresses.siteCount)%4 == 0 {
+		arguments = append(arguments, "--stable-after", "1s")
 	}
 	link := c.config.Link
 	if c.hasSlowDisk(node) {

@@ -163,7 +163,7 @@ func (s *simulation) startChurn(duration time.Duration, returnProbability float6
 	deviceCount := len(s.listDevices())
 	var stopped []*device
 	s.scheduleRepeatedly(fieldChurnRate*float64(deviceCount)/60, duration, func() {
-		victim := s.drawProcess(isAnyProcess)
+		victim := s.drawChurnVictim()
 		if victim == nil {
 			return
 		}

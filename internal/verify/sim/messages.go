@@ -145,6 +145,8 @@ func (s *simulation) observeMessage(sender *process, receiver *device, message w
 	switch typed := message.(type) {
 	case *wire.RoundRequest:
 		sent.isRelayed = s.onSend != nil && typed.Origin != 0 && !isMemberAt(sender, int(typed.Origin)-1)
+	case *wire.SyncReply:
+		sender.device.slot.copies.addReply(typed, receiver != nil && receiver.slot.site != sender.device.slot.site)
 	case *wire.BarrierRequest, *wire.PresenceRequest:
 		sent.isRelayed = true
 	case *wire.Accept, *wire.Confirm, *wire.Committed:

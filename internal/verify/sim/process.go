@@ -96,7 +96,7 @@ func (s *simulation) startDevice(d *device) {
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		Origin: membership.Origin{IsCopy: d.isCopy, IsAbandoned: d.isAbandoned, LostFork: lostFork},
 		Views:  s.viewCache,
-		Tuning: s.tuning,
+		Tuning: s.getTuning(d.slot),
 		Logger: s.makeLogger(d),
 	}
 	if s.latestView == nil {

@@ -42,6 +42,8 @@ type Options struct {
 	IsEncoding bool
 	// HasUnequalDevices makes 15% of the devices slow, and lets all stall briefly. Loads avoid the slow ones.
 	HasUnequalDevices bool
+	// HasStableDevices makes a quarter of the devices stable within 2 s, and 20 times less likely to drop out.
+	HasStableDevices bool
 	// Trace receives one line for each event at or after TraceStart.
 	Trace      io.Writer
 	TraceStart time.Duration
@@ -90,6 +92,7 @@ type simulation struct {
 	damagedCopies            map[model.Digest][]model.DeviceID // the devices on which faults have damaged each blob
 	blobGracePeriod          time.Duration                     // 0 disables collection
 	hasDiscovery             bool
+	hasUnequalLifetimes      bool    // as with Options.HasStableDevices, but each device must prove its own
 	onlyContact              string  // if set, the address that replaces random contacts and discovery
 	addressChangeProbability float64 // at each process start
 

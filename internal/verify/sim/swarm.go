@@ -160,7 +160,8 @@ func (w *swarm) drawTuning() {
 	tuning.MinUploadSize, tuning.MaxActiveUploadSize = 2*model.MaxInlineSize, 4*model.MaxInlineSize
 	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)
 	tuning.HandoverDelay = w.tick * drawChoice[time.Duration](random, 1, 8) / 4
-	tuning.MaxFormerShards = drawChoice(random, 0, 0, 64)
+	tuning.MaxFormerShards = drawChoice(random, 0, 0, 1, 64)
+	tuning.StableAge, tuning.MaxHeldShare = drawChoice(random, tuning.StableAge, 3*w.tick, 12*w.tick), drawChoice(random, tuning.MaxHeldShare, 1)
 }
 
 // startClients opens a new ID every few ticks. Several clients race different

@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// The proposer of a view chooses its PlacementLimits. They affect only speed and availability, and no other device checks them.
+
+const (
+	// maxLoadFactor bounds the expected shards of a stable member, or of one in a small site, as a multiple of the mean.
+	maxLoadFactor = 10
+	// cheapLoadFactor is the multiple that a member of a small site may hold in any case, so that a small mesh is spread too.
+	cheapLoadFactor = 2
+	// limitSlack keeps a limit from following each join and departure, because every change moves shards.
+	limitSlack = 1.25
+)
+
+// fleet counts the present members that are not slow.
+type fleet struct {
+	memberCount, stableCount int
+	siteSizes                map[model.SiteID]int
+}
+
+func (v *View) countFleet(change *model.ViewChange) fleet {
+	f, entries := fleet{siteSizes: make(map[model.SiteID]int)}, v.makeEntries(change)
+	addMember := func(member *model.Member) {
+		if member == nil || member.IsAbsent() || member.IsSlow {
+			return
+		}
+		f.memberCount++
+		f.siteSizes[member.GetSiteID()]++
+		if member.IsStable() {
+			f.stableCount++
+		}
+	}
+	for _, member := range v.Members {
+		if _, isChanged := entries[member.Device]; !isChanged {
+			addMember(member)
+		}
+	}
+	for _, member := range entries {
+		addMember(member)
+	}
+	return f
+}
+
+// canFillGroups reports whether groups can have at most siteLimit members per site, while no member holds over maxShare of the shards.
+func (f *fleet) canFillGroups(groupSize, siteLimit int, maxShare float64) bool {
+	maxShardCount, replicaCount := int(min(1, maxShare)*model.ShardCount), 0
+	for _, size := range f.siteSizes {
+		replicaCount += min(siteLimit*model.ShardCount, size*maxShardCount)
+	}
+	return replicaCount >= groupSize*model.ShardCount
+}
+
+// chooseMaxSiteMembers lowers current to a minority of a group if the sites can carry that, and if it is cheap to one less, which
+// survives the loss of a site and of another member. It raises current only as far as they require, so the loss of a site moves few other replicas.
+func (f *fleet) chooseMaxSiteMembers(current, groupSize int, cheapShare, maxShare float64) int {
+	limit, minority := cmp.Or(current, groupSize), (groupSize-1)/2
+	if f.canFillGroups(groupSize, minority, maxShare/limitSlack) {
+		limit = min(limit, minority)
+	}
+	if f.canFillGroups(groupSize, minority-1, cheapShare/limitSlack) {
+		limit = min(limit, minority-1)
+	}
+	for limit < groupSize && !f.canFillGroups(groupSize, limit, maxShare) {
+		limit++
+	}
+	return limit % groupSize
+}
+
+// ChoosePlacementLimits returns the limits for the view that change leads to. No member is
+// expected to hold more than maxShare of the shards for being stable, or for its site unless the mesh is small.
+func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64) model.PlacementLimits {
+	f, limits := v.countFleet(change), v.Parameters.PlacementLimits
+	if f.memberCount <= v.GroupSize {
+		return model.PlacementLimits{}
+	}
+	meanShare := float64(v.GroupSize) / float64(f.memberCount)
+	maxShare = min(maxShare, maxLoadFactor*meanShare)
+	cheapShare := cheapLoadFactor * meanShare
+	limits.MaxSiteMembers = uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, cheapShare, max(cheapShare, maxShare)))
+	// A lost or cut-off part of the mesh raises maxShare. Following that would move shards just when repair has most to do.
+	maxCount := min(1, maxShare) * model.ShardCount
+	if count := float64(limits.StableShardCount); f.stableCount > 0 && (count > maxCount*limitSlack || count < maxCount/2) {
+		limits.StableShardCount = uint16(math.Ceil(maxCount))
+	}
+	return limits
+}

@@ -1,0 +1,104 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const testMaxShare = 0.25
+
+func applyWithLimits(view *View, change *model.ViewChange) *View {
+	change.Parameters = model.ViewParameters{MaxFlatSize: 16, PlacementLimits: view.ChoosePlacementLimits(change, testMaxShare)}
+	return view.ApplyChange(change)
+}
+
+// makeFleet returns a view with sites of siteSizes, labelled from 1, whose first stableCount members are stable.
+func makeFleet(siteSizes []int, stableCount int) *View {
+	change := &model.ViewChange{}
+	for index, size := range siteSizes {
+		for range size {
+			member := makeMember(len(change.Admitted), 1)
+			member.Site = uint32(index + 1)
+			if len(change.Admitted) < stableCount {
+				member.Stability = 1
+			}
+			change.Admitted = append(change.Admitted, member)
+		}
+	}
+	return applyWithLimits(makeView(1, model.ShardCount), change)
+}
+
+// measureGroups returns the most members that a group has in one site, the most shards of a member, and the replicas on stable members.
+func measureGroups(view *View) (maxSiteMembers, maxShardCount, stableReplicaCount int) {
+	shardCounts := map[model.DeviceID]int{}
+	for _, group := range view.groups {
+		siteCounts := map[uint32]int{}
+		for _, member := range group.Members {
+			siteCounts[member.Site]++
+			shardCounts[member.Device]++
+			maxSiteMembers, stableReplicaCount = max(maxSiteMembers, siteCounts[member.Site]), stableReplicaCount+int(member.Stability)
+		}
+	}
+	return maxSiteMembers, slices.Max(slices.Collect(maps.Values(shardCounts))), stableReplicaCount
+}
+
+func TestGroupsSpreadOverSitesThatCanCarryThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		siteSizes                     []int
+		stableCount                   int
+		maxSiteMembers, maxShardCount int
+	}{
+		"eight sites":                        {slices.Repeat([]int{125}, 8), 0, 2, 55},
+		"three sites":                        {[]int{100, 100, 100}, 0, 3, 135},
+		"three small sites":                  {[]int{3, 3, 3}, 0, 3, model.ShardCount},
+		"one large and two small sites":      {[]int{250, 20, 20}, 0, 3, 490},
+		"two large sites and a small one":    {[]int{250, 250, 20}, 0, 3, 300},
+		"stable members in one site":         {[]int{100, 100, 100}, 100, 3, 170},
+		"two sites":                          {[]int{250, 20}, 0, 7, 150},
+		"two sites and a device with a site": {[]int{250, 250, 1}, 0, 7, 90},
+	} {
+		maxSiteMembers, maxShardCount, _ := measureGroups(makeFleet(test.siteSizes, test.stableCount))
+		if maxSiteMembers != test.maxSiteMembers || maxShardCount > test.maxShardCount {
+			t.Errorf("%s: up to %d members per site and %d shards per member; expected %d and at most %d", name, maxSiteMembers, maxShardCount, test.maxSiteMembers, test.maxShardCount)
+		}
+	}
+}
+
+func TestStableMembersHoldMostReplicasWithinTheirBound(t *testing.T) {
+	for _, test := range []struct {
+		memberCount, stableCount, maxShardCount int
+		minStableShare                          float64
+	}{
+		{1000, 250, 160, 0.99},
+		{1000, 3, 340, 0.025}, // Ten times the mean is 287.
+		{100, 3, 1120, 0.1},   // A quarter is 1,024.
+	} {
+		_, maxShardCount, stableReplicaCount := measureGroups(makeFleet([]int{test.memberCount}, test.stableCount))
+		if share := float64(stableReplicaCount) / (7 * model.ShardCount); maxShardCount > test.maxShardCount || share < test.minStableShare {
+			t.Errorf("%+v: stable members hold %.3f of the replicas, and one member %d shards", test, share, maxShardCount)
+		}
+	}
+}
+
+func TestLossOfASiteMovesAtMostOneOtherReplica(t *testing.T) {
+	for siteCount, maxMovedCount := range map[int]int{3: 0, 4: 1, 8: 0} {
+		view, change := makeFleet(slices.Repeat([]int{60}, siteCount), 70), &model.ViewChange{}
+		for _, member := range view.Members {
+			if member.Site == 3 {
+				change.Evicted = append(change.Evicted, member.Device)
+			}
+		}
+		next := applyWithLimits(view, change)
+		for shard, group := range view.groups {
+			moved := slices.DeleteFunc(slices.Clone(group.Members), func(member *model.Member) bool {
+				return member.Site == 3 || next.groups[shard].FindDevice(member.Device) >= 0
+			})
+			if len(moved) > maxMovedCount {
+				t.Fatalf("%d sites: %d members of other sites have left shard %d; expected at most %d", siteCount, len(moved), shard, maxMovedCount)
+			}
+		}
+	}
+}
