@@ -12,8 +12,8 @@ import (
 const (
 	// maxLoadFactor bounds the expected shards of a stable member, or of one in a small site, as a multiple of the mean.
 	maxLoadFactor = 10
-	// cheapLoadFactor is the multiple that a member of a small site may hold in any case, so that a small mesh is spread too.
-	cheapLoadFactor = 2
+	// minSiteLoadFactor is the multiple that a member of a small site may hold in any case, so that a small mesh is spread too.
+	minSiteLoadFactor = 2
 	// limitSlack keeps a limit from following each join and departure, because every change moves shards.
 	limitSlack = 1.25
 )
@@ -56,15 +56,12 @@ func (f *fleet) canFillGroups(groupSize, siteLimit int, maxShare float64) bool {
 	return replicaCount >= groupSize*model.ShardCount
 }
 
-// chooseMaxSiteMembers lowers current to a minority of a group if the sites can carry that, and if it is cheap to one less, which
-// survives the loss of a site and of another member. It raises current only as far as they require, so the loss of a site moves few other replicas.
-func (f *fleet) chooseMaxSiteMembers(current, groupSize int, cheapShare, maxShare float64) int {
+// chooseMaxSiteMembers lowers current to a minority of a group if the sites can carry that.
+// It raises current only as far as they require, so the loss of a site moves no other replica.
+func (f *fleet) chooseMaxSiteMembers(current, groupSize int, maxShare float64) int {
 	limit, minority := cmp.Or(current, groupSize), (groupSize-1)/2
 	if f.canFillGroups(groupSize, minority, maxShare/limitSlack) {
 		limit = min(limit, minority)
-	}
-	if f.canFillGroups(groupSize, minority-1, cheapShare/limitSlack) {
-		limit = min(limit, minority-1)
 	}
 	for limit < groupSize && !f.canFillGroups(groupSize, limit, maxShare) {
 		limit++
@@ -81,8 +78,7 @@ func (v *View) ChoosePlacementLimits(change *model.ViewChange, maxShare float64)
 	}
 	meanShare := float64(v.GroupSize) / float64(f.memberCount)
 	maxShare = min(maxShare, maxLoadFactor*meanShare)
-	cheapShare := cheapLoadFactor * meanShare
-	limits.MaxSiteMembers = uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, cheapShare, max(cheapShare, maxShare)))
+	limits.MaxSiteMembers = uint8(f.chooseMaxSiteMembers(int(limits.MaxSiteMembers), v.GroupSize, max(maxShare, minSiteLoadFactor*meanShare)))
 	// A lost or cut-off part of the mesh raises maxShare. Following that would move shards just when repair has most to do.
 	maxCount := min(1, maxShare) * model.ShardCount
 	if count := float64(limits.StableShardCount); f.stableCount > 0 && (count > maxCount*limitSlack || count < maxCount/2) {

@@ -51,7 +51,7 @@ func TestGroupsSpreadOverSitesThatCanCarryThem(t *testing.T) {
 		stableCount                   int
 		maxSiteMembers, maxShardCount int
 	}{
-		"eight sites":                        {slices.Repeat([]int{125}, 8), 0, 2, 55},
+		"eight sites":                        {slices.Repeat([]int{125}, 8), 0, 3, 55},
 		"three sites":                        {[]int{100, 100, 100}, 0, 3, 135},
 		"three small sites":                  {[]int{3, 3, 3}, 0, 3, model.ShardCount},
 		"one large and two small sites":      {[]int{250, 20, 20}, 0, 3, 490},
@@ -83,8 +83,8 @@ func TestStableMembersHoldMostReplicasWithinTheirBound(t *testing.T) {
 	}
 }
 
-func TestLossOfASiteMovesAtMostOneOtherReplica(t *testing.T) {
-	for siteCount, maxMovedCount := range map[int]int{3: 0, 4: 1, 8: 0} {
+func TestLossOfASiteMovesNoOtherReplica(t *testing.T) {
+	for _, siteCount := range []int{3, 4, 8} {
 		view, change := makeFleet(slices.Repeat([]int{60}, siteCount), 70), &model.ViewChange{}
 		for _, member := range view.Members {
 			if member.Site == 3 {
@@ -96,8 +96,8 @@ func TestLossOfASiteMovesAtMostOneOtherReplica(t *testing.T) {
 			moved := slices.DeleteFunc(slices.Clone(group.Members), func(member *model.Member) bool {
 				return member.Site == 3 || next.groups[shard].FindDevice(member.Device) >= 0
 			})
-			if len(moved) > maxMovedCount {
-				t.Fatalf("%d sites: %d members of other sites have left shard %d; expected at most %d", siteCount, len(moved), shard, maxMovedCount)
+			if len(moved) > 0 {
+				t.Fatalf("%d sites: %d members of other sites have left shard %d; expected none", siteCount, len(moved), shard)
 			}
 		}
 	}
