@@ -12,6 +12,9 @@ import (
 // slowSyncFactor times the median sync time of other members, plus Tuning.SlowSyncMargin, makes a member slow.
 const slowSyncFactor = 3
 
+// stableSlowDelay is how long a stable member must be slow. It writes more than the others, and has more shards to hand over.
+const stableSlowDelay = time.Minute
+
 // slowDetector sets Member.IsSlow of this device. The flag affects only speed.
 type slowDetector struct {
 	env  *machine.Env
@@ -23,6 +26,8 @@ type slowDetector struct {
 	peerSyncTimes machine.Window
 	// slowUntil is the earliest time at which the flag is cleared. Each change moves all shards of the device.
 	slowUntil time.Duration
+	// fastAt is the last time at which the sync time was not known to exceed the threshold.
+	fastAt time.Duration
 }
 
 // hasRoomForSlowMember bounds the slow members by a third, so that each other one holds at most half as many shards again.
@@ -47,6 +52,10 @@ func (d *slowDetector) observeRound(request *wire.RoundRequest) {
 	if env.SyncTime == 0 || env.SyncTime > threshold/2 {
 		d.slowUntil = env.Now() + env.Tuning.SlowHoldTime
 	}
+	isAboveThreshold := median != 0 && env.SyncTime > threshold
+	if !isAboveThreshold {
+		d.fastAt = env.Now()
+	}
 	switch {
 	case d.tree.IsFlat():
 		d.setSlow(false)
@@ -55,8 +64,9 @@ func (d *slowDetector) observeRound(request *wire.RoundRequest) {
 		hasRoom := hasRoomForSlowMember(env.View, 0) || isListedAsSlow(env) && 2*env.View.SlowCount <= env.View.PresentCount
 		d.setSlow(env.Now() < d.slowUntil && hasRoom)
 	default:
+		isLasting := !env.Self.IsStable() || env.Now()-d.fastAt > stableSlowDelay
 		// Under congestion the transfers that follow would do more harm than a slow member.
-		d.setSlow(median != 0 && env.SyncTime > threshold && hasRoomForSlowMember(env.View, 0) && !env.IsCongested())
+		d.setSlow(isAboveThreshold && isLasting && hasRoomForSlowMember(env.View, 0) && !env.IsCongested())
 	}
 }
 

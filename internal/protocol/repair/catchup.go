@@ -201,7 +201,8 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 			device := gap.Devices[(first+offset)%len(gap.Devices)]
 			switch member := view.FindPresentMember(device); {
 			case member == nil || !isUsable(device):
-			case member.GetSiteID() == site:
+			// A member that has only missed writes needs little, and its site has probably missed them too.
+			case r.wasCopied(s) || member.GetSiteID() == site:
 				return &member.Peer
 			case remote == nil:
 				remote = &member.Peer
