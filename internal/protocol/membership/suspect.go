@@ -8,6 +8,9 @@ import (
 // maxPingsPerHeartbeat bounds the leader's traffic after a partition, when a whole side is silent.
 const maxPingsPerHeartbeat = 32
 
+// lastPingCopyCount repeats the last pings before an eviction. At 15% loss, four single ones all fail once in 170 cases.
+const lastPingCopyCount = 3
+
 // pingSilentMembers asks some of the members that missed the last round directly. A round ends after one
 // heartbeat interval, or with its view, so a member behind a slow link misses all of them. Its pong has no deadline.
 func (l *leader) pingSilentMembers() {
@@ -24,7 +27,15 @@ func (l *leader) sendPings() {
 	first := l.env.Random.IntN(len(members))
 	for offset := 0; offset < len(members) && count < maxPingsPerHeartbeat; offset++ {
 		member := members[(first+offset)%len(members)]
-		if _, isSilent := l.silence[member.Device]; isSilent {
+		silence, isSilent := l.silence[member.Device]
+		if !isSilent {
+			continue
+		}
+		copyCount := 1
+		if 2*silence > l.env.Tuning.EvictionTimeout && silence < l.env.Tuning.EvictionTimeout && len(l.silence)*lastPingCopyCount <= maxPingsPerHeartbeat {
+			copyCount = lastPingCopyCount
+		}
+		for range copyCount {
 			l.env.Send(&member.Peer, &wire.Ping{})
 			count++
 		}
