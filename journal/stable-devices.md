@@ -1,0 +1,53 @@
+# Stable devices and sites in placement
+
+## Problem
+
+Under field churn every device's share of 14 days is copied every few minutes: 39 Mbit/s of each of 20 backhauls with half of the devices returning. And a site could hold a group's majority: of 4,096 groups, 26 with 8 sites and 708 to 793 with 3.
+
+## Weights
+
+`go test -run '^$' -bench WeightPolicy -benchtime 1x ./internal/protocol/repair` models 24 shards of 4,000 devices. A quarter departs 20 times less often, and none returns.
+
+| Rule | Copies per shard and minute | Note |
+| --- | --- | --- |
+| Equal weights | 0.86 | |
+| Holders stay until they depart | 0.53 | The group is then no function of the view |
+| Declared devices, weight 100 | 0.086 | Needs an operator on each |
+| Declared, first within 10 times the mean share | 0.059 | `--stable-after 1s` |
+| Proved in 30 to 60 minutes, weight 100 | 0.112 | A few stable devices hold up to 100 times the mean |
+| The same, always first | 0.077 | Seven stable devices hold everything |
+| The same, first within 6 times the mean | 0.182 | |
+| **The same, first within 10 times the mean** | **0.083** | Chosen |
+| Proved in 15 to 30 minutes | 0.224 | Too many short-lived devices pass |
+| Proved in 1 to 2 hours | 0.100 | Too few long-lived ones do |
+
+Erasure coding was not built: by calculation it halves the traffic, and loses recovery from one member.
+
+The chosen weight is 2³², but only in the shards where the member's plain score is best. That bounds each device's load whatever the others are, in integers. On paper I rejected a weight that the leader adapts to the stable share, which rescans every shard at each step, and reserved positions per group, which put the only stable device of a site into every group. [capacity.md](../docs/capacity.md#planning) has the full protocol's figures; that run had a site limit of 2.
+
+## Sites
+
+A strict limit puts a lone device with its own subnet into every group. So the proposer sets one only if the sites can carry it, and raises it when they no longer can.
+
+I first used a limit of 2 where it was cheap, to survive a site and one more member. `ceres-sim run site-cut`, seed 1, with that rule:
+
+| Devices, sites, cut | Limit | Groups whose majority is cut off | Blocked shards | p99 in the first 5 s |
+| --- | --- | --- | --- | --- |
+| 300, 3, one (two cuts) | none | 708, 793 | 1, 2 | 5.7, 4.2 s |
+| | 3 | 0, 0 | 0, 0 | 2.2, 1.1 s |
+| 400, 8, one | none | 26 | 0 | 624 ms; p99.9 5.5 s |
+| | 2 | 0 | 0 | 574 ms; p99.9 599 ms |
+| 400, 8, three | none | 980 | 8 | 4.4 s |
+| | 2 | 919 | 0 | 5.7 s |
+
+With it, more groups have a member behind any one slow site. Two congestion tests failed then, one of them on 5 of 30 seeds against 2 without a limit, which is too few to be sure. I dropped the rule, since a minority is all that a cut needs.
+
+## Wrong guesses
+
+- **The same site is always the best source.** A marked member's neighbours have often missed the same writes, so only a first copy prefers them.
+- **The slow flag is independent of the weight.** Stable members write more than the relays that they compare themselves with. On a busy machine two of 25 became slow after a restart, each handed over 1,000 shards, and the mesh took 110 s to be ready. A stable member must now be slow for a minute.
+- **Promotions are harmless.** When a quarter of 100 joiners had `--stable-after 1s` and the mesh 90,000 outcomes per device, they replaced half of each group faster than they could copy: p99 was 5.2 s, on a busy machine. The default spreads promotions over 30 minutes. Nothing paces them by the progress of repair.
+
+## Congestion tests on other seeds
+
+Any change of placement changes every simulated trace. Without this change, `TestGradualOverloadIsLimited` failed 2 of 48 runs, "all routes get longer" 2 of 30, and "more jitter and loss" 1 of 480. The satellite case failed 1 of 12 with an intermediate version, and none of 12 without it; its median lies between two modes.
