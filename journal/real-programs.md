@@ -84,3 +84,9 @@ Three alternating runs on an otherwise idle 32-core virtual machine, after both 
 | Its upload, s | 0.9, 1.1, 1.0 | 1.2, 1.1, 1.1 |
 | Its executors' CPU time, s | 43, 13, 18 | 28, 24, 28 |
 | Its program transfers, MB | 36, 17, 30 | 7.8, 7.8, 7.8 |
+
+## Compiling the built-in programs in advance
+
+A device without a neighbour that has the program still compiled `tally` or `route` while its first job waited. Each node now does so 30 s after its start. The first `ceres run route` of a new single node then took 0.28 s (one run, on a busy machine).
+
+Doing it through the upload path was rejected: that asks six other workers to fetch and compile the program too. Doing it in every process was rejected for local meshes, where 1,000 nodes would write 47 GB. A lock file in the temporary directory selects one node per machine, which needs no flag.
