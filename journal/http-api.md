@@ -56,3 +56,19 @@ Three nodes on a shared 32-core AMD EPYC virtual machine, with a RAM disk and no
 | The web page's requests over HTTPS, with the module in each | 0.6–0.9 ms | 0.5–0.6 ms | 34–43 ms | 0.9–1.6 s |
 
 From Python, a job that echoes 8 MB takes 0.21–0.25 s, also over HTTPS, and `run_jobs` takes 6.7–7.5 s for 10,000 small jobs.
+
+## Timings of the command line
+
+Three nodes with two workers each, a RAM disk and no link delay, on 5 cores of a shared 32-core AMD EPYC virtual machine. Times are from process start to exit. Ranges cover three runs, each on a new mesh. A run is one command for batches and the cold program, and otherwise the median of 10 to 50. Rows with * cover four runs while other work kept the load average above 150; `check` is a median of 3.
+
+| Command | Time |
+| --- | --- |
+| `ceres status`, `ceres get ID` | 19 to 21 ms |
+| `ceres doctor` | 39 to 49 ms |
+| `ceres run tally.wasm` on the sample input, cold: uploads and compiles 4 MB of WebAssembly * | 1.1 to 1.2 s |
+| The same, hot; with the built-in `tally` * | 63 to 71 ms; 100 to 119 ms |
+| `ceres run checksum` on 8 MB | 92 to 107 ms |
+| `ceres check tally`, which compiles it each time * | 1.1 to 1.3 s |
+| `ceres submit tally --prefix` with 1,000 files; the same again * | 2.1 to 2.8 s; 0.15 to 0.21 s |
+| `ceres assign --prefix` for those files * | 1.1 to 1.4 s |
+| 1,000 files with `--queue` while the other two nodes are frozen; from resuming them to an empty outbox | 2.2 s; 1.9 to 4.4 s |

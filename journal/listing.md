@@ -27,3 +27,16 @@ Simulated time on field links, mean of five listings with outputs (`go test ./in
 Five devices are slower with many jobs, because each peer has one request of 48 KiB in flight.
 
 The simulator enters each page into the history as one read of every job in its range. That reuses the whole checker: it catches a listing without its barrier, and one that shows unconfirmed records, each within 21 seeds.
+
+## Timings of the commands
+
+Times of the whole command, on meshes from `ceres cluster` with a RAM disk, on 5 cores of a shared 32-core AMD EPYC virtual machine. Ranges cover three runs.
+
+| `ceres cluster` flags | `list` | `list --outputs --json` | `describe` | `revoke` |
+| --- | --- | --- | --- | --- |
+| `--nodes 5` | 0.05 s | 0.05 s | 0.02 s | 1.0 s |
+| `--nodes 5 --history 100000` | 1.6–1.9 s | 2.2–2.6 s | 0.02 s | 1.0 s |
+| `--nodes 5 --history 96000 --history-shards 8` | 2.0–2.1 s | 2.6–2.9 s | 0.02 s | 0.03–1.0 s |
+| `--nodes 5 --emulate-link field` | 0.74–0.75 s | 0.75–0.76 s | 0.08 s | 1.2 s |
+
+Every member of a group sends its matching records, so a listing transfers up to 7 times their size.

@@ -37,3 +37,20 @@ Without parallel lanes the main lane runs everything. 1,000 random seeds had the
 Running only the cores in parallel and transmitting serially would have been a smaller change, but transmission and the queue are about 15% of the time, which caps the gain near four.
 
 About 4.3 of 7 cores are busy. The rest is the serial main lane and the wait for the slowest lane of each window. At 2,000 jobs a second the main lane's events would cut the windows to a fraction of a millisecond, so only `churn` uses lanes.
+
+## The scenarios at 4,000 devices, in 0.1.0
+
+`churn` and `history-repair` use all cores; other runs use one. These runs are of 0.1.0. All used seed 1 and `--devices 4000` on 8-core virtual machines with 32 GiB, and none violated a promise. Latencies are simulated time.
+
+| `ceres-sim run ...` | Result | Wall time |
+| --- | --- | --- |
+| `churn --duration 10m` | 25,545 jobs; p99 543 ms; 5.7 KB/s of control traffic per device; repair p99 5.4 s; no blocked shard | 2.3 min |
+| `churn --duration 6h --rate 1` | 16,954 views; 21,978 jobs; p99 622 ms; repair p99 5.7 s; no blocked shard | 35 min |
+| `partitions --rate 20` | On the majority side, from 10 s after the cut: p99 0.6 s, or 2.8 s if the minority can still receive and 13 s if it can still send. At most 12 shards blocked; all ready 6 to 20 s after each heal. | 11 min |
+| `discovery-storm` | p99 825 ms; all ready 2.3 s after the last start; no healthy device evicted | 1.5 min |
+| `stalled-worker` | Another worker starts within 3.2 s of the pause | 1.4 min |
+| `retry-storm --duration 10s` | All 65,536 saved jobs committed; 21% of the jobs in the 10 s after the storm missed | 6 min |
+| `mid-step-crashes` | 80 crashes; slowest job 11.7 s | 2.3 min |
+| `restarts --duration 10s --rate 10` | All ready 57 s after the last start that follows a total power loss | 5 min |
+
+`ceres-sim search --seed 960000000 --seeds 150000` takes about 3 core-hours. Two seeds fail. In 960020897 and 960121719 a job misses its 60 s. Searches [have found](../journal/simulator-findings.md) faults as rare as one in a million seeds.

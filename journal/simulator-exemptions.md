@@ -47,3 +47,24 @@ A million random seeds were clean while restored backups forked a real mesh and 
 | 1 in 300,000 | An unsaved job left the run queue because a large output waited for the uplink, and nothing put it back. It renewed its lease for ever. | The periodic check queues it again. |
 
 "Biased" searches ran on a copy of the source with one group of probabilities raised: episodes, or recoveries and copies, or crashes on unequal workers. That raised the lost witness from 1 in 15,000 seeds to 1 in 1,000, so a fix could be confirmed in a minute.
+
+## How often each exemption applies
+
+The shares are of `search --seed 820000000 --seeds 26546`. The seeds use small groups and destroy devices far faster than field churn, so the shares say nothing about a real mesh.
+
+- `no-majority`: 1.0%
+- `no-field-majority`: 0.01%
+- `deciders-stopped`: 0.1%
+- `deciders-cut-off`: 0.4%
+- `bare-majority`: 6.3%
+- `no-worker`: 0.2%
+- `shard-blocked`: 6.2%
+- `bare-group-majority`: 0.8%
+- `no-address`: 0
+- `group-failed`, `input-lost`, `output-lost`: 0.2%, 0.03%, 0.06%
+- `unsaved-payload-lost`: 0.03%
+- `irreproducible-output`: 0
+- `given-up`: 0.3%
+- `forked`: 4.5%
+- `forked-rerun`: under 0.01%
+- `forked-ballot`: under 0.02%

@@ -1,4 +1,3 @@
-// Package bench measures a mesh under load and checks every answer.
 package bench
 
 import (

@@ -1,5 +1,3 @@
-// Package chaos runs named fault scenarios on a local mesh of real processes under
-// load, and checks the promises against everything that the clients saw.
 package chaos
 
 import (

@@ -1,8 +1,3 @@
-// Package harness runs a mesh of real "ceres node" processes on one machine and
-// injects faults into it: kills, pauses, damaged disks, partitions and churn.
-//
-// Pauses, sites and resource accounting need Linux. There, the kernel also kills
-// every node when the harness dies; elsewhere only Cluster.Close does.
 package harness
 
 import (

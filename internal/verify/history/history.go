@@ -1,7 +1,3 @@
-// Package history checks promises P1 to P5 against what clients sent and got back.
-//
-// It imports no other package of this module, so a fault in the protocol cannot
-// also be a fault in its checker. All times are durations on the recorder's clock.
 package history
 
 import (

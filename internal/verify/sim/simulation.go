@@ -1,11 +1,3 @@
-// Package sim runs the production protocol core on simulated networks, disks,
-// clocks and executors, injects faults, and checks the promises.
-//
-// A run is a pure function of its Options: all choices come from seeded
-// generators, and none depends on the scheduling of goroutines. A scenario is
-// straight-line code that alternates between injecting faults and advancing
-// simulated time. docs/simulator.md describes the fault model, the checks and
-// the scenarios.
 package sim
 
 import (
