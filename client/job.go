@@ -33,7 +33,7 @@ type Job struct {
 	Phases []Phase `json:"phases,omitempty"`
 }
 
-// Phase is the time that a job has waited for one thing, such as its lease. docs/api.md lists the names.
+// Phase is the time that a job has waited for one thing, such as its lease. openapi.yaml lists the names.
 type Phase struct {
 	Name   string  `json:"name"`
 	Millis float64 `json:"ms"`

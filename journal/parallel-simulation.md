@@ -53,4 +53,4 @@ About 4.3 of 7 cores are busy. The rest is the serial main lane and the wait for
 | `mid-step-crashes` | 80 crashes; slowest job 11.7 s | 2.3 min |
 | `restarts --duration 10s --rate 10` | All ready 57 s after the last start that follows a total power loss | 5 min |
 
-`ceres-sim search --seed 960000000 --seeds 150000` takes about 3 core-hours. Two seeds fail. In 960020897 and 960121719 a job misses its 60 s. Searches [have found](../journal/simulator-findings.md) faults as rare as one in a million seeds.
+`ceres-sim search --seed 960000000 --seeds 150000` takes about 3 core-hours. Two seeds fail. In 960020897 and 960121719 a job misses its 60 s. Searches [have found](simulator-findings.md) faults as rare as one in a million seeds.

@@ -63,4 +63,4 @@ go test -run '^$' -bench 'Requests|FirstContact|SetMembers|Handshake' -cpu 1 -co
 | Handshake, both ends | 347–376 µs | |
 | Installing a view of 4,000 members | 0.15–0.19 µs | |
 
-An 8 KiB message on the link above arrives in 33 ms (p50), 34 ms (p95) and 102 to 106 ms (p99): `go test -run '^$' -bench FieldLink -benchtime 1500x ./internal/node/transport`.
+An 8 KiB message on a field link arrives in 33 ms (p50), 34 ms (p95) and 102 to 106 ms (p99): `go test -run '^$' -bench FieldLink -benchtime 1500x ./internal/node/transport`.

@@ -41,7 +41,7 @@
 // on a Raspberry Pi, and the host name on Windows. A machine ID that is a mount point, or lies in
 // memory or on an overlay as on a read-only root, does not count as another machine. It also records a
 // stamp: an empty file, replaced at each start and stop and once a minute, with its birth time (the
-// inode number on macOS and Android).
+// inode number on macOS and Android). Each kind of backup is recognized by the following:
 //
 //   - Copied files: The stamp's other birth time. Without birth times, as on exFAT through FUSE, status
 //     and doctor warn with restore_undetectable.
@@ -50,7 +50,7 @@
 //   - A Btrfs snapshot: Its subvolume, in store format 3.
 //   - Copied files of 0.1.0, which has no stamp: Birth times that differ from the modification times,
 //     on Linux and Windows. The copy must keep the latter, as cp -a, rsync -a and tar do.
-//   - Any other snapshot, or an image of the disk: Nothing; see guarantees.md.
+//   - Any other snapshot, or an image of the disk: Nothing; see docs/guarantees.md.
 //
 // # Disk space
 //
@@ -63,7 +63,7 @@
 //   - Below 1.25 times the reserve: Repair copies no further shard, and ceres status reports disk_low.
 //     It still fetches up to 16 missed records of a shard that the device had, and any shard in which a
 //     saved job is stalled.
-//   - Below 1 times the reserve: New jobs are refused.
+//   - Below the reserve: New jobs are refused.
 //   - Below 0.5 times the reserve: Jobs under way and repair store nothing more. The rest is for the
 //     store's logs and compactions.
 //

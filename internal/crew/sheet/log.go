@@ -13,7 +13,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// The IDs of records and the names of logs; see docs/sheets.md.
+// The IDs of records and the names of logs; see doc.go.
 const (
 	indexPrefix         = "ceres/"
 	dayLog              = indexPrefix + "day/"

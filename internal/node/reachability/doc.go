@@ -13,16 +13,15 @@
 //
 // # Findings
 //
-//   - peers_unreachable: Present members do not answer. The device's reaction: If the rest are no
-//     majority (at most 3/8 of a sample), it is an error: the device has no majority, refuses jobs and
-//     gives up the leader's role.
-//   - large_packets_dropped: A full-size probe passes only in pieces. A full queue drops both forms,
-//     which neither starts nor ends this finding. The device's reaction: Unless one peer explains it,
-//     it and its peers split datagrams to each other into pieces of 512 bytes, which fit an MTU of 576.
-//   - address_unreachable: Echoes to the advertised address are lost. The device's reaction: Names the
-//     address that peers see. An error if most peers agree.
-//   - peer_unresolved: The lookup of a --peer fails. The device's reaction: Retries it, and uses its
-//     other contacts.
+//   - peers_unreachable: present members do not answer. If the rest are no majority (at most 3/8 of a
+//     sample), it is an error: the device has no majority, refuses jobs and gives up the leader's role.
+//   - large_packets_dropped: a full-size probe passes only in pieces. A full queue drops both forms,
+//     which neither starts nor ends this finding. Unless one peer explains it, the device and its peers
+//     split datagrams to each other into pieces of 512 bytes, which fit an MTU of 576.
+//   - address_unreachable: echoes to the advertised address are lost. It is an error if most peers
+//     agree.
+//   - peer_unresolved: the lookup of a --peer fails. The device retries it, and uses its other
+//     contacts.
 //
 // # The advertised address
 //
