@@ -16,6 +16,10 @@ func (c *controller) isCongestionProven(measured measurement, isComplete bool) b
 		return false
 	}
 	isBurst := c.env.Congestion.HasSites && c.load.exceedsRate(burstFactor*c.baseline.startRate)
+	isHarmless := excessLoss < lossMargin && c.computeReplyShare(measured) > 0.5 && !c.load.hasBacklog()
+	if c.capacity == 0 && !isBurst && isHarmless && delay > maxQueueDelay && measured.delay < maxRandomDelay.Seconds() {
+		return false // A longer route looks the same. A queue would go on growing, or overflow.
+	}
 	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
 		delay > minFullQueueDelay+2*measured.delayError && (isBurst || measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005)
 }

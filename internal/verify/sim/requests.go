@@ -74,9 +74,7 @@ func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job
 			p.storeBlob(ref)
 		}
 		submitted := *payload
-		if s.options.IsEncoding { // Only these runs pay for the bytes of an origin.
-			submitted.Origin = model.Origin{Device: p.device.id, UnixSeconds: 1 + uint32(r.operationIndex)}
-		}
+		submitted.Origin = model.Origin{Device: p.device.id, UnixSeconds: 1 + uint32(r.operationIndex)}
 		cancel = p.core.Submit(&submitted, wait, handleAnswer)
 	})
 	return func() { p.scheduleCallback(2*time.Microsecond, func() { cancel() }) }
