@@ -147,6 +147,8 @@ class FieldFaultInjector(FaultInjector):
             await asyncio.sleep(0.1)
             statuses = await self.mesh.get_statuses(unmerged)
             unmerged = [node for node, status in zip(unmerged, statuses) if not has_merged(status, former_statuses[node])]
+        problems = [status.get("problems") for status in await self.mesh.get_statuses(unmerged)]
+        self.mesh.report_health("the merge", f"{list_endpoints(unmerged)} have not merged after {COMMIT_DEADLINE_S} s: {problems}" if unmerged else "")
         fork = Fork(start, get_time(), list_endpoints(smaller_side), [], {})
         for node, status in zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes)):
             if status.get("has_fork"):
