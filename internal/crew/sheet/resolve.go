@@ -158,16 +158,17 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
 	}
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
-	sentByInput := map[[2]string]string{}
+	// After a fork, a job that lost its log to another name of the same sheet may differ from that in its line endings.
+	sentByInput, sentByLog := map[[2]string]string{}, map[string]string{}
 	for _, v := range slices.Backward(versions) {
 		v.scope, v.lineage = findScope(v.id, v.day, prefix), []*version{v}
 		if len(imported) > 0 && !v.isImported() {
-			sentByInput[[2]string{v.scope, v.spec.InputSHA256}] = v.id
+			sentByInput[[2]string{v.scope, v.spec.InputSHA256}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
 		}
 	}
 	for _, v := range versions {
 		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
-			v.duplicatedID = cmp.Or(v.duplicatedID, sentByInput[[2]string{v.scope, v.spec.InputSHA256}])
+			v.duplicatedID = cmp.Or(v.duplicatedID, sentByInput[[2]string{v.scope, v.spec.InputSHA256}], sentByLog[formatSheetLog(v.id)])
 		}
 		if original := resolution.versions[v.duplicatedID]; original == nil || original.scope != v.scope {
 			v.duplicatedID = ""

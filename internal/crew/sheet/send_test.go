@@ -209,3 +209,17 @@ func TestUnreadableRecordOfAnAssignedSheetMakesTheSumIncomplete(t *testing.T) {
 		t.Errorf("the sum is %+v, %v; expected an incomplete one", sum, err)
 	}
 }
+
+// Both sides of a fork have saved one sheet, and the merge has superseded the log entry of the losing side's job.
+func TestSheetThatBothSidesOfAForkSavedCountsOnce(t *testing.T) {
+	for lines, expected := range map[string]string{
+		"a: send A=5 crlf":                            "5",
+		"a: send A=5 crlf add":                        "5",
+		"a: send A=5 crlf\nsend A=7 replaces=a":       "7",
+		"a: send A=5 crlf\nwithdraw a -> withdrawn\n": "0",
+	} {
+		s := newScript(t)
+		s.runLines(lines)
+		s.runLines(fmt.Sprintf("job %s A=5\nsum day1 -> %s", strings.Replace(s.values["a"], "stock.csv", "copy.csv", 1), expected))
+	}
+}
