@@ -65,7 +65,7 @@ func New(config Config, host machine.Host, storage machine.Storage) (*Core, erro
 	c.membership = membership.New(env, c.ledger, config.Views, viewListener{c})
 	c.congestion = congestion.New(env, c.membership.Tree)
 	c.register = register.New(env, c.ledger, c.membership.Barrier, c.membership.Presence, c.congestion)
-	c.repair = repair.New(env, c.ledger, c.register, c.membership.Barrier)
+	c.repair = repair.New(env, c.ledger, c.register, c.register.Restorer, c.membership.Barrier)
 	c.scheduler = scheduler.New(env, c.register)
 	c.listing = listing.New(env, c.ledger, c.membership.Barrier, c.repair, c.scheduler)
 	c.describer = describe.New(env, c.makeJobReport)
@@ -177,7 +177,7 @@ func (c *Core) Amend(amendment membership.Amendment, done func(error)) {
 func (c *Core) SetAcceptingJobs(isAccepting bool) { c.scheduler.SetAcceptingJobs(isAccepting) }
 
 // RestoreBlobs fetches the blobs that stored records need and this device has lost.
-func (c *Core) RestoreBlobs() { c.register.RestoreBlobs() }
+func (c *Core) RestoreBlobs() { c.register.Restorer.RestoreBlobs() }
 
 // ReleaseFormerShards starts to drop the shards that were kept after a handover, if Host.IsDiskLow.
 func (c *Core) ReleaseFormerShards() { c.repair.ReleaseFormerShards() }

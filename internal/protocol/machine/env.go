@@ -75,6 +75,11 @@ func (e *Env) HasQuorum() bool { return e.IsMember && e.Now() < e.QuorumUntil &&
 // HasMajority reports whether jobs can commit through this device.
 func (e *Env) HasMajority() bool { return e.HasQuorum() && !e.LacksFieldMajority }
 
+// IsInGroup reports whether the installed view has this device, as any incarnation, in the group of shard.
+func (e *Env) IsInGroup(shard model.Shard) bool {
+	return e.View.GetGroup(shard).FindDevice(e.Self.Device) >= 0
+}
+
 // IsCongested reports whether the mesh limits its load. Traffic that only saves time should then be left out.
 func (e *Env) IsCongested() bool { return e.Congestion.RateLimit != 0 }
 

@@ -52,7 +52,7 @@ func (r *Register) lacksSpaceFor(key model.JobKey) bool {
 // handlePrepare implements J1.
 func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 	key, ballot, shard := prepare.Key, prepare.Ballot, prepare.Key.GetShard()
-	r.lastRound = max(r.lastRound, ballot.Round)
+	r.observeRound(ballot.Round)
 	if r.replyIfCommitted(from, key) {
 		return
 	}

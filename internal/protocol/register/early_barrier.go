@@ -62,10 +62,12 @@ func (p *Proposal) renewEarlyBarrier() {
 	})
 }
 
-func (w *write) isConfirmedByEarlyBarrier() bool { return w.early.isFreshAt(w.majorityAcceptedAt) }
+func (w *write) isConfirmedByEarlyBarrier() bool {
+	return w.proposal.early.isFreshAt(w.majorityAcceptedAt)
+}
 
 // isConfirmedByViewMajority reports whether the acceptances are themselves a barrier: a majority
 // of the ballot's view gave them before sealing it. That is the usual case in a small mesh.
 func (w *write) isConfirmedByViewMajority() bool {
-	return w.isGroupViewMajority() && w.unsealed.Count() >= w.env.View.GetBarrierQuorumSize()
+	return w.proposal.isGroupViewMajority() && w.unsealed.Count() >= w.env.View.GetBarrierQuorumSize()
 }

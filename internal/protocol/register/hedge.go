@@ -38,11 +38,11 @@ func (w *write) advanceHedge(missing model.GroupMask) bool {
 	case h.timeoutCount == 0 && !h.timer.IsRunning():
 		w.env.StartTimer(&h.timer, w.computeHedgeDelay(unmarked), w.handleHedgeTimeout)
 	case h.timeoutCount == 0:
-	case h.timeoutCount == 1 && !w.isRedundant && unmarked&w.responded != 0:
+	case h.timeoutCount == 1 && !w.isRedundant && unmarked&w.proposal.responded != 0:
 		// One lost datagram is more likely, and its retransmission is as quick.
 	case unmarked.Count() > 1 && w.env.Congestion.HasSites:
 		return false // Several stragglers suggest a queue on a backhaul, which the requests would deepen.
-	case (unmarked&^w.responded).Count() <= 1 || w.early.hasResult: // Marks on several silent members wait for the early barrier (J4).
+	case (unmarked&^w.proposal.responded).Count() <= 1 || w.proposal.early.hasResult: // Marks on several silent members wait for the early barrier (J4).
 		w.requestWitnessedMarks(missing &^ h.requested)
 	}
 	// More than the spare witnesses may be in a distant site, while a barrier needs only a majority.
@@ -57,7 +57,7 @@ func (w *write) computeHedgeDelay(awaited model.GroupMask) time.Duration {
 	delay := w.getLatency().GetTimeout()*7/8 - elapsed
 	for position := range w.group.Members {
 		if awaited.Contains(position) {
-			delay = max(delay, w.getLossDelay(position, elapsed))
+			delay = max(delay, w.proposal.getLossDelay(position, elapsed))
 		}
 	}
 	return delay
@@ -66,15 +66,16 @@ func (w *write) computeHedgeDelay(awaited model.GroupMask) time.Duration {
 // hedgeEarly marks the member that has been probed and not answered, so that the marks arrive with the other acceptances.
 // Of two silent members that is always the same one, so a side that can only send leaves the other unmarked.
 func (w *write) hedgeEarly() {
-	silent := w.group.GetFullMask() &^ w.responded
-	if overdue := silent & w.probed & w.unmarked; w.isRedundant && overdue != 0 {
+	silent := w.group.GetFullMask() &^ w.proposal.responded
+	if overdue := silent & w.proposal.probed & w.unmarked; w.isRedundant && overdue != 0 {
 		w.requestWitnessedMarks((overdue | silent&^w.unmarked) &^ w.hedge.requested)
 	}
 }
 
 func (w *write) handleHedgeTimeout() {
 	h := &w.hedge
-	if h.timeoutCount++; h.timeoutCount < maxHedgeTimeouts {
+	h.timeoutCount++
+	if h.timeoutCount < maxHedgeTimeouts {
 		w.env.StartTimer(&h.timer, w.env.RoundTrip.GetTimeout(), w.handleHedgeTimeout)
 		w.requestWitnessedMarks(h.requested &^ h.witnessed &^ w.accepted)
 	}
@@ -84,7 +85,7 @@ func (w *write) handleHedgeTimeout() {
 // requestWitnessedMarks sends a request to each awaited witness of positions.
 func (w *write) requestWitnessedMarks(positions model.GroupMask) {
 	h := &w.hedge
-	if positions == 0 || w.isOutdated() || !w.env.ClaimRedundancy(positions.Count()*w.env.View.CountWitnesses()) {
+	if positions == 0 || w.proposal.isOutdated() || !w.env.ClaimRedundancy(positions.Count()*w.env.View.CountWitnesses()) {
 		return
 	}
 	if h.view == nil {
@@ -97,7 +98,7 @@ func (w *write) requestWitnessedMarks(positions model.GroupMask) {
 		if index, _ := h.view.FindMember(member.Device); !h.requested.Contains(position) {
 			h.awaited[position] = h.view.SelectWitnesses(index)
 		}
-		request := &wire.WitnessRequest{Key: w.key, Epoch: h.view.Epoch, Position: uint8(position)}
+		request := &wire.WitnessRequest{Key: w.proposal.key, Epoch: h.view.Epoch, Position: uint8(position)}
 		for _, index := range h.awaited[position].Indexes {
 			w.env.Send(&h.view.Members[index].Peer, request)
 		}
@@ -122,5 +123,5 @@ func (p *Proposal) handleWitnessReply(from *model.Peer, reply *wire.WitnessReply
 // hasWitnessedMarks reports whether each member of missing has a witnessed mark that closes no earlier epoch than that of any acceptance (J4).
 func (w *write) hasWitnessedMarks(missing model.GroupMask) bool {
 	h := &w.hedge
-	return h.view != nil && missing&^h.witnessed == 0 && (w.acceptedEpoch <= h.view.Epoch+1 || mutation.IsRemoved(mutation.WitnessFollowsAcceptances))
+	return h.view != nil && missing&^h.witnessed == 0 && (w.proposal.acceptedEpoch <= h.view.Epoch+1 || mutation.IsRemoved(mutation.WitnessFollowsAcceptances))
 }

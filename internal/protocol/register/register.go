@@ -1,5 +1,3 @@
-// Package register is the per-job Paxos register (J1 to J7): the acceptor that
-// every group member runs, the proposer that takes a lease and writes, and the reader.
 package register
 
 import (
@@ -13,6 +11,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/placement"
 	"cepheid.example/ceres/internal/protocol/presence"
+	"cepheid.example/ceres/internal/protocol/restore"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -41,6 +40,8 @@ type Listener interface {
 type Register struct {
 	// Congestion receives the loss and delay of this device's requests.
 	Congestion *congestion.Monitor
+	// Restorer fetches the blobs that the stored records lack.
+	Restorer *restore.Restorer
 
 	env      *machine.Env
 	ledger   *ledger.Ledger
@@ -55,7 +56,6 @@ type Register struct {
 	// promiseFloors holds, per shard, the highest promise of an entry that has expired.
 	promiseFloors map[model.Shard]model.Ballot
 
-	restorer restorer
 	// relayedPrograms holds the programs that RelayProgram is fetching.
 	relayedPrograms []model.BlobRef
 
@@ -74,12 +74,13 @@ type Register struct {
 
 // New returns a register that does nothing until Start.
 func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, polls *presence.Presence, monitor *congestion.Monitor) *Register {
-	return &Register{
+	r := &Register{
 		env: env, ledger: store, barrier: barriers, presence: polls, Congestion: monitor,
 		entries: make(map[model.JobKey]*entry), promiseFloors: make(map[model.Shard]model.Ballot),
 		proposals: make(map[model.JobKey]*Proposal), reads: make(map[model.JobKey]*Read), suspects: make(map[model.DeviceID]struct{}),
-		restorer: restorer{shards: make(map[model.Shard]*shardRestore)},
 	}
+	r.Restorer = restore.New(env, store, r)
+	return r
 }
 
 // Start loads the uncommitted records, and resumes the fetches of missing blobs.
@@ -91,7 +92,7 @@ func (r *Register) Start(coverage Coverage, listener Listener) {
 		r.pendingCount++
 		r.extendLease(e, r.env.Tuning.LeaseDuration)
 	})
-	r.restoreAllShards(r.env.Host.HasBlobFile)
+	r.Restorer.Start()
 }
 
 // GetPendingCount returns the number of uncommitted records on this device.
@@ -114,21 +115,14 @@ func (r *Register) GetCommitted(key model.JobKey) *model.Record {
 	return nil
 }
 
-// VisitBlobs calls visit for every blob that a stored record needs.
-func (r *Register) VisitBlobs(visit func(model.BlobRef)) {
-	r.visitRecordBlobs(func(_ model.JobKey, ref model.BlobRef) { visit(ref) })
+func (r *Register) observeRound(round uint64) { r.lastRound = max(r.lastRound, round) }
+
+func (r *Register) allocateRound() uint64 {
+	r.lastRound++
+	return r.lastRound
 }
 
-func (r *Register) visitRecordBlobs(visit func(model.JobKey, model.BlobRef)) {
-	for _, e := range r.entries {
-		if e.record != nil {
-			for _, ref := range e.record.ListBlobs() {
-				visit(e.key, ref)
-			}
-		}
-	}
-	r.ledger.VisitOutputBlobs(visit)
-}
+func (r *Register) addSuspect(device model.DeviceID) { r.suspects[device] = struct{}{} }
 
 func (r *Register) sendMessage(to *model.Peer, message wire.Message, isRedundant bool) {
 	if isRedundant {
@@ -176,7 +170,7 @@ func (r *Register) OnViewInstalled() {
 	for _, key := range listMatchingKeys(r.reads, (*Read).isOutdated) {
 		r.reads[key].restart()
 	}
-	r.resumeRestores()
+	r.Restorer.OnViewInstalled()
 }
 
 // checkWrites confirms the writes that new device marks have completed.
@@ -255,8 +249,4 @@ func (r *Register) findProposal(from *model.Peer, key model.JobKey, tag uint64) 
 		return nil, 0
 	}
 	return p, position
-}
-
-func (r *Register) isInGroup(shard model.Shard) bool {
-	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device) >= 0
 }

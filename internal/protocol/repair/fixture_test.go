@@ -101,7 +101,7 @@ func (d *testDevice) startProcess(self model.Peer, view *placement.View) {
 	env := &machine.Env{Host: d, Storage: d.storage, Tuning: m.tuning, Random: m.random, Logger: slog.New(slog.DiscardHandler), Self: &model.Member{Peer: self}, View: view}
 	records := ledger.New(d.storage)
 	d.register = register.New(env, records, nil, presence.New(env, nil, nil), congestion.New(env, nil))
-	d.Repair = New(env, records, d.register, d)
+	d.Repair = New(env, records, d.register, d.register.Restorer, d)
 	d.register.Start(d.Repair, d)
 }
 

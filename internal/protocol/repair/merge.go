@@ -122,7 +122,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 			t.shard.checkedPrefix = checkedPrefix{} // The record may be unverified and precede the cursor.
 		}
 		if len(r.records.ListMissingBlobs(record.ListBlobs())) > 0 {
-			r.records.RestoreShardBlobs(t.shard.id, page.peer)
+			r.restorer.RestoreShardBlobs(t.shard.id, page.peer)
 		}
 		encoded = wire.RecordFormat.Append(encoded[:0], record)
 		r.repairedBytes += uint64(len(encoded))

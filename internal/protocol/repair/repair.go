@@ -10,6 +10,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/restore"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -20,14 +21,6 @@ type Records interface {
 	// MergeRecord keeps the higher version. If a blob of record is missing, RestoreShardBlobs follows.
 	MergeRecord(key model.JobKey, record *model.Record)
 	ListMissingBlobs(refs []model.BlobRef) []model.BlobRef
-	// RestoreShardBlobs fetches, in the background, the blobs that the shard's records lack.
-	RestoreShardBlobs(shard model.Shard, source *model.Peer)
-	// AddBlobSource names a device that may have those blobs.
-	AddBlobSource(shard model.Shard, source *model.Peer)
-	// ListMissingShardBlobs returns those blobs. It stops once it has more than limit.
-	ListMissingShardBlobs(shard model.Shard, limit int) []model.BlobRef
-	// ListShardsCopyingBlobs returns, in any order, the shards that lack blobs which this device has not yet failed to fetch.
-	ListShardsCopyingBlobs() []model.Shard
 	DropShard(shard model.Shard)
 	// GetPendingCount returns the number of uncommitted records.
 	GetPendingCount() int
@@ -53,10 +46,11 @@ func (s *shard) isHeld() bool { return s.state.InSyncSince != 0 }
 
 // Repair is one device's state machine for coverage.
 type Repair struct {
-	env     *machine.Env
-	ledger  *ledger.Ledger
-	records Records
-	barrier Barrier
+	env      *machine.Env
+	ledger   *ledger.Ledger
+	records  Records
+	restorer *restore.Restorer
+	barrier  Barrier
 
 	shards       []*shard // by ID; nil for a shard that this device never held
 	heldCount    int
@@ -100,8 +94,11 @@ type Repair struct {
 }
 
 // New loads the stored coverage.
-func New(env *machine.Env, store *ledger.Ledger, records Records, barrier Barrier) *Repair {
-	r := &Repair{env: env, ledger: store, records: records, barrier: barrier, startedAt: env.Now(), shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{})}
+func New(env *machine.Env, store *ledger.Ledger, records Records, restorer *restore.Restorer, barrier Barrier) *Repair {
+	r := &Repair{
+		env: env, ledger: store, records: records, restorer: restorer, barrier: barrier, startedAt: env.Now(),
+		shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{}),
+	}
 	store.UpgradeSummaries()
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
 	r.branchEpoch = slices.Max(append(store.ListBranchEpochs(), 0))
@@ -170,7 +167,7 @@ func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
 	r.fillDisputeStatus(status)
-	for _, id := range r.records.ListShardsCopyingBlobs() {
+	for _, id := range r.restorer.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {
 			if status.IsReady = false; s.catchUp == nil && r.isVerified(id) {
 				status.UnsyncedShards++

@@ -1,4 +1,4 @@
-package register
+package restore
 
 import (
 	"maps"
@@ -24,9 +24,20 @@ const (
 	maxRestoreDelay = 10 * time.Minute
 )
 
-// restorer fetches the blobs that stored records need and this device lacks (C6). The
-// records are its durable work list: a new process finds the missing blobs by scanning them.
-type restorer struct {
+// Records is the register, as the restorer sees it.
+type Records interface {
+	// VisitRecordBlobs calls visit for every blob that a stored record needs.
+	VisitRecordBlobs(visit func(model.JobKey, model.BlobRef))
+	// ListSources returns the peers to fetch a job's blobs from, given one that has them (or nil).
+	ListSources(key model.JobKey, origin *model.Peer) []model.Peer
+}
+
+// Restorer is one device's state machine for missing blobs.
+type Restorer struct {
+	env     *machine.Env
+	ledger  *ledger.Ledger
+	records Records
+
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
 	shards map[model.Shard]*shardRestore
 	queues [restoreQueueCount]restoreQueue
@@ -71,13 +82,37 @@ type blobCursor struct {
 	lastKey       model.JobKey
 }
 
+// New returns a restorer that does nothing until Start.
+func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
+	return &Restorer{env: env, ledger: store, records: records, shards: make(map[model.Shard]*shardRestore)}
+}
+
+// Start resumes the fetches of the blobs that have no file.
+func (r *Restorer) Start() { r.restoreAllShards(r.env.Host.HasBlobFile) }
+
+// IsIdle reports whether no shard is known to lack a blob.
+func (r *Restorer) IsIdle() bool { return len(r.shards) == 0 }
+
+// IsFailing reports whether the latest pass over shard has left a blob missing.
+func (r *Restorer) IsFailing(shard model.Shard) bool {
+	s := r.shards[shard]
+	return s != nil && s.isFailing
+}
+
+// OnShardDropped ends the work on shard with a pass that finds nothing missing.
+func (r *Restorer) OnShardDropped(shard model.Shard) {
+	if s := r.shards[shard]; s != nil {
+		r.requestPass(s)
+	}
+}
+
 // scanMissingBlobs calls visit for each record of shard after cursor that lacks blobs, until visit returns false. It advances cursor.
-func (r *Register) scanMissingBlobs(shard model.Shard, cursor *blobCursor, visit func(missing []model.BlobRef) bool) {
+func (r *Restorer) scanMissingBlobs(shard model.Shard, cursor *blobCursor, visit func(missing []model.BlobRef) bool) {
 	shouldContinue := true
 	visitRecord := func(key model.JobKey, refs []model.BlobRef) bool {
 		if key != cursor.lastKey {
 			cursor.lastKey = key
-			missing := r.ListMissingBlobs(refs)
+			missing := slices.DeleteFunc(refs, r.env.Host.HasBlob)
 			shouldContinue = len(missing) == 0 || visit(missing)
 		}
 		return shouldContinue
@@ -97,7 +132,7 @@ func (r *Register) scanMissingBlobs(shard model.Shard, cursor *blobCursor, visit
 }
 
 // ListMissingShardBlobs returns the blobs that the records of shard lack. It stops once it has more than limit.
-func (r *Register) ListMissingShardBlobs(shard model.Shard, limit int) (refs []model.BlobRef) {
+func (r *Restorer) ListMissingShardBlobs(shard model.Shard, limit int) (refs []model.BlobRef) {
 	r.scanMissingBlobs(shard, &blobCursor{}, func(missing []model.BlobRef) bool {
 		refs = append(refs, missing...)
 		return len(refs) <= limit
@@ -106,8 +141,8 @@ func (r *Register) ListMissingShardBlobs(shard model.Shard, limit int) (refs []m
 }
 
 // ListShardsCopyingBlobs returns, in any order, the shards that lack blobs which this device has not yet failed to fetch.
-func (r *Register) ListShardsCopyingBlobs() (shards []model.Shard) {
-	for shard, s := range r.restorer.shards {
+func (r *Restorer) ListShardsCopyingBlobs() (shards []model.Shard) {
+	for shard, s := range r.shards {
 		if s.hasUntriedBlobs || s.pass != nil && s.pass.hasUntriedBlobs {
 			shards = append(shards, shard)
 		}
@@ -115,40 +150,16 @@ func (r *Register) ListShardsCopyingBlobs() (shards []model.Shard) {
 	return shards
 }
 
-// isPayloadLost reports whether this device can neither supply nor compute the output of e's job, in a shard whose blobs could not all be fetched.
-func (r *Register) isPayloadLost(e *entry) bool {
-	s, record := r.restorer.shards[e.key.GetShard()], e.record
-	return s != nil && s.isFailing && record != nil && slices.ContainsFunc(record.ListRequiredBlobs(), r.lacksBlobFile) && (!record.IsDone() || r.lacksOutput(record))
-}
-
-// CountLostOutputs returns the number of uncommitted records without their output, in shards whose blobs could not all be fetched.
-func (r *Register) CountLostOutputs() (count int) {
-	if len(r.restorer.shards) == 0 {
-		return 0
-	}
-	for key, e := range r.entries {
-		if s := r.restorer.shards[key.GetShard()]; s != nil && s.isFailing && e.record != nil && r.lacksOutput(e.record) && r.isInGroup(s.shard) {
-			count++
-		}
-	}
-	return count
-}
-
-// lacksOutput reports whether the output of record is a blob that this device does not have.
-func (r *Register) lacksOutput(record *model.Record) bool {
-	return record.HasBlobOutput() && r.lacksBlobFile(record.Outcome.OutputRef)
-}
-
-func (r *Register) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
+func (r *Restorer) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
 // RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.
 // That also verifies the files of earlier processes.
-func (r *Register) RestoreBlobs() { r.restoreAllShards(r.env.Host.HasBlob) }
+func (r *Restorer) RestoreBlobs() { r.restoreAllShards(r.env.Host.HasBlob) }
 
 // restoreAllShards starts a pass in each shard with a blob for which isPresent is false.
-func (r *Register) restoreAllShards(isPresent func(model.BlobRef) bool) {
+func (r *Restorer) restoreAllShards(isPresent func(model.BlobRef) bool) {
 	incomplete := map[model.Shard]struct{}{}
-	r.visitRecordBlobs(func(key model.JobKey, ref model.BlobRef) {
+	r.records.VisitRecordBlobs(func(key model.JobKey, ref model.BlobRef) {
 		if !isPresent(ref) {
 			incomplete[key.GetShard()] = struct{}{}
 		}
@@ -159,13 +170,13 @@ func (r *Register) restoreAllShards(isPresent func(model.BlobRef) bool) {
 }
 
 // RestoreShardBlobs follows the merge of a record without its blobs. Source, which may be nil, sent the record.
-func (r *Register) RestoreShardBlobs(shard model.Shard, source *model.Peer) {
+func (r *Restorer) RestoreShardBlobs(shard model.Shard, source *model.Peer) {
 	r.obtainRestore(shard).hasUntriedBlobs = true
 	r.AddBlobSource(shard, source)
 }
 
 // AddBlobSource tries again to fetch the blobs that the records of shard lack, and asks source first unless it is nil.
-func (r *Register) AddBlobSource(shard model.Shard, source *model.Peer) {
+func (r *Restorer) AddBlobSource(shard model.Shard, source *model.Peer) {
 	s := r.obtainRestore(shard)
 	if source != nil {
 		others := slices.DeleteFunc(s.sources, func(known model.Peer) bool { return known.Device == source.Device })
@@ -174,17 +185,17 @@ func (r *Register) AddBlobSource(shard model.Shard, source *model.Peer) {
 	r.requestPass(s)
 }
 
-func (r *Register) obtainRestore(shard model.Shard) *shardRestore {
-	if r.restorer.shards[shard] == nil {
-		r.restorer.shards[shard] = &shardRestore{shard: shard}
+func (r *Restorer) obtainRestore(shard model.Shard) *shardRestore {
+	if r.shards[shard] == nil {
+		r.shards[shard] = &shardRestore{shard: shard}
 	}
-	return r.restorer.shards[shard]
+	return r.shards[shard]
 }
 
-// resumeRestores repeats the passes of the shards whose group has changed.
-func (r *Register) resumeRestores() {
-	for _, shard := range slices.Sorted(maps.Keys(r.restorer.shards)) {
-		if s := r.restorer.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
+// OnViewInstalled repeats the passes of the shards whose group has changed.
+func (r *Restorer) OnViewInstalled() {
+	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
+		if s := r.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
 			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
 			r.requestPass(s)
 		}
@@ -192,7 +203,7 @@ func (r *Register) resumeRestores() {
 }
 
 // requestPass starts a pass after the current step's other work, or after the pass in progress.
-func (r *Register) requestPass(s *shardRestore) {
+func (r *Restorer) requestPass(s *shardRestore) {
 	if s.pass != nil {
 		s.pass.isOutdated = true
 	} else if r.env.View != nil {
@@ -200,24 +211,28 @@ func (r *Register) requestPass(s *shardRestore) {
 	}
 }
 
-func (r *Register) startPass(s *shardRestore) {
+func (r *Restorer) startPass(s *shardRestore) {
 	s.pass, s.hasUntriedBlobs = &restorePass{hasUntriedBlobs: s.hasUntriedBlobs}, false
-	s.intervalStart, s.wasMember = r.env.View.GetGroup(s.shard).IntervalStart, r.env.IsMember && r.isInGroup(s.shard)
-	q := &r.restorer.queues[0]
+	s.intervalStart, s.wasMember = r.env.View.GetGroup(s.shard).IntervalStart, r.env.IsMember && r.env.IsInGroup(s.shard)
+	q := &r.queues[0]
 	if len(s.sources) > 0 {
-		q = &r.restorer.queues[s.sources[0].Device[0]%restoreQueueCount]
+		q = &r.queues[s.sources[0].Device[0]%restoreQueueCount]
 	}
 	q.scanning = append(q.scanning, s)
 	r.startRestores(q)
 }
 
-func (r *Register) startRestores(q *restoreQueue) {
+func (r *Restorer) startRestores(q *restoreQueue) {
 	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize {
 		s := q.scanning[0]
-		if refs := r.findNextRestore(s); len(refs) == 0 {
+		refs := r.findNextRestore(s)
+		if len(refs) == 0 {
 			q.scanning, s.pass.isScanOver = q.scanning[1:], true
 			r.finishPass(s)
-		} else if r.fetchForRestore(q, s, refs); s.isFailing {
+			continue
+		}
+		r.fetchForRestore(q, s, refs)
+		if s.isFailing {
 			// Each lost blob takes seconds to fail, so the other shards go first.
 			q.scanning = append(q.scanning[1:], s)
 		}
@@ -225,11 +240,12 @@ func (r *Register) startRestores(q *restoreQueue) {
 }
 
 // findNextRestore returns the next record's blobs to fetch. Without space, or outside the group, files are only verified.
-func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
+func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 	r.scanMissingBlobs(s.shard, &s.pass.cursor, func(missing []model.BlobRef) bool {
 		// Committed outputs must leave the remaining space to jobs.
-		canAddBlobs := r.isInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.restorer.getActiveSize()+sumBlobSizes(missing)))
-		if refs = missing; !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
+		canAddBlobs := r.env.IsInGroup(s.shard) && r.env.Host.HasDiskSpace() && (!s.pass.cursor.isPastPending || !r.env.Host.IsDiskLow(r.getActiveSize()+sumBlobSizes(missing)))
+		refs = missing
+		if !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
 		}
 		return len(refs) == 0
@@ -238,7 +254,7 @@ func (r *Register) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 }
 
 // getActiveSize returns the size of the fetches in progress, which no measurement of the disk shows yet.
-func (r *restorer) getActiveSize() (size int) {
+func (r *Restorer) getActiveSize() (size int) {
 	for index := range r.queues {
 		size += r.queues[index].activeSize
 	}
@@ -252,12 +268,12 @@ func sumBlobSizes(refs []model.BlobRef) (size int) {
 	return size
 }
 
-func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
+func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
 	size := sumBlobSizes(refs)
 	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
 	s.pass.activeCount++
 	sources := slices.Clone(s.sources)
-	for _, member := range r.ListSources(s.pass.cursor.lastKey, nil) {
+	for _, member := range r.records.ListSources(s.pass.cursor.lastKey, nil) {
 		if !slices.ContainsFunc(s.sources, func(known model.Peer) bool { return known.Device == member.Device }) {
 			sources = append(sources, member)
 		}
@@ -272,7 +288,7 @@ func (r *Register) fetchForRestore(q *restoreQueue, s *shardRestore, refs []mode
 }
 
 // finishPass ends the pass of s if its scan and all its fetches are over.
-func (r *Register) finishPass(s *shardRestore) {
+func (r *Restorer) finishPass(s *shardRestore) {
 	pass, now := s.pass, r.env.Now()
 	if !pass.isScanOver || pass.activeCount > 0 {
 		return
@@ -280,12 +296,13 @@ func (r *Register) finishPass(s *shardRestore) {
 	if !s.isFailing {
 		s.firstFailureAt = now
 	}
-	switch s.pass, s.isFailing = nil, pass.hasFailed; {
+	s.pass, s.isFailing = nil, pass.hasFailed
+	switch {
 	case pass.isOutdated:
 		r.requestPass(s)
 	case !pass.hasFailed:
-		delete(r.restorer.shards, s.shard)
-	case r.isInGroup(s.shard):
+		delete(r.shards, s.shard)
+	case r.env.IsInGroup(s.shard):
 		r.env.StartTimer(&s.timer, min(maxRestoreDelay, minRestoreDelay+(now-s.firstFailureAt)/4), func() { r.startPass(s) })
 	}
 }

@@ -1,0 +1,18 @@
+// Package restore fetches the blobs that stored records need and this device lacks (C6).
+// The records are its durable work list: a new process finds the missing blobs by scanning them.
+//
+// # Normal path
+//
+//	Restorer.RestoreShardBlobs -> a pass scans the shard's records -> Host.FetchBlobsInBackground -> finishPass
+//
+// # States
+//
+// A shard is unknown, due for a pass, in a pass, or waiting to repeat one that has failed.
+// A pass that finds or leaves nothing missing makes it unknown again.
+//
+// # Invariants
+//
+//   - A shard has at most one pass at a time. A request during a pass causes another one.
+//   - Without disk space, or outside the group, files are only verified.
+//   - It changes no record, and no vote waits for it.
+package restore
