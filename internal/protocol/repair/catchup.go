@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -29,7 +30,7 @@ type catchUp struct {
 	differing []model.DeviceID // from this device's copy, as compared in this pass
 	passCount int
 	offers    []*model.Peer
-	merged    []mergedSource
+	merged    []coverage.Source
 	holders   []holder
 	transfer  *transfer
 	awaited   []model.DeviceID
@@ -117,6 +118,7 @@ func (r *Repair) stopCatchUp(s *shard) {
 }
 
 func (r *Repair) finishCatchUp(s *shard) {
+	machine.Assert(len(r.findUncovered(s)) == 0, "a catch-up ends with every closed epoch covered")
 	if !r.isVerified(s.id) && r.isHeldByWholeGroup(s) {
 		r.markVerified(s, r.getVerificationEpoch())
 	}
@@ -165,12 +167,14 @@ func (r *Repair) advanceCatchUp(s *shard) {
 	if r.needsReplay(s) {
 		r.startReplay()
 	}
-	if c.awaited = nil; r.env.Now()-c.startedAt >= blockedAfter {
+	c.awaited = nil
+	if r.env.Now()-c.startedAt >= blockedAfter {
 		// A recovery can give up writes, so its rules apply only after every copy within reach has been merged.
-		if r.hasMergedHolders(s) {
+		if r.makeEvidence(s).HasMergedHolders() {
 			r.applyMajorityRule(s, r.env.View.Policy.TrustedBefore)
 		}
-		if c.awaited = r.listUnmergedDevices(s); len(c.awaited) == 0 && len(r.findUncovered(s)) > 0 {
+		c.awaited = r.makeEvidence(s).ListUnmergedDevices()
+		if len(c.awaited) == 0 && len(r.findUncovered(s)) > 0 {
 			// The zero ID stands for the unknown holders, so that the shard still counts as blocked.
 			c.awaited = []model.DeviceID{{}}
 			r.abandonUnknownEpochs(s)
@@ -226,10 +230,10 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 }
 
 // completeTransfer applies C2 after all records of source have been merged. State was read first.
-func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.ShardState) {
+func (r *Repair) completeTransfer(s *shard, source coverage.Source, state *wire.ShardState) {
 	c := s.catchUp
-	source.droppedBefore, source.claims = state.DroppedBefore, state.Claims
-	c.merged = append(slices.DeleteFunc(c.merged, func(known mergedSource) bool { return known.device == source.device }), source)
+	source.DroppedBefore, source.Claims = state.DroppedBefore, state.Claims
+	c.merged = append(slices.DeleteFunc(c.merged, func(known coverage.Source) bool { return known.Device == source.Device }), source)
 	for _, gap := range state.Gaps {
 		addGap(s, gap)
 	}
@@ -242,9 +246,9 @@ func (r *Repair) completeTransfer(s *shard, source mergedSource, state *wire.Sha
 
 // forgetMergedSources keeps only the copies that a rule can use. A blocked shard merges from every device that passes through its group.
 func (r *Repair) forgetMergedSources(s *shard) {
-	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known mergedSource) bool {
-		return r.env.View.GetGroup(s.id).FindDevice(known.device) < 0 && !s.isInGapGroup(known.device) && !s.isInGapGroup(known.former.ID) &&
-			!slices.ContainsFunc(s.catchUp.offers, func(offer *model.Peer) bool { return offer.Device == known.device })
+	s.catchUp.merged = slices.DeleteFunc(s.catchUp.merged, func(known coverage.Source) bool {
+		return r.env.View.GetGroup(s.id).FindDevice(known.Device) < 0 && !s.isInGapGroup(known.Device) && !s.isInGapGroup(known.Former.ID) &&
+			!slices.ContainsFunc(s.catchUp.offers, func(offer *model.Peer) bool { return offer.Device == known.Device })
 	})
 }
 
@@ -254,12 +258,12 @@ func (r *Repair) addCoverage(s *shard, added model.EpochSet) {
 	for _, epochs := range added {
 		s.state.Coverage = s.state.Coverage.Add(epochs)
 	}
-	coverage := r.GetCoverage(s.id)
+	covered := r.GetCoverage(s.id)
 	s.state.Gaps = slices.DeleteFunc(slices.Clone(s.state.Gaps), func(gap model.PastInterval) bool {
-		return len(coverage.FindMissing(gap.EpochRange)) == 0
+		return len(covered.FindMissing(gap.EpochRange)) == 0
 	})
-	if !slices.Equal(before, coverage) {
-		s.state.Claims = slices.DeleteFunc(slices.Clone(s.state.Claims), func(epochs model.EpochRange) bool { return len(coverage.FindMissing(epochs)) == 0 })
+	if !slices.Equal(before, covered) {
+		s.state.Claims = slices.DeleteFunc(slices.Clone(s.state.Claims), func(epochs model.EpochRange) bool { return len(covered.FindMissing(epochs)) == 0 })
 		r.storeShard(s)
 		r.env.Fence()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -108,7 +109,7 @@ func (r *Repair) answerComparison(request *wire.SyncRequest, reply *wire.SyncRep
 }
 
 // applyComparison counts the source as merged in each matching shard, and releases the transfers of the others.
-func (r *Repair) applyComparison(l *link, peer *model.Peer, source mergedSource, reply *wire.SyncReply) {
+func (r *Repair) applyComparison(l *link, peer *model.Peer, source coverage.Source, reply *wire.SyncReply) {
 	matches := make(map[model.Shard]*wire.ShardMatch)
 	for index := range reply.Matches {
 		for _, id := range reply.Matches[index].Shards {
@@ -136,11 +137,11 @@ func (r *Repair) applyComparison(l *link, peer *model.Peer, source mergedSource,
 		}
 		// A match carries no groups, so unknown epochs take a query.
 		if match != nil && len(r.findUnknownEpochs(s)) == 0 {
-			r.skipSource(s, source.device)
+			r.skipSource(s, source.Device)
 			continue
 		}
-		c.differing = append(c.differing, source.device)
-		if t := c.transfer; t != nil && t.device == source.device {
+		c.differing = append(c.differing, source.Device)
+		if t := c.transfer; t != nil && t.device == source.Device {
 			t.needsComparison = false
 		}
 	}

@@ -1,8 +1,6 @@
 package repair
 
 import (
-	"slices"
-
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/placement"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -54,25 +52,13 @@ func (r *Repair) adoptFormerDevice() {
 	r.scheduleHandovers()
 }
 
-// findSuccessorSource returns the merged copy that stands in for device, unless that runs on as a clone.
-func (r *Repair) findSuccessorSource(s *shard, device model.DeviceID) (mergedSource, bool) {
-	successor := r.describeOwnSource(s)
-	if index := slices.IndexFunc(s.catchUp.merged, func(known mergedSource) bool { return known.former.ID == device }); index >= 0 {
-		successor = s.catchUp.merged[index]
-	}
-	if successor.former.ID != device || r.env.View.FindPresentMember(device) != nil {
-		return mergedSource{}, false
-	}
-	return mergedSource{device: device, epoch: successor.former.Epoch, droppedBefore: successor.droppedBefore, restoredBefore: successor.restoredBefore}, true
-}
-
 // chooseSuccessor returns a member for which isUsable is true and that has the key of a member of an uncovered interval, or nil.
 func (r *Repair) chooseSuccessor(s *shard, isUsable func(model.DeviceID) bool) *model.Peer {
 	if len(r.env.View.Policy.Forks) == 0 {
 		return nil
 	}
 	isAwaited := map[model.KeyFingerprint]bool{}
-	for _, device := range r.listUnmergedDevices(s) {
+	for _, device := range r.makeEvidence(s).ListUnmergedDevices() {
 		isAwaited[device.GetKeyFingerprint()] = true
 	}
 	for _, member := range r.env.View.Members {

@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -16,14 +17,14 @@ type holder struct {
 }
 
 // addHolder records that source, whose copy is verified for verifiedEpoch, has the committed records with fingerprint.
-func (r *Repair) addHolder(s *shard, source mergedSource, fingerprint model.JobKey, verifiedEpoch model.Epoch) {
+func (r *Repair) addHolder(s *shard, source coverage.Source, fingerprint model.JobKey, verifiedEpoch model.Epoch) {
 	if r.isVerified(s.id) || fingerprint != r.ledger.GetFingerprint(s.id) {
 		return
 	}
 	s.checkedEpoch = max(s.checkedEpoch, verifiedEpoch)
 	group := r.env.View.GetGroup(s.id)
-	isObsolete := func(known holder) bool { return known.device == source.device || group.FindDevice(known.device) < 0 }
-	s.catchUp.holders = append(slices.DeleteFunc(s.catchUp.holders, isObsolete), holder{source.device, source.epoch, fingerprint})
+	isObsolete := func(known holder) bool { return known.device == source.Device || group.FindDevice(known.device) < 0 }
+	s.catchUp.holders = append(slices.DeleteFunc(s.catchUp.holders, isObsolete), holder{source.Device, source.Epoch, fingerprint})
 }
 
 // isHeldByWholeGroup reports whether every other member has had all committed records of s since the verification epoch.

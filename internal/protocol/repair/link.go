@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -75,7 +76,8 @@ func (r *Repair) queueTransfer(t *transfer, source *model.Peer) {
 		l = &link{pageSize: r.getMinPageSize(), answeredCount: maxQueriesPerSend / 16}
 		r.links[source.Device] = l
 	}
-	if l.peer = source; t.state == nil {
+	l.peer = source
+	if t.state == nil {
 		l.queue = append(l.queue, t)
 	} else {
 		l.queue = slices.Insert(l.queue, 0, t)
@@ -220,7 +222,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 	// A busy source must not be asked again, because it would send the page twice.
 	latency := r.env.Now() - l.attempts[answered].sentAt
 	r.replyLatency.AddSample(latency)
-	source := mergedSource{device: from.Device, epoch: senderEpoch, memberSince: reply.MemberSince, formerMemberEpoch: reply.FormerMemberEpoch, restoredBefore: reply.RestoredBefore, former: reply.Former}
+	source := coverage.Source{Device: from.Device, Epoch: senderEpoch, MemberSince: reply.MemberSince, FormerMemberEpoch: reply.FormerMemberEpoch, RestoredBefore: reply.RestoredBefore, Former: reply.Former}
 	r.applyComparison(l, from, source, reply)
 	transfers := l.inFlight
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)
@@ -228,7 +230,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 	for index, page := range reply.Pages {
 		isFull = isFull || !page.IsLast && !page.PrefixDiffers
 		if t := transfers[index]; t.isCurrent() {
-			source.droppedBefore = page.State.DroppedBefore
+			source.DroppedBefore = page.State.DroppedBefore
 			if query := &l.request.Queries[index]; !query.Cursor.IsPastPrefix && (page.IsLast || page.Cursor.IsPastPrefix) {
 				r.addHolder(t.shard, source, query.PrefixFingerprint, page.State.VerifiedEpoch)
 			}

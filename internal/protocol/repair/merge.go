@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
@@ -18,7 +19,7 @@ const fetchCheckInterval = 250 * time.Millisecond
 type receivedPage struct {
 	*wire.ShardPage
 	peer   *model.Peer
-	source mergedSource
+	source coverage.Source
 }
 
 // listAwaitedBlobs returns the required blobs of an uncommitted record of page that this device lacks and the source has (C6).
@@ -103,7 +104,7 @@ func (r *Repair) mergePage(t *transfer, page receivedPage) bool {
 		t.state, t.source, t.disputeCount = &page.State, page.source, page.DisputeCount
 		t.incarnation = cmp.Or(t.incarnation, page.peer.Incarnation)
 	}
-	isVoid := t.incarnation != page.peer.Incarnation || t.source.droppedBefore != page.source.droppedBefore || t.disputeCount != page.DisputeCount
+	isVoid := t.incarnation != page.peer.Incarnation || t.source.DroppedBefore != page.source.DroppedBefore || t.disputeCount != page.DisputeCount
 	if page.Shard != t.shard.id || isVoid && !mutation.IsRemoved(mutation.TransferChecksSession) {
 		return false
 	}

@@ -1,6 +1,3 @@
-// Package repair tracks for which epochs this device holds all confirmed writes
-// of each shard, copies shards until it may vote on them, and drops those that
-// it no longer holds (C1 to C7).
 package repair
 
 import (
@@ -169,7 +166,8 @@ func (r *Repair) FillStatus(status *model.Status) {
 	r.fillDisputeStatus(status)
 	for _, id := range r.restorer.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {
-			if status.IsReady = false; s.catchUp == nil && r.isVerified(id) {
+			status.IsReady = false
+			if s.catchUp == nil && r.isVerified(id) {
 				status.UnsyncedShards++
 			}
 		}

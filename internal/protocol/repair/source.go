@@ -42,7 +42,8 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		if s := r.shards[page.Shard]; s != nil {
 			page.DisputeCount = s.disputeCount
 		}
-		if r.fillPage(&page, query, &budget); page.IsLast {
+		r.fillPage(&page, query, &budget)
+		if page.IsLast {
 			page.Cursor = wire.Cursor{}
 		} else {
 			page.NextSequence = r.ledger.GetNextSequence(page.Shard)

@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 
+	"cepheid.example/ceres/internal/protocol/coverage"
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -26,7 +27,7 @@ type transfer struct {
 	needsComparison bool
 	// The following describe the source at the first page.
 	state        *wire.ShardState
-	source       mergedSource
+	source       coverage.Source
 	incarnation  model.Incarnation
 	disputeCount uint32
 
@@ -101,7 +102,7 @@ func (r *Repair) makeQuery(t *transfer) wire.ShardQuery {
 }
 
 // admitPage passes on the records of page that this device needs and can store, or ends the transfer.
-func (r *Repair) admitPage(t *transfer, page wire.ShardPage, peer *model.Peer, source mergedSource) {
+func (r *Repair) admitPage(t *transfer, page wire.ShardPage, peer *model.Peer, source coverage.Source) {
 	if !r.requireCheck(t.shard, page.State.VerifiedEpoch, peer) {
 		return
 	}

@@ -1,0 +1,32 @@
+// Package repair keeps this device's copies of shards up to date (C1 to C7). It copies
+// a shard until the device may vote on it, and drops the shards that others have taken over.
+//
+// # Rules and transfer
+//
+//	C1      coverage from an unmarked membership     transition.go
+//	C2      coverage from a covering source          catchup.go
+//	C3      coverage from several sources            package coverage, through evidence.go
+//	C4      handover and drop                        handover.go
+//	C5      the groups of uncovered epochs           transition.go, replay.go
+//	C6      records without their blobs              merge.go, package restore
+//	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
+//	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go
+//
+// # States
+//
+// A shard is unknown, held or former. A held shard is catching up until it covers every closed epoch,
+// and again after each mark. It is blocked if no source suffices, and unverified after a branch or a
+// recovery. A former shard is offered to its group, and then kept as a spare or dropped.
+//
+// # Normal path
+//
+//	Repair.StoreTransition -> startCatchUp -> chooseSource -> SyncRequest -> serveRequest
+//	  -> mergePage -> completeTransfer -> addCoverage -> finishCatchUp; the former holder's handover follows
+//
+// # Invariants
+//
+//   - Coverage reaches the disk after the records that it describes, and before any output depends on it.
+//   - A source's coverage is read before its records. Its restart, drop or dispute voids the transfer.
+//   - A voter is in the group, covers every epoch before its interval, and is verified.
+//   - A copy is dropped only after the group has reported that it votes.
+package repair
