@@ -4,14 +4,13 @@ import (
 	"maps"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
 	// maxBriefMemberships is the number of consecutive brief memberships after which a device is still admitted at once.
 	maxBriefMemberships = 2
-	// maxJoinDelayHeartbeats bounds the delay after the later ones.
-	maxJoinDelayHeartbeats = 16
 )
 
 // joinBackoff is the leader's record of a device that it admitted recently. A device that keeps restarting, or can
@@ -47,7 +46,7 @@ func (l *leader) startBackoff(member *model.Member) {
 	}
 	backoff.briefCount, backoff.nextJoinAt = backoff.briefCount+1, l.env.Now()
 	if excess := backoff.briefCount - maxBriefMemberships; excess > 0 {
-		backoff.nextJoinAt += l.env.Tuning.HeartbeatInterval * time.Duration(min(1<<min(excess, 8), maxJoinDelayHeartbeats))
+		backoff.nextJoinAt += l.env.Tuning.HeartbeatInterval * time.Duration(min(1<<min(excess, 8), machine.MaxJoinDelayHeartbeats))
 	}
 	l.backoffs[member.Device] = backoff
 }

@@ -9,7 +9,7 @@ func (l *leader) setIsolated(isIsolated bool) {
 	l.env.IsIsolated = isIsolated
 	if isIsolated && l.isLeading && l.amendment == nil {
 		l.stopLeading()
-		l.startElectionTimer(l.getLeaderTimeout())
+		l.startElectionTimer(l.env.Tuning.GetLeaderTimeout())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/mutation"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -13,10 +14,8 @@ import (
 // for a running mesh before it helps to start one, and the running mesh looks for it (V5).
 
 const (
-	// searchHeartbeats is how long a restarted process looks for a later view, and
-	// maxSearchHeartbeats how long it waits for one that it has heard of.
-	searchHeartbeats    = 3
-	maxSearchHeartbeats = 15
+	// searchHeartbeats is how long a restarted process looks for a later view.
+	searchHeartbeats = 3
 	// probesPerHeartbeat is the number of addresses outside the view that all members together probe.
 	probesPerHeartbeat = 16
 )
@@ -31,7 +30,7 @@ func (j *joiner) getSearchTime() time.Duration {
 		return 0
 	case j.viewSync.getEpoch() == 1 && len(j.contacts) == 0:
 		return 0 // A new founder has had no address, so no device can know of it.
-	case j.viewSync.fetchTimer.IsRunning() && uptime < maxSearchHeartbeats*interval:
+	case j.viewSync.fetchTimer.IsRunning() && uptime < machine.MaxSearchHeartbeats*interval:
 		return max(searchHeartbeats*interval-uptime, interval/2)
 	}
 	return max(searchHeartbeats*interval-uptime, 0)

@@ -3,16 +3,13 @@ package register
 import (
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
-	// stallMargin is how long beyond one lease a proposal may wait for its group. It outlasts an eviction or a change of leader.
-	stallMargin = 6 * time.Second
 	// byteTime (256 kbit/s) is the transfer time per byte. It is far below a link's rate, because other workers may share a backhaul.
 	byteTime = 32 * time.Microsecond
-	// maxSavedTransferTime limits that time for a saved job's output, to leave time for a takeover (P4). It is 8 MiB at 2.7 Mbit/s.
-	maxSavedTransferTime = 25 * time.Second
 )
 
 // progress is the state that spans a proposal's ballots and shows whether its job advances.
@@ -52,7 +49,7 @@ func (p *Proposal) recordOutputSent() {
 // IsStalled reports whether no majority answers the proposal, or whether its write is overdue.
 // Its Prepares may still arrive, so it keeps other proposers out until it is stopped.
 func (p *Proposal) IsStalled(isSaved bool) bool {
-	cutoff := p.env.Now() - p.register.getLeaseDuration() - stallMargin
+	cutoff := p.env.Now() - p.register.getLeaseDuration() - machine.StallMargin
 	switch {
 	case p.answeredAt < cutoff:
 		return true
@@ -62,7 +59,7 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 		}
 		transferTime := time.Duration(p.done.record.Outcome.OutputRef.Size) * byteTime
 		if isSaved {
-			transferTime = min(transferTime, maxSavedTransferTime)
+			transferTime = min(transferTime, machine.MaxSavedTransferTime)
 		}
 		return max(p.doneStartedAt, p.uplinkProgressAt)+transferTime < cutoff
 	case p.saved != nil && !p.saved.isStopped:

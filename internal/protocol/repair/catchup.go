@@ -15,9 +15,8 @@ const (
 	maxOffers = 32
 	// maxMergedSources is the number of merged copies beyond which a shard forgets those that no rule can use.
 	maxMergedSources = 64
-	// firstPassDelay, doubled up to maxPassDelay, separates the passes over all sources of a shard.
+	// firstPassDelay, doubled up to machine.MaxPassDelay, separates the passes over all sources of a shard.
 	firstPassDelay = 200 * time.Millisecond
-	maxPassDelay   = 4 * time.Second
 	// blockedAfter is how long a member may fail to become a voter before it reports the shard as blocked.
 	blockedAfter = 5 * time.Second
 )
@@ -185,7 +184,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 			return
 		}
 	}
-	delay := min(maxPassDelay, firstPassDelay<<min(c.passCount, 8))
+	delay := min(machine.MaxPassDelay, firstPassDelay<<min(c.passCount, 8))
 	c.tried, c.differing, c.passCount = nil, nil, c.passCount+1
 	r.env.StartTimer(&c.timer, delay, func() { r.advanceCatchUp(s) })
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -12,11 +13,8 @@ const (
 	maxCheckedDisputes   = 1024
 	// No disputed record enters the register while that has maxPendingRecords, so that its table has room for new jobs.
 	maxPendingRecords = 8192
-	// A disputed Done that was never flagged as committed waits for takeoverDelay after this device's admission, and a Saved twice
-	// as long. Their ballots are lost, so the holders of the job's later versions must go first.
-	takeoverDelay = 10 * time.Second
 	// Disputes keep a device from being ready until none has ended for disputeStallTimeout, as in a blocked shard.
-	disputeStallTimeout = 3 * takeoverDelay
+	disputeStallTimeout = 3 * machine.DisputeDelay
 )
 
 // makeUncommitted returns a committed record as the Done that it was. Any later ballot overrides that.
@@ -55,7 +53,7 @@ func (r *Repair) fillDisputeStatus(status *model.Status) {
 
 // isTakeoverDue reports whether a disputed record may enter the register.
 func (r *Repair) isTakeoverDue(record *model.Record) bool {
-	delay := takeoverDelay
+	delay := machine.DisputeDelay
 	if !record.IsDone() {
 		delay *= 2
 	}

@@ -1,22 +1,17 @@
 package repair
 
 import (
-	"time"
-
 	"cepheid.example/ceres/internal/protocol/coverage"
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
-
-// deliveryTimeout is how long C3 waits for a present member whose copy it needs only to expose further old disks.
-// It outlasts Env.HasQuorum, so old disks that are cut off together do not reach it.
-const deliveryTimeout = 10 * time.Second
 
 // makeEvidence describes the catch-up of s. The result is valid until that changes.
 func (r *Repair) makeEvidence(s *shard) *coverage.Evidence {
 	env, c := r.env, s.catchUp
 	return &coverage.Evidence{
 		View: env.View, Shard: s.id, Covered: r.GetCoverage(s.id), Gaps: s.state.Gaps, Merged: c.merged, Offers: c.offers,
-		HasTimedOut: env.HasQuorum() && env.Now()-c.connectedAt >= env.StretchTimeout(deliveryTimeout),
+		HasTimedOut: env.HasQuorum() && env.Now()-c.connectedAt >= env.StretchTimeout(machine.DeliveryTimeout),
 		Own: coverage.Source{
 			Device: env.Self.Device, Epoch: env.View.Epoch, MemberSince: env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch,
 			DroppedBefore: s.state.DroppedBefore, Claims: s.state.Claims, RestoredBefore: env.RestoredBefore, Former: r.former,

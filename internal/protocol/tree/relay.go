@@ -2,7 +2,6 @@ package tree
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
@@ -112,5 +111,5 @@ func (r *relay) report() {
 
 func (r *relay) stop() {
 	r.timer.Stop()
-	r.tree.relays = slices.DeleteFunc(r.tree.relays, func(other *relay) bool { return other == r })
+	r.tree.removeRelay(r)
 }

@@ -60,6 +60,14 @@ func (t *Tree) OnViewInstalled(previous *placement.View) {
 	}
 }
 
+func (t *Tree) removeRound(round *Round) {
+	t.rounds = slices.DeleteFunc(t.rounds, func(other *Round) bool { return other == round })
+}
+
+func (t *Tree) removeRelay(r *relay) {
+	t.relays = slices.DeleteFunc(t.relays, func(other *relay) bool { return other == r })
+}
+
 // GetLayout returns the subtrees of the installed view.
 func (t *Tree) GetLayout() *placement.Layout { return t.env.View.GetLayout(t.getMaxSubtreeSize()) }
 
