@@ -100,7 +100,7 @@ func (c *Cluster) StartNodes(ctx context.Context, nodes []*Node) error {
 }
 
 // StartNode starts a process on the node's disk, and returns once its API listens
-// and it has the drop filter of the current partition.
+// and it has the drop filter of the current partition, or once a concurrent KillNodes has ended it.
 func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	c.topologyMutex.RLock()
 	defer c.topologyMutex.RUnlock()
@@ -123,6 +123,9 @@ func (c *Cluster) StartNode(ctx context.Context, node *Node) error {
 	})
 	if err != nil {
 		return fmt.Errorf("wait for the API of %v: %w", node, err)
+	}
+	if nodeClient == nil && process.isStopping.Load() {
+		return nil
 	}
 	if nodeClient == nil {
 		return describeCrash(node, process)
