@@ -23,3 +23,18 @@ None of these was built twice, so the comparisons are reasoning, except where a 
 ## Departure from the planned load rule
 
 Barrier requests and results were meant to travel through the tree, so that no device's load grows with the job rate. They go directly between the proposer and the runner. The relay hop would add a round trip (50 ms on a p50 of 204 ms, against a target of 250) and two more chances of loss. The price is that the runner handles about four datagrams per job, up to one request per device per 12 ms. A device's requests are cumulative, so beyond that the load stops growing. At 2,000 jobs/s the runner sends about 4,000 results a second, or 3.5 Mbit/s.
+
+## One job per package
+
+A review found that `register` also restored blobs, that `repair` mixed its safety rules with transfers, and that seven parts of `membership` embedded their parent and so could write any field.
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| Parts of `membership` | A package each, interfaces between them, or named pointers | Named pointers. The leader, joiner and fork guard call each other in a cycle, so packages would need an interface for almost every call. |
+| Shared fields of `Env` | Getters, or a test of who assigns them | The test. Getters would change every package, and their setters would still be exported. |
+| C3 | Methods of `Repair`, or pure functions of a description of the merged copies | The second, in `coverage`. A case of its tests is one string, and needs no transfer. |
+| Rule tests | Several real devices, or one device against a script | The script. The simulator already runs real devices, but cannot say which rule has failed. |
+
+Each step was compared with its parent by the trace hashes of 600 random seeds and one run of each scenario, and all were equal. The hash covers the time and kind of each event and every answer, but not the content of messages.
+
+The sums of timeouts in `machine/timing_test.go` leave little slack: 59.2 s for a restart of the whole mesh, and exactly 60 s for two failed workers under congestion. Both assume four queued jobs at their limit, and count no transfer.

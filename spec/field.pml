@@ -1,7 +1,7 @@
 /*
  * The field size (V6) over any number of views of up to 5 devices. Any set of devices can be a side at any
  * time, which covers crashes and partitions. A side decides a view in one step; quorum.pml checks that.
- * The 24 hours of the census do not pass.
+ * The 24 hours of the field size do not pass.
  *
  * Parameters:
  *   FOUNDERS   bit set: the members of the first view

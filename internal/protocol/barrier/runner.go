@@ -67,7 +67,7 @@ func (r *Runner) SetLeader(isLeader bool) { r.isLeader = isLeader }
 // SetPaused holds new rounds while this device closes the epoch, or ends that.
 func (r *Runner) SetPaused(isPaused bool) { r.isPaused = isPaused }
 
-// HandleRequest queues a request for the next round. While no quorum is in sight it
+// HandleRequest queues a request for the next round. Without evidence of a majority it
 // drops the request, and leaves the network to the heartbeats that look for one.
 func (r *Runner) HandleRequest(from *model.Peer, message *wire.BarrierRequest) {
 	if r.env.Now() >= r.env.QuorumUntil || r.env.LacksFieldMajority || r.lastSequences[from.Device] == message.Sequence || len(r.requests) == maxWaitingRequests {
@@ -168,7 +168,7 @@ func (r *Runner) CheckBatch(batch *Batch, round *tree.Round) {
 	if mutation.IsRemoved(mutation.BarrierNeedsMajority) {
 		required = (required + 1) / 2
 	}
-	if round.Tally.Confirmed < required {
+	if round.Counts.Confirmed < required {
 		return
 	}
 	r.confirmedMarks = r.confirmedMarks.Union(batch.Marks)

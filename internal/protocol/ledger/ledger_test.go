@@ -97,7 +97,8 @@ func (m *ledgerModel) Check(t *rapid.T) {
 func (m *ledgerModel) checkPending(t *rapid.T, shard model.Shard) {
 	var actual []model.JobKey
 	m.ledger.ScanPending(shard, model.JobKey{}, func(entry Entry) bool {
-		if actual = append(actual, entry.Position.Key); entry.DecodeRecord().Ballot != m.pending[entry.Position.Key].Ballot {
+		actual = append(actual, entry.Position.Key)
+		if entry.DecodeRecord().Ballot != m.pending[entry.Position.Key].Ballot {
 			t.Fatalf("pending record %x has an old ballot", entry.Position.Key)
 		}
 		return true
@@ -169,7 +170,8 @@ func TestShardStatesLoadInShardOrder(t *testing.T) {
 	}
 	var loaded []model.Shard
 	ledger.LoadShardStates(func(shard model.Shard, state *wire.ShardState) {
-		if loaded = append(loaded, shard); state.InSyncSince != model.Epoch(shard) {
+		loaded = append(loaded, shard)
+		if state.InSyncSince != model.Epoch(shard) {
 			t.Errorf("shard %d has state %+v", shard, state)
 		}
 	})

@@ -74,7 +74,7 @@ func (p *page) truncateShards() {
 
 func (p *page) restartOutdatedShards() {
 	for _, s := range p.shards {
-		if (s.isReading || s.ticket != nil) && p.env.View.GetGroup(s.id).IntervalStart != s.group.IntervalStart {
+		if (s.isReading || s.pendingRequest != nil) && p.env.View.GetGroup(s.id).IntervalStart != s.group.IntervalStart {
 			s.restart()
 		}
 	}

@@ -36,7 +36,7 @@ type shard struct {
 	jobs            []model.ListedJob // with an empty ID for a record that proved not to be saved
 	size            int
 	unresolvedCount int
-	ticket          *barrier.Ticket
+	pendingRequest  *barrier.PendingRequest
 	failure         *model.ShardFailure
 
 	isReading, isFinished bool
@@ -76,8 +76,8 @@ func (s *shard) markFinished() {
 func (s *shard) discard() {
 	s.markFinished()
 	s.addSize(-s.size)
-	s.ticket.Cancel()
-	s.ticket, s.jobs, s.entries = nil, nil, nil
+	s.pendingRequest.Cancel()
+	s.pendingRequest, s.jobs, s.entries = nil, nil, nil
 }
 
 func (s *shard) restart() {
@@ -138,7 +138,8 @@ func (s *shard) addReply(position int, reply *wire.ListSegment) {
 func (s *shard) addNonvoter(position int, awaited []model.DeviceID) {
 	s.nonvoters |= 1 << position
 	if len(awaited) > 0 {
-		if s.blocked |= 1 << position; !s.group.IsMajority(s.group.GetFullMask() &^ s.blocked) {
+		s.blocked |= 1 << position
+		if !s.group.IsMajority(s.group.GetFullMask() &^ s.blocked) {
 			s.fail(model.CauseShardBlocked, awaited)
 			return
 		}
@@ -189,7 +190,8 @@ func (s *shard) finishSegment() {
 		p.recordProgress()
 	}
 	if p.size >= p.maxSize {
-		if p.truncateShards(); s.isFinished {
+		p.truncateShards()
+		if s.isFinished {
 			return
 		}
 	}
@@ -204,13 +206,14 @@ func (s *shard) finishSegment() {
 		s.checkFinished()
 		return
 	}
-	s.ticket = p.barrier.Request(model.Mark{}, s.handleBarrier)
+	s.pendingRequest = p.barrier.Request(model.Mark{}, s.handleBarrier)
 }
 
 // handleBarrier needs no upper bound on epoch: a result arrives only after its view, which restarts an outdated shard.
 func (s *shard) handleBarrier(epoch model.Epoch) {
-	if s.ticket = nil; epoch < s.group.IntervalStart {
-		s.ticket = s.page.barrier.Request(model.Mark{}, s.handleBarrier)
+	s.pendingRequest = nil
+	if epoch < s.group.IntervalStart {
+		s.pendingRequest = s.page.barrier.Request(model.Mark{}, s.handleBarrier)
 		return
 	}
 	s.checkFinished()
@@ -218,7 +221,7 @@ func (s *shard) handleBarrier(epoch model.Epoch) {
 }
 
 func (s *shard) checkFinished() {
-	if !s.isReading && s.ticket == nil && s.unresolvedCount == 0 {
+	if !s.isReading && s.pendingRequest == nil && s.unresolvedCount == 0 {
 		s.markFinished()
 		s.page.recordProgress()
 	}

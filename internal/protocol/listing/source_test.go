@@ -61,7 +61,8 @@ func TestSegmentsCoverEachRecordOnceWithinBudget(t *testing.T) {
 				}
 				from = segment.Until
 			}
-			if slices.Sort(listed); !slices.Equal(listed, expected) {
+			slices.Sort(listed)
+			if !slices.Equal(listed, expected) {
 				t.Errorf("pending period %d, budget %v: listed %q; expected %q", pendingPeriod, limits, listed, expected)
 			}
 		}

@@ -47,7 +47,8 @@ func TestHeldMessageIsNotSentUnderALaterIncarnation(t *testing.T) {
 	env.Fence()
 	env.Send(&model.Peer{Device: model.DeviceID{1}}, &wire.LoadQuery{})
 	env.Self = &model.Member{Peer: model.Peer{Incarnation: 2}}
-	if driver.syncs[0](); len(driver.sent) != 0 {
+	driver.syncs[0]()
+	if len(driver.sent) != 0 {
 		t.Errorf("sent %v; expected nothing", driver.sent)
 	}
 }
@@ -75,7 +76,8 @@ func TestEstimatorFollowsSamplesAndBoundsOutliers(t *testing.T) {
 	if timeout := estimator.GetTimeout(); timeout != 75*time.Millisecond {
 		t.Errorf("timeout %v after constant samples; expected 75ms", timeout)
 	}
-	if estimator.AddSample(8 * time.Second); estimator.GetTimeout() > 150*time.Millisecond {
+	estimator.AddSample(8 * time.Second)
+	if estimator.GetTimeout() > 150*time.Millisecond {
 		t.Errorf("timeout %v after one outlier; expected at most 150ms", estimator.GetTimeout())
 	}
 }

@@ -18,8 +18,8 @@ type Tuning struct {
 	EvictionTimeout time.Duration
 	// ViewInterval is the least time between two views. Each view change delays the jobs in flight.
 	ViewInterval time.Duration
-	// CensusInterval is one step of the census. The field size covers 24 times model.CensusStepsPerHour steps (V6).
-	CensusInterval time.Duration
+	// PeakStepInterval is one step of the peak history. The field size covers 24 times model.PeakStepsPerHour steps (V6).
+	PeakStepInterval time.Duration
 	// MinViewShare is the share of the field size below which a view keeps departed members as absent voters (V6).
 	MinViewShare float64
 	// ViewHistoryLength is the number of decisions kept for lagging devices.
@@ -100,7 +100,7 @@ func DefaultTuning() Tuning {
 		HeartbeatInterval:   time.Second,
 		EvictionTimeout:     3 * time.Second,
 		ViewInterval:        time.Second,
-		CensusInterval:      30 * time.Second,
+		PeakStepInterval:    30 * time.Second,
 		MinViewShare:        0.75,
 		ViewHistoryLength:   256,
 		MaxSmallChangeSize:  1024,

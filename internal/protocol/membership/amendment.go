@@ -38,7 +38,7 @@ type Amendment struct {
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
 	TrustsRestarted bool
-	// Abandoned is the severe recovery step: these devices count as gone for good,
+	// Abandoned is the severe recovery step: these devices count as lost permanently,
 	// and with them every write that only they hold. It implies TrustsRestarted.
 	Abandoned []model.DeviceID
 	// ResizesField lowers the field size to the connected members (V6).
@@ -158,7 +158,7 @@ func (l *leader) finishAmendment(err error) {
 // first may be decided before the restarted devices have asked to join, and would again have no quorum.
 // It trusts only the disks that it admits, so for recoveryAdmissionTimeout it also waits for the other restarted members.
 func (l *leader) checkAmendment(heartbeat *tree.Round) {
-	pending, votes := l.amendment, heartbeat.Tally.Present
+	pending, votes := l.amendment, heartbeat.Counts.Present
 	if pending == nil || !l.getQuorumRule().isMetWithoutRestarted(votes) || !pending.isApplied(l.env.View) {
 		return
 	}

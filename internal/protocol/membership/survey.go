@@ -58,7 +58,7 @@ func (l *leader) surveyMembers(done func(Survey)) {
 	}
 	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
 	round = l.tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, func(round *tree.Round) {
-		if round.Tally.Present.Total == len(view.Members) {
+		if round.Counts.Present.Total == len(view.Members) {
 			env.AdvanceTimer(timer, 0, finishSurvey)
 		}
 	})

@@ -58,7 +58,7 @@ func (v *voter) carryWitnessedMarks(marks model.Marks) {
 // listImpliedMarks returns a device mark for each member that may have a witnessed mark which no acceptance of round carries (V3).
 func (l *leader) listImpliedMarks(round *tree.Round) model.Marks {
 	view := l.env.View
-	isMassRestart := !l.getQuorumRule().isMetWithoutRestarted(round.Tally.Granted)
+	isMassRestart := !l.getQuorumRule().isMetWithoutRestarted(round.Counts.Granted)
 	followsMassRestart := len(view.Lineage) > 0 && view.Lineage[len(view.Lineage)-1].Epoch == view.Epoch
 	var marks []model.Mark
 	for _, member := range view.ListPresentMembers() {

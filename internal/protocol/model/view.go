@@ -11,10 +11,10 @@ type ViewChange struct {
 	// Evicted members stay listed as absent (V6).
 	Evicted []DeviceID
 	Policy  *Policy // nil if unchanged
-	// CensusStepCount is the time for which jobs could commit in the earlier view (V6).
-	CensusStepCount uint32
-	// ResetsCensus has no effect. Disk formats 1 and 2 have it, and the hashes of their views cover it.
-	ResetsCensus bool
+	// PeakStepCount is the time for which jobs could commit in the earlier view (V6).
+	PeakStepCount uint32
+	// ResetsPeaks has no effect. Disk formats 1 and 2 have it, and the hashes of their views cover it.
+	ResetsPeaks bool
 	// FieldSizeLimit lowers the field size to this number or to the present members (V6). It is 0 only in disk formats 1 and 2.
 	FieldSizeLimit uint32
 	// StartsBranch adds the new view to its own lineage (V7).
@@ -58,7 +58,7 @@ type Snapshot struct {
 	GroupSize uint8
 	Members   []*Member // sorted by Device
 	Policy    Policy
-	Census    Census
+	Peaks     PeakMemberCounts
 	Lineage   Lineage
 	// IntervalAges holds Epoch minus the start of each shard's interval. Missing entries are 0.
 	IntervalAges []uint64

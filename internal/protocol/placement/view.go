@@ -19,11 +19,11 @@ type View struct {
 	Hash         model.Digest
 	Members      []*model.Member // sorted by Device
 	PresentCount int             // members that are not absent
-	FieldSize    int             // the peak of Census, and at least PresentCount (V6)
+	FieldSize    int             // the highest of Peaks, and at least PresentCount (V6)
 	SlowCount    int             // present members that are slow
 	GroupSize    int
 	Policy       model.Policy
-	Census       model.Census
+	Peaks        model.PeakMemberCounts
 	Lineage      model.Lineage
 	// OpeningMarks are the device marks that hold for the whole epoch (B4).
 	OpeningMarks model.Marks
@@ -46,14 +46,14 @@ func MakeFirstSnapshot(founder model.Member, groupSize int) *model.Snapshot {
 func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	view := &View{
 		Epoch: snapshot.Epoch, Hash: snapshot.Hash, Members: snapshot.Members, GroupSize: int(snapshot.GroupSize),
-		Policy: snapshot.Policy, Census: snapshot.Census, Lineage: snapshot.Lineage, groups: make([]*Group, shardCount), floors: make([]uint64, shardCount),
+		Policy: snapshot.Policy, Peaks: snapshot.Peaks, Lineage: snapshot.Lineage, groups: make([]*Group, shardCount), floors: make([]uint64, shardCount),
 		layout: new(Layout).makeSuccessor(snapshot.Members, nil),
 	}
 	for _, member := range view.Members {
 		view.countMember(member, 1)
 	}
 	view.OpeningMarks, view.Parameters = snapshot.OpeningMarks, snapshot.Parameters
-	view.FieldSize = max(view.Census.GetFieldSize(), view.PresentCount)
+	view.FieldSize = max(view.Peaks.GetFieldSize(), view.PresentCount)
 	selector := view.newSelector(view.Members)
 	for shard := range view.groups {
 		view.groups[shard], view.floors[shard] = selector.searchGroup(model.Shard(shard))
@@ -75,7 +75,7 @@ func (v *View) MakeSnapshot() *model.Snapshot {
 	}
 	return &model.Snapshot{
 		Epoch: v.Epoch, Hash: v.Hash, GroupSize: uint8(v.GroupSize),
-		Members: v.Members, Policy: v.Policy, Census: v.Census, Lineage: v.Lineage, IntervalAges: ages, OpeningMarks: v.OpeningMarks,
+		Members: v.Members, Policy: v.Policy, Peaks: v.Peaks, Lineage: v.Lineage, IntervalAges: ages, OpeningMarks: v.OpeningMarks,
 		Parameters: v.Parameters,
 	}
 }
@@ -214,13 +214,13 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	next.Epoch, next.Hash, next.ChangedShards = v.Epoch+1, v.hashSuccessor(change), nil
 	next.OpeningMarks, next.Parameters = change.OpeningMarks, cmp.Or(change.Parameters, v.Parameters)
 	next.replaceMembers(entries)
-	next.Census = v.Census.Advance(change.CensusStepCount, v.PresentCount)
-	next.Census = next.Census.LimitFieldSize(change.FieldSizeLimit).Advance(0, next.PresentCount)
+	next.Peaks = v.Peaks.Advance(change.PeakStepCount, v.PresentCount)
+	next.Peaks = next.Peaks.LimitFieldSize(change.FieldSizeLimit).Advance(0, next.PresentCount)
 	if change.FieldSizeLimit == 0 {
 		// Disk formats 1 and 2 count every listed member. The result must not depend on the checkpoint from which a device replays.
-		next.Census = model.Census{}.Advance(0, len(next.Members))
+		next.Peaks = model.PeakMemberCounts{}.Advance(0, len(next.Members))
 	}
-	next.FieldSize = next.Census.GetFieldSize()
+	next.FieldSize = next.Peaks.GetFieldSize()
 	if change.Policy != nil {
 		next.Policy = *change.Policy
 	}

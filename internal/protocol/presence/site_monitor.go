@@ -117,7 +117,7 @@ func (m *siteMonitor) markSilentSites() {
 	}
 	m.round.Stop()
 	m.round = m.tree.StartRound(wire.Call{Kind: wire.CallBarrier, Marks: marks}, tree.AllMembers, func(round *tree.Round) {
-		if round.Tally.Confirmed < view.GetBarrierQuorumSize() {
+		if round.Counts.Confirmed < view.GetBarrierQuorumSize() {
 			return
 		}
 		round.Stop()

@@ -91,7 +91,10 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.recordTakeover(e, ballot, prepare.Predecessor)
 		e.promised = ballot
 		r.extendLease(e, r.getLeaseDuration())
-		promise := &wire.Promise{Key: key, IsRepeat: prepare.IsRepeat, Congestion: r.env.Congestion, Tag: ballot.GetTag(), NextSequence: r.ledger.GetNextSequence(shard), LostLeaseCount: e.lostLeaseCount}
+		promise := &wire.Promise{
+			Key: key, IsRepeat: prepare.IsRepeat, Congestion: r.env.Congestion, Tag: ballot.GetTag(),
+			NextSequence: r.ledger.GetNextSequence(shard), LostLeaseCount: e.lostLeaseCount,
+		}
 		if !prepare.IsRenewal {
 			promise.Record = e.record
 		}

@@ -21,14 +21,14 @@ const (
 // marks, so its barrier only has to show that this is the majority side, and can
 // run at the same time as the lease and accept rounds. It is independent of the ballot.
 type earlyBarrier struct {
-	ticket *presence.Ticket // nil unless pending
+	pendingRequest *presence.PendingRequest // nil unless pending
 	// The other fields describe the latest result, which stays usable while a newer one is pending.
 	requestedAt time.Duration
 	succeededAt time.Duration
 	hasResult   bool
 }
 
-func (b *earlyBarrier) isPending() bool { return b.ticket != nil }
+func (b *earlyBarrier) isPending() bool { return b.pendingRequest != nil }
 
 func (b *earlyBarrier) isFreshAt(acceptedAt time.Duration) bool {
 	return b.hasResult && (acceptedAt-b.succeededAt <= maxEarlyBarrierAge && acceptedAt-b.requestedAt <= maxEarlyRequestAge ||
@@ -51,7 +51,7 @@ func (p *Proposal) requestEarlyBarrier() {
 // two round trips and that write one, so the write would wait for a barrier that started with it.
 func (p *Proposal) renewEarlyBarrier() {
 	now := p.env.Now()
-	p.early.ticket = p.register.presence.Request(func() {
+	p.early.pendingRequest = p.register.presence.Request(func() {
 		p.early = earlyBarrier{requestedAt: now, succeededAt: p.env.Now(), hasResult: true}
 		// A barrier with a quorum of one succeeds within the step, so its renewals would never end.
 		needsRoundTrip := p.env.View.GetBarrierQuorumSize() > 1

@@ -46,7 +46,8 @@ func (p *Proposal) addOutdatedAcceptance(from *model.Peer, reply *wire.Accepted)
 
 func (p *Proposal) checkOutdatedWrite() {
 	w := p.outdated
-	if w == nil || w.awaited&^w.accepted != 0 && !mutation.IsRemoved(mutation.OutdatedWriteNeedsAll) || !w.group.IsMajority(w.voters) || !p.early.isFreshAt(w.majorityAcceptedAt) {
+	if w == nil || w.awaited&^w.accepted != 0 && !mutation.IsRemoved(mutation.OutdatedWriteNeedsAll) ||
+		!w.group.IsMajority(w.voters) || !p.early.isFreshAt(w.majorityAcceptedAt) {
 		return
 	}
 	p.outdated = nil

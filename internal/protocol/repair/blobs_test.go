@@ -63,7 +63,8 @@ func TestMemberVotesBeforeOutputsArriveAndFormerHolderWaitsForThem(t *testing.T)
 func TestOutputFetchesStayWithinTheirWindow(t *testing.T) {
 	for outputSize, expectedCount := range map[int]int{40 << 10: 16, 512 << 10: 3, 2 << 20: 1} {
 		m, _, newcomer, _, _ := startHandoverOfOutputs(t, 20, outputSize)
-		if m.runFor(10 * time.Second); len(newcomer.fetches) != expectedCount {
+		m.runFor(10 * time.Second)
+		if len(newcomer.fetches) != expectedCount {
 			t.Errorf("%d outputs of %d bytes are being fetched; expected %d", len(newcomer.fetches), outputSize, expectedCount)
 		}
 	}
@@ -75,7 +76,8 @@ func TestNewProcessResumesOutputFetches(t *testing.T) {
 	m.devices, newcomer.fetches = []*testDevice{newcomer}, nil // Without the founder's queries, only the records show what is missing.
 	newcomer.blobs = founder.blobs[:1:1]
 	register.New(newcomer.env, ledger.New(newcomer.storage), nil, presence.New(newcomer.env, nil, nil), congestion.New(newcomer.env, nil)).Start(newcomer.Repair, newcomer)
-	if m.runFor(time.Second); len(newcomer.fetches) != len(ids)-1 {
+	m.runFor(time.Second)
+	if len(newcomer.fetches) != len(ids)-1 {
 		t.Errorf("%d outputs are being fetched; expected %d", len(newcomer.fetches), len(ids)-1)
 	}
 }
@@ -93,7 +95,8 @@ func TestLostBlobsDelayNeitherCatchUpNorHandover(t *testing.T) {
 		t.Error("a record whose blob is lost was not copied")
 	}
 	founder.blobs = append(founder.blobs, testBlob)
-	if newcomer.serveFetches(founder, m.now); !newcomer.HasBlob(testBlob) {
+	newcomer.serveFetches(founder, m.now)
+	if !newcomer.HasBlob(testBlob) {
 		t.Error("a blob that has reappeared was not fetched")
 	}
 }
@@ -104,10 +107,12 @@ func TestMemberVotesBeforeTheOutputOfAnUncommittedRecordWithItsInput(t *testing.
 	record.Spec, record.KeepsInput = model.Spec{Program: testBlob, Input: testBlob}, true
 	founder.blobs, newcomer.blobs = append(founder.blobs, record.ListBlobs()...), []model.BlobRef{testBlob}
 	founder.storeRecord(record)
-	if m.runFor(10 * time.Second); !newcomer.IsVoter(shard) {
+	m.runFor(10 * time.Second)
+	if !newcomer.IsVoter(shard) {
 		t.Fatal("the member waits for an output that a run can recreate")
 	}
-	if newcomer.serveFetches(founder, 10*time.Second); !newcomer.HasBlob(record.Outcome.OutputRef) {
+	newcomer.serveFetches(founder, 10*time.Second)
+	if !newcomer.HasBlob(record.Outcome.OutputRef) {
 		t.Error("the member has not fetched the output afterwards")
 	}
 }

@@ -33,7 +33,8 @@ func TestCatchUpSkipsADeadSourceAfterOneTimeout(t *testing.T) {
 		newcomer := m.addDevice()
 		m.devices = slices.Delete(m.devices, deadIndex, deadIndex+1)
 		m.changeView([]*testDevice{newcomer}, nil, nil)
-		if m.runFor(500 * time.Millisecond); !newcomer.IsVoter(0) {
+		m.runFor(500 * time.Millisecond)
+		if !newcomer.IsVoter(0) {
 			t.Errorf("with device %d dead, the newcomer is no voter after %v of simulated time", deadIndex, m.now)
 		}
 	}

@@ -15,7 +15,8 @@ func TestEqualShardsCostOneExchangePerPeer(t *testing.T) {
 		m.fillShards(recordCount, 10)
 		messageCount := 0
 		m.onSend = func(_ *testDevice, message wire.Message, size int) {
-			if messageCount++; size > maxMessageSize {
+			messageCount++
+			if size > maxMessageSize {
 				t.Errorf("%T has %d bytes; expected at most %d", message, size, maxMessageSize)
 			}
 		}
@@ -39,7 +40,8 @@ func TestShardsWithWaitingJobsAreCopiedFirst(t *testing.T) {
 	m.changeView([]*testDevice{newcomer}, nil, nil)
 	newcomer.HandleMessage(&founder.env.Self.Peer, m.view.Epoch, &wire.ReadRequest{Key: model.HashJobID(ledgertest.ListJobIDs(requested, 1)[0])})
 	for range 1000 {
-		if m.step(); newcomer.IsVoter(requested) && newcomer.IsVoter(stalled) {
+		m.step()
+		if newcomer.IsVoter(requested) && newcomer.IsVoter(stalled) {
 			break
 		}
 	}

@@ -229,7 +229,8 @@ func (d *testDevice) countQueued(source *testDevice) int {
 
 func (d *testDevice) finishFetch(fetch *testFetch, err error) {
 	if index := slices.Index(d.fetches, fetch); index >= 0 {
-		if d.fetches = slices.Delete(d.fetches, index, index+1); err == nil {
+		d.fetches = slices.Delete(d.fetches, index, index+1)
+		if err == nil {
 			d.blobs = append(d.blobs, fetch.refs...)
 		}
 		d.storage.Sync(func() { fetch.done(err) })
@@ -245,10 +246,10 @@ func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}
 func (*testDevice) OnLeaseLapsed(model.JobKey, *model.Record)            {}
 
 // Request confirms every barrier, and keeps its mark.
-func (d *testDevice) Request(mark model.Mark, done func(model.Epoch)) *barrier.Ticket {
+func (d *testDevice) Request(mark model.Mark, done func(model.Epoch)) *barrier.PendingRequest {
 	d.marks = append(d.marks, mark)
 	d.storage.Sync(func() { done(d.env.View.Epoch) })
-	return &barrier.Ticket{}
+	return &barrier.PendingRequest{}
 }
 
 func (d *testDevice) KeepSuperseded(record *model.Record, done func(error)) {
@@ -289,7 +290,8 @@ func makeReplicas(t failer, ids []string, isMissing func(index int) bool) (m *te
 	source, receiver = m.devices[0], m.devices[1]
 	for index, id := range ids {
 		record := ledgertest.MakeCommitted(id, uint64(index), testOutputSize)
-		if source.storeRecord(record); !isMissing(index) {
+		source.storeRecord(record)
+		if !isMissing(index) {
 			receiver.storeRecord(record)
 		}
 	}

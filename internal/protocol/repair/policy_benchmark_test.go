@@ -63,7 +63,8 @@ func simulateFleet(b *testing.B, stableCount int, policy fleetPolicy) {
 			}
 		}
 		previous := view
-		if view = view.ApplyChange(change); now < fleetWarmUpTime {
+		view = view.ApplyChange(change)
+		if now < fleetWarmUpTime {
 			continue
 		}
 		for _, shard := range view.ChangedShards {

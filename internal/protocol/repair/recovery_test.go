@@ -82,7 +82,8 @@ func TestFormerHolderKeepsARecordThatTheGroupLacksUntilItsJobCommits(t *testing.
 		if holder.register.GetCommitted(key) != nil {
 			t.Fatal("the holder serves an unverified record")
 		}
-		if m.runFor(time.Minute); holder.hasCommitted(id) || holder.register.GetPendingCount() != 1 {
+		m.runFor(time.Minute)
+		if holder.hasCommitted(id) || holder.register.GetPendingCount() != 1 {
 			t.Fatalf("the holder has %d uncommitted records; expected the one that was committed", holder.register.GetPendingCount())
 		}
 		outcome := ledgertest.MakeCommitted(id, 0, 10)
@@ -110,7 +111,8 @@ func TestVerifiedMemberMergesUnverifiedRecordsAsUncommitted(t *testing.T) {
 	returned.shards[0].state.VerifiedEpoch, returned.shards[0].checkedEpoch = 0, 0
 	m.changeView(nil, nil, []*testDevice{member})
 	returned.stopVerification(returned.shards[0])
-	if m.runFor(time.Second); member.hasCommitted(id) || member.register.GetPendingCount() != 1 || !member.IsVoter(0) {
+	m.runFor(time.Second)
+	if member.hasCommitted(id) || member.register.GetPendingCount() != 1 || !member.IsVoter(0) {
 		t.Errorf("the member has committed the record: %t, and has %d uncommitted ones; expected false and 1", member.hasCommitted(id), member.register.GetPendingCount())
 	}
 }

@@ -186,7 +186,8 @@ func TestFormerShardIsDroppedOnlyWhenReplicatedAndSpaceIsNeeded(t *testing.T) {
 	requireCopy := func(isExpected bool, situation string) {
 		t.Helper()
 		founder.ReleaseFormerShards()
-		if m.runFor(10 * time.Second); founder.hasCommitted(ids[0]) != isExpected || len(founder.GetCoverage(shard)) > 0 != isExpected {
+		m.runFor(10 * time.Second)
+		if founder.hasCommitted(ids[0]) != isExpected || len(founder.GetCoverage(shard)) > 0 != isExpected {
 			t.Fatalf("%s, the former holder has its copy: %t, with coverage %v", situation, !isExpected, founder.GetCoverage(shard))
 		}
 	}

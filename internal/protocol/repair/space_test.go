@@ -61,11 +61,13 @@ func TestFullNewcomerCopiesOnlyShardsWithStalledJobs(t *testing.T) {
 func TestLowDiskFetchesNoCommittedOutput(t *testing.T) {
 	_, founder, newcomer, shard, _ := startHandoverOfOutputs(t, 3, 40<<10)
 	newcomer.isDiskLow = true
-	if newcomer.serveFetches(founder, 10*time.Second); !newcomer.IsVoter(shard) || len(newcomer.blobs) > 0 || founder.ledger.GetNextSequence(shard) == 0 {
+	newcomer.serveFetches(founder, 10*time.Second)
+	if !newcomer.IsVoter(shard) || len(newcomer.blobs) > 0 || founder.ledger.GetNextSequence(shard) == 0 {
 		t.Errorf("voter %t with %d outputs; expected a voter without any, and the former holder to keep its copy", newcomer.IsVoter(shard), len(newcomer.blobs))
 	}
 	newcomer.isDiskLow = false
-	if newcomer.serveFetches(founder, 10*time.Second); len(newcomer.blobs) != 3 {
+	newcomer.serveFetches(founder, 10*time.Second)
+	if len(newcomer.blobs) != 3 {
 		t.Errorf("%d outputs were fetched once there was space; expected 3", len(newcomer.blobs))
 	}
 }
@@ -83,11 +85,13 @@ func TestLowDiskDropsAFormerShardOnlyOnceAMajorityHasIt(t *testing.T) {
 		for founder.isInGroup(shard) {
 			shard++
 		}
-		if m.runFor(10 * time.Second); !founder.hasCommitted(ids[shard]) {
+		m.runFor(10 * time.Second)
+		if !founder.hasCommitted(ids[shard]) {
 			t.Errorf("with %d full members, a former holder with space has dropped its copy", fullCount)
 		}
 		founder.isDiskFull = true
-		if m.runFor(10 * time.Second); founder.hasCommitted(ids[shard]) != (fullCount == 2) {
+		m.runFor(10 * time.Second)
+		if founder.hasCommitted(ids[shard]) != (fullCount == 2) {
 			t.Errorf("with %d of 3 members full, a full former holder has its copy: %t", fullCount, founder.hasCommitted(ids[shard]))
 		}
 	}

@@ -58,7 +58,8 @@ func TestResumedVerificationChecksRecordsMergedBeforeItsCursor(t *testing.T) {
 	for _, source := range sources {
 		source.disputeRecord(model.HashJobID(loneID))
 	}
-	if m.runUntilSynced(); member.hasCommitted(loneID) {
+	m.runUntilSynced()
+	if member.hasCommitted(loneID) {
 		t.Error("the member has verified a record that its group lacks")
 	}
 }
@@ -70,14 +71,16 @@ func TestFormerHolderKeepsASavedJobThatARecoveryLeftOnlyThere(t *testing.T) {
 	holder.storeRecord(makeSaved(id, 1, testBlob))
 	holder.startHandover(holder.obtainShard(0))
 	m.abandonDevices(nil)
-	if m.runFor(time.Minute); holder.register.GetPendingCount() != 1 {
+	m.runFor(time.Minute)
+	if holder.register.GetPendingCount() != 1 {
 		t.Fatal("the holder has dropped the only record of a saved job")
 	}
 	outcome := ledgertest.MakeCommitted(id, 0, 10)
 	outcome.Ballot.Epoch = m.view.Epoch
 	holder.storeRecord(outcome)
 	holder.isDiskLow = true
-	if m.runFor(time.Minute); holder.shards[0].handover != nil {
+	m.runFor(time.Minute)
+	if holder.shards[0].handover != nil {
 		t.Error("the holder keeps its copy after the commit")
 	}
 }

@@ -21,7 +21,7 @@ func (r *Round) PollDirectly() {
 // A bare majority needs every one of them, and under loss a relay makes the leader's rounds too slow to evict anyone.
 func (r *Round) retransmitDirectly(subtree int, missing uint64) {
 	t := r.tree
-	if r.attempt < 2 || r.request.Call.Kind == wire.CallBarrier || r.Tally.Present.Total >= t.env.View.GetMajoritySize() {
+	if r.attempt < 2 || r.request.Call.Kind == wire.CallBarrier || r.Counts.Present.Total >= t.env.View.GetMajoritySize() {
 		return
 	}
 	var recent uint64

@@ -50,8 +50,8 @@ func TestB2MemberCountsOnce(t *testing.T) {
 		s.Receive(1, &wire.RoundReply{ID: round.request.ID, Votes: wire.Votes{Present: members, Confirmed: members}})
 	}
 	s.Receive(3, &wire.RoundReply{ID: round.request.ID + 1, Votes: wire.Votes{Present: s.getBit(3)}})
-	if round.Tally.Present.Total != 3 || round.Tally.Confirmed != 2 {
-		t.Errorf("the round counts %+v; expected 3 present and 2 confirmed members", round.Tally)
+	if round.Counts.Present.Total != 3 || round.Counts.Confirmed != 2 {
+		t.Errorf("the round counts %+v; expected 3 present and 2 confirmed members", round.Counts)
 	}
 }
 

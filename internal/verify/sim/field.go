@@ -60,7 +60,7 @@ func (s *simulation) updateField(previous, view *placement.View) {
 			}
 		}
 		isResized := f.openResizeCount > 0 && view.FieldSize < previous.FieldSize && view.FieldSize == view.PresentCount
-		canExpire := s.now >= 24*model.CensusStepsPerHour*s.tuning.CensusInterval
+		canExpire := s.now >= 24*model.PeakStepsPerHour*s.tuning.PeakStepInterval
 		if isResized || canExpire || view.Policy.AbandonedBefore != previous.Policy.AbandonedBefore {
 			f.minSize, minFieldSize = 0, 0
 		}

@@ -175,13 +175,13 @@ func TestViewChangesWithoutFieldMajority(t *testing.T) {
 			s.requireFieldSize(survivorCount, true)
 		},
 		"time alone": func(s *simulation, _ *process) {
-			s.runFor(30 * model.CensusStepsPerHour * s.tuning.CensusInterval)
+			s.runFor(30 * model.PeakStepsPerHour * s.tuning.PeakStepInterval)
 			s.requireFieldSize(deviceCount, false)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnSeedCount(t, 3, func(s *simulation) {
-				s.tuning.ShardCount, s.tuning.CensusInterval = 8, 100*time.Millisecond
+				s.tuning.ShardCount, s.tuning.PeakStepInterval = 8, 100*time.Millisecond
 				s.formMesh(deviceCount)
 				for _, d := range s.listDevices()[survivorCount:] {
 					s.crashDevice(d)
@@ -200,8 +200,8 @@ func TestViewChangesWithoutFieldMajority(t *testing.T) {
 func TestFieldSizeExpiresAfter24Hours(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
-		s.tuning.ShardCount, s.tuning.CensusInterval = 8, time.Second
-		hour := model.CensusStepsPerHour * s.tuning.CensusInterval
+		s.tuning.ShardCount, s.tuning.PeakStepInterval = 8, time.Second
+		hour := model.PeakStepsPerHour * s.tuning.PeakStepInterval
 		s.formMesh(9)
 		s.crashDevices(s.listDevices()[6:])
 		s.runFor(23 * hour)

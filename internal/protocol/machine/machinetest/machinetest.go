@@ -47,7 +47,7 @@ func MakeSnapshot(memberCount, fieldSize, groupSize int) *model.Snapshot {
 		snapshot.Members = append(snapshot.Members, &model.Member{Peer: peer})
 	}
 	slices.SortFunc(snapshot.Members, func(left, right *model.Member) int { return left.Device.Compare(right.Device) })
-	snapshot.Census = snapshot.Census.Advance(0, fieldSize)
+	snapshot.Peaks = snapshot.Peaks.Advance(0, fieldSize)
 	return snapshot
 }
 
