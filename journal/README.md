@@ -19,6 +19,7 @@ One file for each design decision: the problem, every option that was tried with
 - [Lease length, and racing proposers](leases.md)
 - [Latency on real machines](real-machine-latency.md)
 - [Sites](sites.md)
+- [Polls and marks by site](site-polls.md)
 - [Long runs, new programs and large outputs](real-programs.md)
 
 ## Throughput and traffic

@@ -64,4 +64,4 @@ With sites a job still uses the leader's rounds. I expected its death to cost se
 | **Clients turn to the next rank** | 352, 382, 372 | 639, 3,497, 808 |
 | They also poll | 339, 333, 327 | 3,601, 3,916, 694 |
 
-The existing failover is nearly as quick, so the poll was removed. A site's death slows about four seconds, until the evictions. I did not trace that; six in ten groups then have a dead member, the opening marks cover only a thirty-second of the view, and some groups have no majority. A poller in each site was not built.
+The existing failover is nearly as quick, so the poll was removed. A site's death slows about four seconds, until the evictions. I did not trace that; six in ten groups then have a dead member, the opening marks cover only a thirty-second of the view, and some groups have no majority. [site-polls.md](site-polls.md) continues from there.
