@@ -6,6 +6,8 @@ Usage: evaluate.py DATA_DIRECTORY CHECKPOINT CERES_BINARY
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy
@@ -17,6 +19,7 @@ from network import Network, estimate_water_fraction, load_network
 from prepare import WATER_LABEL
 
 BOOTSTRAP_COUNT: int = 1000
+PROCESS_COUNT: int = 4
 
 
 def run_triage(ceres_binary: Path, photo_path: Path) -> float | None:
@@ -26,7 +29,8 @@ def run_triage(ceres_binary: Path, photo_path: Path) -> float | None:
 def evaluate_source(source_directory: Path, network: Network, ceres_binary: Path) -> None:
     photo_paths = sorted(source_directory.glob("*.jpg"))
     labels = [Image.open(path.with_suffix(".png")).getpixel((0, 0)) == WATER_LABEL for path in photo_paths]
-    fractions = [run_triage(ceres_binary, path) for path in photo_paths]
+    with ThreadPoolExecutor(PROCESS_COUNT) as executor:
+        fractions = list(executor.map(partial(run_triage, ceres_binary), photo_paths))
     # A greyscale photo has no water_fraction, and ranks last.
     scores = [fraction or 0 for fraction in fractions]
     bootstrap_aucs = [roc_auc_score(*resample(labels, scores, stratify=labels, random_state=seed)) for seed in range(BOOTSTRAP_COUNT)]
