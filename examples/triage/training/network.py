@@ -79,17 +79,16 @@ def stack_photos(photos: list[Image.Image]) -> Tensor:
 
 
 @torch.no_grad()
-def compute_water_fraction(network: Network, rgb: Tensor) -> float:
-    """rgb is a batch of one photo."""
-    photo_height, photo_width = rgb.shape[2:]
-    scale = math.sqrt(THUMBNAIL_AREA / (photo_width * photo_height))
-    width, height = (CELL_SIZE * round(side * scale / CELL_SIZE) for side in (photo_width, photo_height))
-    thumbnail = make_area_weights(photo_height, height) @ rgb @ make_area_weights(photo_width, width).T
-    return (LOGIT_FACTOR * network(compute_features(thumbnail))).sigmoid().mean().item()
+def compute_probabilities(network: Network, photo: Image.Image) -> Tensor:
+    """Returns the probability of water by row and column of cells. Their mean is water_fraction."""
+    scale = math.sqrt(THUMBNAIL_AREA / (photo.width * photo.height))
+    width, height = (CELL_SIZE * round(side * scale / CELL_SIZE) for side in photo.size)
+    thumbnail = make_area_weights(photo.height, height) @ stack_photos([photo]) @ make_area_weights(photo.width, width).T
+    return (LOGIT_FACTOR * network(compute_features(thumbnail))).sigmoid()[0, 0]
 
 
 def estimate_water_fraction(network: Network, photo_path: Path) -> float:
-    return compute_water_fraction(network, stack_photos([ImageOps.exif_transpose(Image.open(photo_path)).convert("RGB")]))
+    return compute_probabilities(network, ImageOps.exif_transpose(Image.open(photo_path)).convert("RGB")).mean().item()
 
 
 def make_area_weights(input_size: int, output_size: int) -> Tensor:

@@ -28,6 +28,7 @@ PERMITTED_LICENCES: dict[str, str] = {"4": "CC BY 2.0", "8": "US government work
 MASK_LABELS: dict[str, dict[int, int]] = {
     # Flooded road, water, pool, dry road and grass.
     "floodnet": {3: WATER_LABEL, 5: WATER_LABEL, 8: WATER_LABEL, 4: GROUND_LABEL, 9: GROUND_LABEL},
+    "dubai": {171: WATER_LABEL},
     "flood-area": dict.fromkeys(range(128, 256), WATER_LABEL),
 }
 

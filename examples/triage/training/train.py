@@ -3,10 +3,10 @@
 Usage: train.py DATA_DIRECTORY STEP_COUNT OUTPUT_DIRECTORY
 """
 
+import colorsys
 import math
 import random
 import sys
-from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,21 +17,25 @@ from sklearn.metrics import roc_auc_score
 from torch import Tensor
 from torch.nn import functional
 
-from network import CELL_SIZE, THUMBNAIL_AREA, Network, compute_features, estimate_water_fraction, format_header, stack_photos
-from paint import CROP_SIZE, Example, paint_fields, paint_flood, repaint_crop
-from prepare import GROUND_LABEL, WATER_LABEL
+from network import CELL_SIZE, THUMBNAIL_AREA, Network, compute_features, compute_probabilities, format_header, stack_photos
+from prepare import GROUND_LABEL, UNKNOWN_LABEL, WATER_LABEL
 
-BATCH_SIZE: int = 24
+CROP_SIZE: int = 96
+BATCH_SIZE: int = 32
+CLEAR_WATER_PROBABILITY: float = 0.4
+GROUND_COVER_WEIGHTS: dict[str, float] = {"water": 0.4, "soil": 0.3, "asphalt": 0.3}
 MOSAIC_PROBABILITY: float = 0.3
-FLOOD_PROBABILITY: float = 0.06
-FIELDS_PROBABILITY: float = 0.04
-VALIDATION_PAIRS: list[tuple[str, str]] = [("flood-area", "rsscn7"), ("flood-area", "intel"), ("rsscn7", "rsscn7"), ("intel", "intel")]
 
 
 class Source(NamedTuple):
     sampling_weight: float
     is_overhead: bool
     repaint_probability: float = 0
+
+
+class Example(NamedTuple):
+    photo: Image.Image
+    mask: Image.Image
 
 
 SOURCES: dict[str, Source] = {
@@ -75,25 +79,52 @@ def make_mosaic(crops: list[Example]) -> Example:
     return mosaic
 
 
-def draw_source_name() -> str:
-    return random.choices(list(SOURCES), [source.sampling_weight for source in SOURCES.values()])[0]
+def draw_soil_colour() -> numpy.ndarray:
+    return numpy.array(colorsys.hsv_to_rgb(random.uniform(25, 50) / 360, random.uniform(0.05, 0.45), random.uniform(105, 215)))
 
 
-def sample_land(examples_by_source: dict[str, list[Example]]) -> Example:
-    """Returns a mostly dry crop with too much texture to be sky."""
-    while True:
-        crop = crop_randomly(random.choice(examples_by_source[draw_source_name()]), is_overhead=False)
-        gradients = numpy.abs(numpy.diff(numpy.asarray(crop.photo.convert("L"), numpy.float32)))
-        if (numpy.asarray(crop.mask) <= GROUND_LABEL).mean() > 0.8 and numpy.median(gradients) >= 4:
-            return crop
+def draw_asphalt_colour() -> numpy.ndarray:
+    return numpy.array(colorsys.hsv_to_rgb(random.uniform(200, 280) / 360, random.uniform(0, 0.18), random.uniform(60, 170)))
 
 
-def sample_crop(examples_by_source: dict[str, list[Example]]) -> Example:
-    choice = random.random()
-    if choice < FLOOD_PROBABILITY + FIELDS_PROBABILITY:
-        return (paint_flood if choice < FLOOD_PROBABILITY else paint_fields)(sample_land(examples_by_source))
-    name = draw_source_name()
-    examples, source = examples_by_source[name], SOURCES[name]
+def draw_road_markings() -> numpy.ndarray:
+    """Selects the pixels of parallel, possibly dashed lines at a random angle."""
+    rows, columns = numpy.indices((CROP_SIZE, CROP_SIZE)) + random.randrange(CROP_SIZE)
+    angle = random.uniform(0, math.pi)
+    across, along = rows * math.cos(angle) + columns * math.sin(angle), rows * math.sin(angle) - columns * math.cos(angle)
+    return (across % random.uniform(6, 40) < random.uniform(0.8, 1.6)) & (along / random.uniform(10, 80) % 1 < random.uniform(0.4, 1.2))
+
+
+def draw_water_colour() -> numpy.ndarray:
+    if random.random() < CLEAR_WATER_PROBABILITY:
+        return numpy.array(colorsys.hsv_to_rgb(random.uniform(90, 220) / 360, random.uniform(0.15, 0.6), random.uniform(20, 130)))
+    return draw_soil_colour()
+
+
+def recolour_pixels(rgb: numpy.ndarray, is_selected: numpy.ndarray, colour: numpy.ndarray, contrast: float) -> None:
+    if is_selected.any():
+        luma = rgb[is_selected].mean(axis=1, keepdims=True)
+        rgb[is_selected] = colour + contrast * (luma - luma.mean())
+
+
+def repaint_crop(crop: Example) -> Example:
+    """Recolours water, and turns ground into water, soil or asphalt, because nearly all overhead photos are of one green region."""
+    rgb, mask = numpy.array(crop.photo, numpy.float32), numpy.array(crop.mask)
+    water_colour = draw_water_colour()
+    recolour_pixels(rgb, mask == WATER_LABEL, water_colour, random.uniform(0.3, 0.9))
+    (ground_cover,) = random.choices(list(GROUND_COVER_WEIGHTS), list(GROUND_COVER_WEIGHTS.values()))
+    if ground_cover == "asphalt":
+        recolour_pixels(rgb, mask == GROUND_LABEL, draw_asphalt_colour(), random.uniform(0, 0.8))
+        rgb[(mask == GROUND_LABEL) & draw_road_markings()] += random.uniform(25, 110)
+    elif ground_cover == "soil":
+        recolour_pixels(rgb, mask == GROUND_LABEL, draw_soil_colour(), random.uniform(0.8, 1.6))
+    else:
+        recolour_pixels(rgb, mask == GROUND_LABEL, water_colour, random.uniform(0, 0.25))
+        mask[mask == GROUND_LABEL] = WATER_LABEL
+    return Example(Image.fromarray(rgb.clip(0, 255).astype(numpy.uint8)), Image.fromarray(mask))
+
+
+def sample_crop(examples: list[Example], source: Source) -> Example:
     if source.is_overhead and random.random() < MOSAIC_PROBABILITY:
         crop = make_mosaic([crop_randomly(example, source.is_overhead) for example in random.choices(examples, k=4)])
     else:
@@ -123,10 +154,13 @@ def train_network(data_directory: Path, step_count: int) -> Network:
     optimizer = torch.optim.AdamW(network.parameters(), weight_decay=0.05, fused=True)
     schedule = torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.006, total_steps=step_count, pct_start=0.1)
     for step in range(step_count):
-        crops = [sample_crop(examples) for _ in range(BATCH_SIZE)]
+        names = random.choices(list(SOURCES), [source.sampling_weight for source in SOURCES.values()], k=BATCH_SIZE)
+        crops = [sample_crop(examples[name], SOURCES[name]) for name in names]
         masks = torch.from_numpy(numpy.stack([numpy.asarray(crop.mask) for crop in crops])).unsqueeze(1)
         features = compute_features(jitter_colours(stack_photos([crop.photo for crop in crops])))
-        loss = compute_loss(network(features), masks)
+        with torch.autocast("cpu", torch.bfloat16):
+            logits = network(features)
+        loss = compute_loss(logits.float(), masks)
         optimizer.zero_grad()
         loss.backward()
         optimizer.step()
@@ -136,16 +170,17 @@ def train_network(data_directory: Path, step_count: int) -> Network:
     return network.eval()
 
 
-def print_validation(network: Network, validation_directory: Path) -> None:
-    """Prints the AUC of photos for each pair in VALIDATION_PAIRS."""
-    fractions: defaultdict[tuple[str, bool], list[float]] = defaultdict(list)
-    for path in sorted(validation_directory.glob("*/*.jpg")):
-        has_water = WATER_LABEL in numpy.asarray(Image.open(path.with_suffix(".png")))
-        fractions[path.parent.name, has_water].append(estimate_water_fraction(network, path))
-    for wet_source, dry_source in VALIDATION_PAIRS:
-        positives, negatives = fractions[wet_source, True], fractions[dry_source, False]
-        auc = roc_auc_score([True] * len(positives) + [False] * len(negatives), positives + negatives)
-        print(f"wet {wet_source} against dry {dry_source}: AUC {auc:.3f}; mean water_fraction of the wet photos {numpy.mean(positives):.2f}")
+def print_validation(network: Network, source_directory: Path) -> None:
+    """Prints the AUC of cells, because a source may have no dry photo."""
+    cell_probabilities: list[float] = []
+    cell_labels: list[bool] = []
+    for example in load_examples(source_directory):
+        probabilities = compute_probabilities(network, example.photo).numpy()
+        labels = numpy.asarray(example.mask.resize(probabilities.shape[::-1], Image.Resampling.NEAREST))
+        is_known = labels != UNKNOWN_LABEL
+        cell_probabilities.extend(probabilities[is_known])
+        cell_labels.extend(labels[is_known] == WATER_LABEL)
+    print(f"{source_directory.name}: AUC of cells {roc_auc_score(cell_labels, cell_probabilities):.3f}")
 
 
 def main() -> None:
@@ -158,7 +193,8 @@ def main() -> None:
     network = train_network(data_directory, step_count)
     torch.save(network.state_dict(), output_directory / "checkpoint.pt")
     (output_directory / "weights.h").write_text(format_header(network))
-    print_validation(network, data_directory / "validation")
+    for source_directory in sorted((data_directory / "validation").iterdir()):
+        print_validation(network, source_directory)
 
 
 if __name__ == "__main__":
