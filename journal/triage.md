@@ -132,3 +132,35 @@ Only the chosen run was scored on the held-out sources, once. They are the earli
 On the held-out photos the module differs from PyTorch by 0.001 to 0.003 on average for each source, and by 0.053 at most. The texture feature takes a fourth root, which magnifies the rounding of Pillow's decoder in smooth areas. Thumbnail-sized fixtures differed by up to 0.018, so the test uses larger ones and the 8-bit weights, and allows 0.01.
 
 Five mutations of `water.c` each fail it: returning 0, another logit factor, chroma scale or texture offset, and no dilation. At first `go test` still passed from its cache, because only clang had read the source. The tests now open the source directory.
+
+## Water: painted floods and fields
+
+**Rejected: it was better on validation and worse on the held-out sources, so the weights are unchanged.** Commit 8a92fc5 has the scripts.
+
+No further permissive photos were obtained. The repositories of LADI (oblique, by the Civil Air Patrol) and MediaEval's floods hold no data set. The USGS photos of Lake Ontario and a full copy of COCO, whose CC BY part would add streets, were too large to copy. So only the augmentation changed, and validation became the AUC of whole photos, with RSSCN7 and Intel as negatives. One seed each:
+
+| Augmentation | Steps of 24 crops | Flood Area against RSSCN7 | Flood Area against Intel | RSSCN7 | Intel |
+| --- | --- | --- | --- | --- | --- |
+| B | 2,000 | 0.896 | 0.703 | 0.897 | 0.750 |
+| B + tiled scenes from a high flight, flooded with smooth water | 2,000 | 0.906 | 0.734 | 0.895 | 0.738 |
+| The same with dry flights as tiles, ripples and JPEG noise | 2,000 | 0.867 | 0.789 | 0.879 | 0.771 |
+| The same with little painted soil | 2,000 | 0.860 | 0.829 | 0.865 | 0.785 |
+| B + a flood with a ragged shore over untiled photos | 2,000 | 0.897 | 0.860 | 0.838 | 0.750 |
+| The same + painted fields | 2,000 | 0.883 | 0.855 | 0.833 | 0.772 |
+| The same + blur and noise | 2,000 | 0.859 | 0.882 | 0.816 | 0.766 |
+| Present weights | 10,000 of 32 | 0.904 | 0.800 | 0.914 | 0.884 |
+| 12% muddy floods | 12,000 | 0.919 | 0.861 | 0.890 | 0.861 |
+| 20% floods, 8% fields | 12,000 | 0.916 | 0.851 | 0.876 | 0.867 |
+| 12% floods, 12% fields | 12,000 | 0.913 | 0.848 | 0.895 | 0.849 |
+| **6% floods, 4% fields (candidate)** | 12,000 | 0.919 | 0.870 | 0.884 | 0.902 |
+
+The short runs were scored on about half of the photos. Only the candidate was scored on the held-out sources, once:
+
+| Source | Present weights | Candidate (95% interval) |
+| --- | --- | --- |
+| AIDER | 0.695 | 0.676 (0.648 to 0.702) |
+| UC Merced | 0.886 | 0.834 (0.808 to 0.858) |
+
+Keeping the present weights is thus one choice made on those sources. Paint raised the mean estimate on real floods only from 0.20 to 0.24, where the masks have 0.42. It probably also made beige roofs and ground look wet. What is missing is real oblique photos, both flooded and dry.
+
+The candidate differed from PyTorch by 0.015 on a fixture, above the test's 0.01, because Pillow rounds its samples. That commit's `write_fixtures.py` decodes without rounding, and the test then passed; use it for the next weights. On a processor without BF16, training is nine times faster without `torch.autocast`.
