@@ -15,11 +15,11 @@ One file for each design decision: the problem, every option that was tried with
 - [The three faster paths](faster-paths.md)
 - [Barrier rounds and stragglers](barrier-rounds.md)
 - [Sampled polls and marks that need no leader](sampled-polls.md)
+- [Polls and marks by site](site-polls.md)
 - [Safety review of polls and marks](polls-and-marks-review.md)
 - [Lease length, and racing proposers](leases.md)
 - [Latency on real machines](real-machine-latency.md)
 - [Sites](sites.md)
-- [Polls and marks by site](site-polls.md)
 - [Long runs, new programs and large outputs](real-programs.md)
 
 ## Throughput and traffic

@@ -19,7 +19,7 @@ The job rate is low because every join copies the history: with five times as ma
 
 ## Audit
 
-The simulator does not run the transport, discovery, blob exchange or node, so I read every map and list in all packages that is keyed by device, member or epoch. [protocol.md](../docs/protocol.md#bounds-on-state) lists the bounds.
+The simulator does not run the transport, discovery, blob exchange or node, so I read every map and list in all packages that is keyed by device, member or epoch. [core/doc.go](../internal/protocol/core/doc.go) lists the bounds.
 
 One had none, and the scenario cannot show it because it blocks no shard. A blocked shard merges from each device that passes through its group and remembered them all: 257 entries after 256 joins in `TestBlockedShardStateStaysBoundedUnderChurn`. Beyond 64 it now keeps only the members of its uncovered groups and of the current one.
 

@@ -66,3 +66,7 @@ With 13 of 20 devices back, 45% of the IDs were blocked: C3 asked for five of se
 Durable marks made the third possible: a member that no mark names has every confirmed write, so only the age of its disk is in doubt, and a second one settles that. No rule can do with one, because an old image of the same view looks exactly like the current disk. On 20 processes, all 200 reads and 200 new jobs then succeeded; the few blocked shards named their devices, and `ceres recover` unblocked them. `spec/claims.pml` checks the rule.
 
 A first version forgot that a directory was a restored copy at its next restart. With all three devices of a mesh restored in turn, one random seed in 10,000 then covered an epoch without its write. The epoch of the restore is now stored.
+
+## Blocked shards after an evening's switch-off
+
+In the simulator, 19% of the shards stayed blocked when the first 42 of 60 devices to stop returned, and 1% when 42 returned in random order.

@@ -68,3 +68,5 @@ The shares are of `search --seed 820000000 --seeds 26546`. The seeds use small g
 - `forked`: 4.5%
 - `forked-rerun`: under 0.01%
 - `forked-ballot`: under 0.02%
+
+After the three `withdrawn-` exemptions were added, `search --seed 9310001 --seeds 9472` gave 8.7% for `shard-blocked`, 2.8% for `bare-group-majority`, 5.9% for `bare-majority`, 4.2% for `forked`, and at most 0.6% for each other one.

@@ -23,4 +23,18 @@
 //   - Membership passes on only messages of this history. It defers those that need a later view.
 //   - Repair precedes the register, so that it can withhold what C7 forbids.
 //   - Repair stores its coverage in the step that stores the view, before any other machine sees that view.
+//
+// # Bounds on state
+//
+//   - Stored views: One checkpoint and at most 320 decisions; 1,024 branches.
+//   - Marks: One mask per shard; cleared with each view.
+//   - Coverage: Epoch ranges per shard, past groups only for uncovered epochs, and one epoch per held
+//     shard and one ballot per uncommitted record for each of the last 16 branches.
+//   - Sources of a catch-up: 32 offers and 64 merged copies per shard, or the members of its uncovered
+//     groups if they are more.
+//   - Silent members, suspects, worker candidates: Members of the installed view.
+//   - Waiting joins, deferred messages, contacts: 8,192, 256 and 64.
+//   - Transport sessions: One per member, plus 2,048.
+//   - Policy: The last 64 forks. It otherwise grows only by operator commands: 8 bytes per revoked key
+//     and 16 per abandoned device.
 package core

@@ -33,4 +33,37 @@
 //   - A sealed voter confirms no barrier, so the closing marks name every member that missed a confirmed write.
 //   - Only the listed incarnation confirms barriers. A restarted process only votes on the next view.
 //   - Of two histories that meet, at least one keeps its quorum.
+//
+// # Progress
+//
+// These choices affect only speed.
+//
+// Leader: One member runs a heartbeat round each second, proposes views, and starts a barrier round at
+// most every 50 ms while there are requests. Below 256 members the pause shrinks to 0.2 ms per member,
+// but not below the round trip. After 1.75 s of silence the others take over in a per-epoch order, 300
+// ms apart. Rounds without a quorum postpone other candidates, but at most once in 3 s, because their
+// origins may be unable to receive. While it is silent or marked, barrier requests go to the next rank.
+//
+// Eviction: After 3 s of missing rounds that reached a quorum, through several relays and directly, and
+// no answer to the leader's pings, which have no deadline. A member that has waited 3 s for the sync of
+// a record answers no round or ping until its disk has caught up.
+//
+// View changes: At most one a second, when there are joins, departures or marks. A view grows by at
+// most a quarter, or by three quarters up to the field size, and one change holds about 10 KB of
+// admissions and as much of removals at 4,000 members. The joiners farthest from any member are
+// admitted first, so that each site soon has a member. Rounds skip absent members while the others are
+// a quorum.
+//
+// Joining: A device asks its contacts and the members of its last view about once a second. Once a
+// member has forwarded its request, it asks only its nearest member, seven times in eight, and it
+// fetches views there first. A device sends views to at most eight unlisted ones at a time, once each,
+// until they acknowledge or 1 s plus the reply's time at 256 kbit/s has passed. A device that its view
+// does not list doubles the interval, up to 8 s, while it gets answers but no new view. After 8
+// requests it also tries those members' addresses without a device ID, in case other members have them
+// now. From its third eviction or restart within 12 s of an admission, the leader keeps it out of its
+// groups for 2 s, doubling up to 16 s, unless jobs cannot commit without it.
+//
+// Slow members: A member whose syncs take over three times as long as those of others, plus 8 ms, is
+// listed as slow; at most a third are. It ranks last for groups and roles. The flag clears after 5
+// minutes below half of that threshold.
 package membership

@@ -29,4 +29,13 @@
 //   - A source's coverage is read before its records. Its restart, drop or dispute voids the transfer.
 //   - A voter is in the group, covers every epoch before its interval, and is verified.
 //   - A copy is dropped only after the group has reported that it votes.
+//
+// # Progress
+//
+// These choices affect only speed.
+//
+// Catch-up: One request per source compares all shards; only those that differ are transferred, first
+// the ones that a job or a read waits for. Pages follow the link's speed, but start at 3 Mbit/s per
+// busy site after a mass eviction. A new group member copies from the previous group, in its own site
+// if possible.
 package repair

@@ -55,4 +55,52 @@
 //   - The totals of permits, slots, backlog and windows equal the sums over the tasks.
 //
 // A run starts only under a lease (J1). Only a job that is neither saved nor started is dropped.
+//
+// # Progress
+//
+// These choices affect only speed.
+//
+// Workers: A job runs on the submitter unless another device is expected to start it clearly sooner,
+// judged by measured round trip, reported queue, the outputs that wait for each uplink, and the time to
+// compile the program. Each report lists the last 8 programs above 100 KB that its worker has compiled
+// or run. Each device tracks its 48 best candidates and tries random ones when those are full. A worker
+// returns a job whose group does not answer it, normally after a second. While a fast worker accepts
+// jobs, a slow one runs only its own, one for every 25 short jobs of that program in a row, and hands a
+// run over after 5 s.
+//
+// Stalls: A holder releases its lease when no majority has answered it for a lease plus 6 s, when a
+// write is unconfirmed after that time plus its transfer at 256 kbit/s (at most 25 s once the job is
+// saved; none unless a majority is fetching; counted from the confirmation of the holder's earlier
+// outputs), or when it cannot fetch the input. It then leaves the job to other workers for 8 to 24 s. A
+// saved job that has waited 15 s for its input moves to a group member, and one that has found no
+// worker to another holder. Jobs that wait behind runs of 12 s move too. After two lapsed leases, a job
+// runs only on a device that has been a member for 10 s. A process that the view does not list gets no
+// lease.
+//
+// Takeover: When a lease lapses, the holders of the record that are not catching up drive the job in
+// group order, 100 ms apart. A holder of a Done first asks one other member for a lost Confirm. Each
+// further attempt of a holder adds a random delay, of up to half a lease, and each stalled one a lease,
+// up to 9 s.
+//
+// Overload: The submitting device refuses a job before any quorum traffic if its own jobs queue for
+// more than 8 s (while other workers are busy too: 1.5 s, or six run times if that is more and they are
+// not overloaded), or if the network is congested. The answer names the limit. Requests for one ID
+// share one task and one read. A worker divides its time equally between its own jobs and others',
+// takes others' only while its queue is under 2 s, and saves only four ahead.
+//
+// Bursts: A device leases new small jobs while their unsent messages total less than 256 KiB of its
+// uplink, or they are fewer than 8 per worker. Dispatched jobs have a second such window. The rest wait
+// without a lease for as long as they would wait unsaved, or move to other workers. Below a round trip
+// of 2 ms each window holds 256 jobs.
+//
+// Deadlines: For 2 s after it has refused a job for lack of workers, a device is overloaded. It then
+// refuses or drops unsaved jobs that would outlast their client's wait, and pauses a worker whose runs
+// are late because they share cores. A small job is saved only when that wait is about to end, or after
+// 4 s. Until then it reads as not found and, unless it has started, is dropped if its client
+// disconnects.
+//
+// Fairness: An overloaded worker takes jobs only from devices whose clients have had less worker time
+// than its own, and keeps the end of its queue for them. A device that falls behind handles replies and
+// heartbeats before its groups' requests and, in a view of up to 16 devices, other members' barrier
+// rounds.
 package scheduler

@@ -22,4 +22,16 @@
 //   - The findings hold the highest promise, the change of the highest acceptance, and all marks.
 //   - No round or relay outlives its view.
 //   - The caller decides what a quorum is.
+//
+// # Progress
+//
+// These choices affect only speed.
+//
+// Sites: A site is a --site label, or else a /24 or /64 subnet. Members are ordered by label and
+// address, and a longer common prefix means nearer.
+//
+// Rounds: That order is bisected by prefix into subtrees of at most 2√N or 64 members, so a round
+// crosses a backhaul once per subtree. The origin picks a recently heard relay in each, and another on
+// retransmission. A barrier round polls 60% of the view plus two subtrees. Up to 16 members there are
+// no relays, and each proposer runs its own rounds.
 package tree

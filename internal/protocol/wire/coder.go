@@ -1,12 +1,3 @@
-// Package wire defines the protocol's messages and the binary encoding of
-// messages and stored values.
-//
-// Integers are unsigned varints, lists and strings carry a length, and optional
-// values a presence byte. Each type has one function that both encodes and
-// decodes it, so the two directions cannot disagree.
-//
-// Released encodings never change. A later release adds message types and
-// model.Extensions, as "Wire format" in docs/protocol.md describes.
 package wire
 
 import (
