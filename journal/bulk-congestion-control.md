@@ -49,3 +49,54 @@ Yielding after 3 or 4 rounds costs less, but the worst seed stayed at 75% and 67
 - Growing the window by an eighth whenever a round showed no queue made it oscillate, because the delay signal lags by more than a round. It now takes four such rounds.
 - Capping the queue at 15 ms looked harmless. A late sender, which counts the standing queue as base delay, pushed the total past the cap and nearly starved the earlier one: 5.5 s for 4 MiB, where a fair share takes 3.7 s. Yielding fixed it.
 - Unshaped loopback is not near memory speed: 8 MiB takes about 86 ms, of which 50 ms is `sendmmsg` at 7 µs per 1,232-byte datagram. The remedy is UDP segmentation offload in the transport. It gains nothing on shaped links and is not built.
+
+## Faults in a chain
+
+Measured before the changes below. These figures are simulated, in virtual time with first-in-first-out field links (`go test -v -run Chain ./internal/node/blob`):
+
+| Case | Result |
+| --- | --- |
+| 8 MiB, chain of 8: queue at the origin's uplink | Median 10 ms, largest 57 ms |
+| 4 MiB, chain of 6, with one to three dead members | 2.6–2.9 s |
+| The same with one member's uplink or downlink at 1 Mbit/s | 2.5–5.4 s for the others |
+| The same with the origin's uplink at 2 Mbit/s | The origin sends 1.33 times the blob, against 1.12, because each member tries it once. |
+
+## Many senders on one backhaul
+
+A site's uploads share one queue. Each new one took the standing queue for the empty path and added 15 ms, until the queue overflowed and fetches failed. `TestManySendersKeepASharedQueueShort` has the cases. The table gives the median and 90th percentile of a 100 ms queue in ms, worst of 3 to 10 runs in virtual time. Every row has windows down to a fifth of a chunk.
+
+| Option | 48 senders at once, 10 Mbit/s | 48, one every 100 ms | 12 on 2 Mbit/s |
+| --- | --- | --- | --- |
+| Drain above 25 ms, and a long pause after four losses | fetches fail | 97/100 | 27/94 |
+| The same, and a pause when the base delay falls | 16/98 | 23/99 | 21/96 |
+| **Drain; that pause with a cut; a first window of 4; an early end of startup** | 9/52 | 11/56 | 17/53 |
+| About that, without the pause | 13/92 | 19/74 | 21/57 |
+| Without the drain | 96/100 | 97/100 | 39/89 |
+| Without the early end of startup | 16/99, one failure | 12/62 | 22/76 |
+
+A falling base delay is the one event that all late senders see together, so it synchronizes their pauses, where loss does not. Stopping growth in a round with loss gained nothing.
+
+The price is 0.2 to 0.3 s on an idle path: 4.2 s for one hop and 4.7 s for a chain of 8 on real sockets. A first window of 4 also lost trials of a new source beside a running upload (6.2 s in a third or more of the runs), so an upload starts from the window of the device's other uploads (4.4 to 4.8 s).
+
+A member whose first request was lost shared its source with its own successor, at half the rate each. It now moves to the end of the chain. `TestChainIsRestoredAfterALateStart` has the case.
+
+On 64 real processes in 8 sites of 10 Mbit/s, with 42 jobs/s, one run each on a busy machine (`ceres bench --nodes 64 --sites 8 --backhaul 10 --rate 42 --duration 40s --photo-share 0.01 --photo-compute-time 2s-3s`):
+
+| Photos | Use of a backhaul | Dropped | Small jobs, p50/p99 in ms |
+| --- | --- | --- | --- |
+| 19 | 4.2 Mbit/s | 0.5% | 153/390 |
+| 101 (`--photo-share 0.05`), of which 41 missed | 8.7 Mbit/s | 0.3% | 270/10,000; 4% missed |
+
+In the second run the queue hardly overflowed. The slowest small jobs spent their time on other workers, so the likely cause is that photo jobs held the workers.
+
+## Against quic-go
+
+quic-go 0.67.0 with its defaults sent 8 MiB on one stream, through a socket wrapper with 20 Mbit/s, 25 ms each way and a buffer of 1 s. Three runs each, without the handshake. The exchange ran on the transport's emulator with the last row's values.
+
+| Link | quic-go | This exchange |
+| --- | --- | --- |
+| No loss | 3.6, 3.6, 3.6 s | not run |
+| 1% loss | 18.0, 18.2, 24.7 s | not run |
+| 1% loss and 5 ms of jitter | 20.8, 21.2, 21.6 s | mean 4.2 s, worst 4.3 s |
+
+quic-go fills a clean link, but takes random loss for congestion. The exchange stays.

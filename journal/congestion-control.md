@@ -213,3 +213,41 @@ The overloaded backhauls keep their mean goodput within 2%, except that it rises
 | p50/p99 from 5 s after the burst, ms | 167/647, 168/527, 170/619 | 158/257, 161/286, 159/320 |
 
 An earlier series of the release committed 1,031, 1,070 and 1,174 jobs/s, so the ratio of the medians here, 1.5, may overstate the gain. The worst new run used the least of its backhauls, which suggests a limit that was cut too far. I did not trace it.
+
+## Clients that retry and read
+
+A refused client tries three other devices, so a cut raised every device's demand. The first two cuts then had no effect, and the next two took the load to a fifth of the capacity. Simulated: 240 devices on 3 Mbit/s, mean goodput of 5 to 12 seeds. Compare only neighbouring rows of one series.
+
+| Series | Change | Offered 700 to 900 | 1,500 to 2,000 | 5,000 to 6,000 |
+| --- | --- | --- | --- | --- |
+| 1 | Before | 525 | 563 | 530 |
+| 1 | A bucket of fractional tokens; a first cut of a quarter with sites; a lagging baseline load; a later acceleration | 583 | 600 | 550 |
+| 2 | The same | 560 | 587 | 502 |
+| 2 | Only: a burst on backhauls is cut at 40 ms without loss | 558 | 582; p99 2.4 s instead of 3.8 | 506 |
+| 2 | Only: a cut assumes that every device uses its limit up | 551 | 590 | 506 |
+| 2 | Only, not kept: under a limit a read asks one member first | 586 | 583 | 518 |
+| 3 | Both kept changes of series 2 | 554 | 583 | 504 |
+| 3 | Only: faster growth at empty queues | 559 | 594 | 514 |
+| 3 | Only: a higher capacity estimate after later cuts | 563 | 588 | 503 |
+| 3 | Only: a target delay of at least 30 ms | 571 | 584 | 488 |
+| 3 | Only, not kept: no third cut below the capacity | 564 | 593 | 504 |
+
+Most of these are within the noise. I kept those that answer a trace of 1,000 real processes, where the delay is 10 to 20 ms with a third of each link unused, and one noisy period set the capacity a third too low. Cheaper reads made a flood of reads switch the limit on and off, with over 10% drops.
+
+The baseline had learned a slowly growing load together with its queue. With the lag, the worst of 12 seeds of that test rose from 162 to 217 jobs/s. A longer route then still cost a third of the jobs on 10 of 32 seeds. A delay below 500 ms without loss now starts no limit while half of the replies arrive, and no seed of 32 fails.
+
+On 1,000 real processes at 10 Mbit/s, in jobs/s:
+
+| Version | Burst | Runs |
+| --- | --- | --- |
+| Before | 15 s | 1,600, 1,252, 808 |
+| Series 1 | 15 s | 1,155, 1,344, 1,410 |
+| Series 1 | 12 s | 1,273, 1,447, 974 |
+| Series 2 | 12 s | 1,413, 1,256, 1,222 |
+| Series 3, with per-site polls | 20 s | 1,392, 1,395, 203 |
+
+### Open
+
+- The run with 203 had a busy host, used 2.1 Mbit/s, and had not recovered 25 s later. A run at a load average of 385 ended alike: the leader saw overdue operations and almost no starts. The cause is not traced.
+- 20 Mbit/s give no more than 10 on one machine. 400 processes on 4 Mbit/s commit 672 of 800 and use 87% of their links, and 200 on 2 Mbit/s commit 305 of 400, which points at the 32 cores. But two of those runs dropped 2.6 and 4.4% of the datagrams, which a lack of cores alone does not explain.
+- With the tightened bounds, 4 of 192 runs on seeds 1 to 16 fail: the satellite on seed 11, bursty loss on 4 and 7, and rising random loss on 8.

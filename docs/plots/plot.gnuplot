@@ -17,8 +17,8 @@ plot "scale.csv" using 1:2:3:4 with yerrorlines pt 7 title "measured", 17546 * x
 set output "backhaul.svg"
 set xlabel "Offered jobs per second"
 set ylabel "Committed jobs per second"
-set xrange [150:20000]
+set xrange [150:25000]
 set yrange [125:4000]
 set xtics (200, 400, 800, 1600, 4000, 8000, 16000)
-set ytics (200, 400, 800, 1600)
+set ytics (250, 500, 1000, 2000)
 plot for [rate in "10 5 2.5"] "backhaul.csv" using 2:($1 == rate + 0 ? $3 : NaN) with linespoints pt 7 title rate . " Mbit/s"
