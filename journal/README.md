@@ -46,10 +46,12 @@ One file for each design decision: the problem, every option that was tried with
 - [Joining through one peer](bounded-joining.md)
 - [State after millions of joins](bounded-state.md)
 - [Which devices hold shards](shard-holders.md)
+- [Stable devices and sites in placement](stable-devices.md)
 
 ## Repair and storage
 
 - [Time from a kill to full replication](repair-time.md)
+- [Runs with history](capacity-runs.md)
 - [Syncing a shard with history](history-sync.md)
 - [Memory that grew with history](history-memory.md)
 - [Catch-up after a mass restart](mass-restart.md)
@@ -78,6 +80,7 @@ One file for each design decision: the problem, every option that was tried with
 - [Addresses and paths from evidence](network-evidence.md)
 - [Congestion control for large payloads](bulk-congestion-control.md)
 - [Forwarding payloads along a chain](payload-chain.md)
+- [One copy of a new program per backhaul](program-relay.md)
 - [Scheduling large jobs](large-jobs.md)
 
 ## Sandbox and hosts

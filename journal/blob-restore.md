@@ -38,3 +38,7 @@ The single window would have left outputs short of a copy for longer than before
 ## A group without disk space
 
 Full members promised, let the job run, and refused its `Accept`; the proposer retried until the client timed out. They now refuse the `Prepare`, which loses nothing because their promise could not be followed by an acceptance. A worker that sees no majority left declines the job, so the submitter learns the cause from its own proposal after at most three workers. On simulated field links every device answers within a second.
+
+## Time to copy outputs
+
+On field links a new device copies 24 MiB of outputs from three holders in 4.7 to 5.3 s if each has 64 KiB, 5.8 to 9.3 s at 1 MiB, and 7.3 to 12.8 s at 6 MiB (three runs of `go test -run '^$' -bench OutputRepair -benchtime 1x ./test`). The emulator does not limit downlinks; a real 20 Mbit/s one needs 11 s.

@@ -251,3 +251,24 @@ On 1,000 real processes at 10 Mbit/s, in jobs/s:
 - The run with 203 had a busy host, used 2.1 Mbit/s, and had not recovered 25 s later. A run at a load average of 385 ended alike: the leader saw overdue operations and almost no starts. The cause is not traced.
 - 20 Mbit/s give no more than 10 on one machine. 400 processes on 4 Mbit/s commit 672 of 800 and use 87% of their links, and 200 on 2 Mbit/s commit 305 of 400, which points at the 32 cores. But two of those runs dropped 2.6 and 4.4% of the datagrams, which a lack of cores alone does not explain.
 - With the tightened bounds, 4 of 192 runs on seeds 1 to 16 fail: the satellite on seed 11, bursty loss on 4 and 7, and rising random loss on 8.
+
+## Runs of the simulator and of 1,000 processes
+
+Simulated: 500 devices in 8 sites under field churn, 6 ms within a site, 50 ms and 1% loss between sites, and tail-drop queues of 100 ms. Each point is one burst of 20 s, onset included. Clients repeat a refusal three times through other devices, and 30% read their outcome again.
+
+The same clients on 1,000 processes behind kernel queues, three runs on one 32-core AMD EPYC virtual machine:
+
+| T21 | Target | 10 Mbit/s | 20 Mbit/s |
+| --- | --- | --- | --- |
+| Forming through one contact, s | 60 | 36, 34, 44 | 33, 30, 34 |
+| Mbit/s of a backhaul at 42 jobs/s | 1 | 0.43, 0.41, 0.40 | 0.39, 0.39, 0.40 |
+| Commits of 2,000 jobs/s | 1,200; all | 1,392, 1,395, **203** | **1,272, 1,324, 1,580** |
+| Jobs that missed after over 1 s, % | 0 | **0.1, 0.5, 84** | **1.2, 0.5, 0.1** |
+| p99 from 5 s after the burst, ms | Normal | 255, 244, **15,000** | **393**, 247, 328 |
+
+No healthy device was evicted. The third run at 10 Mbit/s had a busy host. Simulated, 20 Mbit/s carry all 2,000 with a p99 of 209 ms.
+
+```sh
+ceres-sim run backhaul --devices 500 --backhaul 10 --rate 16000     # one point
+ceres chaos backhaul --nodes 1000 --backhaul 10 --data-dir /dev/shm  # real processes
+```

@@ -32,3 +32,26 @@ I guessed that the last was the cause, and let a queued receiver move to any hol
 ## Outliers of the benchmarks
 
 Of 27 jobs that copy 8 MiB to their output on 30 nodes, most were saved in 4.7 to 5.2 s, and two in 8.6 and 8.8 s. In two of six bursts of 200 such inputs, 19 and 44 submissions were refused and repeated.
+
+## Jobs of 8 MiB on real processes
+
+Measured with real processes, field links and a RAM disk, on 5 cores of a shared 32-core AMD EPYC virtual machine. Each row is the worst of three runs of three jobs of 8 MiB, while the same device submits 20 small jobs a second. With 7 nodes the submitter is in every group.
+
+```sh
+TMPDIR=/dev/shm go test -run '^$' -bench LargeJob -benchtime 3x ./test
+TMPDIR=/dev/shm go test -run '^$' -bench PhotoBurst -benchtime 1x ./test
+```
+
+| Job | Saved, 7 and 30 nodes | Submitter's uploads | Small jobs' p99 |
+| --- | --- | --- | --- |
+| Runs 30 ms | 0.3 s, 0.3 s | 0 | 330 ms, 260 ms |
+| Runs 2.3 s | 2.5 s, 2.6 s | 0.28 | 396 ms, 544 ms |
+| The same on another worker | 4.7 s, 6.8 s | 1.01 | 515 ms, 620 ms |
+| Copies its input to its output | 4.8 s, **8.6 s** | 1.01 | 196 ms, 254 ms |
+
+The last row misses the target of 7 s in 2 of 27 jobs.
+
+| Burst, three runs | Result |
+| --- | --- |
+| 200 jobs of 8 MiB at once (six runs) | All commit in 8 to 13 s, with a peak of 51 MiB. Small jobs' p99 was 1.5 to 2.8 s in four runs. Two others missed at least 1% of the small jobs. |
+| The same on a device that runs no jobs | 14 commit in 80 to 81 s, and the others are refused; 53 MiB. Small jobs' p99 is 0.7 to 2.2 s. |

@@ -32,3 +32,21 @@ A member with a 1 Mbit/s uplink also receives slowly, because its acknowledgemen
 ## Upload slots
 
 Four uploads to one slow receiver occupied all slots and left the uplink idle. A receiver now gets two at most. An upload that waits for its own download holds no slot; otherwise two devices that forward to each other could deadlock.
+
+## Transfer times of the chain
+
+Real encrypted UDP on loopback, all devices in one process, files on tmpfs, on 5 cores of a shared 32-core AMD EPYC virtual machine. Ranges cover three runs. Times are for 8 MiB of random bytes, from the fetch call until the last receiver has synced. Field links are `delay=25ms,jitter=5ms,loss=1%,rate=20mbit`; the datagrams alone take 3.7 s there.
+
+```sh
+TMPDIR=/dev/shm go test -run '^$' -bench Chain/field -benchtime 5x ./internal/node/blob
+TMPDIR=/dev/shm go test -run '^$' -bench Chain/loopback -benchtime 30x -count 3 ./internal/node/blob
+TMPDIR=/dev/shm go test -run '^$' -bench QueuedBlobs -benchtime 1x ./internal/node/blob
+```
+
+| Case | Mean | Worst | Notes |
+| --- | --- | --- | --- |
+| Field links, 1 receiver | 4.00–4.05 s | 4.15 s | |
+| Field links, chain of 8 | 4.41–4.49 s | 4.61 s | The origin sends 1.07 times the blob. Its control messages take 33 ms one way (p99); the emulator sends them first. |
+| Unshaped, 1 receiver | 75–82 ms | 112 ms | About 50 ms is the kernel sending 7,282 datagrams. |
+| Unshaped, chain of 8 | 203–207 ms | 257 ms | |
+| Unshaped, 200 blobs queued at once | 163–178 MB/s | | The Go runtime holds up to 37 MiB for sender and receiver together. |

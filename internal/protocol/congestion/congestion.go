@@ -1,9 +1,3 @@
-// Package congestion keeps the load of the whole mesh within what its network carries.
-//
-// Thousands of devices may share one bottleneck, and each may start far less than one job
-// per round trip. One device then has too few samples to tell congestion from chance, and
-// no window small enough. So devices report their loss and delay to the leader, which sets
-// one rate limit per device and distributes it with its rounds. Nothing here affects safety.
 package congestion
 
 import (
