@@ -42,6 +42,14 @@ I first used a limit of 2 where it was cheap, to survive a site and one more mem
 
 With it, more groups have a member behind any one slow site. Two congestion tests failed then, one of them on 5 of 30 seeds against 2 without a limit, which is too few to be sure. I dropped the rule, since a minority is all that a cut needs.
 
+With the final limit of 3, cutting one site blocks no shard, of 3 sites or of 8. Simulated p99 of the headline load over three seeds is 139 to 140 ms before and after, and 138 with `--stable`; with unequal devices it is 191 to 193 before, 191 to 196 after, and 190 to 194 with `--stable`.
+
+## What got worse
+
+A random 60/40 cut of 100 nodes with history took [longer to absorb](../docs/capacity.md#repair-and-history) with 25 stable nodes in two of three runs. I did not trace it. The likely cause is that the cut takes an uneven part of so few holders, and that the remaining ones serve all copies over a quarter of the uplinks. A lower `MaxHeldShare` for small meshes is the first thing to try. In the join storm all nodes were ready after 5, 38 and 4 s, against 15, 15 and 14.
+
+A mesh of 18 processes in 3 sites that `53b4c6b` had written listed the same 3,000 outcomes after the upgrade.
+
 ## Wrong guesses
 
 - **The same site is always the best source.** A marked member's neighbours have often missed the same writes, so only a first copy prefers them.
