@@ -49,6 +49,8 @@ linters:
       exclude-functions:
         - (net/http.ResponseWriter).Write
     gocritic:
+      enabled-checks:
+        - initClause
       disabled-checks:
         - ifElseChain
     govet:

@@ -21,7 +21,8 @@ func measureCeres(ctx context.Context, system systemName, benchmark benchmarkCas
 
 	// A run with violations exits with an error and still prints its figures.
 	var figures measurement
-	if err = errors.Join(err, json.Unmarshal(output, &figures)); err != nil {
+	err = errors.Join(err, json.Unmarshal(output, &figures))
+	if err != nil {
 		return figures, fmt.Errorf("%s: %w\n%s", command, err, stderr.Bytes())
 	}
 	return figures, nil

@@ -59,7 +59,8 @@ func newCluster(binary, directory string, roundTrip time.Duration) (*cluster, er
 	for index := range c.nodes {
 		if node := &c.nodes[index]; roundTrip > 0 {
 			var proxy net.Listener
-			if proxy, node.peerAddress = listen(); proxy != nil {
+			proxy, node.peerAddress = listen()
+			if proxy != nil {
 				go serveDelayProxy(proxy, node.peerListenAddress, roundTrip/2)
 			}
 		}

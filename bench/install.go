@@ -26,7 +26,8 @@ func installBinaries(ctx context.Context, opts *options, workDirectory string) (
 		case natsDirect:
 			binaries[system], err = runGo(ctx, "tool", "-n", natsPackage)
 		case ceres, ceresPut:
-			if binaries[system] = opts.Ceres; opts.Ceres == "" {
+			binaries[system] = opts.Ceres
+			if opts.Ceres == "" {
 				binaries[system] = filepath.Join(workDirectory, "ceres")
 				_, err = runGo(ctx, "-C", "..", "build", "-o", binaries[system], "./cmd/ceres")
 			}

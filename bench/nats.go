@@ -67,7 +67,8 @@ func startNATS(ctx context.Context, servers *cluster, benchmark benchmarkCase) (
 		if err != nil {
 			return nil, err
 		}
-		if buckets[index], err = client.KeyValue(ctx, name); err != nil {
+		buckets[index], err = client.KeyValue(ctx, name)
+		if err != nil {
 			return nil, err
 		}
 	}

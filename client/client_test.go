@@ -92,7 +92,8 @@ func TestRetryHonoursRetryAfterAndKeepsTheCause(t *testing.T) {
 		defer cancel()
 		start, attemptCount := time.Now(), 0
 		_, err := Retry(ctx, func() (*Job, error) {
-			if attemptCount++; attemptCount == 1 {
+			attemptCount++
+			if attemptCount == 1 {
 				return nil, &Error{Code: CodeOverloaded, StatusCode: http.StatusTooManyRequests, RetryAfter: 5 * time.Second}
 			}
 			if elapsed := time.Since(start); elapsed < 5*time.Second {

@@ -66,7 +66,7 @@ func (c *Client) GetPolicy(ctx context.Context) (*Policy, error) {
 
 func (c *Client) getAdministeredPolicy(ctx context.Context, administrator *Administrator) (*Policy, error) {
 	policy, err := c.GetPolicy(ctx)
-	if mesh := administrator.key.Authority().MeshID().String(); err == nil && policy.MeshID != mesh {
+	if mesh := administrator.key.GetAuthority().MeshID().String(); err == nil && policy.MeshID != mesh {
 		return nil, &Error{Code: CodeForbidden, Message: fmt.Sprintf("the administrator key is for mesh %s, but the node belongs to mesh %s", mesh, policy.MeshID)}
 	}
 	return policy, err

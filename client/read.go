@@ -33,7 +33,8 @@ func (c *Client) ReadOutput(ctx context.Context, job *Job) ([]byte, error) {
 	output := job.Outcome.Output
 	if len(output) != job.Outcome.OutputSize {
 		var err error
-		if output, err = c.GetOutput(ctx, job.ID, 0); err != nil {
+		output, err = c.GetOutput(ctx, job.ID, 0)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -109,7 +109,8 @@ func (d *fieldDevice) startNode(program string, flags, environment []string) {
 	d.process.Env, d.process.Stderr, d.process.WaitDelay = append(os.Environ(), environment...), &log, time.Second
 	requireNoError(t, d.process.Start())
 	t.Cleanup(func() {
-		if killProcess(d.process); t.Failed() {
+		killProcess(d.process)
+		if t.Failed() {
 			t.Logf("log of %s:\n%s", d.dataDirectory, &log)
 		}
 	})
@@ -250,7 +251,8 @@ func TestDevicesWorkWithWrongWallClocks(t *testing.T) {
 		devices = append(devices, d)
 		waitForMesh(t, fmt.Sprint("a start in ", year), devices)
 		var signIn client.SignIn
-		if requireNoError(t, json.Unmarshal(d.runCeres("web", "--json"), &signIn)); signIn.ExpiresAt.Year() != year {
+		requireNoError(t, json.Unmarshal(d.runCeres("web", "--json"), &signIn))
+		if signIn.ExpiresAt.Year() != year {
 			t.Fatalf("the node's clock reads %v; expected the year %d", signIn.ExpiresAt, year)
 		}
 	}

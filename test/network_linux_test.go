@@ -93,7 +93,8 @@ func TestDevicesAdvertiseInterfaceThatPeersReach(t *testing.T) {
 		d := network.connectDevice()
 		d.addHotspot(fmt.Sprintf("192.168.%d.1", index))
 		d.startNode(executable, nil, nil)
-		if devices = append(devices, d); index == 0 {
+		devices = append(devices, d)
+		if index == 0 {
 			waitUntil(t, "the founder guesses the hotspot", func() bool { return d.getHost() == "192.168.0.1" })
 		}
 	}

@@ -109,7 +109,8 @@ func TestRecoveryOfBlockedShards(t *testing.T) {
 	listed, namedShards, blockedID := decodeListing(t, partial.stdout), strings.Fields(partial.stderr), ""
 	for id := range all {
 		if shard := strconv.Itoa(int(model.HashJobID(id).GetShard())); listed[id] != all[id] {
-			if blockedID = id; !slices.Contains(namedShards, shard) {
+			blockedID = id
+			if !slices.Contains(namedShards, shard) {
 				t.Fatalf("job %q is missing, but its shard %s is not named:\n%s", id, shard, partial.stderr)
 			}
 		}

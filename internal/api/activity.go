@@ -101,7 +101,8 @@ func (l *activityLog) summarizeActivity(now time.Time) client.Activity {
 func (s *secondSummary) computeQuantile(quantile float64) float64 {
 	remaining := int(math.Ceil(quantile * float64(s.acceptedCount)))
 	for bucket, count := range s.latencyCounts {
-		if remaining -= int(count); count > 0 && remaining <= 0 {
+		remaining -= int(count)
+		if count > 0 && remaining <= 0 {
 			return minLatencyMillis * math.Exp2(float64(bucket)/bucketsPerDoubling)
 		}
 	}

@@ -79,7 +79,8 @@ func findLease(devices []model.DeviceReport) (best *client.Lease) {
 		ballot := report.Promised
 		lease := cmp.Or(leases[ballot], &client.Lease{Holder: ballot.Device.String(), Epoch: uint64(ballot.Epoch), Round: ballot.Round})
 		leases[ballot], lease.RemainingMillis = lease, max(lease.RemainingMillis, report.LeaseMillis)
-		if lease.GrantedBy++; best == nil || lease.GrantedBy > best.GrantedBy {
+		lease.GrantedBy++
+		if best == nil || lease.GrantedBy > best.GrantedBy {
 			best = lease
 		}
 	}

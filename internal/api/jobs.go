@@ -193,7 +193,8 @@ func (s *Server) convertAnswer(ctx context.Context, id string, answer *model.Ans
 			return nil, err
 		}
 		defer reader.Close()
-		if output, err = io.ReadAll(reader); err != nil {
+		output, err = io.ReadAll(reader)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", node.ErrOutputUnavailable, err)
 		}
 	}

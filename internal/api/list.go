@@ -30,7 +30,8 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 	if err != nil {
 		return err
 	}
-	if filter.IncludesOutputs, err = parseBoolean(query, "outputs"); err != nil {
+	filter.IncludesOutputs, err = parseBoolean(query, "outputs")
+	if err != nil {
 		return err
 	}
 	allowsPartial, err := parseBoolean(query, "partial")

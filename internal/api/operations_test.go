@@ -44,7 +44,7 @@ func (*fakeDevice) Describe(context.Context, string) (model.JobDescription, erro
 	return model.JobDescription{Devices: []model.DeviceReport{{IsInGroup: true, Report: report}, {}}}, nil
 }
 
-func (*fakeDevice) GetAuthority() identity.Authority { return testAdministrator.Authority() }
+func (*fakeDevice) GetAuthority() identity.Authority { return testAdministrator.GetAuthority() }
 
 func (d *fakeDevice) SurveyMembers(context.Context) (survey membership.Survey, _ error) {
 	d.update(func() {
@@ -62,7 +62,8 @@ func (d *fakeDevice) Amend(_ context.Context, amendment membership.Amendment) er
 func (f *fixture) requireAmendmentCount(expected int) {
 	f.Helper()
 	var count int
-	if f.device.update(func() { count = len(f.device.operations.amendments) }); count != expected {
+	f.device.update(func() { count = len(f.device.operations.amendments) })
+	if count != expected {
 		f.Fatalf("the device got %d amendments; expected %d", count, expected)
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func (s *Server) surveyMembers(ctx context.Context) (survey membership.Survey, answering []*model.Member, err error) {
-	if survey, err = s.config.Device.SurveyMembers(ctx); err == nil && survey.Epoch == 0 {
+	survey, err = s.config.Device.SurveyMembers(ctx)
+	if err == nil && survey.Epoch == 0 {
 		err = explainCause(model.CauseNotMember, nil)
 	}
 	return survey, slices.Concat(survey.Running, survey.Restarted), err
@@ -86,7 +87,8 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 		return err
 	}
 	amendment := membership.Amendment{TrustsRestarted: true}
-	if amendment.Abandoned, err = parseDeviceIDs(recovery.Abandon); err != nil {
+	amendment.Abandoned, err = parseDeviceIDs(recovery.Abandon)
+	if err != nil {
 		return err
 	}
 	survey, answering, err := s.surveyMembers(request.Context())

@@ -206,7 +206,8 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 			return nil, err
 		}
 		defer file.Close()
-		if config.Endpoints, err = harness.ReadEndpoints(file); err != nil {
+		config.Endpoints, err = harness.ReadEndpoints(file)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", c.EndpointsFile, err)
 		}
 	}

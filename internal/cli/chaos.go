@@ -89,7 +89,8 @@ func (c *chaosCommand) runScenarios(ctx context.Context, console *Console, scena
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", scenario.Name, err))
 		}
-		if failures = append(failures, printRunReport(console, report, c.JSON)); ctx.Err() != nil {
+		failures = append(failures, printRunReport(console, report, c.JSON))
+		if ctx.Err() != nil {
 			break
 		}
 	}

@@ -89,7 +89,8 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		}
 	}
 	console.hasPrintedJSON = jobCount > 0
-	if err = errors.Join(err, writer.flushRows(), output.Flush()); err != nil {
+	err = errors.Join(err, writer.flushRows(), output.Flush())
+	if err != nil {
 		return fmt.Errorf("the listing is incomplete after %d jobs: %w", jobCount, err)
 	}
 	console.printNotice("%d jobs", jobCount)

@@ -73,7 +73,8 @@ func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 			logger.Warn("the mesh did not confirm the departure", "error", err)
 		}
 	}
-	if err = running.Close(); errors.Is(err, embedded.ErrJoinRefused) {
+	err = running.Close()
+	if errors.Is(err, embedded.ErrJoinRefused) {
 		return newUsageError("%v", err)
 	}
 	return err

@@ -64,7 +64,8 @@ type jobArguments struct {
 }
 
 func (a *jobArguments) loadJob(ctx context.Context, console *Console) (program client.Program, input []byte, err error) {
-	if program, err = a.loadProgram(); err == nil {
+	program, err = a.loadProgram()
+	if err == nil {
 		input, err = readInput(ctx, console, a.Input, program)
 	}
 	return program, input, err

@@ -128,7 +128,8 @@ func (s *session) waitForOutcome(ctx context.Context, console *Console, job *cli
 	for job.State != client.StateCommitted {
 		console.printNotice("job %q is saved; waiting for its outcome", job.ID)
 		var err error
-		if job, err = s.getJob(ctx, job.ID, pollDuration); err != nil {
+		job, err = s.getJob(ctx, job.ID, pollDuration)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -52,7 +52,8 @@ func chooseAddress(current netip.Addr, reached []netip.Addr, peers []string, ass
 	current = preferRoutable(current, assigned)
 	counts, best := map[netip.Addr]int{}, current
 	for _, ip := range reached {
-		if ip = preferRoutable(ip, assigned); isUsable(ip) {
+		ip = preferRoutable(ip, assigned)
+		if isUsable(ip) {
 			counts[ip]++
 			if counts[ip] > counts[best] {
 				best = ip

@@ -26,7 +26,8 @@ type suspendClock struct {
 func (c *suspendClock) update(wallTime, monotonicTime time.Duration) bool {
 	lead := wallTime - monotonicTime
 	gap := lead - max(c.wallLeads[0], c.wallLeads[1])
-	if c.wallLeads = [2]time.Duration{c.wallLeads[1], lead}; gap < minSuspendTime {
+	c.wallLeads = [2]time.Duration{c.wallLeads[1], lead}
+	if gap < minSuspendTime {
 		return false
 	}
 	c.total.Add(int64(min(gap, maxSuspendTime)))

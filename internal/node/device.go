@@ -127,7 +127,8 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 	}
 	device = device.WithNewInstance()
 	if previous != nil && !l.config.IsMoved && !isCloned {
-		if loaded.isRestored, err = l.directory.isRestored(previous.Stamp); err != nil {
+		loaded.isRestored, err = l.directory.isRestored(previous.Stamp)
+		if err != nil {
 			return loaded, err
 		}
 		loaded.isRelocated = previous.isRelocated(readLocation(l.directory.path), loaded.isRestored)

@@ -138,7 +138,8 @@ func TestMovedDirectoryKeepsItsIDOnRequest(t *testing.T) {
 	}
 	mesh.stopNode(0)
 	for _, config.IsMoved = range []bool{true, false} {
-		if mesh.nodes[0] = mesh.startNode(config); mesh.nodes[0].GetStatus().Device != device {
+		mesh.nodes[0] = mesh.startNode(config)
+		if mesh.nodes[0].GetStatus().Device != device {
 			t.Fatalf("the device changed its ID with IsMoved = %t", config.IsMoved)
 		}
 		mesh.waitUntilReady()

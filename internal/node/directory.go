@@ -80,13 +80,13 @@ func (d *dataDirectory) openStore(options store.Options) (*store.Store, error) {
 	return opened, nil
 }
 
-func (d *dataDirectory) makeAsidePath(prefix string) string {
+func (d *dataDirectory) makeQuarantinePath(prefix string) string {
 	return d.getPath(prefix + time.Now().UTC().Format("20060102-150405.000000"))
 }
 
-// setReplicaAside renames the closed store and its blobs, and returns their new path.
-func (d *dataDirectory) setReplicaAside() (string, error) {
-	path := d.makeAsidePath(damagedPrefix)
+// quarantineReplica renames the closed store and its blobs, and returns their new path.
+func (d *dataDirectory) quarantineReplica() (string, error) {
+	path := d.makeQuarantinePath(damagedPrefix)
 	if err := os.Rename(d.getPath(replicaName), path); err != nil {
 		return "", fmt.Errorf("set the damaged store aside: %w", err)
 	}

@@ -76,15 +76,15 @@ func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(i
 			Stderr: result.Stderr, CPUMillis: uint32(result.CPUTime.Milliseconds()),
 		}
 		_, _ = rand.Read(outcome.ExecutionID[:]) // never fails
-		if result.Doubt == sandbox.DoubtNone {
+		if result.FailureSource == sandbox.FailureSourceJob {
 			done(index, outcome, nil)
 			return
 		}
-		doubt := &machine.DoubtfulOutcomeError{Outcome: outcome, NeedsWitness: result.Doubt == sandbox.DoubtDevice}
-		if doubt.NeedsWitness {
-			d.reportExecutionFailure(ctx, jobs[index], doubt)
+		unconfirmed := &machine.UnconfirmedFailureError{Outcome: outcome, NeedsWitness: result.FailureSource == sandbox.FailureSourceDevice}
+		if unconfirmed.NeedsWitness {
+			d.reportExecutionFailure(ctx, jobs[index], unconfirmed)
 		}
-		done(index, nil, doubt)
+		done(index, nil, unconfirmed)
 	})
 }
 
@@ -105,7 +105,8 @@ func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 			requests[index].SharedPaths = append(requests[index].SharedPaths, path)
 		}
 		if !job.Spec.Input.IsInline() {
-			if requests[index].InputPath, err = d.blobs.GetPath(job.Spec.Input); err != nil {
+			requests[index].InputPath, err = d.blobs.GetPath(job.Spec.Input)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -9,9 +9,9 @@ import (
 const (
 	// maxSpeedAttempts allows for a passing shortage of memory or processes at start.
 	maxSpeedAttempts = 3
-	// The status reports minReportedFailures or more failures that are at most failureMemory apart.
+	// The status reports minReportedFailures or more failures that are at most failureWindow apart.
 	minReportedFailures = 3
-	failureMemory       = time.Minute
+	failureWindow       = time.Minute
 )
 
 // executorFailureLog summarizes the recent failures of this device's sandbox.
@@ -25,7 +25,7 @@ type executorFailureLog struct {
 func (l *executorFailureLog) addFailure(now time.Duration, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now-l.latestAt > failureMemory {
+	if now-l.latestAt > failureWindow {
 		l.count = 0
 	}
 	l.count, l.latest, l.latestAt = l.count+1, err, now
@@ -34,7 +34,7 @@ func (l *executorFailureLog) addFailure(now time.Duration, err error) {
 func (l *executorFailureLog) getRepeatedFailure(now time.Duration) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.count < minReportedFailures || now-l.latestAt > failureMemory {
+	if l.count < minReportedFailures || now-l.latestAt > failureWindow {
 		return nil
 	}
 	return fmt.Errorf("%d executions have failed on this device; the latest: %w", l.count, l.latest)

@@ -16,11 +16,11 @@ func TestOnlyRepeatedRecentFailuresAreReported(t *testing.T) {
 		}
 		log.addFailure(now, errKilled)
 	}
-	if err := log.getRepeatedFailure(failureMemory); !errors.Is(err, errKilled) {
+	if err := log.getRepeatedFailure(failureWindow); !errors.Is(err, errKilled) {
 		t.Errorf("error is %v; expected the latest failure", err)
 	}
-	log.addFailure(2*failureMemory, errKilled)
-	if err := log.getRepeatedFailure(2 * failureMemory); err != nil {
+	log.addFailure(2*failureWindow, errKilled)
+	if err := log.getRepeatedFailure(2 * failureWindow); err != nil {
 		t.Errorf("one failure after a quiet minute is reported as %v", err)
 	}
 }

@@ -30,7 +30,8 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	if sharedCompileCache, err = os.MkdirTemp("", "ceres-compiled-"); err != nil {
+	sharedCompileCache, err = os.MkdirTemp("", "ceres-compiled-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(sharedCompileCache)
@@ -251,7 +252,8 @@ func TestMeshSurvivesARestartOfAllDevices(t *testing.T) {
 		configs = append(configs, mesh.stopNode(index))
 	}
 	for index, config := range configs {
-		if mesh.nodes[index] = mesh.startNode(config); mesh.nodes[index].GetStatus().Device != devices[index] {
+		mesh.nodes[index] = mesh.startNode(config)
+		if mesh.nodes[index].GetStatus().Device != devices[index] {
 			t.Errorf("device %d changed its ID", index)
 		}
 	}

@@ -89,7 +89,8 @@ func (f *peerFile) writeChanges() {
 		f.mutex.Unlock()
 		err := atomicfile.Write(f.directory.getPath(peersName), content)
 		f.mutex.Lock()
-		if f.isValid = err == nil; err != nil {
+		f.isValid = err == nil
+		if err != nil {
 			f.logger.Warn("cannot remember peers", "error", err)
 		}
 	}

@@ -68,7 +68,8 @@ func (d *driver) runSteps(events []event) (err error) {
 
 func (d *driver) openTimer() (err error) {
 	markExpired := func() { d.timerDeadline = noDeadline }
-	if d.timer, err = timer.New(func() { d.loop.post(markExpired) }); err == nil {
+	d.timer, err = timer.New(func() { d.loop.post(markExpired) })
+	if err == nil {
 		d.closers = append(d.closers, d.timer.Close)
 	}
 	return err

@@ -13,7 +13,8 @@ func TestLostBlobBeforeTheCoreExistsIsIgnored(t *testing.T) {
 	d := &driver{node: &Node{}, context: t.Context()}
 	d.loop = startEventLoop(d.runBatch, true)
 	d.restoreBlobs()
-	if d.loop.stop(); d.isStepAborted {
+	d.loop.stop()
+	if d.isStepAborted {
 		t.Error("the step was aborted")
 	}
 }

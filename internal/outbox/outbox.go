@@ -147,7 +147,8 @@ func (o *Outbox) insertEntry(entry *Entry) {
 }
 
 func (o *Outbox) forgetEntry(entry *Entry) {
-	if o.programReferences[entry.Spec.Program]--; o.programReferences[entry.Spec.Program] == 0 {
+	o.programReferences[entry.Spec.Program]--
+	if o.programReferences[entry.Spec.Program] == 0 {
 		delete(o.programReferences, entry.Spec.Program)
 	}
 	o.size -= o.computeGrowth(entry.Spec)

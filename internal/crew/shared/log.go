@@ -76,7 +76,8 @@ func (s *Service) getKnownLength(prefix string) int {
 func (s *Service) setKnownLength(prefix string, length int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.knownLengths[prefix] = length; length == 0 {
+	s.knownLengths[prefix] = length
+	if length == 0 {
 		delete(s.knownLengths, prefix)
 	}
 }

@@ -39,7 +39,8 @@ func (s *Store) Pin(ref model.BlobRef) (unpin func()) {
 		s.useEntry(ref.Digest)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if s.pinCounts[ref.Digest]--; s.pinCounts[ref.Digest] == 0 {
+		s.pinCounts[ref.Digest]--
+		if s.pinCounts[ref.Digest] == 0 {
 			delete(s.pinCounts, ref.Digest)
 		}
 	})
@@ -95,7 +96,8 @@ func (s *Store) listGarbage(referenced map[model.Digest]struct{}, cacheSize int6
 	}
 	slices.SortFunc(programs, func(a, b model.Digest) int { return s.entries[b].lastUse.Compare(s.entries[a].lastUse) })
 	for _, digest := range programs {
-		if cacheSize -= max(int64(s.entries[digest].size), minFileSize); cacheSize < 0 {
+		cacheSize -= max(int64(s.entries[digest].size), minFileSize)
+		if cacheSize < 0 {
 			garbage = append(garbage, digest)
 		}
 	}

@@ -209,13 +209,15 @@ func (c *delayController) finishRound(f feedback) {
 	chunksPerSecond := c.window / (c.roundTrip.minimum + c.queueDelay).Seconds()
 	target := min(targetQueuedChunks/float64(f.flowCount), minQueuedChunks+chunksPerSecond*maxQueueDelay.Seconds())
 	change := (target - chunksPerSecond*c.queueDelay.Seconds()) / 2
-	if c.emptyRoundCount++; c.queueDelay >= minQueueDelay {
+	c.emptyRoundCount++
+	if c.queueDelay >= minQueueDelay {
 		c.emptyRoundCount = 0
 		c.hasLeftStartup = c.hasLeftStartup || change < 0
 	} else if c.emptyRoundCount >= fastGrowthRounds {
 		change = max(change, c.window/8)
 	}
-	if c.crowdedRoundCount++; change > -target/8-1 {
+	c.crowdedRoundCount++
+	if change > -target/8-1 {
 		c.crowdedRoundCount = 0
 	}
 	if c.queueDelay > drainQueueDelay {

@@ -277,15 +277,18 @@ func (e *Exchange) writeChunk(d *download, message chunk) {
 	w := &e.writer
 	offset := message.index * chunkSize
 	if w.download != d || offset != w.offset+len(w.buffer) || len(w.buffer) >= maxRunLength*chunkSize {
-		if e.flushChunks(); d.target == nil {
+		e.flushChunks()
+		if d.target == nil {
 			return // the write failed and ended d
 		}
 		w.download, w.offset = d, offset
 	}
 	w.buffer = append(w.buffer, message.data...)
 	d.target.stream.present.add(message.index)
-	if d.missingCount--; d.missingCount == 0 {
-		if e.flushChunks(); d.target != nil {
+	d.missingCount--
+	if d.missingCount == 0 {
+		e.flushChunks()
+		if d.target != nil {
 			e.startStoring(d)
 		}
 	}
@@ -310,7 +313,8 @@ func (e *Exchange) startStoring(d *download) {
 	e.runInBackground(func() error { return storeStream(e.store, complete, d.ref) }, func(err error) {
 		if errors.Is(err, ErrCorrupt) {
 			e.logger.Warn("received a corrupt blob", "digest", d.ref.Digest, "from", d.selector.current.peer.Device)
-			if d.corruptCount++; d.corruptCount < maxCorruptCount {
+			d.corruptCount++
+			if d.corruptCount < maxCorruptCount {
 				e.discardTarget(d)
 				d.selector.selectNext()
 				e.startReceiving(d)

@@ -36,7 +36,8 @@ func (e *Exchange) releaseStream(shared *sharedStream) {
 	if shared == nil {
 		return
 	}
-	if shared.userCount--; shared.userCount == 0 {
+	shared.userCount--
+	if shared.userCount == 0 {
 		e.withdrawStream(shared)
 		if shared.stream != nil {
 			shared.stream.close()
@@ -52,7 +53,8 @@ func (e *Exchange) attachStream(u *upload) (*stream, error) {
 	}
 	if u.source != current {
 		e.releaseStream(u.source)
-		if u.source = current; current != nil {
+		u.source = current
+		if current != nil {
 			current.userCount++
 		}
 	}

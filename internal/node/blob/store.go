@@ -356,7 +356,8 @@ func (s *Store) Open(ref model.BlobRef) (*os.File, error) {
 	case actual.Size != ref.Size:
 		err = fmt.Errorf("%w: %s has %d bytes, not %d", ErrNotFound, ref.Digest, actual.Size, ref.Size)
 	case !isSynced:
-		if err = syncFile(path); err == nil {
+		err = syncFile(path)
+		if err == nil {
 			err = s.syncEntry(found)
 		}
 		if err != nil {

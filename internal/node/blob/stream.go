@@ -89,7 +89,8 @@ func compressStream(store *Store, plain *stream) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	if result.id, err = compressSection(encoder, result.file, io.NewSectionReader(plain.file, 0, size)); err != nil {
+	result.id, err = compressSection(encoder, result.file, io.NewSectionReader(plain.file, 0, size))
+	if err != nil {
 		result.close()
 		return nil, err
 	}
@@ -102,7 +103,8 @@ func compressSection(encoder *zstd.Encoder, output io.Writer, section *io.Sectio
 	var id streamID
 	encoder.Reset(io.MultiWriter(output, &id))
 	_, err := io.Copy(encoder, section)
-	if err = errors.Join(err, encoder.Close()); err == nil && int64(id.size)*100 > section.Size()*maxCompressedPercent {
+	err = errors.Join(err, encoder.Close())
+	if err == nil && int64(id.size)*100 > section.Size()*maxCompressedPercent {
 		err = errIncompressible
 	}
 	return id, err

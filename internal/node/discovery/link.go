@@ -75,7 +75,8 @@ func (s *Service) refreshLinks(now time.Time) {
 	}
 	links := map[linkAddress]*schedule{}
 	for _, link := range addresses {
-		if links[link] = s.links[link]; links[link] != nil {
+		links[link] = s.links[link]
+		if links[link] != nil {
 			continue
 		}
 		// The join fails harmlessly if an earlier address of the interface already made it.

@@ -65,7 +65,8 @@ func (l *simulatedLink) runFor(duration time.Duration) {
 func TestConnectedLinkIsSilent(t *testing.T) {
 	link := newSimulatedLink(0)
 	link.addDevices(10, Connected)
-	if link.runFor(5 * time.Minute); link.queryCount+link.announcementCount != 0 {
+	link.runFor(5 * time.Minute)
+	if link.queryCount+link.announcementCount != 0 {
 		t.Errorf("sent %d queries and %d announcements, expected none", link.queryCount, link.announcementCount)
 	}
 }
@@ -101,7 +102,8 @@ func TestSearchingDevicesShareAnnouncementRate(t *testing.T) {
 	const deviceCount = 500
 	link := newSimulatedLink(5 * time.Millisecond)
 	link.addDevices(deviceCount, Searching)
-	if link.runFor(time.Second); link.announcementCount < deviceCount {
+	link.runFor(time.Second)
+	if link.announcementCount < deviceCount {
 		t.Errorf("%d announcements in the first second, expected one from each of %d devices", link.announcementCount, deviceCount)
 	}
 	link.runFor(30 * time.Second)

@@ -50,8 +50,8 @@ func NewAdministrator() *Administrator {
 	return &Administrator{key: ed25519.NewKeyFromSeed(generateRandomBytes(ed25519.SeedSize))}
 }
 
-// Authority returns the public key.
-func (a *Administrator) Authority() Authority { return Authority(a.key[ed25519.SeedSize:]) }
+// GetAuthority returns the public key.
+func (a *Administrator) GetAuthority() Authority { return Authority(a.key[ed25519.SeedSize:]) }
 
 // SignCommand signs an administrative command, such as a revocation.
 func (a *Administrator) SignCommand(command []byte) []byte {
@@ -63,7 +63,7 @@ func (a *Administrator) SignCommand(command []byte) []byte {
 func (a *Administrator) IssueInvite(generation uint32) *Invite {
 	derivation := hmac.New(sha256.New, a.key.Seed())
 	derivation.Write(binary.BigEndian.AppendUint32([]byte(inviteSeedDomain), generation))
-	invite := &Invite{Authority: a.Authority(), Generation: generation, key: ed25519.NewKeyFromSeed(derivation.Sum(nil))}
+	invite := &Invite{Authority: a.GetAuthority(), Generation: generation, key: ed25519.NewKeyFromSeed(derivation.Sum(nil))}
 	invite.signature = signature(ed25519.Sign(a.key, encodeInviteStatement(generation, invite.getPublicKey())))
 	return invite
 }

@@ -70,7 +70,8 @@ func readKeyFile(path, kind string, bodySize int) ([]byte, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxKeyFileSize))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, err
 	}
 	body, err := decodeKeyFile(data, kind, bodySize)

@@ -22,8 +22,8 @@ func TestInviteRoundTrip(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if invite.Encode() != text || invite.Generation != 7 || invite.Authority != administrator.Authority() {
-			t.Errorf("parsed %v, expected generation 7 of mesh %v", invite, administrator.Authority().MeshID())
+		if invite.Encode() != text || invite.Generation != 7 || invite.Authority != administrator.GetAuthority() {
+			t.Errorf("parsed %v, expected generation 7 of mesh %v", invite, administrator.GetAuthority().MeshID())
 		}
 	}
 	if administrator.IssueInvite(7).Encode() != text || administrator.IssueInvite(8).key.Equal(administrator.IssueInvite(7).key) {
@@ -76,7 +76,7 @@ func TestCheckAdmission(t *testing.T) {
 		"other key":             {&otherKey, model.Policy{}, ErrInvalidCertificate},
 		"other generation":      {&otherGeneration, model.Policy{}, ErrInvalidCertificate},
 	} {
-		err := administrator.Authority().CheckAdmission(test.device.Key, test.device.Instance, &test.device.Certificate, &test.policy)
+		err := administrator.GetAuthority().CheckAdmission(test.device.Key, test.device.Instance, &test.device.Certificate, &test.policy)
 		if !errors.Is(err, test.expected) {
 			t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 		}
@@ -86,8 +86,8 @@ func TestCheckAdmission(t *testing.T) {
 func TestCommandSignature(t *testing.T) {
 	administrator := NewAdministrator()
 	signed := administrator.SignCommand([]byte("revoke"))
-	if authority := administrator.Authority(); !authority.VerifyCommand([]byte("revoke"), signed) ||
-		authority.VerifyCommand([]byte("revoke!"), signed) || NewAdministrator().Authority().VerifyCommand([]byte("revoke"), signed) {
+	if authority := administrator.GetAuthority(); !authority.VerifyCommand([]byte("revoke"), signed) ||
+		authority.VerifyCommand([]byte("revoke!"), signed) || NewAdministrator().GetAuthority().VerifyCommand([]byte("revoke"), signed) {
 		t.Error("expected the signature to verify for its own command and authority only")
 	}
 }

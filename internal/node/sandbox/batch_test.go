@@ -54,7 +54,8 @@ func TestBatchLargerThanThePipesKeepsItsJobsApart(t *testing.T) {
 			continue
 		}
 		requireNoError(t, actual.err)
-		if startedCount++; !bytes.Equal(actual.result.Output, expectedOutputs[index]) {
+		startedCount++
+		if !bytes.Equal(actual.result.Output, expectedOutputs[index]) {
 			t.Errorf("request %d has another output than its input", index)
 		}
 	}

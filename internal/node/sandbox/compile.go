@@ -104,7 +104,8 @@ func (p *Pool) compileProgram(program model.BlobRef, path string) error {
 		// Each thread needs its own stack and heap. The verdict must not depend on the core count.
 		err = p.runCompiler(program, path, 1)
 	}
-	switch err = p.attributeCrash(err); {
+	err = p.attributeCrash(err)
+	switch {
 	case errors.Is(err, errCPUTimeExceeded):
 		return &InvalidModuleError{fmt.Sprintf("compiling it takes more than %v of CPU time", p.compileBudget.cpuTime), model.LimitTime}
 	case errors.Is(err, errOutOfMemory):

@@ -48,7 +48,7 @@ func TestOnlyAHealthyDeviceBlamesTheJobForACrash(t *testing.T) {
 			t.Errorf("%+v: Prepare gave %v", test, err)
 		}
 		for _, request := range []Request{compiled, uncompiled} {
-			if result, err := pool.Run(t.Context(), request); (err == nil) != test.isBlamed || err == nil && result.Doubt != DoubtDevice {
+			if result, err := pool.Run(t.Context(), request); (err == nil) != test.isBlamed || err == nil && result.FailureSource != FailureSourceDevice {
 				t.Errorf("%+v: Run gave %+v, %v", test, result, err)
 			}
 		}

@@ -6,7 +6,7 @@
 // supervises their CPU clocks. The main function of that binary, and TestMain of
 // any test that uses a Pool, must call RunExecutorIfRequested first.
 //
-// A Result without a Doubt is a property of the job and may be committed. An error
+// A Result with FailureSourceJob is a property of the job and may be committed. An error
 // is a property of this device: the job should run again, preferably elsewhere.
 //
 // docs/sandbox.md lists the outcomes, the caps on a module and the confinement.

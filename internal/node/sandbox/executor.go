@@ -107,7 +107,8 @@ func (e *executor) handleRequest(request *executorRequest) (response executorRes
 		e.cache.evictEntries(request.CacheCapacity, digest)
 	case operationLoad:
 		var program *loadedProgram
-		if program, err = loadProgram(e.cache, request.Program); err == nil {
+		program, err = loadProgram(e.cache, request.Program)
+		if err == nil {
 			e.programs[digest] = program
 			debug.FreeOSMemory()
 		}

@@ -109,7 +109,7 @@ func (g *guest) run(program *loadedProgram, request *executorRequest) (response 
 	if exit, ok := errors.AsType[*sys.ExitError](runErr); ok {
 		response.ExitCode = exit.ExitCode()
 	} else if runErr != nil {
-		response.ExitCode, response.Doubt = ExitCodeTrap, classifyTrap(runErr)
+		response.ExitCode, response.FailureSource = ExitCodeTrap, classifyTrap(runErr)
 		fmt.Fprintf(&g.stderr, "%.2000s\n", runErr)
 	}
 	switch {
@@ -125,14 +125,14 @@ func (g *guest) run(program *loadedProgram, request *executorRequest) (response 
 }
 
 // classifyTrap reads the first line of wazero's message, because the types of its errors are internal.
-func classifyTrap(err error) Doubt {
+func classifyTrap(err error) FailureSource {
 	switch summary, _, _ := strings.Cut(err.Error(), "\n"); {
 	case strings.HasSuffix(summary, "(recovered by wazero)"):
-		return DoubtDevice // a panic of the runtime
+		return FailureSourceDevice // a panic of the runtime
 	case strings.HasSuffix(summary, "stack overflow"):
-		return DoubtEngine
+		return FailureSourceEngine
 	}
-	return DoubtNone
+	return FailureSourceJob
 }
 
 // maxResidentMemory is how much linear memory stays resident between jobs.

@@ -30,7 +30,7 @@ func TestJobsThatExceedTheBudgetTogetherKeepTheirOutcomes(t *testing.T) {
 	for range 4 {
 		jobs.Go(func() {
 			result, err := pool.Run(t.Context(), request)
-			if err != nil || result.Limit != model.LimitNone || result.Doubt != DoubtEngine {
+			if err != nil || result.Limit != model.LimitNone || result.FailureSource != FailureSourceEngine {
 				t.Errorf("limit %q, stderr %.100q, error %v; expected a stack overflow", result.Limit, result.Stderr, err)
 			}
 		})

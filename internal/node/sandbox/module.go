@@ -226,7 +226,8 @@ func (r *moduleReader) readLimits() (minimum, maximum uint32) {
 	if flags > 1 {
 		r.fail("it uses shared or 64-bit memory (limits flags %#x)", flags)
 	}
-	if minimum = r.readUint32(); flags == 0 {
+	minimum = r.readUint32()
+	if flags == 0 {
 		return minimum, math.MaxUint32
 	}
 	return minimum, r.readUint32()

@@ -47,7 +47,8 @@ func (p *Pool) loadIntoIdleExecutor(program model.BlobRef) {
 	process := p.takeIdleExecutor(program, runReservation)
 	if process == nil {
 		var err error
-		if process, err = p.startExecutor(runnerRole, runReservation); err != nil {
+		process, err = p.startExecutor(runnerRole, runReservation)
+		if err != nil {
 			return
 		}
 	}

@@ -115,7 +115,8 @@ func startExecutor(config *executorConfig, role executorRole) (*executorProcess,
 	var err error
 	settings := executorSettings{config.cacheDirectory, config.inputDirectory, p.outputPath, config.memoryCap, role.isCompiler}
 	arguments := append([]string{"ceres-executor"}, settings.formatArguments()...)
-	if p.command, err = config.makeCommand(arguments); err != nil {
+	p.command, err = config.makeCommand(arguments)
+	if err != nil {
 		return nil, fmt.Errorf("start executor: %w", err)
 	}
 	// The parent's environment can hold secrets, and is not passed on.
@@ -169,7 +170,8 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 			p.config.executionCount.Add(1)
 		}
 		response, err = p.stream.readResponse()
-		if isStarted = err == nil && response.HasNext; isStarted {
+		isStarted = err == nil && response.HasNext
+		if isStarted {
 			listener.onEarlierResponse(&response)
 		}
 	}

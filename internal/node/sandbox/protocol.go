@@ -79,19 +79,19 @@ const (
 // responseHeader is followed by the inline output and then by the guest's
 // stderr or, unless Status is statusOK, an error message.
 type responseHeader struct {
-	Status      status
-	HasNext     bool // the executor starts the next request of the batch
-	Limit       model.Limit
-	ExitCode    uint32
-	OutputRef   model.BlobRef
-	PeakMemory  uint32
-	Doubt       Doubt
-	Speed       uint32
-	Confinement Confinement   // only in the announcement of the start
-	GuestTime   time.Duration // CPU time of this run
-	ProcessTime time.Duration // the executor's CPU clock when it replied
-	InlineSize  uint32
-	MessageSize uint32
+	Status        status
+	HasNext       bool // the executor starts the next request of the batch
+	Limit         model.Limit
+	ExitCode      uint32
+	OutputRef     model.BlobRef
+	PeakMemory    uint32
+	FailureSource FailureSource
+	Speed         uint32
+	Confinement   Confinement   // only in the announcement of the start
+	GuestTime     time.Duration // CPU time of this run
+	ProcessTime   time.Duration // the executor's CPU clock when it replied
+	InlineSize    uint32
+	MessageSize   uint32
 }
 
 type executorRequest struct {
@@ -141,7 +141,8 @@ func (s *frameStream) readRequests() (requests []executorRequest, err error) {
 		request.path, body = string(body[:request.PathSize]), body[request.PathSize:]
 		request.parameters, body = model.Parameters(body[:request.ParametersSize]), body[request.ParametersSize:]
 		request.sharedPaths, request.input = string(body[:request.SharedPathsSize]), body[request.SharedPathsSize:]
-		if requests = append(requests, request); !request.HasNext {
+		requests = append(requests, request)
+		if !request.HasNext {
 			return requests, nil
 		}
 	}
@@ -171,7 +172,8 @@ func (s *frameStream) appendFrame(header any, first, second []byte) {
 
 func (s *frameStream) flush() error {
 	_, err := s.writer.Write(s.buffer)
-	if s.buffer = s.buffer[:0]; cap(s.buffer) > maxRetainedFrameSize {
+	s.buffer = s.buffer[:0]
+	if cap(s.buffer) > maxRetainedFrameSize {
 		s.buffer = nil
 	}
 	return err

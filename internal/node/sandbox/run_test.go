@@ -80,8 +80,8 @@ func TestOutcomes(t *testing.T) {
 			t.Errorf("%s: limit %q, exit code %d, stderr %q; expected %q, %d, %q",
 				test.name, result.Limit, result.ExitCode, result.Stderr, test.limit, test.exitCode, test.stderr)
 		}
-		if expected := map[byte]Doubt{behaviorRecurse: DoubtEngine}[test.behavior]; result.Doubt != expected {
-			t.Errorf("%s: doubt is %d; expected %d", test.name, result.Doubt, expected)
+		if expected := map[byte]FailureSource{behaviorRecurse: FailureSourceEngine}[test.behavior]; result.FailureSource != expected {
+			t.Errorf("%s: FailureSource is %d; expected %d", test.name, result.FailureSource, expected)
 		}
 		if result.OutputRef != model.MakeBlobRef(nil) || result.Output != nil || result.OutputPath != "" {
 			t.Errorf("%s: output has %d bytes; expected none", test.name, result.OutputRef.Size)

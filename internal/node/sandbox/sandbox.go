@@ -52,25 +52,25 @@ type Request struct {
 	SharedPaths []string
 }
 
-// Doubt says why a failed execution may not be the job's own failure.
-type Doubt uint8
+// FailureSource says whether a failed execution is certainly the job's own failure, or what else may have caused it.
+type FailureSource uint8
 
-// The values of Doubt.
+// The values of FailureSource.
 const (
-	DoubtNone Doubt = iota
-	// DoubtEngine is an overflow of the call stack, which is far smaller in the interpreter.
-	DoubtEngine
-	// DoubtDevice is a failure of the compiler or the runtime, which a module and a damaged device can both cause.
-	DoubtDevice
+	FailureSourceJob FailureSource = iota
+	// FailureSourceEngine is an overflow of the call stack, which is far smaller in the interpreter.
+	FailureSourceEngine
+	// FailureSourceDevice is a failure of the compiler or the runtime, which a module and a damaged device can both cause.
+	FailureSourceDevice
 )
 
 // Result is the product of one execution. After an exceeded limit the output is
 // empty and the exit code is zero.
 type Result struct {
-	Doubt     Doubt
-	Limit     model.Limit
-	ExitCode  uint32
-	OutputRef model.BlobRef
+	FailureSource FailureSource
+	Limit         model.Limit
+	ExitCode      uint32
+	OutputRef     model.BlobRef
 	// Output is set if OutputRef.IsInline().
 	Output []byte
 	// OutputPath is otherwise an unsynced file, which the caller moves or removes.

@@ -76,7 +76,8 @@ func (i *guestInput) Read(buffer []byte) (int, error) {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return size, io.EOF
 	}
-	if i.err = err; err != nil {
+	i.err = err
+	if err != nil {
 		abortGuest()
 	}
 	return size, nil
@@ -109,7 +110,8 @@ func (o *guestOutput) Write(data []byte) (int, error) {
 	case o.size <= model.MaxInlineSize:
 		o.inline = append(o.inline, data...)
 	default:
-		if o.err = o.writeToFile(data); o.err != nil {
+		o.err = o.writeToFile(data)
+		if o.err != nil {
 			abortGuest()
 		}
 	}
@@ -118,7 +120,8 @@ func (o *guestOutput) Write(data []byte) (int, error) {
 
 func (o *guestOutput) writeToFile(data []byte) (err error) {
 	if o.file == nil {
-		if o.file, err = os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+		o.file, err = os.OpenFile(o.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
 			return err
 		}
 		o.hash = sha256.New()

@@ -314,7 +314,8 @@ func BenchmarkGetMissing(b *testing.B) {
 	defer s.close(b)
 	random := rand.NewChaCha8([32]byte{})
 	for index := range 90_000 {
-		if s.Set(makeRandomBytes(random, 17), makeRandomBytes(random, 300)); index%1000 == 999 {
+		s.Set(makeRandomBytes(random, 17), makeRandomBytes(random, 300))
+		if index%1000 == 999 {
 			s.syncAndWait()
 		}
 	}
@@ -351,7 +352,8 @@ func BenchmarkWrite(b *testing.B) {
 				if bytes.Equal(s.Get(record[:17]), record) {
 					b.Fatal("found a random key")
 				}
-				if s.Set(record[:17], record); index%writesPerSync == 0 {
+				s.Set(record[:17], record)
+				if index%writesPerSync == 0 {
 					s.syncAndWait()
 				}
 			}

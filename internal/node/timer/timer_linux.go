@@ -28,7 +28,8 @@ func (t *platformTimer) open(callback func()) error {
 	t.file = os.NewFile(t.descriptor, "timerfd")
 	raw, err := t.file.SyscallConn()
 	// A deadline can be set only if the runtime's poller accepted the descriptor.
-	if err = errors.Join(err, t.file.SetReadDeadline(time.Time{})); err != nil {
+	err = errors.Join(err, t.file.SetReadDeadline(time.Time{}))
+	if err != nil {
 		return errors.Join(err, t.file.Close())
 	}
 	go func() {

@@ -40,7 +40,8 @@ func BenchmarkRequests(b *testing.B) {
 			outstanding := 0
 			for b.Loop() {
 				client.Send(server.peer, Control, payload)
-				if outstanding++; outstanding == test.batchSize {
+				outstanding++
+				if outstanding == test.batchSize {
 					client.Flush()
 					for outstanding > 0 {
 						outstanding -= <-replies
@@ -145,7 +146,7 @@ func BenchmarkHandshake(b *testing.B) {
 // BenchmarkDuplicate measures the receiver's work on the second copy of a 150-byte message.
 func BenchmarkDuplicate(b *testing.B) {
 	sender, receiver := startMemberPair(b, "")
-	relay, text := exchangeGreetings(b, sender, receiver), string(generatePayload(150))
+	relay, text := exchangeFirstMessages(b, sender, receiver), string(generatePayload(150))
 	sender.sendText(receiver.peer, text)
 	receiver.expectText(b, sender, text)
 	original := relay.getRecorded()[1]

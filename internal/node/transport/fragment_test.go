@@ -87,7 +87,8 @@ func TestFragmentMemoryIsBounded(t *testing.T) {
 	if retained.byteCount > maxRetainedBytes {
 		t.Errorf("retained %d bytes, limit is %d", retained.byteCount, maxRetainedBytes)
 	}
-	if retained.evict(a.clock.now() + 2*retentionTime); retained.byteCount != 0 || len(retained.byKey) != 0 {
+	retained.evict(a.clock.now() + 2*retentionTime)
+	if retained.byteCount != 0 || len(retained.byKey) != 0 {
 		t.Errorf("retained %d bytes after the timeout, expected 0", retained.byteCount)
 	}
 	b.mutex.Lock()

@@ -139,7 +139,8 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 }
 
 func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.Incarnation) (s *session, isKnown bool) {
-	if s, isKnown = t.sessions[processID{device.id, incarnation}]; !isKnown {
+	s, isKnown = t.sessions[processID{device.id, incarnation}]
+	if !isKnown {
 		s = t.deriveSession(device, incarnation)
 	}
 	return s, isKnown

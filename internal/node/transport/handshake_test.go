@@ -141,7 +141,7 @@ func TestRejectionNamesCause(t *testing.T) {
 	administrator := identity.NewAdministrator()
 	memberDevice, device := identity.NewDevice(administrator.IssueInvite(1)), identity.NewDevice(administrator.IssueInvite(1))
 	uncertified := identity.NewDevice(newInvite())
-	uncertified.Authority = administrator.Authority()
+	uncertified.Authority = administrator.GetAuthority()
 	for _, test := range []struct {
 		device   *identity.Device
 		policy   model.Policy

@@ -6,8 +6,8 @@ import (
 	"cepheid.example/ceres/internal/node/identity"
 )
 
-// exchangeGreetings makes both ends use short headers. Datagram 0 of the relay is the greeting.
-func exchangeGreetings(t testing.TB, a, b *endpoint, droppedIndexes ...int) *relay {
+// exchangeFirstMessages makes both ends use short headers. Datagram 0 of the relay is the greeting.
+func exchangeFirstMessages(t testing.TB, a, b *endpoint, droppedIndexes ...int) *relay {
 	t.Helper()
 	relay := startRelay(t, b, droppedIndexes...)
 	a.sendText(withAddress(b.peer, relay.getAddress()), "greeting")
@@ -18,7 +18,7 @@ func exchangeGreetings(t testing.TB, a, b *endpoint, droppedIndexes ...int) *rel
 
 func TestOnlyTheFirstContactHasALongHeader(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	relay := exchangeGreetings(t, a, b)
+	relay := exchangeFirstMessages(t, a, b)
 	a.sendText(b.peer, "single")
 	b.expectText(t, a, "single")
 	a.Send(b.peer, Control, []byte("first"))
@@ -34,7 +34,7 @@ func TestOnlyTheFirstContactHasALongHeader(t *testing.T) {
 
 func TestModifiedOrReflectedShortDatagramDeliversNothing(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	relay := exchangeGreetings(t, a, b, 1)
+	relay := exchangeFirstMessages(t, a, b, 1)
 	a.sendText(b.peer, "original")
 	waitUntil(t, "the recorded datagram", func() bool { return len(relay.getRecorded()) == 2 })
 	requireOnlyOriginalIsDelivered(t, a, b, relay.getRecorded()[1], 0)
@@ -42,7 +42,7 @@ func TestModifiedOrReflectedShortDatagramDeliversNothing(t *testing.T) {
 
 func TestDuplicateIsDroppedBeforeDecryption(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	relay := exchangeGreetings(t, a, b)
+	relay := exchangeFirstMessages(t, a, b)
 	a.sendText(b.peer, "original")
 	b.expectText(t, a, "original")
 	duplicate := relay.getRecorded()[1]
@@ -57,7 +57,7 @@ func TestDuplicateIsDroppedBeforeDecryption(t *testing.T) {
 // A long datagram that arrives late opens a new session, which must refuse the short ones that the dropped session accepted.
 func TestShortDatagramIsNotReplayedAfterDroppedSession(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	relay := exchangeGreetings(t, a, b, 1)
+	relay := exchangeFirstMessages(t, a, b, 1)
 	installView(2, a, b)
 	a.sendText(b.peer, string(generatePayload(MaxDatagramPayload)))
 	a.sendText(b.peer, "short")
@@ -78,7 +78,7 @@ func TestShortDatagramIsNotReplayedAfterDroppedSession(t *testing.T) {
 
 func TestShortDatagramToRestartedPeerStartsAHandshake(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	exchangeGreetings(t, a, b)
+	exchangeFirstMessages(t, a, b)
 	b.Close()
 	restarted := startEndpoint(t, b.device, b.peer.Address, "")
 	a.sendText(b.peer, "lost")
@@ -89,7 +89,7 @@ func TestShortDatagramToRestartedPeerStartsAHandshake(t *testing.T) {
 
 func TestShortDatagramOfOtherMeshReportsNoRejection(t *testing.T) {
 	a, b := startMemberPair(t, "")
-	exchangeGreetings(t, a, b)
+	exchangeFirstMessages(t, a, b)
 	b.Close()
 	foreign := startEndpoint(t, identity.NewDevice(newInvite()), b.peer.Address, "")
 	a.sendText(b.peer, "lost")
@@ -114,8 +114,8 @@ func TestSessionsWithOneIDStayApart(t *testing.T) {
 	invite := newInvite()
 	first, second, receiver := startDevice(t, invite), startDevice(t, invite), startDevice(t, invite)
 	installView(1, first, second, receiver)
-	exchangeGreetings(t, first, receiver)
-	exchangeGreetings(t, second, receiver)
+	exchangeFirstMessages(t, first, receiver)
+	exchangeFirstMessages(t, second, receiver)
 	receiver.setSessionIDs(7)
 	for _, sender := range []*endpoint{first, second, second, first} {
 		sender.setSessionIDs(7)

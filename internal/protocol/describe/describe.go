@@ -57,14 +57,16 @@ func (c *collection) findDevice(device model.DeviceID) int {
 }
 
 func (c *collection) addDevice(peer *model.Peer) (isNew bool) {
-	if isNew = c.findDevice(peer.Device) < 0; isNew {
+	isNew = c.findDevice(peer.Device) < 0
+	if isNew {
 		c.description.Devices = append(c.description.Devices, model.DeviceReport{Peer: *peer})
 	}
 	return isNew
 }
 
 func (d *Describer) sendRequests(c *collection) {
-	if c.sentCount++; c.sentCount > sendCount {
+	c.sentCount++
+	if c.sentCount > sendCount {
 		d.finishCollection(c)
 		return
 	}

@@ -32,14 +32,14 @@ type Storage interface {
 // ErrDeferred reports a job that Host.Execute did not start, because an earlier one took too long or failed.
 var ErrDeferred = errors.New("execution was deferred")
 
-// DoubtfulOutcomeError reports a failure of a job that a faster or a healthier device might not have had.
-type DoubtfulOutcomeError struct {
+// UnconfirmedFailureError reports a failure of a job that a faster or a healthier device might not have had.
+type UnconfirmedFailureError struct {
 	Outcome *model.Outcome
 	// NeedsWitness is set if damage could be the cause. Otherwise only the interpreter could be.
 	NeedsWitness bool
 }
 
-func (e *DoubtfulOutcomeError) Error() string {
+func (e *UnconfirmedFailureError) Error() string {
 	return fmt.Sprintf("the job or the device failed: %.200s", e.Outcome.Stderr)
 }
 
@@ -77,7 +77,7 @@ type Host interface {
 	// calls done once for each, in any order. They have the same program, and inline
 	// inputs if there are several. An outcome has all fields set but Worker and
 	// Sequence, and a blob output is stored and synced. An error means that this
-	// device failed, not the job, or is a *DoubtfulOutcomeError, or is ErrDeferred for
+	// device failed, not the job, or is a *UnconfirmedFailureError, or is ErrDeferred for
 	// any job but the first. At most Member.Workers calls are in progress. Calling
 	// cancel may make the remaining jobs fail early.
 	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) (cancel func())

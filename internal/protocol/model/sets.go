@@ -44,7 +44,8 @@ func (m Marks) Get(shard Shard) GroupMask {
 func (m Marks) Subtract(other Marks) Marks {
 	var difference Marks
 	for _, mark := range m {
-		if mark.Positions &^= other.Get(mark.Shard); mark.Positions != 0 {
+		mark.Positions &^= other.Get(mark.Shard)
+		if mark.Positions != 0 {
 			difference = append(difference, mark)
 		}
 	}
@@ -59,7 +60,8 @@ func (m Marks) Union(other Marks) Marks {
 	if slices.Equal(m, other) {
 		return m
 	}
-	if other = other.Subtract(m); len(other) == 0 {
+	other = other.Subtract(m)
+	if len(other) == 0 {
 		return m
 	}
 	union := make(Marks, 0, len(m)+len(other))

@@ -1,4 +1,3 @@
-// Package placement computes, from an agreed view, the group and the interval of every shard.
 package placement
 
 import (

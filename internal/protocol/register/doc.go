@@ -44,5 +44,5 @@
 // Retries: Timeouts follow the measured round trip, up to 12 s. A request that no other device has
 // answered waits six more timeouts before it is repeated, because that is delay and not loss. Leases
 // (up to 20 s) and the barrier interval stretch with the round trip too. No barrier round runs while no
-// quorum is in sight.
+// quorum is reachable.
 package register

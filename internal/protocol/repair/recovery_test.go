@@ -64,8 +64,8 @@ func TestSevereRecoveryCoversAGapWhoseMembersDroppedTheShard(t *testing.T) {
 	}
 }
 
-// giveUpRecords returns a mesh whose group of 3 has given up shard 0, and a former holder that alone has a committed record.
-func giveUpRecords(t *testing.T) (m *testMesh, holder *testDevice, id string) {
+// abandonRecords returns a mesh whose group of 3 has given up shard 0, and a former holder that alone has a committed record.
+func abandonRecords(t *testing.T) (m *testMesh, holder *testDevice, id string) {
 	m = newTestMesh(t, 4, 3, nil)
 	holder = m.devices[slices.IndexFunc(m.devices, func(d *testDevice) bool { return !d.isInGroup(0) })]
 	id = ledgertest.ListJobIDs(0, 1)[0]
@@ -77,7 +77,7 @@ func giveUpRecords(t *testing.T) (m *testMesh, holder *testDevice, id string) {
 
 func TestFormerHolderKeepsARecordThatTheGroupLacksUntilItsJobCommits(t *testing.T) {
 	for _, isConflict := range []bool{false, true} {
-		m, holder, id := giveUpRecords(t)
+		m, holder, id := abandonRecords(t)
 		key := model.HashJobID(id)
 		if holder.register.GetCommitted(key) != nil {
 			t.Fatal("the holder serves an unverified record")

@@ -131,20 +131,20 @@ func (f *failureTable) canRetry(job *model.Job) bool {
 	return (hasBlobs || failure.isRetryDue(f.env.Now())) && (!isSlow(f.env.Self) || !f.needsFastWorker(job))
 }
 
-// classifyFailure returns the outcome of doubt if it is the job's own, and otherwise records it and returns nil.
-func (f *failureTable) classifyFailure(key model.JobKey, spec model.Spec, doubt *machine.DoubtfulOutcomeError) *model.Outcome {
+// classifyFailure returns the outcome of unconfirmed if it is the job's own, and otherwise records it and returns nil.
+func (f *failureTable) classifyFailure(key model.JobKey, spec model.Spec, unconfirmed *machine.UnconfirmedFailureError) *model.Outcome {
 	own := wire.Witness{
-		Device: f.env.Self.Device, Spec: spec, Limit: doubt.Outcome.Limit, ExitCode: doubt.Outcome.ExitCode,
+		Device: f.env.Self.Device, Spec: spec, Limit: unconfirmed.Outcome.Limit, ExitCode: unconfirmed.Outcome.ExitCode,
 		IsSlow: isSlow(f.env.Self) && !mutation.IsRemoved(mutation.SlowWorkerDefers),
 	}
-	isConfirmed := !doubt.NeedsWitness || mutation.IsRemoved(mutation.CrashNeedsWitness)
+	isConfirmed := !unconfirmed.NeedsWitness || mutation.IsRemoved(mutation.CrashNeedsWitness)
 	if known := f.jobs[key].witness; known != nil && (known.Device != own.Device || mutation.IsRemoved(mutation.WitnessIsOtherDevice)) {
 		other := *known
 		other.Device = own.Device
 		isConfirmed = isConfirmed || other == own
 	}
 	if isConfirmed && !own.IsSlow {
-		return doubt.Outcome
+		return unconfirmed.Outcome
 	}
 	f.recordFailure(key, &own)
 	return nil

@@ -10,7 +10,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-func TestDoubtfulOutcomeIsKeptOnlyIfItIsTheJobs(t *testing.T) {
+func TestUnconfirmedFailureIsKeptOnlyIfItIsTheJobs(t *testing.T) {
 	other := model.DeviceID{1}
 	for name, test := range map[string]struct {
 		speed                uint32
@@ -30,7 +30,7 @@ func TestDoubtfulOutcomeIsKeptOnlyIfItIsTheJobs(t *testing.T) {
 		s, _ := makeScheduler(model.Member{Workers: 1, Speed: test.speed})
 		finished := s.addTask(model.JobKey{}, &model.Job{}, roleSubmitter)
 		s.executor.failures.setFailure(finished.key, jobFailure{witness: test.witness})
-		finished.finishRun(model.Spec{}, nil, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{ExitCode: model.ExitCodeTrap}, NeedsWitness: test.needsWitness})
+		finished.finishRun(model.Spec{}, nil, &machine.UnconfirmedFailureError{Outcome: &model.Outcome{ExitCode: model.ExitCodeTrap}, NeedsWitness: test.needsWitness})
 		if isKept := finished.outcome != nil; isKept != test.isKept {
 			t.Errorf("%s: isKept is %t; expected %t", name, isKept, test.isKept)
 		}
@@ -87,7 +87,7 @@ func TestSlowWorkersFailureDoesNotReplaceAWitness(t *testing.T) {
 	if !failures.needsFastWorker(job) {
 		t.Error("the job may still go to a slow worker")
 	}
-	if failures.classifyFailure(key, job.Spec, &machine.DoubtfulOutcomeError{Outcome: &model.Outcome{}, NeedsWitness: true}) == nil {
+	if failures.classifyFailure(key, job.Spec, &machine.UnconfirmedFailureError{Outcome: &model.Outcome{}, NeedsWitness: true}) == nil {
 		t.Error("the crash on a second fast worker is not an outcome")
 	}
 }

@@ -133,8 +133,8 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		return
 	}
 	failures := &t.scheduler.executor.failures
-	if doubt, isDoubtful := errors.AsType[*machine.DoubtfulOutcomeError](err); isDoubtful {
-		outcome = failures.classifyFailure(t.key, spec, doubt)
+	if unconfirmed, isUnconfirmed := errors.AsType[*machine.UnconfirmedFailureError](err); isUnconfirmed {
+		outcome = failures.classifyFailure(t.key, spec, unconfirmed)
 	} else if err != nil {
 		failures.recordFailure(t.key, nil)
 	}

@@ -180,7 +180,8 @@ func codeRequired[T any](c *coder, pointer **T, codeValue func(*coder, *T)) {
 
 func codeOptional[T any](c *coder, pointer **T, codeValue func(*coder, *T)) {
 	isPresent := *pointer != nil
-	if codeBool(c, &isPresent); isPresent {
+	codeBool(c, &isPresent)
+	if isPresent {
 		codeRequired(c, pointer, codeValue)
 	}
 }

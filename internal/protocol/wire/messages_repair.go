@@ -29,7 +29,8 @@ func codeCursor(c *coder, cursor *Cursor) {
 // codeOptionalKey spends one byte on the zero key.
 func codeOptionalKey(c *coder, key *model.JobKey) {
 	isSet := *key != model.JobKey{}
-	if codeBool(c, &isSet); isSet {
+	codeBool(c, &isSet)
+	if isSet {
 		codeJobKey(c, key)
 	}
 }
@@ -174,7 +175,8 @@ func codeShardPage(c *coder, page, previous *ShardPage) {
 	codeUint(c, &flags)
 	c.require(flags < pageFlagsEnd, "known page flags")
 	distance := (page.Shard - previous.Shard) % model.ShardCount
-	if codeShard(c, &distance); c.isDecoding {
+	codeShard(c, &distance)
+	if c.isDecoding {
 		page.Shard, page.PrefixDiffers, page.IsLast = (previous.Shard+distance)%model.ShardCount, flags&pagePrefixDiffers != 0, flags&pageIsLast != 0
 	}
 	if flags&pageHasNewState != 0 {

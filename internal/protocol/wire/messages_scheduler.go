@@ -113,7 +113,8 @@ func (m *DispatchStatus) code(c *coder) {
 	codeBool(c, &m.ExceedsShare)
 	codeBool(c, &m.IsGroupFull)
 	codeOptional(c, &m.Witness, codeWitness)
-	if codeOptional(c, &m.Receipt, codeReceipt); m.Receipt != nil {
+	codeOptional(c, &m.Receipt, codeReceipt)
+	if m.Receipt != nil {
 		codeSpec(c, &m.Spec)
 	}
 }

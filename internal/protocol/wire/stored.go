@@ -62,7 +62,8 @@ func codeStoredMarks(c *coder, stored *StoredMarks) {
 		flags |= 2
 	}
 	codeUint(c, &flags)
-	if c.require(flags < 4, "known flags of stored marks"); c.isDecoding {
+	c.require(flags < 4, "known flags of stored marks")
+	if c.isDecoding {
 		stored.IsIncomplete = flags&1 != 0
 	}
 	if flags&2 != 0 {

@@ -35,7 +35,8 @@ func fillValue(value reflect.Value) {
 			fillValue(field)
 		}
 	default:
-		switch value.SetUint(1); value.Type() {
+		value.SetUint(1)
+		switch value.Type() {
 		case reflect.TypeFor[CallKind]():
 			value.SetUint(uint64(CallAccept))
 		case reflect.TypeFor[model.RecordStage]():

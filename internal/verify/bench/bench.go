@@ -146,7 +146,8 @@ func (r *runner) readGroupSize(ctx context.Context) (int, error) {
 	var err error
 	for _, endpoint := range r.endpoints.List() {
 		var view *client.View
-		if view, err = endpoint.Client.GetView(ctx); err == nil {
+		view, err = endpoint.Client.GetView(ctx)
+		if err == nil {
 			return view.GroupSize, nil
 		}
 	}
@@ -176,7 +177,8 @@ func (r *runner) runLoad(ctx context.Context) (err error) {
 	} else if time.Now().After(origin) {
 		return fmt.Errorf("the nodes became ready %v after the start time", time.Since(origin).Round(time.Millisecond))
 	}
-	if r.driver, err = load.NewDriver(r.endpoints, origin); err != nil {
+	r.driver, err = load.NewDriver(r.endpoints, origin)
+	if err != nil {
 		return err
 	}
 	r.driver.Recorder.UsesStream = r.config.UsesStream

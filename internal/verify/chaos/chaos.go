@@ -60,7 +60,8 @@ func Run(ctx context.Context, scenario *Scenario, config Config) (*Report, error
 	if ctx.Err() != nil {
 		return nil, cluster.Close(ctx.Err())
 	}
-	if r.report.IsPassed = err == nil; err != nil {
+	r.report.IsPassed = err == nil
+	if err != nil {
 		r.report.Failure = err.Error()
 	}
 	if err != nil || config.Cluster.LogDirectory != "" {

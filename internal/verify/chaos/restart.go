@@ -125,7 +125,8 @@ func (r *run) restartDamaged(ctx context.Context, victims []*harness.Node, fileC
 			victim.AllowExit(true)
 			defer victim.AllowExit(false)
 			for range maxStartAttemptCount {
-				if err = r.cluster.StartNode(ctx, victim); err == nil {
+				err = r.cluster.StartNode(ctx, victim)
+				if err == nil {
 					err = r.readThroughNode(ctx, victim, ids)
 				}
 				if err == nil || victim.IsRunning() || ctx.Err() != nil {

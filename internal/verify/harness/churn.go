@@ -62,7 +62,8 @@ func (c *Cluster) RunChurn(ctx context.Context, churn Churn) (int, error) {
 			replacement = created[0]
 		}
 		starts.Go(func() error { return c.StartNode(context.WithoutCancel(ctx), replacement) })
-		if stored = append(stored, victim); churn.ReturnShare == 0 || len(stored) > maxStoredDiskCount {
+		stored = append(stored, victim)
+		if churn.ReturnShare == 0 || len(stored) > maxStoredDiskCount {
 			starts.Go(stored[0].EraseDisk)
 			stored = stored[1:]
 		}

@@ -115,7 +115,8 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		}
 	}
 	if config.Executable == "" {
-		if config.Executable, err = os.Executable(); err != nil {
+		config.Executable, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

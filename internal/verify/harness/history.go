@@ -144,7 +144,8 @@ func (c *Cluster) writeHistory(ctx context.Context, stopped *Node, view *placeme
 		for sequence, number := range numbers {
 			record := makeHistoryRecord(number, sequence)
 			records.PutCommitted(model.HashJobID(record.ID), record)
-			if recordCount++; recordCount%recordsPerFlush == 0 {
+			recordCount++
+			if recordCount%recordsPerFlush == 0 {
 				if err := errors.Join(ctx.Err(), storage.Flush()); err != nil {
 					return err
 				}

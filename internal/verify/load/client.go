@@ -72,7 +72,8 @@ func (l *Load) runJob(ctx context.Context, sendTime time.Duration) Result {
 
 func (s *session) runClient(ctx context.Context, endpoint *harness.Endpoint) Sample {
 	mix, job := &s.config.Mix, s.generateJob()
-	if s.isPhoto = job.isPhoto; s.isPhoto {
+	s.isPhoto = job.isPhoto
+	if s.isPhoto {
 		s.deadline += photoTimeoutExtension
 	}
 	var rivals sync.WaitGroup
@@ -182,7 +183,8 @@ func (s *session) awaitCommit(ctx context.Context, endpoint *harness.Endpoint, j
 			job = nil
 			continue
 		case reply.IsRefusal():
-			if refusalCount++; refusalCount > s.config.RefusalRetryCount {
+			refusalCount++
+			if refusalCount > s.config.RefusalRetryCount {
 				return s.finishSample(ResultRefused, &reply)
 			}
 			time.Sleep(s.config.RefusalRetryDelay)

@@ -42,7 +42,8 @@ func (m *mockMesh) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	spec := client.Spec{Program: request.URL.Query().Get("program"), InputSHA256: formatSHA256(input), InputSize: len(input)}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.requestCount++; m.intercept != nil && m.intercept(writer, m.requestCount) {
+	m.requestCount++
+	if m.intercept != nil && m.intercept(writer, m.requestCount) {
 		return
 	}
 	job, isFound := m.jobs[id]
@@ -58,7 +59,8 @@ func (m *mockMesh) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		}}
 		m.jobs[id] = job
 	}
-	if job.Outcome = new(*job.Outcome); m.corrupt != nil {
+	job.Outcome = new(*job.Outcome)
+	if m.corrupt != nil {
 		m.corrupt(&job, m.requestCount)
 	}
 	if isSubmit && !spec.Equal(job.Spec) {

@@ -70,7 +70,8 @@ func (d *Driver) ReadBack(ctx context.Context, maxSampleSize int, timeout time.D
 				if isSaved && reply.Status != history.StatusCommitted {
 					failedCount.Add(1)
 					mutex.Lock()
-					if result.UnreadableCount++; result.UnreadableExample == "" {
+					result.UnreadableCount++
+					if result.UnreadableExample == "" {
 						result.UnreadableExample = id + ": " + reply.String()
 					}
 					mutex.Unlock()
@@ -113,7 +114,8 @@ func (d *Driver) readUntilCommitted(ctx context.Context, id string, isSaved bool
 	var reply Reply
 	var endpoint *harness.Endpoint
 	for attempt := 1; ; attempt++ {
-		if endpoint = d.PickEndpoint(endpoint); endpoint != nil {
+		endpoint = d.PickEndpoint(endpoint)
+		if endpoint != nil {
 			attemptContext, cancel := context.WithTimeout(ctx, readTimeout)
 			reply = d.Recorder.Read(attemptContext, endpoint, id, 0)
 			cancel()

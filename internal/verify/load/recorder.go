@@ -111,7 +111,8 @@ func (r *Recorder) recordAnswer(operation *history.Operation, answer *client.Job
 	}
 	r.chunk = append(r.chunk, *operation)
 	if defect != nil {
-		if r.defectCount++; r.defectCount <= maxDefectCount {
+		r.defectCount++
+		if r.defectCount <= maxDefectCount {
 			r.defects = append(r.defects, fmt.Sprintf("%v of job %q on node %d: %v", operation.Kind, operation.JobID, operation.Node, defect))
 		}
 	}

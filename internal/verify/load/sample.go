@@ -102,7 +102,8 @@ func (s Samples) Summarize(timeout time.Duration) Latency {
 			latencies = append(latencies, max(timeout, sample.End-sample.Start))
 		}
 	}
-	if summary.JobCount = len(latencies); summary.JobCount == 0 {
+	summary.JobCount = len(latencies)
+	if summary.JobCount == 0 {
 		return summary
 	}
 	slices.Sort(latencies)

@@ -60,7 +60,8 @@ func (p *process) collectBlobs() {
 			delete(blobs, digest)
 		}
 	}
-	if p.isCollectorScheduled = len(blobs) > 0; p.isCollectorScheduled {
+	p.isCollectorScheduled = len(blobs) > 0
+	if p.isCollectorScheduled {
 		p.Sync(func() {}) // The write that ended a reference must be durable before the next pass.
 		p.scheduleCallback(s.blobGracePeriod/2, p.collectBlobs)
 	}
@@ -133,14 +134,16 @@ func (p *process) continueFetch(fetch *blobFetch) {
 	}
 	transfer := &blobTransfer{source, p, ref, []*blobFetch{fetch}}
 	p.blobTransfers[ref.Digest] = transfer
-	if transfer.enqueue(); s.link.bitsPerSecond > 0 {
+	transfer.enqueue()
+	if s.link.bitsPerSecond > 0 {
 		transfer.scheduleSourceTrial(sourceTrialDelay)
 	}
 }
 
 func (t *blobTransfer) enqueue() {
 	sender := t.source.slot
-	if sender.blobQueue = append(sender.blobQueue, t); len(sender.blobQueue) == 1 {
+	sender.blobQueue = append(sender.blobQueue, t)
+	if len(sender.blobQueue) == 1 {
 		t.receiver.simulation.sendNextBlob(sender)
 	}
 }
@@ -198,7 +201,8 @@ func (s *simulation) sendNextBlob(sender *slot) {
 			t.receiver.scheduleExclusiveCallback(0, func() { t.finish(false) })
 			continue
 		}
-		if sender.foregroundRunLength++; t.isBackground() {
+		sender.foregroundRunLength++
+		if t.isBackground() {
 			sender.foregroundRunLength = 0
 		}
 		s.statistics.BlobBytes += int64(getStreamSize(t.ref))
@@ -214,7 +218,8 @@ func (s *simulation) sendNextBlob(sender *slot) {
 
 func (t *blobTransfer) finish(hasArrived bool) {
 	p := t.receiver
-	if delete(p.blobTransfers, t.ref.Digest); hasArrived {
+	delete(p.blobTransfers, t.ref.Digest)
+	if hasArrived {
 		p.simulation.tracef("%s fetches blob %x from %s", p.device.name, t.ref.Digest[:4], t.source.name)
 		p.storeBlob(t.ref)
 	}

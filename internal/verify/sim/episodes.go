@@ -25,7 +25,8 @@ var episodes = []struct {
 func (w *swarm) runEpisode() {
 	choice := w.random.Float64()
 	for _, episode := range episodes {
-		if choice -= episode.probability; choice < 0 {
+		choice -= episode.probability
+		if choice < 0 {
 			next := *w
 			next.phase = w.faultPhase
 			episode.run(&next)

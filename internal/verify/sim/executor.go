@@ -134,9 +134,9 @@ func (p *process) finishRun(job *model.Job, r *run, isCancelled bool) (*model.Ou
 	}
 	r.outcome.CPUMillis = uint32(r.duration.Milliseconds())
 	p.random.fillBytes(r.outcome.ExecutionID[:])
-	if r.doubt != nil {
-		r.doubt.Outcome = &r.outcome
-		return nil, r.doubt
+	if r.unconfirmed != nil {
+		r.unconfirmed.Outcome = &r.outcome
+		return nil, r.unconfirmed
 	}
 	if !r.outcome.OutputRef.IsInline() {
 		r.outcome.OutputRef = p.simulation.executor.varyOutput(r.outcome.OutputRef, p.device)

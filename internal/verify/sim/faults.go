@@ -230,7 +230,7 @@ func (w *swarm) cloneRandomDevice() {
 	w.cloneDevice(d, isDetected)
 }
 
-// mayRemove reports whether d may be destroyed or revoked. It rarely may if the view would lose its quorum for good.
+// mayRemove reports whether d may be destroyed or revoked. It rarely may if the view would lose its quorum permanently.
 func (w *swarm) mayRemove(d *device) bool {
 	survivorCount := 0
 	for _, member := range w.latestView.Members {

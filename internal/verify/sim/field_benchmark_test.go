@@ -122,7 +122,8 @@ func (s *simulation) cutUnderChurn(deviceCount, earlierMinutes int, values metri
 	s.runFor(30 * time.Second)
 	commitCount := 0
 	for range cutMinutes {
-		if replaceDevices(); s.canCommit(listSide(false)) {
+		replaceDevices()
+		if s.canCommit(listSide(false)) {
 			commitCount++
 		}
 	}

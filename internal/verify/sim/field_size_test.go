@@ -111,7 +111,8 @@ func TestPartitionThatOpensOverMinutesHasNoMinorityCommit(t *testing.T) {
 				t.Errorf("two fifths of the devices commit after the others have left within %v", duration)
 			}
 			moved := s.listDevices()[:fieldDeviceCount*5/8+1]
-			if s.moveDevices(moved, 20*time.Second); !s.canCommit(moved) {
+			s.moveDevices(moved, 20*time.Second)
+			if !s.canCommit(moved) {
 				t.Errorf("more than five eighths of the devices commit nothing after they have moved within %v", duration)
 			}
 		})
@@ -131,7 +132,8 @@ func TestLargerSideCommitsThroughoutACutWithFreshDevices(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		values := metrics{}
-		if s.cutUnderChurn(20, 3, values); values["larger-commits-%"] < 100 || values["smaller-commits-%"] > 0 {
+		s.cutUnderChurn(20, 3, values)
+		if values["larger-commits-%"] < 100 || values["smaller-commits-%"] > 0 {
 			t.Errorf("the results are %v; expected commits on the larger side throughout, and none on the smaller", values)
 		}
 	})
@@ -169,7 +171,8 @@ func TestViewChangesWithoutFieldMajority(t *testing.T) {
 		},
 		"resize": func(s *simulation, p *process) {
 			err := membership.ErrAmendmentTimeout
-			if s.callCore(p, func(done func()) { p.resizeField(func(result error) { err = result; done() }) }); err != nil {
+			s.callCore(p, func(done func()) { p.resizeField(func(result error) { err = result; done() }) })
+			if err != nil {
 				s.fail("no-progress", "the resize returned %v; expected nil", err)
 			}
 			s.requireFieldSize(survivorCount, true)

@@ -85,7 +85,8 @@ func TestBusySubmitterIsRarelyRefusedBelowCapacity(t *testing.T) {
 		s.scheduleRepeatedly(utilization*deviceCount/2, 2*time.Minute, func() {
 			job := s.createJob()
 			s.sendRequest(submitter, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
-				if jobCount++; answer.Cause == model.CauseOverloaded {
+				jobCount++
+				if answer.Cause == model.CauseOverloaded {
 					refusedCount++
 				}
 			})

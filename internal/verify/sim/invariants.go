@@ -38,7 +38,7 @@ func (s *simulation) observeView(p *process, view *placement.View) {
 	}
 	s.updateField(s.latestView, view)
 	if s.latestView != nil && len(view.Policy.RevokedKeys) > len(s.latestView.Policy.RevokedKeys) {
-		s.giveUpJobsOfRevokedHolders(&view.Policy)
+		s.abandonJobsOfRevokedHolders(&view.Policy)
 	}
 	s.recordView(view)
 	for _, cut := range s.partitions {

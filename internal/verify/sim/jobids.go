@@ -26,7 +26,8 @@ func findJobID(shardCount, index int) string {
 		number = numbers[len(numbers)-1]
 	}
 	for len(numbers) <= index {
-		if number++; int(model.HashJobID(formatJobID(number)).GetShard()) < shardCount {
+		number++
+		if int(model.HashJobID(formatJobID(number)).GetShard()) < shardCount {
 			numbers = append(numbers, number)
 		}
 	}

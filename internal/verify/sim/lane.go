@@ -87,7 +87,8 @@ func (l *lane) runEvents(endTime time.Duration) {
 	for l.simulation.failure == nil && l.queue.getNextTime() <= endTime {
 		l.now, e = l.queue.pop()
 		l.traceHash = mixHash(l.traceHash, uint64(l.now)<<3|uint64(e.kind))
-		if l.eventCount++; l.eventCount&0xffff == 0 && l.detectLivelock() {
+		l.eventCount++
+		if l.eventCount&0xffff == 0 && l.detectLivelock() {
 			return
 		}
 		switch {

@@ -38,7 +38,7 @@ func runLateReturn(s *simulation) {
 	} else {
 		s.startPartition(s.selectDevices(holder), false, time.Hour)
 	}
-	s.giveUpShard(shard, holder, lostJobs)
+	s.abandonShard(shard, holder, lostJobs)
 
 	var expectedIDs []string
 	for _, job := range lostJobs[:(len(lostJobs)+1)/2] {
@@ -99,9 +99,9 @@ func (s *simulation) forgetAnswers(jobs []*trackedJob, exemption Exemption) {
 	}
 }
 
-// giveUpShard destroys and abandons every copy of shard but that of holder, once the mesh has forgotten that one.
+// abandonShard destroys and abandons every copy of shard but that of holder, once the mesh has forgotten that one.
 // The clients of lostJobs then count as never answered.
-func (s *simulation) giveUpShard(shard model.Shard, holder *device, lostJobs []*trackedJob) {
+func (s *simulation) abandonShard(shard model.Shard, holder *device, lostJobs []*trackedJob) {
 	s.runFor(30 * time.Second)
 	for endEpoch := s.latestView.Epoch + forgottenViewCount; s.latestView.Epoch < endEpoch; s.runFor(2 * time.Second) {
 		s.restartDevice(s.drawOtherProcess(holder).device)

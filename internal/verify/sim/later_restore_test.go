@@ -28,7 +28,8 @@ func TestMildRecoveryDoesNotTrustALaterRestore(t *testing.T) {
 				job := s.createJob()
 				payload := s.createPayload(job, sharedProgram, 8)
 				s.sendRequest(others[0].process, job, payload, clientWait, func(model.Answer) { s.crashDevices(s.listDevices()) })
-				if s.runFor(2 * clientWait); !job.isCommitted {
+				s.runFor(2 * clientWait)
+				if !job.isCommitted {
 					s.fail("set-up", "job %s has not committed before the power loss", job.id)
 				}
 

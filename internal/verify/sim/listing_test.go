@@ -12,7 +12,8 @@ import (
 func (s *simulation) measureListing(pageSize int) (elapsed time.Duration) {
 	startTime := s.now
 	l := &listing{simulation: s, filter: model.ListFilter{IncludesOutputs: true}, pageSize: pageSize, hasFailover: true, onEnd: func(isComplete bool) {
-		if elapsed = s.now - startTime; !isComplete {
+		elapsed = s.now - startTime
+		if !isComplete {
 			s.fail("no-progress", "the listing is incomplete")
 		}
 	}}

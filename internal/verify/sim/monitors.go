@@ -35,7 +35,8 @@ func (s *simulation) watchRepair(victim *process) {
 	}
 	var poll func()
 	poll = func() {
-		switch shards = slices.DeleteFunc(shards, isRepaired); {
+		shards = slices.DeleteFunc(shards, isRepaired)
+		switch {
 		case len(shards) == 0:
 			s.statistics.repairTimes = append(s.statistics.repairTimes, s.now-startTime)
 		case s.now-startTime > history.CommitTimeout:

@@ -319,7 +319,8 @@ func (link *slot) receiveMessage(e *event) {
 			return
 		}
 	}
-	if e.kind = eventMessage; e.receiver.process != nil {
+	e.kind = eventMessage
+	if e.receiver.process != nil {
 		e.receiver.process.handleEvent(e)
 	}
 }

@@ -162,7 +162,7 @@ func (s *simulation) verifyRecovery() {
 			return !slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return len(p.requests) > 0 })
 		})
 		if isSevere || len(s.hasOldDisk) > 0 && exemption != exemptionNoFieldMajority {
-			s.giveUpLostState()
+			s.abandonLostState()
 		}
 		s.recoverMesh(isSevere, exemption == exemptionNoFieldMajority)
 		for _, job := range s.jobs {
@@ -175,9 +175,9 @@ func (s *simulation) verifyRecovery() {
 	}
 }
 
-// giveUpLostState forgets what a recovery may lose: the views that no reachable device has, and each job
+// abandonLostState forgets what a recovery may lose: the views that no reachable device has, and each job
 // that none holds as committed and no reachable member of its group holds with its latest write.
-func (s *simulation) giveUpLostState() {
+func (s *simulation) abandonLostState() {
 	survivors, epoch := slices.DeleteFunc(s.listReachableProcesses(), func(p *process) bool { return !isJoined(p) }), model.Epoch(0)
 	for _, job := range s.jobs {
 		for _, p := range survivors {
@@ -196,8 +196,8 @@ func (s *simulation) giveUpLostState() {
 	s.forgetViewsAfter(epoch)
 }
 
-// giveUpJobsOfRevokedHolders follows a revocation that was accepted before a recovery and is decided during it.
-func (s *simulation) giveUpJobsOfRevokedHolders(policy *model.Policy) {
+// abandonJobsOfRevokedHolders follows a revocation that was accepted before a recovery and is decided during it.
+func (s *simulation) abandonJobsOfRevokedHolders(policy *model.Policy) {
 	s.giveUpJobs(func(job *trackedJob) bool {
 		return len(job.holders) > 0 && !slices.ContainsFunc(job.holders, func(id model.DeviceID) bool { return !policy.IsRevoked(id) })
 	})

@@ -80,9 +80,9 @@ func (s *simulation) computeResult(spec model.Spec) model.Outcome {
 
 // run is what one execution does on its device.
 type run struct {
-	duration time.Duration
-	outcome  model.Outcome
-	doubt    *machine.DoubtfulOutcomeError // without its Outcome
+	duration    time.Duration
+	outcome     model.Outcome
+	unconfirmed *machine.UnconfirmedFailureError // without its Outcome
 }
 
 // drawRun models the sandbox of p.
@@ -108,9 +108,9 @@ func (p *process) drawRun(spec model.Spec) run {
 	case r.duration > timeLimit:
 		r.duration, r.outcome = timeLimit, makeFailedOutcome(model.LimitTime, 0)
 	case kind == kindRuntimeCrash, p.drawDamage():
-		r.outcome, r.doubt = makeFailedOutcome(model.LimitNone, model.ExitCodeTrap), &machine.DoubtfulOutcomeError{NeedsWitness: true}
+		r.outcome, r.unconfirmed = makeFailedOutcome(model.LimitNone, model.ExitCodeTrap), &machine.UnconfirmedFailureError{NeedsWitness: true}
 	case kind == kindEndlessRecursion, kind == kindDeepRecursion && speed == speedInterpreter:
-		r.outcome, r.doubt = makeFailedOutcome(model.LimitNone, model.ExitCodeTrap), &machine.DoubtfulOutcomeError{}
+		r.outcome, r.unconfirmed = makeFailedOutcome(model.LimitNone, model.ExitCodeTrap), &machine.UnconfirmedFailureError{}
 	}
 	return r
 }

@@ -115,7 +115,8 @@ func (s *simulation) startDevice(d *device) {
 	d.process, p.contacts = p, slices.Clone(config.Contacts)
 	s.updateMaxFieldSize()
 	var err error
-	if p.core, err = core.New(config, p, p); err != nil {
+	p.core, err = core.New(config, p, p)
+	if err != nil {
 		panic(err)
 	}
 	p.endStep()
@@ -297,7 +298,8 @@ func (p *process) OnViewInstalled(view *placement.View) {
 	} else if listed != nil && !listed.IsAbsent() {
 		p.lastMemberEpoch = view.Epoch
 	}
-	if p.lastEpoch = view.Epoch; p.firstEpoch == 0 && view.ListsProcess(p.peer) {
+	p.lastEpoch = view.Epoch
+	if p.firstEpoch == 0 && view.ListsProcess(p.peer) {
 		p.firstEpoch = view.Epoch
 	}
 	if view.ListsProcess(p.peer) {

@@ -41,7 +41,8 @@ func (p *process) CompileProgram(program model.BlobRef, done func(error)) {
 
 // uploadProgram models node.Node.PutProgram for goProgram. It calls done outside every step.
 func (p *process) uploadProgram(done func()) {
-	if p.uploadWaiters = append(p.uploadWaiters, done); len(p.uploadWaiters) > 1 {
+	p.uploadWaiters = append(p.uploadWaiters, done)
+	if len(p.uploadWaiters) > 1 {
 		return
 	}
 	finishUpload := func() {

@@ -55,7 +55,7 @@ func (s *simulation) verifyProgress() {
 	var pending []*trackedJob
 	answeredCount, requestCount := 0, len(s.history.Operations)
 	var stall string
-	isExcused := s.makeExcuseCache()
+	isExempt := s.makeExcuseCache()
 	s.runUntil(history.CommitTimeout, func() bool {
 		for answeredCount < requestCount && s.history.Operations[answeredCount].End != never {
 			answeredCount++
@@ -63,7 +63,7 @@ func (s *simulation) verifyProgress() {
 		pending = slices.DeleteFunc(append(pending[:0], s.jobs...), func(job *trackedJob) bool {
 			return !job.isSaved || job.isCommitted || s.hasCommittedCopy(job)
 		})
-		stall = s.findStalledJob(pending, isExcused, "saved job %s of shard %d has not committed")
+		stall = s.findStalledJob(pending, isExempt, "saved job %s of shard %d has not committed")
 		return stall == "" && answeredCount == requestCount
 	})
 	if answeredCount < requestCount {
@@ -99,7 +99,8 @@ func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 			clear(isLost)
 		}
 		if _, isKnown := isLost[shard]; !isKnown {
-			if isLost[shard] = s.isShardExempt(shard); isLost[shard] {
+			isLost[shard] = s.isShardExempt(shard)
+			if isLost[shard] {
 				s.statistics.StalledShardCount++
 			}
 		}
@@ -108,9 +109,9 @@ func (s *simulation) makeExcuseCache() func(model.Shard) bool {
 }
 
 // findStalledJob describes the first of jobs whose shard is not excused and whose payload is not lost, or returns "".
-func (s *simulation) findStalledJob(jobs []*trackedJob, isExcused func(model.Shard) bool, format string) string {
+func (s *simulation) findStalledJob(jobs []*trackedJob, isExempt func(model.Shard) bool, format string) string {
 	for _, job := range jobs {
-		if shard := job.key.GetShard(); !isExcused(shard) && !s.isPayloadLost(job) {
+		if shard := job.key.GetShard(); !isExempt(shard) && !s.isPayloadLost(job) {
 			return fmt.Sprintf(format, job.id, shard)
 		}
 	}
@@ -139,7 +140,7 @@ func (s *simulation) verifyService() string {
 		s.schedule(time.Duration(index)*verificationInterval, func() { resolve(job, payload) })
 	}
 	unreplicated := slices.Clone(jobs)
-	isExcused := s.makeExcuseCache()
+	isExempt := s.makeExcuseCache()
 	findStall := func() string {
 		var unresolved []*trackedJob
 		for _, job := range jobs {
@@ -150,14 +151,14 @@ func (s *simulation) verifyService() string {
 				unresolved = append(unresolved, job)
 			}
 		}
-		if stall := s.findStalledJob(unresolved, isExcused, "job %s of shard %d is neither committed nor absent"); stall != "" {
+		if stall := s.findStalledJob(unresolved, isExempt, "job %s of shard %d is neither committed nor absent"); stall != "" {
 			return stall
 		}
-		if stall := s.findUnreadyDevice(isExcused); stall != "" {
+		if stall := s.findUnreadyDevice(isExempt); stall != "" {
 			return stall
 		}
 		unreplicated = slices.DeleteFunc(unreplicated, func(job *trackedJob) bool { return isResolved[job] && (!job.isCommitted || s.isReplicated(job)) })
-		return s.findStalledJob(unreplicated, isExcused, "committed job %s of shard %d is missing on a member of its group")
+		return s.findStalledJob(unreplicated, isExempt, "committed job %s of shard %d is missing on a member of its group")
 	}
 	s.runUntil(endTime-s.now, func() bool { return findStall() == "" })
 	endTime = s.now
@@ -217,7 +218,7 @@ func (s *simulation) isOutputAvailable(reader *device, answer model.Answer) bool
 
 // findUnreadyDevice describes a reachable device that is no member, or a group
 // member that is unreachable or no voter. It returns "" if there is none.
-func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string {
+func (s *simulation) findUnreadyDevice(isExempt func(model.Shard) bool) string {
 	for _, p := range s.listReachableProcesses() {
 		if (!p.isMember() || !isJoined(p)) && !s.applyExemption(exemptionNoAddress, s.lacksAddress(p)) {
 			return p.device.name + " is not a member"
@@ -230,7 +231,7 @@ func (s *simulation) findUnreadyDevice(isExcused func(model.Shard) bool) string 
 			if !isReachable(p) {
 				return fmt.Sprintf("unreachable %s is still in the group of shard %d", s.getDeviceName(member.Device), shard)
 			}
-			if !s.isVoter(p, shard) && !isExcused(shard) {
+			if !s.isVoter(p, shard) && !isExempt(shard) {
 				return fmt.Sprintf("%s is no voter in shard %d", p.device.name, shard)
 			}
 		}

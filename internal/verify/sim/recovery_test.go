@@ -10,7 +10,7 @@ import (
 	"cepheid.example/ceres/internal/verify/history"
 )
 
-// runSevereRecovery destroys most devices for good, abandons them, and demands
+// runSevereRecovery destroys most devices permanently, abandons them, and demands
 // that every shard answers again with every committed record that a survivor held.
 func runSevereRecovery(s *simulation) {
 	s.tuning.ShardCount, s.groupSize = 16, drawChoice(s.random, 3, 5, 7)

@@ -10,19 +10,19 @@ import (
 )
 
 // isolateLaggingDevice returns an evicted device that keeps a view of three, and the five members that this view does not list.
-// The other two devices of its view are cut off. If hearsNewcomers, it has had messages from the five, but no view.
-func (s *simulation) isolateLaggingDevice(hearsNewcomers bool) (*process, []*device) {
+// The other two devices of its view are cut off. If receivesFromNewcomers, it has had messages from the five, but no view.
+func (s *simulation) isolateLaggingDevice(receivesFromNewcomers bool) (*process, []*device) {
 	s.tuning.ShardCount, s.hasDiscovery = 1, false
 	s.formMesh(3)
 	lagging, classes := s.listDevices()[2], classAll
-	if hearsNewcomers {
+	if receivesFromNewcomers {
 		classes = classViewTransfer | classRound
 	}
 	s.dropMessages(allSlots, s.selectDevices(lagging), classes)
 	s.startJoinStorm(5, time.Second)
 	s.runFor(20 * time.Second)
 	newcomers := s.listDevices()[3:]
-	if hearsNewcomers {
+	if receivesFromNewcomers {
 		newcomers[0].process.sendViewHint(lagging.process)
 	}
 	s.runFor(20 * time.Second)

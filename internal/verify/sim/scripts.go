@@ -163,7 +163,8 @@ func (w *swarm) restartWithMarkedMembersFirst() {
 // The original then returns, and is the only source that the marked member reaches.
 func (w *swarm) writeThroughClone() {
 	devices := w.listMemberDevices(w.latestView.Members)
-	if shuffleSlice(w.random, devices); len(devices) < 3 || len(w.partitions) > 0 || !w.mayRollBack(devices[0]) || len(w.devicesByID[devices[0].id]) > 1 {
+	shuffleSlice(w.random, devices)
+	if len(devices) < 3 || len(w.partitions) > 0 || !w.mayRollBack(devices[0]) || len(w.devicesByID[devices[0].id]) > 1 {
 		return
 	}
 	original, proposer, marked := devices[0], devices[1], devices[2]

@@ -193,8 +193,8 @@ func TestRunRejectsInvalidOptions(t *testing.T) {
 
 func TestJoinerIsExcusedOnlyWithoutAnyReachableAddress(t *testing.T) {
 	for name, test := range map[string]struct {
-		prepare   func(s *simulation, joiner *process, founder, other *device)
-		isExcused bool
+		prepare  func(s *simulation, joiner *process, founder, other *device)
+		isExempt bool
 	}{
 		"no address": {func(*simulation, *process, *device, *device) {}, true},
 		"another device at the founder's address": {func(s *simulation, _ *process, founder, _ *device) { s.startNewDevice(founder.slot) }, false},
@@ -216,8 +216,8 @@ func TestJoinerIsExcusedOnlyWithoutAnyReachableAddress(t *testing.T) {
 			s.runFor(time.Second)
 			s.crashDevice(founder)
 			test.prepare(s, joiner, founder, s.startNewDevice(s.addSlot()))
-			if isExcused := s.knowsNoReachablePeer(joiner); isExcused != test.isExcused {
-				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
+			if isExempt := s.knowsNoReachablePeer(joiner); isExempt != test.isExempt {
+				t.Errorf("%s: the excuse is %t; expected %t", name, isExempt, test.isExempt)
 			}
 		}}
 		if failure := scenario.simulate(Options{}).Failure; failure != nil {

@@ -211,10 +211,12 @@ func (s *simulation) runFor(duration time.Duration) {
 		if s.parallelLanes != nil {
 			stepEnd = s.runWindow(stepEnd)
 		}
-		if s.runEvents(stepEnd); s.failure != nil {
+		s.runEvents(stepEnd)
+		if s.failure != nil {
 			panic(s.failure)
 		}
-		if s.now = stepEnd; s.now == nextSecond && s.options.OnProgress != nil {
+		s.now = stepEnd
+		if s.now == nextSecond && s.options.OnProgress != nil {
 			s.options.OnProgress(s.now, len(s.viewHashes))
 		}
 	}

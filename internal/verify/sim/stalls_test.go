@@ -32,8 +32,8 @@ func (s *simulation) isolateFounder(hasClone bool) (founder, member *process) {
 
 func TestCopyIsExcusedOnlyIfNeitherSideKnowsAnAddress(t *testing.T) {
 	for name, test := range map[string]struct {
-		prepare   func(s *simulation, founder, member *process)
-		isExcused bool
+		prepare  func(s *simulation, founder, member *process)
+		isExempt bool
 	}{
 		"the view lists the holder as absent": {func(*simulation, *process, *process) {}, false},
 		"a member has the holder as a contact": {func(_ *simulation, founder, member *process) {
@@ -49,8 +49,8 @@ func TestCopyIsExcusedOnlyIfNeitherSideKnowsAnAddress(t *testing.T) {
 			founder, member := s.isolateFounder(false)
 			test.prepare(s, founder, member)
 			// The founder is the whole group of epoch 1.
-			if isExcused := s.getReachableRegion().findEpochExemption(0, 1) != ""; isExcused != test.isExcused {
-				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
+			if isExempt := s.getReachableRegion().findEpochExemption(0, 1) != ""; isExempt != test.isExempt {
+				t.Errorf("%s: the excuse is %t; expected %t", name, isExempt, test.isExempt)
 			}
 		})
 	}
@@ -67,8 +67,8 @@ func (s *simulation) replacePartitionWithCrashes() {
 
 func TestReplacedProcessIsExcusedOnlyIfItReachesOnlyItsClone(t *testing.T) {
 	for name, test := range map[string]struct {
-		prepare   func(s *simulation, founder, clone, member *process)
-		isExcused bool
+		prepare  func(s *simulation, founder, clone, member *process)
+		isExempt bool
 	}{
 		"only the clone is a contact": {func(_ *simulation, _, _, _ *process) {}, true},
 		"a member is a contact": {func(_ *simulation, founder, _, member *process) {
@@ -84,8 +84,8 @@ func TestReplacedProcessIsExcusedOnlyIfItReachesOnlyItsClone(t *testing.T) {
 			clone := s.devicesByID[founder.device.id][1].process
 			founder.contacts = []model.Peer{{Address: clone.device.address}}
 			test.prepare(s, founder, clone, member)
-			if isExcused := s.knowsNoReachablePeer(founder); isExcused != test.isExcused {
-				t.Errorf("%s: the excuse is %t; expected %t", name, isExcused, test.isExcused)
+			if isExempt := s.knowsNoReachablePeer(founder); isExempt != test.isExempt {
+				t.Errorf("%s: the excuse is %t; expected %t", name, isExempt, test.isExempt)
 			}
 			if s.getReachableRegion().findEpochExemption(0, 1) != "" {
 				t.Errorf("%s: epoch 1 is excused although a process with the founder's ID is connected", name)

@@ -19,7 +19,8 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 			var first *model.Job
 			starvedCount := 0
 			s.onExecution = func(worker *process, job *model.Job) {
-				if first = cmp.Or(first, job); job.ID == first.ID && starvedCount < 2 {
+				first = cmp.Or(first, job)
+				if job.ID == first.ID && starvedCount < 2 {
 					worker.executorPausedUntil, starvedCount = s.now+time.Hour, starvedCount+1
 				}
 			}

@@ -45,7 +45,8 @@ func (s *Storage) Delete(key []byte) { s.entries.Delete(string(key)) }
 // Scan implements machine.Storage.
 func (s *Storage) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	for key, value := range s.entries.Ascend(btreemap.GE(string(start)), btreemap.LT(string(end))) {
-		if s.ScannedCount++; !visit([]byte(key), value) {
+		s.ScannedCount++
+		if !visit([]byte(key), value) {
 			return
 		}
 	}
