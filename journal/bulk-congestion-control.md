@@ -78,7 +78,7 @@ A falling base delay is the one event that all late senders see together, so it 
 
 The price is 0.2 to 0.3 s on an idle path: 4.2 s for one hop and 4.7 s for a chain of 8 on real sockets. A first window of 4 also lost trials of a new source beside a running upload (6.2 s in a third or more of the runs), so an upload starts from the window of the device's other uploads (4.4 to 4.8 s).
 
-A member whose first request was lost shared its source with its own successor, at half the rate each. It now moves to the end of the chain. `TestChainIsRestoredAfterALateStart` has the case.
+A member whose first request was lost shares its source with its own successor, at half the rate each. Moving it to the end of the chain fixed that in virtual time, but was removed again (commit f627f8f has it). On real processes it also moved the head of a chain, whose source had a second upload, behind its own successors. Of 12 series of five 8 MiB jobs, 5 then had a save above 7 s, against none before. Without the rule, 1 of 6 series had one (9.0 s), at a load average of 585.
 
 On 64 real processes in 8 sites of 10 Mbit/s, with 42 jobs/s, one run each on a busy machine (`ceres bench --nodes 64 --sites 8 --backhaul 10 --rate 42 --duration 40s --photo-share 0.01 --photo-compute-time 2s-3s`):
 

@@ -46,23 +46,6 @@ func TestManySendersKeepASharedQueueShort(t *testing.T) {
 	}
 }
 
-// A member starts late if its Accept or a handshake is lost. Its successor has then moved to another source.
-func TestChainIsRestoredAfterALateStart(t *testing.T) {
-	for _, lateIndex := range []int{1, 3} {
-		for _, delay := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond} {
-			runVirtual(t, fmt.Sprint("device ", lateIndex, " after ", delay), func(t *testing.T) {
-				devices := newTestNetwork(t, 8, fieldLink, 1)
-				ref := devices[0].put(makeRandomBytes(MaxSize, 1))
-				start, results := time.Now(), startChain(devices, ref, lateIndex)
-				time.Sleep(delay)
-				results[lateIndex] = devices[lateIndex].startFetch(ref, listChainSources(devices, lateIndex)...)
-				waitForChain(t, devices, ref, results)
-				requireAtMost(t, "duration", time.Since(start), delay+5300*time.Millisecond)
-			})
-		}
-	}
-}
-
 func TestRelayedFetchLeavesOnlyAFailedSource(t *testing.T) {
 	runVirtual(t, "slow and then dead", func(t *testing.T) {
 		devices := newTestNetwork(t, 3, fieldLink, 1)

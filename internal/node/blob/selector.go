@@ -19,8 +19,6 @@ const (
 	silencePolls = 4
 	// searchPolls is the wait for a source that is itself looking for a source.
 	searchPolls = 15
-	// latePolls is how long a download that has started late looks for the end of its chain.
-	latePolls = 10
 	// unavailablePolls without supply fail a fetch.
 	unavailablePolls = 30
 	// A source that reports for stalledPolls that its chunks go unacknowledged counts as absent for avoidedPolls:
@@ -66,8 +64,6 @@ type sourceSelector struct {
 	current *source
 	// keepsSource rules out a change from a usable source to a faster one.
 	keepsSource bool
-	// firstUploadCount is the first nonzero upload count that current has reported since it was selected.
-	firstUploadCount uint8
 
 	pollCount    int
 	selectedPoll int // when current was selected
@@ -131,9 +127,6 @@ func (s *sourceSelector) findSource(device model.DeviceID) *source {
 func (s *sourceSelector) recordStatus(device model.DeviceID, message status) {
 	if sender := s.findSource(device); sender != nil {
 		sender.status, sender.validUntil = message, s.pollCount+silencePolls
-		if sender == s.current && s.firstUploadCount == 0 {
-			s.firstUploadCount = message.uploadCount
-		}
 		if sender == s.current && s.isInBacklog() {
 			sender.validUntil = s.pollCount + silencePolls*backlogStride
 		}
@@ -189,28 +182,13 @@ func (s *sourceSelector) advance(missingCount int) {
 			return
 		}
 	}
-	if index := slices.IndexFunc(s.sources, s.isChainEnd); index >= 0 && s.isLate() {
-		s.selectSource(s.sources[index])
-		return
-	}
 	if age%ratePolls == 0 {
 		s.finishPeriod(missingCount)
 	}
 }
 
-// isLate reports whether a new download has found its source serving another receiver, so that each gets half of one uplink.
-// One lost request to start is enough for that: the successor in the chain has then taken this download's position.
-func (s *sourceSelector) isLate() bool {
-	return !s.keepsSource && s.pollCount < latePolls && s.firstUploadCount > 1 && s.current.status.uploadCount > 1
-}
-
-// isChainEnd reports whether candidate receives the blob and forwards it to nobody.
-func (s *sourceSelector) isChainEnd(candidate *source) bool {
-	return s.getState(candidate) == stateSupplied && candidate.status.uploadCount == 0
-}
-
 func (s *sourceSelector) selectSource(selected *source) {
-	s.current, s.selectedPoll, s.firstUploadCount = selected, s.pollCount, 0
+	s.current, s.selectedPoll = selected, s.pollCount
 	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
 }
 
@@ -240,11 +218,8 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 	}
 	if s.rate != rateRerouting || s.current.status.rate == rateRerouting {
 		s.slowPeriodCount = 0
-	} else {
-		s.slowPeriodCount++
-		if s.slowPeriodCount >= trialPeriods {
-			s.startTrial()
-		}
+	} else if s.slowPeriodCount++; s.slowPeriodCount >= trialPeriods {
+		s.startTrial()
 	}
 }
 
@@ -267,8 +242,7 @@ func (s *sourceSelector) startTrial() {
 }
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
-	s.trial.periodCount++
-	if s.trial.periodCount < trialPeriods {
+	if s.trial.periodCount++; s.trial.periodCount < trialPeriods {
 		return
 	}
 	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
@@ -281,7 +255,7 @@ func (s *sourceSelector) judgeTrial(chunkCount int) {
 // needsAlternatives reports whether the other sources should be polled too.
 func (s *sourceSelector) needsAlternatives() bool {
 	isCurrentQuiet := s.current.validUntil-s.pollCount <= silencePolls-probePolls
-	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0 || s.isLate()
+	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0
 }
 
 // checkAvailability returns an error if a fetch that began at firstPoll has timed out.
