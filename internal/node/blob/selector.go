@@ -218,8 +218,11 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 	}
 	if s.rate != rateRerouting || s.current.status.rate == rateRerouting {
 		s.slowPeriodCount = 0
-	} else if s.slowPeriodCount++; s.slowPeriodCount >= trialPeriods {
-		s.startTrial()
+	} else {
+		s.slowPeriodCount++
+		if s.slowPeriodCount >= trialPeriods {
+			s.startTrial()
+		}
 	}
 }
 
@@ -242,7 +245,8 @@ func (s *sourceSelector) startTrial() {
 }
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
-	if s.trial.periodCount++; s.trial.periodCount < trialPeriods {
+	s.trial.periodCount++
+	if s.trial.periodCount < trialPeriods {
 		return
 	}
 	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
