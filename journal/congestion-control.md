@@ -272,3 +272,19 @@ No healthy device was evicted. The third run at 10 Mbit/s had a busy host. Simul
 ceres-sim run backhaul --devices 500 --backhaul 10 --rate 16000     # one point
 ceres chaos backhaul --nodes 1000 --backhaul 10 --data-dir /dev/shm  # real processes
 ```
+
+## Loss while the queue is empty
+
+`TestOverloadedBackhaulsKeepTheirGoodputAndRecover/bursty_loss` committed 130 jobs/s on seed 2, of a capacity of 270. A trace of the cuts showed nine in 20 s for a loss of 7 to 9% at a delay of 5 to 15 ms, although the overload had shown a queue of 58 to 126 ms. Each was small, but lowered the estimated capacity and restarted the growth. The loss never lasted long enough to be adopted as the baseline.
+
+Once a limit has seen a deep queue overflow, loss below 20% now counts only together with half the target delay, or a backlog. Jobs/s on seeds 1 to 8, lowest to highest:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Bursty loss | 130 to 206 | 182 to 210 |
+| Random loss of 10% | 115 to 164 | 130 to 160 |
+| A site behind a satellite | 151 to 170 | 155 to 166 |
+| Ten times the capacity | 210 to 224 | 204 to 224 |
+| Loss without delay, and delay without loss | 144 to 168, and 184 to 211 | identical |
+
+A mesh in which only some backhauls have shallow queues was not tested. Their loss now needs a backlog or 20% to cut the limit.

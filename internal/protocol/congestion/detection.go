@@ -2,7 +2,7 @@ package congestion
 
 // isCongestionProven reports whether measured calls for a cut. Far below the capacity that takes as much evidence as a first cut.
 func (c *controller) isCongestionProven(measured measurement, isComplete bool) bool {
-	delay, excessLoss := c.baseline.getExcessDelay(measured), c.baseline.getExcessLoss(measured)
+	delay, excessLoss := c.baseline.getExcessDelay(measured), c.getCongestionLoss(measured)
 	switch {
 	case measured.sampleCount < minSampleCount:
 		return false
@@ -22,6 +22,15 @@ func (c *controller) isCongestionProven(measured measurement, isComplete bool) b
 	}
 	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
 		delay > minFullQueueDelay+2*measured.delayError && (isBurst || measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005)
+}
+
+// getCongestionLoss returns the excess loss that a queue may have caused. A deep queue drops nothing while it is empty.
+func (c *controller) getCongestionLoss(measured measurement) float64 {
+	excessLoss := c.baseline.getExcessLoss(measured)
+	if c.hasDeepQueue && c.baseline.getExcessDelay(measured) < c.targetDelay/2 && excessLoss < overflowLoss && !c.load.hasBacklog() {
+		return 0
+	}
+	return excessLoss
 }
 
 // isLoadSuspected reports whether the load may be the cause of the loss and delay in measured. Radios, routes
