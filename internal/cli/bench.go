@@ -29,14 +29,28 @@ const (
 type headlineFlag bool
 
 func (headlineFlag) BeforeResolve(parser *kong.Context) error {
-	presets := map[string]any{
+	addPresets(parser, map[string]any{
 		"nodes": "1000", "rate": "2000", "duration": "60s", "warmup": "10s", "input-size": "1KiB-16KiB",
 		"zipf": "0.5", "emulate-link": "field", "churn": fmt.Sprint(harness.FieldChurnRate),
-	}
+	})
+	return nil
+}
+
+// mixedDayFlag does the same for the mixed day of docs/capacity.md.
+type mixedDayFlag bool
+
+func (mixedDayFlag) BeforeResolve(parser *kong.Context) error {
+	addPresets(parser, map[string]any{
+		"nodes": "1000", "workers": "2", "rate": "42", "duration": "5m", "warmup": "45s", "program": "mixed", "input-size": "1KiB-16KiB", "photo-share": "0.1",
+		"zipf": "0.5", "churn": fmt.Sprint(harness.FieldChurnRate), "stable": "true", "stable-lifetime": "20",
+	})
+	return nil
+}
+
+func addPresets(parser *kong.Context, presets map[string]any) {
 	parser.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		return presets[flag.Name], nil
 	}))
-	return nil
 }
 
 // benchStartTime is written as Unix seconds or in RFC 3339.
@@ -52,6 +66,7 @@ func (t *benchStartTime) UnmarshalText(text []byte) error {
 
 type benchCommand struct {
 	Headline headlineFlag `help:"The headline load: 1,000 nodes, field links, field churn, 2,000 jobs/s of 1 to 16 KiB for 60 s, Zipf 0.5. Other flags override it."`
+	MixedDay mixedDayFlag `help:"The mixed day: 1,000 nodes, a quarter of them stable, field churn, 42 jobs/s of --program mixed for 5 minutes, 10% photos. Add the links and --history."`
 	JSON     bool         `name:"json" help:"Print one JSON object, with a per-second timeline."`
 
 	Rate           float64             `group:"Load" placeholder:"R" help:"Open loop: jobs per second, timed from their intended send time. Default: 100."`
@@ -61,7 +76,7 @@ type benchCommand struct {
 	Duration       time.Duration       `group:"Load" default:"10s" help:"Length of the measurement."`
 	Warmup         time.Duration       `group:"Load" default:"2s" help:"Load before the measurement, checked but left out of the figures."`
 	Timeout        time.Duration       `group:"Load" default:"10s" help:"Time after which a job counts as missed."`
-	Program        string              `group:"Load" default:"checksum" enum:"checksum,tally" help:"Program of the jobs with --input-size: checksum on random bytes, or tally on generated sheets that no day's sum counts."`
+	Program        string              `group:"Load" default:"checksum" enum:"checksum,tally,mixed" help:"Program of the jobs with --input-size: checksum on random bytes, tally on generated sheets that no day's sum counts, or mixed: tally, route, and triage for the photos."`
 	InputSize      bench.SizeRange     `group:"Load" default:"1KiB" help:"Input size in bytes, KiB or MiB, or a uniform range such as 1KiB-16KiB."`
 	LargeShare     float64             `group:"Load" placeholder:"SHARE" help:"Share of jobs, 0 to 1, with an input of --large-size."`
 	LargeSize      bench.Size          `group:"Load" default:"7.9MiB" help:"Size of a large input."`
@@ -79,12 +94,13 @@ type benchCommand struct {
 	Backhaul float64 `group:"Local mesh" placeholder:"MBIT" help:"Mbit/s that each of the --sites may send to the others, through one tail-drop queue of 100 ms. Round trips are then 6 and 50 ms, with 1% loss between sites. Needs Linux and iproute2."`
 	localMeshFlags
 
-	Churn         float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
-	ChurnReturns  float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
-	Unequal       bool          `group:"Faults" help:"Unequal devices: 15% of the nodes take 20 to 100 ms to sync, and every node stalls for 300 ms about once a minute."`
-	Fault         bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause,leader,poller,site" help:"Kill or pause one node that receives no requests, or kill the leader, a poller or a site: ${enum}."`
-	FaultAt       time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
-	PauseDuration time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
+	Churn          float64       `group:"Faults" placeholder:"SHARE" help:"Share of the nodes killed, and started, each minute. Field churn is 0.1."`
+	ChurnReturns   float64       `group:"Faults" default:"0.5" help:"Share of those starts that reuse a killed node's disk."`
+	StableLifetime float64       `group:"Faults" default:"1" placeholder:"FACTOR" help:"How many times less often --churn kills a --stable node than another."`
+	Unequal        bool          `group:"Faults" help:"Unequal devices: 15% of the nodes take 20 to 100 ms to sync, and every node stalls for 300 ms about once a minute."`
+	Fault          bench.Fault   `group:"Faults" default:"none" enum:"none,kill,pause,leader,poller,site" help:"Kill or pause one node that receives no requests, or kill the leader, a poller or a site: ${enum}."`
+	FaultAt        time.Duration `group:"Faults" default:"5s" help:"Time of --fault after the warm-up."`
+	PauseDuration  time.Duration `group:"Faults" default:"8s" help:"Length of --fault=pause."`
 
 	EndpointsFile string         `group:"Other machines" placeholder:"FILE" help:"Load a running mesh instead. Each line of FILE has an API address and its token."`
 	Machine       load.Machine   `group:"Other machines" placeholder:"INDEX/COUNT" help:"Run only this machine's share of --nodes and --rate, counting from 0."`
@@ -141,7 +157,9 @@ func (c *benchCommand) Validate() error {
 		{c.BurstRate == 0 || c.Rate > 0 && c.BurstTime.Min < c.BurstTime.Max && c.BurstTime.Max <= c.Duration, "--burst-time needs --rate, and must be a period within --duration"},
 		{c.Concurrency >= 0 && c.Concurrency <= load.MaxJobsInFlight, fmt.Sprintf("--concurrency must be between 0 and %d", load.MaxJobsInFlight)},
 		{c.Duration > 0 && c.Timeout > 0 && c.Warmup >= 0, "--duration and --timeout must be positive, and --warmup not negative"},
-		{c.Program != "tally" || c.InputSize.Max <= load.MaxSheetSize, fmt.Sprintf("--program tally needs an --input-size of at most %d bytes", load.MaxSheetSize)},
+		{c.Program == "checksum" || c.InputSize.Max <= load.MaxSheetSize, fmt.Sprintf("--program %s needs an --input-size of at most %d bytes", c.Program, load.MaxSheetSize)},
+		{c.Program != "mixed" || c.LargeShare == 0 && c.ComputeTime.Max == 0 && c.PhotoComputeTime.Max == 0, "--program mixed excludes --large-share, --compute-time and --photo-compute-time"},
+		{c.StableLifetime >= 1 && c.StableLifetime <= 1000, "--stable-lifetime must be between 1 and 1000"},
 		{c.Zipf >= 0 && c.Zipf < 1, "--zipf must be at least 0 and below 1"},
 		{isShare(c.LargeShare) && isShare(c.ComputeShare) && isShare(c.ChurnReturns), "--large-share, --compute-share and --churn-returns must be between 0 and 1"},
 		{c.Churn >= 0 && c.Churn <= 10, "--churn must be between 0 and 10"},
@@ -192,13 +210,20 @@ func (c *benchCommand) produceReport(ctx context.Context, console *Console) (*be
 	}
 	config := &bench.Config{
 		Cluster: c.buildClusterConfig(),
-		Churn:   harness.Churn{RatePerMinute: c.Churn, ReturnShare: c.ChurnReturns},
+		Churn:   harness.Churn{RatePerMinute: c.Churn, ReturnShare: c.ChurnReturns, StableLifetimeFactor: c.StableLifetime},
 		Fault:   c.Fault, FaultTime: c.FaultAt, PauseDuration: c.PauseDuration,
 		Load: c.buildLoadConfig(), Warmup: c.Warmup, Duration: c.Duration, ReadsAllBack: c.Adversarial, UsesStream: c.Stream,
 		StartTime: c.StartAt.time, Linger: c.Linger, RecordingPath: c.Record, Progress: console.Stderr,
 	}
 	if c.Linger == 0 && c.InviteFile != "" {
 		config.Linger = defaultLinger
+	}
+	if c.Program == "mixed" {
+		jobs, err := load.NewBuiltinJobs(ctx, &config.Load.Workload.Photos, c.EndpointsFile != "" || c.InviteFile != "")
+		if err != nil {
+			return nil, err
+		}
+		config.Load.Workload.Builtin, config.Cluster.PrecompilesPrograms = jobs, true
 	}
 	if c.EndpointsFile != "" {
 		file, err := os.Open(c.EndpointsFile)

@@ -7,6 +7,13 @@
 // counts. Each node has its own compilation cache and needs about 3 s of CPU time to compile it: 20
 // nodes on 4 cores settle after 30 s.
 //
+// --program mixed sends equal shares of such sheets to tally, and of road networks to route; the driver
+// computes both outputs. Its photos go to triage: eight JPEG files of 12 megapixels in the range of
+// --photo-size, with a new EXIF position for each job. Their expected scores come from one run of triage in
+// the driver. Every node compiles the built-in programs 30 s after its start, as a real device does, but
+// the initial nodes share one cache that is filled first. Only a mesh that the command has not created
+// gets the copy of tally.
+//
 // # Fields of the JSON report
 //
 //   - jobs_per_s: Outcomes received per second of the measurement.
@@ -15,6 +22,7 @@
 //   - phases, slowest_phases: Mean milliseconds in each phase of a job, for all jobs and for the
 //     slowest 1%.
 //   - missed: refused + timed_out + not_sent.
+//   - miss_examples: The first node, the times and the last error of up to 20 jobs without an outcome.
 //   - violations, verdict: Broken promises and invalid answers in the whole run; the checker's report.
 //   - executions_per_job: Sandbox runs per saved job, killed nodes included.
 //   - cpu_ms_per_job: Nodes and executors; executor_cpu_ms_per_job is a part of it, and

@@ -12,7 +12,10 @@ import (
 	"cepheid.example/ceres/internal/verify/load"
 )
 
-const mebibyte = 1 << 20
+const (
+	mebibyte        = 1 << 20
+	maxMissExamples = 20
+)
 
 // Second is one entry of the timeline. Latency covers the jobs sent in that second.
 type Second struct {
@@ -52,6 +55,8 @@ type Report struct {
 	NotSentCount   int `json:"not_sent"`
 	ViolationCount int `json:"violations"`
 	KillCount      int `json:"churn_kills"`
+	// MissExamples describes the first misses, photos included.
+	MissExamples []string `json:"miss_examples,omitempty"`
 
 	// Phases holds the mean time per phase of all jobs, and SlowestPhases that of the slowest 1%.
 	Phases        []client.Phase `json:"phases"`
@@ -93,6 +98,7 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 		Photos:          buildPhotoReport(photos, r.Timeout),
 		Fault:           r.buildFaultReport(samples),
 		Backlog:         r.Backlog,
+		MissExamples:    describeMisses(r.selectMeasuredSamples(), start),
 		NodeCount:       r.NodeCount,
 		DurationSeconds: r.Duration.Seconds(),
 		JobsPerSecond:   float64(r.Samples.CountOutcomes(start, end)) / r.Duration.Seconds(),
@@ -130,6 +136,16 @@ func (r *Recording) BuildReport(clockUncertainty time.Duration) *Report {
 	}
 	r.addUsageFigures(report)
 	return report
+}
+
+// describeMisses returns a line for each of the first maxMissExamples jobs without an outcome.
+func describeMisses(samples load.Samples, measurementStart time.Duration) (lines []string) {
+	for _, sample := range samples {
+		if sample.LastError != "" && len(lines) < maxMissExamples {
+			lines = append(lines, fmt.Sprintf("node %d, %.1f to %.1f s: %s", sample.Node, (sample.Start-measurementStart).Seconds(), (sample.End-measurementStart).Seconds(), sample.LastError))
+		}
+	}
+	return lines
 }
 
 // divide returns 0 for a denominator of 0, because JSON has no NaN.

@@ -28,6 +28,8 @@ type Churn struct {
 	RatePerMinute float64
 	// ReturnShare is the share of the starts that bring back an earlier victim with its disk.
 	ReturnShare float64
+	// StableLifetimeFactor, if above 1, is how many times less often a stable node is killed than another.
+	StableLifetimeFactor float64
 }
 
 // RunChurn kills a node and starts another at a constant interval until ctx ends, and
@@ -44,6 +46,9 @@ func (c *Cluster) RunChurn(ctx context.Context, churn Churn) (int, error) {
 	// A random phase gives clusters on separate machines independent kill times.
 	for next := time.Now().Add(time.Duration(c.drawFraction() * float64(interval))); Sleep(startsContext, time.Until(next)) == nil; next = next.Add(interval) {
 		victim := c.PickListeningNode()
+		for victim != nil && c.isStableNode(victim) && churn.StableLifetimeFactor > 1 && c.drawFraction()*churn.StableLifetimeFactor > 1 {
+			victim = c.PickListeningNode()
+		}
 		if victim == nil {
 			continue
 		}

@@ -49,6 +49,9 @@ type Config struct {
 	HasStableDevices bool
 	// HasPrivateCaches makes each node compile programs itself, as a real device does. Otherwise they share one cache.
 	HasPrivateCaches bool
+	// PrecompilesPrograms lets every node compile the built-in programs in advance, as a device on a machine of its own does.
+	// The initial nodes stand for devices that did so long ago: they share one cache, which Start fills.
+	PrecompilesPrograms bool
 	// SiteCount spreads the nodes over address ranges. Each node's range is added to
 	// Link as "local", so that Link's remote-* keys apply between sites.
 	SiteCount int
@@ -134,6 +137,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) startInitialNodes(ctx context.Context) error {
 	if err := os.MkdirAll(c.getLogDirectory(), 0o700); err != nil {
 		return err
+	}
+	if c.config.PrecompilesPrograms {
+		if err := c.fillSharedCache(ctx); err != nil {
+			return err
+		}
 	}
 	nodes, err := c.CreateNodes(cmp.Or(c.config.InitialNodeCount, c.config.NodeCount))
 	if err != nil {
@@ -273,7 +281,7 @@ func (c *Cluster) Close(failure error) error {
 	if !errors.Is(failure, ErrCrashed) {
 		failure = errors.Join(failure, crashErr)
 	}
-	for _, name := range []string{"data", "cache", "invite"} {
+	for _, name := range []string{"data", "cache", "tmp", "invite"} {
 		failure = errors.Join(failure, os.RemoveAll(filepath.Join(c.directory, name)))
 	}
 	return fmt.Errorf("%w\nnode logs are in %s", failure, c.getLogDirectory())

@@ -154,6 +154,14 @@ func (c *Cluster) spawnProcess(node *Node) (*process, error) {
 	defer log.Close()
 	command := exec.Command(c.config.Executable, c.buildArguments(node)...) //nolint:noctx // Close ends the process.
 	command.Env, command.Stdout, command.Stderr = c.buildEnvironment(), log, log
+	if c.config.PrecompilesPrograms {
+		// Of the nodes that share a temporary directory, only one precompiles.
+		directory := filepath.Join(c.directory, "tmp", strconv.Itoa(node.Index))
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+		command.Env = append(command.Env, "TMPDIR="+directory)
+	}
 	command.SysProcAttr = makeProcessAttributes()
 	fmt.Fprintf(log, "%s harness: starting %s\n", time.Now().Format(time.RFC3339Nano), command)
 	if err := command.Start(); err != nil {
@@ -175,10 +183,10 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		"--listen", node.Address, "--api", net.JoinHostPort(c.addresses.getLoopbackHost(node.Index), "0"),
 		"--workers", strconv.Itoa(c.GetWorkersPerNode()),
 	}
-	if !c.config.HasPrivateCaches {
-		arguments = append(arguments, "--compile-cache-dir", filepath.Join(c.directory, "cache"))
+	if !c.config.HasPrivateCaches || c.config.PrecompilesPrograms && c.isInitialNode(node) {
+		arguments = append(arguments, "--compile-cache-dir", c.getSharedCacheDirectory())
 	}
-	if c.config.HasStableDevices && node.Index < cmp.Or(c.config.InitialNodeCount, c.config.NodeCount) && node.Index/max(1, c.addresses.siteCount)%4 == 0 {
+	if c.isStableNode(node) {
 		arguments = append(arguments, "--stable-after", "1s")
 	}
 	link := c.config.Link
@@ -195,6 +203,14 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		arguments = append(arguments, "--peer", address)
 	}
 	return slices.Concat(arguments, c.config.NodeArguments, node.ExtraArguments)
+}
+
+func (c *Cluster) isInitialNode(node *Node) bool {
+	return node.Index < cmp.Or(c.config.InitialNodeCount, c.config.NodeCount)
+}
+
+func (c *Cluster) isStableNode(node *Node) bool {
+	return c.config.HasStableDevices && c.isInitialNode(node) && node.Index/max(1, c.addresses.siteCount)%4 == 0
 }
 
 // pickContacts returns addresses of running nodes on node's side of the partition, ready ones first.

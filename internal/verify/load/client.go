@@ -200,6 +200,8 @@ func (s *session) finishSample(result Result, reply *Reply) Sample {
 	sample := Sample{End: s.driver.Recorder.Now(), Result: result}
 	if reply.Status == history.StatusCommitted {
 		sample.Worker, sample.AnsweringNode, sample.Phases = reply.Job.Outcome.Worker, reply.Node, parsePhases(reply.Job.Phases)
+	} else if reply.Err != nil {
+		sample.LastError = reply.Err.Error()
 	}
 	return sample
 }

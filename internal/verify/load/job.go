@@ -65,6 +65,8 @@ type Workload struct {
 	MinInputSize, MaxInputSize int
 	// RunsTally replaces those jobs by tally on sheets of that size, at most MaxSheetSize.
 	RunsTally bool
+	// Builtin, if set, makes all jobs, from the input sizes above and Photos.Share.
+	Builtin *BuiltinJobs
 	// LargeShare of the jobs have an input of LargeInputSize bytes instead.
 	LargeShare     float64
 	LargeInputSize int
@@ -114,6 +116,9 @@ func NewGenerator() (*Generator, error) {
 
 // GenerateJob returns a job of workload with new data.
 func (g *Generator) GenerateJob(workload *Workload) *Job {
+	if workload.Builtin != nil {
+		return workload.Builtin.generateJob(workload)
+	}
 	if rand.Float64() < workload.Photos.Share {
 		return g.generatePhotoJob(&workload.Photos)
 	}
@@ -121,7 +126,7 @@ func (g *Generator) GenerateJob(workload *Workload) *Job {
 	if draw < workload.ComputeShare {
 		return g.GenerateComputeJob(drawLogUniform(workload.MinComputeTime, workload.MaxComputeTime))
 	}
-	size := workload.MinInputSize + rand.IntN(workload.MaxInputSize-workload.MinInputSize+1)
+	size := workload.drawInputSize()
 	if draw < workload.ComputeShare+workload.LargeShare {
 		return g.generateChecksumJob(workload.LargeInputSize)
 	}
@@ -129,6 +134,10 @@ func (g *Generator) GenerateJob(workload *Workload) *Job {
 		return g.generateSheetJob(size)
 	}
 	return g.generateChecksumJob(size)
+}
+
+func (w *Workload) drawInputSize() int {
+	return w.MinInputSize + rand.IntN(w.MaxInputSize-w.MinInputSize+1)
 }
 
 func drawLogUniform(minimum, maximum time.Duration) time.Duration {

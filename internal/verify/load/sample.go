@@ -29,6 +29,8 @@ type Sample struct {
 	AnsweringNode int    // the node that returned the outcome
 	Worker        string // the device ID in the outcome
 	Result        Result
+	// LastError is the error of the last attempt, if the client received no outcome.
+	LastError string
 	// IsReadOnly is set if the client read the outcome through nodes other than Node.
 	IsReadOnly bool
 	IsPhoto    bool
