@@ -152,7 +152,7 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 	if err != nil {
 		return loaded, err
 	}
-	loaded.device, loaded.lacksFileIdentity = device, record.Stamp.FileIdentity == 0
+	loaded.device, loaded.lacksFileIdentity = device, record.Stamp.FileIdentity == 0 && record.Stamp.InodeGeneration == 0
 	if loaded.isRelocated || loaded.isRestored {
 		loaded.unsavedRecord = record
 		return loaded, nil

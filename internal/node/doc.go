@@ -43,8 +43,8 @@
 // stamp: an empty file, replaced at each start and stop and once a minute, with its birth time (the
 // inode number on macOS and Android). Each kind of backup is recognized by the following:
 //
-//   - Copied files: The stamp's other birth time. Without birth times, as on exFAT through FUSE, status
-//     and doctor warn with restore_undetectable.
+//   - Copied files: The stamp's other birth time or, without birth times, its other inode generation.
+//     Without both, as on exFAT through FUSE, status and doctor warn with restore_undetectable.
 //   - Hard links, as from cp -al: The byte that a stamp gains when it is replaced. Not if an earlier
 //     release replaced it.
 //   - A Btrfs snapshot: Its subvolume, in store format 3.

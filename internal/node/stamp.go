@@ -42,6 +42,8 @@ type stamp struct {
 	Name string
 	// FileIdentity is 0 if the file system has no such property.
 	FileIdentity uint64
+	// InodeGeneration takes the place of a FileIdentity of 0. It is 0 if the file system lacks both, and in earlier releases.
+	InodeGeneration uint32 `json:",omitempty"`
 	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
 	Subvolume uint64
 }
@@ -61,6 +63,9 @@ func (d *dataDirectory) createStamp() (*stamp, error) {
 		return nil, fmt.Errorf("create the stamp of the data directory: %w", err)
 	}
 	created.Subvolume = readSubvolumeID(path)
+	if created.FileIdentity == 0 {
+		created.InodeGeneration = readInodeGeneration(path)
+	}
 	return created, nil
 }
 
@@ -92,7 +97,11 @@ func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 		return false, err
 	}
 	isSnapshot := recorded.Subvolume != 0 && recorded.Subvolume != readSubvolumeID(path)
-	return isSnapshot || info.Size() > 0 || !isSameFileIdentity(identity, recorded.FileIdentity), nil
+	isSameFile := isSameFileIdentity(identity, recorded.FileIdentity)
+	if recorded.InodeGeneration != 0 {
+		isSameFile = recorded.InodeGeneration == readInodeGeneration(path)
+	}
+	return isSnapshot || info.Size() > 0 || !isSameFile, nil
 }
 
 // markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:

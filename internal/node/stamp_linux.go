@@ -5,6 +5,7 @@ package node
 import (
 	"errors"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,24 @@ func readFileIdentity(path string) (uint64, error) {
 		return 0, &fs.PathError{Op: "statx", Path: path, Err: err}
 	}
 	return uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec), nil
+}
+
+// getVersionRequest is FS_IOC_GETVERSION, whose encoding on each architecture differs from FS_IOC_GETFLAGS only in its type.
+const getVersionRequest = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8
+
+// readInodeGeneration returns the number that ext4, XFS, Btrfs and F2FS give each new inode, or 0. It needs no statx.
+func readInodeGeneration(path string) uint32 {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	// The request is declared with a long, which FUSE writes in full. IoctlGetInt has the space for it.
+	generation, err := unix.IoctlGetInt(int(file.Fd()), getVersionRequest)
+	if err != nil {
+		return 0
+	}
+	return uint32(generation)
 }
 
 // readSubvolumeID returns 0 outside Btrfs, whose f_fsid combines the file system's UUID with the number of the subvolume.

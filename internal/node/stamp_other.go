@@ -7,4 +7,6 @@ func isIdentityBirthTime() bool { return false }
 // readFileIdentity returns the inode number. On macOS a copy can keep the birth time, and Android before 11 kills a caller of statx.
 func readFileIdentity(path string) (uint64, error) { return readInodeNumber(path) }
 
+func readInodeGeneration(string) uint32 { return 0 }
+
 func readSubvolumeID(string) uint64 { return 0 }

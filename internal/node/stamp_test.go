@@ -35,6 +35,28 @@ func TestBackupOfARunningDeviceExpires(t *testing.T) {
 	}
 }
 
+func TestInodeGenerationRecognizesACopy(t *testing.T) {
+	t.Parallel()
+	directory := &dataDirectory{path: t.TempDir()}
+	requireNoError(t, os.Mkdir(directory.getPath(replicaName), 0o700))
+	recorded, err := directory.createStamp()
+	requireNoError(t, err)
+	path := directory.getStampPath(recorded.Name)
+	// The record of a system without birth times.
+	recorded.FileIdentity, recorded.InodeGeneration = 0, readInodeGeneration(path)
+	if recorded.InodeGeneration == 0 {
+		t.Skip("the file system has no inode generations")
+	}
+	for _, expected := range []bool{false, true} {
+		isRestored, err := directory.isRestored(recorded)
+		if err != nil || isRestored != expected {
+			t.Errorf("isRestored is %t with error %v; expected %t", isRestored, err, expected)
+		}
+		requireNoError(t, os.Remove(path))
+		requireNoError(t, os.WriteFile(path, nil, 0o600))
+	}
+}
+
 // linkDirectory does what `cp -al` does.
 func linkDirectory(t *testing.T, source, destination string) {
 	requireNoError(t, fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -67,7 +89,7 @@ func TestCopyOfAStoreWithoutAStampIsRecognized(t *testing.T) {
 	t.Parallel()
 	for _, isCopy := range []bool{false, true} {
 		mesh := startMesh(t, 1)
-		if !isIdentityBirthTime() || mesh.nodes[0].GetStatus().MissesRestores {
+		if birthTime, _ := readFileIdentity(mesh.root); !isIdentityBirthTime() || birthTime == 0 {
 			t.Skip("the file identity is no birth time")
 		}
 		config := mesh.stopNode(0)
