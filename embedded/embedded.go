@@ -84,7 +84,7 @@ func RunExecutorIfRequested() { sandbox.RunExecutorIfRequested() }
 // and returns the secret invite. groupSize is the number of devices that store
 // each job; 0 means 7.
 func CreateMesh(dataDirectory string, groupSize int) (invite string, err error) {
-	return node.Init(dataDirectory, groupSize)
+	return node.Init(dataDirectory, groupSize, "")
 }
 
 // Node is a running device with its outbox and HTTP API.

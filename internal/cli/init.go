@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"cepheid.example/ceres/embedded"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type initCommand struct {
 	dataDirectoryFlag
-	GroupSize int `env:"CERES_GROUP_SIZE" default:"${default_group_size}" help:"The number of devices that store each job. It cannot be changed later."`
+	GroupSize int    `env:"CERES_GROUP_SIZE" default:"${default_group_size}" help:"The number of devices that store each job. It cannot be changed later."`
+	AdminKey  string `env:"CERES_ADMIN_KEY" type:"path" placeholder:"FILE" help:"A new file for the administrator key, best on a removable drive. The default is admin-key in the data directory."`
 	jsonFlag
 }
 
@@ -20,7 +21,7 @@ func (*initCommand) Help() string {
 
 Example:
 
-	ceres init > invite.txt
+	ceres init --admin-key /media/usb/admin-key > invite.txt
 	ceres node`
 }
 
@@ -32,15 +33,20 @@ func (c *initCommand) Validate() error {
 }
 
 func (c *initCommand) Run(_ context.Context, console *Console) error {
-	invite, err := embedded.CreateMesh(c.DataDirectory, c.GroupSize)
-	if errors.Is(err, embedded.ErrMeshExists) {
+	invite, err := node.Init(c.DataDirectory, c.GroupSize, c.AdminKey)
+	switch {
+	case errors.Is(err, node.ErrMeshExists):
 		return newUsageError("%v; start it with `ceres node`, or choose another --data-dir", err)
-	}
-	if err != nil {
+	case errors.Is(err, node.ErrInvalidConfig):
+		return newUsageError("%v", err)
+	case err != nil:
 		return err
 	}
 	console.printNotice("Created a new mesh in %s. Start this device with `ceres node`.\n"+
 		"The invite is a secret: other devices join with `ceres node --invite-file FILE`.\n"+
 		"Separate meshes never merge. To join an existing one, use its invite with an empty data directory.", escapeLine(c.DataDirectory))
+	if c.AdminKey == "" {
+		console.printNotice("Move admin-key from that directory to a safe place: whoever takes it controls the mesh for good.")
+	}
 	return printSecret(console, invite, map[string]string{"invite": invite}, c.JSON)
 }

@@ -59,7 +59,7 @@ func TestStartRefusals(t *testing.T) {
 			t.Errorf("%s: Start = %v; expected %v", name, err, test.expected)
 		}
 	}
-	if _, err := Init(mesh.stopNode(0).DataDirectory, 0); !errors.Is(err, ErrMeshExists) {
+	if _, err := Init(mesh.stopNode(0).DataDirectory, 0, ""); !errors.Is(err, ErrMeshExists) {
 		t.Errorf("second Init = %v; expected ErrMeshExists", err)
 	}
 }
@@ -69,7 +69,7 @@ func TestWrongInviteIsRefusedAndCanBeCorrected(t *testing.T) {
 	mesh := startMesh(t, 1)
 	config := mesh.makeConfig("joiner")
 	var err error
-	config.Invite, err = Init(t.TempDir(), 0)
+	config.Invite, err = Init(t.TempDir(), 0, "")
 	requireNoError(t, err)
 	refused := mesh.startNode(config)
 	select {

@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
 
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/store"
@@ -12,7 +16,8 @@ import (
 )
 
 // Init creates a mesh whose first member is the device in path, and returns the invite.
-func Init(path string, groupSize int) (invite string, err error) {
+// It writes the administrator key to the new file administratorKeyPath, or into path if that is empty.
+func Init(path string, groupSize int, administratorKeyPath string) (invite string, err error) {
 	groupSize = cmp.Or(groupSize, DefaultGroupSize)
 	if groupSize < 1 || groupSize > model.MaxGroupSize {
 		return "", fmt.Errorf("%w: group size is %d; expected 1 to %d", ErrInvalidConfig, groupSize, model.MaxGroupSize)
@@ -40,10 +45,10 @@ func Init(path string, groupSize int) (invite string, err error) {
 	administrator := identity.NewAdministrator()
 	firstInvite := administrator.IssueInvite(identity.FirstGeneration)
 	device := identity.NewDevice(firstInvite)
-	if err := errors.Join(
-		administrator.Save(directory.getPath(identity.AdministratorFileName)),
-		device.Save(directory.getPath(identity.DeviceFileName)),
-	); err != nil {
+	if err := saveAdministratorKey(directory, administrator, administratorKeyPath); err != nil {
+		return "", err
+	}
+	if err := device.Save(directory.getPath(identity.DeviceFileName)); err != nil {
 		return "", err
 	}
 	// The founder has no address yet. Its first start admits a new incarnation with one.
@@ -53,4 +58,35 @@ func Init(path string, groupSize int) (invite string, err error) {
 		return "", err
 	}
 	return firstInvite.Encode(), nil
+}
+
+// saveAdministratorKey overwrites no file. With an empty path it uses directory, unless every user could read the key there.
+func saveAdministratorKey(directory *dataDirectory, administrator *identity.Administrator, path string) error {
+	if path != "" {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: the administrator key needs a new file, and %s: %w", ErrInvalidConfig, path, cmp.Or(err, fs.ErrExist))
+		}
+		return administrator.Save(path)
+	}
+	path = directory.getPath(identity.AdministratorFileName)
+	if err := administrator.Save(path); err != nil || !isWorldReadable(path) {
+		return err
+	}
+	return errors.Join(fmt.Errorf("%w: every user could read %s, which can never be replaced; mount its file system with umask=077, or pass --admin-key",
+		ErrInvalidConfig, path), os.Remove(path))
+}
+
+// isWorldReadable reports whether the modes of the absolute path and its ancestors let any user read it.
+// FAT and exFAT take all modes from the mount options. Windows has none.
+func isWorldReadable(path string) bool {
+	for permission := fs.FileMode(0o004); runtime.GOOS != "windows"; permission, path = 0o001, filepath.Dir(path) {
+		info, err := os.Stat(path)
+		if err != nil || info.Mode()&permission == 0 {
+			break
+		}
+		if filepath.Dir(path) == path {
+			return true
+		}
+	}
+	return false
 }

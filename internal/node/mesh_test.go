@@ -58,7 +58,7 @@ func startMesh(t testing.TB, nodeCount int) *testMesh {
 	t.Helper()
 	mesh := &testMesh{t: t, root: t.TempDir()}
 	var err error
-	mesh.invite, err = Init(filepath.Join(mesh.root, "node0"), 0)
+	mesh.invite, err = Init(filepath.Join(mesh.root, "node0"), 0, "")
 	requireNoError(t, err)
 	for index := range nodeCount {
 		mesh.nodes = append(mesh.nodes, mesh.startNode(mesh.makeConfig(fmt.Sprint("node", index))))

@@ -14,7 +14,7 @@ func TestBuiltinProgramsAreStoredAndCompiledWithoutAJob(t *testing.T) {
 	mesh := &testMesh{t: t, root: t.TempDir()}
 	config := mesh.makeConfig("node0")
 	config.CompileCacheDirectory = filepath.Join(mesh.root, "cache")
-	_, err := Init(config.DataDirectory, 0)
+	_, err := Init(config.DataDirectory, 0, "")
 	requireNoError(t, err)
 	d := mesh.startNode(config).driver.Load()
 
