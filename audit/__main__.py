@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import random
 import resource
 import signal
 import sys
@@ -10,11 +11,11 @@ from pathlib import Path
 
 from .checker import Checker, run_checks
 from .crews import Crews
+from .device_faults import DeviceFaultInjector
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
 from .recorder import Recorder
 from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
-from .site_faults import SiteFaultInjector
 from .topology import Topology, summarize_backhauls
 
 COUNTED_MESSAGES = ("PresencePoll", "SitePoll", "WitnessRequest")
@@ -55,6 +56,8 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
     if options.backhaul:
         topology.create_backhauls(options.backhaul * 1e6)
     mesh = Mesh(options.binary.resolve(), topology, data_directory, options.output, recorder)
+    for node in random.Random(options.seed).sample(mesh.nodes, int(options.stable_share * options.nodes)):
+        node.is_stable = True
     try:
         start = get_time()
         await mesh.create()
@@ -62,11 +65,13 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await crews.publish_first_versions()
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(generate_load(crews, options.rate))
-        injector = SiteFaultInjector(mesh, options.seed, options.partition_duration)
+        injector = DeviceFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration)
         load.cancel()
         counts = await recorder.count_sent_messages()
         print(f"the running nodes sent { {name: counts[name] for name in COUNTED_MESSAGES} }", file=sys.stderr)
+        if options.stable_share:
+            print(await mesh.summarize_placement(), file=sys.stderr)
         if options.backhaul:
             print(summarize_backhauls(), file=sys.stderr)
         print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
@@ -101,6 +106,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--sites", type=int, default=1, choices=range(1, 49), metavar="1..48", help="sites that are 50 ms apart (default 1)")
     local.add_argument("--site-labels", action="store_true", help="name the sites with --site, and let them share subnets")
     local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")
+    local.add_argument("--stable-share", type=float, default=0, help="the share of the nodes that become stable after 5 to 10 s (default 0)")
     local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
     local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
     local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")

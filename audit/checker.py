@@ -335,6 +335,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "shared files": Checker.check_shared_files,
     "sum totals": lambda checker: checker.crews.check_sums(),
     "sum questions": lambda checker: checker.crews.check_questions(),
+    "sum unreachable": lambda checker: checker.crews.check_unreachable_devices(),
     "crew minority": lambda checker: checker.crews.check_minority(),
     "listing": Checker.check_listings,
     "description": Checker.check_descriptions,

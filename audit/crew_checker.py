@@ -8,25 +8,34 @@ from .history import Entry, Fault, Fork, SharedAccess, SheetCall, SumCall
 
 # A check yields one item per case: None if the promise held, or a description of the violation.
 Cases = Iterator[str | None]
+OUTBOX_DEADLINE_S = 60
+# The mesh notices an unreachable device after about 6 s.
+UNREACHABLE_DEADLINE_S = 20
 
 
-def list_allowed_totals(calls: list[SheetCall], total: SumCall, counted: list[SheetCall]) -> set[int]:
-    """Return the totals that a site may have, given its calls and those that were counted before the sum."""
-    sent = {call.quantity for call in calls if call.start < total.end}
-    required = {call.quantity for call in counted}
+def list_allowed_totals(calls: list[SheetCall], total: SumCall, effective: list[SheetCall]) -> set[int]:
+    """Return the totals that a site may have, given its calls and those that took effect before the sum."""
+    started = [call for call in calls if call.start < total.end]
+    sent = {call.quantity for call in started}
+    required = {call.quantity for call in effective if call.state != "withdrawn"}
+    if any(call.role == "withdrawal" for call in started):
+        return {0} if any(call.state == "withdrawn" for call in effective) else sent | {0}
     if calls[0].role == "delivery":
         optional = sent - required
         return {sum(required) + quantity for quantity in (0, *optional, sum(optional))}
-    corrections = sent & {call.quantity for call in calls if call.role == "correction"}
+    corrections = {call.quantity for call in started if call.role in ("correction", "replacement")}
     if not required:
         return sent | {0}
+    if len(corrections) > 1:
+        return corrections
     return (required & corrections) or (required | corrections)
 
 
 class CrewChecker:
     def __init__(self, entries: list[Entry]) -> None:
         self.forks = [entry for entry in entries if isinstance(entry, Fork)]
-        self.partitions = [entry for entry in entries if isinstance(entry, Fault) and entry.kind.endswith("partition")]
+        self.faults = sorted((entry for entry in entries if isinstance(entry, Fault) and entry.kind != "stall"), key=lambda fault: fault.start)
+        self.partitions = [fault for fault in self.faults if fault.kind.endswith("partition")]
         self.sums = [entry for entry in entries if isinstance(entry, SumCall)]
         self.accesses = [entry for entry in entries if isinstance(entry, SharedAccess)]
         self.calls_by_site: dict[str, list[SheetCall]] = defaultdict(list)
@@ -38,11 +47,29 @@ class CrewChecker:
         return next((fork for fork in self.forks if fork.includes_answer(call.endpoint, call.start, call.end)), None)
 
     def get_effect_time(self, call: SheetCall) -> float:
-        """Return when the answer holds for the whole mesh."""
+        """Return from when the answer holds for the whole mesh, or infinity if it promises nothing."""
         fork = self.find_fork(call)
+        if call.state == "queued":
+            return self.get_delivery_deadline(call)
+        # Both sides of a fork may have appended to a sheet's decisions, and then the larger side's entry counts.
+        if call.state not in ("counted", "withdrawn") or (fork and (call.role == "replacement" or call.state == "withdrawn")):
+            return math.inf
         return max(call.end, fork.end) if fork else call.end
 
+    def get_delivery_deadline(self, call: SheetCall) -> float:
+        """Return the end of the first 60 s in which the outbox could reach a majority, or infinity if its disk was replaced sooner."""
+        if call.role not in ("count", "delivery"):
+            return math.inf
+        start = call.end
+        for fault in self.faults:
+            if (fault.kind == "outage" or call.endpoint in fault.endpoints) and fault.start < start + OUTBOX_DEADLINE_S:
+                if fault.kind == "disk-replaced" and fault.end > call.start:
+                    return math.inf
+                start = max(start, fault.end)
+        return start + OUTBOX_DEADLINE_S
+
     def check_sums(self) -> Cases:
+        effect_times = {id(call): self.get_effect_time(call) for calls in self.calls_by_site.values() for call in calls}
         for total in self.sums:
             is_binding = total.has_all_shards and not self.find_fork(total)
             for site in self.calls_by_site.keys() | total.totals.keys():
@@ -52,20 +79,39 @@ class CrewChecker:
                 elif min(call.start for call in calls) < total.end:
                     # A sum that asks a question about a site is incomplete, and says that it may lack that site.
                     is_settled = is_binding and site not in total.undecided_sites
-                    counted = [call for call in calls if is_settled and call.state == "counted" and self.get_effect_time(call) < total.start]
-                    actual, allowed = total.totals.get(site, 0), list_allowed_totals(calls, total, counted)
+                    effective = [call for call in calls if is_settled and effect_times[id(call)] < total.start]
+                    actual, allowed = total.totals.get(site, 0), list_allowed_totals(calls, total, effective)
                     yield None if actual in allowed else f"the sum at {total.endpoint}, {total.start:.3f} has {actual} for {site}; expected one of {allowed}"
         if self.calls_by_site:
             yield None if any(total.is_final and total.has_all_shards for total in self.sums) else "no final sum has all shards"
 
     def check_questions(self) -> Cases:
-        """Only rival stock counts may leave a question, or a correction that failed and was not repeated to its end."""
+        """Only rivals with no answer or opposite ones may leave a question, or a correction that failed and was not repeated to its end."""
         for total in self.sums:
             if total.is_final and total.has_all_shards:
                 for site, calls in self.calls_by_site.items():
                     states = {call.state for call in calls if call.role == "correction"}
-                    if calls[0].role == "count" and (not states or "counted" in states) and not any(map(self.find_fork, calls)):
+                    has_one_count = calls[0].role == "count" and (not states or "counted" in states)
+                    replacements = [call for call in calls if call.role == "replacement"]
+                    is_answered = len({call.quantity for call in replacements}) == 1 and any(call.state == "counted" for call in replacements)
+                    if (has_one_count or is_answered) and not any(map(self.find_fork, calls)):
                         yield f"the final sum has an undecided sheet of {site}, which has one stock count" if site in total.undecided_sites else None
+
+    def check_unreachable_devices(self) -> Cases:
+        """A sum must not look complete while devices are cut off, or while it lacks a sheet that is in an outbox."""
+        queued = [call for calls in self.calls_by_site.values() for call in calls if call.state == "queued" and call.role == "count"]
+        replacements = [fault for fault in self.faults if fault.kind == "disk-replaced"]
+        for total in self.sums:
+            for call in queued if total.has_all_shards and not total.has_outbox_warning and not self.find_fork(total) else []:
+                is_erased = any(call.endpoint in fault.endpoints and call.start < fault.end < total.end for fault in replacements)
+                is_withdrawn = any(other.role == "withdrawal" for other in self.calls_by_site[call.site])
+                if call.end + UNREACHABLE_DEADLINE_S < total.start and not is_erased and not is_withdrawn:
+                    has_site = call.site in total.totals or call.site in total.undecided_sites
+                    yield None if has_site else f"the sum at {total.endpoint}, {total.start:.3f} has no warning, and lacks {call}"
+        for fault in self.partitions:
+            for total in self.sums:
+                if total.has_all_shards and fault.start + UNREACHABLE_DEADLINE_S < total.start and total.end < fault.end:
+                    yield None if total.has_outbox_warning else f"the sum at {total.endpoint}, {total.start:.3f} reports no unreachable device"
 
     def check_minority(self) -> Cases:
         for fault in self.partitions:

@@ -6,7 +6,7 @@ import json
 import random
 from collections.abc import Callable, Coroutine
 from decimal import Decimal
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from . import guest
 from .history import SharedAccess, SheetCall, SumCall, get_time
@@ -16,6 +16,7 @@ from .transport import send_request
 
 CLIENTS_PER_SECOND = 3
 SHARED_NAMES = ("roads", "floods")
+REPORT_KINDS = ("repeated", "queued", "rival", "rival", "delivery", "correction", "withdrawal")
 SUM_INTERVAL_S = 10
 RESPONSE_TIMEOUT_S = 30
 # The quantities of a site's first sheet and its second. No other sum of up to nine copies equals an allowed total.
@@ -42,6 +43,12 @@ class Crews:
             self.guest_tokens.pop(token, None)
         return response.status, json.loads(response.body) if response.status else {}
 
+    async def record_sheet_call(self, call: SheetCall, method: str, path: str, body: bytes = b"") -> None:
+        call.status, sheet = await self.send(call.endpoint, method, path, body)
+        call.end, call.state, call.sheet_id = get_time(), sheet.get("state", ""), sheet.get("id", "")
+        call.reason = sheet.get("reason") or sheet.get("error", {}).get("message", "")
+        self.recorder.history.append(call)
+
     async def send_sheet(self, site: str, role: str, quantity: int, **answers: str) -> SheetCall:
         """Send one content under any name and line ending, and repeat it through other nodes until one answers."""
         text = f"site,item,quantity\n{site},Rice,{quantity}\n"
@@ -52,23 +59,37 @@ class Crews:
             if datetime.date.today() != self.day:
                 query["day"] = str(self.day)
             call = SheetCall(site, role, quantity, self.recorder.choose_endpoint(), get_time())
-            call.status, sheet = await self.send(call.endpoint, "POST", "/v1/sheets?" + urlencode(query), content)
-            call.end, call.state, call.sheet_id = get_time(), sheet.get("state", ""), sheet.get("id", "")
-            call.reason = sheet.get("reason") or sheet.get("error", {}).get("message", "")
-            self.recorder.history.append(call)
+            await self.record_sheet_call(call, "POST", "/v1/sheets?" + urlencode(query), content)
             if call.status == 200 or self.recorder.is_stopping:
                 break
             await asyncio.sleep(RETRY_DELAY_S * attempt)
         return call
 
+    async def send_decision(self, role: str, sheet: SheetCall, **query: str) -> None:
+        for attempt in range(MAX_SUBMIT_ATTEMPTS):
+            call = SheetCall(sheet.site, role, sheet.quantity, self.recorder.choose_endpoint(), get_time())
+            await self.record_sheet_call(call, "PUT", f"/v1/sheets/{quote(sheet.sheet_id, safe='')}/{role}?{urlencode(query)}")
+            if call.status == 200 or self.recorder.is_stopping:
+                break
+            await asyncio.sleep(RETRY_DELAY_S * attempt)
+
     async def report_site(self) -> None:
-        """Send a new site's sheet by two routes at once, with a rival, a second delivery or a correction, and once more."""
-        site, kind = f"Camp {self.generator.getrandbits(48)}", self.generator.choice(["repeated", "rival", "delivery", "correction"])
+        """Send a new site's sheet through one outbox; or by two routes at once, with a second sheet or a decision, and once more."""
+        site, kind = f"Camp {self.generator.getrandbits(48)}", self.generator.choice(REPORT_KINDS)
+        if kind == "queued":
+            await self.send_sheet(site, "count", FIRST_QUANTITY, queue="true")
+            return
         role, answers = {"delivery": ("delivery", {"add": "true"}), "rival": ("rival", {})}.get(kind, ("count", {}))
         sendings = [self.send_sheet(site, role, FIRST_QUANTITY, **answers) for _ in range(2)]
         if kind in ("rival", "delivery"):
             sendings.append(self.send_sheet(site, role, SECOND_QUANTITY, **answers))
-        first, *_ = await asyncio.gather(*sendings)
+        first, *_, last = await asyncio.gather(*sendings)
+        if kind == "rival" and {first.state, last.state} <= {"counted", "undecided"}:
+            # Nobody answers the question, one crew does, or two give opposite answers at once.
+            pairs = self.generator.sample([(first, last), (last, first)], self.generator.randrange(3))
+            await asyncio.gather(*(self.send_decision("replacement", sheet, other_id=other.sheet_id) for sheet, other in pairs))
+        if kind == "withdrawal" and first.state == "counted":
+            await asyncio.gather(*(self.send_decision("withdrawal", first) for _ in range(2)))
         if kind == "correction" and first.state == "counted":
             await asyncio.gather(*(self.send_sheet(site, "correction", SECOND_QUANTITY, replaces=first.sheet_id) for _ in range(2)))
         await self.send_sheet(site, role, FIRST_QUANTITY, **answers)
@@ -81,8 +102,10 @@ class Crews:
             return False
         totals = {total["site"]: int(Decimal(total["quantity"])) for total in document["sites"]}
         open_sites = sorted({site for sheet in document["sheets"] if sheet["state"] == "undecided" for site in sheet.get("sites", [])})
-        self.recorder.history.append(SumCall(endpoint, start, get_time(), totals, open_sites, not document["failed_shards"], is_final))
-        return not document["failed_shards"]
+        has_all_shards = not document["failed_shards"]
+        has_warning = "unreachable_devices" in document or any(sheet["state"] == "queued" for sheet in document["sheets"])
+        self.recorder.history.append(SumCall(endpoint, start, get_time(), totals, open_sites, has_all_shards, is_final, has_warning))
+        return has_all_shards
 
     async def publish_file(self, name: str = "") -> SharedAccess:
         content = guest.create_job(self.generator, guest.Mode.PARAMETERS, self.generator.choice([100, 40000])).input

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import guest
 from .history import Fault, get_time
-from .mesh import Mesh, Node, pause_processes
+from .mesh import START_TIMEOUT_S, Mesh, Node, pause_processes
 from .replies import JSONObject
 
 CHURN_SHARE_PER_SECOND = 0.1 / 60
@@ -179,7 +179,8 @@ class FaultInjector:
         async with self.suspend_churn():
             await self.mesh.wait_until_ready("before kill-holders", self.mesh.nodes, share=0.99)
             submitter = self.choose_nodes(0)[0]
-            view = json.loads((await self.recorder.send(submitter.endpoint, "GET", "/v1/peers")).body)
+            response = await self.recorder.send(submitter.endpoint, "GET", "/v1/peers", timeout_s=START_TIMEOUT_S)
+            view = json.loads(response.body)
             nodes_by_address = {node.mesh_address: node for node in self.mesh.nodes}
             nodes_by_id = {peer["device_id"]: nodes_by_address[peer["address"]] for peer in view["peers"]}
             job_id = self.recorder.create_job_id()

@@ -59,7 +59,7 @@ class Listing:
 
 @dataclass
 class SheetCall:
-    """One POST /v1/sheets with a single row. role is count, rival, delivery or correction."""
+    """One request about a sheet with a single row. role is count, rival, delivery or correction, or the decision replacement or withdrawal."""
 
     site: str
     role: str
@@ -84,6 +84,8 @@ class SumCall:
     undecided_sites: list[str]
     has_all_shards: bool
     is_final: bool
+    # The sum reports unreachable devices, or sheets in its own node's outbox.
+    has_outbox_warning: bool = True
 
 
 @dataclass

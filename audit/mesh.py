@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from .history import HealthCheck, get_time
+from .history import Fault, HealthCheck, get_time
 from .recorder import Recorder
 from .replies import JSONObject
 from .topology import Topology
@@ -22,6 +22,7 @@ MESH_PORT = 17420
 API_PORT = 17421
 START_TIMEOUT_S = 60
 START_BATCH_SIZE = 25
+STABLE_AFTER = "5s"
 
 
 @dataclass(eq=False)
@@ -35,6 +36,7 @@ class Node:
     # The next start has --moved, so the node takes its directory for current, as after the restore of a disk image.
     is_image: bool = False
     pause_count: int = 0
+    is_stable: bool = False
 
     def list_device_flags(self, topology: Topology) -> list[str]:
         """Make the devices unequal: a tenth have no worker, and another tenth a slow uplink."""
@@ -42,7 +44,8 @@ class Node:
         if self.index * SLOW_DISK_PERCENT % 100 < SLOW_DISK_PERCENT:
             link.append(SLOW_DISK)
         labels = [f"--site=camp-{self.site_index}"] if topology.has_labels else []
-        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels]
+        stability = [f"--stable-after={STABLE_AFTER}"] if self.is_stable else []
+        return [f"--emulate-link={','.join(link)}", f"--workers={int(self.index % 10 != 8)}", *labels, *stability]
 
     @property
     def endpoint(self) -> str:
@@ -90,6 +93,9 @@ class Mesh:
 
     def report_health(self, subject: str, problem: str = "") -> None:
         self.recorder.history.append(HealthCheck(get_time(), subject, problem))
+
+    def report_replaced_disks(self, nodes: list[Node]) -> None:
+        self.recorder.history.append(Fault("disk-replaced", get_time(), get_time(), [node.endpoint for node in nodes]))
 
     async def start_node(self, node: Node, peer_candidates: list[Node] | None = None) -> None:
         """Start node and wait until its API answers."""
@@ -144,6 +150,7 @@ class Mesh:
 
     async def replace_disk(self, node: Node, source: Path | None) -> None:
         """Replace the stopped node's data directory with a copy of source, or with nothing."""
+        self.report_replaced_disks([node])
         await asyncio.to_thread(shutil.rmtree, node.data_directory)
         if source:
             await asyncio.to_thread(shutil.copytree, source, node.data_directory)
@@ -164,6 +171,12 @@ class Mesh:
 
     async def get_statuses(self, nodes: list[Node]) -> list[JSONObject]:
         return await asyncio.gather(*(self.recorder.get_status(node.endpoint) for node in nodes))
+
+    async def summarize_placement(self) -> str:
+        statuses = await self.get_statuses(self.nodes)
+        counts = [(node.is_stable, status.get("held_shards", 0)) for node, status in zip(self.nodes, statuses)]
+        stable_counts = [count for is_stable, count in counts if is_stable]
+        return f"{len(stable_counts)} stable nodes hold {sum(stable_counts)} of {sum(count for _, count in counts)} replicas"
 
     async def check_no_fork(self) -> None:
         for node, status in zip(self.nodes, await self.get_statuses(self.nodes)):
@@ -192,6 +205,7 @@ class Mesh:
         founder = self.nodes[0]
         command = [str(self.binary), "init", f"--data-dir={founder.data_directory}"]
         (self.directory / "invite").write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
+        shutil.copy(founder.data_directory / "admin-key", self.directory)
         await self.start_nodes([founder], [founder])
         await self.start_nodes(self.founders[1:], self.founders)
         await self.wait_until_ready("the founders' start", self.founders)

@@ -5,11 +5,11 @@ import signal
 import sys
 from collections.abc import Awaitable, Callable
 
+from .device_faults import DeviceFaultInjector
 from .history import get_time
-from .site_faults import SiteFaultInjector
 
 CHURN_ONLY_DURATION_S = 12
-Injection = Callable[[SiteFaultInjector], Awaitable[None]]
+Injection = Callable[[DeviceFaultInjector], Awaitable[None]]
 # These come last, because every earlier report of a fork is then a violation.
 FORK_INJECTIONS: dict[str, Injection] = {
     "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
@@ -43,6 +43,12 @@ OTHER_INJECTIONS: dict[str, Injection] = {
     "send-only": lambda injector: injector.split_mesh(injector.partition_duration_s, "send-only-partition"),
     "fading-narrow": lambda injector: injector.fade_links(0.45),
     "site-loss": lambda injector: injector.destroy_site(),
+    "sleep": lambda injector: injector.suspend_nodes(),
+    "new-addresses": lambda injector: injector.rotate_addresses(),
+    "power-cuts": lambda injector: injector.repeat_power_cuts(),
+    "revoke": lambda injector: injector.revoke_nodes(),
+    "bridge": lambda injector: injector.split_with_bridge(),
+    "stable-outage": lambda injector: injector.stop_largest_holders(),
     "flap": lambda injector: injector.flap_partitions(),
     "kill-majority": lambda injector: injector.restart_together(0.6, signal.SIGKILL),
     "shutdown-all": lambda injector: injector.restart_together(1, signal.SIGTERM),
@@ -52,7 +58,7 @@ OTHER_INJECTIONS: dict[str, Injection] = {
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: SiteFaultInjector, names: list[str], duration_s: float) -> None:
+async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
     injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
     start = get_time()

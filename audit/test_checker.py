@@ -33,6 +33,10 @@ CORRECTION = replace(SHEET, role="correction", quantity=10, start=12, end=13)
 DELIVERY, RIVAL = replace(SHEET, role="delivery"), replace(SHEET, role="rival")
 SUM = SumCall("b", 200, 201, {"Camp": 1}, [], True, True)
 EMPTY_SUM = replace(SUM, totals={})
+QUEUED = replace(SHEET, state="queued")
+WITHDRAWAL = replace(SHEET, role="withdrawal", start=12, end=13, state="withdrawn")
+RIVALS: list[Entry] = [RIVAL, replace(RIVAL, quantity=10, state="undecided")]
+REPLACEMENT = replace(CORRECTION, role="replacement")
 FIRST_VERSION = SharedAccess("publish", "roads", "a", 1, 2, 200, "first", 1)
 SECOND_VERSION = SharedAccess("publish", "roads", "a", 3, 4, 200, "second", 2)
 JOB_ON_NAME = SharedAccess("job", "roads", "b", 5, 6, 200, "first")
@@ -41,7 +45,11 @@ VALID_HISTORIES: dict[str, list[Entry]] = {
     "repeated sheet": [SHEET, SHEET, SUM, replace(EMPTY_SUM, start=10.5), replace(EMPTY_SUM, has_all_shards=False)],
     "unanswered correction": [SHEET, replace(CORRECTION, state=""), SUM, replace(SUM, totals={"Camp": 10})],
     "interrupted correction": [SHEET, replace(CORRECTION, state=""), replace(SUM, undecided_sites=["Camp"])],
-    "deliveries": [DELIVERY, replace(DELIVERY, quantity=10, state="queued"), SUM, replace(SUM, totals={"Camp": 11})],
+    "deliveries": [DELIVERY, replace(DELIVERY, quantity=10, state="queued"), replace(SUM, start=20), replace(SUM, totals={"Camp": 11})],
+    "outbox on an erased disk": [QUEUED, Fault("disk-replaced", 30, 30, ["a"]), EMPTY_SUM],
+    "outbox behind a cut": [QUEUED, Fault("partition", 12, 150, ["a"]), EMPTY_SUM],
+    "withdrawal": [SHEET, WITHDRAWAL, replace(SUM, start=12.5), EMPTY_SUM],
+    "opposite replacements": [*RIVALS, REPLACEMENT, replace(REPLACEMENT, quantity=1, state=""), SUM, replace(SUM, totals={"Camp": 10})],
     "question about rivals": [RIVAL, replace(RIVAL, quantity=10), replace(EMPTY_SUM, undecided_sites=["Camp"])],
     "job during a publication": [FIRST_VERSION, SECOND_VERSION, replace(JOB_ON_NAME, start=3.5)],
     "stale answers to concurrent reads": [*COMMITTED_JOB, NOT_FOUND, replace(PENDING, start=12.5, end=20)],
@@ -133,6 +141,14 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("sum totals", [DELIVERY, replace(DELIVERY, quantity=10), SUM]),
     ("sum totals", [SHEET, replace(SUM, has_all_shards=False)]),
     ("sum totals", [SUM]),
+    ("sum totals", [QUEUED, EMPTY_SUM]),
+    ("sum totals", [QUEUED, Fault("disk-replaced", 100, 100, ["a"]), EMPTY_SUM]),
+    ("sum totals", [SHEET, WITHDRAWAL, SUM]),
+    ("sum totals", [*RIVALS, REPLACEMENT, SUM]),
+    ("sum totals", [*RIVALS, REPLACEMENT, replace(REPLACEMENT, quantity=1), EMPTY_SUM]),
+    ("sum questions", [*RIVALS, REPLACEMENT, replace(EMPTY_SUM, undecided_sites=["Camp"])]),
+    ("sum unreachable", [SHEET, replace(SUM, has_outbox_warning=False), Fault("partition", 100, 300, ["c"])]),
+    ("sum unreachable", [QUEUED, replace(EMPTY_SUM, start=40, has_outbox_warning=False)]),
     ("sum questions", [SHEET, replace(SUM, undecided_sites=["Camp"])]),
     ("crew minority", [SHEET, SUM, Fault("partition", 9, 30, ["a"])]),
     ("crew minority", [FIRST_VERSION, Fault("partition", 0, 30, ["a"])]),
