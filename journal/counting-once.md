@@ -138,13 +138,16 @@ Four sequences still gave a wrong sum with exit code 0. The options that are not
 
 After a partition healed, a loop of sums still got the old total with exit code 0 for half a second, between the view change and the outbox's next attempt. A sum now waits out that time.
 
+That wait assumed a fast outbox. In an audit of 100 nodes with too little CPU time, a sum had all shards and no unreachable device, yet lacked sheets of 45 sites that members had queued over 60 s earlier. Heartbeats now name a member with unsent sheets, in an extension that costs no byte otherwise, and the sum counts it as unreachable. Rejected on paper: a flag in the member's entry needs a view for each change; a flag in the listing's replies omits devices without shards; and a test for congestion misses long outboxes and full disks.
+
 A sender would need quadratic time to read all of a site's deliveries, so it stops doing so at the twelfth and leaves the question to the sum.
 
 ## Known gaps
 
 - A delivery that is renamed, changed in most totals and sent as a new one counts twice. So does a site under spellings that are two edits apart, unless there is a list.
 - If a site's first stock count and first delivery are indexed within one round trip, both senders may see `counted`. The sum asks the question.
-- A sum takes a device for reachable until its eviction. After a return, it can fall between two sheets of an outbox that takes over two seconds to send.
+- A sum takes a device for reachable until its eviction, and misses a sheet that was queued in the last two seconds.
+- Heartbeats name one queueing device, that with the greatest ID. If that one is accepted, or is the sum's own with another day's sheets, it hides the others.
 - A sum compares each pair of a site's deliveries.
 - On a day that began under an earlier release, each node lists the day once before its first sheet. A request about a job with its own ID takes a listing too.
 - Every sum transfers the outputs of the previous day, and of all `tally` jobs whose IDs name no day.

@@ -280,6 +280,33 @@ func TestExportHasSumsAndStates(t *testing.T) {
 	checkExport(0, "--prefix", id)
 }
 
+func TestSumIsIncompleteUntilALongOutboxIsSent(t *testing.T) {
+	t.Parallel()
+	const sheetCount = 10
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, Link: "delay=25ms", NodeEnvironment: makeNoonEnvironment()})
+	headquarters, crew := users[0], users[2]
+	headquarters.sendFile(0, "stock.csv", formatSheet("Riverside", 1), "submit", "tally")
+	isolateNode(t, cluster, cluster.ListNodes()[2])
+	crewClient, err := client.Open(crew.dataDirectory)
+	requireNoError(t, err)
+	defer crewClient.Close()
+	for index := range sheetCount {
+		// Sheets with one name are sent one at a time.
+		submission := client.SheetSubmission{SheetOptions: client.SheetOptions{Name: "stock.csv"}, Content: []byte(formatSheet(fmt.Sprint("Camp ", index), 1))}
+		_, err = crewClient.EnqueueSheet(t.Context(), submission)
+		requireNoError(t, err)
+	}
+	waitUntil(t, "the isolated device has left the view", func() bool { return headquarters.getStatus().MemberCount == 2 })
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "the sum is complete", func() bool {
+		result := headquarters.runProgram(executable, "sum", "--data-dir", headquarters.dataDirectory)
+		if result.exitCode == 0 && !strings.Contains(result.stdout, fmt.Sprint("Camp ", sheetCount-1)) {
+			t.Fatalf("a complete sum lacks the last of %d queued sheets:\n%s", sheetCount, result.stdout)
+		}
+		return result.exitCode == 0
+	})
+}
+
 func TestSumWaitsForTheOutboxOfACutOffSender(t *testing.T) {
 	t.Parallel()
 	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})

@@ -132,7 +132,7 @@ func checkDevices(sum *client.Sum) error {
 	for _, sender := range sum.UnreachableSenders {
 		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+" has sent sheets for "+cmp.Or(sheet.JoinSites(sender.Sites), "that day")))
 	}
-	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable, and may hold sheets or corrections%s\n"+
+	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable or still sending, and may hold sheets or corrections%s\n"+
 		"  If they have nothing more to send: ceres sites accept --day %s", sum.UnreachableDevices, &text, sum.Day)
 }
 

@@ -63,6 +63,8 @@ type counters struct {
 type Status struct {
 	model.Status
 	DeviceName string
+	// QueueingDevice is one of the members whose outboxes have unsent sheets, or zero.
+	QueueingDevice model.DeviceID
 	Counters
 	Address         string // advertised HOST:PORT
 	Workers         int
@@ -91,7 +93,7 @@ type Status struct {
 func (n *Node) GetStatus() Status {
 	d := n.driver.Load()
 	status, err := call(context.Background(), d, func(done func(Status)) {
-		status := Status{Status: d.core.GetStatus(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		status := Status{Status: d.core.GetStatus(), QueueingDevice: d.core.GetQueueingDevice(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
 		status.Paths, status.LookupFailures = d.paths.monitor.GetReport(), d.listLookupFailures()
 		if !status.IsMember {
 			status.JoinError = d.explainJoinFailure()
@@ -156,6 +158,13 @@ func (n *Node) GetView() View {
 		return View{}
 	}
 	return View{Epoch: view.Epoch, GroupSize: view.GroupSize, Members: view.Members, Policy: view.Policy, Turnover: *d.turnover.Load()}
+}
+
+// SetHasQueuedSheets tells all members whether this device's outbox has unsent sheets.
+func (n *Node) SetHasQueuedSheets(hasQueuedSheets bool) {
+	n.hasQueuedSheets.Store(hasQueuedSheets)
+	d := n.driver.Load()
+	d.loop.post(func() { d.core.SetHasQueuedSheets(n.hasQueuedSheets.Load()) })
 }
 
 // SetAcceptingJobs sets whether this device runs jobs, also after a restart.

@@ -24,11 +24,13 @@ var errMeshUnavailable = errors.New("mesh is unavailable")
 
 // Run submits queued entries until ctx ends. It sets no timer while the outbox is empty.
 func (o *Outbox) Run(ctx context.Context) {
+	o.reportQueuedSheets()
 	for includesUnsettled := true; ; {
 		if o.device.GetStatus().HasMajority {
 			o.flushEntries(ctx)
 			o.flushSheets(ctx, includesUnsettled)
 		}
+		o.reportQueuedSheets()
 		var retry <-chan time.Time
 		queuedCount, rejectedCount := o.CountEntries()
 		includesUnsettled = queuedCount == 0
@@ -46,6 +48,19 @@ func (o *Outbox) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// reportQueuedSheets keeps the sums of other devices incomplete while a sheet waits here.
+func (o *Outbox) reportQueuedSheets() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, entry := range o.entries {
+		if entry.Sheet != nil && entry.Rejection == "" {
+			o.device.SetHasQueuedSheets(true)
+			return
+		}
+	}
+	o.device.SetHasQueuedSheets(false)
 }
 
 func (o *Outbox) listQueuedEntries() []*Entry {

@@ -39,7 +39,10 @@ var (
 )
 
 // Device is the part of [node.Node] that an outbox uses.
-type Device = shared.Device
+type Device interface {
+	shared.Device
+	SetHasQueuedSheets(hasQueuedSheets bool)
+}
 
 // Entry is a job that is not known to be saved.
 type Entry struct {
@@ -217,6 +220,9 @@ func (o *Outbox) storeEntry(entry *Entry, module, input []byte) (Entry, error) {
 	}
 	snapshot := *entry
 	o.insertEntry(entry)
+	if entry.Sheet != nil {
+		o.reportQueuedSheets()
+	}
 	o.TriggerFlush()
 	return snapshot, nil
 }

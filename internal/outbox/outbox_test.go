@@ -41,6 +41,8 @@ func newFakeDevice() *fakeDevice {
 	return &fakeDevice{module: testModule, causes: map[string]model.Cause{}, savedInputs: map[string]string{}, onSubmit: func() {}}
 }
 
+func (*fakeDevice) SetHasQueuedSheets(bool) {}
+
 func (*fakeDevice) GetStatus() node.Status {
 	return node.Status{Status: model.Status{HasMajority: true}, HasDiskSpace: true}
 }

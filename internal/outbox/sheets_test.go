@@ -16,6 +16,8 @@ import (
 
 type meshDevice struct{ *sheettest.Mesh }
 
+func (meshDevice) SetHasQueuedSheets(bool) {}
+
 func (meshDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
 	return nil, node.ErrUnknownProgram
 }

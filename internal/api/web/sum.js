@@ -44,7 +44,7 @@ function createSiteNotice(text, severity, label, decision) {
 function createSiteNotices({ day, unreachable_devices: unreachableCount, unreachable_senders: senders = [], site_reports: reports = [], site_decisions: decisions = [] }) {
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   const unreachable = [
-    `Unreachable devices, which may hold sheets or corrections: ${unreachableCount}.`,
+    `Devices that are unreachable or still sending, and may hold sheets or corrections: ${unreachableCount}.`,
     ...senders.map(({ device, device_name: name, sites = ["this day"] }) => `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`),
   ];
   return [

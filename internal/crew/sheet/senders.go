@@ -8,12 +8,32 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// outboxFlushDelay covers the outbox's retry interval of one second, and its first request.
-const outboxFlushDelay = 2 * time.Second
+const (
+	// outboxFlushDelay covers the outbox's retry interval of one second and its first request, and two heartbeats.
+	outboxFlushDelay = 2 * time.Second
+	// maxOutboxWait covers the two heartbeats in which a device with an empty outbox is still named as queueing.
+	maxOutboxWait      = 3 * time.Second
+	outboxPollInterval = 100 * time.Millisecond
+)
+
+// waitForOutboxes returns another member that still has unsent sheets after maxOutboxWait, or the zero ID.
+func (s *Service) waitForOutboxes() model.DeviceID {
+	for deadline := time.Now().Add(maxOutboxWait); ; time.Sleep(outboxPollInterval) {
+		status := s.device.GetStatus()
+		if status.QueueingDevice == (model.DeviceID{}) || status.QueueingDevice == status.Device {
+			return model.DeviceID{}
+		}
+		if time.Now().After(deadline) {
+			return status.QueueingDevice
+		}
+	}
+}
 
 // readConditions returns once the devices that have just returned have had time to send their queued sheets.
+// A member that still has some counts as unreachable.
 func (s *Service) readConditions() Conditions {
 	status, view := s.device.GetStatus(), s.device.GetView()
 	conditions := Conditions{
@@ -23,6 +43,10 @@ func (s *Service) readConditions() Conditions {
 		conditions.Reachable[FormatDevice(member.Device)] = !member.IsAbsent()
 	}
 	time.Sleep(time.Until(view.LastReturnTime.Add(outboxFlushDelay)))
+	if device := s.waitForOutboxes(); device != (model.DeviceID{}) && conditions.Reachable[FormatDevice(device)] {
+		conditions.Reachable[FormatDevice(device)] = false
+		conditions.UnreachableCount++
+	}
 	return conditions
 }
 

@@ -49,6 +49,10 @@ type Env struct {
 	SyncTime time.Duration
 	// Congestion is the latest signal of the leader. Only package congestion writes it.
 	Congestion wire.CongestionSignal
+	// HasQueuedSheets means that this device's outbox has unsent sheets.
+	HasQueuedSheets bool
+	// QueueingDevice is a member with HasQueuedSheets as of the latest heartbeats, or zero. Only package tree writes it.
+	QueueingDevice model.DeviceID
 
 	timers     timerQueue
 	timerCount uint64

@@ -37,7 +37,7 @@ func (t *Tree) HandleRequest(from *model.Peer, request *wire.RoundRequest) {
 	subtree, bit := t.locateMember(t.env.SelfIndex)
 	forward := request.Forward & t.getSubtreeMask(subtree) &^ bit
 	if forward == 0 {
-		votes, findings := t.respond(request, bit)
+		votes, findings := t.answerRequest(request, bit)
 		t.env.Send(from, &wire.RoundReply{ID: request.ID, Subtree: uint32(subtree), Votes: votes, Findings: findings})
 		return
 	}
@@ -58,7 +58,7 @@ func (t *Tree) HandleRequest(from *model.Peer, request *wire.RoundRequest) {
 		reply:   wire.RoundReply{ID: request.ID, Subtree: uint32(subtree)},
 	}
 	t.relays = append(t.relays, r)
-	r.addReply(t.respond(request, bit))
+	r.addReply(t.answerRequest(request, bit))
 }
 
 // omitAcceptedChange returns the call to forward. An announcement then names only its ballot, which nearly every member has

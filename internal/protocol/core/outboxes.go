@@ -1,0 +1,9 @@
+package core
+
+import "cepheid.example/ceres/internal/protocol/model"
+
+// SetHasQueuedSheets sets whether this device's outbox has unsent sheets. All members know that two heartbeats later.
+func (c *Core) SetHasQueuedSheets(hasQueuedSheets bool) { c.env.HasQueuedSheets = hasQueuedSheets }
+
+// GetQueueingDevice returns one of the members whose outboxes have unsent sheets, or the zero ID.
+func (c *Core) GetQueueingDevice() model.DeviceID { return c.env.QueueingDevice }
