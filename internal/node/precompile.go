@@ -71,5 +71,11 @@ func (d *driver) compileModule(module []byte) error {
 	if err != nil {
 		return err
 	}
-	return d.sandbox.Prepare(d.context, program, path)
+	err = d.sandbox.Prepare(d.context, program, path)
+	if err != nil {
+		return err
+	}
+	d.validPrograms.add(program.Digest)
+	d.loop.post(func() { d.core.RecordCompiledProgram(program) })
+	return nil
 }

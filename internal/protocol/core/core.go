@@ -138,6 +138,11 @@ func (c *Core) AddProgram(program model.BlobRef, onCompiledElsewhere func()) {
 	c.scheduler.AddProgram(program, onCompiledElsewhere)
 }
 
+// RecordCompiledProgram notes that this device has compiled program before any job needed it.
+func (c *Core) RecordCompiledProgram(program model.BlobRef) {
+	c.scheduler.RecordCompiledProgram(program)
+}
+
 // Read looks up a job and calls done exactly once. A pending job is answered after wait at the latest.
 func (c *Core) Read(id string, wait time.Duration, done func(model.Answer)) (cancel func()) {
 	return c.scheduler.Read(id, wait, done)

@@ -103,6 +103,11 @@ func (s *Scheduler) AddProgram(program model.BlobRef, onCompiledElsewhere func()
 	s.searchCompiledProgram(c)
 }
 
+// RecordCompiledProgram notes that this device has compiled program before any job needed it.
+func (s *Scheduler) RecordCompiledProgram(program model.BlobRef) {
+	s.executor.compiledPrograms.add(program)
+}
+
 func (s *Scheduler) findCompilation(program model.BlobRef) *compilation {
 	if index := slices.IndexFunc(s.compilations, func(c *compilation) bool { return c.program == program }); index >= 0 {
 		return s.compilations[index]
