@@ -33,6 +33,7 @@
 //	workers.go, speed.go, programs.go         other workers' load, speed and compiled programs
 //	deadline.go, share.go, concurrency.go     the limits of admission
 //	upload.go                                 the uplink, for large inputs and outputs
+//	backhaul.go                               the backhauls, for large inputs
 //
 // # States
 //

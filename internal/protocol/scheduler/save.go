@@ -50,7 +50,7 @@ func (s *saveState) cancelDeferral() {
 }
 
 // scheduleSave writes Saved at once if that is expected to be confirmed before the outcome, and
-// otherwise after a delay. A worker that still fetches a large input forwards it as it arrives.
+// otherwise after a delay. A worker that still fetches a large input forwards it as it arrives, unless backhauls would carry it.
 func (t *task) scheduleSave() {
 	size, delay := t.scheduler.getUploadSize(t.job), t.env.Tuning.SaveDelay
 	saveTime := delay
@@ -58,8 +58,10 @@ func (t *task) scheduleSave() {
 		uploadTime := min(t.scheduler.uploads.estimateTime(int64(size)), time.Duration(size)*machine.ByteTransferTime)
 		saveTime, delay = saveTime+uploadTime, delay+uploadTime/saveDelayDivisor
 	}
+	backhaulDelay := t.computeBackhaulDelay()
+	saveTime, delay = max(saveTime, backhaulDelay), max(delay, backhaulDelay)
 	switch {
-	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && t.isFetching():
+	case t.scheduler.executor.estimateWaitOf(t)+t.slot.expectedTime > saveTime, size > 0 && backhaulDelay == 0 && t.isFetching():
 		t.saveOrPostpone()
 	case !t.saving.isConfirmed && !t.saving.isPending() && !t.saving.timer.IsRunning():
 		t.env.StartTimer(&t.saving.timer, delay, t.saveOrPostpone)

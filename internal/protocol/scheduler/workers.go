@@ -123,10 +123,14 @@ func (w *workerTable) drawUnknownWorker(isFastOnly bool) *model.Member {
 	if isFastOnly {
 		members = w.getSpeedIndex().fastWorkers
 	}
+	return w.drawUnknownWorkerFrom(members, isFastOnly)
+}
+
+func (w *workerTable) drawUnknownWorkerFrom(members []*model.Member, isFastOnly bool) *model.Member {
 	first := w.env.Random.IntN(max(1, len(members)))
 	for offset := range members {
 		member := members[(first+offset)%len(members)]
-		if isWorker(member) && member.Device != w.env.Self.Device && w.findCandidate(member.Device) == nil {
+		if isWorker(member) && (!isFastOnly || !isSlow(member)) && member.Device != w.env.Self.Device && w.findCandidate(member.Device) == nil {
 			return member
 		}
 	}
@@ -163,6 +167,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	isFastOnly := w.requiresFastRemote(job)
 	w.probeWorkers(isFastOnly)
 	now, witness := w.env.Now(), w.executor.failures.getFailure(job).witness
+	site := w.findPreferredSite(job)
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
 		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) {
@@ -170,6 +175,9 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size+job.Spec.Parameters.ComputeSharedSize())*machine.ByteTransferTime
 		cost += c.estimateProgramWait(job.Spec.Program, now) + w.estimateSpeedPenalty(c.member, job)
+		if site != nil && c.member.GetSiteID() != site.ID {
+			cost += (backhaulCostFactor - 1) * time.Duration(job.Spec.Input.Size) * machine.ByteTransferTime
+		}
 		if witness != nil && witness.Device == c.member.Device {
 			cost += witnessPenalty
 		}
@@ -184,7 +192,13 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 		consider(c)
 	}
 	if unknownCost := w.env.RoundTrip.GetTimeout() + unknownWorkerPenalty; best == nil || bestCost > unknownCost {
-		member := w.drawUnknownWorker(isFastOnly)
+		var member *model.Member
+		if site != nil {
+			member = w.drawUnknownWorkerFrom(site.Members, isFastOnly)
+		}
+		if member == nil {
+			member = w.drawUnknownWorker(isFastOnly)
+		}
 		if member != nil {
 			consider(&candidate{member: member, roundTrip: unknownCost})
 		}

@@ -97,6 +97,9 @@ func (p *process) drawRun(spec model.Spec) run {
 	if p.random.drawChance(e.longRunProbability) {
 		referenceTime = p.random.drawDuration(0, model.MaxCPUTime)
 	}
+	if spec.Program == photoProgram {
+		referenceTime = p.random.drawDuration(minPhotoRunTime, maxPhotoRunTime)
+	}
 	if kind == kindEndlessLoop {
 		referenceTime = model.MaxCPUTime
 	}
