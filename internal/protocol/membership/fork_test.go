@@ -73,3 +73,31 @@ func TestV7MessageOfAnotherBranchIsRefused(t *testing.T) {
 	}
 	machinetest.TakeLast[*wire.HistoryNotice](t, s.Device)
 }
+
+func TestV7MemberWithoutQuorumFollowsSeveralBranchesAtOnce(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	s.Env.IsMember = true
+	view, reply := s.Env.View, &wire.ViewDecisions{From: machinetest.Epoch}
+	for range 3 {
+		change := &model.ViewChange{StartsBranch: true}
+		reply.Decisions = append(reply.Decisions, &model.Decision{ParentHash: view.GetShortHash(), Change: change})
+		view = view.ApplyChange(change)
+	}
+	for _, message := range []wire.Message{&wire.ViewHint{}, reply} {
+		s.Deliver(s.GetPeer(1), wire.Envelope{Epoch: view.Epoch, BranchHash: view.GetBranchHash(), Message: message})
+	}
+	if s.Env.View.Epoch != view.Epoch {
+		t.Errorf("view %d is installed; expected %d", s.Env.View.Epoch, view.Epoch)
+	}
+}
+
+func TestRecoveryOutlastsTheRemovalOfItsProposer(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	s.membership.Amend(Amendment{TrustsRestarted: true}, func(err error) { t.Errorf("the recovery has ended with %v before any view has it", err) })
+	prepare := s.grantRound(s.awaitRound(), wire.Findings{}, 1, 2)
+	accepted := wire.ViewVote{Accepted: makeBallot(1), Change: &model.ViewChange{Removed: []model.DeviceID{s.Env.Self.Device}}}
+	s.grantRound(s.grantRound(prepare, wire.Findings{Vote: accepted}, 1, 2), wire.Findings{}, 1, 2)
+	if s.Env.SelfIndex >= 0 {
+		t.Fatal("the accepted change has not removed the proposer")
+	}
+}
