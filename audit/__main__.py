@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import math
 import random
 import resource
 import signal
@@ -66,7 +67,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(generate_load(crews, options.rate))
         injector = DeviceFaultInjector(mesh, options.seed, options.partition_duration)
-        await run_faults(injector, options.faults, options.duration)
+        await run_faults(injector, options.faults, options.duration, options.max_duration)
         load.cancel()
         counts = await recorder.count_sent_messages()
         print(f"the running nodes sent { {name: counts[name] for name in COUNTED_MESSAGES} }", file=sys.stderr)
@@ -108,6 +109,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--backhaul", type=float, default=0, metavar="MBIT", help="each site's shared Mbit/s to the others; needs unshare --net")
     local.add_argument("--stable-share", type=float, default=0, help="the share of the nodes that become stable after 5 to 10 s (default 0)")
     local.add_argument("--faults", nargs="+", default=list(DEFAULT_FAULTS), choices=DEFAULT_FAULTS + OTHER_FAULTS)
+    local.add_argument("--max-duration", type=float, default=math.inf, help="seconds after which no further fault starts")
     local.add_argument("--partition-duration", type=float, default=14, help="seconds (default 14)")
     local.add_argument("--data-root", type=Path, default=Path("/dev/shm"), help="parent of the temporary data directories")
     record = commands.add_parser("record", parents=[load], help="load and record an existing mesh")

@@ -334,6 +334,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "sender": Checker.check_senders,
     "shared files": Checker.check_shared_files,
     "sum totals": lambda checker: checker.crews.check_sums(),
+    "sum outbox": lambda checker: checker.crews.check_outboxes(),
     "sum questions": lambda checker: checker.crews.check_questions(),
     "sum unreachable": lambda checker: checker.crews.check_unreachable_devices(),
     "crew minority": lambda checker: checker.crews.check_minority(),

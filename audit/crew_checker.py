@@ -49,8 +49,6 @@ class CrewChecker:
     def get_effect_time(self, call: SheetCall) -> float:
         """Return from when the answer holds for the whole mesh, or infinity if it promises nothing."""
         fork = self.find_fork(call)
-        if call.state == "queued":
-            return self.get_delivery_deadline(call)
         # Both sides of a fork may have appended to a sheet's decisions, and then the larger side's entry counts.
         if call.state not in ("counted", "withdrawn") or (fork and (call.role == "replacement" or call.state == "withdrawn")):
             return math.inf
@@ -58,8 +56,6 @@ class CrewChecker:
 
     def get_delivery_deadline(self, call: SheetCall) -> float:
         """Return the end of the first 60 s in which the outbox could reach a majority, or infinity if its disk was replaced sooner."""
-        if call.role not in ("count", "delivery"):
-            return math.inf
         start = call.end
         for fault in self.faults:
             if (fault.kind == "outage" or call.endpoint in fault.endpoints) and fault.start < start + OUTBOX_DEADLINE_S:
@@ -84,6 +80,17 @@ class CrewChecker:
                     yield None if actual in allowed else f"the sum at {total.endpoint}, {total.start:.3f} has {actual} for {site}; expected one of {allowed}"
         if self.calls_by_site:
             yield None if any(total.is_final and total.has_all_shards for total in self.sums) else "no final sum has all shards"
+
+    def check_outboxes(self) -> Cases:
+        for site, calls in self.calls_by_site.items():
+            for call in calls:
+                if call.state != "queued" or call.role not in ("count", "delivery") or any(other.role == "withdrawal" for other in calls):
+                    continue
+                deadline = self.get_delivery_deadline(call)
+                for total in self.sums:
+                    if deadline < total.start and total.has_all_shards and not self.find_fork(total) and site not in total.undecided_sites:
+                        has_sheet = total.totals.get(site, 0) in list_allowed_totals(calls, total, [call])
+                        yield None if has_sheet else f"the sum at {total.endpoint}, {total.start:.3f} lacks {call}"
 
     def check_questions(self) -> Cases:
         """Only rivals with no answer or opposite ones may leave a question, or a correction that failed and was not repeated to its end."""

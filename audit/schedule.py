@@ -58,7 +58,7 @@ OTHER_INJECTIONS: dict[str, Injection] = {
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s: float) -> None:
+async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s: float, max_duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
     injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
     start = get_time()
@@ -68,6 +68,9 @@ async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s
     schedule = sorted(injector.generator.sample(names, len(names)), key=lambda name: name in FORK_INJECTIONS)
     index = 0
     while index < len(schedule) or get_time() < start + duration_s:
+        if get_time() > start + max_duration_s:
+            print(f"skipped after {max_duration_s:.0f} s: {schedule[index:]}", file=sys.stderr)
+            break
         name = schedule[index % len(schedule)]
         print(f"{get_time() - start:6.1f} s  {name}, at {get_time():.3f}", file=sys.stderr)
         await injections[name](injector)
