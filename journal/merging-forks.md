@@ -74,6 +74,19 @@ That verification outlasted 60 s in 2 of 7,271 seeds that all had a fork episode
 
 A wrong guess: I let only a verified record end a dispute. A former holder's copy is never verified, so it listed no conflict, in 10 of the first 545 random seeds.
 
+## Records that cannot commit
+
+A dispute ended only with a commit. The audit damages outputs that were never acknowledged, and such a `Done` has no input, so its job never commits. A fork disputes every uncommitted record of the loser, which then reported `merging` for good, with the advice not to send the job again.
+
+| Option | Verdict |
+| --- | --- |
+| Delete an unflagged record without its payload | A `Saved` loses its flag with its history, and a flag may never have reached the disk. |
+| Move it to `superseded/` | No other outcome exists, and the blob may return with another device. |
+| End `merging` after a timeout | A device with a complete record of a blocked shard must still stay. |
+| Keep the dispute, and leave it out of `merging` once the register has the record | Chosen. Only the status changes. |
+
+The device reports `payload_lost` instead, unless the record is a `Done` that it never held as saved or committed. A complete record still counts as `merging` for as long as the winner holds a higher one of another spec whose payload is lost.
+
 ## Shards that only the loser held
 
 I first left those to the severe step. With real processes, a camp of 10 then lost to a convoy of 20, and 4 of the camp's 50 jobs stayed in blocked shards. Although the convoy had no client, it could outrank the camp: taking over jobs that were under way at its switch-off confirms writes too.

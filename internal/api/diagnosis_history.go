@@ -23,6 +23,12 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 			Cause:  "this device holds jobs from a fork or from before `ceres recover` that the mesh has not committed again yet; they may read as not found until then",
 			Remedy: "keep this device running and in range, and do not send those jobs again",
 		})
+	} else if status.HasLostPayload {
+		problems = append(problems, client.Problem{
+			Code: "payload_lost", Severity: client.SeverityWarning,
+			Cause:  "this device holds jobs from a fork or from before `ceres recover` whose program, input or output it has lost, so it cannot commit them again",
+			Remedy: "if this lasts after all devices have merged, submit the jobs that read as payload_lost or not found again",
+		})
 	}
 	if superseded := status.Superseded; superseded.Count > 0 {
 		problems = append(problems, client.Problem{

@@ -64,6 +64,8 @@ type Status struct {
 	HasDisputes bool // records from before a recovery or from a lost fork have not committed again yet (C7)
 	IsCopy      bool // the data directory was restored or copied, and no view has admitted it since
 	IsAbandoned bool // a recovery gave up this device
+	// HasLostPayload means that a disputed record, which may have been confirmed, lacks the blobs to commit again. HasDisputes excludes it.
+	HasLostPayload bool
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
 	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int

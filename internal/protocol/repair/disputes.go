@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
@@ -41,10 +42,24 @@ func (r *Repair) scheduleDisputeCheck() {
 	r.env.AdvanceTimer(&r.disputeTimer, disputeCheckInterval, r.checkDisputes)
 }
 
+// isPayloadLost reports whether this device has passed a disputed record to its register, and can neither supply nor compute the output.
+// The record stays disputed, so that a later outcome is compared with it, but waiting for this device ends nothing.
+func (r *Repair) isPayloadLost(key model.JobKey, record *model.Record) bool {
+	lacksFile := func(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
+	return slices.ContainsFunc(record.ListRequiredBlobs(), lacksFile) && (!record.IsDone() || record.HasBlobOutput() && lacksFile(record.Outcome.OutputRef)) &&
+		!r.ledger.HasCommitted(key) && !r.records.NeedsRecord(key, makeUncommitted(record))
+}
+
 func (r *Repair) fillDisputeStatus(status *model.Status) {
-	r.ledger.ScanDisputed(model.JobKey{}, func(model.JobKey, *model.Record) bool {
-		status.HasDisputes = true
-		return false
+	r.ledger.ScanDisputed(model.JobKey{}, func(key model.JobKey, record *model.Record) bool {
+		switch {
+		case !r.isPayloadLost(key, record):
+			status.HasDisputes = true
+		// A Saved loses its flag with its history, so any may have been confirmed.
+		case record.IsCommitted || record.HasInput():
+			status.HasLostPayload = true
+		}
+		return !status.HasDisputes
 	})
 	if status.HasDisputes && r.env.Now() < max(r.admittedAt, r.disputeEndedAt)+disputeStallTimeout {
 		status.IsReady = false

@@ -220,3 +220,30 @@ func TestSevereRecoveryDoesNotTrustALaterCopy(t *testing.T) {
 		m.abandonDevices(devices[2:])
 	}
 }
+
+func TestDisputeWithALostOutputIsKeptButNotAwaited(t *testing.T) {
+	for _, wasCommitted := range []bool{false, true} {
+		m, id := newTestMesh(t, 1, 1, nil), ledgertest.ListJobIDs(0, 1)[0]
+		d, key, record := m.devices[0], model.HashJobID(id), ledgertest.MakeCommitted(id, 0, model.MaxInlineSize+1)
+		d.blobs = record.ListBlobs()
+		d.storeRecord(record)
+		record.IsCommitted = wasCommitted
+		d.ledger.DisputeCommitted(key, record)
+		d.scheduleDisputeCheck()
+		m.runFor(time.Minute)
+		if status := d.getStatus(); !status.HasDisputes || status.HasLostPayload {
+			t.Errorf("with the output, HasDisputes is %t and HasLostPayload %t; expected true and false", status.HasDisputes, status.HasLostPayload)
+		}
+		d.blobs = nil
+		if status := d.getStatus(); status.HasDisputes || status.HasLostPayload != wasCommitted {
+			t.Errorf("without the output, HasDisputes is %t and HasLostPayload %t; expected false and %t", status.HasDisputes, status.HasLostPayload, wasCommitted)
+		}
+		other := ledgertest.MakeCommitted(id, 0, 10)
+		other.Outcome.ExecutionID[0] = 1
+		d.storeRecord(other)
+		m.runFor(time.Minute)
+		if !slices.Equal(d.supersededIDs, []string{id}) || d.getStatus().HasLostPayload {
+			t.Errorf("after another outcome, jobs %q are superseded and HasLostPayload is %t; expected %q and false", d.supersededIDs, d.getStatus().HasLostPayload, id)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -303,6 +304,43 @@ func TestResultFromBeforeAForkSurvivesASecondRun(t *testing.T) {
 			return record.IsDone() && record.Outcome.ExecutionID == first.Outcome.ExecutionID
 		}) {
 			s.fail("unreported-conflict", "no device lists the first execution of job %s", job.id)
+		}
+	})
+}
+
+// The losing side holds a job whose input no device has. It cannot commit, so it must not keep that side merging.
+func TestMergeEndsDespiteAJobWithALostPayload(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 5, func(s *simulation) {
+		survivors, lost := s.recoverSurvivors()
+		s.startDevices(lost)
+		s.runFor(30 * time.Second)
+		s.applyAmendment(lost[0], membership.Amendment{TrustsRestarted: true})
+		s.runFor(30 * time.Second)
+		other := s.createJob()
+		s.requestAnswer(lost[0].process, other, s.createPayload(other, sharedProgram, 8), clientWait)
+		for _, d := range survivors {
+			d.process.executorPausedUntil = never
+		}
+		jobs := s.submitJobsToSecondHistory(survivors[0], 2, model.MaxInlineSize+1, 0, history.StatusSaved)
+		s.runFor(time.Second)
+		var damaged *model.Record
+		for _, d := range survivors {
+			damaged = cmp.Or(damaged, d.readRecord(jobs[0].key))
+		}
+		s.destroyBlob(damaged.Spec.Input)
+		s.fork.answers = slices.DeleteFunc(s.fork.answers, func(answer history.Operation) bool { return answer.JobID == damaged.ID })
+
+		s.healFork()
+		s.requireWinners(lost)
+		for _, d := range s.listReachableDevices() {
+			if d.process.core.GetStatus().HasDisputes {
+				s.fail("no-progress", "%s still reports that it is merging", d.name)
+			}
+		}
+		hasLostPayload := func(d *device) bool { return d.process.core.GetStatus().HasLostPayload }
+		if !s.isDisputed(damaged.ID) || !slices.ContainsFunc(s.listReachableDevices(), hasLostPayload) {
+			s.fail("lost-job", "no device keeps and reports the record of job %s", damaged.ID)
 		}
 	})
 }
