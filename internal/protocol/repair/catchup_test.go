@@ -39,3 +39,25 @@ func TestCatchUpSkipsADeadSourceAfterOneTimeout(t *testing.T) {
 		}
 	}
 }
+
+// Two of seven members remain, so the five newcomers make copies 3 to 7.
+func TestNewcomersOfAGroupHaveDescendingUrgency(t *testing.T) {
+	m := newTestMesh(t, 7, 7, nil)
+	removed := slices.Clone(m.devices[2:])
+	var newcomers []*testDevice
+	for range removed {
+		newcomers = append(newcomers, m.addDevice())
+	}
+	m.changeView(newcomers, removed, nil)
+	for _, condition := range []string{"unmarked", "marked"} {
+		var urgencies []int
+		for _, d := range newcomers {
+			urgencies = append(urgencies, d.computeUrgency(d.shards[0]))
+		}
+		slices.Sort(urgencies)
+		if expected := []int{1, 2, 3, 4, 5}; !slices.Equal(urgencies, expected) {
+			t.Errorf("the %s newcomers have urgencies %v; expected %v", condition, urgencies, expected)
+		}
+		m.changeView(nil, nil, newcomers)
+	}
+}

@@ -35,7 +35,7 @@
 // These choices affect only speed.
 //
 // Catch-up: One request per source compares all shards; only those that differ are transferred, first
-// the ones that a job or a read waits for. Pages follow the link's speed, but start at 3 Mbit/s per
-// busy site after a mass eviction. A new group member copies from the previous group, in its own site
-// if possible.
+// the ones that a job or a read waits for, and then those with the fewest copies, counting the newcomers
+// that rank higher. Pages follow the link's speed, but start at 3 Mbit/s per busy site after a mass
+// eviction. A new group member copies from the previous group, in its own site if possible.
 package repair

@@ -38,7 +38,7 @@ func (r *Repair) getPageInterval() time.Duration {
 	return time.Duration(r.getMinPageSize()*siteSize) * pacedByteTime >> ((pacingStepCount*pacingStep - remaining) / pacingStep)
 }
 
-// lacksSpareVoter reports whether the newcomers of the shard's group leave it at most a bare majority of voters.
+// lacksSpareVoter reports whether the shard's group has at most a bare majority of voters without t and the transfers that follow it.
 func (r *Repair) lacksSpareVoter(t *transfer) bool {
 	return t.urgency%(model.MaxGroupSize+1) >= r.env.View.GroupSize/2
 }

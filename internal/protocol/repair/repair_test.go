@@ -111,8 +111,10 @@ func TestLeastReplicatedShardIsRequestedFirst(t *testing.T) {
 	m := newTestMesh(t, 6, 3, func(tuning *machine.Tuning) { tuning.ShardCount, tuning.RepairPageSize = 64, 1 })
 	m.fillShards(1, testOutputSize)
 	previous, observed := m.view, m.devices[5]
+	// The newcomers that rank before observed make their copies first.
 	countNewMembers := func(shard model.Shard) int {
-		return len(slices.DeleteFunc(m.view.GetGroup(shard).ListDevices(), func(device model.DeviceID) bool { return previous.GetGroup(shard).FindDevice(device) >= 0 }))
+		group := m.view.GetGroup(shard)
+		return len(slices.DeleteFunc(group.ListDevices()[group.FindDevice(observed.env.Self.Device):], func(device model.DeviceID) bool { return previous.GetGroup(shard).FindDevice(device) >= 0 }))
 	}
 	var firstOfRequests []int
 	m.onSend = func(from *testDevice, message wire.Message, _ int) {

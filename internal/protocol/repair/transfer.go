@@ -44,21 +44,37 @@ func (t *transfer) isCurrent() bool {
 	return t.shard.catchUp != nil && t.shard.catchUp.transfer == t
 }
 
-// computeUrgency counts the members that have entered the shard's group since this device's latest gap.
+// findEntryGap returns the uncovered interval that preceded this device's entry into the group, or else the latest. s must have a gap.
+func (r *Repair) findEntryGap(s *shard) model.PastInterval {
+	for _, gap := range slices.Backward(s.state.Gaps) {
+		if !slices.Contains(gap.Devices, r.env.Self.Device) {
+			return gap
+		}
+	}
+	return s.state.Gaps[len(s.state.Gaps)-1]
+}
+
+// computeUrgency counts the copies that the shard's group lacks once the newcomers before this device have theirs.
+// All newcomers share the same sources, so every shard regains its majority before any gets a further copy.
 // A shard that a job or a read waits for outranks all others.
 func (r *Repair) computeUrgency(s *shard) (urgency int) {
 	if r.IsVoter(s.id) {
 		return 0
 	}
-	if s.catchUp.isRequested {
-		urgency = model.MaxGroupSize + 1
-	}
-	if gaps := s.state.Gaps; len(gaps) > 0 {
+	if len(s.state.Gaps) > 0 {
+		previous := r.findEntryGap(s).Devices
 		for _, member := range r.env.View.GetGroup(s.id).Members {
-			if !slices.Contains(gaps[len(gaps)-1].Devices, member.Device) {
+			switch {
+			case slices.Contains(previous, member.Device):
+			case member.Device == r.env.Self.Device:
+				urgency = 1
+			default:
 				urgency++
 			}
 		}
+	}
+	if s.catchUp.isRequested {
+		urgency += model.MaxGroupSize + 1
 	}
 	return urgency
 }

@@ -16,7 +16,7 @@ import (
 var lossyLink = linkProfile{roundTripTime: 300 * time.Millisecond, jitter: 60 * time.Millisecond, lossProbability: 0.15, bitsPerSecond: 256e3}
 
 // restartOverLink cuts the power of all devices, stores recordCount committed records on their groups, and starts the devices on link.
-func (s *simulation) restartOverLink(link linkProfile, recordCount int) {
+func (s *simulation) restartOverLink(link linkProfile, recordCount, outputSize int) {
 	for _, d := range s.listDevices() {
 		s.crashDevice(d)
 	}
@@ -27,7 +27,7 @@ func (s *simulation) restartOverLink(link linkProfile, recordCount int) {
 	for index := range recordCount {
 		id := fmt.Sprintf("stored/%d", index)
 		key := model.HashJobID(id)
-		record := ledgertest.MakeCommitted(id, sequences[key.GetShard()], 100)
+		record := ledgertest.MakeCommitted(id, sequences[key.GetShard()], outputSize)
 		sequences[key.GetShard()]++
 		for _, d := range s.listGroupDevices(s.latestView.GetGroup(key.GetShard())) {
 			ledgers[d].PutCommitted(key, record)
@@ -71,7 +71,7 @@ func BenchmarkPowerCut(b *testing.B) {
 					var duration time.Duration
 					run := func(s *simulation) {
 						s.formMesh(deviceCount)
-						s.restartOverLink(link, recordCount)
+						s.restartOverLink(link, recordCount, 100)
 						startTime := s.now
 						s.runUntil(timeout, s.areAllDevicesSynced)
 						traffic, duration = s.takeRepairTraffic(), s.now-startTime

@@ -26,7 +26,7 @@ func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
 				s.fail("no-progress", "job %s has state %d; expected saved", job.id, answer.State)
 			}
 		}
-		s.restartOverLink(lossyLink, 10_000)
+		s.restartOverLink(lossyLink, 10_000, 100)
 		s.runUntil(history.CommitTimeout, func() bool {
 			return !slices.ContainsFunc(s.listDevices(), func(d *device) bool { return !d.process.core.GetStatus().HasMajority })
 		})
