@@ -46,9 +46,29 @@ With the final limit of 3, cutting one site blocks no shard, of 3 sites or of 8.
 
 ## What got worse
 
-A random 60/40 cut of 100 nodes with history took [longer to absorb](../docs/capacity.md#repair-and-history) with 25 stable nodes in two of three runs. I did not trace it. The likely cause is that the cut takes an uneven part of so few holders, and that the remaining ones serve all copies over a quarter of the uplinks. A lower `MaxHeldShare` for small meshes is the first thing to try. In the join storm all nodes were ready after 5, 38 and 4 s, against 15, 15 and 14.
+A random 60/40 cut of 100 nodes with history took 27, 8 and over 30 s to absorb with 25 stable nodes, against 8, 15 and 16 s, and once blocked 2.7% of the shards; see below. In the join storm all nodes were ready after 5, 38 and 4 s, against 15, 15 and 14.
 
 A mesh of 18 processes in 3 sites that `53b4c6b` had written listed the same 3,000 outcomes after the upgrade.
+
+## A 60/40 cut with history
+
+`go test -run '^$' -bench CutWithHistory -benchtime 1x ./internal/verify/sim` cuts off 40 of 100 devices under churn, with 94 KB in each shard. Each cell has three seeds, and the last column is for the chosen rule.
+
+| Stable devices cut off, of 25 | Seconds to normal latency, before | Chosen | Only the copies up to a majority first | That, and `MaxHeldShare` 1/8 | Blocked shards of 4,096 |
+| --- | --- | --- | --- | --- | --- |
+| No stable devices | 16, 8, 10 | 8, 8, 9 | 7, 7, 9 | | 6, 7, 7 |
+| 10, the mean | 10, 13, 13 | 11, 10, 9 | 10, 9, 10 | 8, 9, 7 | 3, 4, 3 |
+| 13 | 20, 24, 29 | 20, 18, 21 | 18, 19, 20 | 11, 12, 11 | 17, 13, 10 |
+| 16 | 30 or more in two | 30 or more | 30 or more | 17, 17, 12 | 113, 72, 67 |
+
+The third run before the change ended in a panic of the simulator's monitor, which does not track the preloaded records.
+
+- **Blocked shards follow the cut.** The 25 hold nine tenths of the replicas, so one draw decides for all groups at once. With 16 of them gone, 67 to 82 groups have no member left, and up to 2.8% are blocked. The real run's logs were not kept, so that is an inference for it: its churn also kills stable nodes. No order of copies helps such a shard.
+- **The sources' uplinks are the limit.** Eviction takes 4 to 5 s. The 9 to 15 remaining stable devices then send 28 to 47 MB/s, their whole links, of 0.8 to 1.5 GB. A shard takes jobs once four members have all its records, which is one to three copies. A job that asks for one earlier waits about 0.7 s.
+- **The order was a fault.** Shards without a majority went first, but with all their newcomers: 360 copies a second restored 100 majorities. A newcomer now counts those that rank before it, so the fourth copy of every shard precedes any fifth. A newcomer that was marked had also lost its urgency. Ranking only the copies up to a majority was as fast, with a second constant, and did not put a shard's second copy before another's fourth.
+- **Pacing plays no part** without sites. With them, a group's sixth and seventh copies now always wait for it.
+
+A share of 1/8 halves the worst cases, and cuts the blocked shards of the last row to 15 to 33. I did not adopt it: below 560 devices it returns replicas to devices that churn, over half of them at 100 by calculation, which costs repair traffic every minute. Copying from newcomers that have finished would use four times the uplinks, and was not built.
 
 ## Wrong guesses
 
