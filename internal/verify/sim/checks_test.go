@@ -106,3 +106,20 @@ func TestLostQuorumIsClassifiedByTheField(t *testing.T) {
 		})
 	}
 }
+
+// The operator's pause ends while `ceres leave` waits for a view, which no quorum decides.
+func TestWorkersResumeAfterAFailedPermanentLeave(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(3)
+		devices := s.listDevices()
+		for _, d := range devices[1:] {
+			s.pauseWorkers(d, time.Hour)
+		}
+		s.pauseWorkers(devices[0], time.Second)
+		s.leavePermanently(devices[0])
+		s.startPartition(s.selectDevices(devices[0]), false, 30*time.Second)
+		s.runFor(time.Minute)
+		s.commitNewJob(clientWait)
+	})
+}

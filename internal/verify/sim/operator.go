@@ -72,6 +72,7 @@ func (s *simulation) leavePermanently(d *device) {
 				p.scheduleExit(s.crashDevice)
 			} else {
 				p.isLeaving = false
+				p.resumeWorkers() // A pause may have ended during the attempt.
 			}
 		})
 	})
