@@ -56,6 +56,8 @@ type pendingAmendment struct {
 	startedAt  time.Duration
 	done       func(error)
 	timer      machine.Timer
+	// retryAt is the earliest time of the next ballot in the installed view, after one was preempted.
+	retryAt time.Duration
 
 	countedView    *placement.View
 	abandonedCount int
@@ -167,8 +169,9 @@ func (l *leader) checkAmendment(heartbeat *tree.Round) {
 	}
 }
 
-// recordDecision ends the resize once a view has made one, so that no ballot with it can be decided after the answer.
+// recordDecision ends the backoff. It also ends the resize once a view has made one, so that no ballot with it can be decided after the answer.
 func (a *pendingAmendment) recordDecision(decision *model.Decision) {
+	a.retryAt = 0
 	if decision != nil && decision.Change.Policy != nil && decision.Change.FieldSizeLimit == 1 {
 		a.ResizesField = false
 	}

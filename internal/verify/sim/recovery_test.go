@@ -84,3 +84,24 @@ func TestSevereRecoveryKeepsEverySurvivingRecord(t *testing.T) {
 		}
 	}
 }
+
+// After a power cut, an operator runs the mild step on each of eight restarted devices of eleven, over slow links.
+func TestConcurrentRecoveriesDecideAView(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(11)
+		devices, epoch := s.listDevices(), s.latestView.Epoch
+		s.crashDevices(devices)
+		s.link.roundTripTime = 200 * time.Millisecond
+		s.startDevices(devices[:8])
+		s.runFor(time.Second)
+		for _, d := range devices[:8] {
+			d.process.amend(membership.Amendment{TrustsRestarted: true})
+			s.runFor(150 * time.Millisecond)
+		}
+		if !s.runUntil(18*time.Second, func() bool { return s.latestView.Epoch > epoch }) {
+			s.fail("no-progress", "8 concurrent recoveries have decided no successor of view %d before their timeouts", epoch)
+		}
+	})
+}
