@@ -90,3 +90,21 @@ func TestV6FailedJoinerAndItsReplacementCountOnce(t *testing.T) {
 		t.Errorf("view %d has %d members and field size %d; expected the replacement, and 5", view.Epoch, len(view.Members), view.FieldSize)
 	}
 }
+
+// Member 4 has replaced a failed device at its address. A request of that device arrives late.
+func TestV6LateRequestOfAReplacedDeviceDoesNotRaiseTheFieldSize(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	failed := &model.Member{Peer: model.Peer{Device: model.DeviceID{0xff, 0xff}, Incarnation: 1, Address: s.GetPeer(4).Address}}
+	round := s.awaitRound()
+	startTime := s.Now()
+	s.Deliver(&failed.Peer, wire.Envelope{Epoch: s.Env.View.Epoch, BranchHash: s.Env.View.GetBranchHash(), Message: &wire.Join{Member: failed}})
+	for s.Env.View.Epoch == machinetest.Epoch && s.Now()-startTime < 4*s.Env.Tuning.EvictionTimeout {
+		round = s.grantRound(round, wire.Findings{}, 1, 2, 3, 4)
+		if round == nil {
+			round = s.awaitRound()
+		}
+	}
+	if view := s.Env.View; view.FieldSize != 5 {
+		t.Errorf("view %d has %d members and field size %d; expected 5", view.Epoch, len(view.Members), view.FieldSize)
+	}
+}

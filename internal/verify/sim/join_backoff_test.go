@@ -34,3 +34,31 @@ func TestRestartingMinorityDoesNotOccupyAGroup(t *testing.T) {
 		s.finishScenario()
 	})
 }
+
+// One of four devices can only send. Its requests shorten the heartbeats, which then end before the reply from the other site.
+func TestJoinerThatCannotReceiveIsDelayedInASmallMesh(t *testing.T) {
+	t.Parallel()
+	const sampleCount = 120
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.link.siteCount, s.link.siteRoundTripTime = 1, 2, 600*time.Millisecond
+		s.formMesh(4)
+		d := s.listDevices()[3]
+		s.crashDevice(d)
+		s.runFor(10 * time.Second)
+		s.startDevice(d)
+		if !s.runUntil(10*time.Second, func() bool { return d.process.core.GetView().Epoch == s.latestView.Epoch }) {
+			s.fail("set-up", "%s has not fetched view %d", d.name, s.latestView.Epoch)
+		}
+		s.startPartition(s.selectDevices(d).invert(), true, time.Hour)
+		presentCount := 0
+		for range sampleCount {
+			s.runFor(time.Second)
+			if s.latestView.FindPresentMember(d.id) != nil {
+				presentCount++
+			}
+		}
+		if presentCount == 0 || presentCount > sampleCount/2 {
+			s.fail("no-progress", "%s is a present member in %d of %d samples; expected 1 to %d", d.name, presentCount, sampleCount, sampleCount/2)
+		}
+	})
+}
