@@ -236,6 +236,22 @@ Seed 50110061 of the same search, `false-coverage`. Four of five group members r
 
 The check never counts a revoked device as a holder, but it had listed the holders before that view. It now keeps that list, and gives up a job when a view of the recovery revokes all of them. One remaining holder still makes the record mandatory.
 
+## Eight stalls in 760,000 seeds
+
+At commit `ff65e67`. None broke a safety check. The first five pass with the fixes applied to that commit, and each fix has a test that fails without it.
+
+| Seed | Trace | Fix |
+| --- | --- | --- |
+| 1303019850 | After a power cut, the mild step or a resize ran on up to eleven devices at once. A leader with an amendment never yields, and each started a higher ballot one heartbeat after it was preempted. No view was decided for 41 s. | A preempted amendment waits a random time, of up to one heartbeat per failed round and at most eight. Eight concurrent recoveries over 200 ms links decided no view in 40 of 40 seeds before, and now decide one in 500 of 500. |
+| 1303060383 | A joiner that could only send was admitted and evicted every 3.7 s. Its request shortened the heartbeat to a quorum of the view, two of three, which is no majority of a field of four. The leader took that for a mesh that cannot commit, and cleared the joiner's backoff. | Only a heartbeat of full length clears the backoffs. |
+| 1303068082, 1304046787 | The join request of a destroyed device was delayed by seconds, and the leader counted it beside its replacement, which was a member at the same address by then. The field size grew by one, and a later bare majority could not commit. | A joiner does not count if a member has answered from its address. |
+| 1306026204 | A defect of the simulator. The operator's pause of the only fast worker ended during a `ceres leave` that then failed, so the resume was skipped. My first guess was the handoff from slow workers, because two of them were running jobs of 250 s. | The simulated operator resumes after the failed leave. |
+| 1305059684 | Lagging members followed one of many branch views every 7 s. | That belongs to view synchronization, and none of the fixes above changes it. |
+| 1202019890 | A joiner died 0.5 s after its start, and its replacement asked from another port. Both requests were valid at the next heartbeat, so the field size became 8 where at most 7 devices ran. | Open. `ceres resize` ends the stall. |
+| 1305017634 | Blobs of 512 KiB saturated a backhaul of 4 Mbit/s, at 1.05 s each. In one direction 30 blobs crossed it 59 times, which takes 62 s: each group member fetches for itself, and the groups changed in eleven views within 6 s. | Open. One crossing per blob would take 31 s, so P4's premise on backhauls does not clearly cover it, and no exemption was added. |
+
+An exact fix of 1202019890 needs a sign of life from each joiner after the heartbeat has started. I tried neither way to get one. A ping from the leader makes every joiner fetch views from it, which [bounded-joining.md](bounded-joining.md) avoids. Waiting for the joiner's next request adds up to a second to each step of a growing mesh.
+
 ## False alarms
 
 These failures were faults of the simulator.
