@@ -14,11 +14,28 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/longtest"
 )
 
 var executable string
 
-func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
+func TestMain(m *testing.M) {
+	// Each takes half a minute or more, and two cores run only two tests at once.
+	longtest.SkipOnFewCores(
+		"TestCampAndConvoyKeepAllJobs",
+		"TestClearMajorityResumesAfterEveningShutdown",
+		"TestLosingSideKeepsOutcomesFromBeforeTheFork",
+		"TestMeshThatAnOperatorHasShrunkReplacesItsDevices",
+		"TestMildRecoveryOfTwoOfThreeDevices",
+		"TestRecoveryOfBlockedShards",
+		"TestRemnantCannotDisableTheMajority",
+		"TestRevokedDeviceCannotReturn",
+		"TestRollingRestartWithSitesAndStableNodesKeepsEveryOutcome",
+		"TestRollingUpgrade",
+		"TestSevereRecoveryAfterLostMajority",
+	)
+	os.Exit(buildAndRun(m))
+}
 
 func buildAndRun(m *testing.M) int {
 	directory, err := os.MkdirTemp("", "ceres-test-")

@@ -126,10 +126,14 @@ func TestRollingUpgrade(t *testing.T) {
 		}
 	}
 
-	latency := running.Stop().Summarize(clientTimeout)
+	samples := running.Stop()
+	latency := samples.Summarize(clientTimeout)
 	t.Logf("%+v", latency)
 	if latency.JobCount == 0 || latency.MissedCount > 0 {
 		t.Errorf("%d of %d jobs were refused or timed out; expected none", latency.MissedCount, latency.JobCount)
+		for _, sample := range samples.Filter(func(sample *load.Sample) bool { return sample.Result != load.ResultCommitted }) {
+			t.Logf("%+v", sample)
+		}
 	}
 	verdict := driver.Judge(t.Context(), &history.History{HasFaults: true}, cluster, load.ReadBackTimeout)
 	requireNoError(t, verdict.GetError())

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/verify/longtest"
+)
+
+func TestMain(m *testing.M) {
+	// These simulate large or busy meshes, and take two thirds of the package's CPU time.
+	longtest.SkipOnFewCores(
+		"TestBurstOfANewProgramCommitsWithoutRefusals",
+		"TestCatchUpsAfterASiteDeathArePacedAndFinish",
+		"TestClientsThatRetryAndReadKeepTheGoodput",
+		"TestDeathOfLeaderOrPollerDelaysNoSecondWithSites",
+		"TestDistanceAndRandomLossAreNoCongestion",
+		"TestFloodThroughOneDeviceLeavesRoomForOthers",
+		"TestGradualOverloadIsLimited",
+		"TestIdleLinksRefuseNothing",
+		"TestJobsUnderChurnTakeTwoRoundTrips",
+		"TestMildRecoveryDoesNotTrustALaterRestore",
+		"TestOnlyABusyMeshSendsEachAcceptOnce",
+		"TestOverloadedBackhaulsKeepTheirGoodputAndRecover",
+		"TestRefusalNamesTheExceededLimit",
+		"TestSitesJoinThroughOneContact",
+		"TestSlowProcessorServesItsOwnClients",
+	)
+	m.Run()
+}
