@@ -19,8 +19,10 @@ type script struct {
 	runner *Runner
 }
 
-func newScript(fieldSize int) *script {
-	s := &script{Device: machinetest.NewMember(machinetest.MakeSnapshot(5, fieldSize, 3))}
+func newScript(fieldSize int) *script { return newScriptInView(5, fieldSize) }
+
+func newScriptInView(memberCount, fieldSize int) *script {
+	s := &script{Device: machinetest.NewMember(machinetest.MakeSnapshot(memberCount, fieldSize, 3))}
 	s.tree = tree.New(s.Env, func(_ *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
 		return wire.Votes{Present: bit, Confirmed: bit}, wire.Findings{}
 	})
@@ -104,4 +106,26 @@ func TestMarksReachNoLaterEpochWithoutAFieldMajority(t *testing.T) {
 	s.runner.OnViewInstalled()
 	s.RunFor(time.Minute)
 	machinetest.RequireNoneSent[*wire.RoundRequest](t, s.Device)
+}
+
+func TestFallbackRunnerIsPacedOnlyWhileTheLeaderRunsRounds(t *testing.T) {
+	const memberCount, requestCount, requestGap = 40, 10, 100 * time.Millisecond
+	for _, isLeaderRunning := range []bool{true, false} {
+		s, roundIDs := newScriptInView(memberCount, memberCount), map[uint64]bool{}
+		s.Env.QuorumUntil = s.Now() + time.Hour
+		s.RunFor(s.Env.Tuning.HeartbeatInterval)
+		for sequence := range uint64(requestCount) {
+			if isLeaderRunning {
+				s.runner.ObserveRound(1, &wire.Call{IsShared: true, HasQuorum: true})
+			}
+			s.Receive(2, &wire.BarrierRequest{Sequence: sequence + 1})
+			s.RunFor(requestGap)
+			for _, sent := range machinetest.TakeSent[*wire.RoundRequest](s.Device) {
+				roundIDs[sent.Message.ID] = true
+			}
+		}
+		if isPaced := len(roundIDs) <= 2; isPaced != isLeaderRunning || len(roundIDs) == 0 {
+			t.Errorf("with isLeaderRunning %t, %d rounds start in 1 s; expected 1 or 2 with a leader, and more without", isLeaderRunning, len(roundIDs))
+		}
+	}
 }

@@ -7,7 +7,8 @@
 //	               -> Runner.CheckBatch -> BarrierResult -> Client.HandleResult -> done(epoch)
 //
 // The runner is the leader, or the device itself in a flat view. The members that
-// answer the round record its marks in package membership.
+// answer the round record its marks in package membership. A client whose result is late also asks
+// a fallback runner, which starts one round a second while it hears the leader or an earlier rank.
 //
 // # States
 //

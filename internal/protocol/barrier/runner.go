@@ -45,6 +45,8 @@ type Runner struct {
 	tree *tree.Tree
 
 	isLeader, isPaused bool
+	// isOutranked means that the leader, or a runner of an earlier rank, has run a shared round since this one's latest.
+	isOutranked bool
 
 	requests       []request
 	lastSequences  map[model.DeviceID]uint64
@@ -66,6 +68,14 @@ func (r *Runner) SetLeader(isLeader bool) { r.isLeader = isLeader }
 
 // SetPaused holds new rounds while this device closes the epoch, or ends that.
 func (r *Runner) SetPaused(isPaused bool) { r.isPaused = isPaused }
+
+// ObserveRound notes a round of the member at originIndex.
+func (r *Runner) ObserveRound(originIndex int, call *wire.Call) {
+	view, selfIndex := r.env.View, r.env.SelfIndex
+	if call.IsShared && originIndex != selfIndex && (call.HasQuorum || view.GetRank(originIndex) < view.GetRank(selfIndex)) {
+		r.isOutranked = true
+	}
+}
 
 // HandleRequest queues a request for the next round. Without evidence of a majority it
 // drops the request, and leaves the network to the heartbeats that look for one.
@@ -124,6 +134,10 @@ func (r *Runner) getRoundInterval() time.Duration {
 		// Time spent in queues is not pipelined.
 		interval = max(interval, getBaseInterval(r.env, r.tree), latency-4*r.env.RoundTrip.GetMinimum()-r.env.Tuning.BarrierInterval)
 	}
+	if r.isOutranked && !r.isLeader && !r.tree.IsFlat() {
+		// Clients also ask the fallback runners when the leader is merely slow, and their rounds would slow it further.
+		interval = max(interval, r.env.Tuning.HeartbeatInterval)
+	}
 	if len(r.batches) > 0 {
 		interval = max(interval, (r.lastStartedAt-r.batches[0].round.StartedAt)/2)
 	}
@@ -147,7 +161,7 @@ func (r *Runner) startRound() {
 		r.stopOldestRound()
 	}
 	batch := r.MakeBatch()
-	r.batches, r.lastStartedAt = append(r.batches, batch), r.env.Now()
+	r.batches, r.lastStartedAt, r.isOutranked = append(r.batches, batch), r.env.Now(), false
 	call := wire.Call{Kind: wire.CallBarrier, IsShared: !r.tree.IsFlat(), HasQuorum: r.isLeader, Marks: batch.Marks}
 	batch.round = r.tree.StartRound(call, tree.PresentMembers, func(round *tree.Round) { r.CheckBatch(batch, round) })
 	// Only the oldest round retransmits: it is the closest to a majority.
