@@ -60,8 +60,14 @@ func (c *siteCounter) isViewInstalled(waiting siteRequest) bool {
 
 func (c *siteCounter) schedulePolls() {
 	if slices.ContainsFunc(c.requests, c.isViewInstalled) {
-		c.env.AdvanceTimer(&c.startTimer, max(0, c.lastStartedAt+c.env.Tuning.LocalPollInterval-c.env.Now()), c.startPolls)
+		c.env.AdvanceTimer(&c.startTimer, max(0, c.lastStartedAt+c.getInterval()-c.env.Now()), c.startPolls)
 	}
+}
+
+// getInterval grows with the queueing delay of the polls. At a low job rate they are most of a member's messages.
+func (c *siteCounter) getInterval() time.Duration {
+	queueDelay := c.latency.GetMean() - c.latency.GetMinimum()
+	return max(c.env.Tuning.LocalPollInterval, min(2*queueDelay, c.env.Tuning.HeartbeatInterval/4))
 }
 
 func (c *siteCounter) startPolls() {
