@@ -23,7 +23,7 @@ type remoteSite struct {
 	latency machine.Estimator
 	// probedAt is the time of a probe since which nothing has arrived from the site, or 0.
 	probedAt time.Duration
-	// nextProbeAt spaces the probes, which would otherwise deepen the queue that delays a count.
+	// nextProbeAt allows one probe per heartbeat and one more at once. Further ones would deepen the queue that delays a count.
 	nextProbeAt time.Duration
 }
 
@@ -80,7 +80,8 @@ func (m *siteMonitor) probeMissingSites(overdue *poll) {
 		for range probeSize {
 			m.env.Send(&site.Members[m.env.Random.IntN(len(site.Members))].Peer, probe)
 		}
-		remote.probedAt, remote.nextProbeAt = now, now+m.env.Tuning.HeartbeatInterval
+		interval := m.env.Tuning.HeartbeatInterval
+		remote.probedAt, remote.nextProbeAt = now, max(remote.nextProbeAt+interval, now)
 	}
 }
 

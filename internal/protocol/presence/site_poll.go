@@ -97,9 +97,6 @@ func (p *poller) handleSiteCount(from *model.Peer, reply *wire.SiteCount) {
 			p.latency.AddSample(p.env.Now() - answered.startedAt)
 			p.sendResults(p.polls[:index+1])
 			p.monitor.recordMajority(answered)
-			if index > 0 && p.polls[index-1].siteCounts != nil {
-				p.monitor.probeMissingSites(p.polls[index-1]) // Under load this precedes the timeout.
-			}
 		}
 	}
 }

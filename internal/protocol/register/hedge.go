@@ -45,9 +45,29 @@ func (w *write) advanceHedge(missing model.GroupMask) bool {
 	case (unmarked&^w.proposal.responded).Count() <= 1 || w.proposal.early.hasResult: // Marks on several silent members wait for the early barrier (J4).
 		w.requestWitnessedMarks(missing &^ h.requested)
 	}
+	if w.awaitsMarkedWitnesses(unmarked) {
+		return false
+	}
 	// More than the spare witnesses may be in a distant site, while a barrier needs only a majority.
 	roundTrip := &w.env.RoundTrip
 	return !w.env.Congestion.HasSites || roundTrip.GetTimeout()-roundTrip.GetMean() < maxRoundTripSpread
+}
+
+// awaitsMarkedWitnesses reports whether a requested mark on one of positions needs a witness with a site mark, which is probably dead.
+func (w *write) awaitsMarkedWitnesses(positions model.GroupMask) bool {
+	h := &w.hedge
+	for position, awaited := range h.awaited {
+		markedCount := 0
+		for _, index := range awaited.Indexes {
+			if w.env.DeviceMarks.ContainsDevice(h.view.Members[index].Device) {
+				markedCount++
+			}
+		}
+		if positions.Contains(position) && markedCount > awaited.SpareCount {
+			return true
+		}
+	}
+	return false
 }
 
 // computeHedgeDelay returns how much longer the acceptances of awaited may take. It follows
