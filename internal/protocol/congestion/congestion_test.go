@@ -56,3 +56,26 @@ func TestCutFallsOnTheBusiestDevicesFirst(t *testing.T) {
 		t.Errorf("the limit that halves the load is %.1f; expected 400", limit)
 	}
 }
+
+// The leader stalls for a second, and then reads that second's reports within one period.
+func TestStallOfTheLeaderDoesNotInflateRates(t *testing.T) {
+	const replyRate, stallTime = 1000, time.Second
+	var smoother rateSmoother
+	now := time.Hour
+	measurePeriod := func(length, reportedTime time.Duration) float64 {
+		smoother.checkDueAt = now + decisionInterval
+		now += length
+		smoother.recordCheck(now)
+		smoothed := smoother.smoothRates(measurement{seconds: length.Seconds(), replyRate: replyRate * reportedTime.Seconds() / length.Seconds()})
+		smoother.addPeriod(smoothed)
+		return smoothed.replyRate
+	}
+	measurePeriod(decisionInterval, 0)
+	if rate := measurePeriod(decisionInterval, decisionInterval); rate != replyRate {
+		t.Errorf("replyRate is %g without a stall; expected %d", rate, replyRate)
+	}
+	measurePeriod(stallTime, 0)
+	if rate := measurePeriod(decisionInterval, stallTime+decisionInterval); math.Abs(rate-replyRate) > replyRate/10 {
+		t.Errorf("replyRate is %g after a stall; expected about %d", rate, replyRate)
+	}
+}

@@ -1,5 +1,18 @@
 package congestion
 
+import "math"
+
+const (
+	// The cuts have shortened a delay that is below shorterDelayShare of its peak.
+	shorterDelayShare = 0.75
+	// losslessDelayDecay is the decay of controller.losslessDelay per second.
+	losslessDelayDecay = 0.95
+	// A new baseline ends the limit if the offered load is below maxCarriedFactor times the capacity, which a
+	// first cut understates. If the cuts have shortened the delay, the bound is maxHelpedFactor.
+	maxCarriedFactor = 3
+	maxHelpedFactor  = 1.3
+)
+
 // isCongestionProven reports whether measured calls for a cut. Far below the capacity that takes as much evidence as a first cut.
 func (c *controller) isCongestionProven(measured measurement, isComplete bool) bool {
 	delay, excessLoss := c.baseline.getExcessDelay(measured), c.getCongestionLoss(measured)
@@ -16,12 +29,23 @@ func (c *controller) isCongestionProven(measured measurement, isComplete bool) b
 		return false
 	}
 	isBurst := c.env.Congestion.HasSites && c.load.exceedsRate(burstFactor*c.baseline.startRate)
-	isHarmless := excessLoss < lossMargin && c.computeReplyShare(measured) > 0.5 && !c.load.hasBacklog()
+	isHarmless := excessLoss < lossMargin+2*measured.lossError && (c.env.Congestion.HasSites || c.computeReplyShare(measured) > 0.5) && !c.load.hasBacklog()
 	if c.capacity == 0 && !isBurst && isHarmless && delay > maxQueueDelay && measured.delay < maxRandomDelay.Seconds() {
 		return false // A longer route looks the same. A queue would go on growing, or overflow.
 	}
+	// A queue that is shorter than one that dropped nothing does not overflow.
+	isOverflowing := measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005 && measured.delay+2*measured.delayError > c.losslessDelay
 	return delay > maxQueueDelay+2*measured.delayError || excessLoss > firstLossMargin+4*measured.lossError ||
-		delay > minFullQueueDelay+2*measured.delayError && (isBurst || measured.loss > c.baseline.smoothedLoss+2*measured.lossError+0.005)
+		delay > minFullQueueDelay+2*measured.delayError && (isBurst || isOverflowing)
+}
+
+func (c *controller) updateLosslessDelay(measured measurement) {
+	c.losslessDelay *= math.Pow(losslessDelayDecay, measured.seconds)
+	if c.env.IsCongested() {
+		c.losslessDelay = 0
+	} else if measured.sampleCount >= fullSampleCount && c.baseline.getExcessLoss(measured) < lossMargin/2 {
+		c.losslessDelay = max(c.losslessDelay, measured.delay)
+	}
 }
 
 // getCongestionLoss returns the excess loss that a queue may have caused. A deep queue drops nothing while it is empty.
@@ -47,7 +71,9 @@ func (c *controller) isLoadSuspected(measured measurement) bool {
 		// The capacity may have fallen.
 		return hasLongQueue && b.getExcessLoss(measured) > overflowLoss+2*measured.lossError
 	}
-	return hasLongQueue || b.isKnown && b.hasQueue(measured) && c.load.exceedsRate(2*b.startRate) ||
+	// Random loss adds a few milliseconds too, but retransmissions then make up for the replies.
+	hasShortQueue := b.isKnown && b.hasQueue(measured) && c.computeReplyShare(measured) < mildReplyShare
+	return hasLongQueue || hasShortQueue && c.load.exceedsRate(2*b.startRate) ||
 		measured.loss > maxRandomLoss && measured.sampleCount >= fullSampleCount
 }
 
@@ -55,7 +81,7 @@ func (c *controller) isLoadSuspected(measured measurement) bool {
 // A congested link stays full while the load falls, so loss or delay with far fewer replies has another cause.
 func (c *controller) adoptIfIndependentOfLoad(measured measurement) bool {
 	e := &c.episode
-	e.peakReplyRate = max(e.peakReplyRate, measured.replyRate)
+	e.peakReplyRate, e.peakDelay = max(e.peakReplyRate, measured.replyRate), max(e.peakDelay, measured.delay-measured.delayError)
 	e.hadFullQueue = e.hadFullQueue || c.baseline.isFullQueueProven(e.latest) || c.baseline.isFullQueueProven(measured)
 	// Takeovers and renewals load the network without any start.
 	isIdle := measured.startRate <= minStartRate && measured.replyRate <= 2*minStartRate*c.getRepliesPerJob()
@@ -71,9 +97,12 @@ func (c *controller) adoptIfIndependentOfLoad(measured measurement) bool {
 		return false
 	}
 	c.baseline.adopt(measured.loss+measured.lossError, measured.delay+measured.delayError)
+	maxOfferedRate := maxCarriedFactor * c.capacity / c.getRepliesPerJob()
+	if e.peakDelay > minFullQueueDelay && measured.delay < shorterDelayShare*e.peakDelay {
+		maxOfferedRate = maxHelpedFactor * c.capacity / c.getRepliesPerJob()
+	}
 	c.episode, c.env.Congestion.Backoff = episode{}, 0
-	if offeredRate := measured.startRate + measured.refusalRate; offeredRate*c.getRepliesPerJob() < 3*c.capacity {
-		// The mesh has carried about the whole offered load.
+	if measured.startRate+measured.refusalRate < maxOfferedRate {
 		c.capacity, c.env.Congestion.RateLimit = 0, 0
 	}
 	return true

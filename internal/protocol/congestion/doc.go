@@ -22,7 +22,10 @@
 // Poor links alone refuse nothing. Links that get much worse at once, or just as the load rises, can
 // start a limit. If the same loss or delay remains at under half the load, the leader takes it as the
 // baseline, up to a loss of 40%, and ends that limit. Takeovers and renewals count as load, and a delay
-// that still grows is never taken. This refuses some jobs for 5 to 15 s.
+// that still grows is never taken. This refuses some jobs for 5 to 15 s. If the cuts have shortened the
+// delay, the limit stays while the offered load exceeds the capacity.
+//
+// A leader whose timer fires late averages its rates over twice that stall, and asks for fewer reports.
 //
 // # A device's own limit
 //

@@ -58,6 +58,7 @@ func (p *period) addReport(report *wire.CongestionReport, isInformed bool) {
 
 // measurement is the state of the network in one period. Rates are per second, and delay is in seconds.
 type measurement struct {
+	seconds                                         float64
 	startRate, refusalRate, replyRate, activityRate float64
 	loss, delay                                     float64
 	// These are the standard errors of loss and delay.
@@ -71,7 +72,7 @@ func (p *period) makeMeasurement(now time.Duration) measurement {
 	delay := p.delaySum / max(1, p.delayCount)
 	variance := max(0, p.delaySquareSum/max(1, p.delayCount)-delay*delay)
 	return measurement{
-		sampleCount: p.sampleCount, timedCount: p.timedCount,
+		seconds: seconds, sampleCount: p.sampleCount, timedCount: p.timedCount,
 		startRate: p.startCount / seconds, refusalRate: p.refusalCount / seconds, replyRate: p.replyCount / seconds, activityRate: p.activityCount / seconds,
 		loss: loss, delay: delay,
 		delayError: math.Sqrt(variance / float64(max(1, p.timedReportCount))),

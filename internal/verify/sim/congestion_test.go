@@ -259,3 +259,24 @@ func TestDeepSharedQueueDrains(t *testing.T) {
 	options := Options{Seed: 1, DeviceCount: 24, JobRate: 10, Duration: testPhaseDuration, TuningOverrides: map[string]string{"ShardCount": "16"}}
 	runScenarioOnSeeds(t, &Scenario{run: runSaturation}, options, 3)
 }
+
+// One queue stands for processors that all devices share. It carries little more than the ordinary load and its polls.
+func TestStarvedProcessorsKeepTheGoodputAndRecover(t *testing.T) {
+	const messageRate = 12_000
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
+		phases := runOnBackhauls(t, seed, func(s *simulation) { s.options.DeviceCount, s.link.backhaul.bitsPerSecond = 200, 2e6 }, func(s *simulation) {
+			s.link.sharedMessageTime = time.Second / messageRate
+			s.runRetryingLoad("before", fieldJobRate, settlingTime)
+			s.runRetryingLoad("burst", 400, testPhaseDuration)
+			s.runRetryingLoad("settling", fieldJobRate, settlingTime)
+			s.runRetryingLoad("afterwards", fieldJobRate, testPhaseDuration/2)
+			s.link.sharedMessageTime = 0
+		})
+		before, after := phases[0], phases[3]
+		requireGoodput(t, phases[1], before.Goodput)
+		requireGoodput(t, after, 0.95*after.OfferedRate)
+		if after.MedianLatency > 2*before.MedianLatency {
+			t.Errorf("p50 is %v from 5 s after the burst; expected about %v", after.MedianLatency, before.MedianLatency)
+		}
+	})
+}
