@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,6 +124,9 @@ func (u user) runProgram(program string, arguments ...string) result {
 	var stdout, stderr bytes.Buffer
 	command := u.newCommand(program, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(u.stdin), &stdout, &stderr
+	// After testTimeout, a node that the program has started would hold its output open for ever.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	if err := command.Run(); command.ProcessState == nil {
 		u.t.Fatal(err)
 	}
