@@ -63,6 +63,7 @@ One file for each design decision: the problem, every option that was tried with
 ## Recovery, old disks and forks
 
 - [Recovery and revocation](recovery.md)
+- [Defaults that only had a warning](release-defaults.md)
 - [Committed records after a recovery](records-after-recovery.md)
 - [Which device a data directory is](device-identity-on-disk.md)
 - [Restored disks, clones and forks](one-history.md)

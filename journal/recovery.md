@@ -27,6 +27,10 @@ Load mattered because it delayed the test's kill until the handovers, 2 s after 
 
 A gap now counts as unknown once each member's copy is merged, dropped or abandoned, and a device that dropped its copy is no longer reported as awaited. Covering such a gap at once was rejected: it would skip the wait for former holders and the merge of the current group.
 
+## A proposer that evicted itself
+
+`TestRecoveryOfBlockedShards` failed in 7 of 21 runs on a loaded machine: the severe step took effect, and the command said that it was refused. The step evicts whoever has not answered phase 1, which ends at the first quorum. With a slow sync, the proposer's own vote came after that. The simulator shows it in 10 of 10 seeds with one slow disk, and in none of 200 now that a proposer never counts itself as silent. Other late members are still evicted, and rejoin.
+
 ## Finding the missing devices
 
 The first survey was an ordinary round. With most devices dead, most relays are too, so live members looked missing and `--abandon-missing` would have named them: 83 of 500 seeds with up to 200 devices gave a wrong list. With four direct requests to each silent member, none did.
