@@ -15,7 +15,7 @@ type Group struct {
 	// minScore is the weighted score below which no member affects the group.
 	minScore uint64
 	// ranking holds the members with at least minScore, and up to reserveCount of the next ones.
-	ranking []*model.Member
+	ranking []scoredMember
 	// firstBytes holds the first byte of each member's device ID. Every device looks for
 	// itself in every changed group, and this avoids a cache miss for each member.
 	firstBytes [model.MaxGroupSize]byte

@@ -215,3 +215,18 @@ func TestSubtreesStayWithinSites(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkGrowth installs the views of a mesh that grows to 1,000 devices, as a joiner does that replays them.
+func BenchmarkGrowth(b *testing.B) {
+	const memberCount, admittedCount = 1000, 25
+	for b.Loop() {
+		view := makeView(1, model.ShardCount)
+		for first := 1; first < memberCount; first += admittedCount {
+			change := &model.ViewChange{}
+			for number := first; number < first+admittedCount; number++ {
+				change.Admitted = append(change.Admitted, makeMember(number, 1))
+			}
+			view = view.ApplyChange(change)
+		}
+	}
+}
