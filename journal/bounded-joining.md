@@ -38,7 +38,25 @@ Small meshes gain no time. Simulated on 0.5 Mbit/s (`ceres-sim run single-contac
 - Every view transfer had a snapshot's timeout. With 4,000 members, one lost datagram of decisions made its source ignore that joiner for 11 s. The timeout now follows the reply's size.
 - A joiner whose address changed waited out its backoff.
 
+## A permanent stall on thin backhauls
+
+The 79 s above were luck. In two later runs, 320 processes behind 1 Mbit/s stopped at 80 and 82 members without a majority, and did not recover in 100 s. 240 behind 0.5 Mbit/s did the same. The simulator, which has no handshakes or probes, does not collapse there.
+
+The founder's site was a majority of the early views, so it kept deciding them, and admitted remote joiners whose requests arrived but who received nothing. Once those were half of the view, they needed about 13 KB of decisions to vote. The bound of eight transfers is per source and omits listed devices, so 40 sources sent 830 MB in 130 s, nearly all fragments of those replies. The backhaul dropped nine datagrams in ten, and no reply was completed.
+
+One run each, on a machine with a load average of 100 to 1,200:
+
+| Change | 240 on 0.5 Mbit/s | 320 on 1 Mbit/s | Kept |
+| --- | --- | --- | --- |
+| A first reply of 1 KiB that doubles with each acknowledgement, and a pause after four unanswered requests | A majority again after 65 s; 95 members after 100 s | A majority again after 90 s; 166 members after 125 s | Yes |
+| That, with slower handover without a quorum and joiners that back off without answers | A majority again after 80 s; 71 members after 100 s | | No |
+| The first row, and a newcomer may lag by at most two views | Keeps its majority; 170 members after 100 s | Formed in 72 s | Yes |
+| That, with handover passes that back off after loss | 121 members after 100 s | Formed in 72 s | No |
+
+Two more runs of the kept changes had a majority, but only 108 and 236 of 320 members after 120 s. 1,000 processes behind 10 Mbit/s formed in 42 s before and 47 s after, and simulated in 32.0 and 32.7 s. In the simulated `discovery-storm`, the last device was ready after 3.25 s instead of 2.25 s.
+
 ## What remains
 
+- With 25 kbit/s of backhaul per device, forming may take over two minutes. Handover queries, probes and the founder's handshakes keep the queue full, and it then passes few large datagrams.
 - Handover takes 60% of the bytes of forming.
 - A pass of handover queries to members that are all unreachable sends five a second.

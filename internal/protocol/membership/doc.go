@@ -64,6 +64,10 @@
 // now. From its third eviction or restart within 12 s of an admission, the leader keeps it out of its
 // groups for 2 s, doubling up to 16 s, unless jobs cannot commit without it.
 //
+// Fetching views: A first reply has 1 KiB of decisions, and each acknowledged one doubles that, up to
+// 32 KiB. After four unanswered requests a device pauses for up to 1 s, doubling up to 16 s, except
+// during its search (V5). A newcomer is admitted only if its request lags by at most two views.
+//
 // Slow members: A member whose syncs take over three times as long as those of others, plus 8 ms, is
 // listed as slow; at most a third are. It ranks last for groups and roles. The flag clears after 5
 // minutes below half of that threshold.

@@ -25,6 +25,8 @@ const (
 	// After maxStalledPolls answered polls without a new view, an unlisted device doubles its interval, up to maxPollDoublings times.
 	maxStalledPolls  = 2
 	maxPollDoublings = 3
+	// maxNewcomerLag is the number of views by which the request of a device that its own view does not list may lag.
+	maxNewcomerLag = 2
 	// leaveTimeout is how long a leaving device waits for the view that removes it.
 	leaveTimeout = 3 * time.Second
 )
@@ -329,6 +331,8 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 	}
 	switch {
 	case senderEpoch == 0 || j.env.View.Epoch-senderEpoch > model.Epoch(j.env.Tuning.ViewHistoryLength/2):
+	case join.Replaces == 0 && senderEpoch+maxNewcomerLag < j.env.View.Epoch:
+		// A newcomer that receives views too slowly would count in the majority without voting.
 	case senderEpoch+1 < j.env.View.Epoch && j.hasMoved(&join.Member.Peer) && j.env.View.FindPresentMember(join.Member.Device) != nil:
 		// A clone must not displace its original before it has installed the views, which may reveal a fork (V7).
 	case j.leader.isLeading:

@@ -36,6 +36,11 @@ func (j *joiner) getSearchTime() time.Duration {
 	return max(searchHeartbeats*interval-uptime, 0)
 }
 
+// isSearchExtensible reports whether only a running fetch may keep this restarted process from voting in its stored view.
+func (j *joiner) isSearchExtensible() bool {
+	return j.env.SelfIndex >= 0 && j.installer.memberIncarnation == 0 && j.env.Now()-j.startedAt < machine.MaxSearchHeartbeats*j.env.Tuning.HeartbeatInterval
+}
+
 // probeUnlistedAddress sometimes sends the epoch to an absent member or to a contact that is no member. The
 // device there may have an old disk, belong to another history, hold a blocked shard, or know no current address.
 func (j *joiner) probeUnlistedAddress(isUrgent bool) {

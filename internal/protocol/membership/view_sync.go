@@ -17,8 +17,13 @@ const (
 	maxDeferredEnvelopes = 256
 	// maxViewSources bounds the peers that are remembered as being ahead; the least recently heard one is forgotten.
 	maxViewSources = 16
-	// maxDecisionsSize bounds the decisions in one reply, in bytes.
+	// The decisions of a first reply fit one datagram, so each that passes a full queue is progress. The limit, in
+	// bytes, doubles with each reply that its receiver acknowledges. A reply always has at least one decision.
+	minDecisionsSize = 1 << 10
 	maxDecisionsSize = 32 << 10
+	// After each maxFetchAttempts unanswered requests a device pauses, for up to maxFetchPause heartbeat intervals.
+	maxFetchAttempts = 4
+	maxFetchPause    = 16
 	// snapshotTimeout replaces the retransmission timeout for a reply that may be a whole view.
 	snapshotTimeout = time.Second
 	// maxViewTransfers bounds the unacknowledged replies to devices that the view does not list; the others repeat their requests.
@@ -46,6 +51,10 @@ type viewTransfer struct {
 	device   model.DeviceID
 	epoch    model.Epoch
 	deadline time.Duration
+	// sizeLimit is that of the reply's decisions.
+	sizeLimit int
+	// isListed exempts the transfer from maxViewTransfers.
+	isListed bool
 }
 
 // viewSync keeps this device's view up to date with its peers', and serves views to those that lag.
@@ -64,6 +73,10 @@ type viewSync struct {
 	sources    []viewSource // the peers that are ahead of the installed view, the latest last
 	fetchCount int          // unanswered requests
 	fetchTimer machine.Timer
+	// failedFetchCount counts the fetches that have ended without a view since the last one was installed.
+	failedFetchCount int
+	// continuedSource has sent the decisions up to the installed view, and has further ones. It may be nil.
+	continuedSource *model.Peer
 
 	transfers []viewTransfer
 }
@@ -110,7 +123,10 @@ func (s *viewSync) handleEnvelope(from *model.Peer, envelope wire.Envelope) bool
 	}
 	if s.getEpoch() != epochBefore {
 		s.fetchTimer.Stop()
-		s.fetchCount = 0
+		s.fetchCount, s.failedFetchCount, s.continuedSource = 0, 0, nil
+		if _, isReply := envelope.Message.(*wire.ViewDecisions); isReply && envelope.Epoch > s.getEpoch() {
+			s.continuedSource = from
+		}
 		s.releaseDeferred()
 	}
 	if envelope.Epoch <= s.getEpoch() {
@@ -219,8 +235,10 @@ func (s *viewSync) scheduleFetch(source *model.Peer, epoch model.Epoch) {
 }
 
 func (s *viewSync) fetchViews() {
-	const maxFetchAttempts = 4
 	if len(s.sources) == 0 || s.fetchCount == maxFetchAttempts {
+		if len(s.sources) > 0 && !s.joiner.isSearchExtensible() {
+			s.pauseFetches()
+		}
 		s.fetchCount, s.deferred = 0, nil
 		return
 	}
@@ -231,7 +249,9 @@ func (s *viewSync) fetchViews() {
 	} else if source.epoch-s.getEpoch() > model.Epoch(s.env.Tuning.ViewHistoryLength) {
 		timeout = max(timeout, snapshotTimeout<<s.fetchCount)
 	}
-	if s.fetchCount == 0 && !s.env.IsMember {
+	if s.continuedSource != nil {
+		source.peer, s.continuedSource = s.continuedSource, nil
+	} else if s.fetchCount == 0 && !s.env.IsMember {
 		// A member hears of a view from its relay, which is near. A joiner may have heard from any site.
 		if neighbour := s.joiner.findNeighbour(); neighbour != nil {
 			source.peer = &neighbour.Peer
@@ -240,6 +260,13 @@ func (s *viewSync) fetchViews() {
 	s.fetchCount++
 	s.env.Send(source.peer, &wire.ViewRequest{})
 	s.env.StartTimer(&s.fetchTimer, timeout, s.fetchViews)
+}
+
+// pauseFetches backs off a device that hears of later views but receives none, because the replies may be what fills the path.
+func (s *viewSync) pauseFetches() {
+	pause := s.env.Tuning.HeartbeatInterval * time.Duration(min(1<<min(s.failedFetchCount, 8), maxFetchPause))
+	s.failedFetchCount++
+	s.env.StartTimer(&s.fetchTimer, pause/2+s.env.DrawDuration(pause/2), func() { s.deferred = nil })
 }
 
 // acknowledgeTransfer ends the viewTransfer of source. If senderEpoch is still ahead, the next fetch does.
@@ -253,45 +280,74 @@ func computeSnapshotTimeout(memberCount int) time.Duration {
 	return snapshotTimeout + time.Duration(memberCount)*memberTransferTime
 }
 
-// reserveTransfer reports whether device may get a reply now. Acknowledgements pace the replies
-// to unlisted devices, so their rate follows the path and not the number of requests.
+// closeTransfer removes the transfer that a request of device acknowledges, and returns the size limit of the next reply to device.
+func (s *viewSync) closeTransfer(device model.DeviceID, theirEpoch model.Epoch) (sizeLimit int) {
+	sizeLimit = minDecisionsSize
+	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool {
+		isAcknowledged := transfer.device == device && transfer.epoch != theirEpoch
+		if isAcknowledged {
+			sizeLimit = min(2*transfer.sizeLimit, maxDecisionsSize)
+		}
+		return isAcknowledged
+	})
+	return sizeLimit
+}
+
+// reserveTransfer reports whether device may get a reply now. If so, the last of transfers is that reply. Acknowledgements
+// pace the replies to unlisted devices, so their rate follows the path and not the number of requests.
 func (s *viewSync) reserveTransfer(device model.DeviceID, theirEpoch model.Epoch) bool {
-	if _, listed := s.env.View.FindMember(device); listed != nil {
-		return true
+	_, listed := s.env.View.FindMember(device)
+	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool {
+		return transfer.deadline <= s.env.Now() || listed != nil && transfer.device == device
+	})
+	unlistedCount := 0
+	for _, transfer := range s.transfers {
+		if transfer.device == device {
+			return false
+		}
+		if !transfer.isListed {
+			unlistedCount++
+		}
 	}
-	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool { return transfer.deadline <= s.env.Now() })
-	if len(s.transfers) == maxViewTransfers || slices.ContainsFunc(s.transfers, func(transfer viewTransfer) bool { return transfer.device == device }) {
+	if listed == nil && unlistedCount == maxViewTransfers {
 		return false
 	}
-	timeout := computeSnapshotTimeout(len(s.env.View.Members))
-	s.transfers = append(s.transfers, viewTransfer{device, theirEpoch, s.env.Now() + timeout})
+	deadline := s.env.Now() + computeSnapshotTimeout(len(s.env.View.Members))
+	s.transfers = append(s.transfers, viewTransfer{device: device, epoch: theirEpoch, deadline: deadline, sizeLimit: minDecisionsSize, isListed: listed != nil})
 	return true
 }
 
+// collectDecisions returns the decisions from epoch on that fit sizeLimit, and their size. It returns nil if the first is not retained.
+func (s *viewSync) collectDecisions(epoch model.Epoch, sizeLimit int) (decisions []*model.Decision, size int) {
+	var encoded []byte
+	for ; epoch < s.getEpoch(); epoch++ {
+		decision := s.ledger.GetDecision(epoch)
+		if decision == nil {
+			return nil, 0
+		}
+		encoded = wire.DecisionFormat.Append(encoded, decision)
+		if len(encoded) > sizeLimit && len(decisions) > 0 {
+			break
+		}
+		decisions, size = append(decisions, decision), len(encoded)
+	}
+	return decisions, size
+}
+
 func (s *viewSync) serveViews(to *model.Peer, theirEpoch model.Epoch) {
-	s.transfers = slices.DeleteFunc(s.transfers, func(transfer viewTransfer) bool {
-		return transfer.device == to.Device && transfer.epoch != theirEpoch
-	})
+	sizeLimit := s.closeTransfer(to.Device, theirEpoch)
 	if theirEpoch >= s.getEpoch() || !s.reserveTransfer(to.Device, theirEpoch) {
 		return
 	}
-	reply := &wire.ViewDecisions{From: theirEpoch}
-	var encoded []byte
-	for epoch := theirEpoch; epoch < s.getEpoch() && len(encoded) < maxDecisionsSize; epoch++ {
-		decision := s.ledger.GetDecision(epoch)
-		if decision == nil {
-			s.env.Send(to, &wire.ViewSnapshot{Snapshot: s.env.View.MakeSnapshot()})
-			return
-		}
-		reply.Decisions, encoded = append(reply.Decisions, decision), wire.DecisionFormat.Append(encoded, decision)
+	decisions, size := s.collectDecisions(theirEpoch, sizeLimit)
+	if decisions == nil {
+		s.env.Send(to, &wire.ViewSnapshot{Snapshot: s.env.View.MakeSnapshot()})
+		return
 	}
-	for index, transfer := range s.transfers {
-		if transfer.device == to.Device {
-			// The loss of a short reply must not block its receiver for a snapshot's timeout.
-			s.transfers[index].deadline = s.env.Now() + snapshotTimeout + time.Duration(len(encoded))*byteTransferTime
-		}
-	}
-	s.env.Send(to, reply)
+	// The loss of a short reply must not block its receiver for a snapshot's timeout.
+	transfer := &s.transfers[len(s.transfers)-1]
+	transfer.deadline, transfer.sizeLimit = s.env.Now()+snapshotTimeout+time.Duration(size)*byteTransferTime, max(sizeLimit, size)
+	s.env.Send(to, &wire.ViewDecisions{From: theirEpoch, Decisions: decisions})
 }
 
 // sendViewHint tells the sender of a round of a closed epoch to fetch views.
