@@ -74,3 +74,7 @@ It could replace only the hop from a relay to its members: 45 of 235 datagrams, 
 - Many access points filter multicast, so the unicast path would stay, with a detector beside it.
 
 It would pay on a wired site, where datagrams are cheap anyway.
+
+## Marks in one byte
+
+Closing marks travel to every member with each view, so `ef83212` codes most of them in one byte. Its gain was not timed alone. With the other changes since `9f7235b`, a headline job on one machine sends 7.2, 7.1 and 7.0 KB against 10.3, 8.3 and 8.1, in three alternating runs.

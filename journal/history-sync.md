@@ -55,3 +55,7 @@ With 7 nodes a device holds all 4,096 shards, and a returning one asks about eac
 | 7, 10 s | 1.72–1.82 | 1.11–1.12 |
 
 One fingerprint over many shards would remove the remaining bytes, but each shard's coverage would still have to be read and sent.
+
+## One scan for a comparison batch
+
+`2e77d41` scans the uncommitted records once for a whole batch of shards. Under the race detector the node's tests had timed out, and then took 21 s. It was not timed on a mesh.

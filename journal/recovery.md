@@ -63,3 +63,7 @@ The step first trusted every restarted disk for the earlier epochs, forever. If 
 | Only processes that the step's views or earlier ones admitted (chosen) | 0 of 10 | 0 of 10 |
 
 The price is a second `ceres recover` when a late device is needed and the ordinary rules do not accept it. One step still resumes 60 devices that all run from backups. The random search had missed the fault because it forbade restores after the step; it now forbids them only while one may be in progress.
+
+## Blocked, or still copying
+
+On a machine with a load average of 600, `ceres recover` ended a successful mild step with "Blocked shards: 1005" and the advice to abandon the missing devices. A member reports a shard as blocked after 5 s, whatever the cause, and the command took its first plan as final. It now repeats the plan while the count falls. Counting a shard as blocked only if none of its awaited devices answers was the alternative, but one answering device that never delivers would then hide the severe step for good.

@@ -290,3 +290,12 @@ Statement coverage of the core under 1,500 seeds then showed what no seed reache
 Searching for job IDs that hash into the one to eight managed shards cost up to 4,096 hashes per job, so all runs share one list. Ending the verification 20 s after only excused shards remain, instead of after 60 s, cut the events per seed from 16,200 to 13,800.
 
 At 4,000 devices the profile is flat and bound by cache misses: the event heap takes 6%, and no other function more than 5%. The cost is the protocol's 170,000 messages per simulated second, nearly all of them barrier rounds, at about 5 µs each. A run on one core is therefore about as fast as real time; see [parallel-simulation.md](parallel-simulation.md).
+
+## The other four of those seeds
+
+| Seed at `ff65e67` | Cause | Change |
+| --- | --- | --- |
+| 1206011985 | Each installed view renewed a lagging member's quorum, so it challenged the next branch (V7) and followed one every 3 s. | A view renews the quorum only if no peer is known to be further ahead. |
+| 1200014641 | A recovery's phase 1 found an accepted change that removed its proposer, which then gave up. | It delegates the recovery, as any unlisted device does. |
+| 1202000748 | The check was wrong. The winner had a committed job, but C7 had disputed it, which clears the flag that the check read. | It also uses the winner's state at the healing. |
+| 1303003195 | A saved job crashed the runtime, and one fast worker remained. The check of a merge lacked `no-worker`. | That exemption applies, if a majority of the group holds the job. |

@@ -79,3 +79,9 @@ A share of 1/8 halves the worst cases, and cuts the blocked shards of the last r
 ## Congestion tests on other seeds
 
 Any change of placement changes every simulated trace. Without this change, `TestGradualOverloadIsLimited` failed 2 of 48 runs, "all routes get longer" 2 of 30, and "more jitter and loss" 1 of 480. The satellite case failed 1 of 12 with an intermediate version, and none of 12 without it; its median lies between two modes.
+
+## The cost of a view
+
+Three alternating runs of the headline load on one machine showed a cold start of 36 to 56 s, against 27 to 49 s before weighted placement, and 30% more CPU time in all. I blamed the compilation of the built-in programs, but only one node on a machine does that. A profile of 300 starting processes had three quarters of the event loop in `reselectGroups`, before the change too: a joiner replays the views since its snapshot, and in a young mesh each one touches nearly every shard. Each touched shard cost a map entry, a selector and a sort.
+
+A ranking now keeps its scores, and a change is merged into it. The trace hashes are the same. `BenchmarkGrowth` takes 90, 141 and 98 ms against 318, 464 and 293, and allocates a fifth as much. `BenchmarkApplyChange`, at 4,000 devices, stays at about 1 ms. The 300 processes on 8 cores were ready after 21 s against 40 (one run each). The scores take 0.3 MB per device.
