@@ -103,11 +103,16 @@ func (l *leader) amend(amendment Amendment, done func(error)) {
 func (l *leader) delegateRecovery(pending *pendingAmendment) {
 	l.surveyMembers(func(survey Survey) {
 		answering := slices.Concat(survey.Running, survey.Restarted)
+		abandonedIndex := slices.IndexFunc(answering, func(member *model.Member) bool { return slices.Contains(pending.Abandoned, member.Device) })
 		switch {
 		case l.amendment != pending:
 			return
 		case pending.isApplied(l.env.View) && l.env.IsMember:
 			l.finishAmendment(nil)
+			return
+		case !pending.isApplied(l.env.View) && abandonedIndex >= 0:
+			// The delegate would refuse too, but it does not reply.
+			l.finishAmendment(makeAnswersAgainError(answering[abandonedIndex].Device))
 			return
 		case !pending.isApplied(l.env.View) && len(answering) > 0:
 			l.env.Send(&answering[0].Peer, &wire.RecoveryRequest{Abandoned: pending.Abandoned})
@@ -142,10 +147,14 @@ func makeTooFewMembersError(presentCount, fieldSize int) error {
 func (a *pendingAmendment) checkAbandonedAreSilent(view *placement.View, round *tree.Round) error {
 	for _, device := range a.Abandoned {
 		if index, _ := view.FindMember(device); index >= 0 && round.GetMemberVotes(index).Present != 0 {
-			return fmt.Errorf("%w: device %v answers again, so it cannot be abandoned; check whether a recovery is still needed", ErrAmendmentRefused, device)
+			return makeAnswersAgainError(device)
 		}
 	}
 	return nil
+}
+
+func makeAnswersAgainError(device model.DeviceID) error {
+	return fmt.Errorf("%w: device %v answers again, so it cannot be abandoned; check whether a recovery is still needed", ErrAmendmentRefused, device)
 }
 
 func (l *leader) finishAmendment(err error) {
