@@ -52,6 +52,8 @@ func Run(ctx context.Context, config harness.Config, progress io.Writer) (*Repor
 		return nil, err
 	}
 	fmt.Fprintf(progress, "Starting a mesh of %d node processes on loopback.\n", config.NodeCount)
+	// Compilation has a low priority, so on a busy machine it could outlast jobTimeout.
+	config.PrecompilesPrograms = true
 	cluster, err := harness.Start(ctx, config)
 	if err != nil {
 		return nil, err
