@@ -68,6 +68,8 @@ The third run before the change ended in a panic of the simulator's monitor, whi
 - **The order was a fault.** Shards without a majority went first, but with all their newcomers: 360 copies a second restored 100 majorities. A newcomer now counts those that rank before it, so the fourth copy of every shard precedes any fifth. A newcomer that was marked had also lost its urgency. Ranking only the copies up to a majority was as fast, with a second constant, and did not put a shard's second copy before another's fourth.
 - **Pacing plays no part** without sites. With them, a group's sixth and seventh copies now always wait for it.
 
+Real processes, in three alternating runs after the change, took 27, 6 and 20 s with `--stable`, and 11, 10 and 9 s without. By their logs the cuts took about 10, 8 and 14 stable nodes. They blocked 0.34, 0.07 and 0.10% of the shards, and 0.15, 0.24 and 0.22%. An earlier run of the first seed took 30 s or more, which its cut does not explain and I did not trace. Other work kept the load average between 57 and 717 on 32 cores, and the one run of the old code never became ready, so only the simulation shows the gain.
+
 A share of 1/8 halves the worst cases, and cuts the blocked shards of the last row to 15 to 33. I did not adopt it: below 560 devices it returns replicas to devices that churn, over half of them at 100 by calculation, which costs repair traffic every minute. Copying from newcomers that have finished would use four times the uplinks, and was not built.
 
 ## Wrong guesses
