@@ -85,7 +85,7 @@ func TestExportOfEarlierVersions(t *testing.T) {
 	t.Parallel()
 	paths, _ := filepath.Glob(fixturePattern)
 	// The archive's nodes were killed before any had stored the committed flag of these jobs.
-	unconfirmedIDs := map[string][]string{"testdata/mesh-format-2.zip": {"checksum/é 9"}}
+	unconfirmedIDs := map[string][]string{"testdata/mesh-format-2.zip": {"checksum/é 9"}, "testdata/mesh-0.2.0.zip": {"checksum/é 9"}}
 	var firstDirectories []string
 	for _, path := range paths {
 		archive, err := zip.OpenReader(path)

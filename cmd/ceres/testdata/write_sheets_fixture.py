@@ -41,11 +41,12 @@ def play_day(day: str, contents: list[str]) -> None:
         sheets = run_ceres("sum", day)["sheets"]
         job_id, choice = random.choice(sheets)["id"] if sheets else None, random.randrange(12) if sheets else 0
         if choice < 5:
-            run_ceres("submit", "tally", write_sheet(contents), "--day", day, *random.choice([[], [], ["--separate"], ["--again"]]))
+            flags = random.choice([[], [], ["--separate"], ["--add"], ["--add", "--again"]])
+            run_ceres("submit", "tally", write_sheet(contents), "--day", day, "--confirm-day", *flags)
         elif choice < 8:
             run_ceres("correct", job_id, write_sheet(contents), *random.choice([[], ["--other-sites"]]))
         elif choice < 10:
-            run_ceres(random.choice(["confirm", "withdraw"]), job_id)
+            run_ceres(random.choice(["confirm", "withdraw", "undo"]), job_id)
         else:
             path = write_sheet(contents)
             own_id = random.choice([f"tally/{day}/", f"own/{day}/"]) + path.name
