@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -77,6 +78,20 @@ func TestExecutorKilledWhileIdleIsReplaced(t *testing.T) {
 	}
 }
 
+// runInFullExecutor runs request as if earlier jobs had used up the executor's memory.
+func runInFullExecutor(t *testing.T, pool *Pool, request Request) Result {
+	t.Helper()
+	requireNoError(t, unix.Prlimit(listExecutors(pool)[0].Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
+	result, err := pool.Run(t.Context(), request)
+	// With cgo, the stack of a new thread may be what exceeds the limit. That cannot be told
+	// from a limit on processes, so it is an error of the device, and the node runs the job again.
+	if errors.Is(err, errExited) && strings.Contains(err.Error(), "pthread_create failed") {
+		result, err = pool.Run(t.Context(), request)
+	}
+	requireNoError(t, err)
+	return result
+}
+
 func TestOutOfMemoryInAUsedExecutorIsRetried(t *testing.T) {
 	t.Parallel()
 	pool := newTestPool(t, Config{})
@@ -84,9 +99,7 @@ func TestOutOfMemoryInAUsedExecutorIsRetried(t *testing.T) {
 	if isRaceDetectorEnabled {
 		t.Skip("the race detector's allocator fails with its own message")
 	}
-	// As if earlier jobs had used up the executor's memory.
-	requireNoError(t, unix.Prlimit(listExecutors(pool)[0].Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
-	result := runRequest(t, pool, makeBehaviorRequest(t, behaviorRecurse, 0))
+	result := runInFullExecutor(t, pool, makeBehaviorRequest(t, behaviorRecurse, 0))
 	if stats := pool.GetStats(); result.ExitCode != ExitCodeTrap || stats.Executions != 3 {
 		t.Errorf("limit %q, exit code %d, stats %+v; expected a trap in the third execution", result.Limit, result.ExitCode, stats)
 	}
@@ -100,8 +113,10 @@ func TestLoadingIntoAFullExecutorKeepsTheCacheEntry(t *testing.T) {
 	pool := newTestPool(t, Config{})
 	// A deep recursion leaves enough free Go heap, so only mapping the machine code can fail.
 	runRequest(t, pool, makeBehaviorRequest(t, behaviorRecurse, 0))
-	requireNoError(t, unix.Prlimit(listExecutors(pool)[0].Pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: 1 << 20, Max: 1 << 20}, nil))
-	requireChecksum(t, pool, loadModule(t, "checksum"))
+	result := runInFullExecutor(t, pool, makeRequest(t, loadModule(t, "checksum"), nil))
+	if expected := programs.ComputeChecksumOutput(nil); string(result.Output) != string(expected) {
+		t.Errorf("output is %q; expected %q", result.Output, expected)
+	}
 	if count := pool.GetStats().Compilations; count != 2 {
 		t.Errorf("%d compilations; expected one for each program", count)
 	}
