@@ -260,23 +260,39 @@ func TestDeepSharedQueueDrains(t *testing.T) {
 	runScenarioOnSeeds(t, &Scenario{run: runSaturation}, options, 3)
 }
 
-// One queue stands for processors that all devices share. It carries little more than the ordinary load and its polls.
+// runOnStarvedProcessors returns the phases before, in and after a burst. One queue of messageRate stands for processors that all devices share.
+func runOnStarvedProcessors(t *testing.T, seed uint64, messageRate int) (before, burst, after BackhaulPhase) {
+	t.Helper()
+	phases := runOnBackhauls(t, seed, func(s *simulation) { s.options.DeviceCount, s.link.backhaul.bitsPerSecond = 200, 2e6 }, func(s *simulation) {
+		s.link.sharedMessageTime = time.Second / time.Duration(messageRate)
+		s.runRetryingLoad("before", fieldJobRate, settlingTime)
+		s.runRetryingLoad("burst", 400, testPhaseDuration)
+		s.runRetryingLoad("settling", fieldJobRate, settlingTime)
+		s.runRetryingLoad("afterwards", fieldJobRate, testPhaseDuration/2)
+		s.link.sharedMessageTime = 0
+	})
+	return phases[0], phases[1], phases[3]
+}
+
 func TestStarvedProcessorsKeepTheGoodputAndRecover(t *testing.T) {
-	const messageRate = 12_000
 	runSeedSubtests(t, func(t *testing.T, seed uint64) {
-		phases := runOnBackhauls(t, seed, func(s *simulation) { s.options.DeviceCount, s.link.backhaul.bitsPerSecond = 200, 2e6 }, func(s *simulation) {
-			s.link.sharedMessageTime = time.Second / messageRate
-			s.runRetryingLoad("before", fieldJobRate, settlingTime)
-			s.runRetryingLoad("burst", 400, testPhaseDuration)
-			s.runRetryingLoad("settling", fieldJobRate, settlingTime)
-			s.runRetryingLoad("afterwards", fieldJobRate, testPhaseDuration/2)
-			s.link.sharedMessageTime = 0
-		})
-		before, after := phases[0], phases[3]
-		requireGoodput(t, phases[1], before.Goodput)
+		before, burst, after := runOnStarvedProcessors(t, seed, 12_000)
+		requireGoodput(t, burst, before.Goodput)
 		requireGoodput(t, after, 0.95*after.OfferedRate)
 		if after.MedianLatency > 2*before.MedianLatency {
 			t.Errorf("p50 is %v from 5 s after the burst; expected about %v", after.MedianLatency, before.MedianLatency)
+		}
+	})
+}
+
+// The ordinary load and its polls nearly fill the queue. The burst may then commit less than that load (docs/congestion.md).
+func TestSaturatedProcessorsRecover(t *testing.T) {
+	const maxMedian = 500 * time.Millisecond
+	runSeedSubtests(t, func(t *testing.T, seed uint64) {
+		_, _, after := runOnStarvedProcessors(t, seed, 10_000)
+		requireGoodput(t, after, 0.95*after.OfferedRate)
+		if after.MedianLatency > maxMedian {
+			t.Errorf("p50 is %v from 5 s after the burst; expected at most %v", after.MedianLatency, maxMedian)
 		}
 	})
 }
