@@ -248,9 +248,57 @@ On 1,000 real processes at 10 Mbit/s, in jobs/s:
 
 ### Open
 
-- The run with 203 had a busy host, used 2.1 Mbit/s, and had not recovered 25 s later. A run at a load average of 385 ended alike: the leader saw overdue operations and almost no starts. The cause is not traced.
+- The run with 203 had a busy host, used 2.1 Mbit/s, and had not recovered 25 s later. See [Starved processors](#starved-processors).
 - 20 Mbit/s give no more than 10 on one machine. 400 processes on 4 Mbit/s commit 672 of 800 and use 87% of their links, and 200 on 2 Mbit/s commit 305 of 400, which points at the 32 cores. But two of those runs dropped 2.6 and 4.4% of the datagrams, which a lack of cores alone does not explain.
-- With the tightened bounds, 4 of 192 runs on seeds 1 to 16 fail: the satellite on seed 11, bursty loss on 4 and 7, and rising random loss on 8.
+
+## Starved processors
+
+I reproduced the run with 203 on 200 processes, 2 Mbit/s and a burst of 400 jobs/s, by restricting the formed mesh to three or four cores with `taskset`. Other work shared those cores, so the runs had unequal processor time and are no controlled comparison. Traces of the leader's decisions, of each round and of the message types showed five faults:
+
+| Fault | Evidence | Change |
+| --- | --- | --- |
+| Clients of a slow leader also ask the fallback runners, and each runs rounds through the whole mesh | Seven runners at once, with up to 48 transmissions a second. Rounds were 9,200 of 12,000 messages a second, 18 s after the burst. | A fallback runner that hears the leader or an earlier rank starts one round a second. |
+| Local polls keep their rate at any delay | 6,800 of 11,600 messages a second at 42 jobs/s | Their interval is twice their queueing delay, from 50 to 250 ms. |
+| A stalled leader reads a second's reports in one period | A capacity of 9,000 to 14,000 replies a second instead of 3,000 to 4,500. The floor of 16% of that prevented every later cut. | Rates are averaged over twice the timer's delay, and a late leader asks for fewer reports. |
+| An unused limit doubles in every period, also an empty one | 20 to 9,000 jobs/s per device, while work accumulated | Removed. Refusals raise it, and it expires. |
+| The remaining delay becomes the baseline, and the limit ends within the burst | The delay had fallen from 266 to 99 ms. The next limit came 4 s later, with up to 40% loss. The failing satellite seed was the same. | If the cuts have shortened the delay, the limit ends only below 1.3 times the capacity. |
+
+| Real processes | Cores | Commits of 400 jobs/s | p50/p99 from 5 s after the burst, ms |
+| --- | --- | --- | --- |
+| Before | 3 | 172, 63 | 9,820/15,000, 15,000/15,000 |
+| Before | 4 | 222 | 563/2,675 |
+| After | 4 | 332, 257 | 124/275, 124/432 |
+
+1,000 processes that got 13 to 16 cores then committed 778 of 2,000 jobs/s, and had 151/503 ms afterwards against 133/426 before. Rounds were still 40 to 50% of their messages in the burst.
+
+In the simulator one shared queue stands for the processors. With 10,000 messages a second, on seeds 1 to 6:
+
+| Removed | Goodput in the burst | Runs with a p50 above 500 ms afterwards | Runs that miss that, 95% afterwards, or 42 jobs/s in the burst |
+| --- | --- | --- | --- |
+| Nothing | 19 to 94, mean 59 | 0 | 1 |
+| The pacing of runners | 14 to 93, mean 49 | 0 | 3 |
+| The spacing of polls | 14 to 86, mean 45 | 1 | 4 |
+| The controller's changes | 27 to 94, mean 68 | 0 | 1 |
+| All | 36 to 70, mean 51 | 3 | 6 |
+
+That queue never stalls the leader, so it cannot show the gain of the controller's changes, and I did not isolate them on real processes. My first test had 12,000 messages a second, where seed 1 under churn had gone from 14 to 121 jobs/s. Without churn it passes without any of the changes, so a second test has 10,000. It checks only the recovery, because the burst of seed 2 commits 19 jobs/s, less than the ordinary load. In a similar trace, the first cut took 3 s to pass through the queue, which by then held 4 s of messages.
+
+A model with a fair share per device gave the leader an unbounded queue and reports that were 20 s old. Real leaders showed neither, so I dropped it.
+
+## False limits on 32 seeds
+
+On seeds 1 to 32, 4 of the 768 runs of the congestion tests failed: the satellite, rising random loss, and longer routes twice.
+
+| Cause | Change |
+| --- | --- |
+| 15% random loss adds 8 to 10 ms, which counted as a short queue | A short queue must also cost 15% of the replies. Two standard errors of the delay were not enough. |
+| At a low load, loss was neither proven nor absent, so the limit neither grew nor ended for 12 s | Such periods count toward a new baseline. |
+| On a longer route, three random losses or the lag of the replies made the delay harmful | The loss must exceed two standard errors. With sites the replies are not considered, because a burst has its own rule. |
+| A few losses in one period, after seconds of a longer delay without any | A queue that is shorter than one that dropped nothing does not overflow. |
+
+Now 3 of 768 fail, which is no measurable gain. Longer routes fail on seeds 6 and 26, with 63% of the first 20 s against 70%: 7 losses in about 70 samples pass a test of two standard errors that is repeated seven times a second. The devices' own limits then stay low for another 5 s. A sequential test over several periods is the next thing to try. A flood through one device fails on seed 19, with 69% against 75%; I did not trace it. An intermediate version passed longer routes and rising loss on 64 seeds, so a change must be judged on hundreds.
+
+The saturation test passed seeds 1 to 150, both before these changes and with most of them, so its rare stall was not reproduced.
 
 ## Runs of the simulator and of 1,000 processes
 

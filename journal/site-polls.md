@@ -63,7 +63,7 @@ With 1,000 devices (`ceres-sim run site-failover --backhaul 20`), seeds 1 to 3 g
 
 ## What is left
 
-Unlimited probes took a fifth of a backhaul of 1 Mbit/s behind a queue, so each site gets one a second. But a poller also probes as soon as the next poll has succeeded, to save 36 ms, and these needless probes use up that allowance. Three changes gave 327, 373 and 333 ms for a site's death, against the table's last row: probing only after the timeout, allowing two probes at once, and not waiting for witnesses that have site marks. They are not merged. With them, two congestion tests failed one of their seeds, and stalled devices once caused site marks.
+Unlimited probes took a fifth of a backhaul of 1 Mbit/s behind a queue, so each site gets one a second. But a poller also probes as soon as the next poll has succeeded, to save 36 ms, and these needless probes use up that allowance. Three changes gave 327, 373 and 333 ms for a site's death, against the table's last row: probing only after the timeout, allowing two probes at once, and not waiting for witnesses that have site marks. At first they were not merged: two congestion tests failed one of their seeds, and stalled devices once caused site marks. They were merged with the changes for [starved processors](congestion-control.md#starved-processors), after stalled devices had caused no marks on 24 seeds. With 1,000 devices, seeds 1 to 3 now give 222, 221 and 229 ms for the leader, 221, 228 and 225 for a poller, and 312, 318 and 369 for a site.
 
 Those congestion tests are near their bounds. With longer routes, a limit starts in 10 of 32 seeds without site polls and in 12 with them, and the test fails 1 and 4. Not repeating a poll that all sites have ignored, which that run included, did not help.
 
