@@ -53,7 +53,7 @@ One run each, on a machine with a load average of 100 to 1,200:
 | The first row, and a newcomer may lag by at most two views | Keeps its majority; 170 members after 100 s | Formed in 72 s | Yes |
 | That, with handover passes that back off after loss | 121 members after 100 s | Formed in 72 s | No |
 
-Two more runs of the kept changes had a majority, but only 108 and 236 of 320 members after 120 s. 1,000 processes behind 10 Mbit/s formed in 42 s before and 47 s after, and simulated in 32.0 and 32.7 s. In the simulated `discovery-storm`, the last device was ready after 3.25 s instead of 2.25 s.
+Of seven more runs of the kept changes, four formed in 72 to 96 s. The others had a majority, but only 76, 108 and 236 of 320 members after 120 s, when they were stopped. 1,000 processes behind 10 Mbit/s formed in 42 s before, and in 47 and 43 s after, and simulated in 32.0 and 32.7 s. In the simulated `discovery-storm`, the last device was ready after 3.25 s instead of 2.25 s.
 
 ## What remains
 
