@@ -299,3 +299,15 @@ At 4,000 devices the profile is flat and bound by cache misses: the event heap t
 | 1200014641 | A recovery's phase 1 found an accepted change that removed its proposer, which then gave up. | It delegates the recovery, as any unlisted device does. |
 | 1202000748 | The check was wrong. The winner had a committed job, but C7 had disputed it, which clears the flag that the check read. | It also uses the winner's state at the healing. |
 | 1303003195 | A saved job crashed the runtime, and one fast worker remained. The check of a merge lacked `no-worker`. | That exemption applies, if a majority of the group holds the job. |
+
+## Seven stalls at the release commit
+
+At commit `b297313`. None is fixed. I continued each run past its failure and applied the remedy below. Every saved job then committed, and the disk and history checks passed, with P4's deadline waived.
+
+| Seed | Cause | Ends with |
+| --- | --- | --- |
+| 2001508103, 2006705150, 2008600550 | As 1202019890 above: a joiner died just after its request, and its replacement asked from another port. The field size became 6, 6 and 8 where at most 5, 5 and 7 devices ran, so a later bare majority could not commit. | The end of the partition, or `ceres resize` |
+| 2002702338 | A shard stayed blocked on epoch 13, although two of its three members ran the processes that view 13 lists. The interval was epochs 12 to 14, but the holders' gap ended before 14. The evicted member's `FormerMemberEpoch`, 14, lay outside that gap, so C3 counted it as restarted and awaited the third member, which was destroyed. The seed passes if `isOriginal` accepts `gap.To`. That only confirms the cause: in general that epoch belongs to the next interval. | The mild step. It was still blocked after ten more minutes. |
+| 2008206002 | A restarted device was the sixth of ten, and four others could send but not receive. It requests views from the peer that it heard last. Of 16 requests in 60 s, 15 went to those four and one was lost, while its backoff grew. | A request that arrives: it was admitted 70 s after the cut. |
+| 2001700089 | After a power cut, two of a group's three members received neither replies about jobs nor C7's requests and replies, but answered heartbeats and so stayed in the group. No copy could be verified, so none voted. | The end of that fault: the job committed 2 s later. |
+| 2009904753 | In a view of three, one member had restarted once, and another restarted every few seconds for a minute, within V5's search. That is P4's exception for a bare majority of restarted disks. The check took the restarting device for present, and missed it. | A process that ran for 3 s. The job committed 0.8 s after the deadline. |
