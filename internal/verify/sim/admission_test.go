@@ -8,6 +8,7 @@ import (
 )
 
 func TestRefusalNamesTheExceededLimit(t *testing.T) {
+	t.Parallel()
 	const duration = 15 * time.Second
 	for expected, test := range map[model.RefusalReason]struct {
 		runTime, wait time.Duration

@@ -10,6 +10,7 @@ import (
 )
 
 func TestSavedJobsCommitAfterAPowerCutOnASlowLossyLink(t *testing.T) {
+	t.Parallel()
 	runOnSeedCount(t, 2, func(s *simulation) {
 		s.executor.workerCount = 4 // which leaves room to save all jobs
 		s.formMesh(10)

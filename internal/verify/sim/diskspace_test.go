@@ -47,6 +47,7 @@ func (s *simulation) verifyMorning() {
 }
 
 func TestEveningShutdownFillsNoDisk(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, func(s *simulation) {
 		s.runDayAndEvening(testDiskCapacity)
 		s.startStoppedDevices()
@@ -56,6 +57,7 @@ func TestEveningShutdownFillsNoDisk(t *testing.T) {
 
 // Version 0.1.0 has left such disks.
 func TestDisksThatRepairHasFilledAreFreedInTheMorning(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, func(s *simulation) {
 		s.runDayAndEvening(0)
 		s.startStoppedDevices()

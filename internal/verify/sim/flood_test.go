@@ -10,6 +10,7 @@ import (
 
 // Devices 0 and 1 of seven run jobs. The flood outlasts the deadline of P4.
 func TestSavedJobsCommitDuringAFlood(t *testing.T) {
+	t.Parallel()
 	const floodTime = history.CommitTimeout + 20*time.Second
 	setAccepting := func(s *simulation, isAccepting bool, slots ...*slot) {
 		for _, target := range slots {
@@ -74,6 +75,7 @@ func TestSavedJobsCommitDuringAFlood(t *testing.T) {
 }
 
 func TestBusySubmitterIsRarelyRefusedBelowCapacity(t *testing.T) {
+	t.Parallel()
 	var jobCount, refusedCount int
 	// Refusals come in bursts, so the share of 10 seeds varies from 2.5% to 6%.
 	runOnSeedCount(t, 60, func(s *simulation) {

@@ -11,6 +11,7 @@ import (
 
 // No disk is old when the mild step runs. An hour later one awaited device starts from a backup.
 func TestMildRecoveryDoesNotTrustALaterRestore(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ hasMildRecovery, isDetected bool }{
 		"copy without the mild step": {false, true}, "copy after the mild step": {true, true}, "image after the mild step": {true, false},
 	} {
@@ -51,6 +52,7 @@ func TestMildRecoveryDoesNotTrustALaterRestore(t *testing.T) {
 }
 
 func TestOneMildRecoveryResumesAMeshOfCopies(t *testing.T) {
+	t.Parallel()
 	runOnSeeds(t, func(s *simulation) {
 		s.tuning.ShardCount = 64
 		s.formMesh(60)

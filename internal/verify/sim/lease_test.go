@@ -65,6 +65,7 @@ func (s *simulation) requireCommits(cause string, timeout time.Duration, jobs ..
 }
 
 func TestSavedJobLeavesWorkerThatMakesNoProgress(t *testing.T) {
+	t.Parallel()
 	for name, impair := range map[string]func(s *simulation, worker *device, group []*device){
 		"cannot receive": func(s *simulation, worker *device, _ []*device) {
 			s.startPartition(s.selectDevices(worker), true, time.Hour).reverse()

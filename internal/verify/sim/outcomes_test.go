@@ -10,6 +10,7 @@ import (
 
 // TestUnequalWorkersKeepThePromises judges P4, P5 and each outcome in runs without faults.
 func TestUnequalWorkersKeepThePromises(t *testing.T) {
+	t.Parallel()
 	mostlySlow := []uint32{model.ReferenceSpeed, speedInterpreter, speedInterpreter, speedInterpreter, speedInterpreter}
 	failingKinds := []jobKind{kindTrap, kindMemoryLimit, kindEndlessLoop, kindEndlessRecursion, kindDeepRecursion}
 	for name, test := range map[string]struct {

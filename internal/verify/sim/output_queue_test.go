@@ -76,6 +76,7 @@ func TestOutputsThatShareABackhaulAreNoStall(t *testing.T) {
 
 // Each output crosses the backhaul once per member of its group, so the backhaul carries 0.8 outputs a second.
 func TestAdmissionBoundsTheOutputsOnABackhaul(t *testing.T) {
+	t.Parallel()
 	const capacity, duration = 0.8, 90 * time.Second
 	for _, factor := range []float64{2, 4} {
 		runOnSeedCount(t, 3, func(s *simulation) {

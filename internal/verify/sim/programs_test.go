@@ -18,6 +18,7 @@ func TestJobsOfNewDevicesDoNotWaitForTheirCompilations(t *testing.T) {
 }
 
 func TestBurstOfANewProgramCommitsWithoutRefusals(t *testing.T) {
+	t.Parallel()
 	// The simulated transfers are not pipelined, so the other workers are ready after two compilation times.
 	const maxLatency = 2*goProgramCompilationTime + 2*time.Second
 	for seed := range uint64(3) {

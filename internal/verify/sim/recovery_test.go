@@ -78,6 +78,7 @@ func runSevereRecovery(s *simulation) {
 }
 
 func TestSevereRecoveryKeepsEverySurvivingRecord(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		if failure := (&Scenario{JobRate: 10, run: runSevereRecovery}).simulate(Options{Seed: seed}).Failure; failure != nil {
 			t.Errorf("seed %d: %v", seed, failure)

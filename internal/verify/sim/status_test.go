@@ -37,6 +37,7 @@ func TestEveryDeviceReportsBlockedShardsAndMissingDevices(t *testing.T) {
 }
 
 func TestEveryMemberKnowsOfQueuedSheets(t *testing.T) {
+	t.Parallel()
 	for _, deviceCount := range []int{3, 30} {
 		runOnSeeds(t, func(s *simulation) {
 			s.link.lossProbability = 0
