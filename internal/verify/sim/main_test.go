@@ -22,6 +22,7 @@ func TestMain(m *testing.M) {
 		"TestOnlyABusyMeshSendsEachAcceptOnce",
 		"TestOverloadedBackhaulsKeepTheirGoodputAndRecover",
 		"TestRefusalNamesTheExceededLimit",
+		"TestSaturatedProcessorsRecover",
 		"TestSitesJoinThroughOneContact",
 		"TestSlowProcessorServesItsOwnClients",
 	)
