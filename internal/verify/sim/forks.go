@@ -21,8 +21,10 @@ type fork struct {
 	// submissions holds the requests that the second history has received, and answers those that verifyMerge judges.
 	submissions, answers []history.Operation
 	// contestedIDs holds the job IDs that both histories have received, and rerunIDs those
-	// that they had committed with different executions at healFork.
+	// for which isRerunRequired held at healFork.
 	contestedIDs, rerunIDs map[string]bool
+	// stoppedHolders holds, by job ID, the devices with a record at healFork, if none of them was running.
+	stoppedHolders map[string][]*device
 
 	superseded      []*model.Record       // the arguments of KeepSuperseded
 	statesAtHealing map[bool]sideState    // by device.isForked
@@ -91,9 +93,13 @@ func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 func (s *simulation) healFork() {
 	f := s.fork
 	f.statesAtHealing, f.blobsAtHealing = map[bool]sideState{false: s.inspectSide(false), true: s.inspectSide(true)}, map[model.Digest]bool{}
-	f.rerunIDs = map[string]bool{}
+	f.rerunIDs, f.stoppedHolders = map[string]bool{}, map[string][]*device{}
 	for _, job := range s.jobs {
-		f.rerunIDs[job.id] = s.hasConflictingCommits(job)
+		f.rerunIDs[job.id] = s.isRerunRequired(job)
+		holders := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.readRecord(job.key) == nil })
+		if !slices.ContainsFunc(holders, func(d *device) bool { return d.process != nil }) {
+			f.stoppedHolders[job.id] = holders
+		}
 		for _, d := range s.listDevices() {
 			if record := d.readRecord(job.key); record.HasBlobOutput() && !d.isRevoked && d.hasIntactBlob(record.Outcome.OutputRef) {
 				f.blobsAtHealing[record.Outcome.OutputRef.Digest] = true
