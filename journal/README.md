@@ -83,6 +83,7 @@ One file for each design decision: the problem, every option that was tried with
 - [Forwarding payloads along a chain](payload-chain.md)
 - [One copy of a new program per backhaul](program-relay.md)
 - [Scheduling large jobs](large-jobs.md)
+- [Photos on shared backhauls](photos-on-backhauls.md)
 
 ## Sandbox and hosts
 
