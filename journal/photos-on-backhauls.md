@@ -42,3 +42,16 @@ Other work kept all 32 cores busy, and most trials measured that. None had a vio
 | 1,000, 42 | After, and later changes to polls and congestion control | 12.7 | 0 of 4,985 | 2.4 |
 
 Most misses of the starved runs were refusals by the congestion limits, which take a wait for a core for a queue in the network. In the run with 96 nodes, three of the first four were on nodes that had just joined. I suspect that `triage` waited there for the two compiler slots, behind `tally` and `route`, but did not confirm it.
+
+## The release
+
+`b297313` with the command of [capacity.md](../docs/capacity.md#the-mixed-day). The mesh used 18 cores, half of them in executors, and the machine peaked at 82 GB, which limited the history.
+
+| Run | Idle cores | Missed | Dropped by the backhauls | Repair pages per job |
+| --- | --- | --- | --- | --- |
+| 1 | 0 to 8% | 96 of 12,543 | 15% | 68 KB |
+| 2 | 18 to 36% | 0 of 12,747 | 12% | 23 KB |
+
+All but a few misses of run 1 fell in 20 s, when a congestion limit began while no core was idle. That run also repaired three times as much, so it does not separate the two causes.
+
+The drops remain with idle cores and a mean load of 3 Mbit/s, and the worst second of many 10 s periods has a p99 of 2 to 7 s. My guess is repair: a stable node holds about 36 MB, about 100 successors copy it at once when it dies, and only a mass eviction is paced. I did not match the peaks to the kills. Pacing every repair on a backhaul is the next thing to try.
