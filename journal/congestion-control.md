@@ -316,6 +316,23 @@ The same clients on 1,000 processes behind kernel queues, three runs on one 32-c
 
 No healthy device was evicted. The third run at 10 Mbit/s had a busy host. Simulated, 20 Mbit/s carry all 2,000 with a p99 of 209 ms.
 
+At `b297313`, with the changes for starved processors, on that machine beside other work. The first run at each rate had the busiest host:
+
+| T21 | Target | 10 Mbit/s | 20 Mbit/s |
+| --- | --- | --- | --- |
+| Load average of a minute at the end, with the mesh | | 606, 263, 128 | 490, 348, 138 |
+| Cores used, mean of the run | | 10.2, 14.3, 13.8 | 12.3, 13.0, 14.0 |
+| Forming, s | 60 | **82**, 36, 37 | 47, 32, 32 |
+| p99 at 42 jobs/s, ms | 220 | **2,385**, 195, 183 | **682**, 206, 215 |
+| Mbit/s of a backhaul at 42 jobs/s | 1 | 0.71, 0.46, 0.48 | 0.50, 0.46, 0.48 |
+| Commits of 2,000 jobs/s | 1,200; all | **235**, 1,422, 1,613 | **937, 1,836, 1,813** |
+| p99 of those jobs, ms | 300 at 20 Mbit/s | 18,095, 1,249, 3,496 | **12,290, 3,508, 927** |
+| Jobs that missed after over 1 s, % | 0 | **31, 0.6, 0.2** | **27, 0.9**, 0 |
+| p50 from 5 s after the burst, ms | Normal | **1,347**, 136, 132 | 156, 138, 128 |
+| p99 from 5 s after the burst, ms | Normal | **15,000, 325, 360** | **15,000, 468**, 236 |
+
+No promise was violated, and no healthy device was evicted. In the two first runs the load generator was starved too, and recorded 19,000 and 32,000 of about 42,000 jobs. They were not traced, and show that a severe shortage of processors still leaves jobs that time out after the burst.
+
 ```sh
 ceres-sim run backhaul --devices 500 --backhaul 10 --rate 16000     # one point
 ceres chaos backhaul --nodes 1000 --backhaul 10 --data-dir /dev/shm  # real processes
