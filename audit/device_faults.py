@@ -1,6 +1,7 @@
 """Devices that sleep, change addresses, lose power repeatedly, are revoked, or link two sides of a cut."""
 
 import asyncio
+from collections import Counter
 
 from .faults import PAUSE_DURATION_S
 from .field_faults import BATCH_INTERVAL_S
@@ -11,6 +12,7 @@ from .site_faults import SiteFaultInjector
 SLEEP_DURATION_S = 30
 POWER_CUT_COUNT = 4
 MAX_UPTIME_S = 5
+KEY_OFFSET = 16
 
 
 class DeviceFaultInjector(SiteFaultInjector):
@@ -49,10 +51,14 @@ class DeviceFaultInjector(SiteFaultInjector):
     async def revoke_nodes(self) -> None:
         """Revoke running nodes, which count as a minority after the views have spread. Then join them as new devices."""
         async with self.isolate_fault("revoke"):
-            nodes = self.choose_group_minority()
+            ids = {node: status.get("device_id", "") for node, status in zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes))}
+            # Revocation shuts out every clone of a device, and the second half of an ID names its key.
+            key_counts = Counter(device_id[KEY_OFFSET:] for device_id in ids.values())
+            candidates = [node for node, device_id in ids.items() if device_id and key_counts[device_id[KEY_OFFSET:]] == 1]
+            nodes = self.generator.sample(candidates, min(len(candidates), len(self.mesh.founders)))
             others = self.list_other_nodes(nodes)
             async with self.reserve_nodes("revoke", nodes):
-                device_ids = [status.get("device_id", "no-status") for status in await self.mesh.get_statuses(nodes)]
+                device_ids = [ids[node] for node in nodes]
                 exit_code, output = await self.mesh.run_command(others[0], "revoke", *device_ids, f"--admin-key={self.mesh.directory}/admin-key")
                 self.mesh.report_health("revoke", output if exit_code else "")
                 await self.send_jobs_through(nodes, 3)
