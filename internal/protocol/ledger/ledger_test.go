@@ -107,6 +107,16 @@ func (m *ledgerModel) checkPending(t *rapid.T, shard model.Shard) {
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("shard %d has the pending keys %x; expected %x", shard, actual, expected)
 	}
+	for index, from := range expected {
+		var suffix []model.JobKey
+		m.ledger.ScanPending(shard, from, func(entry Entry) bool {
+			suffix = append(suffix, entry.Position.Key)
+			return true
+		})
+		if !slices.Equal(suffix, expected[index:]) {
+			t.Fatalf("shard %d from index %d has the pending keys %x; expected %x", shard, index, suffix, expected[index:])
+		}
+	}
 }
 
 func (m *ledgerModel) checkCommitted(t *rapid.T, shard model.Shard) (recordCount int) {

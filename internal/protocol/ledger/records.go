@@ -38,22 +38,6 @@ func makeCommittedKey(shard model.Shard, position model.Position) []byte {
 	return append(binary.BigEndian.AppendUint64(key, position.Sequence), position.Key[:]...)
 }
 
-// PutPending stores an uncommitted record.
-func (l *Ledger) PutPending(key model.JobKey, record *model.Record) {
-	setValue(l, wire.RecordFormat, makeJobKey(prefixPending, key), record)
-	if record.Receipt != nil {
-		l.RaiseConfirmedEpoch(record.Receipt.Epoch)
-	}
-}
-
-// DeletePending removes an uncommitted record.
-func (l *Ledger) DeletePending(key model.JobKey) { l.storage.Delete(makeJobKey(prefixPending, key)) }
-
-// LoadPending calls visit for every uncommitted record.
-func (l *Ledger) LoadPending(visit func(model.JobKey, *model.Record)) {
-	scanPrefix(l, wire.RecordFormat, prefixPending, func(key []byte, record *model.Record) { visit(model.JobKey(key), record) })
-}
-
 // Entry is a stored record, valid during one call of a scan's visit function.
 type Entry struct {
 	Position model.Position
@@ -65,22 +49,6 @@ func (e Entry) GetSize() int { return len(e.data) }
 
 // DecodeRecord returns the record.
 func (e Entry) DecodeRecord() *model.Record { return decodeValue(wire.RecordFormat, e.data) }
-
-// ScanPending visits the uncommitted records of shard in key order, from the given key or the zero key.
-func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(Entry) bool) {
-	l.scanPendingFrom(makeScanStart(prefixPending, shard, from), shard, visit)
-}
-
-// ScanPendingShards visits the uncommitted records of the shards from first to last, in key order.
-func (l *Ledger) ScanPendingShards(first, last model.Shard, visit func(Entry) bool) {
-	l.scanPendingFrom(makeShardBound(prefixPending, first), last, visit)
-}
-
-func (l *Ledger) scanPendingFrom(start []byte, last model.Shard, visit func(Entry) bool) {
-	l.storage.Scan(start, makeShardBound(prefixPending, last+1), func(key, data []byte) bool {
-		return visit(Entry{model.Position{Key: model.JobKey(key[1:])}, data})
-	})
-}
 
 // HasCommitted reports whether the ledger holds a committed record of key.
 func (l *Ledger) HasCommitted(key model.JobKey) bool {

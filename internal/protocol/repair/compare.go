@@ -54,27 +54,23 @@ type shardContent struct {
 }
 
 func (r *Repair) summarizeBatch(batch wire.ShardSet) (contents [wire.ComparisonBatchSize]shardContent, fingerprint wire.BatchFingerprint) {
-	for index, id := range batch {
-		outcomes := r.ledger.GetFingerprint(id)
-		contents[index].hasCommitted = r.ledger.GetNextSequence(id) != 0
-		fingerprint.Committed ^= binary.BigEndian.Uint64(outcomes[8:]) // The first half holds the shard.
-	}
 	var encoded []byte
-	r.ledger.ScanPendingShards(batch[0], batch[len(batch)-1], func(entry ledger.Entry) bool {
-		index, isInBatch := slices.BinarySearch(batch, entry.Position.Key.GetShard())
-		if !isInBatch {
+	for index, id := range batch {
+		content, outcomes := &contents[index], r.ledger.GetFingerprint(id)
+		content.hasCommitted = r.ledger.GetNextSequence(id) != 0
+		fingerprint.Committed ^= binary.BigEndian.Uint64(outcomes[8:]) // The first half holds the shard.
+		r.ledger.ScanPending(id, model.JobKey{}, func(entry ledger.Entry) bool {
+			record := entry.DecodeRecord()
+			content.hasPending = true
+			content.hasStalledJob = content.hasStalledJob || record.Ballot.Epoch < r.env.View.GetGroup(id).IntervalStart
+			// A merge ignores the saved flag, and the spec identifies the input.
+			record.Receipt, record.Input = nil, nil
+			encoded = wire.RecordFormat.Append(encoded[:0], record)
+			digest := sha256.Sum256(encoded)
+			fingerprint.Pending ^= binary.BigEndian.Uint64(digest[:])
 			return true
-		}
-		content, record := &contents[index], entry.DecodeRecord()
-		content.hasPending = true
-		content.hasStalledJob = content.hasStalledJob || record.Ballot.Epoch < r.env.View.GetGroup(batch[index]).IntervalStart
-		// A merge ignores the saved flag, and the spec identifies the input.
-		record.Receipt, record.Input = nil, nil
-		encoded = wire.RecordFormat.Append(encoded[:0], record)
-		digest := sha256.Sum256(encoded)
-		fingerprint.Pending ^= binary.BigEndian.Uint64(digest[:])
-		return true
-	})
+		})
+	}
 	return contents, fingerprint
 }
 

@@ -9,16 +9,10 @@ import (
 // readRecord returns the record of key on the disk of d, or nil.
 func (d *device) readRecord(key model.JobKey) *model.Record {
 	store := ledger.New(d.disk)
-	record := store.GetCommitted(key)
-	if record == nil {
-		store.ScanPending(key.GetShard(), key, func(entry ledger.Entry) bool {
-			if entry.Position.Key == key {
-				record = entry.DecodeRecord()
-			}
-			return false
-		})
+	if record := store.GetCommitted(key); record != nil {
+		return record
 	}
-	return record
+	return store.GetPending(key)
 }
 
 // readShardState returns the state of shard on the disk of d, or the zero value.
