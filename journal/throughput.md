@@ -194,3 +194,22 @@ A batch of the event loop took all replies but only 512 group requests, although
 | **256** | **2** | **yes** | 35, 28 | 0 |
 
 The smaller window was kept because it dropped nothing and refused the fewest. A rule against dispatching jobs that only wait for their groups changed nothing (21, 20, 38 without it) and was left out.
+
+## Tombstones of uncommitted records
+
+A repeat of the scale-out test showed that 48 devices had fallen from 29,300 and 32,900 jobs/s to 15,300 and 17,000, while 12 were unchanged. One machine reproduced it: `ceres bench --nodes 48 --concurrency 9000 --duration 8s --data-dir /dev/shm`.
+
+The wrong guess came from a bisection on a noisy host, which blamed the three changes of the previous section. Switching them off gave 13,200 and 14,200 jobs/s. A profile showed the cause at once: 28% of all CPU time was in `Store.Scan` under repair's comparison, against 14% before. Every job writes an uncommitted record and deletes it, so a range scan of those visits a tombstone for each recent job. `2e77d41` had replaced a scan per shard by one per batch, to open fewer iterators, and that scan also crossed all shards in between. A slow comparison makes its device a straggler, which is marked and compares again.
+
+The ledger now keeps the keys of the uncommitted records in memory, and reads each by its key.
+
+| Build | Thousand jobs/s | Refused | CPU ms per job |
+| --- | --- | --- | --- |
+| `9f7235b`, a scan per shard | 13.9, 20.8, 35.5, 26.9, 26.6 | 0 to 183 | 0.7 to 1.4 |
+| A scan per batch | 11.8, 17.0, 12.2, 16.5 | 8,218 to 17,896 | 1.3 to 2.0 |
+| **Keys in memory** | 24.6, 22.3, 18.8, 23.3, 28.8 | 0 to 369 | 0.8 to 1.1 |
+| The same, and no device declares itself slow | 20.0, 29.2 | 32, 195 | 1.1, 0.8 |
+| The same, and no dispatch from a full wired window | 19.4, 26.5 | 0 | 1.1, 0.9 |
+| Both | 22.9, 30.4 | 0, 621 | 0.9, 0.8 |
+
+The last three were run in turn with the third row's 23.3 and 28.8. They are within the noise, and were left out. Comparisons now take 3% of the CPU time.
