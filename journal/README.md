@@ -120,3 +120,4 @@ One file for each design decision: the problem, every option that was tried with
 - [Checks that can fail](simulator-exemptions.md)
 - [Flipped bits in the simulator](simulated-damage.md)
 - [Six simulated hours of 4,000 devices](parallel-simulation.md)
+- [Measurements for 0.2.0](release-measurements.md)
