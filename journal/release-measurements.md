@@ -19,9 +19,17 @@ Fifty machines of 4 cores, taken as they came. Earlier runs had used the best 50
 | T27 without sites: the leader dies | 730, 256 | at `ae67536` 237, 270 |
 | 120 devices die at once | 2,230, 2,399 | at `ae67536` 1,146 |
 
-The second and third runs with a dead site had 49 machines. The simulator gives 312, 318 and 369 ms for that case. `TestSiteDeathDelaysFewJobs` failed 2 of 30 seeds when it was tried on others than its own.
+The second and third runs with a dead site had 49 machines. The simulator gives 312, 318 and 369 ms for that case.
 
 T21 on 49 machines, with one contact and the network's own limit of 1.43 Mbit/s between each pair of sites: the mesh formed in 75 s, p99 was 228 ms at 42 jobs/s, 1,233 of 1,887 offered jobs/s committed, and p99 was 208 ms afterwards. 770 read-backs failed. The likely cause is a `--linger` of 8 s, which stopped nodes while other drivers still read, but that was not verified.
+
+## A leader that dies during a view change
+
+`TestSiteDeathDelaysFewJobs` fails 9 of the seeds 1 to 120 (`-first-seed 1 -seed-count 120`), with a p90 of 1.3 to 2.2 s against 300 ms. My first guess was that the pollers had not noticed the dead site. They all had, within 300 ms, but none of their barrier rounds succeeded.
+
+In all nine the leader died within 70 ms of sending an accept round. The members had sealed the epoch (V3), so no barrier could succeed until a successor had decided that view, 3.0 to 3.4 s later in the three that I traced. The election takes about 2 s of that. The successor then waits one `ViewInterval`, which it could skip when it is sealed. Polls and witnesses go on meanwhile, so most jobs do not wait.
+
+This is open. A bound of 300 ms needs another member to finish the view change within about two round trips of the leader's silence. That would also preempt every leader that is merely slow, and needs its own evaluation under congestion.
 
 ## Runs that gave no figure
 
