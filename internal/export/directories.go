@@ -221,7 +221,7 @@ func (d *Directories) readShard(shard model.Shard, prefix string, proof *proof) 
 		addEntry := func(entry ledger.Entry) bool { return addRecord(entry.DecodeRecord(), false) }
 		err := node.CatchReadFailure(func() error {
 			r.ledger.ScanCommitted(shard, model.Position{}, addEntry)
-			r.ledger.ScanPending(shard, model.JobKey{}, addEntry)
+			r.ledger.ScanStoredPending(shard, addEntry)
 			r.ledger.ScanDisputed(shard.GetFirstKey(), func(key model.JobKey, record *model.Record) bool {
 				return key.GetShard() == shard && addRecord(record, true)
 			})

@@ -59,7 +59,7 @@ func (l *Ledger) LoadPending(visit func(model.JobKey, *model.Record)) {
 	scanPrefix(l, wire.RecordFormat, prefixPending, func(key []byte, record *model.Record) { visit(model.JobKey(key), record) })
 }
 
-// ScanPending visits the uncommitted records of shard in key order, from the given key or the zero key.
+// ScanPending visits the uncommitted records of shard in key order, from the given key or the zero key. Visit must not write.
 func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(Entry) bool) {
 	keys := l.loadPendingKeys(shard)
 	if from.GetShard() == shard {
@@ -75,4 +75,11 @@ func (l *Ledger) ScanPending(shard model.Shard, from model.JobKey, visit func(En
 			return
 		}
 	}
+}
+
+// ScanStoredPending visits the uncommitted records of shard without the index, so damage in another shard cannot fail it.
+func (l *Ledger) ScanStoredPending(shard model.Shard, visit func(Entry) bool) {
+	l.storage.Scan(makeShardBound(prefixPending, shard), makeShardBound(prefixPending, shard+1), func(key, data []byte) bool {
+		return visit(Entry{model.Position{Key: model.JobKey(key[1:])}, data})
+	})
 }
