@@ -34,7 +34,8 @@ def list_allowed_totals(calls: list[SheetCall], total: SumCall, effective: list[
 class CrewChecker:
     def __init__(self, entries: list[Entry]) -> None:
         self.forks = [entry for entry in entries if isinstance(entry, Fork)]
-        self.faults = sorted((entry for entry in entries if isinstance(entry, Fault) and entry.kind != "stall"), key=lambda fault: fault.start)
+        faults = (entry for entry in entries if isinstance(entry, Fault) and entry.kind not in ("stall", "majority"))
+        self.faults = sorted(faults, key=lambda fault: fault.start)
         self.partitions = [fault for fault in self.faults if fault.kind.endswith("partition")]
         self.sums = [entry for entry in entries if isinstance(entry, SumCall)]
         self.accesses = [entry for entry in entries if isinstance(entry, SharedAccess)]

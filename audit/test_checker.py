@@ -142,6 +142,7 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("sum totals", [SHEET, replace(SUM, has_all_shards=False)]),
     ("sum totals", [SUM]),
     ("sum outbox", [QUEUED, EMPTY_SUM]),
+    ("sum outbox", [*COMMITTED_JOB, QUEUED, Fault("majority", 5, 190, ["a", "b"]), EMPTY_SUM]),
     ("sum outbox", [QUEUED, Fault("disk-replaced", 100, 100, ["a"]), EMPTY_SUM]),
     ("sum totals", [SHEET, WITHDRAWAL, SUM]),
     ("sum totals", [*RIVALS, REPLACEMENT, SUM]),
