@@ -113,8 +113,9 @@ func TestLoadingIntoAFullExecutorKeepsTheCacheEntry(t *testing.T) {
 	pool := newTestPool(t, Config{})
 	// A deep recursion leaves enough free Go heap, so only mapping the machine code can fail.
 	runRequest(t, pool, makeBehaviorRequest(t, behaviorRecurse, 0))
-	result := runInFullExecutor(t, pool, makeRequest(t, loadModule(t, "checksum"), nil))
-	if expected := programs.ComputeChecksumOutput(nil); string(result.Output) != string(expected) {
+	input := []byte("water")
+	result := runInFullExecutor(t, pool, makeRequest(t, loadModule(t, "checksum"), input))
+	if expected := programs.ComputeChecksumOutput(input); string(result.Output) != string(expected) {
 		t.Errorf("output is %q; expected %q", result.Output, expected)
 	}
 	if count := pool.GetStats().Compilations; count != 2 {
