@@ -15,6 +15,10 @@ const (
 	maxInFlightSize   = 512 << 10
 	replyAllowance    = 250 * time.Millisecond
 	maxQueriesPerSend = 512
+	// A device's replies start at minReplySize bytes, grow by replySizeGrowth with each timely one, and start again after
+	// a timeout. A page advances at the pace of a majority, and would otherwise overflow a slower member's uplink.
+	minReplySize    = maxInFlightSize / maxActiveRequests
+	replySizeGrowth = 4
 	// sendDelay lets shards share requests, and returns to the event loop between two requests to this device.
 	sendDelay = 200 * time.Microsecond
 )
@@ -32,6 +36,7 @@ type link struct {
 	peer         *model.Peer
 	queue        []queuedShard
 	requestID    uint64
+	maxReplySize int
 	timeoutCount int
 	isWaiting    bool
 	timer        machine.Timer // runs while a request is in flight
@@ -50,7 +55,7 @@ func (p *page) queueShard(s *shard) {
 		}
 		l := p.byDevice[member.Device]
 		if l == nil {
-			l = &link{}
+			l = &link{maxReplySize: minReplySize}
 			p.byDevice[member.Device] = l
 		}
 		l.peer, l.queue = &member.Peer, append(l.queue, queuedShard{s, position})
@@ -81,7 +86,7 @@ func (p *page) sendRequests() {
 			return true
 		})
 		if len(l.queue) > 0 {
-			p.sendRequest(l, replySize)
+			p.sendRequest(l, min(replySize, l.maxReplySize))
 		}
 	}
 }
@@ -95,7 +100,7 @@ func (p *page) sendRequest(l *link, replySize int) {
 	p.env.Send(l.peer, request)
 	p.activeCount++
 	p.env.StartTimer(&l.timer, p.env.RoundTrip.GetBackoff(l.timeoutCount)+replyAllowance, func() {
-		l.timeoutCount++
+		l.timeoutCount, l.maxReplySize = l.timeoutCount+1, minReplySize
 		p.releaseLink(l)
 	})
 }
@@ -109,7 +114,7 @@ func (p *page) releaseLink(l *link) {
 // handleReply also uses a reply that arrives after its timeout, because each segment names its range.
 func (p *page) handleReply(from *model.Peer, senderEpoch model.Epoch, reply *wire.ListReply) {
 	if l := p.byDevice[from.Device]; l != nil && l.requestID == reply.ID && l.timer.IsRunning() {
-		l.timeoutCount = 0
+		l.timeoutCount, l.maxReplySize = 0, min(replySizeGrowth*l.maxReplySize, maxInFlightSize)
 		p.releaseLink(l)
 	}
 	for index := range reply.Segments {

@@ -39,6 +39,38 @@ func TestListingCompletesUnderLoadAndChurn(t *testing.T) {
 	runScenarioOnSeeds(t, &scenario, Options{Seed: 1, IsEncoding: true}, 1)
 }
 
+// A listing advances at the pace of a majority, and a slower member's repair shares its queue.
+func TestListingsKeepASlowMembersQueueShort(t *testing.T) {
+	t.Parallel()
+	const listingCount, maxBacklog = 8, 2 * time.Second
+	requireNoFailure(t, func(s *simulation) {
+		s.formMesh(20)
+		s.startLoad(loadProfile{rate: 500, minInputSize: 64, maxInputSize: 64, retryDelay: time.Second}, 10*time.Second)
+		s.runFor(12 * time.Second)
+		slow := s.drawProcess(isAnyProcess).device.slot
+		slow.egressSlowdown = 10
+		completeCount := 0
+		for range listingCount {
+			l := &listing{simulation: s, filter: model.ListFilter{IncludesOutputs: true}, pageSize: 2 << 20}
+			l.onEnd = func(isComplete bool) {
+				if isComplete {
+					completeCount++
+				}
+				l.requestPage(model.JobKey{}, true)
+			}
+			l.requestPage(model.JobKey{}, true)
+		}
+		var backlog time.Duration
+		for range 100 {
+			s.runFor(100 * time.Millisecond)
+			backlog = max(backlog, slow.bulkFreeTime-s.now)
+		}
+		if backlog > maxBacklog || completeCount < listingCount {
+			t.Errorf("%d listings completed with a backlog of %v; expected at least %d and at most %v", completeCount, backlog, listingCount, maxBacklog)
+		}
+	})
+}
+
 // BenchmarkListing reports the simulated time to list 4,096 shards over field links.
 func BenchmarkListing(b *testing.B) {
 	for _, deviceCount := range []int{5, 1000} {

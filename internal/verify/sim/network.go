@@ -276,6 +276,7 @@ func (s *simulation) getTransmissionTime(size int) time.Duration {
 // Bulk messages wait for quorum traffic and do not delay it.
 func (link *slot) reserveEgress(size int, isBulk bool) (departureTime time.Duration, hasRoom bool) {
 	s, now := link.lane.simulation, link.lane.now
+	size *= max(1, link.egressSlowdown)
 	switch {
 	case isBulk && link.bulkFreeTime-now > maxBulkBacklog, link.egressFreeTime-now > maxLinkBacklog:
 		return 0, false
