@@ -29,6 +29,18 @@ func TestV1ProposerContinuesAnAcceptedChange(t *testing.T) {
 	}
 }
 
+func TestNewLeaderOfASealedEpochProposesAtOnce(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+	s.exchangeCall(wire.Call{Kind: wire.CallAccept, Ballot: makeBallot(1), Change: &model.ViewChange{}})
+	next := s.grantRound(s.awaitRound(), wire.Findings{}, 2, 3)
+	if next == nil {
+		next = s.awaitRound()
+	}
+	if next.Call.Kind != wire.CallPrepare {
+		t.Errorf("the round after the first heartbeat has kind %d; expected %d", next.Call.Kind, wire.CallPrepare)
+	}
+}
+
 func TestV2OnlySilentMembersAreEvicted(t *testing.T) {
 	s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
 	answering, startTime := slices.Clone(s.Env.View.Members[:4]), s.Now()

@@ -243,6 +243,10 @@ func (s *viewSync) fetchViews() {
 		return
 	}
 	source, timeout := s.sources[len(s.sources)-1], s.env.RoundTrip.GetBackoff(s.fetchCount)
+	if s.failedFetchCount > 0 {
+		// A peer that can only send retransmits the most, and so is usually the latest.
+		source = s.sources[s.env.Random.IntN(len(s.sources))]
+	}
 	if s.env.View == nil {
 		// The source ignores a repeated request while its transfer runs.
 		timeout = max(timeout, snapshotTimeout)
