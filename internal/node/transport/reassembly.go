@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/subtle"
+	"math/bits"
 	"time"
 )
 
@@ -13,6 +14,9 @@ const (
 	// Later requests wait requestTimeout, doubling each time, until maxRequestCount have had no effect.
 	requestTimeout  = 100 * time.Millisecond
 	maxRequestCount = 6
+	// A request that brings under half of its fragments keeps up to maxLossyRequestCount doublings.
+	// Such loss is a full queue, which immediate requests would keep full.
+	maxLossyRequestCount = 3
 	// acknowledgementInterval is the progress, in fragments, after which the window is reopened.
 	acknowledgementInterval = fragmentWindow / 4
 	maxFragmentCount        = (MaxMessageSize + fragmentSize - 1) / fragmentSize
@@ -34,8 +38,10 @@ type incomingMessage struct {
 	base          int // the first missing fragment
 	reportedBase  int
 	knownSent     int // the sender has sent at least the fragments below this index
-	requestCount  int // since the last progress
+	requestCount  int // since the last one that brought half of its fragments
 	requestAt     time.Duration
+	// expectedCount is the receivedCount at which the last request has brought half of its fragments.
+	expectedCount int
 }
 
 func (m *incomingMessage) hasFragment(index int) bool { return m.received[index/64]>>(index%64)&1 != 0 }
@@ -81,7 +87,10 @@ func (t *Transport) handleFragment(s *session, f frame, now time.Duration) bool 
 			t.lossRate.recordLoss()
 		}
 	}
-	message.requestCount, message.requestAt = 0, now+reorderTimeout
+	message.requestCount = min(message.requestCount, maxLossyRequestCount)
+	if message.receivedCount >= message.expectedCount {
+		message.requestCount, message.requestAt = 0, now+reorderTimeout
+	}
 	if message.parity != nil && message.receivedCount == message.fragmentCount-1 {
 		message.recoverFragment()
 		t.lossRate.recordLoss()
@@ -130,7 +139,7 @@ func (t *Transport) sendStatus(message *incomingMessage, end int) {
 			report.missing |= 1 << offset
 		}
 	}
-	message.reportedBase = message.base
+	message.reportedBase, message.expectedCount = message.base, message.receivedCount+(bits.OnesCount64(report.missing)+1)/2
 	report.encode(t.queueFrame(message.key.session, classControl, frameStatus, message.channel, statusSize))
 }
 
