@@ -69,8 +69,7 @@
 // The sender transmits up to 64 fragments beyond the first unacknowledged one, and has no timer. The
 // receiver acknowledges progress only for messages larger than that window. It requests missing
 // fragments, including the tail, after 15 ms of silence, and repeats the request after 100 ms,
-// doubling, six times in all. Only a request that brings half of its fragments ends that backoff;
-// one that brings fewer limits it to 800 ms. A message of which no fragment arrives is lost.
+// doubling, six times in all. A message of which no fragment arrives is lost.
 //
 // While more than 0.1% of recent fragments were lost or overtaken, a control message of up to 64
 // fragments carries one XOR parity fragment, which repairs a single loss without a round trip.

@@ -29,31 +29,6 @@ func TestLostFragmentsAreRetransmitted(t *testing.T) {
 	}
 }
 
-func TestRequestsBackOffUntilHalfOfTheirFragmentsArrive(t *testing.T) {
-	const fragmentCount = 9
-	a, b := startMemberPair(t, "")
-	b.SetDropFilter(dropEverything) // no retransmission
-	a.sendText(withAddress(b.peer, startRelay(t, b, 1, 2, 3, 4, 5, 6, 7, 8).getAddress()), string(generatePayload(fragmentCount*fragmentSize)))
-	b.waitForDrop(t, dropFiltered)
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(b.reassembly.messages) != 1 {
-		t.Fatalf("%d messages are incomplete, expected 1", len(b.reassembly.messages))
-	}
-	for key, message := range b.reassembly.messages {
-		now := message.requestAt
-		b.requestMissingFragments(now)
-		for index := 1; index <= 4; index++ {
-			body := make([]byte, fragmentHeaderSize+fragmentSize)
-			(&fragment{messageID: key.id, messageSize: len(message.payload), index: index}).encode(body)
-			b.handleFragment(key.session, frame{channel: Control, body: body}, now)
-			if delay, expectsBackoff := message.requestAt-now, index < 4; (delay >= requestTimeout) != expectsBackoff {
-				t.Errorf("after %d of 8 fragments the next request is due in %v, expected a backoff: %t", index, delay, expectsBackoff)
-			}
-		}
-	}
-}
-
 func TestParityRecoversAnyOneFragment(t *testing.T) {
 	const fragmentCount = 3
 	for dropped := range fragmentCount + 1 {

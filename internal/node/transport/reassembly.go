@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"crypto/subtle"
-	"math/bits"
 	"time"
 )
 
@@ -14,9 +13,6 @@ const (
 	// Later requests wait requestTimeout, doubling each time, until maxRequestCount have had no effect.
 	requestTimeout  = 100 * time.Millisecond
 	maxRequestCount = 6
-	// A request that brings under half of its fragments keeps up to maxLossyRequestCount doublings.
-	// Such loss is a full queue, which immediate requests would keep full.
-	maxLossyRequestCount = 3
 	// acknowledgementInterval is the progress, in fragments, after which the window is reopened.
 	acknowledgementInterval = fragmentWindow / 4
 	maxFragmentCount        = (MaxMessageSize + fragmentSize - 1) / fragmentSize
@@ -38,10 +34,8 @@ type incomingMessage struct {
 	base          int // the first missing fragment
 	reportedBase  int
 	knownSent     int // the sender has sent at least the fragments below this index
-	requestCount  int // since the last one that brought half of its fragments
+	requestCount  int // since the last progress
 	requestAt     time.Duration
-	// expectedCount is the receivedCount at which the last request has brought half of its fragments.
-	expectedCount int
 }
 
 func (m *incomingMessage) hasFragment(index int) bool { return m.received[index/64]>>(index%64)&1 != 0 }
@@ -87,10 +81,7 @@ func (t *Transport) handleFragment(s *session, f frame, now time.Duration) bool 
 			t.lossRate.recordLoss()
 		}
 	}
-	message.requestCount = min(message.requestCount, maxLossyRequestCount)
-	if message.receivedCount >= message.expectedCount {
-		message.requestCount, message.requestAt = 0, now+reorderTimeout
-	}
+	message.requestCount, message.requestAt = 0, now+reorderTimeout
 	if message.parity != nil && message.receivedCount == message.fragmentCount-1 {
 		message.recoverFragment()
 		t.lossRate.recordLoss()
@@ -139,7 +130,7 @@ func (t *Transport) sendStatus(message *incomingMessage, end int) {
 			report.missing |= 1 << offset
 		}
 	}
-	message.reportedBase, message.expectedCount = message.base, message.receivedCount+(bits.OnesCount64(report.missing)+1)/2
+	message.reportedBase = message.base
 	report.encode(t.queueFrame(message.key.session, classControl, frameStatus, message.channel, statusSize))
 }
 

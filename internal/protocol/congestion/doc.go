@@ -44,7 +44,7 @@
 //   - Leases and the wait for stragglers are at least twice as long. A holder of a Done asks twice for
 //     the commit, instead of once, before it takes over.
 //   - Repair has one page in flight instead of three. It always paces its handover queries by their
-//     replies. A listing has a quarter of its usual bytes in flight.
+//     replies.
 //   - In a severe overload all retransmission timeouts grow up to eightfold, and a job whose Prepare
 //     times out before it has written anything is refused.
 package congestion

@@ -15,8 +15,6 @@ const (
 	maxInFlightSize   = 512 << 10
 	replyAllowance    = 250 * time.Millisecond
 	maxQueriesPerSend = 512
-	// congestedDivisor reduces maxInFlightSize under a congestion limit, to about one datagram a reply in a large mesh.
-	congestedDivisor = 4
 	// A device's replies start at minReplySize bytes, grow by replySizeGrowth with each timely one, and start again after
 	// a timeout. A page advances at the pace of a majority, and would otherwise overflow a slower member's uplink.
 	minReplySize    = maxInFlightSize / maxActiveRequests
@@ -77,9 +75,6 @@ func (p *page) scheduleLink(l *link) {
 
 func (p *page) sendRequests() {
 	replySize := maxInFlightSize / min(maxActiveRequests, max(1, p.activeCount+len(p.waiting)))
-	if p.env.IsCongested() {
-		replySize /= congestedDivisor
-	}
 	for len(p.waiting) > 0 && p.activeCount < maxActiveRequests {
 		l := p.waiting[0]
 		l.isWaiting, p.waiting = false, p.waiting[1:]
