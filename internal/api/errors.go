@@ -125,7 +125,7 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	var response *client.Error
 	switch cause {
 	case model.CauseOverloaded:
-		response = newError(client.CodeOverloaded, "this node is overloaded; wait for the Retry-After interval")
+		response = newError(client.CodeOverloaded, "this node or the mesh is overloaded; wait for the Retry-After interval")
 	case model.CauseNoWorker:
 		response = newError(client.CodeOverloaded, "no device accepts jobs at present; run `ceres resume` on a device with workers")
 	case model.CauseSlowWorker:

@@ -45,6 +45,7 @@
 //     the commit, instead of once, before it takes over.
 //   - Repair has one page in flight instead of three. It always paces its handover queries by their
 //     replies.
+//   - A view admits at most 32 devices. Below 0.25 jobs a second per device, listings pause.
 //   - In a severe overload all retransmission timeouts grow up to eightfold, and a job whose Prepare
 //     times out before it has written anything is refused.
 package congestion

@@ -19,6 +19,8 @@ const (
 	// a timeout. A page advances at the pace of a majority, and would otherwise overflow a slower member's uplink.
 	minReplySize    = maxInFlightSize / maxActiveRequests
 	replySizeGrowth = 4
+	// minRateLimit is the wire.CongestionSignal.RateLimit below which pages pause. Each member's reply is about as large as a job.
+	minRateLimit = 250
 	// sendDelay lets shards share requests, and returns to the event loop between two requests to this device.
 	sendDelay = 200 * time.Microsecond
 )
@@ -28,6 +30,7 @@ type links struct {
 	byDevice    map[model.DeviceID]*link
 	waiting     []*link // with queued shards and no request in flight
 	activeCount int
+	pausedTime  time.Duration
 	sendTimer   machine.Timer
 }
 
@@ -73,7 +76,22 @@ func (p *page) scheduleLink(l *link) {
 	}
 }
 
+// pauseRequests leaves a congested network to jobs and views. A page is refused once its pauses add up to a request timeout.
+func (p *page) pauseRequests() {
+	if p.pausedTime >= p.env.Tuning.RequestTimeout {
+		p.finish(model.ListPage{Cause: model.CauseOverloaded})
+		return
+	}
+	p.recordProgress()
+	p.pausedTime += p.env.Tuning.HeartbeatInterval
+	p.env.StartTimer(&p.sendTimer, p.env.Tuning.HeartbeatInterval, p.sendRequests)
+}
+
 func (p *page) sendRequests() {
+	if p.env.IsCongested() && p.env.Congestion.RateLimit < minRateLimit {
+		p.pauseRequests()
+		return
+	}
 	replySize := maxInFlightSize / min(maxActiveRequests, max(1, p.activeCount+len(p.waiting)))
 	for len(p.waiting) > 0 && p.activeCount < maxActiveRequests {
 		l := p.waiting[0]

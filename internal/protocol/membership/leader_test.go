@@ -120,3 +120,21 @@ func TestV6LateRequestOfAReplacedDeviceDoesNotRaiseTheFieldSize(t *testing.T) {
 		t.Errorf("view %d has %d members and field size %d; expected 5", view.Epoch, len(view.Members), view.FieldSize)
 	}
 }
+
+func TestCongestionLimitsTheAdmissionsOfAView(t *testing.T) {
+	const joinerCount = 2 * maxCongestedAdmissions
+	for rateLimit, expectedCount := range map[uint32]int{0: joinerCount, 1000: maxCongestedAdmissions} {
+		s := newScript(t, machinetest.MakeSnapshot(200, 200, 3))
+		l := &s.membership.leader
+		l.startLeading()
+		s.Env.Congestion.RateLimit = rateLimit
+		for _, member := range s.Env.View.Members[1 : 1+joinerCount] {
+			restarted := *member
+			restarted.Incarnation++
+			l.joins[member.Device] = pendingJoin{Join: &wire.Join{Member: &restarted, Replaces: member.Incarnation}, firstAt: s.Now(), lastAt: s.Now()}
+		}
+		if count := len(l.composeChange(l.round).Admitted); count != expectedCount {
+			t.Errorf("with rate limit %d the change admits %d devices; expected %d", rateLimit, count, expectedCount)
+		}
+	}
+}
