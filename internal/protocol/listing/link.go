@@ -88,7 +88,8 @@ func (p *page) pauseRequests() {
 }
 
 func (p *page) sendRequests() {
-	if p.env.IsCongested() && p.env.Congestion.RateLimit < minRateLimit {
+	// A probe lists no record, and ceres leave and ceres recover depend on it.
+	if p.env.IsCongested() && p.env.Congestion.RateLimit < minRateLimit && !p.filter.IsProbe {
 		p.pauseRequests()
 		return
 	}

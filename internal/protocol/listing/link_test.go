@@ -29,3 +29,12 @@ func TestPagePausesUnderALowRateLimit(t *testing.T) {
 		t.Errorf("the pages are %+v; expected one refusal", pages)
 	}
 }
+
+func TestProbeIgnoresTheRateLimit(t *testing.T) {
+	device := machinetest.NewMember(machinetest.MakeSnapshot(5, 5, 3))
+	device.Deliver = func(*model.Peer, wire.Envelope) {}
+	device.Env.Congestion.RateLimit = 1
+	New(device.Env, nil, nil, nil, nil).ListPage(model.ListFilter{IsProbe: true}, model.JobKey{}, 1<<20, func(model.ListPage) {})
+	device.RunFor(time.Second)
+	machinetest.TakeLast[*wire.ListRequest](t, device)
+}
