@@ -17,7 +17,8 @@ import (
 
 const (
 	// longJobTime makes a job that was submitted just before a cut end well after it.
-	longJobTime  = 3500 * time.Millisecond
+	// The reference core needs 1.5 times as long, and above 5 s a time limit would be a correct outcome too.
+	longJobTime  = 3 * time.Second
 	longJobCount = 2
 
 	minFlapTime = 500 * time.Millisecond
