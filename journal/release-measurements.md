@@ -25,11 +25,11 @@ T21 on 49 machines, with one contact and the network's own limit of 1.43 Mbit/s 
 
 ## A leader that dies during a view change
 
-`TestSiteDeathDelaysFewJobs` fails 9 of the seeds 1 to 120 (`-first-seed 1 -seed-count 120`), with a p90 of 1.3 to 2.2 s against 300 ms. My first guess was that the pollers had not noticed the dead site. They all had, within 300 ms, but none of their barrier rounds succeeded.
+`TestSiteDeathDelaysFewJobs` failed 9 of the seeds 1 to 120 (`-first-seed 1 -seed-count 120`), with a p90 of 1.3 to 2.2 s against 300 ms. My first guess was that the pollers had not noticed the dead site. They all had, within 300 ms, but none of their barrier rounds succeeded.
 
-In all nine the leader died within 70 ms of sending an accept round. The members had sealed the epoch (V3), so no barrier could succeed until a successor had decided that view, 3.0 to 3.4 s later in the three that I traced. The election takes about 2 s of that. The successor then waits one `ViewInterval`, which it could skip when it is sealed. Polls and witnesses go on meanwhile, so most jobs do not wait.
+In all nine the leader died within 70 ms of sending an accept round. The members had sealed the epoch (V3), so no barrier could succeed until a successor had decided that view, 3.0 to 3.4 s later in the three that I traced. The election takes about 2 s of that. The successor then waited one `ViewInterval`. It now skips that when it is sealed: one of the nine seeds passes, and the others have a p90 of 0.5 to 1.2 s. Polls and witnesses go on meanwhile, so most jobs do not wait.
 
-This is open. A bound of 300 ms needs another member to finish the view change within about two round trips of the leader's silence. That would also preempt every leader that is merely slow, and needs its own evaluation under congestion.
+The rest is open. A bound of 300 ms needs another member to finish the view change within about two round trips of the leader's silence. That would also preempt every leader that is merely slow, and needs its own evaluation under congestion.
 
 ## Runs that gave no figure
 
@@ -48,3 +48,39 @@ This is open. A bound of 300 ms needs another member to finish the view change w
 | 5 nodes on 16 cores with `--stream`, jobs/s | 39,816, 39,610, 35,920 | 38,409, 35,067, 35,531 |
 
 The saturated rate of 48 devices had halved; [throughput.md](throughput.md#tombstones-of-uncommitted-records) has the cause, which `ef8e450` removes.
+
+## After the index of uncommitted records
+
+The figures above were not repeated for `2d9d591`, which gives the same simulator traces as `b297313` on 2,000 seeds. These ran on one machine:
+
+| Case | `9f7235b` | `2d9d591` |
+| --- | --- | --- |
+| 48 saturated nodes, jobs/s | 21,734, 29,187, 24,635 | 31,121, 34,866, 31,903 |
+| T5: p99 in the storm; worst second | 739, 579, 497; 840, 687, 633 | 1,703, 1,855, 1,515; misses in each |
+| T7: outcomes in time; least served device, % | 92, 88, 97; 0, 0, 48 | 96, 101, 102; 75, 65, 52 |
+| T8: last slow second of the 90 s; healing, s | 90, 87, 83; 7.6, 8.6, 13.9 | 90, 88, 5; 8.6, 8.7, 10.4 |
+| T21 at 10 Mbit/s, busy host: p99; burst, jobs/s | 421, 308, 341; 1,190, 1,153, 1,343 | 506, 492, 168; 395, 869, 1,409 |
+| Seconds that its cores waited for the host | 327, 155, 248 | 552, 322, 60 |
+| T21 at 20 Mbit/s | 270, 246, 251; 1,536, 1,521, 1,479 | 166, 188, 175; 1,603, 1,481, 1,487 |
+| T24: a new program's burst, s | 4.3, 3.9, 4.3 | 5.7, 4.7, 4.4 |
+
+T6, T14, T16 and the interfaces were also measured at `2d9d591`. Scale-out had been 2.6 to 3.2 times with 0.1.0, on machines of 4 cores with 384 clients each; the two are not comparable.
+
+### A reported violation of P2
+
+One T8 run of each build, in each case the one on the busiest host, reported one violation of P2 and none of another check. The line with its details was not kept. The scenario's two long jobs had 2.625 billion iterations, above the limit of 2.5 billion, and took up to 4.1 s of CPU time on a loaded machine. A somewhat slower core would correctly commit a time limit, which the checker takes for a wrong result. Making those jobs longer gives the same report: P2 alone, while linearizability holds. That is an inference, and no trace. The jobs now have 2.25 billion.
+
+## Two stalls that the audit found
+
+**Listings starved a slow member's catch-up.** A page advances at the pace of a majority, and kept asking a member with a 4 Mbit/s uplink for as much as the others. Its own repair requests shared that full queue. A member's replies now start at 4 KiB, grow with each timely one, and start again after a timeout. In `TestListingsKeepASlowMembersQueueShort`, seeds 1 to 3, the queue fell from 7.3, 8.1 and 3.8 s to 0.8, 0.6 and 0.7 s. Listing 10,000 jobs on five devices takes 3.7 s either way.
+
+**The mesh stalled after a cut between sites had healed**, with 1,000 processes behind backhauls of 10 Mbit/s. The audit's listings, which no limit covered, kept the backhauls full. The leader then proposed a view with over 200 admissions. Some members accepted it and sealed the epoch, but it did not reach a majority. From then on each reply to a heartbeat carried that change too, up to 38 MB in 6 s. The simulator, without listings, showed no stall on seven runs.
+
+| Build | After the healing | Datagrams dropped |
+| --- | --- | --- |
+| `2d9d591` | No commit for 34 s | 1.6 million |
+| With replies sized by their pace | Longest gap 1.4 s; four nodes not ready in 60 s | 0.8 million |
+| `5e0db5e`: also a backoff of fragment requests, and a quarter of the reply size under a limit | No view for two minutes; P4 violated, and 3,044 jobs not read back before the run ended | 1.4 million |
+| **Instead: under a limit, 32 admissions a view, and listings pause below 0.25 jobs/s** | Longest gap 1.3 s; every check held | 0.7 million |
+
+These are single runs, and the last two changes were not measured apart. My first guess was the retransmission of fragments, which sent up to three times the bytes of their messages. Backing it off did not help, and was reverted. Not built: omitting the accepted change from a reply to a leader that knows it.

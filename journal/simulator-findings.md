@@ -302,7 +302,7 @@ At 4,000 devices the profile is flat and bound by cache misses: the event heap t
 
 ## Seven stalls at the release commit
 
-At commit `b297313`. None is fixed. I continued each run past its failure and applied the remedy below. Every saved job then committed, and the disk and history checks passed, with P4's deadline waived.
+At commit `b297313`. Only 2008206002 is fixed: after a failed fetch, a device now asks a random one of the peers that are ahead. I continued each run past its failure and applied the remedy below. Every saved job then committed, and the disk and history checks passed, with P4's deadline waived.
 
 | Seed | Cause | Ends with |
 | --- | --- | --- |

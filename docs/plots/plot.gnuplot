@@ -8,11 +8,11 @@ set logscale xy 2
 set output "scale.svg"
 set xlabel "Devices, one per machine"
 set ylabel "Saturated jobs per second"
-set xrange [5:112]
-set yrange [12000:300000]
-set xtics (6, 12, 24, 48, 96)
-set ytics (16000, 32000, 64000, 128000, 256000)
-plot "scale.csv" using 1:2:3:4 with yerrorlines pt 7 title "measured", 17546 * x / 6 dashtype 2 linecolor "gray" title "proportional"
+set xrange [5:56]
+set yrange [2000:32000]
+set xtics (6, 12, 24, 48)
+set ytics (2000, 4000, 8000, 16000, 32000)
+plot "scale.csv" using 1:2:3:4 with yerrorlines pt 7 title "measured", 3013 * x / 6 dashtype 2 linecolor "gray" title "proportional"
 
 set output "backhaul.svg"
 set xlabel "Offered jobs per second"
