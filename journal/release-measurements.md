@@ -66,9 +66,11 @@ The figures above were not repeated for `2d9d591`, which gives the same simulato
 
 T6, T14, T16 and the interfaces were also measured at `2d9d591`. Scale-out had been 2.6 to 3.2 times with 0.1.0, on machines of 4 cores with 384 clients each; the two are not comparable.
 
+T5 has regressed on one machine, and a further run beside other work missed over 1% of all its jobs. The simulator gives a p99 of 367 and 370 ms for the two builds, so the cause is probably CPU time. In a profile, `View.ApplyChange` takes 7% of it, in bursts on all processes at once, and `Member.GetSiteID` 2.5%. Neither is improved yet.
+
 ### A reported violation of P2
 
-One T8 run of each build, in each case the one on the busiest host, reported one violation of P2 and none of another check. The line with its details was not kept. The scenario's two long jobs had 2.625 billion iterations, above the limit of 2.5 billion, and took up to 4.1 s of CPU time on a loaded machine. A somewhat slower core would correctly commit a time limit, which the checker takes for a wrong result. Making those jobs longer gives the same report: P2 alone, while linearizability holds. That is an inference, and no trace. The jobs now have 2.25 billion.
+One T8 run of each build, in each case the one on the busiest host, reported one violation of P2 and none of another check. The line with its details was not kept. The scenario's two long jobs had 2.625 billion iterations, above the limit of 2.5 billion, and took up to 4.1 s of CPU time on a loaded machine. A somewhat slower core would correctly commit a time limit, which the checker takes for a wrong result. Making those jobs longer gives the same report: P2 alone, while linearizability holds. That is an inference, and no trace: four more runs of that seed on a quiet host passed. The jobs now have 2.25 billion.
 
 ## Two stalls that the audit found
 
@@ -84,3 +86,14 @@ One T8 run of each build, in each case the one on the busiest host, reported one
 | **Instead: under a limit, 32 admissions a view, and listings pause below 0.25 jobs/s** | Longest gap 1.3 s; every check held | 0.7 million |
 
 These are single runs, and the last two changes were not measured apart. My first guess was the retransmission of fragments, which sent up to three times the bytes of their messages. Backing it off did not help, and was reverted. Not built: omitting the accepted change from a reply to a leader that knows it.
+
+## What the audit still finds
+
+The audit was repeated with those changes, on fresh seeds: 1,009,463 requests in five runs, one of them with real power losses. P1 to P5 held. Behind backhauls the longest gap between commits was 4.9 s. These are open:
+
+| Finding | Evidence |
+| --- | --- |
+| Slow uplinks still catch up late. | `health` failed 7 of 317 cases in 800 s on 40 nodes, seed 74115. Those nodes lack 5 to 21 shards instead of about 125. The bound on replies is per page, so many concurrent pages still fill an uplink. |
+| Queued sheets starve under a lasting limit. | `sum outbox` failed for 7 sheets behind backhauls, seed 96482. Two were saved after 164 and 273 s, and five were still queued when their site was destroyed. No sum succeeded in the last 170 s. The outbox has no priority over other requests. |
+| `ceres recover --force` applied its step, but its check timed out. | Once, on a node with a slow uplink, seed 65603. Not traced. |
+| A minority that can only send stops all commits at first. | Two of three cuts of 14 s, with refusals for `concurrency_limit`. In three cuts of 70 s (seeds 9101 to 9103), 3,970 to 4,296 jobs committed and P4 held. Seed 9100 skipped the cut, because two nodes were not ready 60 s after joining. |
