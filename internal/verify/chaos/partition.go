@@ -18,6 +18,7 @@ import (
 const (
 	// longJobTime makes a job that was submitted just before a cut end well after it.
 	// The reference core needs 1.5 times as long, and above 5 s a time limit would be a correct outcome too.
+	// The checker judges the job only if the fastest core needs over 1 s; see maxSpinSpeedup in package load.
 	longJobTime  = 3 * time.Second
 	longJobCount = 2
 

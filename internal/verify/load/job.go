@@ -17,7 +17,7 @@ import (
 )
 
 // maxSpinSpeedup bounds how much faster than nominal any machine runs the spin guest.
-const maxSpinSpeedup = 3
+const maxSpinSpeedup = 2.5
 
 // Job is a program and an input whose result is known in advance.
 type Job struct {
@@ -179,6 +179,6 @@ func (g *Generator) GenerateComputeJob(computeTime time.Duration) *Job {
 func (g *Generator) generateSpinJob(computeTime time.Duration, size int) *Job {
 	iterationCount, seed := uint64(computeTime.Seconds()*1000*programs.SpinIterationsPerMillisecond), rand.Uint64()
 	job := NewJob(g.spin, padRandomly(programs.BuildSpinInput(iterationCount, seed), size), programs.ComputeSpinOutput(iterationCount, seed))
-	job.minRunTime = computeTime / maxSpinSpeedup
+	job.minRunTime = time.Duration(float64(computeTime) / maxSpinSpeedup)
 	return job
 }
