@@ -97,3 +97,7 @@ The audit was repeated with those changes, on fresh seeds: 1,009,463 requests in
 | Queued sheets starve under a lasting limit. | `sum outbox` failed for 7 sheets behind backhauls, seed 96482. Two were saved after 164 and 273 s, and five were still queued when their site was destroyed. No sum succeeded in the last 170 s. The outbox has no priority over other requests. |
 | `ceres recover --force` applied its step, but its check timed out. | Once, on a node with a slow uplink, seed 65603. Not traced. |
 | A minority that can only send stops all commits at first. | Two of three cuts of 14 s, with refusals for `concurrency_limit`. In three cuts of 70 s (seeds 9101 to 9103), 3,970 to 4,296 jobs committed and P4 held. Seed 9100 skipped the cut, because two nodes were not ready 60 s after joining. |
+
+## The mixed day
+
+At `b297313`, two runs missed 96 jobs on a saturated host, and none. At `a8718f0`, three runs missed 0 of 12,571, 0 of 12,474 and 291 of 12,736. All 291 were refusals. Their reason was not recorded, and the machine ran only one simulation beside them, at a load average near 100.
