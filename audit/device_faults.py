@@ -1,12 +1,12 @@
 """Devices that sleep, change addresses, lose power repeatedly, are revoked, or link two sides of a cut."""
 
 import asyncio
-from collections import Counter
+import re
 
 from .faults import PAUSE_DURATION_S
 from .field_faults import BATCH_INTERVAL_S
 from .history import get_time
-from .mesh import pause_processes
+from .mesh import Node, pause_processes
 from .site_faults import SiteFaultInjector
 
 SLEEP_DURATION_S = 30
@@ -52,14 +52,23 @@ class DeviceFaultInjector(SiteFaultInjector):
         """Revoke running nodes, which count as a minority after the views have spread. Then join them as new devices."""
         async with self.isolate_fault("revoke"):
             ids = {node: status.get("device_id", "") for node, status in zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes))}
-            # Revocation shuts out every clone of a device, and the second half of an ID names its key.
-            key_counts = Counter(device_id[KEY_OFFSET:] for device_id in ids.values())
-            candidates = [node for node, device_id in ids.items() if device_id and key_counts[device_id[KEY_OFFSET:]] == 1]
-            nodes = self.generator.sample(candidates, min(len(candidates), len(self.mesh.founders)))
+            # The second half of an ID names its key, which clones share.
+            keys = sorted({device_id[KEY_OFFSET:] for device_id in ids.values() if device_id})
+            key_flag = f"--admin-key={self.mesh.directory}/admin-key"
+            nodes: list[Node] = []
+            for key in self.generator.sample(keys, len(keys)):
+                holders = [node for node, device_id in ids.items() if device_id[KEY_OFFSET:] == key]
+                if len(holders) > 1:
+                    exit_code, output = await self.mesh.run_command(self.list_other_nodes(holders)[0], "revoke", ids[holders[0]], key_flag)
+                    self.mesh.report_health("revoke", "" if exit_code and ids[holders[1]] in output else f"no refusal names the other clones: {output}")
+                if len(nodes) + len(holders) <= len(self.mesh.founders):
+                    nodes += holders
             others = self.list_other_nodes(nodes)
             async with self.reserve_nodes("revoke", nodes):
-                device_ids = [ids[node] for node in nodes]
-                exit_code, output = await self.mesh.run_command(others[0], "revoke", *device_ids, f"--admin-key={self.mesh.directory}/admin-key")
+                # The view may still list former IDs of these nodes, and the command must name those too.
+                _, peers = await self.mesh.run_command(others[0], "peers", "--json")
+                device_ids = {ids[node] for node in nodes}.union(*(re.findall(f"[0-9a-f]{{{KEY_OFFSET}}}{ids[node][KEY_OFFSET:]}", peers) for node in nodes))
+                exit_code, output = await self.mesh.run_command(others[0], "revoke", *sorted(device_ids), key_flag)
                 self.mesh.report_health("revoke", output if exit_code else "")
                 await self.send_jobs_through(nodes, 3)
                 start = get_time()

@@ -29,6 +29,7 @@ func TestMain(m *testing.M) {
 		"TestMildRecoveryOfTwoOfThreeDevices",
 		"TestRecoveryOfBlockedShards",
 		"TestRemnantCannotDisableTheMajority",
+		"TestReplacedInviteRetainsDirectoriesAndNotKeys",
 		"TestRevokedDeviceCannotReturn",
 		"TestRollingRestartWithSitesAndStableNodesKeepsEveryOutcome",
 		"TestRollingUpgrade",

@@ -26,7 +26,7 @@ func (f *administratorFlags) openAdministration(ctx context.Context) (*session, 
 }
 
 type inviteCommand struct {
-	Replace bool `help:"End the current invite and print a new one. Members stay admitted; a device that is off now needs the new invite."`
+	Replace bool `help:"End the current invite and print a new one. Members that answer stay admitted; a device that is off now needs the new invite."`
 	QR      bool `name:"qr" help:"Draw the QR code even if stdout is not a terminal."`
 	administratorFlags
 }
@@ -56,7 +56,7 @@ func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return err
 	case c.Replace:
-		console.printNotice("Replaced: earlier invites admit no device. One that is not a member now needs this invite to return.")
+		console.printNotice("Replaced: earlier invites admit no device. One that is off or out of range now needs this invite to return.")
 	case !session.status.HasMajority:
 		console.printNotice("This device has no majority, so it cannot tell whether the invite has been replaced.")
 	}

@@ -22,7 +22,10 @@ type Device struct {
 	Instance    uint64
 	Authority   Authority
 	Certificate Certificate
-	privateKey  *ecdh.PrivateKey
+	// RetainedInstance is the Instance that this directory had when the invite was last replaced with it as a member, or 0.
+	// It keeps the directory admitted after damage or a fork has given it a new ID. The key file does not hold it.
+	RetainedInstance uint64
+	privateKey       *ecdh.PrivateKey
 }
 
 // NewDevice generates a device key and certifies it with invite. The result holds no secret of the invite.

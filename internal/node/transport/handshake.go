@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"net/netip"
@@ -23,6 +24,8 @@ const (
 	maxHeldDatagrams   = 256
 	// unsolicitedHandshakeID marks the challenges of challengeSource. No pending handshake has it.
 	unsolicitedHandshakeID = math.MaxUint64
+	// retainedInstanceTag is the extension of a handshake that holds identity.Device.RetainedInstance.
+	retainedInstanceTag model.ExtensionTag = 2
 )
 
 var addressHashSeed = maphash.MakeSeed()
@@ -78,6 +81,9 @@ func (t *Transport) sendHandshake(path route, issued challenge, prover *session,
 		instance:    t.device.Instance,
 		incarnation: t.incarnation,
 		certificate: t.device.Certificate,
+	}
+	if instance := t.device.RetainedInstance; instance != 0 && instance != t.device.Instance {
+		message.extensions = message.extensions.WithField(retainedInstanceTag, string(binary.AppendUvarint(nil, instance)))
 	}
 	if prover != nil {
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
@@ -172,6 +178,9 @@ func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteD
 		t.candidates[id] = device
 	}
 	device.generation = max(device.generation, message.certificate.Generation)
+	if instance, size := binary.Uvarint([]byte(message.extensions.Decode()[retainedInstanceTag])); size > 0 {
+		device.retainedID = model.DeriveDeviceID(message.key, instance)
+	}
 	return device, t.view.checkPolicy(device)
 }
 

@@ -33,6 +33,8 @@ type remoteDevice struct {
 	key        model.PublicKey
 	secret     [32]byte
 	generation uint32 // of its certificate; zero if only the view vouched for it
+	// retainedID is an earlier ID of its data directory, from identity.Device.RetainedInstance, or zero.
+	retainedID model.DeviceID
 	sessions   []*session
 	// newest answered the most recent challenge, which was issued at provenAt.
 	newest   *session

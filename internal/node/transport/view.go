@@ -13,7 +13,9 @@ type view struct {
 	epoch   uint32
 	members []*model.Member
 	policy  model.Policy
-	hasSelf bool // lists the local device with its current incarnation
+	// retainedDevices is policy.ListRetainedDevices.
+	retainedDevices []model.DeviceID
+	hasSelf         bool // lists the local device with its current incarnation
 }
 
 func (v *view) findMember(device model.DeviceID) *model.Member {
@@ -39,8 +41,22 @@ func (v *view) checkPolicy(device *remoteDevice) error {
 		return identity.ErrKeyRevoked
 	case v.findMember(device.id) != nil:
 		return nil
+	case device.generation < v.policy.InviteGeneration && v.retainedDevices != nil && !v.isRetained(device.id) && !v.isRetained(device.retainedID):
+		return identity.ErrInviteReplaced
 	}
 	return identity.CheckGeneration(device.key, device.generation, &v.policy)
+}
+
+func (v *view) isRetained(device model.DeviceID) bool {
+	_, isFound := slices.BinarySearchFunc(v.retainedDevices, device, model.DeviceID.Compare)
+	return isFound
+}
+
+// IsRetained reports whether the installed view lists the local device's ID as a member at the last replacement of the invite.
+func (t *Transport) IsRetained() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.view.isRetained(t.device.ID)
 }
 
 // SetMembers installs a view. members, sorted by device, are the present ones; it and policy are
@@ -49,8 +65,11 @@ func (v *view) checkPolicy(device *remoteDevice) error {
 func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member, policy model.Policy) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous := t.view.policy
-	t.view = view{epoch: uint32(min(epoch, math.MaxUint32)), members: members, policy: policy}
+	previous, retainedDevices := t.view.policy, t.view.retainedDevices
+	if policy.InviteGeneration != previous.InviteGeneration {
+		retainedDevices = policy.ListRetainedDevices()
+	}
+	t.view = view{epoch: uint32(min(epoch, math.MaxUint32)), members: members, policy: policy, retainedDevices: retainedDevices}
 	t.view.hasSelf = t.view.isMember(processID{t.device.ID, t.incarnation})
 
 	// RetainedKeys changes only together with InviteGeneration.

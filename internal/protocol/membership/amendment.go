@@ -31,9 +31,9 @@ var errNotListed = fmt.Errorf("%w: this device is not listed in its view; use a 
 
 // Amendment is an operator's change to the admission policy or the field size.
 type Amendment struct {
-	// InviteGeneration, if above the policy's, ends the older invites. Current members stay admitted.
+	// InviteGeneration, if above the policy's, ends the older invites. The present members that are not Silent stay admitted.
 	InviteGeneration uint32
-	// Revoked devices, and all others with their keys, are removed from the view and refused permanently.
+	// Revoked devices are removed from the view, and their keys refused permanently. It must name every member with one of those keys.
 	Revoked []model.DeviceID
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
@@ -43,7 +43,7 @@ type Amendment struct {
 	Abandoned []model.DeviceID
 	// ResizesField lowers the field size to the connected members (V6).
 	ResizesField bool
-	// Silent, with ResizesField, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
+	// Silent, with ResizesField or InviteGeneration, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
 	Silent []*model.Member
 }
 
@@ -121,9 +121,12 @@ func (l *leader) delegateRecovery(pending *pendingAmendment) {
 	})
 }
 
-// checkViewSize refuses a revocation that would leave fewer present members than eviction does (V2).
+// checkViewSize refuses an amendment that would remove a member unasked, or leave fewer present members than eviction does (V2).
 func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 	policy, fieldSize, presentCount := a.makePolicy(view), view.FieldSize, 0
+	if err := cmp.Or(a.checkSharedKeys(view, policy), a.checkSilentMembers(view)); err != nil {
+		return err
+	}
 	for _, member := range view.Members {
 		if isExcluded(policy, member) {
 			fieldSize--
@@ -135,6 +138,46 @@ func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 		return nil
 	}
 	return makeTooFewMembersError(presentCount, fieldSize)
+}
+
+// checkSharedKeys refuses a revocation whose policy removes a member that Revoked does not name.
+func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.Policy) error {
+	var unnamed []model.DeviceID
+	for _, member := range view.Members {
+		if policy.IsRevoked(member.Device) && !slices.Contains(a.Revoked, member.Device) {
+			unnamed = append(unnamed, member.Device)
+		}
+	}
+	if len(unnamed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it would also remove %d other members, whose data directories are copies with the same key: %v. "+
+		"`ceres invite --replace` shuts out a lost device and keeps these. To revoke the key, first run `ceres leave` on each of them, "+
+		"or name those that are lost too", ErrAmendmentRefused, len(unnamed), unnamed)
+}
+
+// checkSilentMembers refuses a new invite if V2 forbids evicting the Silent members, because a present member needs no invite.
+func (a *pendingAmendment) checkSilentMembers(view *placement.View) error {
+	if a.InviteGeneration <= view.Policy.InviteGeneration {
+		return nil
+	}
+	answeringCount := len(a.listAnsweringMembers(view))
+	if answeringCount >= min(view.PresentCount, getMinPresentCount(view.FieldSize)) {
+		return nil
+	}
+	return fmt.Errorf("%w: only %d members answer, too few at a field size of %d to shut out the others; "+
+		"start or join more devices, or run `ceres resize`, and then repeat this command", ErrAmendmentRefused, answeringCount, view.FieldSize)
+}
+
+// listAnsweringMembers returns the present members of view that are not Silent.
+func (a *pendingAmendment) listAnsweringMembers(view *placement.View) []*model.Member {
+	silentProcesses := make(map[model.DeviceID]model.Incarnation, len(a.Silent))
+	for _, member := range a.Silent {
+		silentProcesses[member.Device] = member.Incarnation
+	}
+	return slices.DeleteFunc(slices.Clone(view.Members), func(member *model.Member) bool {
+		return member.IsAbsent() || silentProcesses[member.Device] == member.Incarnation
+	})
 }
 
 func makeTooFewMembersError(presentCount, fieldSize int) error {
@@ -200,11 +243,12 @@ func mergeSorted[T comparable](left, right []T, compare func(T, T) int) []T {
 	return slices.Compact(merged)
 }
 
-func listPresentKeys(view *placement.View) (keys []model.PublicKey) {
-	for _, member := range view.ListPresentMembers() {
-		keys = append(keys, member.Key)
+// listIdentities returns the keys and the IDs of members, both sorted.
+func listIdentities(members []*model.Member) (keys []model.PublicKey, devices []model.DeviceID) {
+	for _, member := range members {
+		keys, devices = append(keys, member.Key), append(devices, member.Device)
 	}
-	return keys
+	return mergeSorted(keys, nil, compareKeys), devices
 }
 
 // makePolicy returns the policy of view's successor.
@@ -224,7 +268,9 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		policy.TrustedBefore = view.Epoch + 1
 	}
 	if a.InviteGeneration > policy.InviteGeneration {
-		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, mergeSorted(listPresentKeys(view), nil, compareKeys)
+		keys, devices := listIdentities(a.listAnsweringMembers(view))
+		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, keys
+		policy.SetRetainedDevices(devices)
 	}
 	return &policy
 }

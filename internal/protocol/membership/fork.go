@@ -37,7 +37,7 @@ type forkGuard struct {
 	formerAddresses []string
 	hasLost         bool
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
-	unrecorded                  *wire.HistoryNotice
+	unrecorded                  *extendedNotice
 	nextNoticeAt, nextRequestAt time.Duration
 	// latestRank is the last rank that a view has fixed. No different one is fixed before nextRankAt.
 	latestRank model.Rank
@@ -84,7 +84,7 @@ func (f *forkGuard) admitEnvelope(from *model.Peer, envelope wire.Envelope) bool
 	case view == nil:
 		return !isNotice
 	case isNotice:
-		f.handleNotice(from, notice)
+		f.handleNotice(from, &extendedNotice{notice, envelope.Extensions})
 		return false
 	case view.Policy.IsAbandoned(from.Device) || f.isOtherBranch(envelope):
 		f.refusePeer(from)
@@ -137,11 +137,12 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *othe
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
 	}
+	var extensions model.Extensions
 	if other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
 		notice.NeedsFixedRank = f.needsFixedRank(other)
 		if other.InviteGeneration < policy.InviteGeneration {
-			notice.RetainedKeys = policy.RetainedKeys
+			notice.RetainedKeys, extensions = policy.RetainedKeys, policy.Extensions
 		}
 		if other.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, other.History.Epoch) {
 			notice.Snapshot = view.MakeSnapshot()
@@ -150,10 +151,10 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *othe
 	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
 		to = &model.Peer{Address: to.Address} // The device ID may have a process in each history.
 	}
-	f.env.Send(to, notice)
+	f.env.SendExtended(to, notice, extensions)
 }
 
-func (f *forkGuard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
+func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
 		f.requestRecord(other)

@@ -3,6 +3,7 @@ package membership
 import (
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
 	"cepheid.example/ceres/internal/protocol/tree"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
@@ -21,53 +22,78 @@ type Survey struct {
 	HasQuorum bool
 }
 
-func (l *leader) surveyMembers(done func(Survey)) {
-	env, view := l.env, l.env.View
-	if view == nil {
-		env.Emit(func() { done(Survey{}) })
-		return
-	}
-	var round *tree.Round
-	timer := new(machine.Timer)
-	finishSurvey := func() {
-		round.Stop()
-		if env.View == view {
-			survey := l.summarizeRound(round)
-			env.Emit(func() { done(survey) })
-			return
-		}
-		// A new view has ended the round, and shows that the mesh has a quorum which evicts silent members.
-		survey := Survey{Epoch: env.View.Epoch, HasQuorum: true}
-		for _, member := range env.View.Members {
-			if member.IsAbsent() {
-				survey.Silent = append(survey.Silent, member)
-			} else {
-				survey.Running = append(survey.Running, member)
-			}
-		}
-		env.Emit(func() { done(survey) })
-	}
-	var pollMembers func(remainingCount int)
-	pollMembers = func(remainingCount int) {
-		if remainingCount == 0 || env.View != view {
-			finishSurvey()
-			return
-		}
-		round.PollDirectly()
-		env.StartTimer(timer, env.Tuning.HeartbeatInterval/2, func() { pollMembers(remainingCount - 1) })
-	}
-	env.StartTimer(timer, env.Tuning.HeartbeatInterval/4, func() { pollMembers(surveyPollCount) })
-	round = l.tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, func(round *tree.Round) {
-		if round.Counts.Present.Total == len(view.Members) {
-			env.AdvanceTimer(timer, 0, finishSurvey)
-		}
-	})
+// surveyRun collects the replies to one round per view, because a new view ends a round.
+type surveyRun struct {
+	leader *leader
+	done   func(Survey)
+	timer  machine.Timer
+
+	view  *placement.View
+	round *tree.Round
+	// votes holds, by index in view, the latest reply for that entry in this view or an earlier one.
+	votes []wire.Votes
+	// hadQuorum means that one of the rounds has reached a quorum.
+	hadQuorum bool
 }
 
-func (l *leader) summarizeRound(round *tree.Round) Survey {
-	survey := Survey{Epoch: l.env.View.Epoch, HasQuorum: l.isPresentQuorum(round)}
-	for index, member := range l.env.View.Members {
-		switch votes := round.GetMemberVotes(index); {
+func (l *leader) surveyMembers(done func(Survey)) {
+	if l.env.View == nil {
+		l.env.Emit(func() { done(Survey{}) })
+		return
+	}
+	run := &surveyRun{leader: l, done: done}
+	run.followView()
+	l.env.StartTimer(&run.timer, l.env.Tuning.HeartbeatInterval/4, func() { run.pollMembers(surveyPollCount) })
+}
+
+// followView starts the round of the installed view, unless that is running.
+func (r *surveyRun) followView() {
+	env := r.leader.env
+	if r.view == env.View {
+		return
+	}
+	votes := make([]wire.Votes, len(env.View.Members))
+	if r.view != nil {
+		for index, member := range env.View.Members {
+			if previousIndex, previous := r.view.FindMember(member.Device); previous != nil && previous.IsSameProcess(&member.Peer) {
+				votes[index] = r.votes[previousIndex]
+			} else if !member.IsAbsent() {
+				votes[index].Present = 1 // The process has joined during the survey.
+			}
+		}
+	}
+	r.view, r.votes = env.View, votes
+	r.round = r.leader.tree.StartRound(wire.Call{Kind: wire.CallBarrier}, tree.AllMembers, r.recordReplies)
+}
+
+func (r *surveyRun) recordReplies(round *tree.Round) {
+	for index := range r.votes {
+		if votes := round.GetMemberVotes(index); votes.Present != 0 {
+			r.votes[index] = votes
+		}
+	}
+	r.hadQuorum = r.hadQuorum || r.leader.isPresentQuorum(round)
+	if round.Counts.Present.Total == len(r.votes) {
+		r.leader.env.AdvanceTimer(&r.timer, 0, r.finishSurvey)
+	}
+}
+
+func (r *surveyRun) pollMembers(remainingCount int) {
+	if remainingCount == 0 {
+		r.finishSurvey()
+		return
+	}
+	r.followView()
+	r.round.PollDirectly()
+	r.leader.env.StartTimer(&r.timer, r.leader.env.Tuning.HeartbeatInterval/2, func() { r.pollMembers(remainingCount - 1) })
+}
+
+func (r *surveyRun) finishSurvey() {
+	r.followView()
+	r.round.Stop()
+	survey := Survey{Epoch: r.view.Epoch, HasQuorum: r.hadQuorum}
+	for index, member := range r.view.Members {
+		switch votes := r.votes[index]; {
 		case votes.Present == 0:
 			survey.Silent = append(survey.Silent, member)
 		case votes.Restarted != 0:
@@ -76,5 +102,5 @@ func (l *leader) summarizeRound(round *tree.Round) Survey {
 			survey.Running = append(survey.Running, member)
 		}
 	}
-	return survey
+	r.leader.env.Emit(func() { r.done(survey) })
 }

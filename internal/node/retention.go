@@ -1,0 +1,40 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"cepheid.example/ceres/internal/node/atomicfile"
+)
+
+// retainedName is the file that holds identity.Device.RetainedInstance.
+const retainedName = "retained"
+
+// loadRetainedInstance reads the file, or deletes it if isCopy: a copy of a directory does not inherit the admission of its original.
+func (d *driver) loadRetainedInstance(isCopy bool) error {
+	path := d.node.directory.getPath(retainedName)
+	if isCopy {
+		return os.RemoveAll(path)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read the retained instance: %w", err)
+	}
+	d.savedRetainedInstance, _ = strconv.ParseUint(string(content), 10, 64) // A damaged file names no retained ID.
+	d.device.RetainedInstance = d.savedRetainedInstance
+	return nil
+}
+
+// saveRetainedInstance updates the file if the transport's view retains this device's ID.
+func (d *driver) saveRetainedInstance() {
+	if d.savedRetainedInstance == d.device.Instance || !d.transport.IsRetained() {
+		return
+	}
+	d.savedRetainedInstance = d.device.Instance
+	if err := atomicfile.Write(d.node.directory.getPath(retainedName), strconv.AppendUint(nil, d.device.Instance, 10)); err != nil {
+		d.node.logger.Warn("cannot save the retained instance, so this device needs the current invite if its ID changes", "error", err)
+	}
+}

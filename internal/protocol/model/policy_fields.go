@@ -1,0 +1,39 @@
+package model
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// retainedDevicesTag is the extension of a Policy that holds an invite generation and the IDs of SetRetainedDevices.
+// An earlier release replaces the invite without updating the extension, so it counts only for that generation.
+const retainedDevicesTag ExtensionTag = 1
+
+// WithField returns e with value under tag.
+func (e Extensions) WithField(tag ExtensionTag, value string) Extensions {
+	fields := e.Decode()
+	fields[tag] = value
+	return fields.Encode()
+}
+
+// SetRetainedDevices restricts RetainedKeys to devices, which are sorted. Copies of a data directory share a key, but no ID.
+func (p *Policy) SetRetainedDevices(devices []DeviceID) {
+	value := binary.AppendUvarint(nil, uint64(p.InviteGeneration))
+	for _, device := range devices {
+		value = append(value, device[:]...)
+	}
+	p.Extensions = p.Extensions.WithField(retainedDevicesTag, string(value))
+}
+
+// ListRetainedDevices returns the argument of SetRetainedDevices, or nil if an earlier release has replaced the invite.
+func (p *Policy) ListRetainedDevices() (devices []DeviceID) {
+	value := []byte(p.Extensions.Decode()[retainedDevicesTag])
+	generation, size := binary.Uvarint(value)
+	if size <= 0 || generation != uint64(p.InviteGeneration) || len(value[size:])%len(DeviceID{}) != 0 {
+		return nil
+	}
+	for id := range slices.Chunk(value[size:], len(DeviceID{})) {
+		devices = append(devices, DeviceID(id))
+	}
+	return devices
+}

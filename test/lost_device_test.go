@@ -1,0 +1,81 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"cepheid.example/ceres/internal/verify/harness"
+)
+
+func requireShutOut(t *testing.T, cluster *harness.Cluster, node *harness.Node) {
+	t.Helper()
+	requireNoError(t, cluster.StartNode(t.Context(), node))
+	waitUntil(t, node.String()+" asks for the new invite", func() bool { return hasProblem(t, node, "invite_replaced") })
+}
+
+// createClones copies the directory of original, which is stopped, to count new nodes.
+func createClones(t *testing.T, cluster *harness.Cluster, original *harness.Node, count int) []*harness.Node {
+	t.Helper()
+	requireNoError(t, original.BackUpDisk())
+	clones, err := cluster.CreateNodes(count)
+	requireNoError(t, err)
+	for _, clone := range clones {
+		requireNoError(t, clone.RestoreDisk(original))
+	}
+	return clones
+}
+
+func TestReplacedInviteRetainsNoSilentMember(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 4, 3)
+	nodes[3].Kill()
+	waitForMemberCount(t, nodes[0], 3)
+	nodes[2].Kill() // V2 keeps it present.
+	runOnNode(t, nodes[0], "", 2, []string{"invite", "--replace"}, "only 2 members answer", "ceres resize")
+	runOnNode(t, nodes[0], "", 0, []string{"resize"})
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	requireShutOut(t, cluster, nodes[2])
+}
+
+func TestReplacedInviteRetainsDirectoriesAndNotKeys(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 4, 3)
+	original, justLost := nodes[3], nodes[2]
+	original.Kill()
+	clone := createClones(t, cluster, original, 1)[0]
+	waitForMemberCount(t, nodes[0], 3)
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	justLost.Kill()
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	requireShutOut(t, cluster, justLost)
+	requireShutOut(t, cluster, original)
+
+	// A later copy of a retained directory is refused, and the directory itself is admitted under a new ID.
+	waitForMemberCount(t, clone, 3)
+	clone.Kill()
+	requireShutOut(t, cluster, createClones(t, cluster, clone, 1)[0])
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	waitForMemberCount(t, clone, 3)
+	runOnNode(t, nodes[0], "", 0, []string{"resize"})
+	clone.Kill()
+	requireNoError(t, os.RemoveAll(filepath.Join(clone.DataDirectory, "replica")))
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	waitForMemberCount(t, clone, 3)
+}
+
+func TestRevocationRemovesNoUnnamedClone(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 4, 3)
+	original := nodes[3]
+	originalID := original.GetDeviceID()
+	original.Kill()
+	clone := createClones(t, cluster, original, 1)[0]
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	runOnNode(t, nodes[0], "", 2, []string{"revoke", originalID}, clone.GetDeviceID())
+	runChecksum(t, clone, "after the refusal", "")
+	runOnNode(t, nodes[0], "", 0, []string{"revoke", originalID, clone.GetDeviceID()})
+	waitUntil(t, "the named clone is revoked", func() bool { return hasProblem(t, clone, "revoked") })
+}
