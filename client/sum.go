@@ -35,12 +35,14 @@ const (
 // IsSettled reports whether a sum is right without any further action on a site in this state.
 func (s SiteState) IsSettled() bool { return s != SiteSilent && s != SiteSimilar }
 
-// Sender is a device that has sent sheets of a day.
+// Sender is a device that has sent sheets of a day, or has some to send.
 type Sender struct {
 	Device     string   `json:"device"` // as in SheetOrigin
 	DeviceName string   `json:"device_name,omitempty"`
 	SheetCount int      `json:"sheet_count"`
 	Sites      []string `json:"sites,omitempty"`
+	// HasUnsentSheets means that the device answers, and has sheets of any day in its outbox. No [SiteAccept] covers it.
+	HasUnsentSheets bool `json:"has_unsent_sheets,omitempty"`
 }
 
 // SiteReport is the state of a site that has a sheet or was expected to.

@@ -26,6 +26,18 @@ func (e *sumExport) noteEntry(entry *export.Entry) {
 	}
 }
 
+// listDays adds the days of the exported IDs to knownDays, because a job with its own ID is in no log of days.
+func (e *sumExport) listDays(knownDays []string) []string {
+	days := slices.Clone(knownDays)
+	for id := range e.sheetIDs {
+		if day := sheet.GetDay(id); day != "" && !slices.Contains(days, day) {
+			days = append(days, day)
+		}
+	}
+	slices.Sort(days)
+	return days
+}
+
 func (e *sumExport) writeSums(ctx context.Context, prefix string, writer *export.Writer) error {
 	if len(e.sheetIDs) == 0 {
 		return nil
@@ -36,7 +48,7 @@ func (e *sumExport) writeSums(ctx context.Context, prefix string, writer *export
 			return fmt.Errorf("sum the day %s: %w", days[0], err)
 		}
 		if sum.Day == client.NoDay {
-			days = append(days, sum.Days...)
+			days = append(days, e.listDays(sum.Days)...)
 			sum.Sheets = slices.DeleteFunc(sum.Sheets, func(listed client.Sheet) bool { return !e.sheetIDs[listed.ID] })
 		}
 		if !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool {

@@ -129,11 +129,19 @@ func checkDevices(sum *client.Sum) error {
 		return nil
 	}
 	var text strings.Builder
+	silentCount := sum.UnreachableDevices
 	for _, sender := range sum.UnreachableSenders {
-		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+" has sent sheets for "+cmp.Or(sheet.JoinSites(sender.Sites), "that day")))
+		state := " has sent sheets for " + cmp.Or(sheet.JoinSites(sender.Sites), "that day")
+		if sender.HasUnsentSheets {
+			state = " has unsent sheets; wait, or see `ceres outbox` on that device"
+			silentCount--
+		}
+		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+state))
 	}
-	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable or still sending, and may hold sheets or corrections%s\n"+
-		"  If they have nothing more to send: ceres sites accept --day %s", sum.UnreachableDevices, &text, sum.Day)
+	if silentCount > 0 {
+		fmt.Fprintf(&text, "\n  If they have nothing more to send: ceres sites accept --day %s\n  If they have left for good: ceres resize", sum.Day)
+	}
+	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable or still sending, and may hold sheets or corrections%s", sum.UnreachableDevices, &text)
 }
 
 // checkSum returns an error if the totals may be incomplete.

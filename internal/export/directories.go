@@ -53,6 +53,7 @@ type Directories struct {
 	// view is the latest one, or nil. recoveryEpoch is the latest Policy.GetVerificationEpoch.
 	view          *placement.View
 	recoveryEpoch model.Epoch
+	outboxes      map[model.DeviceID]model.OutboxState
 	problems      []string
 	sheets        *sheet.Records
 	resolveSheets func() *sheet.Resolution
@@ -61,7 +62,7 @@ type Directories struct {
 // OpenDirectories fails if a path is no data directory, or the paths belong to several meshes.
 // A store that cannot be read is a problem of the export.
 func OpenDirectories(paths []string) (*Directories, error) {
-	d := &Directories{meshPaths: map[identity.MeshID]string{}, sheets: sheet.NewRecords()}
+	d := &Directories{meshPaths: map[identity.MeshID]string{}, outboxes: map[model.DeviceID]model.OutboxState{}, sheets: sheet.NewRecords()}
 	d.resolveSheets = sync.OnceValue(func() *sheet.Resolution { return d.sheets.Resolve("") })
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(paths))) {
 		err := d.addDirectory(path)
@@ -96,9 +97,10 @@ func (d *Directories) addDirectory(path string) error {
 	if len(replicas) == 1 && storeErr != nil && keyErr != nil {
 		return fmt.Errorf("%s is not a data directory: %w", path, storeErr)
 	}
+	outboxState := d.readOutbox(path)
 	for _, paths := range replicas {
 		d.blobDirectories = append(d.blobDirectories, paths.Blobs)
-		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths) })
+		err := node.CatchReadFailure(func() error { return d.addReplica(path, paths, outboxState) })
 		if err != nil {
 			d.addProblem("read %s: %v", paths.Store, err)
 		}
@@ -106,16 +108,23 @@ func (d *Directories) addDirectory(path string) error {
 	if superseded := node.ListSupersededOutcomes(path); superseded.Count > 0 {
 		d.addProblem("%s holds %d outcomes that the mesh replaced after a recovery or a fork", superseded.Directory, superseded.Count)
 	}
-	queuedCount, err := outbox.CountStoredJobs(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		d.addProblem("read the outbox of %s: %v", path, err)
-	} else if queuedCount > 0 {
-		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, queuedCount)
-	}
 	return nil
 }
 
-func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths) error {
+// readOutbox precedes the opening of the store, because the node may be running.
+func (d *Directories) readOutbox(path string) model.OutboxState {
+	queuedCount, err := outbox.CountStoredJobs(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		d.addProblem("read the outbox of %s: %v", path, err)
+		return model.OutboxUnknown
+	} else if queuedCount > 0 {
+		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, queuedCount)
+		return model.OutboxHasSheets
+	}
+	return model.OutboxHasNoSheets
+}
+
+func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, outboxState model.OutboxState) error {
 	storage, err := store.OpenReadOnly(paths.Store)
 	if err != nil {
 		return err
@@ -143,6 +152,10 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths) 
 		return err
 	}
 	d.meshPaths[mesh] = dataDirectory
+	// Several copies of one directory may be given.
+	if known, isKnown := d.outboxes[device]; !isKnown || known == model.OutboxHasNoSheets {
+		d.outboxes[device] = outboxState
+	}
 	if storage.MayLackCommits {
 		d.addProblem("%s lacks its latest writes, because a *.log file is missing or truncated; copy the whole directory again from the stopped device", paths.Store)
 	} else {
@@ -173,14 +186,27 @@ func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer)
 	return proof.gaps.ListGaps(), d.problems, err
 }
 
-// exportJob writes a job under prefix, and keeps one that a sum depends on.
+// addResolverInput keeps a job that a sum depends on. With a nil outcome that sum is incomplete.
+func (d *Directories) addResolverInput(merged mergedRecord, outcome *model.Outcome, output []byte) {
+	if sheet.IsResolverInput(merged.ID, merged.Spec.Program) {
+		d.sheets.AddOutcome(merged.ID, merged.spec, outcome, output)
+	}
+}
+
+// exportJob writes a job under prefix. Sums use only a committed outcome.
 func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writer) error {
-	for index, merged := range mergeCopies(copies) {
+	records := mergeCopies(copies)
+	if !slices.ContainsFunc(records, func(merged mergedRecord) bool { return merged.State == client.StateCommitted }) {
+		d.addResolverInput(records[0], nil, nil)
+	}
+	for _, merged := range records {
 		entry, output := d.readOutput(merged)
-		if sheet.IsResolverInput(entry.ID, entry.Spec.Program) && (index == 0 || entry.State == client.StateCommitted) {
-			d.sheets.AddOutcome(entry.ID, copies[0].Spec, merged.outcome, output)
+		if entry.State == client.StateCommitted && entry.Error != "" {
+			d.addResolverInput(merged, nil, nil)
+		} else if entry.State == client.StateCommitted {
+			d.addResolverInput(merged, merged.outcome, output)
 		}
-		if !strings.HasPrefix(entry.ID, prefix) || sheet.IsHidden(entry.ID, copies[0].Spec, prefix) {
+		if !strings.HasPrefix(entry.ID, prefix) || entry.State != StateConflict && sheet.IsHidden(entry.ID, merged.spec, prefix) {
 			continue
 		}
 		err := writer.Add(entry, output)
@@ -191,19 +217,11 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 	return nil
 }
 
-// SumDay returns a day's sum over the jobs that Export has read.
+// SumDay returns a day's sum over the jobs that Export has read. Only a device's own directory shows that it has no unsent sheet.
 func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
-	conditions := sheet.Conditions{Reachable: map[string]bool{}}
+	conditions := sheet.Conditions{Outboxes: model.OutboxSurvey{States: d.outboxes, UnnamedCount: 1}}
 	if d.view != nil {
-		// A device that the last view lacks may have queued a sheet, unless its directory is here.
-		devices := map[model.DeviceID]bool{{}: true}
-		for _, member := range d.view.Members {
-			conditions.Reachable[sheet.FormatDevice(member.Device)] = !member.IsAbsent()
-		}
-		for _, r := range d.replicas {
-			devices[r.device], conditions.Reachable[sheet.FormatDevice(r.device)] = true, true
-		}
-		conditions.UnreachableCount = max(0, d.view.FieldSize-max(d.view.PresentCount, len(devices)-1))
+		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.outboxes), Members: d.view.Members}
 	}
 	return d.resolveSheets().SumDay(day, conditions)
 }

@@ -19,6 +19,7 @@ type recordCopy struct {
 // mergedRecord stands for all copies with one outcome, or for a job without any.
 type mergedRecord struct {
 	Entry
+	spec    model.Spec
 	outcome *model.Outcome
 	// isBinding means that a client may have received this outcome although the job has another.
 	isBinding bool
@@ -35,7 +36,7 @@ func mergeCopies(copies []recordCopy) []mergedRecord {
 		}
 		index := slices.IndexFunc(outcomes, func(known mergedRecord) bool { return known.outcome.ExecutionID == c.Outcome.ExecutionID })
 		if index < 0 {
-			index, outcomes = len(outcomes), append(outcomes, mergedRecord{Entry: Entry{Job: api.ConvertRecord(c.Record)}, outcome: c.Outcome})
+			index, outcomes = len(outcomes), append(outcomes, mergedRecord{Entry: Entry{Job: api.ConvertRecord(c.Record)}, spec: c.Spec, outcome: c.Outcome})
 		}
 		merged := &outcomes[index]
 		merged.Sources = append(merged.Sources, c.source)
@@ -43,7 +44,7 @@ func mergeCopies(copies []recordCopy) []mergedRecord {
 		merged.isProven = merged.isProven || c.IsCommitted && c.isCurrent
 	}
 	if len(outcomes) == 0 {
-		return []mergedRecord{{Entry: mergeUnfinished(copies)}}
+		return []mergedRecord{mergeUnfinished(copies)}
 	}
 	provenCount := 0
 	for _, merged := range outcomes {
@@ -66,14 +67,14 @@ func mergeCopies(copies []recordCopy) []mergedRecord {
 }
 
 // mergeUnfinished returns the entry of a job that has no outcome in any copy.
-func mergeUnfinished(copies []recordCopy) Entry {
+func mergeUnfinished(copies []recordCopy) mergedRecord {
 	highest := copies[0]
 	var sources []string
 	for _, c := range copies {
 		if c.isCurrent && c.Receipt != nil {
 			entry := Entry{Job: api.ConvertRecord(c.Record)}
 			entry.State = client.StateSaved
-			return entry
+			return mergedRecord{Entry: entry, spec: c.Spec}
 		}
 		if c.Supersedes(highest.Record) {
 			highest = c
@@ -82,5 +83,5 @@ func mergeUnfinished(copies []recordCopy) Entry {
 	}
 	entry := Entry{Job: api.ConvertRecord(highest.Record), Sources: sources}
 	entry.State = StateUnconfirmed
-	return entry
+	return mergedRecord{Entry: entry, spec: highest.Spec}
 }

@@ -18,8 +18,7 @@ type Departure struct {
 
 // Turnover is what this process has seen of devices that come and go. It is immutable.
 type Turnover struct {
-	Departures     []Departure // oldest first
-	LastReturnTime time.Time
+	Departures []Departure // oldest first
 }
 
 // applyView returns the turnover after view has replaced previous, which may be nil.
@@ -27,11 +26,9 @@ func (t *Turnover) applyView(previous, view *placement.View, now time.Time) *Tur
 	if previous == nil {
 		return &Turnover{}
 	}
-	next := &Turnover{LastReturnTime: t.LastReturnTime}
+	next := &Turnover{}
 	for _, departure := range t.Departures[max(0, len(t.Departures)-maxDepartureCount):] {
-		if view.FindPresentMember(departure.Member.Device) != nil {
-			next.LastReturnTime = now
-		} else {
+		if view.FindPresentMember(departure.Member.Device) == nil {
 			next.Departures = append(next.Departures, departure)
 		}
 	}

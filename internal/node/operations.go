@@ -33,5 +33,11 @@ func (n *Node) SurveyMembers(ctx context.Context) (membership.Survey, error) {
 	return call(ctx, d, d.core.SurveyMembers)
 }
 
+// SurveyOutboxes returns what the other devices report about their unsent sheets within a few seconds.
+func (n *Node) SurveyOutboxes(ctx context.Context) (model.OutboxSurvey, error) {
+	d := n.driver.Load()
+	return call(ctx, d, d.core.SurveyOutboxes)
+}
+
 // GetAuthority returns the public key of the mesh's administrator.
 func (n *Node) GetAuthority() identity.Authority { return n.driver.Load().device.Authority }

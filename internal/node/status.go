@@ -63,8 +63,6 @@ type counters struct {
 type Status struct {
 	model.Status
 	DeviceName string
-	// QueueingDevice is one of the members whose outboxes have unsent sheets, or zero.
-	QueueingDevice model.DeviceID
 	Counters
 	Address         string // advertised HOST:PORT
 	Workers         int
@@ -93,7 +91,7 @@ type Status struct {
 func (n *Node) GetStatus() Status {
 	d := n.driver.Load()
 	status, err := call(context.Background(), d, func(done func(Status)) {
-		status := Status{Status: d.core.GetStatus(), QueueingDevice: d.core.GetQueueingDevice(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		status := Status{Status: d.core.GetStatus(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
 		status.Paths, status.LookupFailures = d.paths.monitor.GetReport(), d.listLookupFailures()
 		if !status.IsMember {
 			status.JoinError = d.explainJoinFailure()

@@ -517,6 +517,8 @@ class SiteReport(TypedDict):
 class SumUnreachableSender(TypedDict):
     device: str
     device_name: NotRequired[str]
+    has_unsent_sheets: NotRequired[bool]
+    """It answers, and has sheets of any day in its outbox. No acceptance covers it."""
     sheet_count: int
     sites: NotRequired[list[str]]
 
@@ -537,7 +539,7 @@ class Sum(TypedDict):
     unreachable_devices: NotRequired[int]
     """Devices that may have sheets in their outboxes and are not accepted."""
     unreachable_senders: NotRequired[list[SumUnreachableSender]]
-    """Those among them that have sent sheets of the day."""
+    """Those among them that have sent sheets of the day, or report unsent ones."""
 
 
 class Today(TypedDict):

@@ -9,7 +9,7 @@ import { createDecisionButtons, createState, formatQuantity, getName, joinSites 
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
 /** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number,
- *   unreachable_senders?: {device: string, device_name?: string, sites?: string[]}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
+ *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
 const MIN_PAUSE_MS = 2000;
@@ -45,10 +45,15 @@ function createSiteNotices({ day, unreachable_devices: unreachableCount, unreach
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   const unreachable = [
     `Devices that are unreachable or still sending, and may hold sheets or corrections: ${unreachableCount}.`,
-    ...senders.map(({ device, device_name: name, sites = ["this day"] }) => `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`),
-  ];
+    ...senders.map(({ device, device_name: name, sites = ["this day"], has_unsent_sheets: hasUnsentSheets }) => (hasUnsentSheets
+      ? `Sheets are still in the outbox of ${describeDevice(device, name)}.`
+      : `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`)),
+  ].join(" ");
+  const unreachableNotice = senders.filter((sender) => sender.has_unsent_sheets).length === unreachableCount
+    ? createElement("p", unreachable, "notice warning")
+    : createSiteNotice(unreachable, "warning", "Accept", { action: "accept", day });
   return [
-    ...(unreachableCount ? [createSiteNotice(unreachable.join(" "), "warning", "Accept", { action: "accept", day })] : []),
+    ...(unreachableCount ? [unreachableNotice] : []),
     ...reports.filter(({ state }) => state === "silent").map(({ site, reason }) => (
       createSiteNotice(`${site} is silent: ${reason}.`, "warning", "Excuse", { action: "excuse", day, sites: [site] }))),
     ...reports.filter(({ state }) => state === "similar").map(({ site, reason }) => (

@@ -71,7 +71,10 @@ func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, 
 
 // sumDay lists day, and earlier days until one of them has sheets.
 func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error) {
-	conditions := c.readConditions()
+	conditions, err := c.readConditions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	entries, err := c.refreshLog(ctx, &c.days)
 	if ignoreBlockedShard(err) != nil {
 		return nil, err

@@ -49,6 +49,7 @@ type Device interface {
 	ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error)
 	GetStatus() node.Status
 	GetView() node.View
+	SurveyOutboxes(ctx context.Context) (model.OutboxSurvey, error)
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.

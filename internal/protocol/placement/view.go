@@ -27,6 +27,8 @@ type View struct {
 	// OpeningMarks are the device marks that hold for the whole epoch (B4).
 	OpeningMarks model.Marks
 	Parameters   model.ViewParameters
+	// Missing affects only whether a day's sum is complete.
+	Missing model.MissingDevices
 	// ChangedShards lists the shards whose interval starts in this epoch.
 	ChangedShards []model.Shard
 	groups        []*Group
@@ -53,6 +55,7 @@ func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	}
 	view.OpeningMarks, view.Parameters = snapshot.OpeningMarks, snapshot.Parameters
 	view.FieldSize = max(view.Peaks.GetFieldSize(), view.PresentCount)
+	view.extractMissingDevices()
 	selector := view.newSelector(view.Members)
 	for shard := range view.groups {
 		view.groups[shard], view.floors[shard] = selector.searchGroup(model.Shard(shard))
@@ -74,7 +77,7 @@ func (v *View) MakeSnapshot() *model.Snapshot {
 	}
 	return &model.Snapshot{
 		Epoch: v.Epoch, Hash: v.Hash, GroupSize: uint8(v.GroupSize),
-		Members: v.Members, Policy: v.Policy, Peaks: v.Peaks, Lineage: v.Lineage, IntervalAges: ages, OpeningMarks: v.OpeningMarks,
+		Members: v.Members, Policy: v.makeSnapshotPolicy(), Peaks: v.Peaks, Lineage: v.Lineage, IntervalAges: ages, OpeningMarks: v.OpeningMarks,
 		Parameters: v.Parameters,
 	}
 }
@@ -226,6 +229,7 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	if change.StartsBranch {
 		next.Lineage = v.Lineage.Append(model.Branch{Epoch: next.Epoch, Hash: next.GetShortHash(), ParentHash: v.GetShortHash()})
 	}
+	next.updateMissingDevices(v, change)
 	next.reselectGroups(v, entries)
 	return &next
 }

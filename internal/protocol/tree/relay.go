@@ -53,7 +53,7 @@ func (t *Tree) HandleRequest(from *model.Peer, request *wire.RoundRequest) {
 		t.relays[0].stop()
 	}
 	r := &relay{
-		tree: t, origin: from, expected: forward | bit, needsEveryone: request.Call.Kind != wire.CallBarrier || t.isMajorityTight(),
+		tree: t, origin: from, expected: forward | bit, needsEveryone: needsEveryMember(request.Call) || t.isMajorityTight(),
 		timeout: time.Duration(request.RelayTimeout) * time.Millisecond,
 		reply:   wire.RoundReply{ID: request.ID, Subtree: uint32(subtree)},
 	}

@@ -19,7 +19,17 @@ var (
 	FormerDeviceFormat    = Format[StoredFormerDevice]{"former device", codeStoredFormerDevice}
 	CoveredPrefixesFormat = Format[[]CoveredPrefix]{"covered prefixes", codeCoveredPrefixes}
 	VersionFormat         = Format[StoredVersion]{"record version", codeStoredVersion}
+	MissingDevicesFormat  = Format[model.MissingDevices]{"missing devices", codeMissingDevices}
 )
+
+func codeMissingDevices(c *coder, missing *model.MissingDevices) {
+	codeUint(c, &missing.Epoch)
+	codeList(c, &missing.Devices, func(c *coder, device *model.MissingDevice) {
+		codeDevice(c, &device.Device)
+		codeString(c, &device.Address)
+	})
+	codeBool(c, &missing.IsTruncated)
+}
 
 func codeLostFork(c *coder, fork *model.LostFork) {
 	codeUint(c, &fork.SharedEpoch)

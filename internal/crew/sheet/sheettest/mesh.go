@@ -143,9 +143,14 @@ func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser,
 	return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
 }
 
-// GetStatus returns a status with UnreachableCount missing devices.
+// SurveyOutboxes reports this device, and UnreachableCount missing ones.
+func (m *Mesh) SurveyOutboxes(context.Context) (model.OutboxSurvey, error) {
+	return model.OutboxSurvey{States: map[model.DeviceID]model.OutboxState{{m.DeviceNumber}: model.OutboxHasNoSheets}, UnnamedCount: m.UnreachableCount}, nil
+}
+
+// GetStatus returns the status of the device with DeviceNumber.
 func (m *Mesh) GetStatus() node.Status {
-	return node.Status{Status: model.Status{Device: model.DeviceID{m.DeviceNumber}, FieldSize: m.UnreachableCount}, HasDiskSpace: true}
+	return node.Status{Status: model.Status{Device: model.DeviceID{m.DeviceNumber}}, HasDiskSpace: true}
 }
 
 // GetView returns a view with one member.

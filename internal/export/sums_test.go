@@ -1,0 +1,42 @@
+package export
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+func TestSumUsesOnlyTheCommittedOutcomeOfADecision(t *testing.T) {
+	makeCopy := func(value string, isCurrent bool) recordCopy {
+		job := model.Job{ID: "ceres/site-decision/0", Spec: model.Spec{Program: model.MakeBlobRef(sheet.GetRecordModule()), Input: model.MakeBlobRef([]byte(value))}}
+		outcome := &model.Outcome{Output: []byte(value), OutputRef: job.Spec.Input}
+		copy(outcome.ExecutionID[:], job.Spec.Input.Digest[:])
+		return recordCopy{Record: &model.Record{Job: job, Outcome: outcome, IsCommitted: true}, isCurrent: isCurrent}
+	}
+	directories, err := OpenDirectories(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conflictCount := 0
+	writer, err := NewWriter(t.TempDir(), func([]byte) string { return ".txt" }, func(entry *Entry) error {
+		if entry.State == StateConflict {
+			conflictCount++
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = directories.exportJob([]recordCopy{
+		makeCopy(`{"action":"excuse","nonce":"given-up","day":"2026-03-01","sites":["Hilltop"]}`, false),
+		makeCopy(`{"action":"expect","nonce":"current","day":"2026-03-01","sites":["Hilltop"]}`, true),
+	}, "", writer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sum, err := directories.SumDay(t.Context(), "2026-03-01")
+	if err != nil || len(sum.SiteDecisions) != 1 || sum.SiteDecisions[0].ID != "current" || conflictCount != 1 {
+		t.Errorf("the decisions are %+v, with %d conflicts and error %v; expected the current one and 1 conflict", sum.SiteDecisions, conflictCount, err)
+	}
+}

@@ -1,0 +1,60 @@
+package placement
+
+import (
+	"reflect"
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+func TestMissingDevices(t *testing.T) {
+	const memberCount = 5
+	full := makeView(memberCount, 1)
+	lost := full.Members[0]
+	removal := &model.ViewChange{Removed: []model.DeviceID{lost.Device}, FieldSizeLimit: memberCount}
+	view, renewed := full.ApplyChange(removal), makeMember(99, 1)
+	renewed.Address = lost.Address
+	admit := func(member *model.Member) *View {
+		return view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{member}, FieldSizeLimit: memberCount})
+	}
+	revocation := &model.Policy{RevokedKeys: []model.KeyFingerprint{lost.Device.GetKeyFingerprint()}}
+	forwarded := admit(lost).MakeSnapshot()
+	forwarded.Policy = view.MakeSnapshot().Policy
+	for name, test := range map[string]struct {
+		view          *View
+		expectedCount int
+	}{
+		"removal":                         {view, 1},
+		"joiner":                          {admit(makeMember(99, 1)), 1},
+		"return":                          {admit(lost), 0},
+		"new ID of the same directory":    {admit(renewed), 0},
+		"resize":                          {view.ApplyChange(&model.ViewChange{FieldSizeLimit: 1}), 0},
+		"revocation":                      {view.ApplyChange(&model.ViewChange{Policy: revocation, FieldSizeLimit: memberCount}), 0},
+		"leave":                           {full.ApplyChange(&model.ViewChange{Removed: removal.Removed, FieldSizeLimit: memberCount - 1}), 0},
+		"forwarded by an earlier release": {BuildView(forwarded, 1), 0},
+	} {
+		if len(test.view.Missing.Devices) != test.expectedCount {
+			t.Errorf("%s: Missing is %v; expected %d devices", name, test.view.Missing, test.expectedCount)
+		}
+		if restored := BuildView(test.view.MakeSnapshot(), 1); len(restored.Missing.Devices) != test.expectedCount || !reflect.DeepEqual(restored.Policy, test.view.Policy) {
+			t.Errorf("%s: the snapshot gives %v and %v; expected %v and %v", name, restored.Missing, restored.Policy, test.view.Missing, test.view.Policy)
+		}
+	}
+}
+
+func TestDroppedMissingDevicesStillCount(t *testing.T) {
+	const memberCount, removedCount = 3 * model.MaxMissingDevices, model.MaxMissingDevices + 1
+	view := makeView(memberCount, 1)
+	removed, removal := view.Members[:removedCount], &model.ViewChange{FieldSizeLimit: memberCount}
+	for _, member := range removed {
+		member.Address, removal.Removed = "10.9.9.9:7420", append(removal.Removed, member.Device)
+	}
+	view = view.ApplyChange(removal)
+	if len(view.Missing.Devices) != model.MaxMissingDevices {
+		t.Errorf("Missing has %d devices; expected %d", len(view.Missing.Devices), model.MaxMissingDevices)
+	}
+	view = view.ApplyChange(&model.ViewChange{Admitted: append([]*model.Member{makeMember(memberCount, 1)}, removed[1:]...), FieldSizeLimit: memberCount})
+	if survey := BuildView(view.MakeSnapshot(), 1).MakeOutboxSurvey(map[model.DeviceID]model.OutboxState{}); survey.UnnamedCount != 1 {
+		t.Errorf("UnnamedCount is %d; expected 1", survey.UnnamedCount)
+	}
+}
