@@ -11,8 +11,8 @@ type OutboxEntry struct {
 	// State is StateQueued, or StateRejected if the job can never be saved.
 	State  State  `json:"state"`
 	Spec   Spec   `json:"spec"`
-	Reason string `json:"reason,omitempty"` // for StateRejected
-	// SharedInputs are the names and digests that the node resolves when it submits the job.
+	Reason string `json:"reason,omitempty"` // of the rejection, or of the device's own failure to submit a queued entry
+	// SharedInputs are the names and digests that the node resolves before it first submits the job.
 	SharedInputs []string `json:"shared,omitempty"`
 	FileName     string   `json:"file,omitempty"`
 	// Sheet is set for an entry of [Client.EnqueueSheet]. Such an entry stays until its sheet is settled.

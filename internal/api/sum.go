@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,7 +30,7 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	}
 	defer func() { <-s.sumSlot }()
 	// The outbox is read first, so that a sheet that leaves it meanwhile is in one of the two.
-	unsaved := s.listUnsavedSheets(filter)
+	unsaved := s.listUnsavedSheets(day, filter)
 	sum, failures, err := s.sheets.Sum(request.Context(), day, filter.Prefix)
 	if err != nil {
 		return err
@@ -111,9 +110,12 @@ func (s *Server) chooseDay(ctx context.Context, day string) (string, error) {
 	return today.Day, err
 }
 
-// listUnsavedSheets returns this device's outbox entries that filter selects.
-func (s *Server) listUnsavedSheets(filter model.ListFilter) []outbox.Entry {
-	return slices.DeleteFunc(s.config.Outbox.List(), func(entry outbox.Entry) bool { return !filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) })
+// listUnsavedSheets returns this device's outbox entries that filter may select, and for a day all unsent sheets.
+func (s *Server) listUnsavedSheets(day string, filter model.ListFilter) []outbox.Entry {
+	return slices.DeleteFunc(s.config.Outbox.List(), func(entry outbox.Entry) bool {
+		isSelected := filter.SelectsJob(entry.ID, entry.Spec.Program.Digest) || entry.LacksHeader || day != "" && entry.IsUnsentSheet()
+		return !isSelected
+	})
 }
 
 // mergeUnsaved omits an entry that stays in the outbox only because its saved sheet was not settled.
@@ -121,8 +123,8 @@ func mergeUnsaved(entries []outbox.Entry, sheets []client.Sheet) []client.Sheet 
 	var queued []client.Sheet
 	for _, entry := range entries {
 		_, isSaved := slices.BinarySearchFunc(sheets, entry.ID, func(listed client.Sheet, id string) int { return strings.Compare(listed.ID, id) })
-		if !isSaved || entry.Sheet == nil || !strings.HasPrefix(entry.Rejection, entry.ID) {
-			queued = append(queued, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox: " + cmp.Or(entry.Rejection, "not sent yet")})
+		if !isSaved || !entry.IsSaved || !strings.HasPrefix(entry.Rejection, entry.ID) {
+			queued = append(queued, entry.DescribeAsSheet("this device's outbox"))
 		}
 	}
 	return slices.Insert(sheets, 0, queued...)

@@ -44,6 +44,8 @@ func (c *outboxCommand) Run(ctx context.Context, console *Console) error {
 			description = notCountedPrefix + entry.Reason
 		} else if entry.State == client.StateRejected {
 			description = "rejected: " + entry.Reason
+		} else if entry.Reason != "" {
+			description += "; the node retries after: " + entry.Reason
 		}
 		rows = append(rows, []string{entry.ID, description})
 	}

@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -24,9 +25,13 @@ const (
 	sheetFormatVersion = 2
 	// parametersFormatVersion adds header.Parameters, without which a release would submit another job.
 	parametersFormatVersion = 3
-	maxHeaderSize           = 64 << 10
-	jobSuffix               = ".job"
-	programSuffix           = ".wasm"
+	// progressFormatVersion adds header.Progress, without which a release would submit a rejected job, or another one.
+	progressFormatVersion = 4
+	// maxStoredRejectionLength, in characters, keeps a header below maxHeaderSize.
+	maxStoredRejectionLength = 2000
+	maxHeaderSize            = 64 << 10
+	jobSuffix                = ".job"
+	programSuffix            = ".wasm"
 )
 
 type header struct {
@@ -37,6 +42,7 @@ type header struct {
 	Parameters client.Parameters `json:",omitzero"`
 	FileName   string            `json:",omitempty"`
 	Time       time.Time         `json:",omitzero"`
+	Progress   progress          `json:",omitzero"`
 }
 
 type queuedSheet struct {
@@ -63,6 +69,10 @@ func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 	if entry.Sheet != nil {
 		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.queueTime}
 	}
+	if entry.Rejection != "" || entry.SharedDigests != nil {
+		fields.Version, fields.Progress = progressFormatVersion, entry.progress
+		fields.Progress.Rejection = fmt.Sprintf("%.*s", maxStoredRejectionLength, entry.Rejection)
+	}
 	encoded, err := json.Marshal(fields)
 	return append(formatHeaderLine(encoded), input...), err
 }
@@ -83,12 +93,38 @@ func decodeHeader(fileName string, content io.Reader) (header, error) {
 		return header{}, errors.New("header checksum mismatch")
 	case err != nil:
 		return header{}, fmt.Errorf("decode header: %w", err)
-	case decoded.Version < formatVersion || decoded.Version > parametersFormatVersion:
-		return header{}, fmt.Errorf("format version is %d; expected %d to %d", decoded.Version, formatVersion, parametersFormatVersion)
+	case decoded.Version < formatVersion || decoded.Version > progressFormatVersion:
+		return header{}, fmt.Errorf("format version is %d; expected %d to %d", decoded.Version, formatVersion, progressFormatVersion)
 	case formatJobFileName(decoded.ID) != fileName:
 		return header{}, errors.New("job ID does not match the file name")
 	}
 	return decoded, nil
+}
+
+func readHeader(directory, fileName string) (header, error) {
+	file, err := os.Open(filepath.Join(directory, fileName))
+	if err != nil {
+		return header{}, err
+	}
+	defer file.Close()
+	return decodeHeader(fileName, file)
+}
+
+// readEntry returns a rejected entry, with fileName as its ID, if the header cannot be read.
+func readEntry(directory, fileName string) Entry {
+	decoded, err := readHeader(directory, fileName)
+	if err != nil {
+		rejection := fmt.Sprintf("%v: %s: %v", errCorrupt, filepath.Join(directory, fileName), err)
+		return Entry{ID: fileName, fileName: fileName, LacksHeader: true, progress: progress{Rejection: rejection}}
+	}
+	entry := Entry{
+		ID: decoded.ID, Spec: decoded.Spec, Parameters: decoded.Parameters, FileName: decoded.FileName,
+		progress: decoded.Progress, fileName: fileName, queueTime: decoded.Time,
+	}
+	if decoded.Sheet != nil {
+		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
+	}
+	return entry
 }
 
 // errCorrupt marks a file that no retry can repair.
@@ -100,9 +136,13 @@ func readBlob(path string, ref model.BlobRef) ([]byte, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	content = content[max(0, int64(len(content))-int64(ref.Size)):]
+	content = getLastBytes(content, ref.Size)
 	if err != nil || model.MakeBlobRef(content) != ref {
 		return nil, fmt.Errorf("%w: %s is missing or does not match %s", errCorrupt, path, ref.Digest)
 	}
 	return content, nil
+}
+
+func getLastBytes(content []byte, size uint32) []byte {
+	return content[max(0, int64(len(content))-int64(size)):]
 }

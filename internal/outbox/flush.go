@@ -24,17 +24,18 @@ var errMeshUnavailable = errors.New("mesh is unavailable")
 
 // Run submits queued entries until ctx ends. It sets no timer while the outbox is empty.
 func (o *Outbox) Run(ctx context.Context) {
-	o.reportQueuedSheets()
-	for includesUnsettled := true; ; {
+	for nextUnsettledTime := time.Now(); ; {
 		if o.device.GetStatus().HasMajority {
+			includesUnsettled := !time.Now().Before(nextUnsettledTime)
+			if includesUnsettled {
+				nextUnsettledTime = time.Now().Add(unsettledRetryInterval)
+			}
 			o.flushEntries(ctx)
 			o.flushSheets(ctx, includesUnsettled)
 		}
 		o.reportQueuedSheets()
 		var retry <-chan time.Time
-		queuedCount, rejectedCount := o.CountEntries()
-		includesUnsettled = queuedCount == 0
-		switch {
+		switch queuedCount, rejectedCount := o.CountEntries(); {
 		case queuedCount > 0:
 			retry = time.After(o.retryInterval)
 		case rejectedCount > 0:
@@ -43,7 +44,7 @@ func (o *Outbox) Run(ctx context.Context) {
 		select {
 		case <-retry:
 		case <-o.added:
-			includesUnsettled = true
+			nextUnsettledTime = time.Now()
 		case <-ctx.Done():
 			return
 		}
@@ -55,7 +56,7 @@ func (o *Outbox) reportQueuedSheets() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, entry := range o.entries {
-		if entry.Sheet != nil && entry.Rejection == "" {
+		if entry.IsUnsentSheet() {
 			o.device.SetHasQueuedSheets(true)
 			return
 		}
@@ -79,7 +80,7 @@ func (o *Outbox) flushEntries(ctx context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSubmissions)
 	for _, entry := range o.listQueuedEntries() {
-		group.Go(func() error { return o.flushEntry(ctx, entry) })
+		group.Go(func() error { return o.recordAttempt(ctx, entry, o.flushEntry(ctx, entry)) })
 	}
 	if err := group.Wait(); err != nil {
 		o.logger.Debug("outbox flush interrupted", "error", err)
@@ -92,34 +93,74 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	}
 	// An earlier release may have queued a reserved ID.
 	if err := sheet.CheckJobID(entry.ID); err != nil {
-		o.rejectEntry(entry, err.Error())
-		return nil
+		return o.rejectEntry(entry, progress{Rejection: err.Error()})
 	}
-	submission := node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, FileName: entry.FileName, Time: entry.queueTime}
+	submission, err := o.makeSubmission(ctx, entry)
 	var answer model.Answer
-	err := o.shared.SetParameters(ctx, &submission, &entry.Parameters)
 	if err == nil {
 		answer, err = o.submitEntry(ctx, entry, submission)
 	}
+	var reason string
 	switch unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err); {
 	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrInvalidModule), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeSharedMissing):
-		o.rejectEntry(entry, err.Error())
+		reason = err.Error()
 	case isUnavailable:
 		return checkCause(unavailable.Answer.Cause)
 	case errors.Is(err, node.ErrOutputUnavailable): // a shared input of this entry
+		return nil
 	case err != nil:
 		return err
 	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
 		return checkCause(answer.Cause)
 	case answer.Spec.Input != entry.Spec.Input:
-		o.rejectEntry(entry, "the job ID is saved with another input")
+		reason = "the job ID is saved with another input"
 	case answer.Spec.Parameters != submission.Parameters.Encode():
-		o.rejectEntry(entry, "the job ID is saved with other arguments, environment variables or versions of its shared inputs")
+		reason = "the job ID is saved with other arguments, environment variables or versions of its shared inputs"
 	case answer.Spec.Program != entry.Spec.Program:
-		o.rejectEntry(entry, "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing")
+		reason = "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing"
 	default:
 		return o.finishEntry(entry)
 	}
+	return o.rejectEntry(entry, progress{Rejection: reason, IsCorrupt: errors.Is(err, errCorrupt)})
+}
+
+// makeSubmission returns the same spec for every attempt, also after a restart.
+func (o *Outbox) makeSubmission(ctx context.Context, entry *Entry) (node.Submission, error) {
+	submission := node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, FileName: entry.FileName, Time: entry.queueTime}
+	parameters := entry.Parameters
+	if entry.SharedDigests != nil { // Only the entry's own attempts write it.
+		parameters.SharedInputs = entry.SharedDigests
+	}
+	err := o.shared.SetParameters(ctx, &submission, &parameters)
+	var digests []string
+	for _, ref := range submission.Parameters.SharedInputs {
+		digests = append(digests, ref.Digest.String())
+	}
+	if err != nil || slices.Equal(digests, parameters.SharedInputs) {
+		return submission, err
+	}
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	return submission, o.saveProgress(entry, progress{SharedDigests: digests})
+}
+
+// recordAttempt returns err only if the other entries would fail too. Any other error becomes the entry's Failure.
+func (o *Outbox) recordAttempt(ctx context.Context, entry *Entry, err error) error {
+	if ctx.Err() != nil || errors.Is(err, errMeshUnavailable) || errors.Is(err, node.ErrClosed) {
+		return err
+	}
+	var failure string
+	if err != nil {
+		failure = err.Error()
+	}
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	if err != nil && entry.Failure == "" && o.entries[entry.ID] == entry {
+		o.logger.Error("cannot submit a queued job", "job_id", entry.ID, "error", err)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entry.Failure = failure
 	return nil
 }
 
@@ -147,7 +188,7 @@ func (o *Outbox) submitEntry(ctx context.Context, entry *Entry, submission node.
 	if !errors.Is(err, node.ErrUnknownProgram) {
 		return answer, err
 	}
-	module, err := readBlob(filepath.Join(o.directory, formatProgramFileName(entry.Spec.Program)), entry.Spec.Program)
+	module, err := o.readProgram(entry.Spec.Program)
 	if err != nil {
 		return model.Answer{}, err
 	}
@@ -167,11 +208,17 @@ func (o *Outbox) submitInput(ctx context.Context, entry *Entry, submission node.
 	return answer, err
 }
 
-func (o *Outbox) rejectEntry(entry *Entry, reason string) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if entry.Rejection != reason {
-		o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", reason)
+// rejectEntry shows a rejection only once it is durable, because the entry's owner may then submit the job under another ID.
+func (o *Outbox) rejectEntry(entry *Entry, next progress) error {
+	o.diskMutex.Lock()
+	defer o.diskMutex.Unlock()
+	if entry.Rejection == next.Rejection {
+		return nil
 	}
-	entry.Rejection = reason
+	next.SharedDigests = entry.SharedDigests
+	err := o.saveProgress(entry, next)
+	if err == nil {
+		o.logger.Error("queued job rejected", "job_id", entry.ID, "reason", next.Rejection)
+	}
+	return err
 }

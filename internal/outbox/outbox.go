@@ -2,10 +2,12 @@
 // submits them when it returns.
 //
 // An entry is deleted only after the mesh has confirmed its spec under its ID. A
-// crash between the two repeats the submission, which P3 makes harmless.
+// crash between the two repeats the submission, which P3 makes harmless because the
+// entry's file holds the whole spec before the first attempt. It holds a rejection too.
 package outbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -44,24 +46,6 @@ type Device interface {
 	SetHasQueuedSheets(hasQueuedSheets bool)
 }
 
-// Entry is a job that is not known to be saved.
-type Entry struct {
-	ID string
-	// Spec lacks Parameters, whose names are resolved at each submission.
-	Spec       model.Spec
-	Parameters client.Parameters
-	FileName   string // for the job's origin
-	// Rejection is the reason why the job can never be saved. A rejected entry
-	// stays until it is removed, so that its owner learns of it.
-	Rejection string
-	// Sheet is set for a sheet, which the node's own tally reads, so Spec has no
-	// program. Its Rejection is why it does not count, and ends once that is settled.
-	Sheet     *client.SheetOptions
-	fileName  string
-	sequence  uint64
-	queueTime time.Time
-}
-
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	directory     string
@@ -78,7 +62,7 @@ type Outbox struct {
 	size              int64
 	lastSequence      uint64
 
-	// mutex guards Entry.Rejection. Changing entries needs both mutexes, and reading it either.
+	// Changing entries, or the progress or Failure of one, needs both mutexes, and reading either.
 	mutex   sync.Mutex
 	entries map[string]*Entry
 }
@@ -98,40 +82,20 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != jobSuffix {
-			continue
-		}
-		if err := o.loadEntry(file.Name()); err != nil {
-			return nil, fmt.Errorf("load outbox: %w", err)
-		}
+	for _, entry := range readEntries(directory, files) {
+		o.lastSequence = max(o.lastSequence, entry.sequence)
+		o.insertEntry(&entry)
 	}
+	o.reportQueuedSheets()
 	// A crash can leave a temporary file, or a program without its job file.
 	for _, file := range files {
 		if suffix := filepath.Ext(file.Name()); suffix == atomicfile.TemporarySuffix || (suffix == programSuffix && len(o.entries) == 0) {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, file.Name())))
+			if err := os.Remove(filepath.Join(directory, file.Name())); err != nil {
+				logger.Warn("cannot delete an unused outbox file", "error", err)
+			}
 		}
 	}
-	return o, err
-}
-
-func (o *Outbox) loadEntry(fileName string) error {
-	file, err := os.Open(filepath.Join(o.directory, fileName))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	decoded, err := decodeHeader(fileName, file)
-	entry := &Entry{ID: decoded.ID, Spec: decoded.Spec, Parameters: decoded.Parameters, FileName: decoded.FileName, fileName: fileName, queueTime: decoded.Time}
-	if decoded.Sheet != nil {
-		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
-		o.lastSequence = max(o.lastSequence, entry.sequence)
-	}
-	if err != nil {
-		entry.ID, entry.Rejection = fileName, fmt.Sprintf("%v: %s: %v", errCorrupt, file.Name(), err)
-	}
-	o.insertEntry(entry)
-	return nil
+	return o, nil
 }
 
 func (o *Outbox) insertEntry(entry *Entry) {
@@ -177,7 +141,7 @@ type Job struct {
 	FileName   string
 }
 
-// Add returns once the job is durable on this device. It is idempotent. With
+// Add returns once the job is durable on this device. A repetition only repairs its files. With
 // ErrSpecMismatch it returns the entry that holds the ID.
 func (o *Outbox) Add(job Job) (Entry, error) {
 	id, program, input := job.ID, job.Program, job.Input
@@ -196,35 +160,79 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 	}
 	spec := model.Spec{Program: programRef, Input: model.MakeBlobRef(input)}
 	entry := &Entry{ID: id, Spec: spec, Parameters: job.Parameters, FileName: job.FileName, fileName: formatJobFileName(id), queueTime: time.Now()}
-	if existing := o.entries[id]; existing != nil {
-		o.mutex.Lock()
-		defer o.mutex.Unlock()
-		if existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters) {
-			return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
-		}
-		return *existing, nil
+	existing := o.entries[id]
+	switch {
+	case existing == nil:
+		return o.storeEntry(entry, module, input)
+	case existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters):
+		return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
 	}
-	return o.storeEntry(entry, module, input)
+	return o.repairEntry(existing, module, input)
 }
 
-// storeEntry needs diskMutex.
+// storeEntry adds a new entry. It needs diskMutex.
 func (o *Outbox) storeEntry(entry *Entry, module, input []byte) (Entry, error) {
-	if len(o.entries) >= MaxEntryCount || o.size+o.computeGrowth(entry.Spec) > MaxSize {
+	growth := o.computeGrowth(entry.Spec)
+	if len(o.entries) >= MaxEntryCount || o.size+growth > MaxSize {
 		return Entry{}, fmt.Errorf("%w: it holds %d of %d jobs and %d of %d bytes", ErrFull, len(o.entries), MaxEntryCount, o.size, int64(MaxSize))
 	}
 	if !o.device.GetStatus().HasDiskSpace {
 		return Entry{}, node.ErrDiskFull
 	}
+	return o.writeEntry(entry, module, input)
+}
+
+// repairEntry writes the files of an entry again unless they are intact. It needs diskMutex.
+func (o *Outbox) repairEntry(existing *Entry, module, input []byte) (Entry, error) {
+	// An attempt that has read the damaged file rejects only existing, and not this copy.
+	repaired := *existing
+	repaired.Failure = ""
+	if repaired.IsCorrupt {
+		repaired.progress = progress{SharedDigests: existing.SharedDigests}
+	}
+	expected, encodeErr := encodeJobFile(&repaired, input)
+	actual, readErr := os.ReadFile(filepath.Join(o.directory, existing.fileName))
+	if encodeErr == nil && readErr == nil && bytes.Equal(actual, expected) && module == nil && !existing.IsCorrupt {
+		return *existing, nil
+	}
+	return o.writeEntry(&repaired, module, input)
+}
+
+// writeEntry needs diskMutex.
+func (o *Outbox) writeEntry(entry *Entry, module, input []byte) (Entry, error) {
 	if err := o.writeFiles(entry, module, input); err != nil {
 		return Entry{}, err
 	}
-	snapshot := *entry
 	o.insertEntry(entry)
-	if entry.Sheet != nil {
+	if entry.IsUnsentSheet() {
 		o.reportQueuedSheets()
 	}
 	o.TriggerFlush()
-	return snapshot, nil
+	return *entry, nil
+}
+
+// saveProgress changes the progress of an entry, first in its file. It needs diskMutex.
+func (o *Outbox) saveProgress(entry *Entry, next progress) error {
+	if o.entries[entry.ID] != entry {
+		return fmt.Errorf("%w: %q", ErrNotFound, entry.ID)
+	}
+	path, updated := filepath.Join(o.directory, entry.fileName), *entry
+	updated.progress = next
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	content, err = encodeJobFile(&updated, getLastBytes(content, entry.Spec.Input.Size))
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(path, content); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	entry.progress = next
+	return nil
 }
 
 // TriggerFlush makes Run try every entry soon, including the sheets that are not settled.
@@ -235,11 +243,13 @@ func (o *Outbox) TriggerFlush() {
 	}
 }
 
-// findProgram also returns the module if the outbox has no copy of it yet.
+// findProgram also returns the module if the outbox has no intact copy of it.
 func (o *Outbox) findProgram(digest model.Digest) (model.BlobRef, []byte, error) {
 	for program := range o.programReferences {
 		if program.Digest == digest && program.Size > 0 { // a corrupt entry has the zero reference
-			return program, nil, nil
+			if _, err := o.readProgram(program); err == nil {
+				return program, nil, nil
+			}
 		}
 	}
 	reader, err := o.device.OpenProgram(digest)
@@ -249,6 +259,10 @@ func (o *Outbox) findProgram(digest model.Digest) (model.BlobRef, []byte, error)
 	defer reader.Close()
 	module, err := io.ReadAll(reader)
 	return model.BlobRef{Digest: digest, Size: uint32(len(module))}, module, err
+}
+
+func (o *Outbox) readProgram(program model.BlobRef) ([]byte, error) {
+	return readBlob(filepath.Join(o.directory, formatProgramFileName(program)), program)
 }
 
 // writeFiles keeps a copy of the module, because the device deletes programs that no saved job uses.
@@ -303,6 +317,7 @@ func (o *Outbox) Remove(id string) error {
 	if entry == nil {
 		return fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
+	defer o.reportQueuedSheets()
 	return o.deleteEntry(entry)
 }
 

@@ -30,7 +30,7 @@ const (
 func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
 // AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
-// or a question about the day that options name. A repetition with equal options changes nothing.
+// or a question about the day that options name. A repetition with equal options only repairs its file.
 func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.Sheet, error) {
 	day, dated := o.sheets.GuessDay(options), options
 	dated.Day = day.Day
@@ -42,6 +42,10 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.S
 	queued := client.Sheet{ID: sheetID, State: client.SheetQueued, Reason: "it is queued on this device, and not saved"}
 	o.diskMutex.Lock()
 	defer o.diskMutex.Unlock()
+	ref := model.MakeBlobRef(content)
+	if err := o.repairSheets(sheetID, ref, content); err != nil {
+		return queued, err
+	}
 	id := sheetID
 	switch existing := o.entries[id]; {
 	case existing == nil:
@@ -55,10 +59,22 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.S
 	}
 	o.lastSequence++
 	entry := &Entry{
-		ID: id, Spec: model.Spec{Input: model.MakeBlobRef(content)}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(),
+		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(),
 	}
 	_, err = o.storeEntry(entry, nil, content)
 	return queued, err
+}
+
+// repairSheets repairs the entries of a sheet, one for each time that it was queued with other options. It needs diskMutex.
+func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte) error {
+	for _, entry := range slices.Collect(maps.Values(o.entries)) {
+		if entry.Sheet != nil && entry.Spec.Input == ref && strings.HasPrefix(entry.ID, sheetID) {
+			if _, err := o.repairEntry(entry, nil, content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // flushSheets sends the sheets with one name, and their corrections, in the order in which they were queued.
@@ -69,7 +85,7 @@ func (o *Outbox) flushSheets(ctx context.Context, includesUnsettled bool) {
 		group.Go(func() error {
 			for _, entry := range entries {
 				hasResult, err := o.flushSheet(ctx, entry)
-				if !hasResult {
+				if err = o.recordAttempt(ctx, entry, err); !hasResult {
 					return err
 				}
 			}
@@ -111,14 +127,12 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	case errors.Is(err, client.CodeTimeout), errors.Is(err, node.ErrOutputUnavailable), result.State == client.SheetPending:
 		return false, nil
 	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeNotFound), errors.Is(err, client.CodeInvalidRequest):
-		o.rejectEntry(entry, err.Error())
+		err = o.rejectEntry(entry, progress{Rejection: err.Error(), IsCorrupt: errors.Is(err, errCorrupt)})
 	case err != nil:
-		return false, err
 	case result.State.IsSettled(), result.Day == client.NoDay:
 		err = o.finishEntry(entry)
-		return err == nil, err
 	default:
-		o.rejectEntry(entry, result.ID+": "+result.Reason)
+		err = o.rejectEntry(entry, progress{Rejection: result.ID + ": " + result.Reason, IsSaved: true})
 	}
-	return true, nil
+	return err == nil, err
 }

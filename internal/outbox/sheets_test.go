@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -10,17 +9,13 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
-	"cepheid.example/ceres/internal/node"
-	"cepheid.example/ceres/internal/protocol/model"
 )
 
-type meshDevice struct{ *sheettest.Mesh }
+type meshDevice struct{ *sheettest.SharedMesh }
+
+func newMeshDevice() meshDevice { return meshDevice{&sheettest.SharedMesh{Mesh: sheettest.NewMesh()}} }
 
 func (meshDevice) SetHasQueuedSheets(bool) {}
-
-func (meshDevice) OpenProgram(model.Digest) (io.ReadCloser, error) {
-	return nil, node.ErrUnknownProgram
-}
 
 func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row string) string {
 	t.Helper()
@@ -50,7 +45,7 @@ func requireCountedOutputs(t *testing.T, device meshDevice, expectedRows ...stri
 }
 
 func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
-	directory, device := t.TempDir(), meshDevice{sheettest.NewMesh()}
+	directory, device := t.TempDir(), newMeshDevice()
 	outbox := openOutbox(t, directory, device)
 	first := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
@@ -73,7 +68,7 @@ func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
 }
 
 func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
-	device := meshDevice{sheettest.NewMesh()}
+	device := newMeshDevice()
 	outbox := openOutbox(t, t.TempDir(), device)
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
 	edit := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,80,kg")
@@ -95,7 +90,7 @@ func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 }
 
 func TestQueuedAnswersApplyInOrder(t *testing.T) {
-	device := meshDevice{sheettest.NewMesh()}
+	device := newMeshDevice()
 	outbox := openOutbox(t, t.TempDir(), device)
 	first := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
 	second := addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")

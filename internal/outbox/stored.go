@@ -1,20 +1,42 @@
 package outbox
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // DirectoryName is the outbox's directory within a data directory.
 const DirectoryName = "outbox"
 
-// CountStoredJobs returns the number of entries in the outbox of dataDirectory, without changing it.
-func CountStoredJobs(dataDirectory string) (jobCount int, err error) {
-	files, err := os.ReadDir(filepath.Join(dataDirectory, DirectoryName))
+// ReadStoredEntries returns the entries in the outbox of dataDirectory, without changing it.
+func ReadStoredEntries(dataDirectory string) ([]Entry, error) {
+	directory := filepath.Join(dataDirectory, DirectoryName)
+	files, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return readEntries(directory, files), err
+}
+
+// HasUnsentSheets reports whether the outbox of dataDirectory has an unsent sheet, or cannot be read.
+func HasUnsentSheets(dataDirectory string) bool {
+	entries, err := ReadStoredEntries(dataDirectory)
+	return err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsUnsentSheet() })
+}
+
+func readEntries(directory string, files []os.DirEntry) (entries []Entry) {
 	for _, file := range files {
 		if filepath.Ext(file.Name()) == jobSuffix {
-			jobCount++
+			entries = append(entries, readEntry(directory, file.Name()))
 		}
 	}
-	return jobCount, err
+	return entries
+}
+
+// CountStoredJobs returns the number of entries in the outbox of dataDirectory.
+func CountStoredJobs(dataDirectory string) (int, error) {
+	entries, err := ReadStoredEntries(dataDirectory)
+	return len(entries), err
 }
