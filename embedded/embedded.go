@@ -155,7 +155,8 @@ func (n *Node) GetClient() *client.Client { return n.client }
 func (n *Node) Done() <-chan struct{} { return n.device.Done() }
 
 // Leave asks the mesh to remove this device, and returns once it has or after a
-// few seconds. Call Close afterwards.
+// few seconds. Call Close afterwards. The mesh may still need the data directory:
+// for a device that will not return, first repeat [client.Client.LeaveMesh] until it succeeds.
 func (n *Node) Leave(ctx context.Context) error { return n.device.Leave(ctx) }
 
 // Close stops the node. Without Leave, the mesh treats that as a crash. It

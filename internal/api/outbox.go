@@ -38,7 +38,7 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 	if job.ID == "" {
 		job.ID = parameters.DeriveJobID(program.String(), input)
 	}
-	entry, err := s.config.Outbox.Add(job)
+	entry, err := addToOutbox(s, func() (outbox.Entry, error) { return s.config.Outbox.Add(job) })
 	if errors.Is(err, outbox.ErrSpecMismatch) {
 		existing := convertOutboxEntry(entry)
 		return newSpecMismatch(&client.Job{ID: existing.ID, State: existing.State, Spec: existing.Spec}, client.Spec{Program: program.String()}, describeParameterDifference(entry.Parameters, parameters))

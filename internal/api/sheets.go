@@ -62,7 +62,7 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	}
 	defer release()
 	if isQueued {
-		queued, err := s.config.Outbox.AddSheet(options, content)
+		queued, err := addToOutbox(s, func() (client.Sheet, error) { return s.config.Outbox.AddSheet(options, content) })
 		if err != nil {
 			return err
 		}

@@ -94,39 +94,6 @@ func (n *Node) Get(ctx context.Context, id string, wait time.Duration) (model.An
 	return d.requestAnswer(ctx, len(id), func(done func(model.Answer)) func() { return d.core.Read(id, wait, done) })
 }
 
-// OpenOutput returns the verified output bytes of a committed answer.
-func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
-	if answer.Outcome == nil {
-		return nil, fmt.Errorf("%w: the job is not committed", ErrOutputUnavailable)
-	}
-	output := answer.Outcome.OutputRef
-	if output.IsInline() {
-		return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
-	}
-	d := n.driver.Load()
-	defer d.blobs.Pin(output)()
-	if file, err := d.blobs.Open(output); err == nil {
-		return file, nil
-	}
-	results := make(chan error, 1)
-	cancel := d.fetchBlobs([]model.BlobRef{output}, answer.Holders, blob.Foreground, func(err error) { results <- err })
-	defer cancel()
-	fetchErr, err := waitForResult(ctx, d, results)
-	switch {
-	case err != nil:
-		return nil, err
-	case errors.Is(fetchErr, ErrDiskFull):
-		return nil, fetchErr
-	case fetchErr != nil:
-		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, fetchErr)
-	}
-	file, err := d.blobs.Open(output)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, err)
-	}
-	return file, nil
-}
-
 // requestAnswer runs start as a step, unless ctx ends first. If ctx ends later, it calls the function that start has returned.
 func (d *driver) requestAnswer(ctx context.Context, size int, start func(done func(model.Answer)) (cancel func())) (model.Answer, error) {
 	cancel := func() {} // Only steps access it.

@@ -50,8 +50,7 @@
 // work. These fetches have background priority, and a device outside the group fetches no committed
 // outputs.
 //
-// A former holder that has kept its copy offers it again whenever the group changes. If every member
-// loses a blob while the group stays the same, that copy is used only at the next change.
+// A former holder that has kept its copy offers it again whenever the group changes, and every 10 minutes.
 //
 // # Transfer
 //

@@ -170,8 +170,28 @@ func (c *Core) Leave(done func()) {
 	c.membership.Leave(done)
 }
 
+// PrepareDeparture returns the number of shards that still depend on this member's copy. Each call keeps the queries going for a few seconds.
+func (c *Core) PrepareDeparture() (shardCount int) { return c.repair.PrepareDeparture() }
+
 // LeavePermanently asks for this device to be removed from the view and from the field size, and calls done when it is or cannot be.
-func (c *Core) LeavePermanently(done func(error)) { c.membership.LeavePermanently(done) }
+// The process must then run until Status.DepartingShards is 0.
+func (c *Core) LeavePermanently(done func(error)) {
+	c.membership.LeavePermanently(func(err error) {
+		if err == nil {
+			c.repair.CompleteDeparture()
+		}
+		done(err)
+	})
+}
+
+// FindFormerHolders calls done once, with the devices that may have an output which the group of shard lacks.
+func (c *Core) FindFormerHolders(shard model.Shard, done func([]model.Peer)) {
+	if c.env.View == nil {
+		done(nil)
+		return
+	}
+	c.repair.FindFormerHolders(shard, done)
+}
 
 // Amend changes the admission policy, or recovers the mesh, through a view change that this device proposes.
 func (c *Core) Amend(amendment membership.Amendment, done func(error)) {

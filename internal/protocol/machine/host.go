@@ -56,6 +56,8 @@ type Host interface {
 	HasBlob(ref model.BlobRef) bool
 	// HasBlobFile is like HasBlob, but also true for a file that this process has not verified yet.
 	HasBlobFile(ref model.BlobRef) bool
+	// VerifyBlobs reads the files of refs. Before it calls done, HasBlob becomes false for each that is missing or damaged.
+	VerifyBlobs(refs []model.BlobRef, done func())
 	// FetchBlobs makes HasBlob true for all refs, or fails. It prefers earlier sources.
 	// Calling cancel may make it fail early; done is called in any case.
 	FetchBlobs(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())

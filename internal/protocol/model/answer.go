@@ -41,6 +41,7 @@ type Answer struct {
 	Outcome        *Outcome // set for StateCommitted
 	Origin         Origin   // set for StateCommitted
 	Holders        []Peer   // for StateCommitted with a blob output: devices to fetch it from
+	Shard          Shard    // set with Holders
 	Cause          Cause
 	RefusalReason  RefusalReason // set for CauseOverloaded
 	AwaitedDevices []DeviceID
@@ -73,6 +74,11 @@ type Status struct {
 	BlockedShards  []Shard
 	// ShardsAwaitingSpace counts the unsynced shards whose records do not fit on the disk.
 	ShardsAwaitingSpace int
+	// MissingOutputs counts the committed outputs of held shards that this device has failed to fetch. OutputsAwaitingSpace of them do not fit on its disk.
+	MissingOutputs, OutputsAwaitingSpace int
+	// HasLeft means that this process has left the view permanently. DepartingShards counts the shards that its departure waits for (C8).
+	HasLeft         bool
+	DepartingShards int
 	// MeshBlockedShards holds those of all members, as of the latest heartbeats.
 	MeshBlockedShards []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.

@@ -1,4 +1,4 @@
-// Package repair keeps this device's copies of shards up to date (C1 to C7). It copies
+// Package repair keeps this device's copies of shards up to date (C1 to C8). It copies
 // a shard until the device may vote on it, and drops the shards that others have taken over.
 //
 // # Rules and transfer
@@ -8,8 +8,9 @@
 //	C3      coverage from several sources            package coverage, through evidence.go
 //	C4      handover and drop                        handover.go
 //	C5      the groups of uncovered epochs           transition.go, replay.go
-//	C6      records without their blobs              merge.go, package restore
+//	C6      records without their blobs              merge.go, locate.go, package restore
 //	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
+//	C8      handover of a device that leaves         departure.go
 //	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go
 //
 // # States
@@ -28,7 +29,7 @@
 //   - Coverage reaches the disk after the records that it describes, and before any output depends on it.
 //   - A source's coverage is read before its records. Its restart, drop or dispute voids the transfer.
 //   - A voter is in the group, covers every epoch before its interval, and is verified.
-//   - A copy is dropped only after the group has reported that it votes.
+//   - A copy is dropped only after the group has reported that it votes, and has read its blobs.
 //
 // # Progress
 //

@@ -240,6 +240,7 @@ func (d *testDevice) finishFetch(fetch *testFetch, err error) {
 func (d *testDevice) Now() time.Duration                                 { return d.mesh.now }
 func (d *testDevice) HasBlob(ref model.BlobRef) bool                     { return slices.Contains(d.blobs, ref) }
 func (d *testDevice) HasBlobFile(ref model.BlobRef) bool                 { return d.HasBlob(ref) }
+func (d *testDevice) VerifyBlobs(_ []model.BlobRef, done func())         { d.storage.Sync(done) }
 func (d *testDevice) HasDiskSpace() bool                                 { return !d.isDiskFull }
 func (d *testDevice) IsDiskLow(int) bool                                 { return d.isDiskLow || d.isDiskFull }
 func (*testDevice) OnCommitted(model.JobKey, *model.Record, *model.Peer) {}

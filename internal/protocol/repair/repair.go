@@ -78,7 +78,9 @@ type Repair struct {
 
 	formerShards                       []*shard
 	handoverTimer, handoverPacingTimer machine.Timer
-	queryCredit                        int // bounds the next batch of HandoverQuery messages
+	queryCredit                        int        // bounds the next batch of HandoverQuery messages
+	departure                          *departure // nil unless the device is leaving permanently
+	holderSearches                     map[model.Shard]*holderSearch
 
 	waitingVerifications []*verification
 	verifyWindowUsage    int
@@ -95,6 +97,7 @@ func New(env *machine.Env, store *ledger.Ledger, records Records, restorer *rest
 	r := &Repair{
 		env: env, ledger: store, records: records, restorer: restorer, barrier: barrier, startedAt: env.Now(),
 		shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{}),
+		holderSearches: make(map[model.Shard]*holderSearch),
 	}
 	store.UpgradeSummaries()
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
@@ -164,6 +167,11 @@ func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
 	r.fillDisputeStatus(status)
+	missing := r.restorer.CountMissingOutputs()
+	status.MissingOutputs, status.OutputsAwaitingSpace = missing.Count, missing.AwaitingSpaceCount
+	if d := r.departure; d != nil {
+		status.HasLeft, status.DepartingShards = d.hasLeft, len(d.unapproved)
+	}
 	for _, id := range r.restorer.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {
 			status.IsReady = false
@@ -217,9 +225,17 @@ func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, messag
 	case *wire.SyncReply:
 		r.handleSyncReply(from, senderEpoch, message)
 	case *wire.HandoverQuery:
-		r.handleHandoverQuery(from, message)
+		r.env.Send(from, new(r.answerHandoverQuery(from, message, false)))
+	case *wire.CheckedHandoverQuery:
+		r.env.Send(from, &wire.CheckedHandoverReply{HandoverReply: r.answerHandoverQuery(from, &message.HandoverQuery, true)})
 	case *wire.HandoverReply:
-		r.handleHandoverReply(from, senderEpoch, message)
+		r.handleHandoverReply(from, senderEpoch, message, false)
+	case *wire.CheckedHandoverReply:
+		r.handleHandoverReply(from, senderEpoch, &message.HandoverReply, true)
+	case *wire.HolderQuery:
+		r.env.Send(from, &wire.HolderReply{Shard: message.Shard, Holders: r.restorer.ListFormerHolders(message.Shard)})
+	case *wire.HolderReply:
+		r.handleHolderReply(from, message)
 	case *wire.IntervalQuery:
 		r.handleIntervalQuery(from, message)
 	case *wire.IntervalReply:

@@ -41,6 +41,11 @@ type Restorer struct {
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
 	shards map[model.Shard]*shardRestore
 	queues [restoreQueueCount]restoreQueue
+	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
+	formerHolders map[model.Shard][]model.Peer
+
+	checks     map[checkKey]*blobCheck
+	checkQueue []*blobCheck // the unfinished checks; a batch of the first is being read
 }
 
 // restoreQueue paces the passes that begin with the same source.
@@ -63,8 +68,12 @@ type shardRestore struct {
 	isFailing      bool
 	firstFailureAt time.Duration
 	timer          machine.Timer
-	pass           *restorePass // nil between passes
+	pass           *restorePass   // nil between passes
+	missing        MissingOutputs // after the latest pass
 }
+
+// MissingOutputs counts the committed outputs that could not be fetched. AwaitingSpaceCount of them did not fit on the disk.
+type MissingOutputs struct{ Count, AwaitingSpaceCount int }
 
 type restorePass struct {
 	cursor          blobCursor
@@ -72,6 +81,7 @@ type restorePass struct {
 	isScanOver      bool
 	activeCount     int
 	hasFailed       bool
+	missing         MissingOutputs
 	// isOutdated means that a record or a source was added after the pass began.
 	isOutdated bool
 }
@@ -84,7 +94,10 @@ type blobCursor struct {
 
 // New returns a restorer that does nothing until Start.
 func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
-	return &Restorer{env: env, ledger: store, records: records, shards: make(map[model.Shard]*shardRestore)}
+	return &Restorer{
+		env: env, ledger: store, records: records,
+		shards: make(map[model.Shard]*shardRestore), formerHolders: make(map[model.Shard][]model.Peer), checks: make(map[checkKey]*blobCheck),
+	}
 }
 
 // Start resumes the fetches of the blobs that have no file.
@@ -101,6 +114,7 @@ func (r *Restorer) IsFailing(shard model.Shard) bool {
 
 // OnShardDropped ends the work on shard with a pass that finds nothing missing.
 func (r *Restorer) OnShardDropped(shard model.Shard) {
+	delete(r.formerHolders, shard)
 	if s := r.shards[shard]; s != nil {
 		r.requestPass(s)
 	}
@@ -108,12 +122,30 @@ func (r *Restorer) OnShardDropped(shard model.Shard) {
 
 // scanMissingBlobs calls visit for each record of shard after cursor that lacks blobs, until visit returns false. It advances cursor.
 func (r *Restorer) scanMissingBlobs(shard model.Shard, cursor *blobCursor, visit func(missing []model.BlobRef) bool) {
+	r.scanBlobs(shard, cursor, func(refs []model.BlobRef) bool {
+		missing := slices.DeleteFunc(refs, r.env.Host.HasBlob)
+		return len(missing) == 0 || visit(missing)
+	})
+}
+
+// HasShardBlobs reports whether any record of shard needs a blob.
+func (r *Restorer) HasShardBlobs(shard model.Shard) (hasBlobs bool) {
+	if r.ledger.HasRecords(shard) {
+		r.scanBlobs(shard, &blobCursor{}, func([]model.BlobRef) bool {
+			hasBlobs = true
+			return false
+		})
+	}
+	return hasBlobs
+}
+
+// scanBlobs calls visit for each record of shard after cursor that needs blobs, until visit returns false. It advances cursor.
+func (r *Restorer) scanBlobs(shard model.Shard, cursor *blobCursor, visit func(refs []model.BlobRef) bool) {
 	shouldContinue := true
 	visitRecord := func(key model.JobKey, refs []model.BlobRef) bool {
 		if key != cursor.lastKey {
 			cursor.lastKey = key
-			missing := slices.DeleteFunc(refs, r.env.Host.HasBlob)
-			shouldContinue = len(missing) == 0 || visit(missing)
+			shouldContinue = len(refs) == 0 || visit(refs)
 		}
 		return shouldContinue
 	}
@@ -150,6 +182,17 @@ func (r *Restorer) ListShardsCopyingBlobs() (shards []model.Shard) {
 	return shards
 }
 
+// CountMissingOutputs sums the results of the latest passes over the shards of this device's groups.
+func (r *Restorer) CountMissingOutputs() (total MissingOutputs) {
+	for shard, s := range r.shards {
+		if s.missing.Count > 0 && r.env.IsInGroup(shard) {
+			total.Count += s.missing.Count
+			total.AwaitingSpaceCount += s.missing.AwaitingSpaceCount
+		}
+	}
+	return total
+}
+
 func (r *Restorer) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
 // RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.
@@ -179,10 +222,25 @@ func (r *Restorer) RestoreShardBlobs(shard model.Shard, source *model.Peer) {
 func (r *Restorer) AddBlobSource(shard model.Shard, source *model.Peer) {
 	s := r.obtainRestore(shard)
 	if source != nil {
-		others := slices.DeleteFunc(s.sources, func(known model.Peer) bool { return known.Device == source.Device })
-		s.sources = append([]model.Peer{*source}, others[:min(len(others), maxRestoreSources-1)]...)
+		s.sources = prependSource(s.sources, source)
+		r.AddFormerHolder(shard, source)
 	}
 	r.requestPass(s)
+}
+
+func prependSource(sources []model.Peer, source *model.Peer) []model.Peer {
+	others := slices.DeleteFunc(sources, func(known model.Peer) bool { return known.Device == source.Device })
+	return append([]model.Peer{*source}, others[:min(len(others), maxRestoreSources-1)]...)
+}
+
+// AddFormerHolder remembers holder as a source for the blobs of shard that the group may lose.
+func (r *Restorer) AddFormerHolder(shard model.Shard, holder *model.Peer) {
+	r.formerHolders[shard] = prependSource(r.formerHolders[shard], holder)
+}
+
+// ListFormerHolders returns the latest devices that have sent or offered shard to this one.
+func (r *Restorer) ListFormerHolders(shard model.Shard) []model.Peer {
+	return slices.Clone(r.formerHolders[shard])
 }
 
 func (r *Restorer) obtainRestore(shard model.Shard) *shardRestore {
@@ -247,6 +305,10 @@ func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 		refs = missing
 		if !canAddBlobs && slices.ContainsFunc(missing, r.lacksBlobFile) {
 			refs, s.pass.hasFailed = slices.DeleteFunc(missing, r.lacksBlobFile), true
+			if s.pass.cursor.isPastPending && r.env.IsInGroup(s.shard) {
+				s.pass.missing.Count++
+				s.pass.missing.AwaitingSpaceCount++
+			}
 		}
 		return len(refs) == 0
 	})
@@ -273,15 +335,19 @@ func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []mode
 	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
 	s.pass.activeCount++
 	sources := slices.Clone(s.sources)
-	for _, member := range r.records.ListSources(s.pass.cursor.lastKey, nil) {
-		if !slices.ContainsFunc(s.sources, func(known model.Peer) bool { return known.Device == member.Device }) {
-			sources = append(sources, member)
+	for _, peer := range slices.Concat(r.records.ListSources(s.pass.cursor.lastKey, nil), r.formerHolders[s.shard]) {
+		if !slices.ContainsFunc(sources, func(known model.Peer) bool { return known.Device == peer.Device }) {
+			sources = append(sources, peer)
 		}
 	}
+	isCommitted := s.pass.cursor.isPastPending
 	r.env.Host.FetchBlobsInBackground(refs, sources, func(err error) {
 		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil
+		if err != nil && isCommitted {
+			s.pass.missing.Count++
+		}
 		r.finishPass(s)
 		r.startRestores(q)
 	})
@@ -296,7 +362,7 @@ func (r *Restorer) finishPass(s *shardRestore) {
 	if !s.isFailing {
 		s.firstFailureAt = now
 	}
-	s.pass, s.isFailing = nil, pass.hasFailed
+	s.pass, s.isFailing, s.missing = nil, pass.hasFailed, pass.missing
 	switch {
 	case pass.isOutdated:
 		r.requestPass(s)

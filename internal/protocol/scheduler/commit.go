@@ -65,7 +65,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 func (s *Scheduler) makeCommittedAnswer(key model.JobKey, record *model.Record, source *model.Peer) model.Answer {
 	answer := model.Answer{State: model.StateCommitted, Spec: record.Spec, Origin: record.Origin, Outcome: record.Outcome}
 	if !record.Outcome.OutputRef.IsInline() {
-		answer.Holders = s.register.ListSources(key, source)
+		answer.Holders, answer.Shard = s.register.ListSources(key, source), key.GetShard()
 	}
 	return answer
 }

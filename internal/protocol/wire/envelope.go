@@ -46,6 +46,7 @@ var messagePrototypes = []Message{
 	&CompileRequest{},
 	&SitePoll{}, &SiteCount{}, &SiteMarks{},
 	&RelayRequest{},
+	&CheckedHandoverQuery{}, &CheckedHandoverReply{}, &HolderQuery{}, &HolderReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {
@@ -103,7 +104,8 @@ func IsBulk(message Message) bool {
 	switch message := message.(type) {
 	case *HistoryNotice:
 		return message.Snapshot != nil || len(message.RetainedKeys) > 0
-	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *VerifyRequest, *VerifyReply, *ListRequest, *ListReply:
+	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *VerifyRequest, *VerifyReply, *ListRequest, *ListReply,
+		*CheckedHandoverQuery, *CheckedHandoverReply:
 		return true
 	}
 	return false

@@ -231,6 +231,28 @@ func (m *HandoverReply) code(c *coder) {
 	})
 }
 
+// CheckedHandoverQuery is a HandoverQuery from a device that will give up its copy. The receiver first reads its blobs of the shards (C6).
+type CheckedHandoverQuery struct{ HandoverQuery }
+
+// CheckedHandoverReply answers a CheckedHandoverQuery. It omits the shards whose blobs the sender has not read yet.
+type CheckedHandoverReply struct{ HandoverReply }
+
+// HolderQuery asks a member of the group of Shard which devices have offered their copies to it.
+type HolderQuery struct{ Shard model.Shard }
+
+func (m *HolderQuery) code(c *coder) { codeShard(c, &m.Shard) }
+
+// HolderReply answers a HolderQuery, with the latest offer first.
+type HolderReply struct {
+	Shard   model.Shard
+	Holders []model.Peer
+}
+
+func (m *HolderReply) code(c *coder) {
+	codeShard(c, &m.Shard)
+	codeList(c, &m.Holders, codePeer)
+}
+
 // IntervalQuery asks any member to search its stored views for the groups of Shard in Epochs (C5).
 type IntervalQuery struct {
 	Shard  model.Shard

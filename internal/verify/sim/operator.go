@@ -54,17 +54,21 @@ func (w *swarm) revokeDevice(d *device) {
 	}
 }
 
-// leavePermanently runs `ceres leave` on d and then stops it. Like every stopped device, it may start again.
+func (s *simulation) recordPermanentLeave(p *process) {
+	p.device.hasAskedToLeave, s.field.isLeavePermanent[p.peer.Incarnation] = true, true
+	s.field.leavingProcesses = append(s.field.leavingProcesses, p)
+	s.field.recordLeavingMembers(s.latestView)
+	s.markImpaired(p.device.slot, s.now)
+	p.isLeaving = true
+}
+
+// leavePermanently runs `ceres leave` on d and stops it before the handover. Like every stopped device, it may start again.
 func (s *simulation) leavePermanently(d *device) {
 	p := d.process
 	if p == nil || p.isLeaving || !p.isMember() {
 		return
 	}
-	d.hasAskedToLeave, s.field.isLeavePermanent[p.peer.Incarnation] = true, true
-	s.field.leavingProcesses = append(s.field.leavingProcesses, p)
-	s.field.recordLeavingMembers(s.latestView)
-	s.markImpaired(d.slot, s.now)
-	p.isLeaving = true
+	s.recordPermanentLeave(p)
 	p.scheduleCallback(0, func() {
 		p.tracef("%s asks to leave permanently", d.name)
 		p.core.LeavePermanently(func(err error) {

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// leaveTimeout is how long one request waits for the departure. A repeated request continues it.
+	leaveTimeout      = 20 * time.Second
+	leavePollInterval = 100 * time.Millisecond
+
+	remedyLeaving = "keep this node running, and repeat `ceres leave` until it succeeds; if the number does not fall, " +
+		"look for devices that report `outputs_missing`, lack disk space or run an earlier release"
+)
+
+// postLeave answers 200 only once the other devices hold everything that this one has.
+func (s *Server) postLeave(writer http.ResponseWriter, request request) error {
+	deadline := time.After(leaveTimeout)
+	for {
+		obstacle, err := s.advanceLeave(request.Context())
+		switch {
+		case err != nil:
+			return err
+		case obstacle == nil:
+			return s.getStatus(writer, request)
+		}
+		select {
+		case <-time.After(leavePollInterval):
+		case <-deadline:
+			return obstacle
+		case <-request.Context().Done():
+			return context.Cause(request.Context())
+		}
+	}
+}
+
+// advanceLeave takes the steps of a departure that are possible now. It returns what the next step waits for, or nil after the last.
+func (s *Server) advanceLeave(ctx context.Context) (obstacle *client.Error, err error) {
+	s.leaveMutex.Lock()
+	defer s.leaveMutex.Unlock()
+	device := s.config.Device
+	if status := device.GetStatus(); !status.HasLeft {
+		obstacle, err = s.prepareLeave(ctx, &status)
+		if obstacle != nil || err != nil {
+			return obstacle, err
+		}
+		// The outbox stays closed until the result is known, even if the client has gone.
+		if err := device.LeavePermanently(context.WithoutCancel(ctx)); err != nil {
+			return nil, err
+		}
+		s.config.Logger.Info("left the view permanently; handing the shards over")
+	}
+	switch status := device.GetStatus(); {
+	case !status.HasLeft:
+		err = node.ErrClosed
+	case status.DepartingShards > 0:
+		obstacle = newError(client.CodeTimeout, "%s; %s", describeDeparture(true, status.DepartingShards), remedyLeaving)
+	}
+	return obstacle, err
+}
+
+// prepareLeave returns why the device must stay a member for now, or nil.
+func (s *Server) prepareLeave(ctx context.Context, status *node.Status) (obstacle *client.Error, err error) {
+	switch queuedCount, rejectedCount := s.config.Outbox.CountEntries(); {
+	case !status.IsMember:
+		return nil, explainCause(model.CauseNotMember, nil)
+	case !status.HasMajority:
+		return nil, explainCause(model.CauseNoMajority, status.AwaitedDevices)
+	case rejectedCount > 0:
+		return nil, newError(client.CodeInvalidRequest, "the outbox has %d rejected entries that no other device has, so this device stays a member; "+
+			"settle or remove them as `ceres outbox` shows", rejectedCount)
+	case queuedCount > 0:
+		return newError(client.CodeTimeout, "the outbox has %d entries that are not saved yet, so this device stays a member; "+
+			"keep this node running, and repeat `ceres leave`", queuedCount), nil
+	}
+	shardCount, err := s.config.Device.PrepareDeparture(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if shardCount > 0 {
+		return newError(client.CodeTimeout, "%s; %s", describeDeparture(false, shardCount), remedyLeaving), nil
+	}
+	var plan client.RecoveryPlan
+	err = s.addBlockedShards(ctx, &plan, nil)
+	if count := plan.BlockedShards + plan.CatchingUpShards; count > 0 {
+		obstacle = newError(client.CodeShardBlocked, "%d shards do not answer and may need this device's copy, so it stays a member; retry later", count)
+	}
+	return obstacle, err
+}
+
+func describeDeparture(hasLeft bool, shardCount int) string {
+	state := "stays a member"
+	if hasLeft {
+		state = "is no longer a member, but is needed"
+	}
+	return fmt.Sprintf("this device %s until the others hold the jobs and outputs of %d more shards", state, shardCount)
+}
+
+// diagnoseDeparture reports the progress of `ceres leave`.
+func diagnoseDeparture(status *node.Status) []client.Problem {
+	switch {
+	case status.DepartingShards > 0:
+		return []client.Problem{{Code: "leaving", Severity: client.SeverityWarning, Cause: describeDeparture(status.HasLeft, status.DepartingShards), Remedy: remedyLeaving}}
+	case status.HasLeft:
+		return []client.Problem{{
+			Code: "not_member", Severity: client.SeverityError,
+			Cause: "this device has left the mesh, and the others hold its jobs and outputs", Remedy: "stop the node; it joins again if it is restarted",
+		}}
+	}
+	return nil
+}
+
+// addToOutbox calls add, unless the device has left the mesh and so would never submit the entry.
+func addToOutbox[Entry any](s *Server, add func() (Entry, error)) (entry Entry, err error) {
+	s.leaveMutex.RLock()
+	defer s.leaveMutex.RUnlock()
+	if s.config.Device.GetStatus().HasLeft {
+		return entry, newError(client.CodeNotMember, "this device has left the mesh, so it queues nothing; submit through another device, or restart this node")
+	}
+	return add()
+}

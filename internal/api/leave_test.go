@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/client"
+)
+
+func (d *fakeDevice) PrepareDeparture(context.Context) (int, error) {
+	return d.GetStatus().DepartingShards, nil
+}
+
+// LeavePermanently makes every unsynced shard wait for its new group.
+func (d *fakeDevice) LeavePermanently(context.Context) error {
+	d.update(func() { d.status.HasLeft, d.status.DepartingShards = true, d.status.UnsyncedShards })
+	return nil
+}
+
+// requireWaitingLeave interrupts a request to leave, which must not have been answered.
+func (f *fixture) requireWaitingLeave() {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := f.client.LeaveMesh(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		f.Fatalf("LeaveMesh returned %v; expected it to wait", err)
+	}
+}
+
+func TestLeaveWaitsForTheOutboxAndThenClosesIt(t *testing.T) {
+	f := newFixture(t)
+	target := "/v1/outbox/a?program=" + testProgram.Digest
+	f.sendRequest("PUT", target, "input", 201)
+	f.requireWaitingLeave()
+	if f.device.GetStatus().HasLeft {
+		t.Fatal("the device has left with a queued job")
+	}
+	f.sendRequest("DELETE", "/v1/outbox/a", "", 204)
+	for range 2 { // The first response may be lost.
+		f.sendRequest("POST", "/v1/leave", "", 200)
+	}
+	for _, refusal := range []response{f.sendRequest("PUT", target, "input", 503), f.sendRequest("POST", "/v1/sheets?queue=true", "site,item,quantity\n", 503)} {
+		if code := refusal.getError().Code; code != client.CodeNotMember {
+			t.Errorf("queueing after the departure gives %s; expected %s", code, client.CodeNotMember)
+		}
+	}
+}
+
+func TestLeaveWaitsForShardsBeforeAndAfterTheViewChange(t *testing.T) {
+	f := newFixture(t)
+	for _, hasLeft := range []bool{false, true} {
+		f.device.update(func() {
+			f.device.status.UnsyncedShards, f.device.status.DepartingShards = 2, 1
+			if hasLeft {
+				f.device.status.DepartingShards = 0
+			}
+		})
+		obstacle, err := f.server.advanceLeave(t.Context())
+		if obstacle == nil || err != nil || f.device.GetStatus().HasLeft != hasLeft {
+			t.Fatalf("advanceLeave returned %v and %v; expected an obstacle with HasLeft %t", obstacle, err, hasLeft)
+		}
+		f.requireWaitingLeave()
+	}
+	f.device.update(func() { f.device.status.DepartingShards = 0 })
+	f.sendRequest("POST", "/v1/leave", "", 200)
+}

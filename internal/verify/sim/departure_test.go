@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/history"
+)
+
+// runDepartures takes the steps of `ceres leave` on all devices at once, and destroys each as soon as it has succeeded.
+// It returns those that have not after timeout.
+func (s *simulation) runDepartures(timeout time.Duration, devices ...*device) []*device {
+	devices = slices.Clone(devices)
+	s.runUntil(timeout, func() bool {
+		devices = slices.DeleteFunc(devices, func(d *device) bool {
+			p, status := d.process, d.process.core.GetStatus()
+			if status.HasLeft && status.DepartingShards == 0 {
+				s.destroyDevice(d)
+				return true
+			}
+			p.scheduleExclusiveCallback(0, func() {
+				if !p.isLeaving && p.core.PrepareDeparture() == 0 {
+					s.recordPermanentLeave(p)
+					p.core.LeavePermanently(func(err error) { p.isLeaving = err == nil })
+				}
+			})
+			return false
+		})
+		return len(devices) == 0
+	})
+	return devices
+}
+
+// listOutputs returns the output of each job, which d must hold.
+func (s *simulation) listOutputs(d *device) (refs []model.BlobRef) {
+	for _, job := range s.jobs {
+		refs = append(refs, d.readRecord(job.key).Outcome.OutputRef)
+	}
+	return refs
+}
+
+func (s *simulation) requireOutputsOnMajority(refs []model.BlobRef) {
+	for index, ref := range refs {
+		job := s.jobs[index]
+		group := s.listGroupDevices(s.latestView.GetGroup(job.key.GetShard()))
+		holders := slices.DeleteFunc(slices.Clone(group), func(d *device) bool { return !d.hasIntactBlob(ref) })
+		if 2*len(holders) <= len(group) {
+			s.fail("lost-output", "%d of %d members have the output of %s", len(holders), len(group), job.id)
+		}
+	}
+}
+
+func (s *simulation) addMembers(count, diskCapacity int) {
+	expectedCount := s.latestView.PresentCount + count
+	for range count {
+		s.startNewDevice(s.addSlot()).diskCapacity = diskCapacity
+	}
+	if !s.runUntil(history.CommitTimeout, func() bool { return s.latestView.PresentCount == expectedCount }) {
+		s.fail("no-progress", "the view has %d members; expected %d", s.latestView.PresentCount, expectedCount)
+	}
+}
+
+func TestConcurrentDeparturesLoseNoOutput(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.commitJobsWithOutputs(3, 40)
+		founders := s.listDevices()
+		refs := s.listOutputs(founders[0])
+		s.addMembers(4, 0)
+		if remaining := s.runDepartures(5*time.Minute, founders...); len(remaining) > 0 {
+			s.fail("no-progress", "%d devices have not left", len(remaining))
+		}
+		s.requireOutputsOnMajority(refs)
+	})
+}
+
+func TestDepartureHandsOverGroupsOfOne(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 16, 1
+		s.formMesh(4)
+		for range 8 {
+			s.commitNewJob(clientWait)
+		}
+		if len(s.runDepartures(time.Minute, s.listGroupDevices(s.latestView.GetGroup(0))...)) > 0 {
+			s.fail("no-progress", "the device has not left")
+		}
+		if reason := s.findUnreadyDevice(func(model.Shard) bool { return false }); reason != "" {
+			s.fail("no-progress", "%s", reason)
+		}
+	})
+}
+
+func TestDeviceStaysIfTheOthersCannotStoreItsOutputs(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.commitJobsWithOutputs(1, 20)
+		founder := s.listDevices()[0]
+		s.addMembers(2, 4<<20)
+		if len(s.runDepartures(2*time.Minute, founder)) == 0 || !founder.process.isMember() {
+			s.fail("lost-output", "the only holder of the outputs has left")
+		}
+		for _, d := range removeDevices(s.listDevices(), founder) {
+			if status := d.process.core.GetStatus(); status.OutputsAwaitingSpace < 15 || status.MissingOutputs != status.OutputsAwaitingSpace {
+				s.fail("wrong-status", "%s reports %d missing outputs, %d of them for lack of space; expected at least 15", d.name, status.MissingOutputs, status.OutputsAwaitingSpace)
+			}
+		}
+	})
+}
+
+// displaceHolderOfOutput commits one job, and adds members until one of its holders has handed it over.
+func (s *simulation) displaceHolderOfOutput() (holder *device, group []*device, ref model.BlobRef) {
+	s.commitJobsWithOutputs(3, 1)
+	founders := s.listDevices()
+	for {
+		s.addMembers(1, 0)
+		s.runFor(30 * time.Second)
+		group = s.listGroupDevices(s.latestView.GetGroup(0))
+		if displaced := removeDevices(slices.Clone(founders), group...); len(displaced) > 0 || s.failure != nil {
+			return append(displaced, founders...)[0], group, s.listOutputs(founders[0])[0]
+		}
+	}
+}
+
+func TestKeptCopyReplacesOutputThatAnUnchangedGroupHasLost(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		_, group, ref := s.displaceHolderOfOutput()
+		for _, d := range group {
+			delete(d.blobs, ref.Digest) // No member notices.
+		}
+		s.runFor(11 * time.Minute)
+		s.requireOutputsOnMajority([]model.BlobRef{ref})
+	})
+}
+
+func TestLowDiskKeepsTheOnlyIntactCopy(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		holder, group, ref := s.displaceHolderOfOutput()
+		for _, d := range group {
+			s.damageBlob(d, ref.Digest, corruptFile)
+		}
+		holder.diskFullUntil = s.now + 2*time.Minute
+		if !s.runUntil(2*time.Minute, func() bool { return holder.readRecord(s.jobs[0].key) == nil }) {
+			s.fail("no-progress", "the full disk still has its former shard")
+		}
+		s.requireOutputsOnMajority([]model.BlobRef{ref})
+	})
+}
