@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func TestPoolsShareTheCache(t *testing.T) {
 func TestFormerCacheFormatIsRemoved(t *testing.T) {
 	t.Parallel()
 	config := Config{CacheDirectory: t.TempDir()}
-	entry := filepath.Join(config.CacheDirectory, formerCacheFormat, "entry")
+	entry := filepath.Join(config.CacheDirectory, "v3-"+runtime.GOARCH, "entry")
 	requireNoError(t, os.MkdirAll(entry, 0o700))
 	newTestPool(t, config)
 	if _, err := os.Stat(entry); !errors.Is(err, fs.ErrNotExist) {

@@ -41,6 +41,13 @@
 // executor's resident memory every 250 ms instead, and the executor polls for its parent every 2 s.
 // 32-bit platforms use the interpreter.
 //
+// # Translation
+//
+// wazero executes some instructions incorrectly. Before it compiles a module, translateModule
+// replaces them by equivalent ones; listWorkarounds has them for each architecture. The caps and
+// the validation apply to the original. scripts/compare-engines.sh checks the result, and with
+// -untranslated it shows whether another version of wazero still needs the workarounds.
+//
 // # Executors
 //
 // An executor is the node's own binary, started as ceres-executor with an environment of its own. It

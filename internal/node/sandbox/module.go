@@ -25,11 +25,15 @@ const (
 	pageSize     = 64 << 10
 
 	sectionCustom    = 0
+	sectionType      = 1
 	sectionImport    = 2
+	sectionFunction  = 3
 	sectionTable     = 4
 	sectionMemory    = 5
+	sectionGlobal    = 6
 	sectionExport    = 7
 	sectionStart     = 8
+	sectionElement   = 9
 	sectionCode      = 10
 	sectionData      = 11
 	sectionDataCount = 12
@@ -107,14 +111,15 @@ func scanModule(module []byte) (sections []section, customSections []byte, err e
 	return sections, customSections, nil
 }
 
-func (r *moduleReader) scanImports() {
+func (r *moduleReader) scanImports() (typeIndexes []uint32) {
 	for range r.iterateVector {
 		moduleName, name := r.readName(), r.readName()
 		if kind := r.readByte(); kind != kindFunction || moduleName != wasi_snapshot_preview1.ModuleName {
 			r.fail("it imports %.64q from %.64q; only the functions of %s are available", name, moduleName, wasi_snapshot_preview1.ModuleName)
 		}
-		r.readUint32()
+		typeIndexes = append(typeIndexes, r.readUint32())
 	}
+	return typeIndexes
 }
 
 func (r *moduleReader) scanTables() (boundedTables []byte) {

@@ -102,7 +102,9 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, fmt.Errorf("create the sandbox directories: %w", err)
 	}
 	removeAbandonedFiles(config.OutputDirectory)
-	_ = os.RemoveAll(filepath.Join(config.CacheDirectory, formerCacheFormat)) // affects only disk space
+	for _, format := range formerCacheFormats {
+		_ = os.RemoveAll(filepath.Join(config.CacheDirectory, format)) // affects only disk space
+	}
 	p := &Pool{
 		config: config,
 		cache:  cache,

@@ -8,30 +8,20 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-const (
-	// maxSegmentGap is the longest run of zeros that is cheaper to copy than to skip.
-	maxSegmentGap = 1024
+// maxSegmentGap is the longest run of zeros that is cheaper to copy than to skip.
+const maxSegmentGap = 1024
 
-	opcodeI32Const = 0x41
-	opcodeEnd      = 0x0b
-)
-
-// rewriteModule validates module and returns the equivalent module that is compiled.
-func rewriteModule(module []byte) ([]byte, error) {
-	sections, customSections, err := scanModule(module)
-	if err != nil {
-		return nil, err
-	}
+// rewriteSections is scanModule, with the data segments merged.
+func rewriteSections(module []byte) (sections []section, customSections []byte, err error) {
+	sections, customSections, err = scanModule(module)
 	// Instructions can name a data segment only if this section is present.
 	hasSegmentReferences := slices.ContainsFunc(sections, func(s section) bool { return s.id == sectionDataCount })
-	rewritten := append(make([]byte, 0, len(module)), moduleHeader...)
-	for _, section := range sections {
+	for index, section := range sections {
 		if section.id == sectionData && !hasSegmentReferences {
-			section.content = mergeDataSegments(section.content)
+			sections[index].content = mergeDataSegments(section.content)
 		}
-		rewritten = appendSized(append(rewritten, section.id), section.content)
 	}
-	return append(rewritten, customSections...), nil
+	return sections, customSections, err
 }
 
 type dataSegment struct {

@@ -9,11 +9,12 @@ import (
 	"pgregory.net/rapid"
 )
 
-func encodeInt32(value int32) (encoded []byte) {
-	for ; value < -64 || value >= 64; value >>= 7 {
-		encoded = append(encoded, byte(value)|0x80)
-	}
-	return append(encoded, byte(value)&0x7f)
+func encodeInt32(value int32) []byte { return appendSignedInteger(nil, int64(value)) }
+
+// rewriteModule is the part of translateModule that changes no instruction.
+func rewriteModule(module []byte) ([]byte, error) {
+	sections, customSections, err := rewriteSections(module)
+	return encodeModule(sections, customSections), err
 }
 
 func TestRewritingPreservesInitialMemory(t *testing.T) {

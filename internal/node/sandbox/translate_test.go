@@ -1,0 +1,85 @@
+package sandbox
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tetratelabs/wazero"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+//go:generate wat2wasm testdata/miscompiled.wat -o testdata/miscompiled.wasm
+
+func TestMiscompiledInstructions(t *testing.T) {
+	request, cache := makeRequest(t, loadModule(t, "miscompiled"), nil), diskCache{t.TempDir()}
+	requireNoError(t, compileProgram(cache, request.Program, request.ProgramPath))
+	program, err := loadProgram(cache, request.Program)
+	requireNoError(t, err)
+	for name, definition := range program.module.ExportedFunctions() {
+		if len(definition.ResultTypes()) == 0 {
+			continue
+		}
+		instance, err := program.runtime.InstantiateModule(t.Context(), program.module, wazero.NewModuleConfig())
+		requireNoError(t, err)
+		results, err := instance.ExportedFunction(name).Call(t.Context())
+		if expectsTrap := strings.HasSuffix(name, " traps"); (err != nil) != expectsTrap || err == nil && uint32(results[0]) != 1 {
+			t.Errorf("%s: results are %v, error is %v", name, results, err)
+		}
+	}
+	requireNoError(t, program.close())
+}
+
+func requireSuccess(t *testing.T, module []byte) {
+	t.Helper()
+	if result := runRequest(t, newTestPool(t, Config{}), makeRequest(t, module, nil)); result.Limit != model.LimitNone || result.ExitCode != 0 {
+		t.Errorf("limit %q, exit code %d, stderr %q; expected exit code 0", result.Limit, result.ExitCode, result.Stderr)
+	}
+}
+
+func TestRepeatedFunctionReferenceNeedsNoMemory(t *testing.T) {
+	t.Parallel()
+	var loop codeWriter
+	loop.writeBytes(opcodeLoop, typeEmptyBlock).writeBytes(bytes.Repeat([]byte{opcodeRefFunc, 0, opcodeDrop}, 100)...)
+	loop.getLocal(0).writeConstant(opcodeI32Const, 1).writeOpcodes(opcodeI32Add).teeLocal(0)
+	loop.writeConstant(opcodeI32Const, 100_000).writeBytes(opcodeI32LtS, opcodeBrIf, 0, opcodeEnd)
+	requireSuccess(t, moduleParts{locals: []byte{1, 1, typeI32}, code: loop.code}.encode())
+}
+
+func TestTranslatedFunctionMayExceedTheCaps(t *testing.T) {
+	t.Parallel()
+	var statement codeWriter
+	statement.getLocal(0).writeConstant(opcodeI64Const, 7).writeOpcodes(opcodeI64RemS, opcodeF32ConvertI64U, opcodeDrop)
+	locals := slices.Concat([]byte{1}, encodeUint32(maxFunctionLocals), []byte{typeI64})
+	requireSuccess(t, moduleParts{locals: locals, code: bytes.Repeat(statement.code, (maxFunctionSize-len(locals)-1)/len(statement.code))}.encode())
+}
+
+// Each module refers to the first index that its translation adds.
+func TestAddedDeclarationsKeepAModuleInvalid(t *testing.T) {
+	for _, test := range []invalidModule{
+		{name: "local", reason: "local", module: moduleParts{code: []byte{opcodeI64Const, 1, opcodeF32ConvertI64U, opcodeDrop, opcodeLocalGet, 0, opcodeDrop}}.encode()},
+		{name: "global", reason: "global", module: moduleParts{code: []byte{opcodeRefFunc, 0, opcodeDrop, opcodeGlobalGet, 0, opcodeDrop}}.encode()},
+		{name: "reference", reason: "undeclared", module: moduleParts{code: []byte{opcodeRefFunc, 1, opcodeDrop}, extraFunctionCount: 1}.encode()},
+	} {
+		_, err := translateModule(test.module, "amd64")
+		checkRejection(t, err, test)
+	}
+}
+
+func TestElementSegmentMustFitItsTable(t *testing.T) {
+	translate := func(offset int32, functions ...byte) error {
+		sections, _, err := scanModule(moduleParts{tables: []byte{1, typeFuncref, 0, 127}}.encode())
+		requireNoError(t, err)
+		segment := slices.Concat([]byte{0, opcodeI32Const}, encodeInt32(offset), []byte{opcodeEnd}, encodeSized(functions))
+		_, err = translateModule(encodeModule(extendSection(sections, sectionElement, [][]byte{segment}), nil), runtime.GOARCH)
+		return err
+	}
+	requireNoError(t, translate(126, 0))
+	requireNoError(t, translate(127))
+	for name, err := range map[string]error{"too long": translate(126, 0, 0), "empty": translate(128), "negative offset": translate(-2, 0)} {
+		checkRejection(t, err, invalidModule{name: name, reason: "table 0 has 127 entries"})
+	}
+}
