@@ -14,7 +14,8 @@
 // # Findings
 //
 //   - peers_unreachable: present members do not answer. If the rest are no majority (at most 3/8 of a
-//     sample), it is an error: the device has no majority, refuses jobs and gives up the leader's role.
+//     sample), it is an error: the device has no majority, refuses jobs, gives up the leader's role, and
+//     stays out of the view for as long as the others have a majority.
 //   - large_packets_dropped: a full-size probe passes only in pieces. A full queue drops both forms,
 //     which neither starts nor ends this finding. Unless one peer explains it, the device and its peers
 //     split datagrams to each other into pieces of 512 bytes, which fit an MTU of 576.

@@ -20,6 +20,8 @@ const (
 	isolationRetention = 30 * time.Second
 	// suspicionDivisor shortens the interval while Input.IsSuspicious.
 	suspicionDivisor = 4
+	// maxSuspicionInterval lets an isolated member of a large mesh leave its groups within the 60 s of P4.
+	maxSuspicionInterval = 15 * time.Second
 	// routineProbe is echoed only if all checks would pass.
 	routineProbe        = transport.ProbeFullSize | transport.ProbeListedAddress
 	routineAttemptCount = 2
@@ -95,7 +97,7 @@ func (m *Monitor) Advance(input Input) []Request {
 func (m *Monitor) getDelay(input Input) time.Duration {
 	interval := max(minInterval, time.Duration(input.PeerCount)*intervalPerMember)
 	if input.IsSuspicious {
-		interval /= suspicionDivisor
+		interval = min(interval/suspicionDivisor, maxSuspicionInterval)
 	}
 	return time.Duration((0.5 + m.phase) * float64(interval))
 }

@@ -68,7 +68,7 @@ func (j *joiner) start(contacts []model.Peer) {
 
 // addLeaveVotes tells the origin of a round that this device has asked to leave.
 func (j *joiner) addLeaveVotes(votes *wire.Votes, bit uint64) {
-	if j.isLeaving {
+	if j.isLeaving || j.staysOutOfGroups() {
 		votes.Leaving = bit
 	}
 	if j.isLeavePermanent {
@@ -140,6 +140,9 @@ func (j *joiner) isListedCorrectly() bool {
 
 func (j *joiner) handleHint(from *model.Peer, hint *wire.ViewHint) {
 	j.responsive, j.isForwarded = from, j.isForwarded || hint.IsJoinForwarded
+	if hint.IsJoinForwarded && j.staysOutOfGroups() && !j.env.IsMember {
+		j.leader.recordQuorum() // The driver ends the isolation once the quorum has expired.
+	}
 	if hint.Neighbour != nil && hint.Neighbour.Device != j.env.Self.Device {
 		j.referral = hint.Neighbour
 	}
@@ -252,6 +255,11 @@ func (j *joiner) poll() {
 		interval, fanOut = j.getJoinInterval(), pollFanOut
 		j.joinCount++
 		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
+		if j.staysOutOfGroups() {
+			// No leader admits an absent entry. The answer shows whether the others still have a majority.
+			entry := *env.Self
+			entry.AbsentSince, join.Member = env.View.Epoch, &entry
+		}
 		message = join
 		if j.leader.isLeading {
 			j.leader.addJoin(join)
@@ -318,6 +326,7 @@ func (j *joiner) handleJoin(from *model.Peer, senderEpoch model.Epoch, join *wir
 		if senderEpoch == 0 && !j.tree.IsFlat() {
 			hint.Neighbour = j.tree.GetLayout().FindNeighbour(j.env.View, join.Member)
 		}
+		hint.IsJoinForwarded = hint.IsJoinForwarded && (!join.Member.IsAbsent() || j.env.HasMajority())
 		j.env.Send(from, hint)
 		if len(j.leader.unreachable) > 0 && join.Replaces == 0 {
 			// The view does not list the joiner, so no candidate tells it whom the mesh waits for.

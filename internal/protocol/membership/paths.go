@@ -13,6 +13,12 @@ func (l *leader) setIsolated(isIsolated bool) {
 	}
 }
 
+// staysOutOfGroups reports whether this device asks to be evicted and not to be admitted. An isolated
+// member answers the leader through relays, but the other members of its groups cannot reach it.
+func (j *joiner) staysOutOfGroups() bool {
+	return j.env.IsIsolated && j.env.View != nil && !j.env.LacksFieldMajority
+}
+
 func (l *leader) getIsolationDelay() time.Duration {
 	if l.env.IsIsolated || isListedAsSlow(l.env) {
 		return isolatedHeartbeats * l.env.Tuning.HeartbeatInterval
