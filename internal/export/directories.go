@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -113,12 +112,15 @@ func (d *Directories) addDirectory(path string) error {
 
 // readOutbox precedes the opening of the store, because the node may be running.
 func (d *Directories) readOutbox(path string) model.OutboxState {
-	queuedCount, err := outbox.CountStoredJobs(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	entries, err := outbox.ReadStoredEntries(path)
+	if err != nil {
 		d.addProblem("read the outbox of %s: %v", path, err)
 		return model.OutboxUnknown
-	} else if queuedCount > 0 {
-		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, queuedCount)
+	}
+	if len(entries) > 0 {
+		d.addProblem("the outbox of %s holds %d jobs that may not be saved", path, len(entries))
+	}
+	if slices.ContainsFunc(entries, func(entry outbox.Entry) bool { return entry.IsUnsentSheet() }) {
 		return model.OutboxHasSheets
 	}
 	return model.OutboxHasNoSheets

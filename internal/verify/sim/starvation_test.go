@@ -32,8 +32,13 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 			s.tuning.ShardCount, s.executor.workerCount = 16, 8
 			s.formMesh(7)
 			starveExecutors(s)
-			s.startLoad(s.getMixedLoad(), 5*time.Second)
-			s.runFor(2 * time.Minute)
+			const loadDuration = 5 * time.Second
+			// One window in 150 draws no job.
+			for len(s.jobs) == 0 {
+				s.startLoad(s.getMixedLoad(), loadDuration)
+				s.runFor(loadDuration)
+			}
+			s.runFor(2*time.Minute - loadDuration)
 			// If every run outlasts clientTimeout, a job that waits for a save permit commits after its client has given up.
 			mayGiveUp := s.executor.minRunTime > clientTimeout
 			for _, job := range s.jobs {
