@@ -127,6 +127,12 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 	}
 	device = device.WithNewInstance()
 	if previous != nil && !l.config.IsMoved && !isCloned {
+		if l.storage.IsRestoredInPlace {
+			// A restore may skip the stamp as unchanged. Without it, a later start recognizes the backup too.
+			if err := l.directory.deleteOtherStamps(&stamp{}); err != nil {
+				return loaded, err
+			}
+		}
 		loaded.isRestored, err = l.directory.isRestored(previous.Stamp)
 		if err != nil {
 			return loaded, err

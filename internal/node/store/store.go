@@ -36,6 +36,8 @@ type Store struct {
 	commitCount    uint64 // commits in the store's lifetime; see history.go
 	watermark      *watermark
 	syncCount      uint64
+	// IsRestoredInPlace means that Open found a backup among later logs, and deleted those.
+	IsRestoredInPlace bool
 	// LacksCommits means that Open found fewer commits than were synced. The next commit erases that evidence.
 	LacksCommits bool
 	// deletedCount weighs the keys deleted since ReclaimSpace last compacted, and hasReclaimed says that it has.
