@@ -99,3 +99,18 @@ func TestVerificationMarksNoMemberThatHasTheRecordsWhileItCatchesUp(t *testing.T
 		t.Errorf("the member is a voter: %t, after %d marks; expected true and 0", member.IsVoter(0), len(member.marks))
 	}
 }
+
+func TestVerificationFinishesInShortIntervalsWithASilentMember(t *testing.T) {
+	m := startLongVerification(t)
+	stable, restarting := m.devices[0], m.devices[2]
+	for range 1000 {
+		m.devices = m.devices[:2]
+		m.runFor(200 * time.Millisecond)
+		m.devices, m.inFlight = append(m.devices, restarting), nil
+		restarting.restartProcess()
+		m.changeView([]*testDevice{restarting}, nil, nil)
+	}
+	if !stable.IsVoter(0) {
+		t.Error("a stable member is no voter after 1000 intervals of 0.2 s")
+	}
+}
