@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -29,6 +31,24 @@ func TestRecoveryWaitsWhileBlockedShardsDecrease(t *testing.T) {
 			})
 			if err != nil || plan.BlockedShards != test.expected || planCount != len(test.blockedCounts) {
 				t.Errorf("%s: plan %d is %+v with error %v; expected plan %d with %d blocked shards", name, planCount, plan, err, len(test.blockedCounts), test.expected)
+			}
+		})
+	}
+}
+
+func TestRecoveryOutlastsFailedChecks(t *testing.T) {
+	for failureCount, isErrorExpected := range map[int]bool{3: false, 1000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			planCount := 0
+			_, err := awaitSettledPlan(t.Context(), true, func() (*client.RecoveryPlan, error) {
+				planCount++
+				if planCount <= failureCount {
+					return nil, &client.Error{Code: client.CodeTimeout, StatusCode: http.StatusServiceUnavailable}
+				}
+				return &client.RecoveryPlan{}, nil
+			})
+			if (err != nil) != isErrorExpected || err != nil && !strings.Contains(err.Error(), "was applied") {
+				t.Errorf("%d failed checks give error %v; expected one that says that the step was applied: %t", failureCount, err, isErrorExpected)
 			}
 		})
 	}
