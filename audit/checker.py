@@ -238,6 +238,14 @@ class Checker:
                     is_conflict = call.job_id in listed_ids and any(answers[call.job_id])
                     yield None if is_shared or is_conflict else f"{describe_call(call)}, which is neither kept nor a listed conflict"
 
+    def check_fork_reads(self) -> Cases:
+        """Require that no job with a void acknowledgement reads as not found once its history has stopped."""
+        for fork in self.forks:
+            saved_ids = {call.job_id for call in self.void_calls if (call.spec or call.result) and fork.includes_answer(call.endpoint, call.start, call.end)}
+            for call in self.calls:
+                if call.job_id in saved_ids and call.start >= (fork.move_time or fork.end):
+                    yield f"{describe_call(call)} after the sides had met" if call.status == 404 else None
+
     def check_execution_count(self) -> Cases:
         for entry in self.entries:
             if isinstance(entry, ExecutionCount) and entry.job_count:
@@ -329,6 +337,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "P4 majority": Checker.check_majority,
     "P5 executions": Checker.check_execution_count,
     "fork report": Checker.check_fork_reports,
+    "fork read": Checker.check_fork_reads,
     "fork list": Checker.check_fork_lists,
     "origin": Checker.check_no_invented_jobs,
     "sender": Checker.check_senders,

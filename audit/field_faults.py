@@ -21,6 +21,7 @@ MOVED_SHARES = (0.35, 0.6, 0.75, 0.85)
 BATCH_INTERVAL_S = 9
 EVENING_DURATION_S = 15
 MORNING_SHARE = 0.7
+MERGE_READ_COUNT = 50
 MAX_RECOVERY_RUNS = 3
 DAMAGE_DURATION_S = 10
 DAMAGE_INTERVAL_S = 0.1
@@ -143,13 +144,17 @@ class FieldFaultInjector(FaultInjector):
         former_statuses = dict(zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes)))
         await self.set_drop_filter(self.mesh.nodes, [])
         deadline, unmerged = get_time() + COMMIT_DEADLINE_S, smaller_side
+        move_time = None
         while unmerged and get_time() < deadline:
             await asyncio.sleep(0.1)
             statuses = await self.mesh.get_statuses(unmerged)
+            if not move_time and all(status.get("device_id") not in (None, former_statuses[node].get("device_id")) for node, status in zip(unmerged, statuses)):
+                move_time = get_time()
+                self.read_jobs_of(smaller_side)
             unmerged = [node for node, status in zip(unmerged, statuses) if not has_merged(status, former_statuses[node])]
         problems = [status.get("problems") for status in await self.mesh.get_statuses(unmerged)]
         self.mesh.report_health("the merge", f"{list_endpoints(unmerged)} have not merged after {COMMIT_DEADLINE_S} s: {problems}" if unmerged else "")
-        fork = Fork(start, get_time(), list_endpoints(smaller_side), [], {})
+        fork = Fork(start, get_time(), list_endpoints(smaller_side), [], {}, move_time)
         for node, status in zip(self.mesh.nodes, await self.mesh.get_statuses(self.mesh.nodes)):
             if status.get("has_fork"):
                 fork.reporting_endpoints.append(node.endpoint)
@@ -159,6 +164,12 @@ class FieldFaultInjector(FaultInjector):
             for path in paths:
                 path.unlink()
         self.recorder.history.append(fork)
+
+    def read_jobs_of(self, nodes: list[Node]) -> None:
+        """Read, through any node, the latest jobs that were first submitted to nodes."""
+        endpoints = list_endpoints(nodes)
+        for job_id in [job_id for job_id, endpoint in self.recorder.submitters.items() if endpoint in endpoints][-MERGE_READ_COUNT:]:
+            self.recorder.start_client(self.recorder.read_job(job_id))
 
     async def start_clones(self) -> None:
         """Boot the image of a running node on other nodes. Each must end as a device of its own."""

@@ -116,7 +116,7 @@ class Fault:
 
 @dataclass
 class Fork:
-    """A second history that no device could avoid, on the smaller side's endpoints, until its jobs are merged."""
+    """A second history that no device could avoid, on the smaller side's endpoints, until they have left it."""
 
     start: float
     end: float
@@ -124,9 +124,11 @@ class Fork:
     # The endpoints of both sides whose status had has_fork at end, and the superseded IDs of each node that rejoined.
     reporting_endpoints: list[str]
     listed_ids: dict[str, list[str]]
+    # The time by which every endpoint had left the second history, which precedes the merge of its jobs.
+    move_time: float | None = None
 
     def includes_answer(self, endpoint: str, start: float, end: float) -> bool:
-        return endpoint in self.endpoints and start < self.end and self.start < end
+        return endpoint in self.endpoints and start < (self.move_time or self.end) and self.start < end
 
 
 @dataclass

@@ -112,6 +112,7 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("fork list", [*COMMITTED_JOB, UNLISTED_FORK, SECOND_OUTCOME]),
     ("fork list", [UNLISTED_FORK, VOID_SAVE]),
     ("fork list", [FORK, VOID_SAVE]),
+    ("fork read", [replace(FORK, move_time=30), VOID_SAVE, Call("get", "job", "b", 31, 32, 404, error_code="not_found"), FINAL_READ]),
     ("listing", [*COMMITTED_JOB, FORK, Listing("j", 20, 21, [], ["b"])]),
     ("P5 executions", [ExecutionCount(106, 100)]),
     ("origin", [replace(SUBMISSION, start=300, end=301), FINAL_READ]),

@@ -10,7 +10,7 @@ import (
 )
 
 // GetJob returns the job, after waiting at most wait for its commit. The error
-// matches [CodeNotFound] only if the job was never saved.
+// matches [CodeNotFound] only if the job was never saved, or a recovery gave it up, or only an unmerged fork has it.
 func (c *Client) GetJob(ctx context.Context, id string, wait time.Duration) (*Job, error) {
 	return requestJSON[Job](ctx, c, http.MethodGet, "/v1/jobs/"+escapeJobID(id)+"?"+formatWait(wait), nil)
 }

@@ -224,12 +224,12 @@ func TestCampAndConvoyKeepAllJobs(t *testing.T) {
 			camp, convoy := nodes[:3], nodes[3:]
 			harness.KillNodes(convoy)
 			runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
-			jobs, winner := []*client.Job{runChecksum(t, camp[0], "camp", "camp")}, camp[0]
+			jobs, winner := []*client.Job{runChecksum(t, camp[0], "camp", "camp")}, convoy[0]
 			requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
 			requireNoError(t, cluster.StartNodes(t.Context(), convoy))
 			waitForMemberCount(t, convoy[0], len(convoy))
 			if !isConvoyIdle {
-				jobs, winner = append(jobs, runChecksum(t, convoy[0], "convoy", "convoy")), convoy[0]
+				jobs = append(jobs, runChecksum(t, convoy[0], "convoy", "convoy"))
 			}
 			before, err := winner.GetStatus(t.Context())
 			requireNoError(t, err)

@@ -22,6 +22,7 @@ var executable string
 func TestMain(m *testing.M) {
 	// Each takes half a minute or more, and two cores run only two tests at once.
 	longtest.SkipOnFewCores(
+		"TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep",
 		"TestCampAndConvoyKeepAllJobs",
 		"TestClearMajorityResumesAfterEveningShutdown",
 		"TestLosingSideKeepsOutcomesFromBeforeTheFork",

@@ -55,11 +55,13 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	requireRecoveredJobs(t, nodes[1], all, surviving)
 	after := commitJobs(t, nodes[1].GetEndpoint().Client, "after/", 100)
 
+	// A remnant without a majority only tells the abandoned devices of their state.
+	nodes[1].Kill()
+	waitUntil(t, "the remnant has no majority", func() bool { return hasProblem(t, nodes[0], "no_majority") })
 	requireNoError(t, cluster.StartNodes(t.Context(), lost))
 	for _, node := range lost {
 		waitUntil(t, "the abandoned device reports its state", func() bool { return hasProblem(t, node, "abandoned") })
 	}
-	waitForMemberCount(t, nodes[0], 2)
 
 	// Out of the recovered mesh's range they are a majority of their last view, and the mild step would start it.
 	harness.KillNodes(nodes)
@@ -67,11 +69,13 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	runOnNode(t, lost[0], "", 6, []string{"recover", "--yes"}, "1 of 5 members answer", "would start a second mesh")
 	runOnNode(t, lost[0], "", 9, []string{"submit", "checksum", "--id", "second mesh", "--queue"})
 	runOnNode(t, lost[0], "", 0, []string{"status"}, "abandoned")
-	harness.KillNodes(lost)
+
+	// In its range they rejoin, with the jobs that the severe step gave up.
 	requireNoError(t, cluster.StartNodes(t.Context(), nodes[:2]))
-	requireNoError(t, lost[0].EraseDisk())
-	requireNoError(t, cluster.StartNode(t.Context(), lost[0]))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	waitUntil(t, "the mesh lists every job from before the recovery", func() bool {
+		return maps.Equal(decodeListing(t, runCeres(t, "", "list", "--json", "--prefix", "before/", "--data-dir", nodes[0].DataDirectory).stdout), all)
+	})
 	requireListing(t, lost[0], "after/", after)
 }
 

@@ -36,13 +36,21 @@ func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, cover
 
 // ListPage calls done once, with the page that starts at from. The page ends once it holds about maxSize bytes.
 func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize int, done func(model.ListPage)) {
+	// A probe lists no job, so it omits none of another history.
+	isIncomplete := func() bool { return l.env.IsMerging() && !filter.IsProbe }
 	cause := l.env.FindMeshFailure()
+	if cause == model.CauseNone && isIncomplete() {
+		cause = model.CauseMerging
+	}
 	if cause == model.CauseNone {
 		for index, active := range l.pages {
 			if active == nil {
 				p := &page{env: l.env, barrier: l.barrier, reader: l.reader, id: l.env.AllocateID(), filter: filter, from: from, maxSize: maxSize}
 				p.onFinished = func(result model.ListPage) {
 					l.pages[index] = nil
+					if isIncomplete() {
+						result = model.ListPage{Cause: model.CauseMerging}
+					}
 					l.env.Emit(func() { done(result) })
 				}
 				l.pages[index] = p

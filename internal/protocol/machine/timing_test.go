@@ -24,6 +24,7 @@ func TestTimeoutsFitInTheCommitDeadline(t *testing.T) {
 		"a needed member keeps restarting":     MaxJoinDelayHeartbeats*heartbeat + eviction + MaxPassDelay + lease + run,
 		"a worker cannot send its output":      lease + StallMargin + MaxSavedTransferTime + lease + run,
 		"two workers fail in a congested mesh": 2*MaxLeaseDuration + run,
+		"a saved job waits for a merge":        MaxMergeDelay + 3*lease + model.MaxGroupSize*MinTakeoverStagger + run,
 		"a saved job returns from a lost fork": eviction + 2*DisputeDelay + lease + run,
 	} {
 		if actual > history.CommitTimeout {

@@ -37,8 +37,8 @@ type forkGuard struct {
 	formerAddresses []string
 	hasLost         bool
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
-	unrecorded                  *extendedNotice
-	nextNoticeAt, nextRequestAt time.Duration
+	unrecorded                                 *extendedNotice
+	nextNoticeAt, nextRequestAt, nextForwardAt time.Duration
 	// latestRank is the last rank that a view has fixed. No different one is fixed before nextRankAt.
 	latestRank model.Rank
 	nextRankAt time.Duration
@@ -130,23 +130,23 @@ func (f *forkGuard) getHistory() model.History {
 	return history
 }
 
-// sendNotice describes this history to a peer. other is the peer's, or nil if that is unknown or the same.
-func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *otherHistory) {
+// sendNotice describes this history to a peer. received is the peer's latest notice, or nil.
+func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *extendedNotice) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
 	}
 	var extensions model.Extensions
-	if other != nil {
+	if other := f.findOtherHistory(received); other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
 		notice.NeedsFixedRank = f.needsFixedRank(other)
 		if other.InviteGeneration < policy.InviteGeneration {
 			notice.RetainedKeys, extensions = policy.RetainedKeys, policy.Extensions
 		}
-		if other.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, other.History.Epoch) {
-			notice.Snapshot = view.MakeSnapshot()
-		}
+	}
+	if received != nil && received.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, received.History.Epoch) {
+		notice.Snapshot = view.MakeSnapshot()
 	}
 	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
 		to = &model.Peer{Address: to.Address} // The device ID may have a process in each history.
@@ -157,13 +157,15 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, other *othe
 func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
+		f.observeContact(other)
+		f.postponeNextRank(other)
 		f.requestRecord(other)
 	}
 	if notice.Kind == wire.NoticeForwarded {
 		return
 	}
 	if notice.Kind != wire.NoticeReply && (other != nil || view.Policy.IsAbandoned(from.Device)) {
-		f.sendNotice(from, wire.NoticeReply, other)
+		f.sendNotice(from, wire.NoticeReply, notice)
 	}
 	switch {
 	case other != nil:
@@ -174,19 +176,29 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 		f.reportFork(from)
 	case notice.IsReceiverAbandoned:
 		f.setAbandoned(true)
+		if notice.HasMajority && notice.History.Epoch > view.Epoch {
+			// This history ends in a view of the other. History.FindFork would give this epoch if it had one more.
+			f.moveToHistory(from, notice, view.Epoch+1-model.ForkEpochMargin)
+		}
 	}
 }
 
 // resolveFork moves this device to other if that outranks it. It queries peer again for as long as that answers from another history.
 func (f *forkGuard) resolveFork(peer *model.Peer, other *otherHistory) {
 	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
+	if f.isOutrankedBy(other) {
+		f.moveToHistory(peer, other.extendedNotice, other.sharedEpoch)
+	}
+}
+
+// moveToHistory leaves this history for that of notice, or first asks peer for a snapshot.
+func (f *forkGuard) moveToHistory(peer *model.Peer, notice *extendedNotice, sharedEpoch model.Epoch) {
 	switch now := f.env.Now(); {
-	case !f.isOutrankedBy(other):
-	case other.Snapshot != nil:
-		f.loseFork(&model.LostFork{SharedEpoch: other.sharedEpoch, Snapshot: other.Snapshot, Addresses: []string{peer.Address}})
+	case notice.Snapshot != nil:
+		f.loseFork(&model.LostFork{SharedEpoch: sharedEpoch, Snapshot: notice.Snapshot, Addresses: []string{peer.Address}})
 	case now >= f.nextRequestAt:
-		f.nextRequestAt = now + computeSnapshotTimeout(int(other.FieldSize))
-		f.sendNotice(peer, wire.NoticeSnapshotRequest, other)
+		f.nextRequestAt = now + computeSnapshotTimeout(int(notice.FieldSize))
+		f.sendNotice(peer, wire.NoticeSnapshotRequest, notice)
 	}
 }
 
@@ -220,6 +232,7 @@ func (f *forkGuard) loseFork(fork *model.LostFork) {
 // resumeAfterLoss prepares the process that follows loseFork.
 func (f *forkGuard) resumeAfterLoss(fork *model.LostFork) {
 	f.hasFork, f.formerAddresses = true, fork.Addresses
+	f.env.Merge.StartedAt, f.env.Merge.AnnouncedStage = f.env.Now(), machine.MergingOutcomes // until the first heartbeat
 	for _, address := range fork.Addresses {
 		f.joiner.addContact(model.Peer{Address: address})
 	}

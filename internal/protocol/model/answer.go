@@ -28,6 +28,7 @@ const (
 	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
 	CauseNoWorker           // refused because no device accepts jobs, and enough saved ones wait for one
 	CauseSlowWorker         // the job runs unsaved on a slow worker
+	CauseMerging            // the job may belong to another history, whose records are still being merged (V7)
 	CauseCount              // the number of causes
 )
 

@@ -8,11 +8,39 @@ import (
 // MaxForkRecords bounds Policy.Forks; the oldest record is forgotten.
 const MaxForkRecords = 64
 
-// Rank decides which of two histories goes on (V7).
+// QuorumClass is the kind of quorum by which a history has left the last view that it shares with another.
+type QuorumClass uint8
+
+// The values of QuorumClass, in ascending rank.
+const (
+	QuorumMinority  QuorumClass = iota // a minority that has taken the severe step
+	QuorumRestarted                    // it needed restarted disks, which may be images
+	QuorumRunning                      // a majority of running processes, which only one history can have
+)
+
+// Rank decides which of two histories goes on (V7). Its fields have these meanings in QuorumRestarted; see WithClass.
 type Rank struct {
 	HasWrites  bool // the history has confirmed a write since the fork
 	FieldSize  uint32
 	BranchHash uint64
+}
+
+// WithClass moves r above all ranks of the lower classes and below those of the higher ones. The class has no field of its own,
+// because devices of earlier releases must compare two recorded ranks in the same way, or each side could move to the other.
+func (r Rank) WithClass(class QuorumClass) Rank {
+	const sizeBits, hashBits, droppedHashBits = 23, 40, 16 // BranchHash has 56 bits.
+	order := r.FieldSize
+	if r.HasWrites {
+		order |= 1 << sizeBits
+	}
+	switch class {
+	case QuorumRunning:
+		return Rank{HasWrites: true, FieldSize: 2<<sizeBits | order, BranchHash: r.BranchHash}
+	case QuorumMinority:
+		return Rank{BranchHash: uint64(order)<<hashBits | r.BranchHash>>droppedHashBits}
+	default:
+		return r
+	}
 }
 
 // Compare orders ranks by HasWrites, FieldSize and BranchHash.
@@ -39,6 +67,29 @@ func (h History) ComputeForkID(other History, sharedEpoch Epoch) uint64 {
 	ownHash, _ := h.Lineage.GetBranchHash(sharedEpoch + ForkEpochMargin)
 	otherHash, _ := other.Lineage.GetBranchHash(sharedEpoch + ForkEpochMargin)
 	return ownHash ^ otherHash ^ uint64(sharedEpoch)
+}
+
+// ClassifyQuorum returns the class of h, whose policy is policy, in its fork from other after sharedEpoch.
+func (h History) ClassifyQuorum(policy *Policy, other History, sharedEpoch Epoch) QuorumClass {
+	class, recoveries := QuorumRunning, policy.listRecoveryClasses()
+	if h.Epoch < sharedEpoch+ForkEpochMargin {
+		class = QuorumRestarted
+	}
+	for _, branch := range h.Lineage {
+		branchClass, isRecovery := recoveries[branch.Epoch]
+		if !isRecovery {
+			branchClass = QuorumRestarted
+		}
+		switch otherHash, _ := other.Lineage.GetBranchHash(branch.Epoch); {
+		case branch.Epoch <= sharedEpoch || branch.Hash == otherHash:
+		// Images may first decide a change that they had accepted, and start their branch one view later.
+		case branch.Epoch <= sharedEpoch+ForkEpochMargin+1:
+			class = min(class, branchClass)
+		case branchClass == QuorumMinority:
+			class = min(class, QuorumRestarted)
+		}
+	}
+	return class
 }
 
 // FindFork returns the index in Forks of the record of id, or -1.

@@ -37,3 +37,26 @@ func (p *Policy) ListRetainedDevices() (devices []DeviceID) {
 	}
 	return devices
 }
+
+// recoveryClassesTag is the extension of a Policy that holds the epoch and the QuorumClass of each recovery, oldest first.
+const recoveryClassesTag ExtensionTag = 2
+
+const (
+	recoveryEntrySize = 9
+	// maxRecoveryEntries bounds that list. A recovery that is forgotten, or of an earlier release, counts as QuorumRestarted.
+	maxRecoveryEntries = 64
+)
+
+// AddRecoveryClass records the quorum that has composed the recovery view of epoch.
+func (p *Policy) AddRecoveryClass(epoch Epoch, class QuorumClass) {
+	value := append(binary.BigEndian.AppendUint64([]byte(p.Extensions.Decode()[recoveryClassesTag]), uint64(epoch)), byte(class))
+	p.Extensions = p.Extensions.WithField(recoveryClassesTag, string(value[max(0, len(value)-maxRecoveryEntries*recoveryEntrySize):]))
+}
+
+func (p *Policy) listRecoveryClasses() map[Epoch]QuorumClass {
+	classes := map[Epoch]QuorumClass{}
+	for value := []byte(p.Extensions.Decode()[recoveryClassesTag]); len(value) >= recoveryEntrySize; value = value[recoveryEntrySize:] {
+		classes[Epoch(binary.BigEndian.Uint64(value))] = QuorumClass(value[recoveryEntrySize-1])
+	}
+	return classes
+}

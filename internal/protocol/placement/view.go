@@ -217,7 +217,7 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 	next.OpeningMarks, next.Parameters = change.OpeningMarks, cmp.Or(change.Parameters, v.Parameters)
 	next.replaceMembers(entries)
 	next.Peaks = v.Peaks.Advance(change.PeakStepCount, v.PresentCount)
-	next.Peaks = next.Peaks.LimitFieldSize(change.FieldSizeLimit).Advance(0, next.PresentCount)
+	next.Peaks = next.Peaks.LimitFieldSize(change.FieldSizeLimit).Advance(0, max(next.PresentCount, change.GetEarlierPeak()))
 	if change.FieldSizeLimit == 0 {
 		// Disk formats 1 and 2 count every listed member. The result must not depend on the checkpoint from which a device replays.
 		next.Peaks = model.PeakMemberCounts{}.Advance(0, len(next.Members))

@@ -108,9 +108,33 @@ func (r *Repair) checkDisputes() {
 	if !r.isKeepingSuperseded {
 		r.keepSuperseded(superseded)
 	}
-	if len(records) > 0 || from != (model.JobKey{}) {
+	r.env.LocalMergeStage = r.findMergeStage()
+	if len(records) > 0 || from != (model.JobKey{}) || r.env.LocalMergeStage != machine.MergeFinished {
 		r.scheduleDisputeCheck()
 	}
+}
+
+// findMergeStage returns which of this device's records their groups may still lack, while the mesh waits for those (V7).
+func (r *Repair) findMergeStage() (stage machine.MergeStage) {
+	if !r.env.IsMerging() || r.env.IsMember && r.env.Now() >= max(r.admittedAt, r.env.Merge.StartedAt, r.disputeEndedAt)+disputeStallTimeout {
+		return machine.MergeFinished
+	}
+	// Ledger.LeaveHistory leaves the records from before the fork committed, in shards that have never been checked.
+	isUnchecked := func(s *shard) bool { return s != nil && s.getCheckedEpoch() == 0 && r.ledger.GetNextSequence(s.id) > 0 }
+	if r.ledger.GetFormerDevice() != nil && slices.ContainsFunc(r.shards, isUnchecked) {
+		return machine.MergingOutcomes
+	}
+	r.ledger.ScanDisputed(model.JobKey{}, func(key model.JobKey, record *model.Record) bool {
+		switch {
+		case r.isPayloadLost(key, record):
+		case record.IsDone():
+			stage = machine.MergingOutcomes
+		default:
+			stage = machine.MergingSavedJobs
+		}
+		return stage != machine.MergingOutcomes
+	})
+	return stage
 }
 
 func (r *Repair) endDispute(record *model.Record) {

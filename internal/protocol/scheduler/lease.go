@@ -42,6 +42,13 @@ func (t *task) OnLease(job *model.Job) {
 		t.saving.isRequested = true
 	}
 	t.job = job
+	if t.awaitsMerge() {
+		if waiters := t.scheduler.waiters[t.key]; waiters != nil && !t.proposal.HasRecord() {
+			waiters.refuseSubmitters(model.Answer{Cause: model.CauseMerging})
+		}
+		t.releaseLease()
+		return
+	}
 	if t.outcome != nil && t.commitOutcome() {
 		return
 	}
@@ -58,6 +65,14 @@ func (t *task) OnLease(job *model.Job) {
 	if t.slot.state != slotRunning {
 		t.findSlot(t.role == roleTakeover)
 	}
+}
+
+// awaitsMerge reports whether the task would choose a spec or an outcome that another history may have chosen already (V7).
+func (t *task) awaitsMerge() bool {
+	if t.proposal.IsRecomputing() || t.outcome != nil && t.isOutcomeStored && t.outcomeSpec == t.job.Spec {
+		return false
+	}
+	return t.env.DefersOutcomes() || t.env.IsMerging() && !t.proposal.HasRecord() && t.role != roleTakeover
 }
 
 // OnRefused implements register.Driver.

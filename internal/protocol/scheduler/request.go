@@ -30,6 +30,8 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.refuseClient(c, s.getUnavailableCause())
 	case s.tasks[key] != nil:
 		s.addClient(key, c, wait, timeout)
+	case s.env.IsMerging():
+		s.lookUpJob(key, c, wait)
 	case !s.env.Host.HasDiskSpace():
 		s.refuseClient(c, model.CauseDiskFull)
 	default:
@@ -60,14 +62,18 @@ func (s *Scheduler) Read(id string, wait time.Duration, done func(model.Answer))
 	case !s.env.HasMajority():
 		s.lookUpWithoutMajority(key, c)
 	default:
-		reason := s.admitRead(key)
-		if reason != model.RefusalNone {
-			c.done(model.MakeRefusal(reason))
-			break
-		}
-		s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
+		s.lookUpJob(key, c, wait)
 	}
 	return func() { s.cancelClient(key, c) }
+}
+
+// lookUpJob answers c by reads alone.
+func (s *Scheduler) lookUpJob(key model.JobKey, c *client, wait time.Duration) {
+	if reason := s.admitRead(key); reason != model.RefusalNone {
+		c.done(model.MakeRefusal(reason))
+		return
+	}
+	s.addClient(key, c, wait, s.env.Tuning.RequestTimeout)
 }
 
 // answerLocally answers a client for which no other device has to be asked, and reports whether it did.

@@ -20,6 +20,9 @@ func (s *Scheduler) OnLeaseLapsed(key model.JobKey, record *model.Record) {
 	if s.tasks[key] != nil || s.recoveryCount >= maxRecoveryTasks || s.concurrency.isAtLimit(s.recoveryCount) || !s.env.HasMajority() {
 		return
 	}
+	if s.env.DefersOutcomes() && !record.IsDone() {
+		return // The lease would only delay a holder of another history's outcome.
+	}
 	t := s.addTask(key, &record.Job, roleTakeover)
 	t.saving.isConfirmed = record.Receipt != nil
 	// A Done record has no input, so if the lease shows no record, its outcome is all that can be proposed.

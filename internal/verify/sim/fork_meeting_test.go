@@ -108,6 +108,26 @@ func TestThreeHistoriesDoNotLoseInACycle(t *testing.T) {
 	})
 }
 
+// Both halves of a mesh recover, and a pair then leaves one half. By its write the pair outranks the other half, which by its size
+// outranks the rest, which by its running majority outranks the pair.
+func TestThreeHistoriesThatMoveSlowlyDoNotLoseInACycle(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 40, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(12)
+		s.runFor(10 * time.Second)
+		s.releaseAllHistories()
+		devices := s.listDevices()
+		s.splitHistory(devices[6:], devices[:6])
+		s.splitHistory(devices[:2], devices[2:6])
+		s.submitJobsToSecondHistory(devices[0], 3, 8, clientWait, history.StatusCommitted)
+		s.runFor(3*time.Second + s.random.drawDuration(0, time.Second))
+		s.linkFaults = nil
+		s.delaySnapshots(50 * time.Second)
+		s.requireMergedJobs()
+	})
+}
+
 // The rounds of both sides fail from a random instant of the meeting, just after the smaller side's first write.
 func TestHistoriesThatLoseTheirQuorumsWhileMeetingAreMerged(t *testing.T) {
 	t.Parallel()

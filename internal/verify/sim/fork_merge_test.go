@@ -30,7 +30,7 @@ func (s *simulation) recoverSurvivors() (survivors, lost []*device) {
 }
 
 // The lost devices are found later, start out of range, and get no request.
-func TestIdleHistoryDoesNotReplaceAHistoryWithCommits(t *testing.T) {
+func TestAbandonedMajorityGainsTheJobsAndRevocationsOfTheSurvivors(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 5, func(s *simulation) {
 		survivors, lost := s.recoverSurvivors()
@@ -43,7 +43,7 @@ func TestIdleHistoryDoesNotReplaceAHistoryWithCommits(t *testing.T) {
 		s.startDevices(lost)
 		s.runFor(15 * time.Second)
 		s.healFork()
-		s.requireWinners(removeDevices(survivors, revoked))
+		s.requireWinners(lost)
 		s.requireExcluded(revoked)
 	})
 }
@@ -130,8 +130,8 @@ func TestRestoredDevicesDoNotReplaceTheRunningMesh(t *testing.T) {
 	})
 }
 
-// The originals commit jobs in the very epoch of the images, and nothing after the views have diverged. So the images win, and lack those jobs.
-func TestImagesThatWinGainTheJobsFromBeforeTheFork(t *testing.T) {
+// The originals commit jobs in the very epoch of the images, and nothing after the views have diverged.
+func TestImagesWithWritesDoNotReplaceAnIdleRunningMesh(t *testing.T) {
 	t.Parallel()
 	const deviceCount = 5
 	for _, hasLaterView := range []bool{true, false} {
@@ -165,7 +165,7 @@ func TestImagesThatWinGainTheJobsFromBeforeTheFork(t *testing.T) {
 				s.fail("set-up", "the originals have view %d, and the images were made in view %d", s.latestView.Epoch, imageEpoch)
 			}
 			s.healFork()
-			s.requireWinners(images)
+			s.requireWinners(originals)
 		})
 	}
 }
@@ -296,14 +296,14 @@ func TestResultFromBeforeAForkSurvivesASecondRun(t *testing.T) {
 		s.submitJobsToSecondHistory(lone, 1, 8, clientWait, history.StatusCommitted)
 
 		s.healFork()
-		s.requireWinners([]*device{lone})
-		if actual := lone.readRecord(job.key).Outcome; fingerprintResult(actual) != fingerprintResult(first.Outcome) {
+		s.requireWinners(others)
+		if actual := others[0].readRecord(job.key).Outcome; fingerprintOutcome(actual) != fingerprintOutcome(first.Outcome) {
 			s.fail("second-outcome", "the merged mesh has the result %v; expected %v", actual, first.Outcome)
 		}
 		if !slices.ContainsFunc(s.fork.superseded, func(record *model.Record) bool {
-			return record.IsDone() && record.Outcome.ExecutionID == first.Outcome.ExecutionID
+			return record.IsDone() && record.ID == job.id && record.Outcome.ExecutionID != first.Outcome.ExecutionID
 		}) {
-			s.fail("unreported-conflict", "no device lists the first execution of job %s", job.id)
+			s.fail("unreported-conflict", "no device lists the second execution of job %s", job.id)
 		}
 	})
 }

@@ -21,7 +21,7 @@ type fork struct {
 	// submissions holds the requests that the second history has received, and answers those that verifyMerge judges.
 	submissions, answers []history.Operation
 	// contestedIDs holds the job IDs that both histories have received, and rerunIDs those
-	// for which isRerunRequired held at healFork.
+	// for which isRerunRequired held when the first device moved.
 	contestedIDs, rerunIDs map[string]bool
 	// stoppedHolders holds, by job ID, the devices with a record at healFork, if none of them was running.
 	stoppedHolders map[string][]*device
@@ -29,7 +29,12 @@ type fork struct {
 	superseded      []*model.Record       // the arguments of KeepSuperseded
 	statesAtHealing map[bool]sideState    // by device.isForked
 	blobsAtHealing  map[model.Digest]bool // those of which a record's holder had an intact copy
+	movedDevices    []*device             // the arguments of leaveHistory
+	winnerAnswers   []history.Operation   // the second history's answers, if that goes on
+	// savedIn holds, by job ID, the view in which the second history has reported the job as saved or committed.
+	savedIn         map[string]*placement.View
 	hasWinner       bool
+	isSideAMinority bool // the first history has kept a running majority, and must go on
 }
 
 // startFork cuts side off, and lets it start a second history.
@@ -38,7 +43,7 @@ func (s *simulation) startFork(side slotFilter) *fork {
 	cut := s.startPartition(side, false, time.Hour)
 	// A view whose votes have crossed the cut in time belongs to the first history.
 	s.runFor(s.tuning.HeartbeatInterval)
-	s.fork = &fork{side: side, cut: cut, viewHashes: map[model.Digest]bool{}, contestedIDs: map[string]bool{}}
+	s.fork = &fork{side: side, cut: cut, viewHashes: map[model.Digest]bool{}, contestedIDs: map[string]bool{}, savedIn: map[string]*placement.View{}}
 	return s.fork
 }
 
@@ -76,6 +81,9 @@ func (p *process) OnHistoryLost() { p.scheduleExit(p.simulation.restartDevice) }
 // leaveHistory replaces d, which is stopped, by a new device with its key and its converted disk, as the driver does.
 func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 	s.checkYield(d, lost)
+	if s.fork != nil {
+		s.fork.movedDevices = append(s.fork.movedDevices, d)
+	}
 	content := d.image
 	s.destroyDevice(d)
 	renewed := s.createDeviceInstance(d.slot, content, d.key, s.random.Uint64())
@@ -95,7 +103,6 @@ func (s *simulation) healFork() {
 	f.statesAtHealing, f.blobsAtHealing = map[bool]sideState{false: s.inspectSide(false), true: s.inspectSide(true)}, map[model.Digest]bool{}
 	f.rerunIDs, f.stoppedHolders = map[string]bool{}, map[string][]*device{}
 	for _, job := range s.jobs {
-		f.rerunIDs[job.id] = s.isRerunRequired(job)
 		holders := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.readRecord(job.key) == nil })
 		if !slices.ContainsFunc(holders, func(d *device) bool { return d.process != nil }) {
 			f.stoppedHolders[job.id] = holders
@@ -119,11 +126,35 @@ func (s *simulation) hasSecondHistory() bool {
 
 // verifyOneHistory demands, after healFork, that one history stops and that the other works and has the jobs of both.
 func (s *simulation) verifyOneHistory() {
+	s.scheduleRepeatedly(60, time.Second/2, s.probeMerge)
 	if !s.runUntil(history.CommitTimeout, func() bool { return !s.hasSecondHistory() }) {
 		s.fail("fork-survives", "a second history still runs %v after healing", history.CommitTimeout)
 	}
 	s.verifyMerge()
 	s.verifyProgress()
+}
+
+// probeMerge requests a job of the second history through a device of the first whose view has recorded their fork. A read must
+// not give "not found". A submission has another input, so findMergeFault reports it if it commits.
+func (s *simulation) probeMerge() {
+	f, p := s.fork, s.drawProcess(func(p *process) bool { return isReachable(p) && p.isMember() })
+	if len(f.answers) == 0 || p == nil {
+		return
+	}
+	id, view := drawChoice(s.random, f.answers...).JobID, p.core.GetView()
+	if f.savedIn[id] == nil || len(f.stoppedHolders[id]) > 0 {
+		return
+	}
+	own, other := view.GetHistory(), f.savedIn[id].GetHistory()
+	if sharedEpoch, isForked := own.FindFork(other); !isForked || view.Policy.FindFork(own.ComputeForkID(other, sharedEpoch)) < 0 {
+		return
+	}
+	job := s.jobsByKey[model.HashJobID(id)]
+	s.sendRequest(p, job, drawChoice(s.random, nil, s.createPayload(job, sharedProgram, 8)), 0, func(answer model.Answer) {
+		if answer.State == model.StateNotFound {
+			s.fail("fork-lost-job", "%s reads job %s as not found after the histories have met", p.device.name, id)
+		}
+	})
 }
 
 // forkOldImages restores the first images of the oldest devices out of range. The founder's has a one-member view.
@@ -175,7 +206,7 @@ func (w *swarm) verifyFork(order, start func([]*device)) {
 	order(devices)
 	count := 1 + w.random.IntN(maxCount)
 	side, others := devices[:count], devices[count:]
-	w.startFork(w.selectDevices(side...))
+	w.startFork(w.selectDevices(side...)).isSideAMinority = true
 	start(side)
 	// Restarts on either side put it many views, and so a snapshot, ahead of the other.
 	restarted := drawChoice(w.random, nil, side[1:], others[:1])
@@ -217,6 +248,9 @@ func (s *simulation) submitToSecondHistory(p *process, payload *model.Job, wait 
 				operation.Outcome = fingerprintOutcome(answer.Outcome)
 			}
 			f.answers = append(f.answers, operation)
+			if answer.State >= model.StateSaved && f.savedIn != nil {
+				f.savedIn[payload.ID] = p.core.GetView()
+			}
 		})
 	})
 }

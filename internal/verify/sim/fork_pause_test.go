@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+	"cepheid.example/ceres/internal/verify/history"
+)
+
+// meetSecondHistory heals the fork, and returns once the view of d has recorded it.
+func (s *simulation) meetSecondHistory(d *device) {
+	s.healFork()
+	if !s.runUntil(history.CommitTimeout, func() bool { return len(d.process.core.GetView().Policy.Forks) > 0 }) {
+		s.fail("set-up", "the histories have not met")
+	}
+}
+
+// delaySnapshots holds the snapshots for devices that move to another history, for duration.
+func (s *simulation) delaySnapshots(duration time.Duration) {
+	delay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + duration}
+	s.linkFaults = append(s.linkFaults, delay)
+	s.onSend = func(sent sentMessage) {
+		notice, isNotice := sent.message.(*wire.HistoryNotice)
+		delay.senders = slotFilter{isInverted: isNotice && notice.Snapshot != nil && s.now < delay.endTime}
+	}
+}
+
+func TestNoJobIsMissingOrCommitsAnewOnceHistoriesHaveMet(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		remnant, p := removeDevices(s.listDevices(), others...), others[0].process
+		s.runFor(30 * time.Second)
+		jobs := s.submitJobsToSecondHistory(remnant[0], 5, 8, clientWait, history.StatusCommitted)
+		for _, d := range remnant {
+			d.process.executorPausedUntil = never
+		}
+		jobs = append(jobs, s.submitJobsToSecondHistory(remnant[0], 2, 8, 0, history.StatusSaved)...)
+		s.meetSecondHistory(others[0])
+		for range 80 {
+			for _, job := range jobs {
+				s.sendRequest(p, job, s.createPayload(job, sharedProgram, 8), 0, func(model.Answer) {})
+				if s.requestAnswer(p, job, nil, 0).State == model.StateNotFound {
+					s.fail("fork-lost-job", "job %s reads as not found", job.id)
+				}
+			}
+			s.callCore(p, func(done func()) {
+				p.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+					if page.Cause == model.CauseNone && len(page.Failures) == 0 && len(page.Jobs) != len(jobs) {
+						s.fail("fork-lost-job", "a complete listing has %d jobs; expected %d", len(page.Jobs), len(jobs))
+					}
+					done()
+				})
+			})
+			s.runFor(time.Second / 2)
+		}
+		s.requireWinners(others)
+	})
+}
+
+// The majority holds the job only as saved, and its run ends just after the meeting. The remnant has reported an outcome.
+func TestRunThatEndsAfterHistoriesHaveMetIsNoSecondOutcome(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(5)
+		lone, others, job := s.listDevices()[0], s.listDevices()[1:], s.createJob()
+		setAccepting := func(isAccepting bool, devices ...*device) {
+			for _, d := range devices {
+				d.process.scheduleCallback(0, func() { d.process.core.SetAcceptingJobs(isAccepting) })
+			}
+		}
+		setAccepting(false, s.listDevices()...)
+		s.runFor(10 * time.Second)
+		payload := s.createPayload(job, sharedProgram, 8)
+		s.requestAnswer(others[0].process, job, payload, 0)
+		s.startFork(s.selectDevices(lone))
+		s.abandonDevices(lone, others)
+		setAccepting(true, lone)
+		s.runFor(20 * time.Second)
+		s.submitToSecondHistory(lone.process, payload, 0)
+		setAccepting(true, others...)
+		for _, d := range others {
+			d.process.executorPausedUntil = s.now + 11*time.Second
+		}
+		s.runFor(8 * time.Second)
+		if s.fork.answers[0].Status != history.StatusCommitted {
+			s.fail("set-up", "%s has not committed job %s", lone.name, job.id)
+		}
+		s.meetSecondHistory(others[0])
+		s.requireWinners(others)
+		if len(s.fork.superseded) > 0 {
+			s.fail("second-outcome", "the outcome that %s has reported is superseded", lone.name)
+		}
+	})
+}
+
+func TestMergePausesNewJobsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	for snapshotDelay, maxPause := range map[time.Duration]time.Duration{0: 20 * time.Second, 2 * time.Minute: 45 * time.Second} {
+		runOnSeeds(t, func(s *simulation) {
+			others := s.recoverRemnant(12, 4, 8)
+			s.runFor(30 * time.Second)
+			s.submitJobsToSecondHistory(s.listDevices()[0], 20, 8, clientWait, history.StatusCommitted)
+			s.delaySnapshots(snapshotDelay)
+			s.meetSecondHistory(others[0])
+			s.runFor(maxPause)
+			for range 30 {
+				job := s.createJob()
+				if answer := s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.State != model.StateCommitted {
+					s.fail("no-progress", "a new job has cause %d over %v after the meeting; expected a commit", answer.Cause, maxPause)
+				}
+				s.runFor(time.Second)
+			}
+		})
+	}
+}
+
+// The whole group of a shard is off, and is abandoned. One of its devices returns to the same history.
+func TestReturningAbandonedDeviceRestoresItsJobs(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 3
+		s.executor.blobOutputThreshold, s.executor.blobSize = 64, 64<<10
+		s.formMesh(9)
+		s.runFor(30 * time.Second)
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		others, expected := removeDevices(s.listDevices(), group...), map[*trackedJob]*model.Outcome{}
+		for range 4 {
+			s.restartDevice(others[1]) // Each job has another epoch.
+			s.runFor(15 * time.Second)
+			job, outcome := s.commitNewJob(clientWait)
+			expected[job] = outcome
+		}
+		s.syncDisks()
+		jobs := slices.Clone(s.jobs)
+		s.crashDevices(group)
+		s.forgetAnswers(jobs, exemptionGivenUp)
+		s.runFor(10 * time.Second)
+		s.abandonDevices(others[0], group)
+		s.runFor(30 * time.Second)
+		s.startDevice(group[0])
+		s.runFor(history.CommitTimeout)
+		for _, job := range jobs {
+			actual := s.requestAnswer(others[0].process, job, nil, 0)
+			if actual.State != model.StateCommitted || fingerprintOutcome(actual.Outcome) != fingerprintOutcome(expected[job]) {
+				s.fail("lost-job", "job %s has state %d; expected its first outcome", job.id, actual.State)
+			}
+		}
+	})
+}

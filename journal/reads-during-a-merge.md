@@ -1,0 +1,24 @@
+# Saved jobs read as not found, and committed anew, during a merge
+
+Found by a review of the checks that had been loosened. After two histories had met, the winner answered "not found" for the loser's jobs until their records arrived, and a resubmission committed a second outcome. The simulator's exemption `forked-rerun` had been widened to excuse that.
+
+## Causes
+
+- Nothing told the winner's groups that records were still on their way.
+- A loser's `Done` ranks below the `Saved` that it replaced. Where the winner still had that `Saved`, it overwrote the `Done`, and the job ran again however long it waited.
+
+## Fix
+
+The leader announces a merge in its heartbeats, from the first contact until no member reports unmerged records. Meanwhile an unknown ID is neither "not found" nor accepted, and listings are refused. Saved jobs write no new outcome while another history's outcomes are outstanding, for at most 25 s, which keeps P4. A takeover of a `Saved` proposes the outcome of a disputed record of the same spec.
+
+Members only extend a merge. If they could start one, each loser that was switched on days later would pause the whole mesh, for jobs that had been unreadable all that time.
+
+The first version let the other holders keep taking and releasing the lease. That starved the one holder with the outcome in 2 of 10 seeds, so they now start no takeover.
+
+## Cost
+
+New jobs and sums pause for at least 10 s per merge. In the simulator, twelve devices accept jobs again within 20 s, or 45 s if the loser cannot move.
+
+## Tests
+
+`fork_pause_test.go` in `internal/verify/sim`. Random forks now read and resubmit the loser's IDs during the merge. `forked-rerun` applies only if both sides had an outcome before the first device moved, and no exemption applies to an answer of the winner. The audit voids the smaller side's answers only until it has moved, and has the check `fork read`.
