@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"net/http"
 	"sync"
 
@@ -25,15 +24,14 @@ func (s *Server) postProgram(writer http.ResponseWriter, request request) error 
 	if err := checkPayloadSize(request.ContentLength); err != nil {
 		return err
 	}
-	module := request.Body
 	if request.query.Has("builtin") {
-		builtin, err := programs.Load(request.query.Get("builtin"))
+		digest, err := s.shared.InstallBuiltin(request.Context(), request.query.Get("builtin"))
 		if err != nil {
-			return newError(client.CodeInvalidProgram, "%v", err)
+			return err
 		}
-		module = bytes.NewReader(builtin)
+		return writeJSON(writer, http.StatusOK, client.Program{Digest: digest.String()})
 	}
-	program, err := s.config.Device.PutProgram(request.Context(), module)
+	program, err := s.config.Device.PutProgram(request.Context(), request.Body)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,9 @@ func (s *Server) putSharedFile(writer http.ResponseWriter, request request) erro
 	if shared.ClassifyContent(content) == client.SharedProgram && request.credential.role < roleOwner {
 		return newError(client.CodeForbidden, "publishing a program needs the node's own token, not a guest token")
 	}
-	file, err := s.shared.Publish(request.Context(), request.jobID, content, request.query.Get("file"))
+	file, err := s.shared.Publish(request.Context(), shared.Publication{
+		Name: request.jobID, Content: content, FileName: request.query.Get("file"), RequestID: request.query.Get("request_id"), IsByGuest: request.credential.role < roleOwner,
+	})
 	if err != nil {
 		return err
 	}
@@ -85,7 +87,7 @@ func writeBytes(writer http.ResponseWriter, content io.Reader, size uint32) {
 }
 
 func (s *Server) deleteSharedFile(writer http.ResponseWriter, request request) error {
-	err := s.shared.Unpublish(request.Context(), request.jobID)
+	err := s.shared.Unpublish(request.Context(), request.jobID, request.query.Get("request_id"))
 	if err != nil {
 		return convertMissingFile(err)
 	}

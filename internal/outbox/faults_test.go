@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -70,7 +71,7 @@ func (f *faultFixture) flipBit(path string, offset int) {
 }
 
 func (f *faultFixture) publishFloods(content string) {
-	_, err := f.shared.Publish(f.t.Context(), "floods", []byte(content), "")
+	_, err := f.shared.Publish(f.t.Context(), shared.Publication{Name: "floods", Content: []byte(content)})
 	f.requireNoError(err)
 }
 

@@ -68,7 +68,7 @@ async function publishFile() {
   if (sharedFiles.some((published) => published.name === name) && !confirm(`${file.name} replaces ${name}, for everyone.`)) return;
   const showFraction = (/** @type {number} */ fraction) => showText("publish-state", `Sending ${file.name}: ${Math.floor(100 * fraction)}%`, "notice");
   /** @type {SharedFile} */
-  const { version } = await sendBlob("PUT", `/v1/shared/${name}?${new URLSearchParams({ file: file.name })}`, file, showFraction);
+  const { version } = await sendBlob("PUT", `/v1/shared/${name}?${new URLSearchParams({ file: file.name, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") })}`, file, showFraction);
   await refreshSharedFiles();
   showText("publish-state", `${file.name} is published as version ${version} of ${name}.`, "notice ok");
   getInput("publish-file").value = "";

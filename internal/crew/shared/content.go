@@ -3,6 +3,9 @@
 // The content of a file is the output of a job that copies its input, and whose ID is the digest.
 // Each name has a log of its versions, and one more log lists the names. A name is
 // resolved anew for each job, so a job never gets a version that was replaced before it was sent.
+//
+// Logs have no gaps: those that a severe recovery leaves are filled before the next lookup. A version
+// names the one that it replaces, so the entries that a fork's losing side adds to a log replace none of the winner's.
 package shared
 
 import (
@@ -13,6 +16,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -28,6 +32,8 @@ const (
 	contentPrefix    = sheet.SharedFilePrefix + "content/"
 	versionLogPrefix = sheet.SharedFilePrefix + "version/"
 	nameLog          = sheet.SharedFilePrefix + "name/"
+	requestPrefix    = sheet.SharedFilePrefix + "request/"
+	repairPrefix     = sheet.SharedFilePrefix + "repair/"
 )
 
 const (
@@ -54,6 +60,9 @@ type Device interface {
 type Service struct {
 	device        Device
 	installations singleflight.Group // by digest
+	repairs       singleflight.Group // by the prefix of their record
+	repairedEpoch atomic.Uint64
+	cursors       sync.Map // a versionCursor by log prefix and history key
 
 	mutex        sync.Mutex
 	knownLengths map[string]int // by log prefix
@@ -76,16 +85,15 @@ func checkAnswer(answer model.Answer, err error) (model.Answer, error) {
 	return answer, err
 }
 
-// submitCopy runs copyModule on input. It returns the job that holds the ID, and whether that has the submitted spec.
-func (s *Service) submitCopy(ctx context.Context, submission node.Submission, input []byte) (model.Answer, bool, error) {
+// submitCopy runs copyModule on input. It returns the job that holds the ID.
+func (s *Service) submitCopy(ctx context.Context, submission node.Submission, input []byte) (model.Answer, error) {
 	err := s.installProgram(ctx, copyDigest, func(context.Context) ([]byte, error) { return copyModule, nil })
 	if err != nil {
-		return model.Answer{}, false, err
+		return model.Answer{}, err
 	}
 	submission.Program, submission.Input, submission.InputSize = copyDigest, bytes.NewReader(input), int64(len(input))
-	answer, spec, err := s.device.Submit(ctx, submission)
-	answer, err = checkAnswer(answer, err)
-	return answer, answer.Spec == spec, err
+	answer, _, err := s.device.Submit(ctx, submission)
+	return checkAnswer(answer, err)
 }
 
 // installProgram stores the module on the device, unless it is there.
@@ -111,7 +119,7 @@ func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content [
 	id := contentPrefix + ref.Digest.String()
 	answer, err := checkAnswer(s.device.Get(ctx, id, 0))
 	if err == nil && answer.Outcome == nil {
-		answer, _, err = s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
+		answer, err = s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
 	}
 	switch {
 	case err != nil:

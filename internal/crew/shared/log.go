@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"cepheid.example/ceres/internal/node"
@@ -56,16 +57,19 @@ func (s *Service) findLastEntry(ctx context.Context, prefix string) (entry, erro
 	}
 }
 
-// appendEntry writes values at the first free index after lastIndex.
-func (s *Service) appendEntry(ctx context.Context, prefix string, lastIndex int, fileName string, values ...string) (entry, error) {
-	for index := lastIndex + 1; ; index++ {
-		submission := node.Submission{ID: prefix + strconv.Itoa(index), Parameters: model.ParameterValues{Arguments: values}, FileName: fileName, Wait: entryTimeout}
-		answer, isOwn, err := s.submitCopy(ctx, submission, nil)
-		if err != nil || isOwn {
-			return entry{index, values, answer.Origin}, err
-		}
-	}
+// readEntries returns the entries after startIndex, up to and including endIndex.
+func (s *Service) readEntries(ctx context.Context, prefix string, startIndex, endIndex int) ([]entry, error) {
+	return mapConcurrently(max(endIndex-startIndex, 0), func(offset int) (entry, error) { return s.readEntry(ctx, prefix, startIndex+offset+1) })
 }
+
+// writeEntry writes values unless index is taken, and returns the entry at index.
+func (s *Service) writeEntry(ctx context.Context, prefix string, index int, fileName string, values ...string) (entry, error) {
+	submission := node.Submission{ID: prefix + strconv.Itoa(index), Parameters: model.ParameterValues{Arguments: values}, FileName: fileName, Wait: entryTimeout}
+	answer, err := s.submitCopy(ctx, submission, nil)
+	return entry{index, answer.Spec.Parameters.Decode().Arguments, answer.Origin}, err
+}
+
+func (e *entry) joinValues() string { return strings.Join(e.values, "") }
 
 func (s *Service) getKnownLength(prefix string) int {
 	s.mutex.Lock()

@@ -5,8 +5,6 @@ import (
 	"context"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,7 +15,9 @@ import (
 
 const (
 	// maxNameCount bounds the reads of a listing. Unpublished names count too.
-	maxNameCount       = 1000
+	maxNameCount = 1000
+	// maxGuestNameCount leaves names to the owners of nodes, whatever guests publish.
+	maxGuestNameCount  = 800
 	maxConcurrentNames = 16
 )
 
@@ -47,40 +47,32 @@ func isBuiltin(name string) bool {
 	return slices.ContainsFunc(programs.List(), func(program programs.Program) bool { return program.Name == name })
 }
 
-func formatVersionLog(name string) string { return versionLogPrefix + name + "/" }
-
-// parseVersion reads the values kind, digest and size. An entry without them unpublishes the name.
-func parseVersion(name string, version entry) File {
-	file := File{Name: name, Version: version.index, Origin: version.origin}
-	if len(version.values) >= 3 {
-		digest, isDigest := model.ParseDigest(version.values[1])
-		size, err := strconv.ParseUint(version.values[2], 10, 32)
-		if isDigest && err == nil {
-			file.Kind, file.Content = client.SharedKind(version.values[0]), model.BlobRef{Digest: digest, Size: uint32(size)}
-		}
-	}
-	return file
-}
-
 func (s *Service) readLatestVersion(ctx context.Context, name string) (File, error) {
-	err := CheckName(name)
-	if err != nil {
-		return File{}, err
-	}
-	version, err := s.findLastEntry(ctx, formatVersionLog(name))
-	return parseVersion(name, version), err
+	cursor, err := s.readVersions(ctx, name)
+	return parseVersion(name, cursor.latest), err
 }
 
 func (s *Service) findFile(ctx context.Context, name string) (File, error) {
 	file, err := s.readLatestVersion(ctx, name)
 	if err == nil && file.Kind == "" {
-		err = newError(client.CodeSharedMissing, "nothing is published as %q; `ceres shared` lists the names, and `ceres publish` adds one", name)
+		err = newMissingNameError(name)
 	}
 	return file, err
 }
 
-// Publish makes content the latest version of name, unless it is. A name keeps its kind until it is unpublished.
-func (s *Service) Publish(ctx context.Context, name string, content []byte, fileName string) (File, error) {
+// Publication is the argument of Publish.
+type Publication struct {
+	Name     string
+	Content  []byte
+	FileName string
+	// RequestID is optional. All attempts with one ID, name and content take effect once.
+	RequestID string
+	IsByGuest bool
+}
+
+// Publish makes the content the latest version of the name, unless it is. A name keeps its kind until it is unpublished.
+func (s *Service) Publish(ctx context.Context, publication Publication) (File, error) {
+	name, content := publication.Name, publication.Content
 	if maxSize := model.MaxPayloadSize - len(copyModule); len(content) > maxSize {
 		return File{}, newError(client.CodeTooLarge, "the file has %d bytes; the limit is %d", len(content), maxSize)
 	}
@@ -89,25 +81,24 @@ func (s *Service) Publish(ctx context.Context, name string, content []byte, file
 	}
 	kind, ref := ClassifyContent(content), model.MakeBlobRef(content)
 	latest, err := s.readLatestVersion(ctx, name)
-	switch {
-	case err != nil:
-	case latest.Kind != "" && latest.Kind != kind:
-		err = newError(client.CodeInvalidRequest, "%q has the kind %s, and this file the kind %s; choose another name, or unpublish it first", name, latest.Kind, kind)
-	case kind == client.SharedProgram:
+	if err == nil {
+		err = checkKind(latest, kind)
+	}
+	if err == nil && kind == client.SharedProgram {
 		_, err = s.device.PutProgram(ctx, bytes.NewReader(content))
 	}
 	if err != nil {
 		return File{}, err
 	}
 	var steps errgroup.Group
-	steps.Go(func() error { return s.addName(ctx, name) })
-	steps.Go(func() error { return s.storeContent(ctx, ref, content, fileName) })
+	steps.Go(func() error { return s.addName(ctx, name, publication.IsByGuest) })
+	steps.Go(func() error { return s.storeContent(ctx, ref, content, publication.FileName) })
 	err = steps.Wait()
-	if err != nil || latest.Content == ref {
-		return latest, err
+	if err != nil {
+		return File{}, err
 	}
-	version, err := s.appendEntry(ctx, formatVersionLog(name), latest.Version, fileName, string(kind), ref.Digest.String(), strconv.Itoa(len(content)))
-	return parseVersion(name, version), err
+	file, _, err := s.writeVersion(ctx, File{Name: name, Kind: kind, Content: ref, Origin: model.Origin{FileName: publication.FileName}}, publication.RequestID)
+	return file, err
 }
 
 // ClassifyContent takes whatever starts like a WebAssembly module for a program.
@@ -118,36 +109,48 @@ func ClassifyContent(content []byte) client.SharedKind {
 	return client.SharedInput
 }
 
-// Unpublish removes a name. Its content stays available by digest.
-func (s *Service) Unpublish(ctx context.Context, name string) error {
-	latest, err := s.findFile(ctx, name)
-	if err == nil {
-		_, err = s.appendEntry(ctx, formatVersionLog(name), latest.Version, "")
+// Unpublish removes a name. Its content stays available by digest. requestID is as in [Publication].
+func (s *Service) Unpublish(ctx context.Context, name, requestID string) error {
+	_, hasChanged, err := s.writeVersion(ctx, File{Name: name}, requestID)
+	if err == nil && !hasChanged {
+		return newMissingNameError(name)
 	}
 	return err
 }
 
-func (s *Service) addName(ctx context.Context, name string) error {
+func newMissingNameError(name string) error {
+	return newError(client.CodeSharedMissing, "nothing is published as %q; `ceres shared` lists the names, and `ceres publish` adds one", name)
+}
+
+// addName checks the limits at each index, because concurrent calls read the same length.
+func (s *Service) addName(ctx context.Context, name string, isByGuest bool) error {
 	names, err := s.readNames(ctx)
-	switch {
-	case err != nil || slices.Contains(names, name):
-	case len(names) >= maxNameCount:
-		err = newError(client.CodeInvalidRequest, "the mesh has had %d shared names, which is the limit; publish under one of them", len(names))
-	default:
-		_, err = s.appendEntry(ctx, nameLog, len(names), "", name)
+	for err == nil && !slices.Contains(names, name) {
+		switch {
+		case len(names) >= maxNameCount:
+			return newError(client.CodeInvalidRequest, "the mesh has had %d shared names, which is the limit; publish under one of them", len(names))
+		case len(names) >= maxGuestNameCount && isByGuest:
+			return newError(client.CodeForbidden, "the mesh has had %d shared names, so a new one needs the node's own token, not a guest token", len(names))
+		}
+		var written entry
+		written, err = s.writeEntry(ctx, nameLog, len(names)+1, "", name)
+		names = append(names, written.joinValues())
 	}
 	return err
 }
 
-// readNames returns the entries of the name log, with "" for a lost one. A name may repeat.
+// readNames returns the entries of the name log, with an invalid name for a lost one. A name may repeat.
 func (s *Service) readNames(ctx context.Context) ([]string, error) {
+	if err := s.repairLogs(ctx, s.device.GetView().Policy.AbandonedBefore); err != nil {
+		return nil, err
+	}
 	last, err := s.findLastEntry(ctx, nameLog)
 	if err != nil {
 		return nil, err
 	}
 	return mapConcurrently(last.index, func(index int) (string, error) {
 		next, err := s.readEntry(ctx, nameLog, index+1)
-		return strings.Join(next.values, ""), err
+		return next.joinValues(), err
 	})
 }
 

@@ -20,7 +20,7 @@ func (s *Service) ResolveProgram(ctx context.Context, reference string) (model.D
 		return digest, nil
 	}
 	if isBuiltin(reference) {
-		return s.installBuiltin(ctx, reference)
+		return s.InstallBuiltin(ctx, reference)
 	}
 	if CheckName(reference) != nil {
 		return model.Digest{}, newError(client.CodeInvalidRequest,
@@ -36,13 +36,14 @@ func (s *Service) ResolveProgram(ctx context.Context, reference string) (model.D
 	return file.Content.Digest, s.installProgram(ctx, file.Content.Digest, func(ctx context.Context) ([]byte, error) { return s.readContent(ctx, file.Content) })
 }
 
-func (s *Service) installBuiltin(ctx context.Context, name string) (model.Digest, error) {
+// InstallBuiltin stores a built-in program on the device, unless it is there.
+func (s *Service) InstallBuiltin(ctx context.Context, name string) (model.Digest, error) {
 	cached, _ := builtinDigests.Load(name)
 	digest, isCached := cached.(model.Digest)
 	if !isCached {
 		module, err := programs.Load(name)
 		if err != nil {
-			return digest, err
+			return digest, newError(client.CodeInvalidProgram, "%v", err)
 		}
 		digest = model.MakeBlobRef(module).Digest
 		builtinDigests.Store(name, digest)

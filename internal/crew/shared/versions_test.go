@@ -1,0 +1,140 @@
+package shared
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const testName = "floods"
+
+func newMesh() *sheettest.SharedMesh { return &sheettest.SharedMesh{Mesh: sheettest.NewMesh()} }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// sendChange publishes content, or unpublishes testName if that is empty.
+func sendChange(t *testing.T, s *Service, content, requestID string) error {
+	t.Helper()
+	if content == "" {
+		return s.Unpublish(t.Context(), testName, requestID)
+	}
+	_, err := s.Publish(t.Context(), Publication{Name: testName, Content: []byte(content), RequestID: requestID})
+	return err
+}
+
+func publishVersions(t *testing.T, s *Service, contents ...string) {
+	t.Helper()
+	for _, content := range contents {
+		requireNoError(t, sendChange(t, s, content, ""))
+	}
+}
+
+func requireContent(t *testing.T, expected string, services ...*Service) {
+	t.Helper()
+	for index, s := range services {
+		file, err := s.findFile(t.Context(), testName)
+		if err != nil || file.Content != model.MakeBlobRef([]byte(expected)) {
+			t.Fatalf("service %d reads version %d, error %v; expected the content %q", index, file.Version, err, expected)
+		}
+	}
+}
+
+func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
+	for _, content := range []string{"new", "initial", ""} {
+		// The mesh stops answering at each point of the first attempt in turn.
+		for answerCount, isComplete := int64(0), false; !isComplete; answerCount++ {
+			mesh := newMesh()
+			s := NewService(mesh)
+			publishVersions(t, s, "new", "", "initial")
+			var callCount atomic.Int64
+			mesh.Intercept = func() bool { return callCount.Add(1) <= answerCount }
+			isComplete = sendChange(t, s, content, "request") == nil
+			mesh.Intercept = nil
+			observed, err := s.readLatestVersion(t.Context(), testName)
+			requireNoError(t, err)
+			publishVersions(t, s, "later")
+			requireNoError(t, sendChange(t, NewService(mesh), content, "request"))
+			if isComplete || observed.Version > 3 {
+				requireContent(t, "later", s)
+			} else if content == "new" {
+				requireContent(t, content, s)
+			}
+		}
+	}
+}
+
+func TestRecoveryHidesNoVersion(t *testing.T) {
+	const versionCount = 7
+	for lostMask := range 1 << (versionCount - 1) {
+		mesh := newMesh()
+		var readers []*Service
+		for version := 1; version <= versionCount; version++ {
+			readers = append(readers, NewService(mesh))
+			publishVersions(t, readers[version-1], strconv.Itoa(version))
+		}
+		for index := range versionCount {
+			if lostMask&(1<<index) != 0 {
+				mesh.DeleteJob(formatVersionLog(testName) + strconv.Itoa(index+1))
+			}
+		}
+		mesh.Policy.AbandonedBefore = 9
+		requireContent(t, strconv.Itoa(versionCount), NewService(mesh))
+		publishVersions(t, NewService(mesh), "new")
+		requireContent(t, "new", append(readers, NewService(mesh))...)
+		mesh.Policy.Forks = []model.ForkRecord{{ID: 1, Epoch: 12}}
+		requireContent(t, "new", readers...)
+	}
+}
+
+func TestLosingSideOfForkReplacesNoVersionOfWinner(t *testing.T) {
+	for _, test := range []struct {
+		beforeMerge, duringMerge []string
+		expected                 string
+	}{{nil, nil, "loser 3"}, {[]string{"winner"}, nil, "winner"}, {nil, []string{"merged"}, "merged"}} {
+		mesh := newMesh()
+		winner, loser := NewService(mesh), NewService(newMesh())
+		publishVersions(t, winner, append([]string{"common"}, test.beforeMerge...)...)
+		publishVersions(t, loser, "common", "loser 1", "loser 2", "loser 3")
+		mesh.Policy.Forks = []model.ForkRecord{{ID: 1, Epoch: 12}}
+		publishVersions(t, winner, test.duringMerge...)
+		entries, err := loser.readEntries(t.Context(), formatVersionLog(testName), 0, 4)
+		requireNoError(t, err)
+		for _, merged := range entries {
+			_, err := winner.writeEntry(t.Context(), formatVersionLog(testName), merged.index, "", merged.values...)
+			requireNoError(t, err)
+		}
+		requireContent(t, test.expected, winner, NewService(mesh))
+		for _, content := range []string{"loser 3", "after"} {
+			publishVersions(t, winner, content)
+			requireContent(t, content, winner, NewService(mesh))
+		}
+	}
+}
+
+func TestGuestsLeaveNamesToOwners(t *testing.T) {
+	s := NewService(newMesh())
+	for index := 1; index < maxGuestNameCount; index++ {
+		_, err := s.writeEntry(t.Context(), nameLog, index, "", fmt.Sprint("name-", index))
+		requireNoError(t, err)
+	}
+	for _, test := range []struct {
+		name      string
+		isByGuest bool
+		expected  error
+	}{{"last", true, nil}, {"further", true, client.CodeForbidden}, {"further", false, nil}, {"further", true, nil}} {
+		if _, err := s.Publish(t.Context(), Publication{Name: test.name, Content: []byte("x"), IsByGuest: test.isByGuest}); !errors.Is(err, test.expected) {
+			t.Errorf("Publish of %+v returned %v", test, err)
+		}
+	}
+}
