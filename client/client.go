@@ -93,16 +93,37 @@ func makeBaseURL(scheme, address string) string {
 // Open returns a client of the node that runs on dataDirectory. The error
 // matches [os.ErrNotExist] if no node listens there. The address file outlives a
 // crash, so the server must prove on each connection that it has the token already.
+// The client outlasts restarts of the node, also on another port.
 func Open(dataDirectory string, options ...Option) (*Client, error) {
-	address, err := os.ReadFile(filepath.Join(dataDirectory, AddressFileName))
+	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {
-		return nil, fmt.Errorf("no node is running on data directory %s: %w", dataDirectory, err)
+		return nil, err
+	}
+	address, err := readAddress(dataDirectory)
+	if err != nil {
+		return nil, err
 	}
 	token, err := ReadToken(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return newClient(strings.TrimSpace(string(address)), token, makeVerifyingDialer(token), options), nil
+	dialAddress := makeVerifyingDialer(token)
+	dialNode := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		currentAddress, err := readAddress(dataDirectory)
+		if err != nil {
+			currentAddress = address
+		}
+		return dialAddress(ctx, network, currentAddress)
+	}
+	return newClient(address, token, dialNode, options), nil
+}
+
+func readAddress(dataDirectory string) (string, error) {
+	address, err := os.ReadFile(filepath.Join(dataDirectory, AddressFileName))
+	if err != nil {
+		return "", fmt.Errorf("no node is running on data directory %s: %w", dataDirectory, err)
+	}
+	return strings.TrimSpace(string(address)), nil
 }
 
 // ReadToken returns the API token of the node that uses dataDirectory.
@@ -114,7 +135,7 @@ func ReadToken(dataDirectory string) (string, error) {
 	return strings.TrimSpace(string(token)), nil
 }
 
-// GetBaseURL returns the node's URL, without a trailing slash.
+// GetBaseURL returns the node's URL at the client's creation, without a trailing slash.
 func (c *Client) GetBaseURL() string { return c.baseURL }
 
 // Close closes the idle connections. The client remains usable.
@@ -187,6 +208,27 @@ func requestJSON[T any](ctx context.Context, c *Client, method, path string, bod
 	// encoding/json takes five times as long; see journal/throughput.md.
 	if err := fastjson.Unmarshal(content, value); err != nil {
 		return nil, fmt.Errorf("decode response to %s %s: %w", method, path, err)
+	}
+	return value, nil
+}
+
+// getLargeJSON is requestJSON for a response that is exempt from maxResponseSize.
+func getLargeJSON[T any](ctx context.Context, c *Client, path string) (*T, error) {
+	response, err := c.openResponse(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		content, err := readBody(response)
+		if err != nil {
+			return nil, err
+		}
+		return nil, decodeError(c.baseURL, response, content)
+	}
+	value := new(T)
+	if err := json.NewDecoder(response.Body).Decode(value); err != nil {
+		return nil, &ConnectionError{Err: fmt.Errorf("decode response to GET %s: %w", path, err)}
 	}
 	return value, nil
 }

@@ -27,6 +27,11 @@ type Outbox struct {
 // Enqueue writes the job to the node's disk. The node submits it as soon as the
 // mesh is available, also after a restart. It ignores submission.Wait.
 func (c *Client) Enqueue(ctx context.Context, submission Submission) (*OutboxEntry, error) {
+	var err error
+	submission.Program, err = c.resolveProgram(ctx, submission.Program)
+	if err != nil {
+		return nil, err
+	}
 	return sendWithProgram(ctx, c, submission.Program, func() (*OutboxEntry, error) {
 		return putSubmission[OutboxEntry](ctx, c, "/v1/outbox/", &submission)
 	})
@@ -34,7 +39,7 @@ func (c *Client) Enqueue(ctx context.Context, submission Submission) (*OutboxEnt
 
 // GetOutbox returns the entries that the node has not been able to save.
 func (c *Client) GetOutbox(ctx context.Context) (*Outbox, error) {
-	return requestJSON[Outbox](ctx, c, http.MethodGet, "/v1/outbox", nil)
+	return getLargeJSON[Outbox](ctx, c, "/v1/outbox")
 }
 
 // RemoveOutboxEntry stops the node from submitting the job. An earlier attempt

@@ -42,7 +42,8 @@ func (p *Parameters) HasParameters() bool {
 
 // EqualsParameters reports whether both have the same values. A name differs from its digest.
 func (p *Parameters) EqualsParameters(other Parameters) bool {
-	return slices.Equal(p.Arguments, other.Arguments) && maps.Equal(p.Environment, other.Environment) && slices.Equal(p.SharedInputs, other.SharedInputs)
+	return slices.Equal(p.Arguments, other.Arguments) && maps.Equal(p.Environment, other.Environment) &&
+		slices.Equal(normalizeReferences(p.SharedInputs), normalizeReferences(other.SharedInputs))
 }
 
 // DeriveJobID is the function DeriveJobID for a job with these parameters. A name may later mean other
@@ -52,12 +53,12 @@ func (p *Parameters) DeriveJobID(programDigest string, input []byte) string {
 		return GenerateJobID()
 	}
 	values := model.ParameterValues{Arguments: p.Arguments, Environment: p.Environment}
-	return hashJob(programDigest, input, string(values.Encode())+strings.Join(p.SharedInputs, ""))
+	return hashJob(programDigest, input, string(values.Encode())+strings.Join(normalizeReferences(p.SharedInputs), ""))
 }
 
 func hashJob(programDigest string, input []byte, parameters string) string {
 	inputDigest := sha256.Sum256(input)
-	digest := sha256.Sum256([]byte(programDigest + string(inputDigest[:]) + parameters))
+	digest := sha256.Sum256([]byte(normalizeReference(programDigest) + string(inputDigest[:]) + parameters))
 	return hex.EncodeToString(digest[:12])
 }
 

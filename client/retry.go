@@ -41,9 +41,13 @@ func Retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 }
 
 // Run submits the job and waits for its outcome, retrying under the same ID
-// until ctx ends. It ignores submission.Wait.
+// until ctx ends. It resolves names once, and ignores submission.Wait.
 func (c *Client) Run(ctx context.Context, submission Submission) (*Job, error) {
 	submission.Wait = longPollDuration
+	submission, err := Retry(ctx, func() (Submission, error) { return c.ResolveSubmission(ctx, submission) })
+	if err != nil {
+		return nil, err
+	}
 	job, err := Retry(ctx, func() (*Job, error) { return c.Submit(ctx, submission) })
 	if err != nil || job.State == StateCommitted {
 		return job, err

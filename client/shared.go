@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -42,13 +43,25 @@ type SharedFileList struct {
 
 // Publish stores content in the mesh as the latest version of name. A WebAssembly module
 // becomes a program, and anything else an input. Publishing the same content again changes nothing.
+// To retry it, use [Client.PublishOnce].
 func (c *Client) Publish(ctx context.Context, name string, content []byte, fileName string) (*SharedFile, error) {
-	return requestJSON[SharedFile](ctx, c, http.MethodPut, formatSharedPath(name)+"?file="+url.QueryEscape(fileName), content)
+	return c.PublishOnce(ctx, rand.Text(), name, content, fileName)
 }
 
-// Unpublish removes name. Jobs that were saved with it still run.
+// PublishOnce is Publish for which all calls with one requestID take effect once, so that a retry replaces no later version.
+func (c *Client) PublishOnce(ctx context.Context, requestID, name string, content []byte, fileName string) (*SharedFile, error) {
+	query := url.Values{"file": {fileName}, "request_id": {requestID}}
+	return requestJSON[SharedFile](ctx, c, http.MethodPut, formatSharedPath(name)+"?"+query.Encode(), content)
+}
+
+// Unpublish removes name. Jobs that were saved with it still run. To retry it, use [Client.UnpublishOnce].
 func (c *Client) Unpublish(ctx context.Context, name string) error {
-	_, _, err := c.sendRequest(ctx, http.MethodDelete, formatSharedPath(name), nil)
+	return c.UnpublishOnce(ctx, "", name)
+}
+
+// UnpublishOnce is Unpublish with the requestID of [Client.PublishOnce].
+func (c *Client) UnpublishOnce(ctx context.Context, requestID, name string) error {
+	_, _, err := c.sendRequest(ctx, http.MethodDelete, formatSharedPath(name)+"?request_id="+url.QueryEscape(requestID), nil)
 	return err
 }
 
@@ -89,6 +102,22 @@ func (c *Client) ResolveParameters(ctx context.Context, parameters Parameters) (
 func isDigest(reference string) bool {
 	_, isValid := model.ParseDigest(reference)
 	return isValid
+}
+
+// normalizeReference returns a digest in lower case, and a name unchanged.
+func normalizeReference(reference string) string {
+	if digest, isValid := model.ParseDigest(reference); isValid {
+		return digest.String()
+	}
+	return reference
+}
+
+func normalizeReferences(references []string) []string {
+	normalized := make([]string, len(references))
+	for index, reference := range references {
+		normalized[index] = normalizeReference(reference)
+	}
+	return normalized
 }
 
 func formatSharedPath(reference string) string { return "/v1/shared/" + escapeJobID(reference) }

@@ -22,6 +22,10 @@ type Program struct {
 	Digest string `json:"digest"`
 	// Module is optional. If it is set, a submission uploads it to a node that lacks it.
 	Module []byte `json:"-"`
+
+	// The source of the module, if Digest was resolved from a name.
+	builtinName string
+	isPublished bool
 }
 
 // NewProgram returns the program for module, with automatic upload.
@@ -90,9 +94,15 @@ func (c *Client) InstallBuiltinProgram(ctx context.Context, name string) (*Progr
 
 // Submit returns the job once it is committed, or saved and submission.Wait has
 // elapsed. After an error that [IsRetryable], the job may or may not be saved.
+// To retry a submission with names, pass the result of [Client.ResolveSubmission].
 //
 // Concurrent calls with small inputs share one connection, and each returns as soon as its own job has an answer.
 func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error) {
+	// The transport repeats a request whose connection closes.
+	submission, err := c.ResolveSubmission(ctx, submission)
+	if err != nil {
+		return nil, err
+	}
 	return sendWithProgram(ctx, c, submission.Program, func() (*Job, error) { return c.sendJob(ctx, &submission) })
 }
 
@@ -147,7 +157,7 @@ func putSubmission[T any](ctx context.Context, c *Client, collection string, sub
 // sendWithProgram calls send, and once more after it has uploaded a missing program.
 func sendWithProgram[T any](ctx context.Context, c *Client, program Program, send func() (*T, error)) (*T, error) {
 	value, err := send()
-	if program.Module == nil || !errors.Is(err, CodeProgramMissing) {
+	if !program.canBeInstalled() || !errors.Is(err, CodeProgramMissing) {
 		return value, err
 	}
 	err = c.uploadShared(ctx, program)
@@ -162,7 +172,7 @@ func (c *Client) uploadShared(ctx context.Context, program Program) error {
 	upload := c.uploads.DoChan(program.Digest, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
 		defer cancel()
-		return c.UploadProgram(ctx, program.Module)
+		return nil, c.installProgram(ctx, program)
 	})
 	select {
 	case result := <-upload:

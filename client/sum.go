@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/url"
 )
@@ -106,23 +105,5 @@ func (c *Client) DecideSites(ctx context.Context, decision SiteDecision) (*SiteD
 
 // GetSum returns the sum of a day, or of the jobs under an ID prefix. With both empty, the day is today.
 func (c *Client) GetSum(ctx context.Context, day, prefix string) (*Sum, error) {
-	// A sum grows with its batch, so it is exempt from maxResponseSize.
-	response, err := c.openResponse(ctx, http.MethodGet, "/v1/sum?"+url.Values{"day": {day}, "prefix": {prefix}}.Encode(), nil)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		content, err := readBody(response)
-		if err != nil {
-			return nil, err
-		}
-		return nil, decodeError(c.baseURL, response, content)
-	}
-	var sum Sum
-	err = json.NewDecoder(response.Body).Decode(&sum)
-	if err != nil {
-		return nil, &ConnectionError{Err: fmt.Errorf("decode the sum: %w", err)}
-	}
-	return &sum, nil
+	return getLargeJSON[Sum](ctx, c, "/v1/sum?"+url.Values{"day": {day}, "prefix": {prefix}}.Encode())
 }

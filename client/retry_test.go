@@ -1,0 +1,91 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestRunResolvesNamesOnce(t *testing.T) {
+	for _, programName := range []string{"route", "resize"} {
+		var lookupCount, attemptCount atomic.Int32
+		makeDigest := func(number int32) string { return fmt.Sprintf("sha256:%064x", number) }
+		nodeClient := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch query := request.URL.Query(); {
+			case request.URL.Path == "/v1/shared":
+				fmt.Fprintf(writer, `{"files":[{"kind":"program","digest":%q}]}`, makeDigest(lookupCount.Add(1)))
+			case query.Has("builtin"):
+				fmt.Fprintf(writer, `{"digest":%q}`, makeDigest(lookupCount.Add(1)))
+			case request.URL.Path == "/v1/programs":
+				fmt.Fprint(writer, `{"builtin":[{"name":"route"}]}`)
+			case query.Get("shared") != makeDigest(1) || query.Get("program") != makeDigest(2):
+				writeResponse(writer, http.StatusConflict, `{"error":{"code":"spec_mismatch","message":"an attempt lacks the first digests"}}`)
+			case attemptCount.Add(1) == 1:
+				writeResponse(writer, http.StatusServiceUnavailable, `{"error":{"code":"timeout"}}`)
+			default:
+				fmt.Fprint(writer, `{"state":"committed"}`)
+			}
+		})
+		_, err := nodeClient.Run(t.Context(), Submission{ID: "a", Program: Program{Digest: programName}, Parameters: Parameters{SharedInputs: []string{"floods"}}})
+		if err != nil {
+			t.Errorf("Run of %s returned %v", programName, err)
+		}
+	}
+}
+
+func TestLetterCaseOfDigestsIsIgnored(t *testing.T) {
+	lowerDigest, upperDigest := "sha256:"+strings.Repeat("ab", 32), "sha256:"+strings.Repeat("AB", 32)
+	lower, upper := Parameters{SharedInputs: []string{lowerDigest}}, Parameters{SharedInputs: []string{upperDigest}}
+	if lower.DeriveJobID(lowerDigest, nil) != upper.DeriveJobID(upperDigest, nil) || !lower.EqualsParameters(upper) {
+		t.Error("digests in upper case give another job")
+	}
+}
+
+func TestOpenedClientFollowsNodeToAnotherPort(t *testing.T) {
+	directory := t.TempDir()
+	var nodeClient *Client
+	for range 2 {
+		server := httptest.NewUnstartedServer(nil)
+		address := server.Listener.Addr().String()
+		server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/proof" {
+				writeResponse(writer, http.StatusOK, ComputeProof("token", address, request.URL.Query().Get("nonce")))
+			} else {
+				writeResponse(writer, http.StatusOK, "{}")
+			}
+		})
+		server.Start()
+		for name, content := range map[string]string{AddressFileName: address, TokenFileName: "token"} {
+			if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var err error
+		if nodeClient == nil {
+			nodeClient, err = Open(directory)
+		}
+		if err == nil {
+			_, err = nodeClient.GetStatus(t.Context())
+		}
+		server.Close()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestOutboxMayExceedResponseLimit(t *testing.T) {
+	const entryCount = 5000
+	entry := `{"reason":"` + strings.Repeat("x", 4096) + `"}`
+	outbox, err := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		writeResponse(writer, http.StatusOK, `{"entries":[`+strings.Repeat(entry+",", entryCount-1)+entry+"]}")
+	}).GetOutbox(t.Context())
+	if err != nil || len(outbox.Entries) != entryCount {
+		t.Fatalf("GetOutbox returned the error %v; expected %d entries", err, entryCount)
+	}
+}
