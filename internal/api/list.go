@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	fastjson "github.com/segmentio/encoding/json"
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
@@ -20,6 +21,8 @@ import (
 const (
 	// maxConcurrentReads bounds the reads of single jobs that complete one page of a listing.
 	maxConcurrentReads = 32
+	// maxEncodedJobsSize, plus one job and the failed shards, is below what clients accept as a response.
+	maxEncodedJobsSize = 8 << 20
 	stderrTimeout      = time.Minute
 )
 
@@ -62,7 +65,9 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 	if !includesRecords {
 		page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return sheet.IsHidden(job.ID, job.Spec, filter.Prefix) })
 	}
-	s.addStderr(request.Context(), &page)
+	if err := s.completePage(request.Context(), &page, filter.IncludesOutputs); err != nil {
+		return err
+	}
 	return writeJSON(writer, http.StatusOK, convertPage(&page, filter.IncludesOutputs))
 }
 
@@ -79,20 +84,43 @@ func explainFailedPage(page *model.ListPage) error {
 	return response
 }
 
-// addStderr reads the messages of the page's failed jobs, which a listing omits. Without one, the job still shows its exit code.
-func (s *Server) addStderr(ctx context.Context, page *model.ListPage) {
+// completePage adds the messages of failed jobs, and ends the page early if its JSON would exceed maxEncodedJobsSize.
+func (s *Server) completePage(ctx context.Context, page *model.ListPage, includesOutputs bool) error {
 	ctx, cancel := context.WithTimeout(ctx, stderrTimeout)
 	defer cancel()
+	const batchLength = 16 * maxConcurrentReads
+	slices.SortFunc(page.Jobs, func(a, b model.ListedJob) int { return model.HashJobID(a.ID).Compare(model.HashJobID(b.ID)) })
+	totalSize := 0
+	for index := range page.Jobs {
+		if totalSize > maxEncodedJobsSize {
+			page.Jobs, page.Next = page.Jobs[:index], model.HashJobID(page.Jobs[index].ID)
+			page.Failures = slices.DeleteFunc(page.Failures, func(failure model.ShardFailure) bool { return failure.Shard >= page.Next.GetShard() })
+			break
+		}
+		if index%batchLength == 0 {
+			s.addStderr(ctx, page.Jobs[index:min(index+batchLength, len(page.Jobs))])
+		}
+		encoded, err := fastjson.Marshal(convertListedJob(&page.Jobs[index], includesOutputs))
+		if err != nil {
+			return err
+		}
+		totalSize += len(encoded)
+	}
+	return nil
+}
+
+// addStderr reads the messages of failed jobs, which a listing omits. Without one, the job still shows its exit code.
+func (s *Server) addStderr(ctx context.Context, jobs []model.ListedJob) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
-	for index, job := range page.Jobs {
+	for index, job := range jobs {
 		if job.Outcome == nil || job.Outcome.ExitCode == 0 {
 			continue
 		}
 		group.Go(func() error {
 			answer, err := s.config.Device.Get(ctx, job.ID, 0)
 			if err == nil && answer.Outcome != nil {
-				page.Jobs[index].Outcome = answer.Outcome
+				jobs[index].Outcome = answer.Outcome
 			}
 			return nil
 		})
@@ -119,19 +147,8 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 	if page.Next != (model.JobKey{}) {
 		converted.NextCursor = hex.EncodeToString(page.Next[:])
 	}
-	for index, job := range page.Jobs {
-		listed := client.ListedJob{ID: job.ID, State: client.StateSaved, Spec: convertSpec(job.Spec), Origin: convertOrigin(job.Origin)}
-		if job.Outcome != nil {
-			outcome := convertOutcome(job.Outcome, job.Outcome.Output)
-			listed.State, listed.Result = client.StateCommitted, &client.ListedResult{
-				Kind: outcome.Kind, Limit: outcome.Limit, ExitCode: outcome.ExitCode, OutputSize: outcome.OutputSize, OutputSHA256: outcome.OutputSHA256,
-				Failure: outcome.DescribeFailure(),
-			}
-			if includesOutputs {
-				listed.Result.Output, listed.Result.Stderr = outcome.Output, outcome.Stderr
-			}
-		}
-		converted.Jobs[index] = listed
+	for index := range page.Jobs {
+		converted.Jobs[index] = convertListedJob(&page.Jobs[index], includesOutputs)
 	}
 	for index, failure := range page.Failures {
 		converted.FailedShards[index] = client.ShardFailure{
@@ -139,4 +156,19 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 		}
 	}
 	return converted
+}
+
+func convertListedJob(job *model.ListedJob, includesOutputs bool) client.ListedJob {
+	listed := client.ListedJob{ID: job.ID, State: client.StateSaved, Spec: convertSpec(job.Spec), Origin: convertOrigin(job.Origin)}
+	if job.Outcome != nil {
+		outcome := convertOutcome(job.Outcome, job.Outcome.Output)
+		listed.State, listed.Result = client.StateCommitted, &client.ListedResult{
+			Kind: outcome.Kind, Limit: outcome.Limit, ExitCode: outcome.ExitCode, OutputSize: outcome.OutputSize, OutputSHA256: outcome.OutputSHA256,
+			Failure: outcome.DescribeFailure(),
+		}
+		if includesOutputs {
+			listed.Result.Output, listed.Result.Stderr = outcome.Output, outcome.Stderr
+		}
+	}
+	return listed
 }
