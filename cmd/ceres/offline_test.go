@@ -23,7 +23,7 @@ func TestUsageErrors(t *testing.T) {
 		expectedText string
 	}{
 		{[]string{"launch"}, "launch"},
-		{[]string{"run", "missing.wasm"}, "ceres programs"},
+		{[]string{"run", "./missing.wasm"}, "ceres programs"},
 		{[]string{"run", "tally", "missing.csv"}, "missing.csv"},
 		{[]string{"run", "tally", writeFile(t, directory, "large", strings.Repeat("x", 8<<20))}, "8 MiB"},
 		{[]string{"run", "tally", "--id", ""}, "0 bytes"},

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -16,7 +17,7 @@ import (
 const stdinPath = "-"
 
 type programArgument struct {
-	Program string `arg:"" help:"A WASI preview 1 module, or the name of a built-in or published program."`
+	Program string `arg:"" help:"A WASI preview 1 module, the name of a built-in or published program, or a digest."`
 }
 
 // getBuiltinName is empty for a file, which is preferred to the built-in program of the same name.
@@ -40,18 +41,22 @@ func (a *programArgument) loadProgram() (client.Program, error) {
 	return client.NewProgram(module), err
 }
 
-// loadMeshProgram is loadProgram that also reads a published program.
+// loadMeshProgram is loadProgram that also reads a published program. Any other digest must have been uploaded to the node.
 func (a *programArgument) loadMeshProgram(ctx context.Context, flags *meshFlags) (client.Program, error) {
 	program, localErr := a.loadProgram()
-	if localErr == nil || shared.CheckName(a.getBuiltinName()) != nil {
+	digest, isDigest := model.ParseDigest(a.Program)
+	if localErr == nil || !isDigest && shared.CheckName(a.getBuiltinName()) != nil {
 		return program, localErr
 	}
 	session, err := flags.openSession(ctx)
 	if err != nil {
-		return program, newUsageError("%v. Published programs cannot be read: %v", localErr, err)
+		return program, fmt.Errorf("%s. Published programs cannot be read: %w", localErr.Error(), err)
 	}
 	module, err := session.readShared(ctx, a.Program)
 	if errors.Is(err, client.CodeNotFound) {
+		if isDigest {
+			return client.Program{Digest: digest.String()}, nil
+		}
 		err = newUsageError("%v, and `ceres shared` the published ones", localErr)
 	}
 	return client.NewProgram(module), err

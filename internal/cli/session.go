@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,9 @@ const (
 	meshRequestTimeout = 4 * time.Minute
 	// pollDuration is the wait parameter of each request for an outcome.
 	pollDuration = 10 * time.Second
-	// majorityCheckInterval separates the status requests of callMajority.
+	// remoteStatusTimeout allows for a link that the command's own uploads fill.
+	remoteStatusTimeout = 30 * time.Second
+	// majorityCheckInterval separates the status requests of watchNode.
 	majorityCheckInterval = time.Second
 	// diskFullTimeout ends the retries of a request that a full disk refuses. A device drops its caches within that time.
 	diskFullTimeout = 2500 * time.Millisecond
@@ -45,7 +48,12 @@ func (f *clientFlags) openSessionWithoutRetries(ctx context.Context) (*session, 
 }
 
 // callMesh repeats request while the mesh is unavailable, starting no attempt after timeout.
+// From then on, a node that does not answer status requests also ends the attempt in progress.
 func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (T, error)) (T, error) {
+	return callWatchedNode(ctx, s, timeout, false, func(ctx context.Context) (T, error) { return retryRequest(ctx, s, timeout, request) })
+}
+
+func retryRequest[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (T, error)) (T, error) {
 	retryContext, cancelRetries := context.WithTimeout(ctx, timeout)
 	defer cancelRetries()
 	startTime := time.Now()
@@ -56,12 +64,6 @@ func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, req
 		if errors.Is(err, client.CodeDiskFull) && time.Since(startTime) >= diskFullTimeout {
 			cancelRetries()
 		}
-		// A restarted node may listen on another port.
-		if _, isUnreachable := errors.AsType[*client.ConnectionError](err); isUnreachable {
-			if reopened, err := s.flags.openClient(); err == nil {
-				s.client.Swap(reopened).Close()
-			}
-		}
 		return value, err
 	})
 }
@@ -70,25 +72,42 @@ func callMesh[T any](ctx context.Context, s *session, timeout time.Duration, req
 // majority. After timeout, that condition also ends the attempt in progress;
 // a slow transfer in a healthy mesh continues.
 func callMajority[T any](ctx context.Context, s *session, timeout time.Duration, request func(context.Context, *client.Client) (*T, error)) (*T, error) {
+	return callWatchedNode(ctx, s, timeout, true, func(ctx context.Context) (*T, error) { return retryRequest(ctx, s, timeout, request) })
+}
+
+func callWatchedNode[T any](ctx context.Context, s *session, timeout time.Duration, needsMajority bool, call func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() {
-		for delay := max(timeout, majorityCheckInterval); ; delay = majorityCheckInterval {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(delay):
-			}
-			if status, err := s.client.Load().GetStatus(ctx); err == nil && !status.HasMajority && len(status.Problems) > 0 {
-				cancel(makeNoMajorityError(status))
-			}
-		}
-	}()
-	value, err := callMesh(ctx, s, timeout, request)
+	go func() { cancel(s.watchNode(ctx, timeout, needsMajority)) }()
+	value, err := call(ctx)
 	if cause := context.Cause(ctx); client.IsRetryable(err) && client.IsRetryable(cause) {
-		return nil, cause
+		return value, cause
 	}
 	return value, err
+}
+
+// watchNode returns, after timeout at the earliest, why the node cannot complete a request.
+func (s *session) watchNode(ctx context.Context, timeout time.Duration, needsMajority bool) error {
+	statusTimeout := localRequestTimeout
+	if s.flags.API != "" {
+		statusTimeout = remoteStatusTimeout
+	}
+	for delay := max(timeout, majorityCheckInterval); ; delay = majorityCheckInterval {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+		statusContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		status, err := s.client.Load().GetStatus(statusContext)
+		cancel()
+		switch {
+		case errors.Is(err, context.DeadlineExceeded):
+			return fmt.Errorf("%w; check that `ceres node` is running and not suspended", err)
+		case err == nil && needsMajority && !status.HasMajority && len(status.Problems) > 0:
+			return makeNoMajorityError(status)
+		}
+	}
 }
 
 func makeNoMajorityError(status *client.Status) *client.Error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -37,8 +38,9 @@ func (c *publishCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	requestID := rand.Text()
 	file, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.SharedFile, error) {
-		return nodeClient.Publish(ctx, c.Name, content, getFileName(c.File))
+		return nodeClient.PublishOnce(ctx, requestID, c.Name, content, getFileName(c.File))
 	})
 	switch {
 	case err != nil:
@@ -70,8 +72,9 @@ func (c *unpublishCommand) Run(ctx context.Context, console *Console) error {
 	type result struct {
 		Name string `json:"unpublished"`
 	}
+	requestID := rand.Text()
 	unpublished, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*result, error) {
-		return &result{c.Name}, nodeClient.Unpublish(ctx, c.Name)
+		return &result{c.Name}, nodeClient.UnpublishOnce(ctx, requestID, c.Name)
 	})
 	if err != nil || !c.JSON {
 		return err

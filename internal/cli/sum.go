@@ -59,8 +59,10 @@ func (c *sumCommand) Run(ctx context.Context, console *Console) error {
 
 func (s *session) getSum(ctx context.Context, day, prefix string) (*client.Sum, error) {
 	// The duration grows with the batch, so the request has no timeout. The node ends it if the mesh stalls.
-	return callMesh(ctx, s, s.flags.Timeout, func(_ context.Context, nodeClient *client.Client) (*client.Sum, error) {
-		return nodeClient.GetSum(ctx, day, prefix)
+	return callWatchedNode(ctx, s, s.flags.Timeout, false, func(ctx context.Context) (*client.Sum, error) {
+		return retryRequest(ctx, s, s.flags.Timeout, func(_ context.Context, nodeClient *client.Client) (*client.Sum, error) {
+			return nodeClient.GetSum(ctx, day, prefix)
+		})
 	})
 }
 

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func runArguments(t *testing.T, expectedExitCode int, arguments ...string) (stdout string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*remoteStatusTimeout)
+	defer cancel()
+	var output, messages bytes.Buffer
+	if exitCode := Run(ctx, arguments, &Console{Stdout: &output, Stderr: &messages}); exitCode != expectedExitCode {
+		t.Errorf("%q exited with %d; expected %d: %s", arguments, exitCode, expectedExitCode, &messages)
+	}
+	return output.String()
+}
+
+func TestOnlyFlagsSelectJSONErrors(t *testing.T) {
+	for suffix, expectsJSON := range map[string]bool{"--json": true, "--json=true": true, "--json=false": false, "-- --json": false} {
+		stdout := runArguments(t, exitUnavailable, append([]string{"run", "checksum", "--data-dir", t.TempDir()}, strings.Fields(suffix)...)...)
+		if (stdout != "") != expectsJSON {
+			t.Errorf("with %s, stdout is %q", suffix, stdout)
+		}
+	}
+}
+
+func TestPublishedProgramIsUnavailableWithoutNode(t *testing.T) {
+	for _, command := range []string{"run", "submit"} {
+		runArguments(t, exitUnavailable, command, "resize", "--data-dir", t.TempDir())
+	}
+}
+
+func TestProgramMayBeDigest(t *testing.T) {
+	digest := "sha256:" + strings.Repeat("ab", 32)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/status" || request.URL.Query().Get("program") == digest {
+			fmt.Fprintf(writer, `{"state":"committed","spec":{"program":%q},"outcome":{"kind":"result"}}`, digest)
+		} else {
+			http.Error(writer, `{"error":{"code":"not_found"}}`, http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	runArguments(t, exitSuccess, "submit", digest, "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
+}
+
+func TestTimeoutEndsRequestToSuspendedNode(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) > 1 {
+			<-request.Context().Done()
+		}
+		fmt.Fprint(writer, "{}")
+	}))
+	defer server.Close()
+	runArguments(t, exitUnavailable, "get", "a", "--timeout", "1s", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
+}
