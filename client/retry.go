@@ -48,17 +48,27 @@ func (c *Client) Run(ctx context.Context, submission Submission) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	job, err := Retry(ctx, func() (*Job, error) { return c.Submit(ctx, submission) })
-	if err != nil || job.State == StateCommitted {
+	isSaved := false
+	return pollJob(ctx, func() (job *Job, err error) {
+		if isSaved {
+			job, err = c.GetJob(ctx, submission.ID, longPollDuration)
+			isSaved = !errors.Is(err, CodePayloadLost) // Only a resubmission restores the payload.
+		} else {
+			job, err = c.Submit(ctx, submission)
+			isSaved = err == nil
+		}
 		return job, err
-	}
-	return c.WaitForJob(ctx, submission.ID)
+	})
 }
 
 // WaitForJob returns the job once it is committed, retrying until ctx ends.
 func (c *Client) WaitForJob(ctx context.Context, id string) (*Job, error) {
+	return pollJob(ctx, func() (*Job, error) { return c.GetJob(ctx, id, longPollDuration) })
+}
+
+func pollJob(ctx context.Context, attempt func() (*Job, error)) (*Job, error) {
 	for {
-		job, err := Retry(ctx, func() (*Job, error) { return c.GetJob(ctx, id, longPollDuration) })
+		job, err := Retry(ctx, attempt)
 		if err != nil || job.State == StateCommitted {
 			return job, err
 		}

@@ -89,3 +89,22 @@ func TestOutboxMayExceedResponseLimit(t *testing.T) {
 		t.Fatalf("GetOutbox returned the error %v; expected %d entries", err, entryCount)
 	}
 }
+
+func TestRunResubmitsLostPayload(t *testing.T) {
+	var requestCount atomic.Int32
+	_, err := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch count := requestCount.Add(1); {
+		case count == 1:
+			writeResponse(writer, http.StatusAccepted, `{"state":"saved"}`)
+		case count == 2:
+			writeResponse(writer, http.StatusServiceUnavailable, `{"error":{"code":"payload_lost"}}`)
+		case request.Method == http.MethodPut:
+			writeResponse(writer, http.StatusOK, `{"state":"committed"}`)
+		default:
+			writeResponse(writer, http.StatusBadRequest, `{"error":{"message":"got a read; expected a resubmission"}}`)
+		}
+	}).Run(t.Context(), Submission{ID: "a"})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

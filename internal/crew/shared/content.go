@@ -10,6 +10,7 @@ package shared
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,11 +117,14 @@ func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadM
 
 // storeContent returns once every device can read content by its digest.
 func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content []byte, fileName string) error {
-	id := contentPrefix + ref.Digest.String()
-	answer, err := checkAnswer(s.device.Get(ctx, id, 0))
-	if err == nil && answer.Outcome == nil {
-		answer, err = s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
+	reader, copyCount, err := s.openCopy(ctx, ref.Digest)
+	if err == nil {
+		return reader.Close()
+	} else if !errors.Is(err, client.CodeSharedMissing) && !errors.Is(err, node.ErrOutputUnavailable) {
+		return err
 	}
+	id := formatContentID(ref.Digest, copyCount)
+	answer, err := s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
 	switch {
 	case err != nil:
 		return err
@@ -132,9 +136,17 @@ func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content [
 	return nil
 }
 
-// findContent returns the committed job whose output has digest.
-func (s *Service) findContent(ctx context.Context, digest model.Digest) (model.Answer, error) {
-	answer, err := checkAnswer(s.device.Get(ctx, contentPrefix+digest.String(), 0))
+// formatContentID returns the ID of a job that stores a file. A publication adds a copy if the earlier ones cannot be read.
+func formatContentID(digest model.Digest, copyIndex int) string {
+	if copyIndex == 0 {
+		return contentPrefix + digest.String()
+	}
+	return fmt.Sprintf("%s%s/%d", contentPrefix, digest, copyIndex)
+}
+
+// findContent returns a committed job whose output has digest.
+func (s *Service) findContent(ctx context.Context, digest model.Digest, copyIndex int) (model.Answer, error) {
+	answer, err := checkAnswer(s.device.Get(ctx, formatContentID(digest, copyIndex), 0))
 	if err == nil && (answer.Outcome == nil || answer.Outcome.OutputRef.Digest != digest) {
 		err = newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
 	}
@@ -143,11 +155,24 @@ func (s *Service) findContent(ctx context.Context, digest model.Digest) (model.A
 
 // OpenContent returns the verified bytes of a published file.
 func (s *Service) OpenContent(ctx context.Context, ref model.BlobRef) (io.ReadCloser, error) {
-	answer, err := s.findContent(ctx, ref.Digest)
-	if err != nil {
-		return nil, err
+	reader, _, err := s.openCopy(ctx, ref.Digest)
+	return reader, err
+}
+
+// openCopy opens the first copy that can be read, and returns the number of those before it.
+func (s *Service) openCopy(ctx context.Context, digest model.Digest) (io.ReadCloser, int, error) {
+	var unavailableErr error
+	for copyIndex := 0; ; copyIndex++ {
+		answer, err := s.findContent(ctx, digest, copyIndex)
+		if err != nil {
+			return nil, copyIndex, cmp.Or(unavailableErr, err)
+		}
+		reader, err := s.device.OpenOutput(ctx, &answer)
+		if !errors.Is(err, node.ErrOutputUnavailable) {
+			return reader, copyIndex, err
+		}
+		unavailableErr = err
 	}
-	return s.device.OpenOutput(ctx, &answer)
 }
 
 func (s *Service) readContent(ctx context.Context, ref model.BlobRef) ([]byte, error) {
@@ -167,7 +192,7 @@ func (s *Service) findSize(ctx context.Context, digest model.Digest) (uint32, er
 	if isKnown {
 		return size, nil
 	}
-	answer, err := s.findContent(ctx, digest)
+	answer, err := s.findContent(ctx, digest, 0)
 	if err != nil {
 		return 0, err
 	}
