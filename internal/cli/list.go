@@ -13,6 +13,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/outbox"
 )
 
 type listCommand struct {
@@ -56,14 +57,22 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	var states map[string]client.Sheet
 	// A merged table is there to be summed, and would count a corrected file twice.
 	omitsReplaced := *cmp.Or(c.Latest, &isMerged)
-	if omitsReplaced {
+	// The outbox is read first, so that a job that leaves it meanwhile is in one of the two.
+	var unsaved []client.Sheet
+	if omitsReplaced && isMerged {
+		unsaved, err = run.listUnsavedJobs(ctx, c.Prefix)
+	}
+	if err == nil && omitsReplaced {
 		states, err = run.resolveSheets(ctx, c.Prefix, isMerged)
-		if err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	output := bufio.NewWriter(console.Stdout)
 	writer := newJobWriter(c.Format, c.Outputs, output, console)
+	for _, state := range unsaved {
+		writer.leaveOut(&state)
+	}
 	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || isMerged}, 0
 	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
 		state, isResolved := states[job.ID]
@@ -123,6 +132,24 @@ func (r *listRun) visitJobs(ctx context.Context, options client.ListOptions, vis
 		cursor = page.NextCursor
 	}
 	return nil
+}
+
+// listUnsavedJobs returns the entries of the node's outbox that may belong under prefix.
+func (r *listRun) listUnsavedJobs(ctx context.Context, prefix string) ([]client.Sheet, error) {
+	queued, err := callMesh(ctx, r.session, r.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Outbox, error) {
+		return nodeClient.GetOutbox(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var unsaved []client.Sheet
+	for _, entry := range queued.Entries {
+		isSavedSheet := entry.Sheet != nil && strings.HasPrefix(entry.Reason, entry.ID)
+		if strings.HasPrefix(entry.ID, prefix) && !isSavedSheet || outbox.IsJobFileName(entry.ID) {
+			unsaved = append(unsaved, client.Sheet{ID: entry.ID, State: client.SheetQueued, Reason: "it is in this device's outbox; see `ceres outbox`"})
+		}
+	}
+	return unsaved, nil
 }
 
 // resolveSheets returns the state of each job under prefix. Only with readsLargeOutputs does it know the sites of every sheet.

@@ -62,3 +62,13 @@ func TestTimeoutEndsRequestToSuspendedNode(t *testing.T) {
 	defer server.Close()
 	runArguments(t, exitUnavailable, "get", "a", "--timeout", "1s", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
 }
+
+func TestMergedTableReportsQueuedJobs(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"entries":[{"id":"count/stock.csv","state":"queued"}]}`)
+	}))
+	defer server.Close()
+	for prefix, exitCode := range map[string]int{"count/": exitQueued, "other/": exitSuccess} {
+		runArguments(t, exitCode, "list", "--prefix", prefix, "--format", "merged-csv", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
+	}
+}

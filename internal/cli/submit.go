@@ -109,6 +109,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	warnOutsideDay(console, c.getBuiltinName(), items[0].id)
 	batch := &batch{console: console, session: session, program: program, parameters: parameters, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
+	batch.sharedNames = c.Shared
 	if areSheets {
 		batch.makeSheetOptions = c.makeSheetOptions
 	}

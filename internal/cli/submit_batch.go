@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	queueRetryTimeout = 2 * time.Second
 	// sheetWait is how long a sheet waits for tally, so that its sender learns whether it counts.
 	sheetWait = 5 * time.Second
+	// slowUploadDuration is the duration from which a submission that timed out is taken for a slow upload.
+	slowUploadDuration = time.Minute
 )
 
 // batch is the state that the jobs of one submit or correct command share.
@@ -26,6 +29,7 @@ type batch struct {
 	session     *session
 	program     client.Program
 	parameters  client.Parameters
+	sharedNames []string // parameters.SharedInputs as they were given
 	builtinName string
 	queues      bool
 	isSingle    bool
@@ -34,6 +38,8 @@ type batch struct {
 	// commonErr is a failure that every further submission would repeat, each after its own timeout.
 	commonErr  atomic.Pointer[error]
 	savedCount atomic.Int64
+	// uploadSlot is set once an upload was too slow. Each submission then holds it, and so has the link to itself.
+	uploadSlot atomic.Pointer[chan struct{}]
 }
 
 func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency int) error {
@@ -95,6 +101,13 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 }
 
 func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*client.Job, error) {
+	// The outbox needs the names too, to recognize a repeated command that could not resolve them.
+	submission.SharedInputs = slices.Clone(submission.SharedInputs)
+	for index, name := range b.sharedNames {
+		if digest := submission.SharedInputs[index]; digest != name {
+			submission.SharedInputs[index] = name + "@" + digest
+		}
+	}
 	entry, err := callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
 		return nodeClient.Enqueue(ctx, submission)
 	})
@@ -163,7 +176,7 @@ func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (
 	}
 	for {
 		initialCount := b.savedCount.Load()
-		value, err := submit(timeout)
+		value, err := submitOverLink(b, timeout, submit)
 		_, isUnreachable := errors.AsType[*client.ConnectionError](err)
 		switch {
 		case err == nil:
@@ -176,4 +189,27 @@ func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (
 			return value, err
 		}
 	}
+}
+
+// submitOverLink repeats a slow upload that has failed, with no other beside it.
+func submitOverLink[T any](b *batch, timeout time.Duration, submit func(timeout time.Duration) (*T, error)) (*T, error) {
+	if b.uploadSlot.Load() == nil {
+		startTime := time.Now()
+		value, err := submit(timeout)
+		if b.isSingle || !isTransferTimeout(err) || time.Since(startTime) < slowUploadDuration {
+			return value, err
+		}
+		b.uploadSlot.CompareAndSwap(nil, new(make(chan struct{}, 1)))
+	}
+	slot := *b.uploadSlot.Load()
+	slot <- struct{}{}
+	defer func() { <-slot }()
+	if err := b.commonErr.Load(); err != nil {
+		return nil, *err
+	}
+	return submit(timeout)
+}
+
+func isTransferTimeout(err error) bool {
+	return errors.Is(err, client.CodeTimeout) || errors.As(err, new(*client.ConnectionError))
 }

@@ -205,3 +205,19 @@ func TestUnopenableFileIsRejectedEntry(t *testing.T) {
 	requireCounts(t, f.Outbox, 0, 1)
 	f.requireUnsentSheets(true)
 }
+
+func TestNameRepeatsEntryThatWasQueuedWithItsDigest(t *testing.T) {
+	f := newFaultFixture(t)
+	f.publishFloods("09:00")
+	expected := model.MakeBlobRef([]byte("09:00"))
+	_, err := f.Add(Job{ID: "a", Program: testProgram.Digest, Parameters: client.Parameters{SharedInputs: []string{"floods@" + expected.Digest.String()}}})
+	f.requireNoError(err)
+	f.restartOutbox()
+	f.addJobWithFloods()
+	f.publishFloods("09:05")
+	f.flushAll()
+	answer, err := f.mesh.Get(t.Context(), "a", 0)
+	if actual := answer.Spec.Parameters.Decode().SharedInputs; err != nil || len(actual) != 1 || actual[0] != expected {
+		t.Errorf("the job has the shared inputs %v, error %v; expected %v", actual, err, expected)
+	}
+}

@@ -145,6 +145,8 @@ type Job struct {
 // ErrSpecMismatch it returns the entry that holds the ID.
 func (o *Outbox) Add(job Job) (Entry, error) {
 	id, program, input := job.ID, job.Program, job.Input
+	var digests []string
+	job.Parameters.SharedInputs, digests = splitReferences(job.Parameters.SharedInputs)
 	err := shared.CheckParameters(program, &job.Parameters)
 	if err != nil {
 		return Entry{}, err
@@ -160,11 +162,13 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 	}
 	spec := model.Spec{Program: programRef, Input: model.MakeBlobRef(input)}
 	entry := &Entry{ID: id, Spec: spec, Parameters: job.Parameters, FileName: job.FileName, fileName: formatJobFileName(id), queueTime: time.Now()}
+	entry.SharedDigests = digests
 	existing := o.entries[id]
 	switch {
 	case existing == nil:
 		return o.storeEntry(entry, module, input)
-	case existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters):
+	case existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters),
+		digests != nil && existing.SharedDigests != nil && !slices.Equal(digests, existing.SharedDigests):
 		return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
 	}
 	return o.repairEntry(existing, module, input)

@@ -26,6 +26,11 @@ func HasUnsentSheets(dataDirectory string) bool {
 	return err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.IsUnsentSheet() })
 }
 
+// IsJobFileName reports whether id may be that of an entry with LacksHeader.
+func IsJobFileName(id string) bool {
+	return len(id) == len(formatJobFileName("")) && filepath.Ext(id) == jobSuffix
+}
+
 func readEntries(directory string, files []os.DirEntry) (entries []Entry) {
 	for _, file := range files {
 		if filepath.Ext(file.Name()) == jobSuffix {
@@ -33,10 +38,4 @@ func readEntries(directory string, files []os.DirEntry) (entries []Entry) {
 		}
 	}
 	return entries
-}
-
-// CountStoredJobs returns the number of entries in the outbox of dataDirectory.
-func CountStoredJobs(dataDirectory string) (int, error) {
-	entries, err := ReadStoredEntries(dataDirectory)
-	return len(entries), err
 }
