@@ -45,8 +45,11 @@ const (
 	QuestionUnknownSite Question = "unknown_site"
 	// QuestionUnknownDay is answered with Day and ConfirmsDay. The sheet is not saved.
 	QuestionUnknownDay Question = "unknown_day"
-	// QuestionUnassigned is answered with [Client.AssignSheet]. It occurs only in a Sum, also on a duplicate.
+	// QuestionUnassigned is answered with [Client.AssignSheet]. It concerns a sheet whose versions are in different
+	// days and, only in a Sum and also on a duplicate, one whose day is missing or in doubt.
 	QuestionUnassigned Question = "unassigned"
+	// QuestionWithdrawnVersion concerns a replacement of a withdrawn sheet. It is answered with [Client.ConfirmSheet] or [Client.WithdrawSheet].
+	QuestionWithdrawnVersion Question = "withdrawn_version"
 )
 
 // NoDay is the day of a sheet that belongs in no day's sum.
@@ -82,8 +85,13 @@ type Sheet struct {
 	Omissions []string `json:"omissions,omitempty"`
 	// LastDecision is the latest one that is in effect.
 	LastDecision *Decision `json:"last_decision,omitempty"`
-	// Totals is omitted in a Sum.
-	Totals []Total `json:"totals,omitempty"`
+	// UndoneDecision is set if no decision has followed its cancellation.
+	UndoneDecision *Decision `json:"undone_decision,omitempty"`
+	// DecisionCount grows with each decision about the sheet and each cancellation.
+	DecisionCount int `json:"decision_count,omitempty"`
+	// Totals is omitted in a Sum, and so is VersionIDs: the other versions, which an assignment moves too.
+	Totals     []Total  `json:"totals,omitempty"`
+	VersionIDs []string `json:"version_ids,omitempty"`
 }
 
 // OtherSheet is a sheet that a [Question] refers to.
@@ -165,14 +173,53 @@ func (c *Client) GetSheet(ctx context.Context, id string) (*Sheet, error) {
 	return requestJSON[Sheet](ctx, c, http.MethodGet, "/v1/sheets/"+escapeJobID(id), nil)
 }
 
-// ConfirmSheet answers a sheet's open question: it counts as it is. With otherIDs, it only says that the sheet adds to those.
+// SheetAction is the kind of a [SheetCommand].
+type SheetAction string
+
+// The values of SheetAction.
+const (
+	SheetConfirm  SheetAction = "confirmation"
+	SheetReplace  SheetAction = "replacement"
+	SheetWithdraw SheetAction = "withdrawal"
+	SheetAssign   SheetAction = "day"
+)
+
+// SheetCommand is a request for a decision.
+type SheetCommand struct {
+	Action   SheetAction
+	OtherIDs []string  // the sheets that it adds to or replaces
+	Question *Question // SheetConfirm changes nothing if the open question is another one
+	Day      string    // for SheetAssign; may be NoDay
+}
+
+// DecideSheet applies command to a sheet in the state seen, as [Client.GetSheet] or a Sum returned it. Repeating the call, on any
+// node, only completes it. It fails with CodeInvalidRequest if it would override a decision that is not in seen.
+//
+// ConfirmSheet, ReplaceSheets, WithdrawSheet and AssignSheet apply to the state that the node finds, so use DecideSheet with [Retry].
+func (c *Client) DecideSheet(ctx context.Context, seen *Sheet, command SheetCommand) (*Sheet, error) {
+	return c.putDecision(ctx, seen.ID, command, url.Values{"decision_count": {strconv.Itoa(seen.DecisionCount)}})
+}
+
+func (c *Client) putDecision(ctx context.Context, id string, command SheetCommand, query url.Values) (*Sheet, error) {
+	query["other_id"] = command.OtherIDs
+	if command.Question != nil {
+		query.Set("question", string(*command.Question))
+	}
+	if command.Action == SheetAssign {
+		query.Set("day", command.Day)
+	}
+	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/"+string(command.Action)+"?"+query.Encode(), nil)
+}
+
+// ConfirmSheet says that a sheet adds to otherIDs. Without any, it answers the open question: the sheet counts as it is.
+// A repetition changes nothing, so a sheet's next question needs otherIDs, or [Client.DecideSheet] with that Question.
 func (c *Client) ConfirmSheet(ctx context.Context, id string, otherIDs ...string) (*Sheet, error) {
-	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/confirmation?"+url.Values{"other_id": otherIDs}.Encode(), nil)
+	return c.putDecision(ctx, id, SheetCommand{Action: SheetConfirm, OtherIDs: otherIDs}, url.Values{})
 }
 
 // ReplaceSheets makes a sheet count instead of otherIDs.
 func (c *Client) ReplaceSheets(ctx context.Context, id string, otherIDs ...string) (*Sheet, error) {
-	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/replacement?"+url.Values{"other_id": otherIDs}.Encode(), nil)
+	return c.putDecision(ctx, id, SheetCommand{Action: SheetReplace, OtherIDs: otherIDs}, url.Values{})
 }
 
 // UndoDecision cancels a decision about a sheet, such as its LastDecision.
@@ -182,12 +229,12 @@ func (c *Client) UndoDecision(ctx context.Context, id, decisionID string) (*Shee
 
 // WithdrawSheet removes a sheet from every sum. A sheet that it has replaced counts again.
 func (c *Client) WithdrawSheet(ctx context.Context, id string) (*Sheet, error) {
-	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/withdrawal", nil)
+	return c.putDecision(ctx, id, SheetCommand{Action: SheetWithdraw}, url.Values{})
 }
 
 // AssignSheet puts a sheet in the sum of day, which may be [NoDay], whatever its ID.
 func (c *Client) AssignSheet(ctx context.Context, id, day string) (*Sheet, error) {
-	return requestJSON[Sheet](ctx, c, http.MethodPut, "/v1/sheets/"+escapeJobID(id)+"/day?day="+url.QueryEscape(day), nil)
+	return c.putDecision(ctx, id, SheetCommand{Action: SheetAssign, Day: day}, url.Values{})
 }
 
 // GetToday returns the day in which the node counts a sheet that names none.

@@ -68,7 +68,7 @@ func TestWebPageShowsTheSum(t *testing.T) {
 	requireContains(t, description+content, "-incomplete.csv text/csv", `"Riverside","Rice",500,"kg",0`)
 	// A late answer to an earlier question does not answer this one.
 	page.runActions(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void import("/transfer.js").then(({decideSheet}) =>
-		decideSheet(%q, "confirmation", [["question", "other_day"]])).then(({state}) => window.lateState = state)`, eveningID)))
+		decideSheet({id: %q}, "confirmation", [["question", "other_day"]])).then(({state}) => window.lateState = state)`, eveningID)))
 	page.waitForCondition(`window.lateState === "undecided"`)
 	page.pressButton("It replaces that one")
 	page.waitForText("#sum-items", "Rice490 kg")

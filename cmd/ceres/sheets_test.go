@@ -369,7 +369,7 @@ func settleStoredSheets(t *testing.T, nodeClient *client.Client, day string) {
 			case listed.State == client.SheetRejected || listed.Question == client.QuestionUnassigned:
 				_, err = nodeClient.WithdrawSheet(t.Context(), listed.ID)
 			default:
-				_, err = nodeClient.ConfirmSheet(t.Context(), listed.ID)
+				_, err = nodeClient.DecideSheet(t.Context(), &listed, client.SheetCommand{Action: client.SheetConfirm, Question: &listed.Question})
 			}
 			requireNoError(t, err)
 			return false

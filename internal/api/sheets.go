@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"cepheid.example/ceres/client"
@@ -96,30 +97,49 @@ func (s *Server) getSheet(writer http.ResponseWriter, request request) error {
 	return writeJSON(writer, http.StatusOK, result)
 }
 
-func (s *Server) confirmSheet(writer http.ResponseWriter, request request) error {
-	if request.query.Has("question") {
-		current, err := s.sheets.Get(request.Context(), request.jobID)
-		if err != nil || string(current.Question) != request.query.Get("question") {
-			return s.writeDecided(writer, current, err)
+// decideSheet calls decide with the state that the request names.
+func (s *Server) decideSheet(writer http.ResponseWriter, request request, decide func(seenCount int) (client.Sheet, error)) error {
+	query, err := parseStrictQuery(request)
+	if err != nil {
+		return err
+	}
+	seenCount := sheet.AnyCount
+	if query.Has("decision_count") {
+		seenCount, err = strconv.Atoi(query.Get("decision_count"))
+		if err != nil || seenCount < 0 {
+			return newError(client.CodeInvalidRequest, "parameter decision_count is %q; expected a nonnegative integer", query.Get("decision_count"))
 		}
 	}
-	result, err := s.sheets.Confirm(request.Context(), request.jobID, request.query["other_id"])
+	result, err := decide(seenCount)
 	return s.writeDecided(writer, result, err)
+}
+
+func (s *Server) confirmSheet(writer http.ResponseWriter, request request) error {
+	answer := sheet.Answer{OtherIDs: request.query["other_id"]}
+	if question := client.Question(request.query.Get("question")); request.query.Has("question") {
+		answer.Question = &question
+	}
+	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
+		return s.sheets.Confirm(request.Context(), request.jobID, seenCount, answer)
+	})
 }
 
 func (s *Server) replaceSheets(writer http.ResponseWriter, request request) error {
-	result, err := s.sheets.Replace(request.Context(), request.jobID, request.query["other_id"])
-	return s.writeDecided(writer, result, err)
+	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
+		return s.sheets.Replace(request.Context(), request.jobID, seenCount, request.query["other_id"])
+	})
 }
 
 func (s *Server) withdrawSheet(writer http.ResponseWriter, request request) error {
-	result, err := s.sheets.Withdraw(request.Context(), request.jobID)
-	return s.writeDecided(writer, result, err)
+	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
+		return s.sheets.Withdraw(request.Context(), request.jobID, seenCount)
+	})
 }
 
 func (s *Server) assignSheet(writer http.ResponseWriter, request request) error {
-	result, err := s.sheets.Assign(request.Context(), request.jobID, request.query.Get("day"))
-	return s.writeDecided(writer, result, err)
+	return s.decideSheet(writer, request, func(seenCount int) (client.Sheet, error) {
+		return s.sheets.Assign(request.Context(), request.jobID, seenCount, request.query.Get("day"))
+	})
 }
 
 func (s *Server) undoDecision(writer http.ResponseWriter, request request) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -34,6 +35,9 @@ func (c *assignCommand) Validate() error {
 	if (c.Prefix == nil) == (len(c.IDs) == 0) {
 		return errors.New("expected either job IDs or --prefix")
 	}
+	if c.DecisionCount != nil && len(c.IDs) != 1 {
+		return errors.New("--decision-count needs exactly one job ID")
+	}
 	return nil
 }
 
@@ -42,29 +46,23 @@ func (c *assignCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	ids := c.IDs
+	var sheets []*client.Sheet
 	if c.Prefix != nil {
-		ids, err = c.listUnassigned(ctx, session)
+		sheets, err = c.listUnassigned(ctx, session)
+	} else {
+		sheets, err = c.confirmSheets(ctx, console, session)
 	}
-	if err != nil {
-		return err
-	}
-	err = c.confirmRemoval(ctx, console, session, c.IDs, func(sheet *client.Sheet) bool {
-		return sheet.Day != c.Day && sheet.Day != "" && sheet.Day != client.NoDay
-	})
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	var outputMutex sync.Mutex
 	group.SetLimit(maxConcurrentAssignments)
-	for _, id := range ids {
+	for _, seen := range sheets {
 		group.Go(func() error {
-			result, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
-				return nodeClient.AssignSheet(ctx, id, c.Day)
-			})
+			result, err := session.decideSheet(ctx, seen, client.SheetCommand{Action: client.SheetAssign, Day: c.Day})
 			if err != nil {
-				return fmt.Errorf("assign %q: %w", id, err)
+				return fmt.Errorf("assign %q: %w", seen.ID, err)
 			}
 			outputMutex.Lock()
 			defer outputMutex.Unlock()
@@ -74,7 +72,24 @@ func (c *assignCommand) Run(ctx context.Context, console *Console) error {
 	return group.Wait()
 }
 
-func (c *assignCommand) listUnassigned(ctx context.Context, session *session) ([]string, error) {
+// confirmSheets returns the named sheets, after confirmRemoval for those of their versions that leave a day.
+func (c *assignCommand) confirmSheets(ctx context.Context, console *Console, session *session) ([]*client.Sheet, error) {
+	var sheets []*client.Sheet
+	var movedIDs []string
+	for _, id := range c.IDs {
+		seen, err := c.getSeenSheet(ctx, session, id)
+		if err != nil {
+			return nil, err
+		}
+		sheets, movedIDs = append(sheets, seen), append(append(movedIDs, id), seen.VersionIDs...)
+	}
+	slices.Sort(movedIDs)
+	return sheets, c.confirmRemoval(ctx, console, session, slices.Compact(movedIDs), func(sheet *client.Sheet) bool {
+		return sheet.Day != c.Day && sheet.Day != "" && sheet.Day != client.NoDay
+	})
+}
+
+func (c *assignCommand) listUnassigned(ctx context.Context, session *session) ([]*client.Sheet, error) {
 	day := c.Day
 	if day == client.NoDay {
 		day = ""
@@ -83,14 +98,14 @@ func (c *assignCommand) listUnassigned(ctx context.Context, session *session) ([
 	if err != nil {
 		return nil, err
 	}
-	var ids []string
+	var sheets []*client.Sheet
 	for _, listed := range sum.Sheets {
 		if listed.Question == client.QuestionUnassigned && strings.HasPrefix(listed.ID, *c.Prefix) {
-			ids = append(ids, listed.ID)
+			sheets = append(sheets, &listed)
 		}
 	}
-	if ids == nil {
+	if sheets == nil {
 		return nil, newExitError(exitNotFound, "no sheet without a day has a job ID that starts with %q", *c.Prefix)
 	}
-	return ids, nil
+	return sheets, nil
 }

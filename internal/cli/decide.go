@@ -11,13 +11,37 @@ import (
 	"cepheid.example/ceres/client"
 )
 
-// decideSheet prints the state after a request about one sheet.
-func (s *session) decideSheet(ctx context.Context, console *Console, decide func(context.Context, *client.Client) (*client.Sheet, error)) error {
-	result, err := callMajority(ctx, s, s.flags.Timeout, decide)
+// seenStateFlags let a command name the state of the sheet that its user saw.
+type seenStateFlags struct {
+	DecisionCount *uint16 `placeholder:"N" help:"Change nothing if the sheet has had another decision since its decision_count was N."`
+}
+
+// getSeenSheet returns the sheet's current state, with the DecisionCount on which the command is based.
+func (f *seenStateFlags) getSeenSheet(ctx context.Context, session *session, id string) (*client.Sheet, error) {
+	seen, err := session.getSheet(ctx, id)
 	if err != nil {
+		return nil, err
+	}
+	seen.ID = id // the node decides what another name of the sheet may do
+	if f.DecisionCount != nil {
+		seen.DecisionCount = int(*f.DecisionCount)
+	}
+	return seen, nil
+}
+
+func (s *session) decideSheet(ctx context.Context, seen *client.Sheet, command client.SheetCommand) (*client.Sheet, error) {
+	result, err := callMajority(ctx, s, s.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
+		return nodeClient.DecideSheet(ctx, seen, command)
+	})
+	return result, addRepetitionAdvice(err, seen)
+}
+
+// addRepetitionAdvice extends an error after which a decision may or may not be saved.
+func addRepetitionAdvice(err error, seen *client.Sheet) error {
+	if !client.IsRetryable(err) {
 		return err
 	}
-	return printSheet(console, result, s.flags.JSON)
+	return fmt.Errorf("%w; repeat the command with --decision-count %d, so that it overrides no later decision", err, seen.DecisionCount)
 }
 
 func (s *session) getSheet(ctx context.Context, id string) (*client.Sheet, error) {
@@ -39,6 +63,7 @@ func printSheet(console *Console, result *client.Sheet, isJSON bool) (err error)
 // removalFlags are those of a command that takes sheets out of a sum.
 type removalFlags struct {
 	Yes bool `help:"Do not ask before totals leave the sum. Without a terminal, the command never asks."`
+	seenStateFlags
 	meshFlags
 }
 
@@ -88,11 +113,12 @@ func readLine(ctx context.Context, console *Console) string {
 type confirmCommand struct {
 	ID       jobID    `arg:"" help:"The sheet's job ID."`
 	OtherIDs []string `arg:"" optional:"" name:"other" sep:"none" help:"The sheets that it adds to. The default is all that it is asked about."`
+	seenStateFlags
 	meshFlags
 }
 
 func (*confirmCommand) Help() string {
-	return `For a sheet that "ceres submit" or "ceres sum" reports as undecided. "ceres undo" cancels the answer.`
+	return `For a sheet that "ceres submit" or "ceres sum" reports as undecided. "ceres undo" cancels the answer. Repeating the command changes nothing, so answer a sheet's next question with the command that is printed for it.`
 }
 
 func (c *confirmCommand) Run(ctx context.Context, console *Console) error {
@@ -100,9 +126,19 @@ func (c *confirmCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	return session.decideSheet(ctx, console, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
-		return nodeClient.ConfirmSheet(ctx, string(c.ID), c.OtherIDs...)
-	})
+	seen, err := c.getSeenSheet(ctx, session, string(c.ID))
+	if err != nil {
+		return err
+	}
+	command := client.SheetCommand{Action: client.SheetConfirm, OtherIDs: c.OtherIDs}
+	if c.DecisionCount != nil && len(c.OtherIDs) == 0 {
+		command.Question = &seen.Question
+	}
+	result, err := session.decideSheet(ctx, seen, command)
+	if err != nil {
+		return err
+	}
+	return printSheet(console, result, c.JSON)
 }
 
 type replaceCommand struct {
@@ -116,20 +152,27 @@ func (*replaceCommand) Help() string {
 }
 
 func (c *replaceCommand) Run(ctx context.Context, console *Console) error {
-	return c.removeSheets(ctx, console, c.OtherIDs, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
-		return nodeClient.ReplaceSheets(ctx, string(c.ID), c.OtherIDs...)
-	})
+	return c.removeSheets(ctx, console, string(c.ID), c.OtherIDs, client.SheetCommand{Action: client.SheetReplace, OtherIDs: c.OtherIDs})
 }
 
-func (f *removalFlags) removeSheets(ctx context.Context, console *Console, ids []string, decide func(context.Context, *client.Client) (*client.Sheet, error)) error {
+// removeSheets applies command to sheet id, which takes removedIDs out of the sum.
+func (f *removalFlags) removeSheets(ctx context.Context, console *Console, id string, removedIDs []string, command client.SheetCommand) error {
 	session, err := f.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	seen, err := f.getSeenSheet(ctx, session, id)
 	if err == nil {
-		err = f.confirmRemoval(ctx, console, session, ids, func(*client.Sheet) bool { return true })
+		err = f.confirmRemoval(ctx, console, session, removedIDs, func(*client.Sheet) bool { return true })
 	}
 	if err != nil {
 		return err
 	}
-	return session.decideSheet(ctx, console, decide)
+	result, err := session.decideSheet(ctx, seen, command)
+	if err != nil {
+		return err
+	}
+	return printSheet(console, result, f.JSON)
 }
 
 type withdrawCommand struct {
@@ -142,18 +185,17 @@ func (*withdrawCommand) Help() string {
 }
 
 func (c *withdrawCommand) Run(ctx context.Context, console *Console) error {
-	return c.removeSheets(ctx, console, []string{string(c.ID)}, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
-		return nodeClient.WithdrawSheet(ctx, string(c.ID))
-	})
+	return c.removeSheets(ctx, console, string(c.ID), []string{string(c.ID)}, client.SheetCommand{Action: client.SheetWithdraw})
 }
 
 type undoCommand struct {
 	ID jobID `arg:"" help:"The sheet's job ID."`
+	seenStateFlags
 	meshFlags
 }
 
 func (*undoCommand) Help() string {
-	return `Cancels a replacement, confirmation, withdrawal or assignment. Each repetition cancels the decision before. A sheet is then asked about again if it needs an answer.`
+	return `Cancels a replacement, confirmation, withdrawal or assignment. A sheet is then asked about again if it needs an answer. A repetition changes nothing, and prints the command that cancels the decision before.`
 }
 
 func (c *undoCommand) Run(ctx context.Context, console *Console) error {
@@ -165,11 +207,42 @@ func (c *undoCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if sheet.LastDecision == nil {
-		return newExitError(exitNotFound, "sheet %q has no decision to undo; `ceres withdraw` removes it from the sum", sheet.ID)
+	isCurrent := c.DecisionCount != nil && int(*c.DecisionCount) == sheet.DecisionCount
+	decision, isRepetition := sheet.LastDecision, sheet.UndoneDecision != nil && !isCurrent
+	switch {
+	case isRepetition:
+		decision = sheet.UndoneDecision // its cancellation may have been interrupted
+	case c.DecisionCount != nil && !isCurrent:
+		return newUsageError("sheet %q has changed since it was read (decision_count is %d, not %d); check its state, and decide again", sheet.ID, sheet.DecisionCount, *c.DecisionCount)
+	case decision == nil:
+		return makeNoDecisionError(sheet.ID)
+	default:
+		console.printNotice("undoing the decision %q", decision.Action)
 	}
-	console.printNotice("undoing the decision %q", sheet.LastDecision.Action)
-	return session.decideSheet(ctx, console, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
-		return nodeClient.UndoDecision(ctx, sheet.ID, sheet.LastDecision.ID)
+	result, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
+		return nodeClient.UndoDecision(ctx, sheet.ID, decision.ID)
 	})
+	if !isRepetition {
+		err = addRepetitionAdvice(err, sheet)
+	}
+	if err != nil {
+		return err
+	}
+	if isRepetition && c.DecisionCount == nil {
+		err = explainRepeatedUndo(result, decision)
+	}
+	return errors.Join(err, printSheet(console, result, c.JSON))
+}
+
+func makeNoDecisionError(id string) error {
+	return newExitError(exitNotFound, "sheet %q has no decision to undo; `ceres withdraw` removes it from the sum", id)
+}
+
+// explainRepeatedUndo returns an error, because the user may have meant the decision before the undone one.
+func explainRepeatedUndo(sheet *client.Sheet, undone *client.Decision) error {
+	if sheet.LastDecision == nil {
+		return makeNoDecisionError(sheet.ID)
+	}
+	return newExitError(exitNotFound, "the decision %q is already undone; to undo the %q before it too: ceres undo %s --decision-count %d",
+		undone.Action, sheet.LastDecision.Action, quoteArgument(sheet.ID), sheet.DecisionCount)
 }

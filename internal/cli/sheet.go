@@ -138,6 +138,10 @@ func formatSendTime(origin client.SheetOrigin) string {
 // listRemedies returns the commands that settle a sheet, each on a new line.
 func listRemedies(result *client.Sheet, path string) string {
 	id := quoteArgument(result.ID)
+	confirmation := "ceres confirm " + id
+	if result.DecisionCount > 0 {
+		confirmation += fmt.Sprint(" --decision-count ", result.DecisionCount)
+	}
 	var remedies []string
 	switch {
 	case result.Question == client.QuestionUnknownDay:
@@ -159,9 +163,9 @@ func listRemedies(result *client.Sheet, path string) string {
 			remedies = []string{"If it replaces them (omit those that it does not): ceres replace " + arguments, "If it adds to them: ceres confirm " + arguments}
 		}
 	case result.Question == client.QuestionUnknownSite:
-		remedies = []string{"If the name is misspelt: " + formatCorrection(result.ID, path), "If it is another site: ceres confirm " + id}
+		remedies = []string{"If the name is misspelt: " + formatCorrection(result.ID, path), "If it is another site: " + confirmation}
 	default:
-		remedies = []string{"To count it as it is: ceres confirm " + id}
+		remedies = []string{"To count it as it is: " + confirmation}
 	}
 	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id), "\n  ")
 }

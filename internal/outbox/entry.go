@@ -28,6 +28,7 @@ type Entry struct {
 	fileName  string
 	sequence  uint64
 	queueTime time.Time
+	dayDoubt  string // see sheet.Queued
 }
 
 // progress is what the attempts to submit an entry have decided. The entry's file holds it.

@@ -49,6 +49,7 @@ type queuedSheet struct {
 	client.SheetOptions
 	// Sequence orders the sheets of one outbox, because a correction must follow the sheet that it replaces.
 	Sequence uint64
+	DayDoubt string    `json:",omitempty"`
 	Time     time.Time `json:",omitzero"`
 }
 
@@ -67,7 +68,7 @@ func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 		fields.Version = parametersFormatVersion
 	}
 	if entry.Sheet != nil {
-		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.queueTime}
+		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.dayDoubt, entry.queueTime}
 	}
 	if entry.Rejection != "" || entry.SharedDigests != nil {
 		fields.Version, fields.Progress = progressFormatVersion, entry.progress
@@ -123,6 +124,7 @@ func readEntry(directory, fileName string) Entry {
 	}
 	if decoded.Sheet != nil {
 		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
+		entry.dayDoubt = decoded.Sheet.DayDoubt
 	}
 	return entry
 }

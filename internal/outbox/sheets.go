@@ -59,7 +59,7 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.S
 	}
 	o.lastSequence++
 	entry := &Entry{
-		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(),
+		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(), dayDoubt: day.Doubt,
 	}
 	_, err = o.storeEntry(entry, nil, content)
 	return queued, err
@@ -117,7 +117,7 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	var result client.Sheet
 	err = cmp.Or(ctx.Err(), err)
 	if err == nil {
-		queued := sheet.Queued{ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime}
+		queued := sheet.Queued{ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime, Doubt: entry.dayDoubt}
 		result, err = o.sheets.SendQueued(ctx, client.SheetSubmission{SheetOptions: *entry.Sheet, Content: content, Wait: sheetWait}, queued)
 	}
 	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)

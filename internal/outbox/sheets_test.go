@@ -9,6 +9,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 type meshDevice struct{ *sheettest.SharedMesh }
@@ -67,6 +68,18 @@ func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
 	requireCountedOutputs(t, device, "A,Rice,70,kg", "B,Rice,50,kg", "C,Rice,1,kg")
 }
 
+func TestQueuedSheetKeepsTheDoubtAboutItsDay(t *testing.T) {
+	directory, device := t.TempDir(), newMeshDevice()
+	day := []byte(`{"id":"2099-01-01"}`)
+	device.SetJob("ceres/day/0", model.MakeBlobRef(sheet.GetRecordModule()).Digest.String(), "", &model.Outcome{Output: day, OutputRef: model.MakeBlobRef(day)})
+	outbox := openOutbox(t, directory, device)
+	today, err := outbox.GetSheetService().GetToday(t.Context())
+	id := addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,100,kg")
+	if doubt := openOutbox(t, directory, device).entries[id].dayDoubt; err != nil || doubt == "" || doubt != today.Doubt {
+		t.Errorf("dayDoubt is %q, %v after a restart; expected %q", doubt, err, today.Doubt)
+	}
+}
+
 func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 	device := newMeshDevice()
 	outbox := openOutbox(t, t.TempDir(), device)
@@ -79,8 +92,8 @@ func TestQueuedSheetStaysUntilItIsSettled(t *testing.T) {
 		t.Fatalf("entries are %+v; expected tally's reason and the question", entries)
 	}
 
-	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit, nil)
-	_, withdrawErr := outbox.sheets.Withdraw(t.Context(), rejected)
+	_, confirmErr := outbox.sheets.Confirm(t.Context(), edit, sheet.AnyCount, sheet.Answer{})
+	_, withdrawErr := outbox.sheets.Withdraw(t.Context(), rejected, sheet.AnyCount)
 	if confirmErr != nil || withdrawErr != nil {
 		t.Fatal(confirmErr, withdrawErr)
 	}

@@ -167,26 +167,33 @@ class Endpoints:
     def get_sheet(self, sheet_id: str) -> models.Sheet:
         return self._request_json(models.Sheet, Request("GET", format_path("sheets", sheet_id)))
 
-    def _decide_sheet(self, sheet_id: str, suffix: str, query: Query) -> models.Sheet:
-        return self._request_json(models.Sheet, Request("PUT", format_path("sheets", sheet_id, suffix), query))
+    def _decide_sheet(self, sheet_id: str, suffix: str, query: Query, decision_count: int | None) -> models.Sheet:
+        """Names the sheet's state, by default the current one, so that a retry overrides no later decision."""
+        if decision_count is None:
+            decision_count = self.get_sheet(sheet_id).get("decision_count", 0)
+        return self._request_json(models.Sheet, Request("PUT", format_path("sheets", sheet_id, suffix), {**query, "decision_count": str(decision_count)}))
 
-    def confirm_sheet(self, sheet_id: str, *other_ids: str, question: str | None = None) -> models.Sheet:
-        """Counts an undecided sheet as it is. With `question`, it changes nothing if the open question is another one."""
-        return self._decide_sheet(sheet_id, "/confirmation", {"other_id": other_ids, "question": question})
+    def confirm_sheet(self, sheet_id: str, *other_ids: str, question: str | None = None, decision_count: int | None = None) -> models.Sheet:
+        """Counts an undecided sheet as it is. With `question`, it changes nothing if the open question is another one.
 
-    def replace_sheets(self, sheet_id: str, *other_ids: str) -> models.Sheet:
+        A repetition changes nothing, so a sheet's next question needs `question` or `other_ids`.
+        Like the other decisions, it fails if it would override one that followed the sheet's `decision_count`.
+        """
+        return self._decide_sheet(sheet_id, "/confirmation", {"other_id": other_ids, "question": question}, decision_count)
+
+    def replace_sheets(self, sheet_id: str, *other_ids: str, decision_count: int | None = None) -> models.Sheet:
         """Counts `sheet_id` instead of `other_ids`."""
-        return self._decide_sheet(sheet_id, "/replacement", {"other_id": other_ids})
+        return self._decide_sheet(sheet_id, "/replacement", {"other_id": other_ids}, decision_count)
 
-    def withdraw_sheet(self, sheet_id: str) -> models.Sheet:
-        return self._decide_sheet(sheet_id, "/withdrawal", {})
+    def withdraw_sheet(self, sheet_id: str, *, decision_count: int | None = None) -> models.Sheet:
+        return self._decide_sheet(sheet_id, "/withdrawal", {}, decision_count)
 
-    def assign_sheet(self, sheet_id: str, day: str) -> models.Sheet:
+    def assign_sheet(self, sheet_id: str, day: str, *, decision_count: int | None = None) -> models.Sheet:
         """`day` is YYYY-MM-DD, or "none" for no day's sum."""
-        return self._decide_sheet(sheet_id, "/day", {"day": day})
+        return self._decide_sheet(sheet_id, "/day", {"day": day}, decision_count)
 
     def undo_decision(self, sheet_id: str, decision_id: str) -> models.Sheet:
-        return self._decide_sheet(sheet_id, "/undo", {"decision": decision_id})
+        return self._request_json(models.Sheet, Request("PUT", format_path("sheets", sheet_id, "/undo"), {"decision": decision_id}))
 
     def decide_sites(self, decision: models.SiteDecision) -> models.SiteDecision:
         """Generates a missing ID, so that a retry does not repeat the decision."""

@@ -364,11 +364,18 @@ class Total(TypedDict):
     unit: str
 
 
+class SheetUndoneDecision(TypedDict):
+    action: Literal["replace", "replaced", "confirm", "withdraw", "assign", "delivery"]
+    id: str
+
+
 class Sheet(TypedDict):
     assigned_day: NotRequired[str]
     """The day, or none, to which the sheet was assigned."""
     day: NotRequired[str]
     """The sheet's day, or none. Absent if it has not been given one."""
+    decision_count: NotRequired[int]
+    """Grows with each decision about the sheet and each cancellation. Absent if 0."""
     delivery: NotRequired[bool]
     device: NotRequired[str]
     """The first digits of the sending node's ID."""
@@ -383,7 +390,7 @@ class Sheet(TypedDict):
     """The job that the reason or the question is about."""
     others: NotRequired[list[OtherSheet]]
     """The sheets that it must replace or add to."""
-    question: NotRequired[Literal["same_site", "unknown_site", "other_day", "unknown_day", "other_sites", "already_corrected", "unassigned"]]
+    question: NotRequired[Literal["same_site", "unknown_site", "other_day", "unknown_day", "other_sites", "already_corrected", "unassigned", "withdrawn_version"]]
     """What makes the sheet undecided."""
     reason: NotRequired[str]
     """Why the sheet is not counted, or what else its sender must know."""
@@ -394,6 +401,9 @@ class Sheet(TypedDict):
     sites: NotRequired[list[str]]
     state: Literal["counted", "pending", "queued", "rejected", "undecided", "replaced", "withdrawn", "duplicate"]
     totals: NotRequired[list[Total]]
+    undone_decision: NotRequired[SheetUndoneDecision]
+    version_ids: NotRequired[list[str]]
+    """The other versions, which an assignment moves too. Absent in a sum."""
 
 
 class SignIn(TypedDict):

@@ -5,7 +5,8 @@
 /** @typedef {{id: string, state: string, spec: {input_size: number, shared?: {digest: string}[]}, origin?: JobOrigin, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
- *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, totals?: Total[], origin?: JobOrigin}} Sheet */
+ *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
+ *   totals?: Total[], origin?: JobOrigin}} Sheet */
 /** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */

@@ -54,8 +54,8 @@ function describeState(sheet, isSheet) {
 function createAnswers(sheet, others, pronoun, decide) {
   const parameters = others.map(({ id }) => ["other_id", id]);
   return createContainer("div", "controls", [
-    createButton(`It replaces ${pronoun}`, () => decide(() => decideSheet(sheet.id, "replacement", parameters))),
-    createButton(`It adds to ${pronoun}`, () => decide(() => decideSheet(sheet.id, "confirmation", parameters))),
+    createButton(`It replaces ${pronoun}`, () => decide(() => decideSheet(sheet, "replacement", parameters))),
+    createButton(`It adds to ${pronoun}`, () => decide(() => decideSheet(sheet, "confirmation", parameters))),
   ]);
 }
 
@@ -99,12 +99,13 @@ async function confirmRemoval(id) {
 }
 
 /** @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */
-export function createDecisionButtons({ id, state, question, repeated, other_id: otherId = "", last_decision: decision }, decide) {
+export function createDecisionButtons(sheet, decide) {
+  const { id, state, question, repeated, other_id: otherId = "", last_decision: decision } = sheet;
   /** @param {string} label @param {string} action @param {string[][]} [parameters] @param {string} [removedId] @returns {HTMLElement} */
   const offerDecision = (label, action, parameters, removedId) => createButton(label, () => (
-    decide(async () => (!removedId || (await confirmRemoval(removedId)) ? decideSheet(id, action, parameters) : getSheet(id)))));
+    decide(async () => (!removedId || (await confirmRemoval(removedId)) ? decideSheet(sheet, action, parameters) : getSheet(id)))));
   const buttons = [];
-  if (state === "undecided" && [undefined, "other_day", "unknown_site"].includes(question)) {
+  if (state === "undecided" && [undefined, "other_day", "unknown_site", "withdrawn_version"].includes(question)) {
     const label = { other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it";
     buttons.push(offerDecision(label, "confirmation", [["question", question ?? ""]]));
   }

@@ -26,8 +26,10 @@ const callNode = (method, path) => requestJson(path, { method, signal: AbortSign
 /** @param {string} id @returns {Promise<Sheet>} */
 export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}`);
 
-/** @param {string} id @param {string} action @param {string[][]} [parameters] @returns {Promise<Sheet>} */
-export const decideSheet = (id, action, parameters) => callNode("PUT", `/v1/sheets//${action}${formatIdQuery(id)}&${new URLSearchParams(parameters)}`);
+/** Names the state that the page shows, so that a late or repeated request overrides no later decision.
+ * @param {Sheet} sheet @param {string} action @param {string[][]} [parameters] @returns {Promise<Sheet>} */
+export const decideSheet = ({ id, decision_count: decisionCount = 0 }, action, parameters = []) => (
+  callNode("PUT", `/v1/sheets//${action}${formatIdQuery(id)}&${new URLSearchParams([...parameters, ["decision_count", String(decisionCount)]])}`));
 
 /** Returns a job's state in the form of a sheet's.
  * @param {Job} job @returns {Promise<Sheet>} */

@@ -60,6 +60,9 @@ func (s *Service) Sum(ctx context.Context, day, prefix string) (sum *client.Sum,
 
 func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, error) {
 	err := runConcurrently(ListInputPrefixes(prefix), func(_ int, prefix string) error { return c.addListing(ctx, model.ListFilter{Prefix: prefix}) })
+	if err == nil {
+		err = c.rereadLogs(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +92,9 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 		resolution, knownDays := c.records.Resolve(""), c.records.ListDays()
 		previousDay := resolution.findPreviousDay(day)
 		days = listEarlyDays(listDays(c.records.logs[dayLog]), day, conditions.ClockDay)
+		for _, entry := range c.records.listEarlyEntries(day) {
+			days = append(days, entry.Day)
+		}
 		if unlistedDay := findDayBefore(slices.DeleteFunc(knownDays, c.isListed), day); unlistedDay > previousDay || !c.isListed(previousDay) {
 			days = append(days, unlistedDay)
 		}
@@ -99,6 +105,9 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 				return nil, err
 			}
 			sum, err := resolution.SumDay(day, conditions)
+			if err == nil {
+				err = c.storeDoubts(ctx, resolution, sum)
+			}
 			c.repairIndex(ctx, resolution, sum.Sheets)
 			return sum, err
 		}
@@ -160,7 +169,7 @@ func (c *collector) addDays(ctx context.Context, days []string) error {
 			}
 		}
 	}
-	return nil
+	return c.rereadLogs(ctx)
 }
 
 // MakeDayFilter selects the jobs of a day, which may be [client.NoDay], and the sheets and records whose IDs name no day.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"cepheid.example/ceres/client"
@@ -17,69 +18,91 @@ func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
 	return s.newRequest(ctx).openSheet(id).finish()
 }
 
-// Confirm says that a sheet adds to otherIDs. Without any, it says that the sheet counts despite its open question.
-func (s *Service) Confirm(ctx context.Context, id string, otherIDs []string) (client.Sheet, error) {
+// Answer names the question that Confirm answers. Without either field that is
+// the open one, unless an earlier such answer is in effect: a repetition must not answer the next question.
+type Answer struct {
+	OtherIDs []string         // the sheets that it adds to
+	Question *client.Question // nothing changes if the open question is another one
+}
+
+// Confirm says that a sheet counts despite a question.
+func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer Answer) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
-	sheet, err := r.finish()
-	if err != nil {
-		return sheet, err
-	}
-	switch v := r.getSheet(); {
-	case len(otherIDs) > 0:
-		r.confirmAddition(otherIDs)
-	case len(sheet.Others) > 0:
-		for _, other := range sheet.Others {
-			otherIDs = append(otherIDs, other.ID)
+	r.runCommand(seenCount, func() {
+		v := r.getSheet()
+		sheet := r.describeState(v, math.MaxInt)
+		entry := r.makeDecision(actionConfirm, client.QuestionSameSite, answer.OtherIDs...)
+		entry.IsImplicit = len(answer.OtherIDs) == 0 && answer.Question == nil
+		switch {
+		case answer.Question != nil && *answer.Question != sheet.Question,
+			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool { return other.Action == actionConfirm && other.IsImplicit }):
+			return
+		case len(entry.Others) > 0, sheet.Question == client.QuestionUnassigned:
+		case len(sheet.Others) > 0:
+			for _, other := range sheet.Others {
+				entry.Others = append(entry.Others, other.ID)
+			}
+		case sheet.Question != "":
+			entry.Question = sheet.Question
+			r.appendToSheet(r.id, entry)
+		case sheet.State == client.SheetUndecided || !isDay(v.day):
+			entry.Others = []string{anySheet}
 		}
-		r.confirmAddition(otherIDs)
-	case sheet.Question != "":
-		r.appendToSheet(r.id, r.makeDecision(actionConfirm, sheet.Question))
-	case sheet.State == client.SheetUndecided || !isDay(v.day):
-		r.confirmAddition([]string{anySheet})
-	}
+		r.confirmAddition(entry)
+	})
 	return r.finish()
 }
 
-func (r *request) confirmAddition(otherIDs []string) {
-	if v := r.getSheet(); slices.ContainsFunc(otherIDs, func(id string) bool { return !v.addsTo[id] }) {
-		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionSameSite, otherIDs...))
+func (r *request) confirmAddition(entry record) {
+	if v := r.getSheet(); slices.ContainsFunc(entry.Others, func(id string) bool { return !slices.Contains(v.answeredIDs, id) }) {
+		r.appendToSheet(r.id, entry)
 	}
 }
 
 // Withdraw removes a sheet from the sum. A sheet that it has replaced counts again.
-func (s *Service) Withdraw(ctx context.Context, id string) (client.Sheet, error) {
+func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
-	switch v := r.getSheet(); {
-	case r.err != nil || v.isWithdrawn:
-	case v.head != nil || r.id != id:
-		r.err = newError(client.CodeInvalidRequest, "sheet %q is now %q; to withdraw that version, name it", id, cmp.Or(v.head, v).id)
-	default:
-		r.appendToSheet(r.id, r.makeDecision(actionWithdraw, ""))
-	}
+	r.runCommand(seenCount, func() {
+		switch v := r.getSheet(); {
+		case v.isWithdrawn:
+		case v.head != nil || r.id != id:
+			r.err = newError(client.CodeInvalidRequest, "sheet %q is now %q; to withdraw that version, name it", id, v.getCurrent().id)
+		default:
+			r.appendToSheet(r.id, r.makeDecision(actionWithdraw, ""))
+		}
+	})
 	return r.finish()
 }
 
 // Replace makes a sheet count instead of otherIDs.
-func (s *Service) Replace(ctx context.Context, id string, otherIDs []string) (client.Sheet, error) {
+func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherIDs []string) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
-	var targetIDs []string
-	for _, otherID := range otherIDs {
-		targetID := r.findSheet(otherID)
-		if r.err == nil && (targetID == r.id || r.versions[targetID].day != r.getSheet().day) {
-			r.err = newError(client.CodeInvalidRequest, "sheet %q cannot replace %q; expected another sheet of the same day", id, otherID)
-		}
-		targetIDs = append(targetIDs, targetID)
-	}
-	if len(targetIDs) == 0 {
+	if len(otherIDs) == 0 {
 		r.err = newError(client.CodeInvalidRequest, "parameter other_id is missing; expected the sheets that %q replaces", id)
 	}
-	r.replaceSheets(targetIDs, func(*version) bool { return true })
+	r.runCommand(seenCount, func() {
+		entry := r.makeDecision(actionReplace, "")
+		for _, otherID := range otherIDs {
+			targetID := r.findSheet(otherID)
+			if r.err == nil && (targetID == r.id || r.versions[targetID].day != r.getSheet().day) {
+				r.err = newError(client.CodeInvalidRequest, "sheet %q cannot replace %q; expected another sheet of the same day", id, otherID)
+			}
+			entry.Others = append(entry.Others, targetID)
+		}
+		r.replaceSheets(entry, func(target *version) bool { return slices.Contains(entry.Others, target.id) || r.keepsTotals(target) })
+	})
 	return r.finish()
+}
+
+// keepsTotals reports whether no total leaves the sum if the sheet replaces target.
+func (r *request) keepsTotals(target *version) bool {
+	own := r.getSheet()
+	return own.state != client.SheetCounted || !target.isLive() || !r.records.dropsTotals(own.tallyJob, target.tallyJob)
 }
 
 // replaceSheets records the intent first, so the sheet is undecided while a target still counts.
 // It leaves a target that another sheet has replaced meanwhile, or that isAllowed refuses.
-func (r *request) replaceSheets(targetIDs []string, isAllowed func(target *version) bool) {
+func (r *request) replaceSheets(intent record, isAllowed func(target *version) bool) {
 	if r.err != nil {
 		return
 	}
@@ -88,31 +111,45 @@ func (r *request) replaceSheets(targetIDs []string, isAllowed func(target *versi
 		target := r.versions[id]
 		return slices.Contains(own.targetIDs, id) && (target.head != nil || own.state == client.SheetRejected && slices.Contains(target.successorIDs, r.id))
 	}
-	if len(slices.DeleteFunc(slices.Clone(targetIDs), isDone)) == 0 {
+	intent.Others = r.expandTargets(intent.Others)
+	openIDs := slices.DeleteFunc(slices.Clone(intent.Others), isDone)
+	if len(openIDs) == 0 {
 		return
 	}
-	// A failed correction stands for the sheet that it was meant to replace, and the reverse.
-	for index := 0; index < len(targetIDs); index++ {
-		target := r.versions[targetIDs[index]]
-		for _, id := range slices.Concat(target.targetIDs, target.successorIDs) {
+	// A repetition continues the interrupted decision, so that one undo cancels all of it.
+	if last := own.getLastStored(); last.Action == actionReplace && last.IsImplicit == intent.IsImplicit &&
+		!slices.ContainsFunc(openIDs, func(id string) bool {
+			return !slices.Contains(last.Others, id) || hasToken(r.versions[id].entries, last.Token)
+		}) {
+		intent.Token = last.Token
+	}
+	replacedIDs := slices.DeleteFunc(openIDs, func(id string) bool { return r.versions[id].head != nil || !isAllowed(r.versions[id]) })
+	r.linkTargets(intent.Others)
+	r.appendToSheet(r.id, intent)
+	if r.err != nil || !hasToken(listEffective(r.getSheet().entries), intent.Token) {
+		return // it was undone before the request was repeated
+	}
+	for _, id := range replacedIDs {
+		r.appendToSheet(id, record{Action: actionReplaced, Token: intent.Token, Others: []string{r.id}})
+	}
+}
+
+// expandTargets adds the sheet that a failed correction among ids was meant to replace, and the failed corrections of each.
+func (r *request) expandTargets(ids []string) []string {
+	ids = slices.Clone(ids)
+	for index := 0; index < len(ids); index++ {
+		target := r.versions[ids[index]]
+		for _, id := range slices.Sorted(maps.Keys(r.versions)) {
 			other := r.versions[id]
-			isRelated := other != nil && (!target.isLive() && slices.Contains(target.targetIDs, id) || other.state == client.SheetRejected && other.head == nil)
-			if isRelated && id != r.id && !slices.Contains(targetIDs, id) {
-				targetIDs = append(targetIDs, id)
+			isIntended := slices.Contains(target.targetIDs, id) && !slices.Contains(target.answeredIDs, id)
+			isCorrection := other.correctedID == target.id && !other.isWithdrawn || slices.Contains(target.successorIDs, id)
+			isRelated := !target.isLive() && isIntended || (isIntended || isCorrection) && other.state == client.SheetRejected && other.head == nil
+			if isRelated && id != r.id && !slices.Contains(ids, id) {
+				ids = append(ids, id)
 			}
 		}
 	}
-	replacedIDs := slices.DeleteFunc(slices.Clone(targetIDs), func(id string) bool { return r.versions[id].head != nil || !isAllowed(r.versions[id]) })
-	r.linkTargets(targetIDs)
-	entry := r.makeDecision(actionReplace, "", targetIDs...)
-	r.appendToSheet(r.id, entry)
-	if r.err != nil || !hasToken(listEffective(r.getSheet().entries), entry.Token) {
-		return // it was undone before the request was repeated
-	}
-	entry.Action, entry.Others = actionReplaced, []string{r.id}
-	for _, id := range replacedIDs {
-		r.appendToSheet(id, entry)
-	}
+	return ids
 }
 
 // linkTargets must precede any entry that names targetIDs, so that a request finds all versions from any of them.
@@ -123,26 +160,50 @@ func (r *request) linkTargets(targetIDs []string) {
 }
 
 // Assign puts a sheet, with all its versions, in the sum of day, which may be [client.NoDay].
-func (s *Service) Assign(ctx context.Context, id, day string) (client.Sheet, error) {
+func (s *Service) Assign(ctx context.Context, id string, seenCount int, day string) (client.Sheet, error) {
 	r := s.newRequest(ctx)
 	if day != client.NoDay {
 		_, r.err = FormatDayPrefix(day)
 	}
 	r.isListingReused = true // a sum reports a revision that is added later
-	r.findSheet(id)
-	ids := slices.Sorted(maps.Keys(r.versions))
-	for _, versionID := range ids {
-		r.err = cmp.Or(r.err, r.announceDay(versionID, day))
-	}
-	entry := r.makeDecision(actionAssign, "")
-	entry.Day = day
-	for _, versionID := range ids {
-		if v := r.versions[versionID]; v.day != day || !v.isDated {
-			r.appendToSheet(versionID, entry)
+	r.id = r.findSheet(id)
+	r.runCommand(seenCount, func() {
+		versions, entry := r.listVersions(r.getSheet()), r.makeDecision(actionAssign, "")
+		entry.Day = day
+		moved := slices.DeleteFunc(slices.Clone(versions), func(v *version) bool { return v.day == day && v.isDated })
+		// A repetition continues the interrupted decision, so that one undo cancels all of it.
+		if last := r.getSheet().getLastStored(); last.Action == actionAssign && last.Day == day &&
+			!slices.ContainsFunc(moved, func(v *version) bool { return hasToken(v.entries, last.Token) }) {
+			entry.Token = last.Token
 		}
-		r.updateIndex(versionID)
-	}
+		for _, v := range versions {
+			r.err = cmp.Or(r.err, r.announceDay(v.id, day))
+		}
+		for _, v := range moved {
+			r.appendToSheet(v.id, entry)
+		}
+		for _, v := range versions {
+			r.updateIndex(v.id)
+		}
+	})
 	return r.openSheet(id).finish()
+}
+
+// listVersions returns v, and then the sheets that are connected with it by replacements that are in effect or intended.
+func (r *Resolution) listVersions(v *version) []*version {
+	heads := []*version{v.getCurrent()}
+	var others []*version
+	for index := 0; index < len(heads); index++ {
+		others = append(others, heads[index].lineage...)
+		for _, other := range r.versions {
+			if other.head == nil && !slices.Contains(heads, other) && (isMeantToReplace(heads[index], other) || isMeantToReplace(other, heads[index])) {
+				heads = append(heads, other)
+			}
+		}
+	}
+	others = slices.DeleteFunc(others, func(other *version) bool { return other == v || other.aliasedID != "" })
+	slices.SortFunc(others, compareOrder)
+	return slices.Insert(others, 0, v)
 }
 
 // announceDay tells every sum that day has sheets, and under which day's prefix.
@@ -165,13 +226,15 @@ func (s *Service) Undo(ctx context.Context, id, token string, isOwner bool) (cli
 		r.err = newError(client.CodeForbidden, "undoing an assignment needs the node's own token, not a guest token")
 	}
 	// A replacement's intent is cancelled last, so that an interruption leaves a question.
-	for _, isIntent := range []bool{false, true} {
-		for _, v := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
-			if hasToken(v.entries, token) && hasEntry(v.entries, record{Action: actionReplace, Token: token}) == isIntent {
-				r.appendToSheet(v.id, record{Action: actionUndo, Token: token})
-				r.updateIndex(v.id)
+	r.repeatOnConflict(func() {
+		for _, isIntent := range []bool{false, true} {
+			for _, v := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
+				if hasToken(v.entries, token) && hasEntry(v.entries, record{Action: actionReplace, Token: token}) == isIntent {
+					r.appendToSheet(v.id, record{Action: actionUndo, Token: token})
+					r.updateIndex(v.id)
+				}
 			}
 		}
-	}
+	})
 	return r.openSheet(id).finish()
 }

@@ -101,20 +101,24 @@ func (s *script) runCommand(command string) string {
 
 func (s *script) callService(verb, first string, rest []string) (sheet client.Sheet, err error) {
 	s.Helper()
-	ctx := s.Context()
+	ctx, seenCount := s.Context(), AnyCount
+	if len(rest) > 0 && strings.HasPrefix(rest[len(rest)-1], "seen=") {
+		seenCount, _ = strconv.Atoi(strings.TrimPrefix(rest[len(rest)-1], "seen="))
+		rest = rest[:len(rest)-1]
+	}
 	switch verb {
 	case "send":
 		return s.sendSheet(first, rest)
 	case "get":
 		return s.service.Get(ctx, first)
 	case "confirm":
-		return s.service.Confirm(ctx, first, rest)
+		return s.service.Confirm(ctx, first, seenCount, Answer{OtherIDs: rest})
 	case "replace":
-		return s.service.Replace(ctx, first, rest)
+		return s.service.Replace(ctx, first, seenCount, rest)
 	case "withdraw":
-		return s.service.Withdraw(ctx, first)
+		return s.service.Withdraw(ctx, first, seenCount)
 	case "assign":
-		return s.service.Assign(ctx, first, rest[0])
+		return s.service.Assign(ctx, first, seenCount, rest[0])
 	case "undo":
 		sheet, _ = s.service.Get(ctx, first)
 		return s.service.Undo(ctx, first, cmp.Or(sheet.LastDecision, &client.Decision{}).ID, true)
@@ -171,7 +175,9 @@ func (s *script) sendSheet(totals string, flags []string) (client.Sheet, error) 
 		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "",
 	}}
 	if values["queued"] != "" {
-		return s.service.SendQueued(s.Context(), submission, Queued{ID: "tally/" + values["queued"] + "/queued", Token: fmt.Sprint(totals, flags), Time: firstNoon})
+		delay, _ := time.ParseDuration(values["after"])
+		queued := Queued{ID: "tally/" + values["queued"] + "/queued", Token: fmt.Sprint(totals, flags), Time: firstNoon.Add(delay), Doubt: values["doubt"]}
+		return s.service.SendQueued(s.Context(), submission, queued)
 	}
 	return s.service.Send(s.Context(), submission)
 }

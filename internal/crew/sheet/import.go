@@ -160,7 +160,7 @@ func (m *importer) importChain(originalID string, jobs []*tallyJob, prefix strin
 
 // formatInputKey is equal for the byte-identical jobs of one day or directory.
 func (c *chain) formatInputKey(job *tallyJob) string {
-	return findScope(job.id, c.scope, "") + job.spec.InputSHA256
+	return findScope(job.id, c.scope, "") + job.contentKey
 }
 
 // findDuplicate returns an entry if the latest job of c is a copy of a job in a counted chain.
@@ -168,7 +168,7 @@ func (m *importer) findDuplicate(c *chain) *record {
 	latest := c.getLatest()
 	for _, other := range m.earlier[[2]string{c.scope, c.formatInputKey(latest)}] {
 		for _, job := range slices.Backward(other.jobs) {
-			if job.spec.InputSHA256 == latest.spec.InputSHA256 && (len(c.jobs) == 1 || job == other.getLatest()) {
+			if job.contentKey == latest.contentKey && (len(c.jobs) == 1 || job == other.getLatest()) {
 				return &record{Action: actionDuplicate, Others: []string{job.id}}
 			}
 		}

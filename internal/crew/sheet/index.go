@@ -35,15 +35,15 @@ func (s *Service) indexSheet(ctx context.Context, v *version, isNew bool) (bool,
 		addEntry = s.appendToIndex
 	}
 	var hasNeighbors atomic.Bool
-	err := runConcurrently(v.listSiteKeys(), func(_ int, key siteKey) error {
-		if key.isDelivery != v.isDelivery {
-			first, err := s.readJob(ctx, formatSiteLog(key)+"0", 0)
-			hasNeighbors.CompareAndSwap(false, first != nil)
+	err := runConcurrently(v.sites, func(_ int, site string) error {
+		entry := &record{ID: v.id, Day: v.day, Sites: []string{site}}
+		err := addEntry(ctx, formatSiteLog(siteKey{v.scope, site, v.isDelivery}), entry)
+		if err != nil {
 			return err
 		}
-		entry := &record{ID: v.id, Day: v.day, Sites: []string{key.site}}
-		err := addEntry(ctx, formatSiteLog(key), entry)
-		hasNeighbors.CompareAndSwap(false, entry.index > 0 && (!v.isDelivery || entry.index <= maxLoadedDeliveries))
+		// The read follows the write, so of a concurrent stock count and delivery at least one finds the other.
+		first, err := s.readJob(ctx, formatSiteLog(siteKey{v.scope, site, !v.isDelivery})+"0", 0)
+		hasNeighbors.CompareAndSwap(false, first != nil || entry.index > 0 && (!v.isDelivery || entry.index <= maxLoadedDeliveries))
 		return err
 	})
 	return hasNeighbors.Load(), err

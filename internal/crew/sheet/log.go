@@ -69,11 +69,21 @@ type record struct {
 	Time       time.Time       `json:"time,omitzero"`
 	IsDelivery bool            `json:"delivery,omitempty"`
 	// IsDated means that the sheet was sent after a sender had gone back from its day, and so not by the clock that was ahead.
-	IsDated bool `json:"dated,omitempty"`
+	IsDated    bool `json:"dated,omitempty"`
+	IsSeparate bool `json:"separate,omitempty"`
+	// FirstID is the sheet of another day that had the content first.
+	FirstID string `json:"first,omitempty"`
+	// IsImplicit marks a replacement that came with the file, and a confirmation that named no question or sheet.
+	IsImplicit bool `json:"implicit,omitempty"`
 
 	index int // in its log
 	// legacyGroup is shared by the sheets that an earlier release has compared with each other.
 	legacyGroup string
+}
+
+// isDecision reports whether a person's request has stored the entry. That includes a cancellation.
+func (e *record) isDecision() bool {
+	return e.ID != "" && slices.Contains([]string{actionReplace, actionReplaced, actionConfirm, actionWithdraw, actionAssign, actionDelivery, actionUndo}, e.Action)
 }
 
 // listEffective omits the entries that are undone, and the empty ones of foreign jobs.

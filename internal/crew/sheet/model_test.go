@@ -168,7 +168,7 @@ func (c *crews) sendEdits(earlier []*file, files ...*file) {
 func (c *crews) withdrawFile(f *file) {
 	c.Log("withdraw", f.id)
 	f.isWithdrawn = true
-	c.runRequests(func(service *Service) (client.Sheet, error) { return service.Withdraw(c.Context(), f.id) })
+	c.runRequests(func(service *Service) (client.Sheet, error) { return service.Withdraw(c.Context(), f.id, AnyCount) })
 }
 
 func (c *crews) getState(f *file) client.Sheet {
@@ -246,6 +246,10 @@ func (c *crews) answerQuestion(sheet client.Sheet) {
 	switch f := c.filesByID[sheet.ID]; {
 	case sheet.Question == client.QuestionUnknownSite && f == f.getCurrent():
 		c.sendFiles(client.SheetOptions{Replaces: f.id}, false, c.writeFile(f.document, false))
+	case sheet.Question == client.QuestionWithdrawnVersion: // the crew has withdrawn only the earlier file
+		c.runRequests(func(service *Service) (client.Sheet, error) {
+			return service.Confirm(c.Context(), f.id, sheet.DecisionCount, Answer{Question: &sheet.Question})
+		})
 	case len(sheet.Others) == 0:
 		if f == f.getCurrent() && slices.Contains(c.documents, f.document) {
 			c.Fatalf("the sheet %+v is right, but cannot be counted", sheet)
@@ -259,9 +263,9 @@ func (c *crews) answerQuestion(sheet client.Sheet) {
 		c.Logf("answer %s %s replaces=%t", f.id, other.id, f.document == other.document)
 		c.runRequests(func(service *Service) (client.Sheet, error) {
 			if f.document == other.document {
-				return service.Replace(c.Context(), f.id, []string{other.id})
+				return service.Replace(c.Context(), f.id, AnyCount, []string{other.id})
 			}
-			return service.Confirm(c.Context(), f.id, []string{other.id})
+			return service.Confirm(c.Context(), f.id, AnyCount, Answer{OtherIDs: []string{other.id}})
 		})
 	}
 }

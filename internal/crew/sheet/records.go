@@ -25,6 +25,7 @@ type Records struct {
 	pendingIDs []string             // of the records whose values are not committed yet
 	// names holds each spelling once, so that a row takes 16 bytes. keys holds their folded forms.
 	names, keys []supply.Name
+	siteKeys    []string // of the same names, by supply.FoldSite
 	nameIndexes map[supply.Name]int
 }
 
@@ -35,6 +36,7 @@ type tallyJob struct {
 	state        client.SheetState // counted if it has totals
 	reason       string
 	outputDigest string
+	contentKey   string // see formatContentKey
 	omissions    []string
 	kind         supply.Kind
 	rows         []row
@@ -45,6 +47,14 @@ type tallyJob struct {
 type row struct {
 	nameIndex int
 	quantity  supply.Quantity
+}
+
+// formatContentKey is equal for two jobs that are copies. The input alone decides that for the releases of tally.
+func formatContentKey(spec client.Spec, outputDigest string) string {
+	if slices.Contains(tallyPrograms, spec.Program) {
+		return spec.InputSHA256
+	}
+	return hashKey(spec.InputSHA256, outputDigest, fmt.Sprintf("%q %q %v", spec.Arguments, spec.Environment, spec.SharedInputs))
 }
 
 func (j *tallyJob) hasSite(site string) bool {
@@ -60,6 +70,9 @@ func NewRecords() *Records {
 // AddOutcome is Add for a job whose outcome is nil while it is pending.
 func (r *Records) AddOutcome(id string, spec model.Spec, outcome *model.Outcome, output []byte) {
 	listed := client.ListedJob{ID: id, Spec: client.Spec{Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:])}}
+	if spec.Parameters != "" { // only formatContentKey reads them
+		listed.Spec.Arguments = []string{string(spec.Parameters)}
+	}
 	if outcome != nil {
 		listed.Result = &client.ListedResult{
 			Output: output, OutputSHA256: hex.EncodeToString(outcome.OutputRef.Digest[:]), Stderr: string(outcome.Stderr), Failure: DescribeFailure(outcome),
@@ -97,6 +110,7 @@ func (r *Records) Add(listed *client.ListedJob) {
 			added.omissions = append(added.omissions, string(omission))
 		}
 	}
+	added.contentKey = formatContentKey(listed.Spec, added.outputDigest)
 	r.addJob(added, totals)
 }
 
@@ -110,10 +124,11 @@ func (r *Records) addJob(added *tallyJob, totals []supply.Total) {
 		if !isKnown {
 			nameIndex = len(r.names)
 			r.nameIndexes[total.Name], r.names, r.keys = nameIndex, append(r.names, total.Name), append(r.keys, total.Fold())
+			r.siteKeys = append(r.siteKeys, supply.FoldSite(total.Site))
 		}
 		added.rows[index] = row{nameIndex, total.Quantity}
 		if index == 0 || totals[index-1].Site != total.Site {
-			siteNames[supply.FoldSite(total.Site)] = r.names[nameIndex].Site
+			siteNames[r.siteKeys[nameIndex]] = r.names[nameIndex].Site
 		}
 	}
 	added.sites = slices.Sorted(maps.Keys(siteNames))

@@ -25,6 +25,8 @@ type request struct {
 	// token starts the token of each decision, so a request that is repeated with it decides nothing twice.
 	token     string
 	startTime time.Time // or when it was queued
+	// seenCount is the sheet's DecisionCount on which the request's decision is based, or AnyCount.
+	seenCount int
 	isLoaded  map[string]bool
 	imported  map[string][]*record
 	// isListed holds the days that the request has listed. If isListingReused is set, an earlier listing is enough.
@@ -45,7 +47,7 @@ func hasEntry(entries []*record, entry record) bool {
 
 func (s *Service) newRequest(ctx context.Context) *request {
 	return &request{
-		Service: s, Resolution: &Resolution{records: NewRecords()}, ctx: ctx, token: MakeToken(), startTime: s.getTime(),
+		Service: s, Resolution: &Resolution{records: NewRecords()}, ctx: ctx, token: MakeToken(), startTime: s.getTime(), seenCount: AnyCount,
 		isLoaded: map[string]bool{"": true}, imported: map[string][]*record{}, isListed: map[string]bool{},
 	}
 }
@@ -128,10 +130,10 @@ func (r *request) findSheet(id string) string {
 	return id
 }
 
-// loadNeighbors reads the other sheets of the sheet's sites.
-func (r *request) loadNeighbors() {
+// loadNeighbors reads the other sheets of the sheet's sites. It reports whether the index lacks the sheet itself.
+func (r *request) loadNeighbors() (needsIndexing bool) {
 	if r.err != nil {
-		return
+		return false
 	}
 	v := r.getSheet()
 	keys, unindexed := v.listSiteKeys(), r.getUnindexedSheets(v.day)
@@ -146,13 +148,22 @@ func (r *request) loadNeighbors() {
 	}))
 	r.isListingReused = true
 	r.loadSheets(slices.Concat(ids...)...)
+	for index, key := range keys {
+		needsIndexing = needsIndexing || key.isDelivery == v.isDelivery && !slices.Contains(ids[index], v.id)
+	}
+	return needsIndexing && !v.isImported() && r.err == nil
 }
 
-// openSheet loads all that the state of sheet id depends on.
+// openSheet loads all that the state of sheet id depends on. It indexes a sheet whose node has stopped before doing so.
 func (r *request) openSheet(id string) *request {
 	r.err = cmp.Or(r.err, r.loadSiteDecisions())
 	r.id = r.findSheet(id)
-	r.loadNeighbors()
+	if r.loadNeighbors() {
+		ctx, cancel := context.WithTimeout(r.ctx, indexRepairTimeout)
+		defer cancel()
+		_, _ = r.indexSheet(ctx, r.getSheet(), false) // the next request or sum tries again
+		r.loadNeighbors()
+	}
 	return r
 }
 
@@ -164,7 +175,14 @@ func (r *request) appendToSheet(id string, entry record) {
 		return
 	}
 	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getShortDeviceID()
-	r.err = r.appendEntry(r.ctx, log, &entry, outcomeTimeout)
+	if entry.isDecision() {
+		r.err = r.writeDecision(log, entry)
+	} else {
+		r.err = r.appendEntry(r.ctx, log, &entry, outcomeTimeout)
+	}
+	if r.err != nil {
+		return
+	}
 	r.records.addEntries(log, &entry)
 	r.resolveRecords()
 }
@@ -191,6 +209,9 @@ func (r *request) finish() (client.Sheet, error) {
 	for _, row := range r.getSheet().rows {
 		name := r.records.names[row.nameIndex]
 		sheet.Totals = append(sheet.Totals, client.Total{Site: name.Site, Item: name.Item, Unit: name.Unit, Quantity: row.quantity.String(), SheetCount: 1})
+	}
+	for _, other := range r.listVersions(r.getSheet())[1:] {
+		sheet.VersionIDs = append(sheet.VersionIDs, other.id)
 	}
 	return sheet, nil
 }

@@ -26,12 +26,17 @@ type version struct {
 	confirmedQuestions               []client.Question
 	question, repetition, decision   *record
 	duplicatedID, aliasedID          string
+	correctedID                      string // the sheet that it was sent as a correction or revision of
 
 	// scope is shared by the sheets that are summed together.
 	scope string
 	// head is the sheet that counts instead of it, and lineage holds it and the sheets whose head it is.
-	head     *version
-	lineage  []*version
+	head    *version
+	lineage []*version
+	// ancestors holds it, the sheet that it corrects, and so on, up to one that a person has called another sheet.
+	ancestors []*version
+	// origins holds the ancestors in lineage. Only their answers hold for it.
+	origins  []*version
 	relative *version // its parent in a union-find forest
 	profile  *profile // set by getProfile
 }
@@ -43,6 +48,10 @@ func (v *version) applyEntry(entry *record) {
 	switch entry.Action {
 	case actionSend:
 		v.sent, v.order, v.isDelivery, v.targetIDs = entry, entry.Time.UnixMicro(), entry.IsDelivery, entry.Others
+		v.correctedID = cmp.Or(entry.Others...)
+		if entry.FirstID != "" && v.repetition == nil { // a delivery until actionRepeat tells the kind
+			v.repetition = &record{Others: []string{entry.FirstID}, IsDelivery: true}
+		}
 	case actionReorder:
 		v.order = entry.Time.UnixMicro()
 	case actionRepeat:
@@ -68,6 +77,9 @@ func (v *version) applyDecision(entry *record) {
 	case actionReplace:
 		v.targetIDs, v.successorIDs, v.answeredIDs = slices.Concat(v.targetIDs, entry.Others), nil, nil
 		v.isWithdrawn, v.question, v.duplicatedID = false, nil, ""
+		if entry.ID == "" { // derived from a revision's ID
+			v.correctedID = cmp.Or(entry.Others...)
+		}
 	case actionReplaced:
 		v.successorIDs = append(v.successorIDs, entry.Others...)
 	case actionConfirm:
@@ -93,6 +105,19 @@ func (v *version) isLive() bool {
 }
 
 func (v *version) isImported() bool { return v.sent == notSent }
+
+// getCurrent returns the sheet that counts instead of v, or v.
+func (v *version) getCurrent() *version { return cmp.Or(v.head, v) }
+
+// listDecisions includes the undone decisions, and their cancellations.
+func (v *version) listDecisions() (decisions []*record) {
+	for _, entry := range v.entries {
+		if entry.isDecision() {
+			decisions = append(decisions, entry)
+		}
+	}
+	return decisions
+}
 
 func compareOrder(left, right *version) int {
 	return cmp.Or(cmp.Compare(left.order, right.order), cmp.Compare(len(left.id), len(right.id)), strings.Compare(left.id, right.id))
@@ -125,10 +150,10 @@ func (v *version) listSiteKeys() (keys []siteKey) {
 // claim is a sheet under one siteKey, where it has the position of first.
 type claim struct{ sheet, first *version }
 
-// findFirstAt returns the earliest sheet of v's kind with the site of key, among v and those that it replaces.
+// findFirstAt returns the earliest sheet of v's kind with the site of key, among its origins.
 func (v *version) findFirstAt(key siteKey) *version {
 	first := v
-	for _, member := range v.lineage[1:] {
+	for _, member := range v.origins[1:] {
 		if member.isDelivery == v.isDelivery && member.hasSite(key.site) && compareOrder(member, first) < 0 {
 			first = member
 		}
@@ -158,21 +183,11 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
 	}
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
-	// After a fork, a job that lost its log to another name of the same sheet may differ from that in its line endings.
-	sentByInput, sentByLog := map[[2]string]string{}, map[string]string{}
-	for _, v := range slices.Backward(versions) {
-		v.scope, v.lineage = findScope(v.id, v.day, prefix), []*version{v}
-		if len(imported) > 0 && !v.isImported() {
-			sentByInput[[2]string{v.scope, v.spec.InputSHA256}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
-		}
-	}
 	for _, v := range versions {
-		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
-			v.duplicatedID = cmp.Or(v.duplicatedID, sentByInput[[2]string{v.scope, v.spec.InputSHA256}], sentByLog[formatSheetLog(v.id)])
-		}
-		if original := resolution.versions[v.duplicatedID]; original == nil || original.scope != v.scope {
-			v.duplicatedID = ""
-		}
+		v.scope, v.lineage = findScope(v.id, v.day, prefix), []*version{v}
+	}
+	if len(imported) > 0 {
+		resolution.markDuplicates(versions)
 	}
 	for _, v := range versions {
 		for _, id := range v.targetIDs {
@@ -181,12 +196,50 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 			}
 		}
 		// Sheets that replace each other have no head, and so are in conflict.
-		if head := resolution.findHead(v, map[*version]bool{}); head != nil && resolution.findHead(head, map[*version]bool{}) == nil {
+		if head := resolution.findHead(v, nil, map[*version]bool{}); head != nil && resolution.findHead(head, nil, map[*version]bool{}) == nil {
 			v.head, head.lineage = head, append(head.lineage, v)
 		}
 	}
+	for _, v := range versions {
+		resolution.setAncestors(v)
+	}
 	resolution.addClaims(versions)
 	return resolution
+}
+
+// markDuplicates limits the duplicates that importJobs has found to their current scopes, and adds the copies of sent sheets.
+func (r *Resolution) markDuplicates(versions []*version) {
+	// After a fork, a job that lost its log to another name of the same sheet may differ from that in its line endings.
+	sentByContent, sentByLog := map[[2]string]string{}, map[string]string{}
+	for _, v := range slices.Backward(versions) {
+		if !v.isImported() && v.aliasedID == "" {
+			sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
+		}
+	}
+	firstCopies := map[[2]string]string{} // by scope, and by the ID of an original in another scope
+	for _, v := range versions {
+		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
+			v.duplicatedID = cmp.Or(v.duplicatedID, sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)])
+		}
+		if original := r.versions[v.duplicatedID]; v.duplicatedID != "" && (original == nil || original.scope != v.scope) {
+			key := [2]string{v.scope, v.duplicatedID}
+			v.duplicatedID, firstCopies[key] = firstCopies[key], cmp.Or(firstCopies[key], v.id)
+		}
+	}
+}
+
+func (r *Resolution) setAncestors(v *version) {
+	v.ancestors, v.origins = v.lineage[:1:1], v.lineage[:1:1]
+	for member := v; ; {
+		parent := r.versions[member.correctedID]
+		if parent == nil || slices.Contains(v.ancestors, parent) || slices.Contains(member.answeredIDs, parent.id) {
+			return
+		}
+		v.ancestors, member = append(v.ancestors, parent), parent
+		if parent.head == v {
+			v.origins = append(v.origins, parent)
+		}
+	}
 }
 
 func (r *Records) makeVersions(imported map[string][]*record) map[string]*version {
@@ -215,14 +268,21 @@ func (r *Records) makeVersions(imported map[string][]*record) map[string]*versio
 }
 
 // findHead follows the first replacement of v that leads to a live sheet. An imported revision replaces even without totals.
-func (r *Resolution) findHead(v *version, visited map[*version]bool) *version {
+// lastLive is the latest live sheet on the path to v, or nil. Its totals may be dropped only by a sheet that replaces it directly.
+func (r *Resolution) findHead(v, lastLive *version, visited map[*version]bool) *version {
 	visited[v] = true
+	if v.isLive() {
+		lastLive = v
+	}
 	for _, id := range v.successorIDs {
 		successor := r.versions[id]
 		if successor == nil || visited[successor] {
 			continue
 		}
-		if head := r.findHead(successor, visited); head != nil {
+		if lastLive != nil && lastLive != v && successor.isLive() && !successor.isImported() && r.records.dropsTotals(successor.tallyJob, lastLive.tallyJob) {
+			continue
+		}
+		if head := r.findHead(successor, lastLive, visited); head != nil {
 			return head
 		}
 		if successor.isLive() || successor.isImported() && !successor.isWithdrawn {
@@ -249,13 +309,13 @@ func (r *Resolution) addClaims(versions []*version) {
 	}
 }
 
-// areAdded reports whether a person has said that one sheet adds to the other, or has said so of
-// sheets that they replace. Only sheets for which isRelevant is true are considered.
-func areAdded(left, right *version, isRelevant func(*version) bool) bool {
-	for _, a := range left.lineage {
-		for _, b := range right.lineage {
+// areAdded reports whether a person has said that one of members adds to one of the origins of
+// other, or the reverse. Only sheets for which isRelevant is true are considered.
+func areAdded(members []*version, other *version, isRelevant func(*version) bool) bool {
+	for _, a := range members {
+		for _, b := range other.origins {
 			isAdded := a.addsTo[b.id] || b.addsTo[a.id] || a.legacyGroup != "" && a.legacyGroup == b.legacyGroup ||
-				!isDay(left.scope) && (a.addsTo[anySheet] || b.addsTo[anySheet])
+				!isDay(members[0].scope) && (a.addsTo[anySheet] || b.addsTo[anySheet])
 			if isAdded && isRelevant(a) && isRelevant(b) {
 				return true
 			}
@@ -287,7 +347,7 @@ func isMeantToReplace(v, other *version) bool {
 func (r *Resolution) listRivals(v *version) []*version {
 	return slices.DeleteFunc(slices.Clone(r.families[v.findFamily()]), func(other *version) bool {
 		return other == v || !isMeantToReplace(v, other) &&
-			(compareOrder(other, v) > 0 || isMeantToReplace(other, v) || areAdded(v, other, func(*version) bool { return true }))
+			(compareOrder(other, v) > 0 || isMeantToReplace(other, v) || areAdded(v.origins, other, func(*version) bool { return true }))
 	})
 }
 
@@ -298,6 +358,10 @@ func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool)
 	for _, other := range others {
 		isListed[other] = true
 	}
+	members := v.origins
+	if len(others) > 0 { // it is undecided anyway, and is not asked what its replacement would inherit
+		members = v.ancestors
+	}
 	for _, key := range v.listSiteKeys() {
 		first := v.findFirstAt(key)
 		for _, other := range r.claims[key] {
@@ -305,7 +369,7 @@ func (r *Resolution) listConflicts(v *version, maxCount int, includesLater bool)
 				break
 			}
 			needsAnswer := !v.isDelivery || !key.isDelivery || r.mayBeEdit(v, other.sheet)
-			if needsAnswer && !isListed[other.sheet] && !areAdded(v, other.sheet, func(member *version) bool { return member.hasSite(key.site) }) {
+			if needsAnswer && !isListed[other.sheet] && !areAdded(members, other.sheet, func(member *version) bool { return member.hasSite(key.site) }) {
 				others, isListed[other.sheet] = append(others, other.sheet), true
 			}
 		}

@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -24,6 +25,7 @@ type sending struct {
 	client.SheetSubmission
 	fingerprint string
 	queuedDay   string
+	queuedDoubt string
 }
 
 func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
@@ -40,6 +42,7 @@ type Queued struct {
 	ID    string // names the sheet's day
 	Token string // calls with one token decide nothing twice
 	Time  time.Time
+	Doubt string // about that day, when the sheet was queued
 }
 
 // SendQueued is Send for a sheet whose sender may have left. A file that Send
@@ -52,6 +55,12 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 	undated := r.versions[undatedID]
 	if undated != nil && undated.decision != nil {
 		return s.Get(ctx, undatedID)
+	}
+	r.queuedDoubt = queued.Doubt
+	if undated != nil && r.Replaces == "" { // a later attempt must not answer the question
+		r.queuedDoubt = cmp.Or(undated.sent.Reason, r.queuedDoubt)
+	} else if r.queuedDay == r.getTime().Format(time.DateOnly) { // openDay checks the same date
+		r.queuedDoubt = ""
 	}
 	sheet, err := r.sendSheet()
 	switch {
@@ -80,6 +89,7 @@ func (r *sending) sendSheet() (client.Sheet, error) {
 		return r.sendCorrection()
 	}
 	day, err := r.openDay(r.ctx, r.SheetOptions, r.queuedDay)
+	day.Doubt = cmp.Or(r.queuedDoubt, day.Doubt)
 	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
 	if err != nil || idErr != nil || day.Doubt != "" {
 		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
@@ -118,21 +128,49 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		r.fingerprint, r.Replaces = fingerprint, r.id
 		return r.sendCorrection()
 	}
-	if r.IsDelivery && !r.getSheet().isDelivery && r.getSheet().kind != supply.KindStock {
-		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
-	}
+	r.repeatOnConflict(r.applyKind)
 	hasNeighbors := r.updateIndex(r.id)
 	if hasNeighbors || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).idsBySite) > 0 {
 		r.loadNeighbors()
 	}
+	isRepeated = r.mergeWithCopy() || isRepeated
 	r.orderAfterNeighbors()
-	r.applyAnswers()
+	r.repeatOnConflict(r.applyAnswers)
 	sheet, err := r.finish()
 	sheet.Repeated = isRepeated
-	if sheet.State == client.SheetPending && r.isNew {
-		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id)
+	if err == nil && r.needsDeliveryKind() && (sheet.State == client.SheetCounted || sheet.State == client.SheetUndecided) {
+		sheet.Reason = strings.TrimPrefix(sheet.Reason+"; it was first sent as a stock count, and stays one until `ceres correct --add`", "; ")
+	}
+	if sheet.State == client.SheetPending {
+		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id, r.isNew)
 	}
 	return sheet, err
+}
+
+// mergeWithCopy makes the sheet an alias of one that has brought its content into the day by an assignment, and reports whether it did.
+// A sheet that the day had first, or that has a decision, stays. So does one whose request fails here, and the sum asks about both.
+func (r *sending) mergeWithCopy() bool {
+	own := r.getSheet()
+	if r.err != nil || r.Replaces != "" || own.isImported() || own.correctedID != "" || own.listDecisions() != nil {
+		return false
+	}
+	conflicts := r.listConflicts(own, math.MaxInt, false)
+	for _, other := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
+		isOriginal := other != own && isDay(own.day) && other.day == own.day && other.aliasedID == "" && (other.duplicatedID == "" || other.isWithdrawn)
+		if isOriginal && haveSameContent(own, other) && (r.isNew || slices.Contains(conflicts, other.getCurrent())) {
+			r.appendToSheet(r.id, record{Action: actionMove, Others: []string{other.id}})
+			r.isNew = false
+			r.openSheet(other.id)
+			return true
+		}
+	}
+	return false
+}
+
+func haveSameContent(left, right *version) bool {
+	_, leftFingerprint := cutFingerprint(left.id)
+	_, rightFingerprint := cutFingerprint(right.id)
+	return left.contentKey == right.contentKey || leftFingerprint != "" && leftFingerprint == rightFingerprint
 }
 
 // claimContent sets r.id to the sheet that has the content on its day, and loads that unless it is new.
@@ -147,21 +185,21 @@ func (r *sending) claimContent(sent record) {
 	days := listDays(entries)
 	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
 	status := r.device.GetStatus()
-	sent.Name, sent.Device, sent.DeviceName = r.Name, FormatDevice(status.Device), status.DeviceName
+	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
-	var claimed, first *record
+	var claimed *record
+	id := sent.ID
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
-		claimed, err = r.writeRecord(r.ctx, log+"0", sent)
+		if day != "" || sent.Day != "" {
+			sent.FirstID, err = r.indexContent(id)
+		}
+		if err == nil {
+			claimed, err = r.writeRecord(r.ctx, log+"0", sent)
+		}
 		return err
 	}}
-	if day != "" || sent.Day != "" {
-		steps = append(steps, func() (err error) {
-			first, err = r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: sent.ID})
-			return err
-		})
-	}
 	if day != "" && !slices.Contains(days, day) {
-		steps = append(steps, func() error { return r.announceDay(sent.ID, day) })
+		steps = append(steps, func() error { return r.announceDay(id, day) })
 	}
 	r.err = runSteps(steps...)
 	if r.err != nil {
@@ -175,9 +213,21 @@ func (r *sending) claimContent(sent record) {
 		r.appendToSheet(r.id, sent)
 	}
 	r.linkTargets(claimed.Others)
-	if r.err == nil && first != nil && first.ID != "" && formatSheetLog(first.ID) != log {
-		r.noteRepetition(first.ID)
+	if r.err == nil && cmp.Or(claimed.FirstID, sent.FirstID) != "" {
+		r.noteRepetition(cmp.Or(claimed.FirstID, sent.FirstID))
 	}
+	if r.err == nil && r.getSheet().aliasedID != "" {
+		r.id = r.findSheet(r.id)
+	}
+}
+
+// indexContent returns the sheet of another day than that of id which had the content first, or "".
+func (r *sending) indexContent(id string) (string, error) {
+	first, err := r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: id})
+	if err != nil || formatSheetLog(first.ID) == formatSheetLog(id) {
+		return "", err
+	}
+	return first.ID, nil
 }
 
 // noteRepetition records that another day has the content, before the sheet can count.
@@ -233,43 +283,10 @@ func (r *sending) orderAfterNeighbors() {
 	}
 }
 
-func (r *sending) applyAnswers() {
-	if r.err != nil {
-		return
-	}
-	own := r.getSheet()
-	if r.Replaces == r.id && own.isWithdrawn {
-		r.appendToSheet(r.id, r.makeDecision(actionReplace, ""))
-	} else if r.Replaces != "" && r.Replaces != r.id {
-		// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
-		isOutdated := r.queuedDay != "" && slices.ContainsFunc(own.entries, func(entry *record) bool {
-			isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
-			return !isEarlier && (entry.Action == actionWithdraw || entry.Action == actionReplaced || entry.Action == actionUndo)
-		})
-		r.replaceSheets([]string{r.Replaces}, func(target *version) bool {
-			return !isOutdated && (r.ChangesSites || own.state != client.SheetCounted || !target.isLive() || !r.records.dropsTotals(own.tallyJob, target.tallyJob))
-		})
-	}
-	if r.CountsAgain && own.repetition != nil && !slices.Contains(own.confirmedQuestions, client.QuestionOtherDay) {
-		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
-	}
-	own = r.getSheet()
-	if r.IsSeparate && own.isLive() && own.head == nil {
-		var otherIDs []string
-		for _, other := range r.listConflicts(own, math.MaxInt, true) {
-			otherIDs = append(otherIDs, other.id)
-		}
-		if own.question != nil {
-			otherIDs = append(otherIDs, own.question.Others...)
-		}
-		r.confirmAddition(otherIDs)
-	}
-}
-
-// indexWhenCommitted may fail, because a sum repairs the index.
-func (s *Service) indexWhenCommitted(ctx context.Context, id string) {
+// indexWhenCommitted may fail, because a sum or a read of the sheet repairs the index.
+func (s *Service) indexWhenCommitted(ctx context.Context, id string, isNew bool) {
 	r := s.newRequest(ctx)
-	r.isNew = true
+	r.isNew = isNew
 	r.err = r.loadJob(id, indexingTimeout)
 	r.updateIndex(r.findSheet(id))
 }

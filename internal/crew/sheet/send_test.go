@@ -28,7 +28,7 @@ func TestScenarios(t *testing.T) {
 
 func TestSendersNeedNoListing(t *testing.T) {
 	s := newScript(t)
-	s.runLines("a: send A=1\nb: send A=2 -> undecided same_site\nreplace b a\nsend A=3 replaces=b\nnode day2\nsend A=4 queued=day1 separate\nget a -> replaced")
+	s.runLines("a: send A=1\nb: send A=2 -> undecided same_site\nreplace b a\nsend A=3 replaces=b\nnode day2\nsend A=4 queued=day1 after=1h separate\nget a -> replaced")
 	if s.mesh.ListingCount != 0 {
 		t.Errorf("ListingCount is %d; expected 0", s.mesh.ListingCount)
 	}

@@ -39,7 +39,9 @@ func (r *Resolution) getProfile(v *version) *profile {
 		v.profile = &profile{foldFileName(cleanName(v.sent.Name)), make([]uint64, 0, len(v.rows))}
 		for _, row := range v.rows {
 			if row.quantity != 0 {
-				v.profile.totalHashes = append(v.profile.totalHashes, maphash.Comparable(hashSeed, supply.Total{Name: r.records.keys[row.nameIndex], Quantity: row.quantity}))
+				key := r.records.keys[row.nameIndex]
+				key.Site = r.records.siteKeys[row.nameIndex]
+				v.profile.totalHashes = append(v.profile.totalHashes, maphash.Comparable(hashSeed, supply.Total{Name: key, Quantity: row.quantity}))
 			}
 		}
 		slices.Sort(v.profile.totalHashes)

@@ -15,7 +15,7 @@ type siteList struct {
 	decisions       []client.SiteDecision
 	listed, excused map[string]string // to the spelling
 	closingDays     map[string]string
-	confirmed       map[string]bool
+	confirmed       map[string]bool // by supply.FoldName
 	acceptsAbsence  bool
 	acceptedSenders []string // by formatAcceptance
 }
@@ -26,7 +26,9 @@ func (r *Resolution) getSiteList(day string) *siteList {
 	}
 	list := &siteList{listed: map[string]string{}, excused: map[string]string{}, closingDays: map[string]string{}, confirmed: map[string]bool{}}
 	r.siteLists[day] = list
-	for _, entry := range listEffective(r.records.logs[siteDecisionLog]) {
+	entries := listEffective(r.records.logs[siteDecisionLog])
+	slices.SortStableFunc(entries, func(left, right *record) int { return cmp.Compare(left.Day, right.Day) })
+	for _, entry := range entries {
 		action := client.SiteAction(entry.Action)
 		if !isDay(day) || entry.Day > day || entry.Day < day && (action == client.SiteExcuse || action == client.SiteAccept) {
 			continue
@@ -45,7 +47,7 @@ func (r *Resolution) getSiteList(day string) *siteList {
 					delete(list.listed, site)
 				}
 			case client.SiteConfirm:
-				list.confirmed[site] = true
+				list.confirmed[supply.FoldName(name)] = true
 			default:
 				list.excused[site] = name
 			}
@@ -129,12 +131,18 @@ func (r *Resolution) addSiteReports(sum *client.Sum) {
 		similar = findSimilarSites(present)
 	}
 	maps.Copy(sites, expected)
+	spellings := r.listSpellings(sum.Sheets)
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
 		_, hasSheet := present[site]
 		_, isExpected := expected[site]
 		report := client.SiteReport{Site: sites[site].name, State: client.SiteSilent}
+		isConfirmed := func(name string) bool { return list.confirmed[supply.FoldName(name)] }
+		if reports := compareSpellings(spellings[site], isConfirmed); reports != nil {
+			sum.SiteReports = append(sum.SiteReports, reports...)
+			continue
+		}
 		switch {
-		case similar[site] != nil && !list.confirmed[site]:
+		case similar[site] != nil && !slices.ContainsFunc(spellings[site], isConfirmed):
 			report.State, report.SimilarSite = client.SiteSimilar, present[similar[site][0]]
 			report.Reason = "its name is one edit away from " + report.SimilarSite + ", so one site may count twice"
 		case !isExpected && len(expected) > 0 && list.closingDays[site] != sum.Day:
@@ -152,6 +160,34 @@ func (r *Resolution) addSiteReports(sum *client.Sum) {
 		}
 		sum.SiteReports = append(sum.SiteReports, report)
 	}
+}
+
+// listSpellings maps the key of each site to the names under which the counted sheets give it separate totals.
+func (r *Resolution) listSpellings(sheets []client.Sheet) map[string][]string {
+	spellings, isListed := map[string][]string{}, map[string]bool{}
+	for _, sheet := range sheets {
+		if sheet.State != client.SheetCounted {
+			continue
+		}
+		for _, row := range r.versions[sheet.ID].rows {
+			if site, key := r.records.siteKeys[row.nameIndex], r.records.keys[row.nameIndex].Site; !isListed[key] {
+				spellings[site], isListed[key] = append(spellings[site], r.records.names[row.nameIndex].Site), true
+			}
+		}
+	}
+	return spellings
+}
+
+// compareSpellings reports each unconfirmed one of a site's names, if it has several.
+func compareSpellings(names []string, isConfirmed func(name string) bool) (reports []client.SiteReport) {
+	for index, name := range names {
+		if other := names[(index+1)%len(names)]; other != name && !isConfirmed(name) {
+			reports = append(reports, client.SiteReport{
+				Site: name, State: client.SiteSimilar, SimilarSite: other, Reason: "its name differs from " + other + " only in accents or leading zeros, so one site may count twice",
+			})
+		}
+	}
+	return reports
 }
 
 // DecideSites appends a decision whose Day is set, unless the log has one with its ID and action. Only an owner may change the list of sites.

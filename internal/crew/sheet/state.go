@@ -25,9 +25,18 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 	if v.decision != nil {
 		sheet.LastDecision = &client.Decision{ID: v.decision.Token, Action: v.decision.Action}
 	}
-	switch {
+	decisions := v.listDecisions()
+	sheet.DecisionCount = len(decisions)
+	if len(decisions) > 0 && decisions[len(decisions)-1].Action == actionUndo {
+		undone := v.entries[slices.IndexFunc(v.entries, func(entry *record) bool { return entry.Token == decisions[len(decisions)-1].Token })]
+		sheet.UndoneDecision = &client.Decision{ID: undone.Token, Action: undone.Action}
+	}
+	switch other := v.findVersionInOtherDay(); {
 	case v.isWithdrawn:
 		sheet.State, sheet.Reason = client.SheetWithdrawn, "it was withdrawn"
+	case other != nil:
+		sheet.State, sheet.Question, sheet.OtherID = client.SheetUndecided, client.QuestionUnassigned, other.id
+		sheet.Reason = fmt.Sprintf("its day is %s, but that of its version %s is %s", v.day, other.id, other.day)
 	case v.head != nil:
 		sheet.State, sheet.OtherID, sheet.Reason = client.SheetReplaced, v.head.id, "it was replaced by "+v.head.id
 	case v.duplicatedID != "":
@@ -51,6 +60,48 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 	return sheet
 }
 
+// findVersionInOtherDay returns the head of v or a sheet that v replaces, if both have days and these differ.
+func (v *version) findVersionInOtherDay() *version {
+	others := v.lineage[1:]
+	if v.head != nil {
+		others = v.head.lineage[:1]
+	}
+	for _, other := range others {
+		if v.day != other.day && v.day != "" && other.day != "" {
+			return other
+		}
+	}
+	return nil
+}
+
+// findUnanswered returns v or an earlier version for which raisesQuestion is true, unless question is confirmed for that or a later version.
+func (v *version) findUnanswered(question client.Question, raisesQuestion func(*version) bool) *version {
+	isConfirmed := func(member *version) bool { return slices.Contains(member.confirmedQuestions, question) }
+	for _, member := range v.ancestors {
+		if isConfirmed(member) {
+			return nil
+		}
+		if raisesQuestion(member) {
+			return member
+		}
+	}
+	for _, member := range v.lineage[1:] {
+		if raisesQuestion(member) && !isConfirmed(member) {
+			return member
+		}
+	}
+	return nil
+}
+
+// findRepeatedDelivery returns the version of v whose content another day has too, if nobody has confirmed that.
+func (v *version) findRepeatedDelivery() *version {
+	return v.findUnanswered(client.QuestionOtherDay, func(member *version) bool {
+		return member.repetition != nil && (member.isDelivery || member.repetition.IsDelivery)
+	})
+}
+
+func (v *version) hasWithdrawnTotals() bool { return v.isWithdrawn && v.state == client.SheetCounted }
+
 func (v *version) getOrigin() client.SheetOrigin {
 	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, DeviceName: v.sent.DeviceName, IsDelivery: v.isDelivery}
 }
@@ -59,7 +110,7 @@ func (v *version) getOrigin() client.SheetOrigin {
 func (r *Resolution) findQuestion(v *version, conflicts []*version) (question client.Question, reason string, others []*version) {
 	if v.question != nil {
 		if other := r.versions[cmp.Or(v.question.Others...)]; other != nil {
-			other = cmp.Or(other.head, other)
+			other = other.getCurrent()
 			if other != v && other.isLive() && !slices.Contains(conflicts, other) {
 				conflicts = slices.Insert(conflicts, 0, other)
 			}
@@ -74,8 +125,15 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 			return "", "it was replaced by " + id + ", which is missing", nil
 		}
 	}
-	if v.repetition != nil && (v.isDelivery || v.repetition.IsDelivery) && !slices.Contains(v.confirmedQuestions, client.QuestionOtherDay) {
-		return client.QuestionOtherDay, "the same file was sent as " + cmp.Or(v.repetition.Others...) + ", and a delivery counts once", nil
+	if repeated := v.findRepeatedDelivery(); repeated != nil {
+		subject := "the same file"
+		if repeated != v {
+			subject = "its version " + repeated.id
+		}
+		return client.QuestionOtherDay, subject + " was sent as " + cmp.Or(repeated.repetition.Others...) + ", and a delivery counts once", nil
+	}
+	if withdrawn := v.findUnanswered(client.QuestionWithdrawnVersion, (*version).hasWithdrawnTotals); withdrawn != nil {
+		return client.QuestionWithdrawnVersion, "it is a later version of " + withdrawn.id + ", which was withdrawn", nil
 	}
 	if len(conflicts) > 0 {
 		question, reason = r.explainConflict(v, conflicts[0])

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/verify/harness"
+)
+
+func TestRepeatedUndoCancelsOneDecision(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	u.sendFile(0, "north.csv", formatSheet("Northgate", 5), "run", "tally")
+	id, _ := u.sendFile(0, "trial.csv", formatSheet("Hilltop", 700), "submit", "tally")
+	u.runCeres(0, "assign", "none", id)
+	u.runCeres(0, "withdraw", id)
+	u.runCeres(0, "undo", id)
+	u.runCeres(0, "undo", id, "--decision-count", "2")
+	repetition := u.runCeres(5, "undo", id)
+	requireEqual(t, decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).Items[0].Quantity, "5")
+	u.runRemedy(repetition.stderr, "before it too")
+	requireContains(t, u.runCeres(2, "withdraw", id, "--decision-count", "1").stderr, "has changed since it was read")
+	requireEqual(t, decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).Items[0].Quantity, "705")
+}

@@ -1,0 +1,124 @@
+package sheet
+
+import (
+	"math"
+	"slices"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
+)
+
+// The options of a sending are answers in advance. Each takes effect once, and covers only what its sender
+// can have known, because the same file may be sent again, or leave an outbox, at any later time.
+
+// separateEntry says that IsSeparate has found no sheet to add to. Every release ignores an actionName without Others.
+var separateEntry = record{Action: actionName, Token: "separate"}
+
+func (v *version) hasAction(action string) bool {
+	return slices.ContainsFunc(v.entries, func(entry *record) bool { return entry.Action == action })
+}
+
+// hasConfirmation includes one that is undone.
+func (v *version) hasConfirmation(question client.Question) bool {
+	return slices.ContainsFunc(v.entries, func(entry *record) bool { return entry.Action == actionConfirm && entry.Question == question })
+}
+
+func (r *sending) needsDeliveryKind() bool {
+	return r.IsDelivery && !r.getSheet().isDelivery && r.getSheet().kind != supply.KindStock
+}
+
+// applyKind turns a stock count into a delivery only for a correction, which names its sheet. A batch has one kind for all files.
+func (r *sending) applyKind() {
+	if r.Replaces != "" && r.needsDeliveryKind() && !r.getSheet().hasAction(actionDelivery) {
+		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
+	}
+}
+
+func (r *sending) applyAnswers() {
+	if r.Replaces != "" && r.Replaces != r.id {
+		r.applyCorrection()
+	}
+	if own := r.getSheet(); r.CountsAgain && own.findRepeatedDelivery() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
+		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
+	}
+	if own := r.getSheet(); r.IsSeparate && own.isLive() && own.head == nil &&
+		!own.hasAction(actionUndo) && !own.hasConfirmation(client.QuestionSameSite) && !hasEntry(own.entries, separateEntry) {
+		if ids := r.listSeparateIDs(); ids != nil {
+			r.confirmAddition(r.makeDecision(actionConfirm, client.QuestionSameSite, ids...))
+		} else {
+			r.appendToSheet(r.id, separateEntry)
+		}
+	}
+}
+
+func (r *sending) applyCorrection() {
+	own, isQueued := r.getSheet(), r.queuedDay != ""
+	// An outbox may hold a correction that is meant to restore a replaced version, and its sender reads no response.
+	if own.isDecidedSinceCorrecting(r.Replaces) && (!isQueued || own.head == nil || own.isWithdrawn) {
+		return
+	}
+	// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
+	isOutdated := isQueued && slices.ContainsFunc(own.entries, func(entry *record) bool {
+		isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
+		return !isEarlier && entry.overridesCorrection()
+	})
+	intent := r.makeDecision(actionReplace, "", r.Replaces)
+	intent.IsImplicit = true
+	r.replaceSheets(intent, func(target *version) bool { return !isOutdated && (r.ChangesSites || r.keepsTotals(target)) })
+}
+
+// overridesCorrection reports whether the entry decides if its sheet counts, or beside which sheets.
+func (e *record) overridesCorrection() bool {
+	return e.Action == actionWithdraw || e.Action == actionReplaced || e.Action == actionUndo || e.Action == actionConfirm && e.Others != nil
+}
+
+// isDecidedSinceCorrecting reports whether v was meant to replace targetID, and a decision has overridden that or built on it.
+func (v *version) isDecidedSinceCorrecting(targetID string) bool {
+	isDecided := false
+	for _, entry := range slices.Backward(v.entries) {
+		if (entry.Action == actionSend || entry.Action == actionReplace) && slices.Contains(entry.Others, targetID) {
+			return isDecided
+		}
+		isDecided = isDecided || entry.overridesCorrection()
+	}
+	return false
+}
+
+// listSeparateIDs returns the sheets to which IsSeparate makes the sheet add. They include no version or copy of it.
+func (r *sending) listSeparateIDs() (ids []string) {
+	own := r.getSheet()
+	rivals, asked := r.listRivals(own), r.listConflicts(own, math.MaxInt, false)
+	for _, other := range r.listConflicts(own, math.MaxInt, true) {
+		// A job with its own ID has no fingerprint, so it may be the same file with other line endings.
+		isVersion := slices.Contains(rivals, other) || isMeantToReplace(other, own) || slices.ContainsFunc(other.lineage, func(member *version) bool {
+			return haveSameContent(own, member) || member.isImported() && member.outputDigest == own.outputDigest
+		})
+		if !isVersion && r.isCoveredBySeparate(other, slices.Contains(asked, other)) {
+			ids = append(ids, other.id)
+		}
+	}
+	if own.question != nil {
+		ids = append(ids, own.question.Others...)
+	}
+	return ids
+}
+
+// isCoveredBySeparate reports whether the sender can have meant other. isAsked means that the sheet's open question names other.
+func (r *sending) isCoveredBySeparate(other *version, isAsked bool) bool {
+	own, isQueued, answerTime := r.getSheet(), r.queuedDay != "", r.startTime
+	switch {
+	case r.isNew && !isQueued:
+		return true
+	case !r.isNew && !isAsked && other.hasAction(actionUndo):
+		return false
+	case own.sent.IsSeparate && other.sent.IsSeparate:
+		return true
+	case own.sent.IsSeparate:
+		answerTime = own.sent.Time
+	case !isAsked:
+		return false
+	case !isQueued: // the sender answers the question by sending the file again
+		return true
+	}
+	return other.order < answerTime.UnixMicro()
+}

@@ -1,0 +1,11 @@
+# A recount read "Counted" after a crash
+
+Found by an independent test of the web page.
+
+**Symptom.** A node was killed between saving a sheet and its outcome. The next sheet of the site read "Counted" until somebody ran a sum.
+
+**Cause.** Only a goroutine of the killed node would have entered the sheet in the site index.
+
+**Fix.** Every request that opens a sheet indexes it if the index lacks it, and the page and the commands read a pending sheet until it has an outcome. If nobody reads it, only the sum asks. A log of pending sheets was rejected on paper: each sender of a batch would read all others.
+
+**Test.** `TestReadingASheetIndexesIt`.
