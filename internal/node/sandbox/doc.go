@@ -30,8 +30,8 @@
 //
 // The speed score is millions of iterations of the spin guest per CPU second. A new executor measures
 // it in about 20 ms, which is also the self-test: at each start, and whenever a run or a compilation
-// passes its limit. Below 500, limits on CPU time are multiplied by 500 over the lower of the last two
-// scores.
+// passes its limit. Below 1,000, limits on CPU time are multiplied by 1,000 over the lower of the last
+// two scores, which is twice the time that the score implies; see model.ComputeCPUTimeLimit.
 //
 // # Caps
 //
