@@ -252,6 +252,10 @@ func listPlainOpcodeRanges() map[string][][]opcode {
 		"f32 f32 -> f32": {{0x92, 0x98}},
 		"f64 f64 -> f64": {{0xa0, 0xa6}},
 
+		"i32 -> v128":      {{0xfd0f, 0xfd11}},
+		"i64 -> v128":      {{0xfd12}},
+		"f32 -> v128":      {{0xfd13}},
+		"f64 -> v128":      {{0xfd14}},
 		"v128 -> i32":      {{0xfd53}, {0xfd63, 0xfd64}, {0xfd83, 0xfd84}, {0xfda3, 0xfda4}, {0xfdc3, 0xfdc4}},
 		"v128 i32 -> v128": {{0xfd6b, 0xfd6d}, {0xfd8b, 0xfd8d}, {0xfdab, 0xfdad}, {0xfdcb, 0xfdcd}},
 		"v128 -> v128": {

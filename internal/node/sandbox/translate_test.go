@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,6 +34,30 @@ func TestMiscompiledInstructions(t *testing.T) {
 	requireNoError(t, program.close())
 }
 
+// The generator draws from getInstructionFormats, so it cannot notice a missing instruction.
+func TestEveryValidInstructionIsTranslated(t *testing.T) {
+	var validCount int
+	for _, prefix := range []opcode{0, prefixMiscellaneous << 8, prefixVector << 8} {
+		for suffix := range opcode(256) {
+			// Any operands are valid after unreachable, whose opcode is also a valid immediate.
+			var body codeWriter
+			body.writeOpcodes(opcodeUnreachable, prefix|suffix).writeBytes(make([]byte, 20)...)
+			module := moduleParts{tables: []byte{1, typeFuncref, 0, 1}, memories: []byte{1, 0, 1}, locals: []byte{1, 1, typeI32}, code: body.code}.encode()
+			if validateInstructions(module) != nil {
+				continue
+			}
+			validCount++
+			translated, err := translateModule(module, runtime.GOARCH)
+			if err := cmp.Or(err, validateInstructions(translated)); err != nil {
+				t.Errorf("opcode %#x: %v", prefix|suffix, err)
+			}
+		}
+	}
+	if validCount < 420 {
+		t.Errorf("%d opcodes were valid; expected at least 420", validCount)
+	}
+}
+
 func requireSuccess(t *testing.T, module []byte) {
 	t.Helper()
 	if result := runRequest(t, newTestPool(t, Config{}), makeRequest(t, module, nil)); result.Limit != model.LimitNone || result.ExitCode != 0 {
@@ -55,6 +80,19 @@ func TestTranslatedFunctionMayExceedTheCaps(t *testing.T) {
 	statement.getLocal(0).writeConstant(opcodeI64Const, 7).writeOpcodes(opcodeI64RemS, opcodeF32ConvertI64U, opcodeDrop)
 	locals := slices.Concat([]byte{1}, encodeUint32(maxFunctionLocals), []byte{typeI64})
 	requireSuccess(t, moduleParts{locals: locals, code: bytes.Repeat(statement.code, (maxFunctionSize-len(locals)-1)/len(statement.code))}.encode())
+}
+
+func TestLargestFunctionOfReplacedInstructionsCompiles(t *testing.T) {
+	if isRaceDetectorEnabled {
+		t.Skip("executors have no memory cap under the race detector")
+	}
+	t.Parallel()
+	for valueType, operation := range map[byte][]byte{typeI32: {opcodeI32Clz}, typeF64: {opcodeLocalGet, 0, opcodeF64Copysign}} {
+		var body codeWriter
+		body.writeConstant(opcodeI32Const, 0).writeConstant(opcodeI32Const, 0).writeOpcodes(loadOpcodes[valueType]).writeBytes(0, 0).teeLocal(0)
+		body.writeBytes(bytes.Repeat(operation, (maxFunctionSize-20)/len(operation))...).writeOpcodes(storeOpcodes[valueType]).writeBytes(0, 0)
+		requireSuccess(t, moduleParts{memories: []byte{1, 0, 1}, locals: []byte{1, 1, valueType}, code: body.code}.encode())
+	}
 }
 
 // Each module refers to the first index that its translation adds.

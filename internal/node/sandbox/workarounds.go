@@ -50,9 +50,8 @@ func listWorkarounds(architecture string) map[opcode]workaround {
 			opcodeSelect: writeSelect, opcodeTypedSelect: writeSelect,
 			opcodeF32Copysign: scalar32.writeCopysign, opcodeF64Copysign: scalar64.writeCopysign,
 			opcodeF32ConvertI64U: scalar32.writeUnsignedConversion, opcodeF64ConvertI64U: scalar64.writeUnsignedConversion,
-			// Without LZCNT and TZCNT these reload their operand in one branch, which is harmless if it has no later use.
-			opcodeI32Clz: scalar32.writeWithCopiedOperand, opcodeI64Clz: scalar64.writeWithCopiedOperand,
-			opcodeI32Ctz: scalar32.writeWithCopiedOperand, opcodeI64Ctz: scalar64.writeWithCopiedOperand,
+			opcodeI32Clz: scalar32.writeZeroCount, opcodeI64Clz: scalar64.writeZeroCount,
+			opcodeI32Ctz: scalar32.writeZeroCount, opcodeI64Ctz: scalar64.writeZeroCount,
 		})
 	case "arm64":
 		addComparisonWorkarounds(workarounds)
@@ -129,6 +128,16 @@ func (s *scalarOpcodes) writeOrderedComparison(t *translator) {
 	}
 }
 
+// writeZeroCount covers clz and ctz. Without LZCNT and TZCNT they can reload their operand in one
+// branch. That is harmless if it has no later use, as after another unary operator.
+func (s *scalarOpcodes) writeZeroCount(t *translator) {
+	if format := t.previous.format; len(t.previous.immediates) == 0 && len(format.parameters) == 1 && len(format.results) == 1 {
+		t.copyInstruction()
+	} else {
+		s.writeWithCopiedOperand(t)
+	}
+}
+
 // writeWithCopiedOperand adds zero to the last operand. The compiler does not fold that
 // addition, so the operand becomes a value with one use that is neither a constant nor an and.
 func (s *scalarOpcodes) writeWithCopiedOperand(t *translator) {
@@ -158,6 +167,10 @@ func (s *scalarOpcodes) writeFloatSelect(t *translator) {
 }
 
 func (s *scalarOpcodes) writeCopysign(t *translator) {
+	if len(t.code) > maxFunctionSize/4 {
+		writeAsCall(t) // slower, but a function full of the sequence below would exceed the compiler's memory
+		return
+	}
 	sign := t.reserveLocal(s.integerType, 0)
 	t.writeOpcodes(s.toBits).writeConstant(s.constant, s.signBit).writeOpcodes(s.and).setLocal(sign)
 	t.writeOpcodes(s.toBits).writeConstant(s.constant, ^s.signBit).writeOpcodes(s.and).getLocal(sign).writeOpcodes(s.or, s.fromBits)
