@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -67,6 +68,7 @@ func Run(ctx context.Context, scenario *Scenario, config Config) (*Report, error
 	if err != nil || config.Cluster.LogDirectory != "" {
 		recording := bench.Recording{History: r.history, Defects: r.report.Verdict.Defects, ReadBack: r.report.Verdict.ReadBack, Duration: r.now()}
 		err = errors.Join(err, recording.WriteFile(cluster.GetArtifactPath("recording")))
+		err = errors.Join(err, os.WriteFile(cluster.GetArtifactPath("report-"+scenario.Name+".txt"), []byte(r.report.String()), 0o600))
 	}
 	return &r.report, cluster.Close(err)
 }

@@ -17,9 +17,9 @@ import (
 
 const (
 	// longJobTime makes a job that was submitted just before a cut end well after it.
-	// The reference core needs 1.5 times as long, and above 5 s a time limit would be a correct outcome too.
+	// It is 105% of the nominal time limit, so the job fails on a busy host if the margin of model.ComputeCPUTimeLimit is lost.
 	// The checker judges the job only if the fastest core needs over 1 s; see maxSpinSpeedup in package load.
-	longJobTime  = 3 * time.Second
+	longJobTime  = 3500 * time.Millisecond
 	longJobCount = 2
 
 	minFlapTime = 500 * time.Millisecond

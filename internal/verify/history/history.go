@@ -98,6 +98,8 @@ type Operation struct {
 	ReportedSpec Fingerprint
 	Receipt      *Receipt
 	Outcome      Outcome // set for StatusCommitted
+	// Failure describes an outcome that is a limit or has a nonzero exit code. No check reads it.
+	Failure string
 }
 
 // Interval is a closed range of time.

@@ -53,6 +53,8 @@ type Violation struct {
 	Message string `json:"message"`
 }
 
+func (v Violation) String() string { return fmt.Sprintf("%s: job %q: %s", v.Rule, v.JobID, v.Message) }
+
 // PromiseReport is the verdict on one promise.
 type PromiseReport struct {
 	Name           string      `json:"name"`
@@ -118,7 +120,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "%-15s %-11s %s (%d checks, %d violations)\n",
 			promise.Name, promise.Verdict, promiseTitles[index], promise.CheckedCount, promise.ViolationCount)
 		for _, violation := range promise.Examples {
-			fmt.Fprintf(&text, "    %s: job %q: %s\n", violation.Rule, violation.JobID, violation.Message)
+			fmt.Fprintf(&text, "    %v\n", violation)
 		}
 	}
 	if r.BlockedJobCount > 0 {
@@ -173,6 +175,9 @@ func (o *Operation) String() string {
 	text += " = " + o.Status.String()
 	if o.Status == StatusCommitted {
 		text += fmt.Sprintf(" outcome %v result %v", o.Outcome.Whole, o.Outcome.Result)
+	}
+	if o.Failure != "" {
+		text += " (" + o.Failure + ")"
 	}
 	if o.IsMismatch {
 		text += " (spec mismatch)"

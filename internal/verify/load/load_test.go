@@ -136,6 +136,19 @@ func TestEveryCorruptedFieldIsAViolation(t *testing.T) {
 	}
 }
 
+func TestErrorDescribesTheViolation(t *testing.T) {
+	driver, _ := startMockDriver(t, &mockMesh{corrupt: func(job *client.Job, _ int) {
+		job.Outcome.Kind, job.Outcome.Limit, job.Outcome.CPUMillis, job.Outcome.Worker = client.KindLimitExceeded, "time", 5200, "pi"
+	}})
+	_, verdict := runTestLoad(t, driver, Mix{})
+	violation := verdict.History.ListViolations()[0]
+	for _, expected := range []string{string(violation.Rule), violation.JobID, `limit "time"`, "5200 ms of CPU time on pi"} {
+		if err := verdict.GetError(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v; expected it to contain %q", err, expected)
+		}
+	}
+}
+
 func TestRefusalIsAMissAndServerErrorADefect(t *testing.T) {
 	driver, _ := startMockDriver(t, &mockMesh{intercept: func(writer http.ResponseWriter, requestCount int) bool {
 		if requestCount <= 3 {

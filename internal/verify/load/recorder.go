@@ -138,6 +138,13 @@ func classifyError(err error, kind history.Kind) (history.Status, error) {
 	return history.StatusNoAnswer, err
 }
 
+func describeFailure(outcome *client.Outcome) string {
+	if outcome.Kind == client.KindResult && outcome.ExitCode == 0 {
+		return ""
+	}
+	return fmt.Sprintf("limit %q, exit code %d, %d ms of CPU time on %s, stderr %.200q", outcome.Limit, outcome.ExitCode, outcome.CPUMillis, outcome.Worker, outcome.Stderr)
+}
+
 // decodeJob copies answer into operation, or reports how it breaks the API's schema.
 func decodeJob(operation *history.Operation, answer *client.Job) error {
 	switch {
@@ -149,6 +156,7 @@ func decodeJob(operation *history.Operation, answer *client.Job) error {
 		operation.Status = history.StatusSaved
 	case answer.State == client.StateCommitted && answer.Outcome != nil && answer.Outcome.ExecutionID != "":
 		operation.Status, operation.Outcome = history.StatusCommitted, fingerprintOutcome(answer.Outcome)
+		operation.Failure = describeFailure(answer.Outcome)
 	default:
 		return fmt.Errorf("the answer has state %q and outcome %+v", answer.State, answer.Outcome)
 	}

@@ -38,13 +38,20 @@ func (v *Verdict) CountViolations() int { return v.History.CountViolations() + v
 func (v *Verdict) GetError() error {
 	switch {
 	case v.CountViolations() > 0:
-		return fmt.Errorf("found %d violations", v.CountViolations())
+		return fmt.Errorf("found %d violations, such as %s", v.CountViolations(), v.describeFirstViolation())
 	case v.ReadBack.UnreadableCount > 0:
 		return fmt.Errorf("%d saved jobs could not be read back", v.ReadBack.UnreadableCount)
 	case v.History.CommittedJobCount == 0:
 		return errors.New("no job was committed")
 	}
 	return nil
+}
+
+func (v *Verdict) describeFirstViolation() string {
+	if violations := v.History.ListViolations(); len(violations) > 0 {
+		return violations[0].String()
+	}
+	return fmt.Sprintf("%q", v.Defects.Examples[:min(1, len(v.Defects.Examples))])
 }
 
 func (v *Verdict) String() string {
