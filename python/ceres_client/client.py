@@ -16,7 +16,7 @@ from . import models
 from .connection import DirectoryConnector, make_address_connector
 from .endpoints import Endpoints, Submission
 from .errors import CeresError, JobFailedError, NodeError
-from .transport import Transport, is_transient_error
+from .transport import Request, Transport, format_path, is_transient_error
 
 POLL_SECONDS = 20
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60
@@ -27,14 +27,15 @@ MAX_FOLLOW_INTERVAL_SECONDS = 60
 FOLLOW_PAUSE_FACTOR = 4
 
 Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 logger = logging.getLogger("ceres_client")
 
 
-def map_concurrently(function: Callable[[Item], models.Job], items: Iterable[Item], concurrency: int) -> Generator[models.Job, None, None]:
+def map_concurrently(function: Callable[[Item], Result], items: Iterable[Item], concurrency: int) -> Generator[Result, None, None]:
     """Unlike Executor.map, it holds only `concurrency` items in memory."""
     with ThreadPoolExecutor(concurrency) as executor:
-        futures: deque[Future[models.Job]] = deque()
+        futures: deque[Future[Result]] = deque()
         for item in items:
             futures.append(executor.submit(function, item))
             if len(futures) == concurrency:
@@ -75,8 +76,9 @@ class Client(Endpoints):
     def run_job(self, submission: Submission, *, timeout_seconds: float = math.inf) -> models.Job:
         """Submits a job and returns it once it is committed. After a `TimeoutError` it is saved, and may still commit."""
         deadline = time.monotonic() + timeout_seconds
+        submit_prepared_job = self._prepare_job(submission)
         while True:
-            job = self.submit_job(submission, wait_seconds=min(POLL_SECONDS, deadline - time.monotonic()))
+            job = submit_prepared_job(min(POLL_SECONDS, deadline - time.monotonic()))
             try:
                 return job if "outcome" in job else self.wait_for_job(job["id"], timeout_seconds=deadline - time.monotonic())
             except NodeError as error:
@@ -126,6 +128,16 @@ class Client(Endpoints):
         """Yields each job of `list_jobs` once it is committed."""
         return map_concurrently(self.wait_for_job, (job["id"] for job in self.list_jobs(prefix)), concurrency)
 
+    def _try_get_job(self, job_id: str) -> models.Job | None:
+        """Returns None if the mesh cannot answer for this job. It does not retry, which would delay the other jobs."""
+        try:
+            return self._request_json(models.Job, Request("GET", format_path("jobs", job_id), is_retried=False))
+        except NodeError as error:
+            if not is_transient_error(error):
+                raise
+            logger.warning("retrying job %r: %s", job_id, error)
+            return None
+
     def follow_jobs(self, prefix: str = "", *, concurrency: int = DEFAULT_CONCURRENCY) -> Generator[models.Job, None, None]:
         """Yields each committed job under `prefix` once: those so far, then new ones. It logs outages and outlasts them."""
         yielded_ids: set[str] = set()
@@ -140,7 +152,7 @@ class Client(Endpoints):
                         logger.warning("retrying: %d shards cannot answer", len(page["failed_shards"]))
                 listing_seconds = time.monotonic() - start_time
                 # A listing omits part of the outcome.
-                for job in map_concurrently(self.wait_for_job, new_ids, concurrency):
+                for job in filter(None, map_concurrently(self._try_get_job, new_ids, concurrency)):
                     yielded_ids.add(job["id"])
                     yield job
             except CeresError as error:

@@ -5,14 +5,14 @@ import json
 import secrets
 import threading
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
-from typing import Literal, TypeVar, Unpack, cast
+from functools import cache, lru_cache
+from typing import Literal, NamedTuple, TypeVar, Unpack, cast
 
 from . import models
 from .errors import IncompleteSumError, NodeError, UnreachableError
-from .transport import Query, Request, Transport, format_duration, format_path
+from .transport import Query, Request, Transport, format_duration, format_path, is_transient_error
 
 # The node reads at least this many lines of a job stream while the client reads no answer.
 MAX_STREAM_LINE_COUNT = 128
@@ -25,6 +25,17 @@ Model = TypeVar("Model")
 @lru_cache(maxsize=4)
 def compute_digest(module: bytes) -> str:
     return "sha256:" + hashlib.sha256(module).hexdigest()
+
+
+def is_name(reference: str) -> bool:
+    """The node explains an invalid digest."""
+    return ":" not in reference
+
+
+class ResolvedProgram(NamedTuple):
+    digest: str
+    install_module: Callable[[], str] | None
+    """Stores the module on the node, and returns its digest."""
 
 
 @dataclass(frozen=True)
@@ -75,22 +86,76 @@ class Endpoints:
     def _request_json(self, _model: type[Model], request: Request) -> Model:
         return cast(Model, json.loads(self._transport.send_request(request).content))
 
-    def _send_with_program(self, model: type[Model], request: Request, program: bytes | str) -> Model:
-        """Uploads a missing module, once for all concurrent calls, and repeats `request`."""
-        if isinstance(program, str):
-            return self._request_json(model, request)
-        digest = compute_digest(program)
-        upload_count = self._upload_counts[digest]
+    def _find_published_files(self, names: Sequence[str]) -> list[models.SharedFile]:
+        """Raises the error that a submission gets for a name that is not published."""
+        try:
+            return self.list_shared_files(*names) if names else []
+        except NodeError as error:
+            if error.code == "not_found":
+                error.status, error.code = 422, "shared_missing"
+            raise
+
+    def _resolve_shared(self, references: Sequence[str]) -> list[str]:
+        """Returns digests, so that a retry has the same spec although a name is published again."""
+        references = [references] if isinstance(references, str) else references
+        digests = {file["name"]: file["digest"] for file in self._find_published_files(list(filter(is_name, references)))}
+        return [digests.get(reference, reference) for reference in references]
+
+    def _resolve_program(self, program: bytes | str) -> ResolvedProgram:
+        if not isinstance(program, str):
+            return ResolvedProgram(compute_digest(program), lambda: self.upload_program(program))
+        if not is_name(program):
+            return ResolvedProgram(program, None)
+        if any(builtin["name"] == program for builtin in self.list_programs()):
+            return ResolvedProgram(self.install_builtin_program(program), lambda: self.install_builtin_program(program))
+        [file] = self._find_published_files([program])
+        if file["kind"] != "program":
+            raise NodeError(400, "invalid_program", f"{program!r} is published as an input, not as a program", [])
+        return ResolvedProgram(file["digest"], lambda: self.upload_program(self.read_shared_file(file["digest"])))
+
+    def _send_with_program(self, model: type[Model], request: Request, program: ResolvedProgram) -> Model:
+        """Installs a missing module, once for all concurrent calls, and repeats `request`."""
+        upload_count = self._upload_counts[program.digest]
         try:
             return self._request_json(model, request)
         except NodeError as error:
-            if error.code != "program_missing":
+            if error.code != "program_missing" or program.install_module is None:
                 raise
         with self._upload_lock:
-            if self._upload_counts[digest] == upload_count:
-                self.upload_program(program)
-                self._upload_counts[digest] += 1
+            if self._upload_counts[program.digest] == upload_count:
+                program.install_module()
+                self._upload_counts[program.digest] += 1
         return self._request_json(model, request)
+
+    def _prepare_job(self, submission: Submission, *, phases: bool = False) -> Callable[[float], models.Job]:
+        """Returns a function of wait_seconds that submits the same spec at each call."""
+        program = self._resolve_program(submission.program)
+        request = replace(submission, program=program.digest, shared=self._resolve_shared(submission.shared)).make_request("jobs")
+        query: Query = {**request.query, "phases": phases}
+        return lambda wait_seconds: self._send_with_program(models.Job, replace(request, query=query, wait_seconds=wait_seconds), program)
+
+    def _resolve_lines(self, lines: Sequence[models.StreamRequest]) -> list[models.StreamRequest]:
+        """Keeps a name that the node refuses, so that only its lines get that answer."""
+
+        @cache
+        def resolve_name(name: str, *, is_program: bool) -> str:
+            try:
+                if not is_program:
+                    return self._resolve_shared([name])[0]
+                program = self._resolve_program(name)
+                return program.install_module() if program.install_module else program.digest
+            except NodeError as error:
+                if is_transient_error(error):
+                    raise
+                return name
+
+        resolved_lines = [line.copy() for line in lines]
+        for line in resolved_lines:
+            if "program" in line:
+                line["program"] = resolve_name(line["program"], is_program=True)
+            if "shared" in line:
+                line["shared"] = [resolve_name(name, is_program=False) for name in line["shared"]]
+        return resolved_lines
 
     def list_programs(self) -> list[models.BuiltinProgram]:
         return self._request_json(models.BuiltinProgramList, Request("GET", "/v1/programs"))["builtin"]
@@ -105,15 +170,14 @@ class Endpoints:
 
     def submit_job(self, submission: Submission, *, wait_seconds: float = 0, phases: bool = False) -> models.Job:
         """Returns once the job is committed, or is saved and `wait_seconds` have elapsed."""
-        request = submission.make_request("jobs")
-        request = replace(request, query={**request.query, "phases": phases}, wait_seconds=wait_seconds)
-        return self._send_with_program(models.Job, request, submission.program)
+        return self._prepare_job(submission, phases=phases)(wait_seconds)
 
     def submit_job_stream(self, lines: Sequence[models.StreamRequest]) -> list[models.StreamAnswer]:
         """Submits up to 128 small jobs in one request. Returns their answers in the order of `lines`, refusals included."""
         if len(lines) > MAX_STREAM_LINE_COUNT or any("cancel" in line for line in lines):
             raise ValueError(f"lines has {len(lines)} elements; expected at most {MAX_STREAM_LINE_COUNT}, and none with cancel")
-        request = Request("POST", "/v1/job-stream", body=b"\n".join(map(encode_json, lines)), timeout_seconds=STREAM_TIMEOUT_SECONDS)
+        body = b"\n".join(map(encode_json, self._resolve_lines(lines)))
+        request = Request("POST", "/v1/job-stream", body=body, timeout_seconds=STREAM_TIMEOUT_SECONDS)
         answers: list[models.StreamAnswer] = [json.loads(line) for line in self._transport.send_request(request).content.splitlines()]
         if len(answers) != len(lines):
             raise UnreachableError(f"the job stream ended after {len(answers)} of {len(lines)} answers")
@@ -138,7 +202,8 @@ class Endpoints:
 
     def enqueue_job(self, submission: Submission) -> models.OutboxEntry:
         """Writes the job to the node's outbox. It is not saved until the mesh is available."""
-        return self._send_with_program(models.OutboxEntry, submission.make_request("outbox"), submission.program)
+        program = self._resolve_program(submission.program)
+        return self._send_with_program(models.OutboxEntry, replace(submission, program=program.digest).make_request("outbox"), program)
 
     def list_outbox(self) -> list[models.OutboxEntry]:
         return self._request_json(models.Outbox, Request("GET", "/v1/outbox"))["entries"]
@@ -148,7 +213,8 @@ class Endpoints:
 
     def publish_file(self, name: str, content: bytes, *, file: str | None = None) -> models.SharedFile:
         """Makes `content` the latest version of `name`: a program if it is a WASI module, and otherwise an input."""
-        return self._request_json(models.SharedFile, Request("PUT", format_path("shared", name), {"file": file}, content))
+        query = {"file": file, "request_id": secrets.token_hex(16)}
+        return self._request_json(models.SharedFile, Request("PUT", format_path("shared", name), query, content))
 
     def list_shared_files(self, *names: str) -> list[models.SharedFile]:
         """Without `names`, returns all files."""
@@ -158,7 +224,7 @@ class Endpoints:
         return self._transport.send_request(Request("GET", format_path("shared", name_or_digest))).content
 
     def unpublish_file(self, name: str) -> None:
-        self._transport.send_request(Request("DELETE", format_path("shared", name), is_idempotent=False))
+        self._transport.send_request(Request("DELETE", format_path("shared", name), {"request_id": secrets.token_hex(16)}))
 
     def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
         """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""

@@ -233,7 +233,7 @@ class OutboxEntry(TypedDict):
     file: NotRequired[str]
     id: str
     reason: NotRequired[str]
-    """Why the entry was rejected."""
+    """Why the entry was rejected, or why this device has failed to submit a queued one."""
     shared: NotRequired[list[str]]
     sheet: NotRequired[SheetOptions]
     """The parameters of a queued sheet. Its entry stays until the sheet counts, or is corrected or withdrawn."""

@@ -1,6 +1,7 @@
 """Sends requests over a pool of connections, and repeats those whose effect is unknown."""
 
 import json
+import os
 import random
 import time
 from collections import deque
@@ -32,6 +33,8 @@ class Request:
     timeout_seconds: float = 180
     """In addition to `wait_seconds`."""
     is_idempotent: bool = True
+    is_retried: bool = True
+    """False for an idempotent request that its caller repeats."""
 
     def format_target(self) -> str:
         """Omits the parameters that are None or False."""
@@ -76,7 +79,12 @@ class Transport:
     def __init__(self, connector: Connector, retry_timeout_seconds: float) -> None:
         self._connector = connector
         self._retry_timeout_seconds = retry_timeout_seconds
-        self._idle_connections: deque[Connection] = deque()
+        self._pools: dict[int, deque[Connection]] = {}
+
+    @property
+    def _idle_connections(self) -> deque[Connection]:
+        """Each process has its own, because forked processes that share a socket read each other's responses."""
+        return self._pools.setdefault(os.getpid(), deque())
 
     def close(self) -> None:
         with suppress(IndexError):
@@ -94,7 +102,7 @@ class Transport:
                 return self._attempt_request(request)
             except CeresError as error:
                 deadline = deadline or time.monotonic() + self._retry_timeout_seconds
-                if not request.is_idempotent or not is_transient_error(error) or time.monotonic() >= deadline:
+                if not (request.is_idempotent and request.is_retried) or not is_transient_error(error) or time.monotonic() >= deadline:
                     raise
                 retry_after_seconds = error.retry_after_seconds if isinstance(error, NodeError) else 0
             time.sleep(retry_after_seconds + random.uniform(delay_seconds / 2, delay_seconds))
@@ -121,11 +129,15 @@ class Transport:
                 http.request(request.method, request.format_target(), request.body, {"Authorization": f"Bearer {connection.token}"})
                 is_sent = True
             http_response = http.getresponse()
+            # http.client takes the end of the connection for the end of the headers, and then of the body.
+            if http_response.length is None and not http_response.chunked:
+                raise HTTPException("the response has neither a length nor chunks, so it may be truncated")
             response = Response(http_response.status, http_response.read())
         except BaseException:
             http.close()
             raise
-        if is_sent and not http_response.will_close:
+        # A request that is not idempotent takes no connection from the pool, so it adds none.
+        if request.is_idempotent and is_sent and not http_response.will_close:
             self._idle_connections.append(connection)
         else:
             http.close()

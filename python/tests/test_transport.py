@@ -11,17 +11,23 @@ SUBMISSION = Submission("sha256:0", b"input", "a")
 SAVED = (202, json.dumps({"id": "a", "state": "saved"}))
 COMMITTED = (200, json.dumps({"id": "a", "state": "committed", "outcome": {}}))
 NO_RESPONSE = (0, "")
+NO_BUILTINS = (200, json.dumps({"builtin": []}))
 
 
 def make_refusal(status: int, code: str) -> tuple[int, str]:
     return status, json.dumps({"error": {"code": code, "message": code, "awaited_devices": ["d1"]}})
 
 
+def make_shared_list(name: str, kind: str, digest: str) -> tuple[int, str]:
+    return 200, json.dumps({"files": [{"name": name, "kind": kind, "digest": digest}]})
+
+
 class TransportTest(unittest.TestCase):
     def start_server(self, *responses: tuple[int, str], retry_timeout_seconds: float = 30) -> Client:
-        """The server appends to `self.requests`, and closes the connection after each response without announcing that."""
+        """The server appends to `self.requests`, and closes the connection after each response without announcing that. Status 0 sends only the text."""
         requests: list[str] = []
-        self.requests = requests
+        targets: list[str] = []
+        self.requests, self.targets = requests, targets
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
@@ -30,11 +36,14 @@ class TransportTest(unittest.TestCase):
                 self.rfile.read(int(self.headers.get("Content-Length", "0")))
                 status, body = responses[len(requests)]
                 requests.append(f"{self.command} {self.path.partition('?')[0]}")
+                targets.append(self.path)
                 self.close_connection = True
                 if status != 0:
                     self.wfile.write(f"HTTP/1.1 {status} Status\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+                else:
+                    self.wfile.write(body.encode())
 
-            do_PUT = do_POST = do_GET  # noqa: N815 (the base class dispatches on these names)
+            do_DELETE = do_PUT = do_POST = do_GET  # noqa: N815 (the base class dispatches on these names)
 
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
@@ -51,6 +60,35 @@ class TransportTest(unittest.TestCase):
         self.assertEqual(client.run_job(SUBMISSION)["state"], "committed")
         self.assertEqual([request.split()[0] for request in self.requests], ["PUT", "GET", "GET", "PUT"])
 
+    def test_resolves_names_once(self) -> None:
+        lookups = NO_BUILTINS, make_shared_list("resize", "program", "sha256:1"), make_shared_list("floods", "input", "sha256:2")
+        client = self.start_server(*lookups, NO_RESPONSE, SAVED, make_refusal(503, "payload_lost"), COMMITTED)
+        client.run_job(Submission("resize", shared=["floods"]))
+        submissions = [target.partition("&wait")[0] for target in self.targets if target.startswith("/v1/jobs?")]
+        self.assertEqual(submissions, ["/v1/jobs?program=sha256%3A1&shared=sha256%3A2"] * 3)
+
+    def test_changes_a_name_under_one_request_id(self) -> None:
+        client = self.start_server(NO_RESPONSE, (200, "{}"), NO_RESPONSE, (204, ""))
+        client.publish_file("floods", b"content")
+        client.unpublish_file("floods")
+        first, _, second, _ = self.targets
+        self.assertEqual(self.targets, [first, first, second, second])
+        self.assertNotEqual(first, second)
+
+    def test_retries_a_response_that_ends_within_its_headers(self) -> None:
+        for prefix in ("HTTP/1.1 200 OK\r\n", "HTTP/1.1 200 OK\r\nContent-Length: ", "HTTP/1.1 503 Service"):
+            with self.subTest(prefix):
+                self.assertEqual(self.start_server((0, prefix), (200, "content")).read_shared_file("floods"), b"content")
+
+    def test_unavailable_output_delays_no_other_followed_job(self) -> None:
+        page = (200, json.dumps({"jobs": [{"id": job_id, "state": "committed"} for job_id in "ba"], "failed_shards": []}))
+        restored = (200, json.dumps({"id": "b", "outcome": {}}))
+        jobs = self.start_server(page, make_refusal(503, "output_unavailable"), COMMITTED, page, restored).follow_jobs(concurrency=1)
+        with self.assertLogs("ceres_client"):
+            self.assertEqual([next(jobs)["id"], next(jobs)["id"]], ["a", "b"])
+        jobs.close()
+        self.assertEqual(self.requests, ["GET /v1/jobs", "GET /v1/jobs/b", "GET /v1/jobs/a", "GET /v1/jobs", "GET /v1/jobs/b"])
+
     def test_retry_timeout_raises_the_cause(self) -> None:
         with self.assertRaises(NodeError) as caught:
             self.start_server(make_refusal(503, "shard_blocked"), retry_timeout_seconds=0).get_job("a")
@@ -63,7 +101,7 @@ class TransportTest(unittest.TestCase):
 
     def test_does_not_repeat_a_queued_job_with_a_random_id(self) -> None:
         with self.assertRaises(UnreachableError):
-            self.start_server(NO_RESPONSE, COMMITTED).enqueue_job(Submission("route", shared=["roads"]))
+            self.start_server(NO_RESPONSE, COMMITTED).enqueue_job(Submission("sha256:0", shared=["roads"]))
         self.assertEqual(self.requests, ["POST /v1/outbox"])
 
     def test_foreign_404_is_not_a_missing_job(self) -> None:
