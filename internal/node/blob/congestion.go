@@ -48,7 +48,7 @@ const (
 
 	initialRetransmitTimeout = 200 * time.Millisecond
 	// maxRoundTrip is the age beyond which an echoed timestamp is no sample.
-	maxRoundTrip = 30 * time.Second
+	maxRoundTrip = 2 * time.Minute
 )
 
 // roundTripEstimator smooths round-trip samples as RFC 6298 does.

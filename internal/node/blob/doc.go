@@ -65,13 +65,13 @@
 // temporary file; the complete stream is decoded, checked against the digest and synced before the
 // fetch succeeds. A blob of 8 KiB or more travels zstd-compressed if that saves at least 10%. Holders
 // with the same build produce the same stream, so a transfer resumes from any of them; a different
-// stream restarts it.
+// stream restarts it. Up to 16 MiB of transfers that have timed out are kept for the next attempt.
 //
 // # Choosing the source
 //
 // A receiver polls its source every 100 ms. The reply says whether the source has the blob, is
 // receiving it, is looking for a source, or none of these, and through which devices, which rules out
-// cycles.
+// cycles. If replies take over 200 ms, the interval grows, up to 3 s, and all times below with it.
 //
 //   - The source is silent, or is not fetching the blob: After 0.4 s, resume from the first usable
 //     source in the list.
@@ -101,6 +101,9 @@
 // chunks in the bottleneck's queue (8 ms at 20 Mbit/s), and fewer on slow links. Chunks are paced. Loss
 // up to 15% is retransmitted without slowing down; more shrinks the window. Uploads that share a
 // bottleneck pause briefly, so that a new one can measure the empty path.
+//
+// Small blobs end before that control converges. Those to one receiver share a window, which shrinks
+// while the round trip is 250 ms above its minimum, and an estimate of the round trip.
 //
 // Like any delay-based controller, it gives way to loss-based traffic such as a TCP download that fills
 // the same queue. journal/bulk-congestion-control.md compares the alternatives.

@@ -41,6 +41,7 @@ type download struct {
 
 	target       *sharedStream // nil before the first chunk
 	missingCount int
+	isResumed    bool // target comes from an earlier download
 
 	id           transferID
 	subscribedTo *model.Peer // nil outside phaseReceiving
@@ -152,6 +153,7 @@ func (e *Exchange) startReceiving(d *download) {
 		return
 	}
 	d.phase = phaseReceiving
+	e.resumePartialStream(d)
 	e.subscribe(d)
 }
 
@@ -197,8 +199,10 @@ func (e *Exchange) pollSources(d *download) {
 		e.finishDownload(d, nil)
 		return
 	}
-	d.nextPoll = e.now + pollInterval
+	path := e.probeSource(d)
+	d.nextPoll = e.now + path.getPollInterval()
 	d.selector.advance(d.missingCount)
+	isCanceled := len(d.waiters) == 0
 	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
 		err := d.selector.checkAvailability(w.firstPoll)
 		if err != nil {
@@ -208,11 +212,14 @@ func (e *Exchange) pollSources(d *download) {
 	})
 	switch {
 	case len(d.waiters) == 0:
+		if !isCanceled {
+			e.keepPartialStream(d)
+		}
 		e.finishDownload(d, ErrUnavailable)
 		return
 	case d.selector.current.peer != d.subscribedTo:
 		e.subscribe(d)
-	case d.selector.shouldPollCurrent():
+	case d.selector.shouldPollCurrent() && !path.isSilent():
 		e.sendAck(d, flagPoll)
 	}
 	if d.selector.needsAlternatives() {
@@ -226,12 +233,14 @@ func (e *Exchange) pollSources(d *download) {
 }
 
 func (e *Exchange) handleStatus(from *model.Peer, message status) {
+	e.recordReply(from.Device, message.id)
 	if d := e.subscriptions[message.id]; d != nil {
 		d.selector.recordStatus(from.Device, message)
 	}
 }
 
 func (e *Exchange) handleChunk(from *model.Peer, message chunk) {
+	e.recordReply(from.Device, message.id)
 	e.receivedBytes.Add(uint64(len(message.data)))
 	d := e.subscriptions[message.id]
 	if d == nil || from.Device != d.subscribedTo.Device || message.stream.size > d.ref.Size {

@@ -88,9 +88,12 @@ type Exchange struct {
 	downloads       map[model.BlobRef]*download
 	queuedDownloads [2][]*download // by size class
 	subscriptions   map[transferID]*download
-	downloadCounts  [2]int // by size class
+	downloadCounts  [2]int          // by size class
+	partials        []partialStream // oldest first
 	uploads         map[uploadKey]*upload
 	uploadQueue     []*upload // oldest first
+	receiverPaths   map[model.DeviceID]*receiverPath
+	sourcePaths     map[model.DeviceID]*sourcePath
 	canceledUploads []uploadKey
 	sendingCount    int
 	backgroundCount int
@@ -133,6 +136,8 @@ func NewExchange(store *Store, link Link, options ExchangeOptions) *Exchange {
 		downloads:     map[model.BlobRef]*download{},
 		subscriptions: map[transferID]*download{},
 		uploads:       map[uploadKey]*upload{},
+		receiverPaths: map[model.DeviceID]*receiverPath{},
+		sourcePaths:   map[model.DeviceID]*sourcePath{},
 	}
 	e.goroutines.Go(e.runEventLoop)
 	return e
@@ -292,7 +297,7 @@ func (e *Exchange) runEventLoop() {
 			e.abortTransfers()
 			return
 		}
-		deadline := min(e.serviceDownloads(), e.serviceUploads())
+		deadline := min(e.serviceDownloads(), e.serviceUploads(), e.expirePartialStreams(e.now))
 		e.link.Flush()
 		if deadline == noDeadline {
 			batch, e.readBuffer, e.writer = inbox{}, nil, chunkWriter{} // an idle exchange keeps no buffers
@@ -327,6 +332,7 @@ func (e *Exchange) abortTransfers() {
 	for _, u := range e.uploads {
 		e.removeUpload(u)
 	}
+	e.expirePartialStreams(noDeadline)
 	e.link.Flush()
 }
 

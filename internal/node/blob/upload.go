@@ -53,6 +53,7 @@ type uploadKey struct {
 type upload struct {
 	key          uploadKey
 	peer         *model.Peer
+	path         *receiverPath
 	ref          model.BlobRef
 	expiresAt    time.Duration
 	isBackground bool
@@ -90,7 +91,7 @@ func (e *Exchange) handleRequest(from *model.Peer, message *request) {
 func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
 	reply := status{id: message.id, uploadCount: uint8(min(len(e.uploads), math.MaxUint8))}
 	if u := e.uploads[uploadKey{requester.Device, message.id}]; u != nil && u.source != nil {
-		reply.isStalled = u.timeoutCount > 0 || u.source.stream == nil && e.now-u.source.createdAt > maxOpeningTime
+		reply.isStalled = u.timeoutCount > 0 || u.path.isStalled || u.source.stream == nil && e.now-u.source.createdAt > maxOpeningTime
 	}
 	d := e.downloads[message.ref]
 	switch {
@@ -118,14 +119,14 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		if len(e.uploadQueue) >= maxUploadCount || slices.Contains(e.canceledUploads, key) {
 			return
 		}
-		u = &upload{key: key, ref: message.ref, controller: delayController{window: e.chooseInitialWindow(message.ref)}}
+		u = &upload{key: key, path: e.obtainReceiverPath(from.Device), ref: message.ref, controller: delayController{window: e.chooseInitialWindow(message.ref)}}
 		e.uploads[key] = u
 		e.uploadQueue = append(e.uploadQueue, u)
 	}
 	if u.ref != message.ref {
 		return
 	}
-	u.peer, u.expiresAt = from, e.now+uploadTimeout
+	u.peer, u.expiresAt = from, e.now+max(uploadTimeout, 2*backlogStride*min(u.path.roundTrip.smoothed, maxPollInterval))
 	u.isBackground = message.flags&flagBackground != 0
 	if d := e.downloads[u.ref]; d != nil && !u.isBackground {
 		d.priority = Foreground // A forwarder inherits the priority of its receiver.
@@ -197,6 +198,7 @@ func (u *upload) processAck(message *request, now time.Duration, flowCount int) 
 	})
 	if hasSample {
 		u.timerStart, u.timeoutCount = now, 0
+		u.path.addSample(f)
 		u.controller.handleFeedback(f)
 		if pause := u.controller.takeYieldTime(now); pause > 0 {
 			u.nextSendTime = now + pause
@@ -208,7 +210,11 @@ func (u *upload) getRetransmitDeadline() time.Duration {
 	if len(u.inFlight) == 0 {
 		return noDeadline
 	}
-	return u.timerStart + u.controller.roundTrip.getRetransmitTimeout()<<min(u.timeoutCount, maxBackoffExponent)
+	timeout := u.controller.roundTrip.getRetransmitTimeout()
+	if u.path.roundTrip.smoothed != 0 {
+		timeout = max(timeout, u.path.roundTrip.getRetransmitTimeout())
+	}
+	return u.timerStart + timeout<<min(u.timeoutCount, maxBackoffExponent)
 }
 
 // handleTimeout first retransmits a few chunks, whose acknowledgement reveals
@@ -218,6 +224,9 @@ func (u *upload) handleTimeout(now time.Duration) {
 	if u.timeoutCount > 0 {
 		lostCount = len(u.inFlight)
 		u.controller.restart()
+		if u.path.ackedAt < u.timerStart {
+			u.path.smallWindow = minSmallWindow
+		}
 	}
 	for _, sent := range u.inFlight[:lostCount] {
 		u.covered.remove(sent.index)
@@ -232,14 +241,16 @@ func (u *upload) handleTimeout(now time.Duration) {
 // own download does not, so two devices cannot deadlock on each other's slots.
 func (e *Exchange) serviceUploads() time.Duration {
 	deadline := noDeadline
-	var smallCount, smallInFlight int
+	for _, u := range e.uploadQueue {
+		if e.now >= u.getRetransmitDeadline() {
+			u.handleTimeout(e.now)
+		}
+	}
+	smallCount, smallInFlight := 0, e.updateReceiverPaths()
 	largeReceivers := make([]model.DeviceID, 0, maxSendingLarge)
 	backgroundSlots := e.countBackgroundSlots()
 	for i := 0; i < len(e.uploadQueue); i++ {
 		u := e.uploadQueue[i]
-		if e.now >= u.getRetransmitDeadline() {
-			u.handleTimeout(e.now)
-		}
 		var err error
 		u.isPaced = false
 		class := getSizeClass(u.ref)
@@ -247,7 +258,10 @@ func (e *Exchange) serviceUploads() time.Duration {
 		switch {
 		case isPreempted:
 		case isSmall && smallCount < maxSendingSmall:
-			err = e.sendChunks(u, maxSmallInFlight-smallInFlight)
+			previousCount := len(u.inFlight)
+			err = e.sendChunks(u, u.getSmallLimit(smallInFlight))
+			smallInFlight += len(u.inFlight) - previousCount
+			u.path.smallInFlight += len(u.inFlight) - previousCount
 		case !isSmall && hasLargeSlot(largeReceivers, u.key.device):
 			err = e.sendChunks(u, maxWindow)
 		}
@@ -272,7 +286,6 @@ func (e *Exchange) serviceUploads() time.Duration {
 		}
 		if isSmall {
 			smallCount++
-			smallInFlight += len(u.inFlight)
 		} else {
 			largeReceivers = append(largeReceivers, u.key.device)
 		}

@@ -1,0 +1,89 @@
+package blob
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// A reply delay beyond toleratedReplyDelay lengthens the interval of polls, up to maxPollInterval.
+	toleratedReplyDelay = 200 * time.Millisecond
+	maxPollInterval     = 3 * time.Second
+	// probeStride polls separate the probes of a source that has answered all.
+	probeStride   = 20
+	maxProbeCount = 64
+)
+
+// sourcePath measures how long one source takes to answer. The timeouts of a download count polls, so a
+// longer interval keeps a queue from failing it, and keeps the polls and their replies from filling a slow link.
+type sourcePath struct {
+	probes            []delayProbe // unanswered, oldest first
+	replyDelay        time.Duration
+	heardAt, probedAt time.Duration
+	downloadCount     int // as of probedAt
+	silentProbeCount  int // sent since heardAt
+}
+
+// delayProbe is a poll with an ID of its own.
+type delayProbe struct {
+	id     transferID
+	sentAt time.Duration
+}
+
+// getPollInterval counts an unanswered probe only while other datagrams arrive, so that a dead source times out soon.
+func (p *sourcePath) getPollInterval() time.Duration {
+	delay := p.replyDelay
+	if len(p.probes) > 1 { // The first may be lost.
+		delay = max(delay, p.heardAt-p.probes[1].sentAt)
+	}
+	return min(max((delay-toleratedReplyDelay)*time.Duration(1+p.downloadCount/2), pollInterval), maxPollInterval)
+}
+
+// isSilent reports whether only probes go to the source. Replies to further polls would lengthen the queue that may be the cause.
+func (p *sourcePath) isSilent() bool { return p.silentProbeCount > silencePolls }
+
+// probeSource sends a probe to the source of d if one is due, and returns the path.
+func (e *Exchange) probeSource(d *download) *sourcePath {
+	path := e.sourcePaths[d.subscribedTo.Device]
+	if path == nil || e.now-path.probedAt > pathLifetime {
+		maps.DeleteFunc(e.sourcePaths, func(_ model.DeviceID, path *sourcePath) bool { return e.now-path.probedAt > pathLifetime })
+		path = &sourcePath{probedAt: e.now - pathLifetime}
+		e.sourcePaths[d.subscribedTo.Device] = path
+	}
+	interval := path.getPollInterval()
+	if len(path.probes) == 0 && e.now-path.heardAt < silencePolls*interval {
+		interval = max(interval, probeStride*pollInterval)
+	} else if path.isSilent() {
+		interval = max(interval, silencePolls*pollInterval)
+	}
+	if e.now-path.probedAt < interval {
+		return path
+	}
+	path.downloadCount = 0
+	for _, other := range e.subscriptions {
+		if other.subscribedTo.Device == d.subscribedTo.Device {
+			path.downloadCount++
+		}
+	}
+	probe := request{id: transferID(rand.Uint32()), flags: flagPoll, ref: d.ref} //nolint:gosec // the ID is not a secret
+	path.probes = append(path.probes[max(0, len(path.probes)-maxProbeCount+1):], delayProbe{probe.id, e.now})
+	path.probedAt, path.silentProbeCount = e.now, path.silentProbeCount+1
+	e.send(d.subscribedTo, probe.appendTo(e.sendBuffer))
+	return path
+}
+
+// recordReply follows each status or chunk of source.
+func (e *Exchange) recordReply(source model.DeviceID, id transferID) {
+	path := e.sourcePaths[source]
+	if path == nil {
+		return
+	}
+	path.heardAt, path.silentProbeCount = e.now, 0
+	if index := slices.IndexFunc(path.probes, func(probe delayProbe) bool { return probe.id == id }); index >= 0 {
+		path.replyDelay, path.probes = e.now-path.probes[index].sentAt, path.probes[index+1:]
+	}
+}
