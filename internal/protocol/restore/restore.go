@@ -3,6 +3,7 @@ package restore
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/ledger"
@@ -22,6 +23,8 @@ const (
 	// A failed pass is repeated after minRestoreDelay plus a quarter of the time since the first failure, up to maxRestoreDelay.
 	minRestoreDelay = 500 * time.Millisecond
 	maxRestoreDelay = 10 * time.Minute
+	// retryRank puts a pass that is likely to fail behind all others.
+	retryRank = model.MaxGroupSize
 )
 
 // Records is the register, as the restorer sees it.
@@ -41,6 +44,7 @@ type Restorer struct {
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
 	shards map[model.Shard]*shardRestore
 	queues [restoreQueueCount]restoreQueue
+	startTimer machine.Timer
 	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
 	formerHolders map[model.Shard][]model.Peer
 
@@ -50,7 +54,7 @@ type Restorer struct {
 
 // restoreQueue paces the passes that begin with the same source.
 type restoreQueue struct {
-	// scanning holds the shards whose pass has records left.
+	// scanning holds the shards whose pass has records left, by rank.
 	scanning                []*shardRestore
 	activeCount, activeSize int
 }
@@ -76,6 +80,9 @@ type shardRestore struct {
 type MissingOutputs struct{ Count, AwaitingSpaceCount int }
 
 type restorePass struct {
+	// rank orders the passes, the lowest first. It is this device's position in the group: the members share their
+	// sources, so each output gets a first new copy before any gets a second.
+	rank int
 	cursor          blobCursor
 	hasUntriedBlobs bool
 	isScanOver      bool
@@ -256,8 +263,25 @@ func (r *Restorer) OnViewInstalled() {
 		if s := r.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
 			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
 			r.requestPass(s)
+			if s.pass != nil {
+				s.pass.rank = r.getRank(shard)
+			}
 		}
 	}
+	for index := range r.queues {
+		slices.SortStableFunc(r.queues[index].scanning, func(left, right *shardRestore) int { return left.pass.rank - right.pass.rank })
+	}
+}
+
+// getRank is negative outside the group, where a pass fetches nothing.
+func (r *Restorer) getRank(shard model.Shard) int {
+	return r.env.View.GetGroup(shard).FindDevice(r.env.Self.Device)
+}
+
+// insertShard adds s behind the shards of its rank.
+func (q *restoreQueue) insertShard(s *shardRestore) {
+	index := sort.Search(len(q.scanning), func(index int) bool { return q.scanning[index].pass.rank > s.pass.rank })
+	q.scanning = slices.Insert(q.scanning, index, s)
 }
 
 // requestPass starts a pass after the current step's other work, or after the pass in progress.
@@ -265,23 +289,45 @@ func (r *Restorer) requestPass(s *shardRestore) {
 	if s.pass != nil {
 		s.pass.isOutdated = true
 	} else if r.env.View != nil {
-		r.env.AdvanceTimer(&s.timer, 0, func() { r.startPass(s) })
+		r.env.AdvanceTimer(&s.timer, 0, func() { r.startPass(s, r.getRank(s.shard)) })
 	}
 }
 
-func (r *Restorer) startPass(s *shardRestore) {
-	s.pass, s.hasUntriedBlobs = &restorePass{hasUntriedBlobs: s.hasUntriedBlobs}, false
+func (r *Restorer) startPass(s *shardRestore, rank int) {
+	s.pass, s.hasUntriedBlobs = &restorePass{rank: rank, hasUntriedBlobs: s.hasUntriedBlobs}, false
 	s.intervalStart, s.wasMember = r.env.View.GetGroup(s.shard).IntervalStart, r.env.IsMember && r.env.IsInGroup(s.shard)
 	q := &r.queues[0]
 	if len(s.sources) > 0 {
 		q = &r.queues[s.sources[0].Device[0]%restoreQueueCount]
 	}
-	q.scanning = append(q.scanning, s)
-	r.startRestores(q)
+	q.insertShard(s)
+	r.env.AdvanceTimer(&r.startTimer, 0, r.startRestores) // The passes of one step start in the order of their ranks.
 }
 
-func (r *Restorer) startRestores(q *restoreQueue) {
-	for len(q.scanning) > 0 && q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize {
+// selectQueue returns the queue with the lowest rank that may start a fetch, or nil. While a lower rank
+// waits in another queue, all queues together have the window of one, because they may share a source.
+func (r *Restorer) selectQueue() (selected *restoreQueue) {
+	minRank := retryRank
+	for index := range r.queues {
+		q := &r.queues[index]
+		if len(q.scanning) == 0 {
+			continue
+		}
+		minRank = min(minRank, q.getRank())
+		if q.activeCount < maxActiveRestores && q.activeSize <= maxActiveRestoreSize && (selected == nil || q.getRank() < selected.getRank()) {
+			selected = q
+		}
+	}
+	if selected != nil && selected.getRank() > minRank && r.getActiveSize() > maxActiveRestoreSize {
+		return nil
+	}
+	return selected
+}
+
+func (q *restoreQueue) getRank() int { return q.scanning[0].pass.rank }
+
+func (r *Restorer) startRestores() {
+	for q := r.selectQueue(); q != nil; q = r.selectQueue() {
 		s := q.scanning[0]
 		refs := r.findNextRestore(s)
 		if len(refs) == 0 {
@@ -292,7 +338,7 @@ func (r *Restorer) startRestores(q *restoreQueue) {
 		r.fetchForRestore(q, s, refs)
 		if s.isFailing {
 			// Each lost blob takes seconds to fail, so the other shards go first.
-			q.scanning = append(q.scanning[1:], s)
+			q.scanning, s.pass.rank = append(q.scanning[1:], s), retryRank
 		}
 	}
 }
@@ -349,7 +395,7 @@ func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []mode
 			s.pass.missing.Count++
 		}
 		r.finishPass(s)
-		r.startRestores(q)
+		r.startRestores()
 	})
 }
 
@@ -369,6 +415,6 @@ func (r *Restorer) finishPass(s *shardRestore) {
 	case !pass.hasFailed:
 		delete(r.shards, s.shard)
 	case r.env.IsInGroup(s.shard):
-		r.env.StartTimer(&s.timer, min(maxRestoreDelay, minRestoreDelay+(now-s.firstFailureAt)/4), func() { r.startPass(s) })
+		r.env.StartTimer(&s.timer, min(maxRestoreDelay, minRestoreDelay+(now-s.firstFailureAt)/4), func() { r.startPass(s, retryRank) })
 	}
 }
