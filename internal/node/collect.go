@@ -52,6 +52,7 @@ func (d *driver) runCollector() {
 			d.restoreBlobs()
 			interval = min(2*interval, maxCollectInterval)
 		case <-d.diskPressure:
+			d.retryBlobWrite()
 			d.loop.post(func() { d.core.ReleaseFormerShards() })
 			d.collectBlobs(blob.CollectAll)
 			d.storage.ReclaimSpace(d.context, func() {
@@ -63,6 +64,15 @@ func (d *driver) runCollector() {
 			case <-time.After(pressureCollectInterval):
 			}
 		}
+	}
+}
+
+// retryBlobWrite ends the time for which a failed write makes the disk count as full.
+func (d *driver) retryBlobWrite() {
+	if err := d.blobs.GetWriteError(); err != nil && d.blobs.RetryWrite() == nil {
+		d.node.logger.Warn("blobs can be written again", "previous_error", err)
+		d.disk.expire()
+		d.restoreBlobs()
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
@@ -19,7 +21,8 @@ const (
 	maxDiskReserve  = 256 << 20
 	maxDiskUsageAge = time.Second
 	// maxUnflushedSize is the size of the records that the store can hold in reused logs, where no measurement shows them yet.
-	maxUnflushedSize = 8 << 20
+	maxUnflushedSize       = 8 << 20
+	executionRetryInterval = 10 * time.Millisecond
 )
 
 // diskMonitor caches the space that is left above the reserve and below the budget.
@@ -33,6 +36,13 @@ type diskMonitor struct {
 	measuredAt time.Time
 	freeSize   int64 // negative once the reserve is in use
 	reserve    int64
+	// physicalFreeSize is freeSize without regard to the budget.
+	physicalFreeSize int64
+	// pendingBlobs counts the claims of each blob that is being written. unwrittenSize was their size at measuredAt.
+	pendingBlobs  map[model.BlobRef]int
+	unwrittenSize int64
+	// executionCount is the number of executions that may be writing an output.
+	executionCount int64
 }
 
 // getFreeSize measures only when asked, so an idle device makes no system call.
@@ -64,8 +74,12 @@ func (m *diskMonitor) isLow(pendingSize int64) bool {
 func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.claimLocked(size, canUseReserve)
+}
+
+func (m *diskMonitor) claimLocked(size int64, canUseReserve bool) error {
 	m.refresh()
-	availableSize := m.freeSize
+	availableSize := m.freeSize - m.unwrittenSize
 	if canUseReserve {
 		availableSize += m.reserve / 2
 	}
@@ -73,8 +87,71 @@ func (m *diskMonitor) claim(size int64, canUseReserve bool) error {
 		m.onPressure()
 		return fmt.Errorf("%w in %s: %d bytes are needed and %d are available", ErrDiskFull, m.directory.path, size, max(availableSize, 0))
 	}
-	m.freeSize -= size
+	m.freeSize, m.physicalFreeSize = m.freeSize-size, m.physicalFreeSize-size
 	return nil
+}
+
+// claimBlobs is claim for the blobs of jobs under way. It lasts until release, because a transfer may outlast many measurements.
+func (m *diskMonitor) claimBlobs(refs []model.BlobRef) (release func(), err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var size int64
+	for _, ref := range refs {
+		if m.pendingBlobs[ref] == 0 {
+			size += int64(ref.Size)
+		}
+	}
+	if err := m.claimLocked(size, true); err != nil {
+		return nil, err
+	}
+	if m.pendingBlobs == nil {
+		m.pendingBlobs = map[model.BlobRef]int{}
+	}
+	for _, ref := range refs {
+		m.pendingBlobs[ref]++
+	}
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		for _, ref := range refs {
+			m.pendingBlobs[ref]--
+			if m.pendingBlobs[ref] == 0 {
+				delete(m.pendingBlobs, ref)
+			}
+		}
+	}, nil
+}
+
+// claimExecution waits while the temporary outputs of the executions could exceed half of the reserve.
+// It fails with ErrDiskFull if that half is used up without any.
+func (m *diskMonitor) claimExecution(ctx context.Context) (release func(), err error) {
+	for {
+		m.mutex.Lock()
+		m.refresh()
+		runningCount := m.executionCount
+		hasSpace := m.physicalFreeSize+m.reserve/2 > runningCount*model.MaxOutputSize
+		if hasSpace {
+			m.executionCount++
+		}
+		m.mutex.Unlock()
+		switch {
+		case hasSpace:
+			return m.releaseExecution, nil
+		case runningCount == 0:
+			return nil, fmt.Errorf("%w in %s: a job may write an output of %d bytes", ErrDiskFull, m.directory.path, model.MaxOutputSize)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(executionRetryInterval):
+		}
+	}
+}
+
+func (m *diskMonitor) releaseExecution() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.executionCount--
 }
 
 func (h host) ClaimRepairSpace(size int, canUseReserve bool) bool {
@@ -109,6 +186,13 @@ func (m *diskMonitor) refresh() {
 	if usage, err := vfs.Default.GetDiskUsage(m.directory.path); err == nil && usage.TotalBytes > 0 {
 		m.reserve = int64(min(maxDiskReserve, usage.TotalBytes/4))
 		m.freeSize = int64(usage.AvailBytes) - m.reserve
+	}
+	m.physicalFreeSize, m.unwrittenSize = m.freeSize, 0
+	for ref := range m.pendingBlobs {
+		m.unwrittenSize += int64(ref.Size)
+	}
+	if m.blobs.GetWriteError() != nil {
+		m.freeSize = min(m.freeSize, 0)
 	}
 	if m.budget > 0 {
 		m.reserve = min(m.reserve, m.budget/4)

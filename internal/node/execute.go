@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"cepheid.example/ceres/internal/node/blob"
@@ -46,7 +47,12 @@ func (c *programPathCache) getPath(blobs *blob.Store, program model.BlobRef) (st
 func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
 	d.runningCount.Add(1)
 	defer d.runningCount.Add(-1)
-	requests, err := d.makeRequests(jobs)
+	var requests []sandbox.Request
+	release, err := d.disk.claimExecution(ctx)
+	if err == nil {
+		defer release()
+		requests, err = d.makeRequests(jobs)
+	}
 	if err != nil {
 		d.reportExecutionFailure(ctx, jobs[0], err)
 		for index := range jobs {
@@ -115,6 +121,13 @@ func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 }
 
 func (d *driver) storeOutput(result *sandbox.Result) error {
+	if !d.blobs.Has(result.OutputRef) {
+		release, err := d.disk.claimBlobs([]model.BlobRef{result.OutputRef})
+		if err != nil {
+			return errors.Join(err, os.Remove(result.OutputPath))
+		}
+		defer release()
+	}
 	stored, err := d.blobs.Adopt(result.OutputPath)
 	d.blobAdded.notify()
 	if err == nil && stored != result.OutputRef {
@@ -125,7 +138,9 @@ func (d *driver) storeOutput(result *sandbox.Result) error {
 
 func (d *driver) reportExecutionFailure(ctx context.Context, job *model.Job, err error) {
 	if ctx.Err() == nil {
-		d.executorFailures.addFailure(d.getTime(), err)
+		if !errors.Is(err, ErrDiskFull) { // The status reports that by itself.
+			d.executorFailures.addFailure(d.getTime(), err)
+		}
 		d.node.counters.executionFailures.Add(1)
 		d.node.logger.Warn("execution failed on this device", "job", job.ID, "error", err)
 		// This deletes a corrupt program, so that the next attempt fetches it again.

@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// maxBufferedOutputSize bounds the outputs that reads hold in memory. Further reads wait.
+const maxBufferedOutputSize = 2 * model.MaxOutputSize
 
 // OpenOutput returns the verified output bytes of a committed answer. It asks the job's group, and then the former holders.
 func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
@@ -38,6 +42,9 @@ func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadClo
 }
 
 func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources []model.Peer) (io.ReadCloser, error) {
+	if d.disk.isLow(int64(output.Size)) {
+		return d.receiveOutput(ctx, output, sources)
+	}
 	results := make(chan error, 1)
 	cancel := d.fetchBlobs([]model.BlobRef{output}, sources, blob.Foreground, func(err error) { results <- err })
 	defer cancel()
@@ -45,8 +52,8 @@ func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources 
 	switch {
 	case err != nil:
 		return nil, err
-	case errors.Is(fetchErr, ErrDiskFull):
-		return nil, fetchErr
+	case fetchErr != nil && !errors.Is(fetchErr, blob.ErrUnavailable) && (errors.Is(fetchErr, ErrDiskFull) || d.blobs.GetWriteError() != nil):
+		return d.receiveOutput(ctx, output, sources)
 	case fetchErr != nil:
 		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, fetchErr)
 	}
@@ -55,6 +62,37 @@ func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources 
 		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, err)
 	}
 	return file, nil
+}
+
+// receiveOutput reads an output into memory, for a disk that cannot take it.
+func (d *driver) receiveOutput(ctx context.Context, output model.BlobRef, sources []model.Peer) (io.ReadCloser, error) {
+	if err := d.node.outputMemory.Acquire(ctx, int64(output.Size)); err != nil {
+		return nil, err
+	}
+	buffered := &bufferedOutput{release: sync.OnceFunc(func() { d.node.outputMemory.Release(int64(output.Size)) })}
+	results := make(chan error, 1)
+	cancel := d.exchange.Receive(output, d.listOtherDevices(sources), func(content []byte, err error) {
+		buffered.Reader = bytes.NewReader(content)
+		results <- err
+	})
+	defer cancel()
+	fetchErr, err := waitForResult(ctx, d, results)
+	if err != nil || fetchErr != nil {
+		buffered.release()
+		return nil, cmp.Or(err, fmt.Errorf("%w: %w", ErrOutputUnavailable, fetchErr))
+	}
+	return buffered, nil
+}
+
+// bufferedOutput counts toward maxBufferedOutputSize until it is closed.
+type bufferedOutput struct {
+	io.Reader
+	release func()
+}
+
+func (o *bufferedOutput) Close() error {
+	o.release()
+	return nil
 }
 
 func (h host) VerifyBlobs(refs []model.BlobRef, done func()) {

@@ -80,7 +80,9 @@ type Status struct {
 	Exclusion error
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
-	Superseded      SupersededOutcomes
+	// BlobWriteFailure is why blobs cannot be written, or nil.
+	BlobWriteFailure error
+	Superseded       SupersededOutcomes
 	// IsUnconfined means that the system restricts executors with neither Landlock nor seccomp.
 	IsUnconfined bool
 	// MissesRestores means that a restored backup of the data directory would count as current.
@@ -127,6 +129,7 @@ func (n *Node) GetStatus() Status {
 		BytesSentByContent:     traffic.BytesSentByContent,
 	}
 	status.ExecutorFailure = d.executorFailures.getRepeatedFailure(d.getTime())
+	status.BlobWriteFailure = d.blobs.GetWriteError()
 	confinement := d.sandbox.GetConfinement()
 	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
 	status.Exclusion = d.join.getExclusion()

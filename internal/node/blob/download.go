@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -54,6 +55,7 @@ type download struct {
 type waiter struct {
 	finish    func(error)
 	results   chan<- error // identifies the Fetch call
+	content   *[]byte      // receives the blob of a Receive call, unless it is stored
 	firstPoll int
 }
 
@@ -253,9 +255,9 @@ func (e *Exchange) handleChunk(from *model.Peer, message chunk) {
 		return
 	}
 	if d.target == nil {
-		created, err := createStream(e.store, message.stream)
+		created, err := e.createTarget(d, message.stream)
 		if err != nil {
-			e.finishDownload(d, wrapDiskError("receive blob", err))
+			e.finishDownload(d, e.store.wrapWriteError("receive blob", err))
 			return
 		}
 		d.target, d.missingCount = e.publishStream(d.ref, created), countChunks(message.stream.size)
@@ -273,6 +275,13 @@ func (e *Exchange) handleChunk(from *model.Peer, message chunk) {
 		d.selector.recordChunk()
 		e.writeChunk(d, message)
 	}
+}
+
+func (e *Exchange) createTarget(d *download, id streamID) (*stream, error) {
+	if d.needsFile() {
+		return createStream(e.store, id)
+	}
+	return &stream{id: id, file: make(memoryFile, id.size), close: func() {}}, nil
 }
 
 // chunkWriter joins consecutive chunks of one batch of datagrams into one write.
@@ -311,15 +320,33 @@ func (e *Exchange) flushChunks() {
 	}
 	e.writer.download, e.writer.buffer = nil, buffer[:0]
 	if _, err := d.target.stream.file.WriteAt(buffer, int64(e.writer.offset)); err != nil {
-		e.finishDownload(d, wrapDiskError("receive blob", err))
+		e.finishDownload(d, e.store.wrapWriteError("receive blob", err))
 	}
 }
 
 func (e *Exchange) startStoring(d *download) {
 	e.unsubscribe(d)
 	d.phase = phaseStoring
-	complete := d.target.stream
-	e.runInBackground(func() error { return storeStream(e.store, complete, d.ref) }, func(err error) {
+	complete, needsFile := d.target.stream, d.needsFile()
+	var content []byte
+	consume := func(reader io.Reader) (err error) {
+		if needsFile {
+			_, err = e.store.put(reader, int64(d.ref.Size), &d.ref)
+		} else {
+			content, err = readVerified(reader, d.ref)
+		}
+		return err
+	}
+	e.runInBackground(func() error { return decodeStream(complete, d.ref, consume) }, func(err error) {
+		if err == nil && !needsFile && len(d.waiters) > 0 && d.needsFile() {
+			e.startStoring(d) // A call of Fetch has joined meanwhile.
+			return
+		}
+		for _, w := range d.waiters {
+			if w.content != nil {
+				*w.content = content
+			}
+		}
 		if errors.Is(err, ErrCorrupt) {
 			e.logger.Warn("received a corrupt blob", "digest", d.ref.Digest, "from", d.selector.current.peer.Device)
 			d.corruptCount++

@@ -177,11 +177,16 @@ func (e *Exchange) HandleDatagram(from *model.Peer, payload []byte) {
 // calls done exactly once, on another goroutine. The blobs are pinned until done returns.
 // Calling cancel fails the fetch with ErrCanceled, and ends the transfers that no other fetch waits for.
 func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, priority Priority, done func(error)) (cancel func()) {
+	return e.startFetch(refs, sources, priority, nil, done)
+}
+
+// startFetch implements Fetch, and Receive if content is not nil.
+func (e *Exchange) startFetch(refs []model.BlobRef, sources []model.Peer, priority Priority, content *[]byte, done func(error)) (cancel func()) {
 	results := make(chan error, len(refs))
 	unpins := make([]func(), len(refs))
 	for i, ref := range refs {
 		unpins[i] = e.store.Pin(ref)
-		e.fetchBlob(ref, sources, priority, results)
+		e.fetchBlob(ref, sources, priority, content, results)
 	}
 	go func() {
 		var err error
@@ -200,7 +205,7 @@ func (e *Exchange) Fetch(refs []model.BlobRef, sources []model.Peer, priority Pr
 	}
 }
 
-func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, priority Priority, results chan<- error) {
+func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, priority Priority, content *[]byte, results chan<- error) {
 	if e.store.Has(ref) {
 		results <- nil
 		return
@@ -217,7 +222,9 @@ func (e *Exchange) fetchBlob(ref model.BlobRef, sources []model.Peer, priority P
 		finish(ErrOverloaded)
 	case ref.Size > MaxSize:
 		finish(fmt.Errorf("%w: %d bytes, the limit is %d", ErrTooLarge, ref.Size, MaxSize))
-	case !e.postTask(func() { e.addWaiter(ref, sources, priority, waiter{finish: finish, results: results}) }):
+	case !e.postTask(func() {
+		e.addWaiter(ref, sources, priority, waiter{finish: finish, results: results, content: content})
+	}):
 		finish(ErrClosed)
 	}
 }

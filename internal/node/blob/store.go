@@ -65,6 +65,7 @@ type Store struct {
 	entries   map[model.Digest]*entry
 	pinCounts map[model.Digest]int
 	totalSize int64
+	writeErr  error
 }
 
 type entry struct {
@@ -97,18 +98,21 @@ func OpenStore(directory string, options StoreOptions) (*Store, error) {
 		entries:            map[model.Digest]*entry{},
 		pinCounts:          map[model.Digest]int{},
 	}
-	err := errors.Join(
-		os.RemoveAll(s.temporaryDirectory),
-		os.MkdirAll(s.temporaryDirectory, 0o700),
-		os.MkdirAll(s.blobDirectory, 0o700),
-		atomicfile.SyncDirectory(directory),
-		atomicfile.SyncDirectory(filepath.Dir(filepath.Clean(directory))),
-		s.loadIndex(),
-	)
+	err := errors.Join(os.RemoveAll(s.temporaryDirectory), s.createDirectories(), s.loadIndex())
 	if err != nil {
 		return nil, wrapDiskError("open blob store "+directory, err)
 	}
 	return s, nil
+}
+
+func (s *Store) createDirectories() error {
+	directory := filepath.Dir(s.blobDirectory)
+	return errors.Join(
+		os.MkdirAll(s.temporaryDirectory, 0o700),
+		os.MkdirAll(s.blobDirectory, 0o700),
+		atomicfile.SyncDirectory(directory),
+		atomicfile.SyncDirectory(filepath.Dir(directory)),
+	)
 }
 
 func (s *Store) loadIndex() error {
@@ -218,7 +222,7 @@ func (s *Store) Put(reader io.Reader, maxSize int64) (model.BlobRef, error) {
 func (s *Store) put(reader io.Reader, maxSize int64, expected *model.BlobRef) (model.BlobRef, error) {
 	file, err := s.createTemporaryFile()
 	if err != nil {
-		return model.BlobRef{}, wrapDiskError("store blob", err)
+		return model.BlobRef{}, s.wrapWriteError("store blob", err)
 	}
 	turns := &turnReader{reader: reader, turn: s.putTurn}
 	ref, err := computeRef(io.TeeReader(turns, file), min(maxSize, MaxSize))
@@ -257,7 +261,7 @@ func (r *turnReader) endTurn() {
 func (s *Store) Adopt(path string) (model.BlobRef, error) {
 	file, err := os.OpenFile(filepath.Clean(path), os.O_RDWR, 0)
 	if err != nil {
-		return model.BlobRef{}, wrapDiskError("store blob", err)
+		return model.BlobRef{}, s.wrapWriteError("store blob", err)
 	}
 	ref, err := computeRef(file, MaxSize)
 	return ref, s.finishFile(file, ref, err)
@@ -271,7 +275,7 @@ func (s *Store) finishFile(file *os.File, ref model.BlobRef, err error) error {
 	}
 	if err != nil {
 		discardFile(file)
-		return wrapDiskError("store blob", err)
+		return s.wrapWriteError("store blob", err)
 	}
 	return nil
 }

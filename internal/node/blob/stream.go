@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -25,18 +24,13 @@ const (
 // stream is a file with the wire representation of a blob, complete or still
 // arriving. All uploads of a blob share one stream with its download.
 type stream struct {
-	id          streamID
-	file        *os.File
-	isTemporary bool
-	present     chunkSet // the chunks that file holds
-}
-
-func (s *stream) close() {
-	if s.isTemporary {
-		discardFile(s.file)
-	} else {
-		_ = s.file.Close() // opened read-only
+	id   streamID
+	file interface {
+		io.ReaderAt
+		io.WriterAt
 	}
+	close   func()
+	present chunkSet // the chunks that file holds
 }
 
 // createStream returns an empty stream in a temporary file.
@@ -45,7 +39,7 @@ func createStream(store *Store, id streamID) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stream{id: id, file: file, isTemporary: true}, nil
+	return &stream{id: id, file: file, close: func() { discardFile(file) }}, nil
 }
 
 // openStream verifies a stored blob and returns its complete stream. The stream
@@ -55,7 +49,7 @@ func openStream(store *Store, ref model.BlobRef) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &stream{id: streamID{size: ref.Size}, file: file}
+	result := &stream{id: streamID{size: ref.Size}, file: file, close: func() { _ = file.Close() }}
 	if compressed, err := compressStream(store, result); err == nil {
 		result.close()
 		result = compressed
@@ -89,7 +83,7 @@ func compressStream(store *Store, plain *stream) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.id, err = compressSection(encoder, result.file, io.NewSectionReader(plain.file, 0, size))
+	result.id, err = compressSection(encoder, io.NewOffsetWriter(result.file, 0), io.NewSectionReader(plain.file, 0, size))
 	if err != nil {
 		result.close()
 		return nil, err
@@ -117,10 +111,9 @@ func (id *streamID) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// storeStream decodes a complete stream into store. It fails with ErrCorrupt
-// unless the result is ref. The stream stays open, so that forwarding does not
-// wait for the sync.
-func storeStream(store *Store, source *stream, ref model.BlobRef) error {
+// decodeStream passes the content of a complete stream to consume, which checks that it is ref.
+// The stream stays open, so that forwarding does not wait for the sync.
+func decodeStream(source *stream, ref model.BlobRef, consume func(io.Reader) error) error {
 	var reader io.Reader = io.NewSectionReader(source.file, 0, int64(source.id.size))
 	if source.id.size < ref.Size {
 		decoder, err := zstd.NewReader(reader, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowSize))
@@ -130,7 +123,7 @@ func storeStream(store *Store, source *stream, ref model.BlobRef) error {
 		defer decoder.Close()
 		reader = decoder
 	}
-	_, err := store.put(streamReader{reader}, int64(ref.Size), &ref)
+	err := consume(streamReader{reader})
 	if errors.Is(err, ErrTooLarge) {
 		return fmt.Errorf("%w: the stream decodes to more than %d bytes", ErrCorrupt, ref.Size)
 	}
