@@ -67,6 +67,8 @@
 //   - Below 0.5 times the reserve: Jobs under way and repair store nothing more. The rest is for the
 //     store's logs and compactions.
 //
+// A failed write of a blob makes the disk count as full until a test blob can be written.
+//
 // With a reserve under 32 MiB, the first two levels are up to a quarter of it higher. Reads always
 // work, and so does catch-up in a shard where the device has missed nothing. Outcomes are never deleted
 // to make room. With enough space, unreferenced blobs are collected 20 s after a blob was added, and

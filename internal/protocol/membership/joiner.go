@@ -55,8 +55,10 @@ type joiner struct {
 
 	isLeaving        bool
 	isLeavePermanent bool
-	onLeft           func()
-	leaveTimer       machine.Timer
+	// hasLoweredFieldSize means that the view which ended this membership was no eviction.
+	hasLoweredFieldSize bool
+	onLeft              func()
+	leaveTimer          machine.Timer
 }
 
 func (j *joiner) start(contacts []model.Peer) {
@@ -108,9 +110,9 @@ func (j *joiner) leavePermanently(done func(error)) {
 	case view.PresentCount <= getMinPresentCount(view.FieldSize-1):
 		done(makeTooFewMembersError(view.PresentCount-1, view.FieldSize-1))
 	default:
-		j.isLeaving, j.isLeavePermanent = true, true
+		j.isLeaving, j.isLeavePermanent, j.hasLoweredFieldSize = true, true, false
 		j.onLeft = func() {
-			if !j.env.IsMember {
+			if j.hasLoweredFieldSize {
 				done(nil)
 				return
 			}
@@ -197,6 +199,9 @@ func (j *joiner) onViewInstalled(transition Transition) {
 		}
 		j.postponePoll()
 	case j.isLeaving:
+		if decision := transition.Decision; transition.WasMember && decision != nil {
+			j.hasLoweredFieldSize = j.env.SelfIndex < 0 && int(decision.Change.FieldSizeLimit) < transition.Previous.FieldSize
+		}
 		if j.leaveTimer.IsRunning() {
 			// Stay briefly, in case this device decided the view and is the only one that knows it.
 			j.env.AdvanceTimer(&j.leaveTimer, j.tree.Latency.GetTimeout(), j.onLeft)

@@ -80,23 +80,27 @@ func (r *Repair) findDepartingShard(id model.Shard) *departingShard {
 func (r *Repair) sendDepartureQueries() {
 	d, view := r.departure, r.env.View
 	var queries handoverQueries
-	var queried []model.Shard
-	for ; len(d.queue) > 0 && len(queries.list) < queryBatchSize; d.queue = d.queue[1:] {
-		id := d.queue[0]
+	// A pass has at most queryBatchSize messages. The shards that need a further one go first in the next.
+	var deferred, queried []model.Shard
+	for _, id := range d.queue {
 		r.settleDepartingShard(id)
 		state := r.findDepartingShard(id)
 		if state == nil {
 			continue
 		}
-		queried = append(queried, id)
-		needsCheck := r.restorer.HasShardBlobs(id)
+		needsCheck, destination := r.restorer.HasShardBlobs(id), &queried
 		for position, member := range view.GetGroup(id).Members {
-			if member.Device != r.env.Self.Device && !state.approvals.Contains(position) {
+			switch {
+			case member.Device == r.env.Self.Device || state.approvals.Contains(position):
+			case len(queries.list) < queryBatchSize || queries.byTarget[queryTarget{member.Device, needsCheck}] != nil:
 				queries.addShard(member, id, needsCheck)
+			default:
+				destination = &deferred
 			}
 		}
+		*destination = append(*destination, id)
 	}
-	d.queue = slices.Concat(d.queue, queried)
+	d.queue = slices.Concat(deferred, queried)
 	if len(d.queue) == 0 {
 		return
 	}

@@ -42,8 +42,8 @@ type Restorer struct {
 	records Records
 
 	// shards holds the shards that lack a blob, or have one that this process has not verified.
-	shards map[model.Shard]*shardRestore
-	queues [restoreQueueCount]restoreQueue
+	shards     map[model.Shard]*shardRestore
+	queues     [restoreQueueCount]restoreQueue
 	startTimer machine.Timer
 	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
 	formerHolders map[model.Shard][]model.Peer
@@ -82,7 +82,7 @@ type MissingOutputs struct{ Count, AwaitingSpaceCount int }
 type restorePass struct {
 	// rank orders the passes, the lowest first. It is this device's position in the group: the members share their
 	// sources, so each output gets a first new copy before any gets a second.
-	rank int
+	rank            int
 	cursor          blobCursor
 	hasUntriedBlobs bool
 	isScanOver      bool

@@ -91,6 +91,17 @@ func TestDepartureHandsOverGroupsOfOne(t *testing.T) {
 	})
 }
 
+func TestDepartureFromASettledMeshTakesSeconds(t *testing.T) {
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount = 1024
+		s.formMesh(50)
+		s.runFor(30 * time.Second)
+		if len(s.runDepartures(10*time.Second, s.listDevices()[0])) > 0 {
+			s.fail("no-progress", "the device has not left")
+		}
+	})
+}
+
 func TestDeviceStaysIfTheOthersCannotStoreItsOutputs(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		s.commitJobsWithOutputs(1, 20)
@@ -103,6 +114,29 @@ func TestDeviceStaysIfTheOthersCannotStoreItsOutputs(t *testing.T) {
 			if status := d.process.core.GetStatus(); status.OutputsAwaitingSpace < 15 || status.MissingOutputs != status.OutputsAwaitingSpace {
 				s.fail("wrong-status", "%s reports %d missing outputs, %d of them for lack of space; expected at least 15", d.name, status.MissingOutputs, status.OutputsAwaitingSpace)
 			}
+		}
+	})
+}
+
+func TestEvictionIsNoPermanentLeave(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(4)
+		d := s.listDevices()[3]
+		p := d.process
+		s.startPartition(s.selectDevices(d), false, 10*time.Second)
+		s.recordPermanentLeave(p)
+		s.callCore(p, func(done func()) {
+			p.core.LeavePermanently(func(err error) {
+				p.isLeaving = err == nil
+				done()
+			})
+			// A request of a client tells the process of the later views.
+			p.scheduleCallback(11*time.Second, func() { p.core.FindFormerHolders(0, func([]model.Peer) {}) })
+		})
+		s.runFor(30 * time.Second)
+		if expectedSize := map[bool]int{true: 3, false: 4}[p.isLeaving]; s.latestView.FieldSize != expectedSize || s.latestView.PresentCount != expectedSize {
+			s.fail("wrong-status", "the field size is %d with %d members; expected %d", s.latestView.FieldSize, s.latestView.PresentCount, expectedSize)
 		}
 	})
 }
