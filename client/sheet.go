@@ -39,7 +39,7 @@ const (
 	QuestionOtherSites Question = "other_sites"
 	// QuestionAlreadyCorrected is QuestionSameSite for a correction of a sheet that another one has replaced.
 	QuestionAlreadyCorrected Question = "already_corrected"
-	// QuestionOtherDay concerns a delivery whose content was sent for another day. It is answered with CountsAgain or [Client.ConfirmSheet].
+	// QuestionOtherDay concerns a sheet whose content was sent for another day. It is answered with CountsAgain or [Client.ConfirmSheet].
 	QuestionOtherDay Question = "other_day"
 	// QuestionUnknownSite concerns a site that is not on the list. It is answered with a correction or [Client.ConfirmSheet].
 	QuestionUnknownSite Question = "unknown_site"
@@ -138,6 +138,9 @@ type SheetSubmission struct {
 	SheetOptions
 	Content []byte
 	Wait    time.Duration // for tally's outcome
+	// SubmittedOn is the Day of [Client.GetToday] before the first attempt, if that has no Doubt. A repetition after midnight then keeps that day.
+	// Unlike Day, it answers no doubt about the node's clock.
+	SubmittedOn string
 }
 
 // Today is the body of GET /v1/today.
@@ -148,7 +151,7 @@ type Today struct {
 }
 
 // SendSheet counts a sheet once, however often and under whatever name it is
-// sent. After an error that [IsRetryable], repeat the call on any node.
+// sent. After an error that [IsRetryable], repeat the call on any node, with the same SubmittedOn.
 func (c *Client) SendSheet(ctx context.Context, submission SheetSubmission) (*Sheet, error) {
 	return c.postSheet(ctx, submission, false)
 }
@@ -164,6 +167,9 @@ func (c *Client) postSheet(ctx context.Context, submission SheetSubmission, isQu
 		"separate": {strconv.FormatBool(submission.IsSeparate)}, "again": {strconv.FormatBool(submission.CountsAgain)},
 		"other_sites": {strconv.FormatBool(submission.ChangesSites)}, "queue": {strconv.FormatBool(isQueued)},
 		"add": {strconv.FormatBool(submission.IsDelivery)}, "confirm_day": {strconv.FormatBool(submission.ConfirmsDay)},
+	}
+	if submission.SubmittedOn != "" {
+		query.Set("submitted_on", submission.SubmittedOn)
 	}
 	return requestJSON[Sheet](ctx, c, http.MethodPost, "/v1/sheets?"+query.Encode(), submission.Content)
 }

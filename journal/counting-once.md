@@ -145,7 +145,7 @@ A sender would need quadratic time to read all of a site's deliveries, so it sto
 ## Known gaps
 
 - A delivery that is renamed, changed in most totals and sent as a new one counts twice. So does a site under spellings that are two edits apart, unless there is a list.
-- If a site's first stock count and first delivery are indexed within one round trip, both senders may see `counted`. The sum asks the question.
+- Two concurrent senders could both see `counted`, which is [fixed](sheet-concurrent-senders.md).
 - A sum takes a device for reachable until its eviction, and misses a sheet that was queued in the last two seconds.
 - Heartbeats name one queueing device, that with the greatest ID. If that one is accepted, or is the sum's own with another day's sheets, it hides the others.
 - A sum compares each pair of a site's deliveries.

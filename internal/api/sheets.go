@@ -57,19 +57,23 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	if err != nil || waitErr != nil {
 		return cmp.Or(err, waitErr)
 	}
+	submittedOn := query.Get("submitted_on")
+	if _, err := time.Parse(time.DateOnly, submittedOn); err != nil && submittedOn != "" {
+		return newError(client.CodeInvalidRequest, "parameter submitted_on is %q; expected a date such as 2027-01-08", submittedOn)
+	}
 	content, release, err := s.readBody(request)
 	if err != nil {
 		return err
 	}
 	defer release()
 	if isQueued {
-		queued, err := addToOutbox(s, func() (client.Sheet, error) { return s.config.Outbox.AddSheet(options, content) })
+		queued, err := addToOutbox(s, func() (client.Sheet, error) { return s.config.Outbox.AddSheet(options, content, submittedOn) })
 		if err != nil {
 			return err
 		}
 		return writeJSON(writer, http.StatusOK, queued)
 	}
-	result, err := s.sheets.Send(request.Context(), client.SheetSubmission{SheetOptions: options, Content: content, Wait: wait})
+	result, err := s.sheets.Send(request.Context(), client.SheetSubmission{SheetOptions: options, Content: content, Wait: wait, SubmittedOn: submittedOn})
 	if err != nil {
 		s.recordError(err)
 		return err

@@ -13,7 +13,7 @@ type idFlags struct {
 	ConfirmDay bool   `help:"Accept a --day that is not yesterday, today or tomorrow."`
 	Add        bool   `help:"The sheet is a delivery, which adds to the other deliveries of its sites."`
 	Separate   bool   `help:"The sheet adds to all sheets that its sites have on that day."`
-	Again      bool   `help:"Count a delivery although the same file was sent for another day."`
+	Again      bool   `help:"Count a sheet although the same file was sent for another day."`
 }
 
 // selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.

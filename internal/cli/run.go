@@ -81,8 +81,13 @@ func (s *session) printSavedJob(ctx context.Context, console *Console, saved *cl
 }
 
 func (c *runCommand) runSheet(ctx context.Context, console *Console, session *session, content []byte) error {
+	today, err := session.getToday(ctx)
+	if err != nil {
+		return err
+	}
 	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input), Content: content, Wait: pollDuration}
-	id, err := session.announceSheet(ctx, console, submission)
+	setSubmissionDay(&submission, today)
+	id, err := announceSheet(console, submission, today)
 	if err != nil {
 		return err
 	}

@@ -184,14 +184,21 @@ func quoteArgument(text string) string {
 	return "'" + strings.ReplaceAll(escapeLine(text), "'", `'\''`) + "'"
 }
 
-// announceSheet shows the ID that a sheet gets, unless the mesh has it already.
-func (s *session) announceSheet(ctx context.Context, console *Console, submission client.SheetSubmission) (string, error) {
-	today, err := callMesh(ctx, s, s.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Today, error) {
+func (s *session) getToday(ctx context.Context) (*client.Today, error) {
+	return callMesh(ctx, s, s.flags.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.Today, error) {
 		return nodeClient.GetToday(ctx)
 	})
-	if err != nil {
-		return "", err
+}
+
+// setSubmissionDay makes all attempts keep today, unless that is in doubt.
+func setSubmissionDay(submission *client.SheetSubmission, today *client.Today) {
+	if today.Doubt == "" {
+		submission.SubmittedOn = today.Day
 	}
+}
+
+// announceSheet shows the ID that a sheet gets, unless the mesh has it already.
+func announceSheet(console *Console, submission client.SheetSubmission, today *client.Today) (string, error) {
 	submission.Day = cmp.Or(submission.Day, today.Day)
 	id, err := sheet.DeriveID(submission.SheetOptions, submission.Content)
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,10 @@ type batch struct {
 	isSingle    bool
 	// makeSheetOptions is set if the inputs are sheets.
 	makeSheetOptions func(path string) client.SheetOptions
+	// today is read once, so that all sheets of the batch have one day.
+	today     *client.Today
+	todayErr  error
+	todayOnce sync.Once
 	// commonErr is a failure that every further submission would repeat, each after its own timeout.
 	commonErr  atomic.Pointer[error]
 	savedCount atomic.Int64
@@ -121,8 +126,13 @@ func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*
 }
 
 func (b *batch) submitSheet(ctx context.Context, result *submitResult, submission client.SheetSubmission) (err error) {
+	b.todayOnce.Do(func() { b.today, b.todayErr = b.session.getToday(ctx) })
+	if b.todayErr != nil {
+		return b.todayErr
+	}
+	setSubmissionDay(&submission, b.today)
 	if b.isSingle && submission.Replaces == "" {
-		_, err = b.session.announceSheet(ctx, b.console, submission)
+		_, err = announceSheet(b.console, submission, b.today)
 		if err != nil {
 			return err
 		}

@@ -31,9 +31,9 @@ func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
 // AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
 // or a question about the day that options name. A repetition with equal options only repairs its file.
-func (o *Outbox) AddSheet(options client.SheetOptions, content []byte) (client.Sheet, error) {
+func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submittedOn string) (client.Sheet, error) {
 	day, dated := o.sheets.GuessDay(options), options
-	dated.Day = day.Day
+	dated.Day = cmp.Or(options.Day, submittedOn, day.Day)
 	sheetID, err := sheet.DeriveID(dated, content)
 	if err != nil || options.Day != "" && options.Replaces == "" && day.Doubt != "" {
 		return client.Sheet{ID: sheetID, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, err

@@ -20,7 +20,7 @@ func (meshDevice) SetHasQueuedSheets(bool) {}
 
 func addSheet(t *testing.T, outbox *Outbox, options client.SheetOptions, row string) string {
 	t.Helper()
-	queued, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"))
+	queued, err := outbox.AddSheet(options, []byte(sheettest.Header+row+"\n"), "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +111,7 @@ func TestQueuedAnswersApplyInOrder(t *testing.T) {
 	addSheet(t, outbox, client.SheetOptions{Replaces: first}, "A,Rice,80,kg")
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,5,kg")
 	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv", IsSeparate: true}, "A,Rice,5,kg")
-	mistyped, err := outbox.AddSheet(client.SheetOptions{Day: "2001-01-01"}, nil)
+	mistyped, err := outbox.AddSheet(client.SheetOptions{Day: "2001-01-01"}, nil, "")
 	if err != nil || mistyped.Question != client.QuestionUnknownDay {
 		t.Fatalf("AddSheet returned %+v, %v; expected the question %s", mistyped, err, client.QuestionUnknownDay)
 	}

@@ -228,7 +228,10 @@ class Endpoints:
 
     def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
         """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""
-        return self._request_json(models.Sheet, Request("POST", "/v1/sheets", {**cast(Query, options), "queue": queue}, content, wait_seconds))
+        query = {**cast(Query, options), "queue": queue}
+        if not options.get("day") and not options.get("replaces") and "doubt" not in (today := self.get_today()):
+            query["submitted_on"] = today["day"]  # for a retry after midnight
+        return self._request_json(models.Sheet, Request("POST", "/v1/sheets", query, content, wait_seconds))
 
     def get_sheet(self, sheet_id: str) -> models.Sheet:
         return self._request_json(models.Sheet, Request("GET", format_path("sheets", sheet_id)))

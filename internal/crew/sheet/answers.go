@@ -38,7 +38,7 @@ func (r *sending) applyAnswers() {
 	if r.Replaces != "" && r.Replaces != r.id {
 		r.applyCorrection()
 	}
-	if own := r.getSheet(); r.CountsAgain && own.findRepeatedDelivery() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
+	if own := r.getSheet(); r.CountsAgain && own.findRepetition() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
 		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
 	}
 	if own := r.getSheet(); r.IsSeparate && own.isLive() && own.head == nil &&

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -177,7 +176,9 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 			entry.Token = last.Token
 		}
 		for _, v := range versions {
-			r.err = cmp.Or(r.err, r.announceDay(v.id, day))
+			if r.err == nil {
+				r.err = r.announceDay(ctx, v.id, day)
+			}
 		}
 		for _, v := range moved {
 			r.appendToSheet(v.id, entry)
@@ -207,12 +208,25 @@ func (r *Resolution) listVersions(v *version) []*version {
 }
 
 // announceDay tells every sum that day has sheets, and under which day's prefix.
-func (r *request) announceDay(id, day string) error {
-	if r.err != nil {
-		return r.err
+func (s *Service) announceDay(ctx context.Context, id, day string) error {
+	return s.appendEntry(ctx, formatAnnouncementLog(id, day), &record{ID: dayPattern.FindString(id), Day: day}, 0)
+}
+
+func formatAnnouncementLog(id, day string) string {
+	return assignmentPrefix + hashKey(day, dayPattern.FindString(id)) + "/"
+}
+
+// needsAnnouncement reports whether the sum of v's day finds v only through announceDay.
+func (v *version) needsAnnouncement() bool {
+	return isDay(v.day) && GetDay(v.id) != "" && GetDay(v.id) != v.day
+}
+
+// restoreAnnouncement repeats announceDay, whose record a recovery may have lost.
+func (s *Service) restoreAnnouncement(ctx context.Context, v *version) error {
+	if !v.needsAnnouncement() {
+		return nil
 	}
-	prefix := dayPattern.FindString(id)
-	return r.appendEntry(r.ctx, assignmentPrefix+hashKey(day, prefix)+"/", &record{ID: prefix, Day: day}, 0)
+	return s.announceDay(ctx, v.id, v.day)
 }
 
 // Undo cancels a decision about a sheet, in every log that has it. Only an owner may cancel an assignment.

@@ -151,6 +151,8 @@ func (s *script) callService(verb, first string, rest []string) (sheet client.Sh
 		s.mesh.BlockedPrefix = first
 	case "lose":
 		s.mesh.DeleteJob(first)
+	case "lose_entry":
+		s.mesh.DeleteJob(formatSheetLog(first) + rest[0])
 	case "sum":
 		sheet.State = client.SheetState(s.computeSum(first))
 	default:
@@ -167,10 +169,13 @@ func (s *script) sendSheet(totals string, flags []string) (client.Sheet, error) 
 	}
 	content := formatSheet(totals)
 	content = strings.Replace(content, "quantity", cmp.Or(values["title"], "quantity"), 1)
+	if values["gap"] != "" {
+		content = strings.Replace(content, "\n", "\n\n", 1)
+	}
 	if values["crlf"] != "" {
 		content = "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n")
 	}
-	submission := client.SheetSubmission{Content: []byte(content), SheetOptions: client.SheetOptions{
+	submission := client.SheetSubmission{Content: []byte(content), SubmittedOn: values["submitted_on"], SheetOptions: client.SheetOptions{
 		Name: values["name"], Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
 		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "",
 	}}

@@ -70,7 +70,7 @@ func (s *Service) appendToIndex(ctx context.Context, log string, entry *record) 
 
 // restoreIndexEntry appends entry unless the log has its sheet.
 func (s *Service) restoreIndexEntry(ctx context.Context, log string, entry *record) error {
-	entries, err := s.readLog(ctx, log, 0)
+	entries, err := s.readEntries(ctx, log, 0, 0)
 	if err != nil || slices.ContainsFunc(entries, func(other *record) bool { return other.ID == entry.ID }) {
 		return err
 	}
@@ -79,10 +79,19 @@ func (s *Service) restoreIndexEntry(ctx context.Context, log string, entry *reco
 }
 
 // repairIndex indexes the sheets of a sum's questions, so that a request that answers one finds the same question.
-// The index lacks the jobs with their own IDs, and a sheet whose request was interrupted.
+// The index lacks the jobs with their own IDs, and a sheet whose request was interrupted. It also restores lost announcements.
 func (s *Service) repairIndex(ctx context.Context, resolution *Resolution, sheets []client.Sheet) {
 	ctx, cancel := context.WithTimeout(ctx, indexRepairTimeout)
 	defer cancel()
+	unannounced := map[string]*version{}
+	for _, v := range resolution.versions {
+		if v.isDated && v.needsAnnouncement() && resolution.records.logs[formatAnnouncementLog(v.id, v.day)] == nil {
+			unannounced[formatAnnouncementLog(v.id, v.day)] = v
+		}
+	}
+	for _, v := range unannounced {
+		_ = s.restoreAnnouncement(ctx, v) // the next sum tries again
+	}
 	var ids []string
 	for _, sheet := range sheets {
 		for _, other := range sheet.Others {

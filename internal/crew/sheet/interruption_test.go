@@ -44,6 +44,16 @@ func TestReadingASheetIndexesIt(t *testing.T) {
 	s.runLines("get a\nsend A=80 -> undecided same_site")
 }
 
+func TestLostAnnouncementOfAnAssignmentIsRestored(t *testing.T) {
+	for _, command := range []string{"send A=100", "sum day1"} {
+		s := newScript(t)
+		s.runLines("send B=1 day=day0\na: send A=100\nassign a day0")
+		s.mesh.DeleteJob(assignmentPrefix + hashKey(formatDay(0), getDirectory(s.values["a"])) + "/0")
+		s.runCommand(command)
+		s.runLines("sum day0 -> 101")
+	}
+}
+
 // observedMesh omits hiddenIDs from listings, and calls beforeSubmit with the ID of each job.
 type observedMesh struct {
 	*sheettest.Mesh

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -144,21 +145,39 @@ func (s *Service) decodeRecord(ctx context.Context, id string, saved *model.Answ
 	return parseRecord(id, output), err
 }
 
-// readLog returns the entries of a log from startIndex on. It doubles its concurrent reads in each round.
+// maxLostEntries is how many consecutive entries of a log a recovery may lose without hiding the later ones from a request.
+const maxLostEntries = 4
+
+// readLog returns the entries of a log from startIndex on, with an empty one for each that is lost.
 func (s *Service) readLog(ctx context.Context, log string, startIndex int) ([]*record, error) {
+	return s.readEntries(ctx, log, startIndex, maxLostEntries)
+}
+
+// readEntries is readLog across gaps of up to maxGap entries. It doubles its concurrent reads in each round.
+func (s *Service) readEntries(ctx context.Context, log string, startIndex, maxGap int) ([]*record, error) {
 	var entries []*record
-	for {
-		round := make([]*record, max(2, len(entries)))
+	// An entry is lost, and not just unwritten, if it is missing after a later one has been read.
+	for knownLength := 0; ; {
+		first := len(entries)
+		round := make([]*record, max(2, first)+maxGap)
 		errs := make([]error, len(round))
 		_ = runConcurrently(round, func(offset int, _ *record) error {
-			round[offset], errs[offset] = s.readRecord(ctx, log+strconv.Itoa(startIndex+len(entries)+offset))
+			round[offset], errs[offset] = s.readRecord(ctx, log+strconv.Itoa(startIndex+first+offset))
 			return nil // an error matters only before the end of the log
 		})
-		for offset, entry := range round {
-			if entry == nil || errs[offset] != nil {
+		for offset := 0; offset < len(round) && (round[offset] != nil || errs[offset] != nil || first+offset < knownLength); offset++ {
+			if errs[offset] != nil {
 				return entries, errs[offset]
 			}
-			entries = append(entries, entry)
+			entries = append(entries, cmp.Or(round[offset], &record{index: startIndex + first + offset}))
+		}
+		for offset, entry := range round {
+			if entry != nil {
+				knownLength = max(knownLength, first+offset+1)
+			}
+		}
+		if knownLength <= len(entries) && first+len(round) > len(entries)+maxGap {
+			return entries, nil
 		}
 	}
 }

@@ -246,7 +246,8 @@ func (c *crews) answerQuestion(sheet client.Sheet) {
 	switch f := c.filesByID[sheet.ID]; {
 	case sheet.Question == client.QuestionUnknownSite && f == f.getCurrent():
 		c.sendFiles(client.SheetOptions{Replaces: f.id}, false, c.writeFile(f.document, false))
-	case sheet.Question == client.QuestionWithdrawnVersion: // the crew has withdrawn only the earlier file
+	case sheet.Question == client.QuestionWithdrawnVersion, // the crew has withdrawn only the earlier file
+		sheet.Question == client.QuestionOtherDay && slices.Contains(c.documents, f.document): // the stock is unchanged
 		c.runRequests(func(service *Service) (client.Sheet, error) {
 			return service.Confirm(c.Context(), f.id, sheet.DecisionCount, Answer{Question: &sheet.Question})
 		})

@@ -158,6 +158,8 @@ func (r *Records) addEntries(log string, entries ...*record) {
 		position, isKnown := slices.BinarySearchFunc(r.logs[log], entry.index, func(known *record, index int) int { return cmp.Compare(known.index, index) })
 		if !isKnown {
 			r.logs[log] = slices.Insert(r.logs[log], position, entry)
+		} else if entry.Action != "" { // it may have been lost, and written again
+			r.logs[log][position] = entry
 		}
 	}
 }

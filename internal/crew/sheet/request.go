@@ -139,7 +139,7 @@ func (r *request) loadNeighbors() (needsIndexing bool) {
 	keys, unindexed := v.listSiteKeys(), r.getUnindexedSheets(v.day)
 	ids := make([][]string, len(keys))
 	r.err = cmp.Or(r.err, runConcurrently(keys, func(index int, key siteKey) error {
-		entries, err := r.readLog(r.ctx, formatSiteLog(key), 0)
+		entries, err := r.readEntries(r.ctx, formatSiteLog(key), 0, 0)
 		ids[index] = slices.Clone(unindexed.idsBySite[key])
 		for _, entry := range entries {
 			ids[index] = append(ids[index], entry.ID)

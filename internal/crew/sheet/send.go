@@ -3,6 +3,7 @@ package sheet
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -88,13 +89,21 @@ func (r *sending) sendSheet() (client.Sheet, error) {
 	if r.Replaces != "" {
 		return r.sendCorrection()
 	}
-	day, err := r.openDay(r.ctx, r.SheetOptions, r.queuedDay)
+	day, err := r.openDay(r.ctx, r.SheetOptions, r.getOriginalDay())
 	day.Doubt = cmp.Or(r.queuedDoubt, day.Doubt)
 	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
 	if err != nil || idErr != nil || day.Doubt != "" {
 		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
 	}
 	return r.saveSheet(record{ID: id})
+}
+
+// getOriginalDay returns the day on which the sheet was queued or first attempted, or "".
+func (r *sending) getOriginalDay() string {
+	if r.Day != "" {
+		return r.queuedDay
+	}
+	return cmp.Or(r.queuedDay, r.SubmittedOn)
 }
 
 // sendCorrection gives the file the day and the kind of the sheet that it replaces.
@@ -134,6 +143,9 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		r.loadNeighbors()
 	}
 	isRepeated = r.mergeWithCopy() || isRepeated
+	if r.err == nil {
+		r.err = r.restoreAnnouncement(r.ctx, r.getSheet())
+	}
 	r.orderAfterNeighbors()
 	r.repeatOnConflict(r.applyAnswers)
 	sheet, err := r.finish()
@@ -199,7 +211,7 @@ func (r *sending) claimContent(sent record) {
 		return err
 	}}
 	if day != "" && !slices.Contains(days, day) {
-		steps = append(steps, func() error { return r.announceDay(id, day) })
+		steps = append(steps, func() error { return r.announceDay(r.ctx, id, day) })
 	}
 	r.err = runSteps(steps...)
 	if r.err != nil {
@@ -255,16 +267,25 @@ func (r *sending) runTally() {
 }
 
 // chooseRerunFingerprint returns the fingerprint under which the content runs again as a correction of v, or "".
-// That happens if another release of tally has run v, and has rejected it or the sender names it.
+// That happens if another release of tally has run v, and has rejected it or the sender names it. It also happens for a
+// correction with other bytes, because the fingerprint ignores empty lines, and tally does not.
 func (r *sending) chooseRerunFingerprint(v *version) string {
 	tally, _ := r.tally.getReference() // sendSheet has checked the error
-	fingerprint := hashKey(r.fingerprint, v.spec.Program)
-	rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
-	isNeeded := (v.state == client.SheetRejected || r.Replaces == v.id) && !v.isWithdrawn && v.head == nil
-	if v.spec.Program == tally.Digest.String() || !isNeeded && (v.head == nil || !slices.Contains(v.successorIDs, rerunID)) {
-		return ""
+	isRejected, isNamed := v.state == client.SheetRejected, r.Replaces == v.id
+	for _, rerun := range []struct {
+		stored, current string
+		isNeeded        bool
+	}{
+		{v.spec.Program, tally.Digest.String(), isRejected || isNamed},
+		{v.spec.InputSHA256, fmt.Sprintf("%x", sha256.Sum256(r.Content)), isRejected && r.Replaces != "" || isNamed},
+	} {
+		fingerprint := hashKey(r.fingerprint, rerun.stored)
+		rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
+		if rerun.stored != rerun.current && (rerun.isNeeded && !v.isWithdrawn && v.head == nil || v.head != nil && slices.Contains(v.successorIDs, rerunID)) {
+			return fingerprint
+		}
 	}
-	return fingerprint
+	return ""
 }
 
 // orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.

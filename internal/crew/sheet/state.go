@@ -93,10 +93,11 @@ func (v *version) findUnanswered(question client.Question, raisesQuestion func(*
 	return nil
 }
 
-// findRepeatedDelivery returns the version of v whose content another day has too, if nobody has confirmed that.
-func (v *version) findRepeatedDelivery() *version {
+// findRepetition returns the version of v whose content another day has too, if nobody has confirmed that. A stock
+// count is asked about only while it is current. One without FirstID is from a release that needed no answer.
+func (v *version) findRepetition() *version {
 	return v.findUnanswered(client.QuestionOtherDay, func(member *version) bool {
-		return member.repetition != nil && (member.isDelivery || member.repetition.IsDelivery)
+		return member.repetition != nil && (member.isDelivery || member.repetition.IsDelivery || member == v && v.sent.FirstID != "")
 	})
 }
 
@@ -125,12 +126,12 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 			return "", "it was replaced by " + id + ", which is missing", nil
 		}
 	}
-	if repeated := v.findRepeatedDelivery(); repeated != nil {
+	if repeated := v.findRepetition(); repeated != nil {
 		subject := "the same file"
 		if repeated != v {
 			subject = "its version " + repeated.id
 		}
-		return client.QuestionOtherDay, subject + " was sent as " + cmp.Or(repeated.repetition.Others...) + ", and a delivery counts once", nil
+		return client.QuestionOtherDay, subject + " was sent as " + cmp.Or(repeated.repetition.Others...) + ", and counts on one day unless that is confirmed", nil
 	}
 	if withdrawn := v.findUnanswered(client.QuestionWithdrawnVersion, (*version).hasWithdrawnTotals); withdrawn != nil {
 		return client.QuestionWithdrawnVersion, "it is a later version of " + withdrawn.id + ", which was withdrawn", nil

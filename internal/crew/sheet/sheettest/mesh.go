@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"io"
 	"runtime"
 	"slices"
@@ -98,6 +99,9 @@ func RunTally(content string) *model.Outcome {
 		kind, content = supply.KindStock, strings.Replace(content, ",stock,", ",quantity,", 1)
 	}
 	totals, err := supply.ParseTotals([]byte(strings.TrimPrefix(content, "\ufeff")))
+	if strings.Contains(strings.TrimSpace(content), "\n\n") {
+		err = errors.New("the table has an empty line")
+	}
 	if err != nil {
 		return &model.Outcome{ExitCode: 1, Stderr: []byte("tally: " + err.Error() + "\n")}
 	}

@@ -1,0 +1,45 @@
+package sheet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
+
+// expectWrongSum runs lines, after which the sum of day 1 should be expectedTotal or incomplete.
+func expectWrongSum(t *testing.T, lines, expectedTotal string) {
+	t.Helper()
+	s := newScript(t)
+	s.runLines(lines)
+	var violation error
+	if sum := s.runCommand("sum day1"); sum != expectedTotal && !strings.Contains(sum, " ") {
+		violation = fmt.Errorf("the complete sum is %s; expected %s or an incomplete one", sum, expectedTotal)
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestRenamedAndRewrittenDeliveryCountsOnce(t *testing.T) {
+	expectWrongSum(t, "send A=100 add name=waybill.csv\nsend A=120 add name=truck.csv", "120")
+}
+
+func TestSiteWithTwoTypingErrorsCountsOnce(t *testing.T) {
+	expectWrongSum(t, "send Riverside=500\nsend Rivrsde=480", "480")
+}
+
+func TestUnobservedEarlyClockIsAskedAbout(t *testing.T) {
+	expectWrongSum(t, "send A=5\nnode day2\nsend B=3000 add", "3005")
+}
+
+func TestLostWithdrawalIsAskedAbout(t *testing.T) {
+	expectWrongSum(t, "a: send A=100 add\nwithdraw a -> withdrawn\nsend B=100 add\nlose_entry a 1", "100")
+}
+
+func TestDecisionFollowsALongGap(t *testing.T) {
+	lines := "send A=100\n" + strings.Repeat("sites expect day1 A\n", maxLostEntries+2) + "sites close day1 B\n"
+	for index := range maxLostEntries + 2 {
+		lines += fmt.Sprint("lose ", siteDecisionLog, index, "\n")
+	}
+	expectWrongSum(t, lines+"node day1\nsites expect day1 A B", "100 silent:B")
+}
