@@ -70,7 +70,7 @@ T5 has regressed on one machine, and a further run beside other work missed over
 
 ### A reported violation of P2
 
-One T8 run of each build, in each case the one on the busiest host, reported one violation of P2 and none of another check. The line with its details was not kept. The scenario's two long jobs had 2.625 billion iterations, above the limit of 2.5 billion, and took up to 4.1 s of CPU time on a loaded machine. A somewhat slower core would correctly commit a time limit, which the checker takes for a wrong result. Making those jobs longer gives the same report: P2 alone, while linearizability holds. That is an inference, and no trace: four more runs of that seed on a quiet host passed. The jobs now have 2.25 billion.
+One T8 run of each build, in each case the one on the busiest host, reported one violation of P2 and none of another check. The line with its details was not kept. The scenario's two long jobs had 2.625 billion iterations, above the limit of 2.5 billion, and took up to 4.1 s of CPU time on a loaded machine. A somewhat slower core would correctly commit a time limit, which the checker takes for a wrong result. Making those jobs longer gives the same report: P2 alone, while linearizability holds. That is an inference, and no trace: four more runs of that seed on a quiet host passed. The jobs were shortened to 2.25 billion, and restored once the report was [reproduced](partition-wrong-result.md).
 
 ## Two stalls that the audit found
 
