@@ -16,7 +16,7 @@ Ranking by `Policy.AbandonedBefore` was tried and is wrong: a founder's image th
 
 ## Cost
 
-If an abandoned majority is found and started out of range, the survivors lose the merge, however much they have committed. Their jobs commit again, and IDs that both used return to the majority's outcome.
+If an abandoned majority is found and started out of range, the survivors lose the merge, however much they have committed. Their jobs commit again, and IDs that both used return to the majority's outcome. That also holds if the majority had gone on without the survivors, and only one of its devices is found and takes the severe step.
 
 ## What no design can fix
 

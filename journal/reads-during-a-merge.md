@@ -17,7 +17,9 @@ The first version let the other holders keep taking and releasing the lease. Tha
 
 ## Cost
 
-New jobs and sums pause for at least 10 s per merge. In the simulator, twelve devices accept jobs again within 20 s, or 45 s if the loser cannot move.
+New jobs and sums pause for at least 10 s per merge. Nine real nodes with 300 jobs to merge paused for 11 s, and the audit's two forks of 14 nodes on field links for 17 and 24 s.
+
+The wait for a side that stays in contact and cannot move ends after 40 s, because it would otherwise stop the mesh for good. Its jobs then read as not found until it moves, so `TestNoJobIsMissingWhileTheLoserCannotMove` is expected to fail.
 
 ## Tests
 

@@ -10,7 +10,7 @@ Only a device with a different history could move. An abandoned device that has 
 
 Once the recovered mesh has a majority, such a device moves as the loser of a fork does. It takes a new ID, and C7 commits its records again or lists them as superseded.
 
-It still ignores a mesh of under a third of its own field size. Otherwise one mistaken `--force` would absorb a switched-off mesh device by device, and its outcomes would count. A severe step on the returning device turns that case into a fork, which merges.
+It still ignores a mesh of under a third of its own field size. Otherwise one mistaken `--force` would absorb a switched-off mesh device by device, and its outcomes would count. A severe step on the returning device turns that case into a fork, which merges. `TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep` shows both, the first as an expected failure.
 
 ## Cost
 

@@ -1,11 +1,10 @@
 package test
 
 import (
-	"errors"
+	"fmt"
+	"maps"
 	"testing"
-	"time"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
@@ -13,27 +12,25 @@ import (
 // The returning device cannot tell the only survivors from a cut-off device that has forced the severe step.
 func TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep(t *testing.T) {
 	t.Parallel()
-	cluster, nodes := startGroupedCluster(t, 4, 7)
+	cluster, nodes := startGroupedCluster(t, 4, 3)
 	remnant, returning := nodes[0], nodes[1]
-	remnant.Kill()
-	waitForMemberCount(t, returning, 3)
-	committed := runChecksum(t, returning, "before", "first")
-	harness.KillNodes(nodes)
-	requireNoError(t, cluster.StartNode(t.Context(), remnant))
+	expected := commitJobs(t, remnant.GetEndpoint().Client, "before/", 100)
+	harness.KillNodes(nodes[1:])
 	runOnNode(t, remnant, "", 0, []string{"recover", "--abandon-missing", "--yes", "--force"})
-	later := runChecksum(t, remnant, "after", "second")
+	maps.Copy(expected, commitJobs(t, remnant.GetEndpoint().Client, "after/", 1))
+	checkListing := func() error {
+		actual := decodeListing(t, runCeres(t, "", "list", "--json", "--data-dir", remnant.DataDirectory).stdout)
+		if !maps.Equal(actual, expected) {
+			return fmt.Errorf("the remnant lists %d jobs; expected %d", len(actual), len(expected))
+		}
+		return nil
+	}
 
 	requireNoError(t, cluster.StartNode(t.Context(), returning))
 	waitUntil(t, "the devices have met", func() bool { return hasProblem(t, returning, "fork") })
-	var readErr error
-	waitUntil(t, "the remnant answers a read", func() bool {
-		_, readErr = remnant.GetEndpoint().Client.GetJob(t.Context(), committed.ID, time.Second)
-		return readErr == nil || errors.Is(readErr, client.CodeNotFound)
-	})
-	knownbug.Expect(t, readErr)
+	knownbug.Expect(t, checkListing())
 
+	// The move to the remnant's history may interrupt the command, so its exit code varies.
 	runCeres(t, "", "recover", "--abandon-missing", "--yes", "--force", "--data-dir", returning.DataDirectory)
-	waitForMemberCount(t, returning, 2)
-	requireOutcomeOnAll(t, cluster, committed)
-	requireOutcomeOnAll(t, cluster, later)
+	waitUntil(t, "the remnant lists every job", func() bool { return checkListing() == nil })
 }

@@ -16,7 +16,7 @@
 //   - Key files, peers, outbox entries: 1; 2 for a queued sheet. Each file's header.
 //   - Invites: 1. The prefix ceres1-.
 //
-// abandoned and api-token are plain text and web-certificate is PEM, without a version.
+// abandoned, retained and api-token are plain text and web-certificate is PEM, without a version.
 //
 // Keys whose first byte is below 0xfe belong to the protocol. 0xfe 'd' holds the device's instance
 // number, its location, its stamp and the copy of its key. 0xff counts the commits. The file

@@ -184,7 +184,7 @@ class Endpoints:
         return sorted(answers, key=lambda answer: answer["line"])
 
     def get_job(self, job_id: str, *, wait_seconds: float = 0) -> models.Job:
-        """Raises a `NodeError` with the code not_found only if the job was never saved."""
+        """Raises a `NodeError` with the code not_found only if the job was never saved, short of a recovery or a fork."""
         return self._request_json(models.Job, Request("GET", format_path("jobs", job_id), wait_seconds=wait_seconds))
 
     def _get_output(self, job_id: str) -> bytes:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // meetSecondHistory heals the fork, and returns once the view of d has recorded it.
@@ -117,6 +119,24 @@ func TestMergePausesNewJobsOnlyBriefly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Waiting without a bound would let one side that cannot move stop the other for good.
+func TestNoJobIsMissingWhileTheLoserCannotMove(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		s.runFor(30 * time.Second)
+		job := s.submitJobsToSecondHistory(s.listDevices()[0], 1, 8, clientWait, history.StatusCommitted)[0]
+		s.delaySnapshots(2 * time.Minute)
+		s.meetSecondHistory(others[0])
+		s.runFor(time.Minute)
+		var violation error
+		if s.requestAnswer(others[0].process, job, nil, 0).State == model.StateNotFound {
+			violation = fmt.Errorf("job %s reads as not found a minute after the meeting", job.id)
+		}
+		knownbug.Expect(t, violation)
+	})
 }
 
 // The whole group of a shard is off, and is abandoned. One of its devices returns to the same history.

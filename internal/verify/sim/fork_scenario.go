@@ -48,15 +48,15 @@ func (s *simulation) releaseAllHistories() {
 	}
 }
 
-// splitHistory cuts remnant off for as long as linkFaults is not cleared, and lets it abandon others.
-func (s *simulation) splitHistory(remnant, others []*device) {
+// splitHistory cuts remnant off for as long as linkFaults is not cleared, and lets it and others abandon each other and destroyed.
+func (s *simulation) splitHistory(remnant, others []*device, destroyed ...*device) {
 	side := s.selectDevices(remnant...)
 	s.dropMessages(side, side.invert(), classAll)
 	s.dropMessages(side.invert(), side, classAll)
 	s.runFor(time.Second)
-	s.abandonDevices(remnant[0], others)
+	s.abandonDevices(remnant[0], slices.Concat(others, destroyed))
 	s.runFor(30 * time.Second)
-	s.abandonDevices(others[0], remnant)
+	s.abandonDevices(others[0], slices.Concat(remnant, destroyed))
 	s.runFor(30 * time.Second)
 }
 
@@ -86,15 +86,19 @@ func (s *simulation) requireMergedJobs() {
 func runCrossedMoves(s *simulation) {
 	const phaseDuration = 15 * time.Second
 	s.tuning.ShardCount = 2
-	s.formMesh(s.options.DeviceCount)
+	smallerCount := (s.options.DeviceCount - 1) / 2
+	s.formMesh(2 * (s.options.DeviceCount - smallerCount))
 	shared, _ := s.commitNewJob(clientWait)
 	s.requestAnswer(s.drawProcess(isReachable), shared, nil, clientWait)
 	s.runFor(phaseDuration)
 	s.releaseAllHistories()
 	s.fork.answers = slices.Clone(s.history.Operations)
 	devices := s.listDevices()
-	smaller, larger := devices[:(len(devices)-1)/2], devices[(len(devices)-1)/2:]
-	s.splitHistory(smaller, larger)
+	smaller, larger := devices[:smallerCount], devices[smallerCount:s.options.DeviceCount]
+	for _, d := range devices[s.options.DeviceCount:] {
+		s.destroyDevice(d) // Neither side is a majority, so their sizes decide the ranks.
+	}
+	s.splitHistory(smaller, larger, devices[s.options.DeviceCount:]...)
 	s.submitJobsToSecondHistory(smaller[0], 1, 8, clientWait, history.StatusCommitted)
 	s.submitJobsToSecondHistory(larger[0], 1, 8, clientWait, history.StatusCommitted)
 	cut := slices.Clone(s.linkFaults)
