@@ -35,7 +35,7 @@ type replica struct {
 	node.ReplicaPaths
 	ledger *ledger.Ledger
 	// The other fields are zero for a store that was set aside or has no view.
-	device  model.DeviceID // also zero if the store lacks the device's latest writes
+	device  model.DeviceID // also zero if the store may lack the device's latest writes
 	history model.History
 	// isSealed means that the device has accepted a successor of its view (V3).
 	isSealed bool
@@ -160,7 +160,7 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 	}
 	if storage.MayLackCommits {
 		d.addProblem("%s lacks its latest writes, because a *.log file is missing or truncated; copy the whole directory again from the stopped device", paths.Store)
-	} else {
+	} else if !paths.IsKnownCopy {
 		r.device = device
 	}
 	return nil

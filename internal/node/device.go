@@ -161,7 +161,7 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 	loaded.device, loaded.lacksFileIdentity = device, record.Stamp.FileIdentity == 0 && record.Stamp.InodeGeneration == 0
 	if loaded.isRelocated || loaded.isRestored {
 		loaded.unsavedRecord = record
-		return loaded, nil
+		return loaded, atomicfile.Write(l.directory.getPath(knownCopyName), nil)
 	}
 	return loaded, record.commit(l.directory, l.storage)
 }

@@ -15,12 +15,15 @@ type ReplicaPaths struct {
 	Store, Blobs string
 	// IsSetAside means that the store lost a fork or failed a check.
 	IsSetAside bool
+	// IsKnownCopy means that a node has found the store restored, relocated or truncated, and no view has admitted it since.
+	IsKnownCopy bool
 }
 
 // ListReplicas returns the current replica of a data directory, which may not exist, and then those that were set aside.
 func ListReplicas(path string) []ReplicaPaths {
 	directory := dataDirectory{path: path}
 	replicas := []ReplicaPaths{{Store: directory.getPath(storeName), Blobs: directory.getPath(blobsName)}}
+	replicas[0].IsKnownCopy = directory.hasEntry(knownCopyName) || directory.hasEntry(truncatedStoreName)
 	for _, prefix := range []string{forkedPrefix, damagedPrefix} {
 		names, _ := fs.Glob(os.DirFS(path), prefix+"*") // fails only on a bad pattern
 		for _, name := range names {

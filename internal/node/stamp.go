@@ -19,6 +19,8 @@ const (
 	copiedStoreName = replicaName + "/" + stampPrefix + "copied"
 	// truncatedStoreName marks a store that has lost synced commits, until the same admission.
 	truncatedStoreName = replicaName + "/" + stampPrefix + "truncated"
+	// knownCopyName marks any restored or relocated directory until the same admission. An export reads it, from a copy of the files too.
+	knownCopyName = replicaName + "/" + stampPrefix + "known-copy"
 	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
 	stampInterval = time.Minute
 	// fatTimeUnit is the resolution of birth times on FAT and exFAT.

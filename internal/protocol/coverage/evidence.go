@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"cmp"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -15,6 +16,7 @@ type Source struct {
 	Epoch             model.Epoch // its installed view
 	MemberSince       model.Epoch
 	DroppedBefore     model.Epoch
+	FormerMemberSince model.Epoch
 	FormerMemberEpoch model.Epoch
 	Claims            model.EpochSet
 	RestoredBefore    model.Epoch
@@ -22,9 +24,10 @@ type Source struct {
 }
 
 // isOriginal reports whether the source process is the one that was listed in epochs, a part of gap (C3).
-// An interval lists one incarnation of each device, so any one of its epochs shows that.
+// An interval lists one incarnation of each device, so any one of its epochs shows that. gap may end before its interval does.
 func (source Source) isOriginal(gap, epochs model.EpochRange) bool {
-	return source.MemberSince != 0 && source.MemberSince <= epochs.From || gap.From <= source.FormerMemberEpoch && source.FormerMemberEpoch < gap.To
+	return source.MemberSince != 0 && source.MemberSince <= epochs.From ||
+		gap.From <= source.FormerMemberEpoch && cmp.Or(source.FormerMemberSince, source.FormerMemberEpoch) < gap.To
 }
 
 // isTrusted reports whether the source process was admitted by the view of the last recovery.

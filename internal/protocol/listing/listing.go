@@ -27,6 +27,8 @@ type Listing struct {
 	coverage register.Coverage
 	reader   Reader
 	pages    [maxPages]*page
+	// Until limitedUntil, this device sends no reply to any other before nextReplyAt.
+	limitedUntil, nextReplyAt time.Duration
 }
 
 // New returns an idle Listing.

@@ -49,6 +49,8 @@ type Env struct {
 	SyncTime time.Duration
 	// Congestion is the latest signal of the leader. Only package congestion writes it.
 	Congestion wire.CongestionSignal
+	// VerificationStalledUntil is the end of the time for which an unanswered verification (C7) makes this member slow. Only package repair writes it.
+	VerificationStalledUntil time.Duration
 	// HasQueuedSheets means that this device's outbox has unsent sheets.
 	HasQueuedSheets bool
 	// QueueingDevice is a member with HasQueuedSheets as of the latest heartbeats, or zero. Only package tree writes it.

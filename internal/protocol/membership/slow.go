@@ -57,6 +57,9 @@ func (d *slowDetector) observeRound(request *wire.RoundRequest) {
 		d.fastAt = env.Now()
 	}
 	switch {
+	case env.Now() < env.VerificationStalledUntil:
+		// A slow member leaves its groups, but stays a source for them.
+		d.setSlow(hasRoomForSlowMember(env.View, 0) || isListedAsSlow(env))
 	case d.tree.IsFlat():
 		d.setSlow(false)
 	case env.Self.IsSlow:

@@ -13,7 +13,7 @@ func (r *Repair) makeEvidence(s *shard) *coverage.Evidence {
 		View: env.View, Shard: s.id, Covered: r.GetCoverage(s.id), Gaps: s.state.Gaps, Merged: c.merged, Offers: c.offers,
 		HasTimedOut: env.HasQuorum() && env.Now()-c.connectedAt >= env.StretchTimeout(machine.DeliveryTimeout),
 		Own: coverage.Source{
-			Device: env.Self.Device, Epoch: env.View.Epoch, MemberSince: env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch,
+			Device: env.Self.Device, Epoch: env.View.Epoch, MemberSince: env.MemberSince, FormerMemberSince: r.formerMemberSince, FormerMemberEpoch: r.formerMemberEpoch,
 			DroppedBefore: s.state.DroppedBefore, Claims: s.state.Claims, RestoredBefore: env.RestoredBefore, Former: r.former,
 		},
 	}

@@ -222,7 +222,7 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 	// A busy source must not be asked again, because it would send the page twice.
 	latency := r.env.Now() - l.attempts[answered].sentAt
 	r.replyLatency.AddSample(latency)
-	source := coverage.Source{Device: from.Device, Epoch: senderEpoch, MemberSince: reply.MemberSince, FormerMemberEpoch: reply.FormerMemberEpoch, RestoredBefore: reply.RestoredBefore, Former: reply.Former}
+	source := coverage.Source{Device: from.Device, Epoch: senderEpoch, MemberSince: reply.MemberSince, FormerMemberSince: reply.FormerMemberSince, FormerMemberEpoch: reply.FormerMemberEpoch, RestoredBefore: reply.RestoredBefore, Former: reply.Former}
 	r.applyComparison(l, from, source, reply)
 	transfers := l.inFlight
 	l.queue = append(slices.Clone(transfers[len(reply.Pages):]), l.queue...)

@@ -57,6 +57,8 @@ type Repair struct {
 	// lastMemberEpoch is the last epoch in which this process was a member. formerMemberEpoch is its value at the
 	// last reset of Env.MemberSince: the process does not count as restarted for the interval of that epoch (C3).
 	lastMemberEpoch, formerMemberEpoch model.Epoch
+	// lastMemberSince and formerMemberSince are Env.MemberSince in those two epochs.
+	lastMemberSince, formerMemberSince model.Epoch
 
 	// branchEpoch is the latest of Ledger.PutBranchCoverage. former is zero until adoptFormerDevice.
 	branchEpoch model.Epoch

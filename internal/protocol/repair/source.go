@@ -27,7 +27,7 @@ func (r *Repair) describeShard(id model.Shard, includesGaps bool) (state wire.Sh
 
 // serveRequest answers the comparison, and as many queries as fit in one reply, and always the first.
 func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
-	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberEpoch: r.formerMemberEpoch, RestoredBefore: r.env.RestoredBefore, Former: r.former}
+	reply := &wire.SyncReply{ID: request.ID, MemberSince: r.env.MemberSince, FormerMemberSince: r.formerMemberSince, FormerMemberEpoch: r.formerMemberEpoch, RestoredBefore: r.env.RestoredBefore, Former: r.former}
 	if slices.ContainsFunc(request.ComparedShards, func(id model.Shard) bool { return int(id) >= len(r.shards) }) {
 		return
 	}

@@ -82,7 +82,11 @@ var envelopeFormat = Format[Envelope]{"envelope", func(c *coder, envelope *Envel
 		envelope.Message, _ = reflect.New(reflect.TypeOf(messagePrototypes[number]).Elem()).Interface().(Message)
 	}
 	envelope.Message.code(c)
-	codeTrailingExtensions(c, &envelope.Extensions)
+	if reply, isSyncReply := envelope.Message.(*SyncReply); isSyncReply {
+		codeTrailingEpoch(c, &envelope.Extensions, formerMemberSinceTag, &reply.FormerMemberSince)
+	} else {
+		codeTrailingExtensions(c, &envelope.Extensions)
+	}
 }}
 
 // AppendEnvelope appends the encoding of envelope to buffer. The receiver must decode it with the same device and incarnation of sender.

@@ -1,6 +1,13 @@
 package wire
 
-import "cepheid.example/ceres/internal/protocol/model"
+import (
+	"encoding/binary"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// formerMemberSinceTag is the extension of a SyncReply's envelope that holds FormerMemberSince.
+const formerMemberSinceTag model.ExtensionTag = 16
 
 // codeTrailingExtensions codes the extensions of a whole message or stored value, which take the rest of the data.
 func codeTrailingExtensions(c *coder, extensions *model.Extensions) {
@@ -10,6 +17,21 @@ func codeTrailingExtensions(c *coder, extensions *model.Extensions) {
 	}
 	*extensions, c.data = model.Extensions(c.data), nil
 	c.require(extensions.IsValid(), "whole extensions in tag order")
+}
+
+// codeTrailingEpoch is codeTrailingExtensions, with a nonzero epoch as the extension of tag.
+func codeTrailingEpoch(c *coder, extensions *model.Extensions, tag model.ExtensionTag, epoch *model.Epoch) {
+	all := *extensions
+	if *epoch != 0 {
+		all = all.Merge(model.ExtensionFields{tag: string(binary.AppendUvarint(nil, uint64(*epoch)))}.Encode())
+	}
+	codeTrailingExtensions(c, &all)
+	if c.isDecoding && all != "" {
+		fields := all.Decode()
+		value, _ := binary.Uvarint([]byte(fields[tag])) // 0 if it is missing or invalid
+		delete(fields, tag)
+		*epoch, *extensions = model.Epoch(value), fields.Encode()
+	}
 }
 
 // codeExtendedUint codes a value of bitCount bits. The bit above them says that the length and the bytes

@@ -116,6 +116,8 @@ type SyncReply struct {
 	// FormerMemberEpoch is the last epoch before MemberSince in which that process was a member, or 0.
 	// It does not count as restarted in the interval of that epoch either.
 	FormerMemberEpoch model.Epoch
+	// FormerMemberSince is the value that MemberSince had in FormerMemberEpoch. It is an extension, and 0 from an earlier release.
+	FormerMemberSince model.Epoch
 	// RestoredBefore is the source's machine.Env.RestoredBefore.
 	RestoredBefore model.Epoch
 	Former         FormerDevice

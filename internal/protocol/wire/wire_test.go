@@ -52,6 +52,9 @@ func listFilledEnvelopes() []Envelope {
 	for _, prototype := range messagePrototypes {
 		message := reflect.New(reflect.TypeOf(prototype).Elem())
 		fillValue(message.Elem())
+		if reply, isSyncReply := message.Interface().(*SyncReply); isSyncReply {
+			reply.FormerMemberSince = 0 // An envelope is whole without this extension.
+		}
 		envelopes = append(envelopes, Envelope{Epoch: 412, BranchHash: 1 << 55, Message: message.Interface().(Message)})
 	}
 	return envelopes
@@ -122,6 +125,14 @@ func TestTruncatedEnvelopesAndExtensionsAreRefused(t *testing.T) {
 		if _, err := DecodeEnvelope(testSender, append(data, 0)); err == nil {
 			t.Errorf("%T: a trailing byte was ignored", envelope.Message)
 		}
+	}
+}
+
+func TestSyncReplyCarriesItsExtension(t *testing.T) {
+	sent := Envelope{Message: &SyncReply{FormerMemberEpoch: 400, FormerMemberSince: 300}, Extensions: model.ExtensionFields{1: "a", 200: "b"}.Encode()}
+	received, err := DecodeEnvelope(testSender, AppendEnvelope(nil, testSender, sent))
+	if err != nil || !reflect.DeepEqual(received, sent) {
+		t.Errorf("received %+v with error %v; expected %+v", received.Message, err, sent.Message)
 	}
 }
 

@@ -108,6 +108,7 @@ func MergeRecordings(recordings []*Recording) (*Recording, error) {
 		merged.Defects.Count += part.Defects.Count
 		merged.Defects.Examples = append(merged.Defects.Examples, part.Defects.Examples...)
 		merged.ReadBack.ReadCount += part.ReadBack.ReadCount
+		merged.ReadBack.RefusedCount += part.ReadBack.RefusedCount
 		merged.ReadBack.UnreadableCount += part.ReadBack.UnreadableCount
 		merged.ReadBack.UnreadableExample = max(merged.ReadBack.UnreadableExample, part.ReadBack.UnreadableExample)
 		merged.NodeCount += part.NodeCount

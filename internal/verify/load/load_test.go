@@ -136,6 +136,22 @@ func TestEveryCorruptedFieldIsAViolation(t *testing.T) {
 	}
 }
 
+func TestErrorTellsRefusedReadsFromLostJobs(t *testing.T) {
+	mesh := &mockMesh{}
+	driver, _ := startMockDriver(t, mesh)
+	_, verdict := runTestLoad(t, driver, Mix{})
+	mesh.mutex.Lock()
+	mesh.intercept = func(writer http.ResponseWriter, _ int) bool {
+		writeError(writer, http.StatusTooManyRequests, client.CodeOverloaded, nil)
+		return true
+	}
+	mesh.mutex.Unlock()
+	verdict.ReadBack = driver.ReadBack(t.Context(), 3, 0)
+	if err := verdict.GetError(); err == nil || !strings.Contains(err.Error(), "still refused 3 ") {
+		t.Errorf("error is %v; expected it to count 3 refusals", err)
+	}
+}
+
 func TestErrorDescribesTheViolation(t *testing.T) {
 	driver, _ := startMockDriver(t, &mockMesh{corrupt: func(job *client.Job, _ int) {
 		job.Outcome.Kind, job.Outcome.Limit, job.Outcome.CPUMillis, job.Outcome.Worker = client.KindLimitExceeded, "time", 5200, "pi"

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -32,6 +33,8 @@ type ReadBack struct {
 	// UnreadableCount counts the saved jobs for which no read returned the outcome.
 	UnreadableCount   int    `json:"unreadable"`
 	UnreadableExample string `json:"unreadable_example,omitempty"`
+	// RefusedCount counts those of them whose last read got a 429, which says nothing about the job.
+	RefusedCount int `json:"refused,omitempty"`
 }
 
 // ReadBack reads, through random nodes, every job that was saved and not seen
@@ -71,6 +74,9 @@ func (d *Driver) ReadBack(ctx context.Context, maxSampleSize int, timeout time.D
 					failedCount.Add(1)
 					mutex.Lock()
 					result.UnreadableCount++
+					if errors.Is(reply.Err, client.CodeOverloaded) {
+						result.RefusedCount++
+					}
 					if result.UnreadableExample == "" {
 						result.UnreadableExample = id + ": " + reply.String()
 					}

@@ -40,7 +40,8 @@ func (v *Verdict) GetError() error {
 	case v.CountViolations() > 0:
 		return fmt.Errorf("found %d violations, such as %s", v.CountViolations(), v.describeFirstViolation())
 	case v.ReadBack.UnreadableCount > 0:
-		return fmt.Errorf("%d saved jobs could not be read back", v.ReadBack.UnreadableCount)
+		return fmt.Errorf("%d saved jobs could not be read back, of which the load limit still refused %d when the time ended; for example %q",
+			v.ReadBack.UnreadableCount, v.ReadBack.RefusedCount, v.ReadBack.UnreadableExample)
 	case v.History.CommittedJobCount == 0:
 		return errors.New("no job was committed")
 	}

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // The test sets the flag that the driver's probes set on a real node.
@@ -29,8 +31,8 @@ func TestIsolatedMembersLeaveTheirGroups(t *testing.T) {
 				s.fail("no-progress", "PresentCount is %d; expected %d", s.latestView.PresentCount, expectedCount)
 			}
 		}
-		s.dropMessages(isolated, others, ^messageClass(0))
-		s.dropMessages(others, isolated, ^messageClass(0))
+		s.dropMessages(isolated, others, classAll)
+		s.dropMessages(others, isolated, classAll)
 		requirePresentCount(true, deviceCount-isolatedCount)
 		for _, d := range followers[:isolatedCount] {
 			if quorumUntil, _ := d.process.core.GetQuorumUntil(); d.process.Now()-quorumUntil > 30*time.Second {
@@ -39,5 +41,25 @@ func TestIsolatedMembersLeaveTheirGroups(t *testing.T) {
 		}
 		s.linkFaults = nil
 		requirePresentCount(false, deviceCount)
+	})
+}
+
+func TestMembersThatCannotVerifyLeaveTheirGroups(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 3
+		s.formMesh(9)
+		s.commitNewJob(clientWait)
+		s.syncDisks()
+		devices, impaired := s.listDevices(), s.listGroupDevices(s.latestView.GetGroup(0))[:2]
+		s.crashDevices(devices)
+		s.dropMessages(s.selectDevices(devices...), s.selectDevices(impaired...), classOther|classPromise|classAccepted)
+		s.startDevices(devices)
+		s.runFor(45 * time.Second)
+		job := s.createJob()
+		answer := s.requestAnswer(removeDevices(devices, impaired...)[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+		if answer.State != model.StateCommitted {
+			s.fail("no-progress", "job %s has state %d and cause %d", job.id, answer.State, answer.Cause)
+		}
 	})
 }
