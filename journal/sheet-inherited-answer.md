@@ -8,6 +8,6 @@ Found by an independent test of the web page.
 
 **Fix.** The resolver passes both only along corrections (`origins`). A sheet that was sent as a new one answers for itself.
 
-**Test.** `TestScenarios`: "answering one of two questions leaves the other".
+**Test.** `TestWebPageKeepsUnansweredQuestions`; `TestScenarios`: "answering one of two questions leaves the other".
 
 **Cost.** One more question when a recount replaces one of several sheets. A stored day may ask it too.

@@ -8,6 +8,6 @@ Found by an independent test of the web page.
 
 **Fix.** Only a correction, which names its sheet, changes the kind. The response to a plain repetition says so.
 
-**Test.** `TestScenarios`: "a stock count that is sent again in a batch of deliveries stays one".
+**Test.** `TestWebPageKeepsUnansweredQuestions`; `TestScenarios`: "a stock count that is sent again in a batch of deliveries stays one".
 
 **Cost.** A forgotten `--add` needs `ceres correct --add`.

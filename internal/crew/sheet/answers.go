@@ -35,7 +35,7 @@ func (r *sending) applyKind() {
 }
 
 func (r *sending) applyAnswers() {
-	if r.Replaces != "" && r.Replaces != r.id {
+	if r.Replaces != "" {
 		r.applyCorrection()
 	}
 	if own := r.getSheet(); r.CountsAgain && own.findRepetition() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
@@ -53,8 +53,17 @@ func (r *sending) applyAnswers() {
 
 func (r *sending) applyCorrection() {
 	own, isQueued := r.getSheet(), r.queuedDay != ""
-	// An outbox may hold a correction that is meant to restore a replaced version, and its sender reads no response.
-	if own.isDecidedSinceCorrecting(r.Replaces) && (!isQueued || own.head == nil || own.isWithdrawn) {
+	isRepetition := r.Replaces == r.id || own.isDecidedSinceCorrecting(r.Replaces)
+	// A late repetition and the wish to restore this version look the same. So the sender is refused, and for an outbox the sum asks.
+	isReverted := r.versions[r.Replaces].head == nil && (own.isWithdrawn || own.head != nil)
+	switch {
+	case isRepetition && isReverted && !isQueued && own.isWithdrawn:
+		r.err = newError(client.CodeInvalidRequest, "this file is sheet %q, which was withdrawn, so nothing was changed; to count it again, undo the withdrawal", r.id)
+		return
+	case isRepetition && isReverted && !isQueued:
+		r.err = newError(client.CodeInvalidRequest, "this file is sheet %q, which %q has since replaced, so nothing was changed; to count it again, let it replace that sheet", r.id, own.head.id)
+		return
+	case isRepetition && (!isReverted || own.isWithdrawn):
 		return
 	}
 	// A queued correction may be older than what has since been decided about its content. Only one device's times compare.

@@ -110,6 +110,7 @@ func (r *request) replaceSheets(intent record, isAllowed func(target *version) b
 		target := r.versions[id]
 		return slices.Contains(own.targetIDs, id) && (target.head != nil || own.state == client.SheetRejected && slices.Contains(target.successorIDs, r.id))
 	}
+	isNamedDone := !slices.ContainsFunc(intent.Others, func(id string) bool { return !isDone(id) })
 	intent.Others = r.expandTargets(intent.Others)
 	openIDs := slices.DeleteFunc(slices.Clone(intent.Others), isDone)
 	if len(openIDs) == 0 {
@@ -121,6 +122,8 @@ func (r *request) replaceSheets(intent record, isAllowed func(target *version) b
 			return !slices.Contains(last.Others, id) || hasToken(r.versions[id].entries, last.Token)
 		}) {
 		intent.Token = last.Token
+	} else if isNamedDone {
+		return
 	}
 	replacedIDs := slices.DeleteFunc(openIDs, func(id string) bool { return r.versions[id].head != nil || !isAllowed(r.versions[id]) })
 	r.linkTargets(intent.Others)

@@ -43,3 +43,14 @@ func TestDecisionFollowsALongGap(t *testing.T) {
 	}
 	expectWrongSum(t, lines+"node day1\nsites expect day1 A B", "100 silent:B")
 }
+
+func TestSenderIsAskedAboutAnUnindexedSheet(t *testing.T) {
+	s := newScript(t)
+	s.runLines("send A=100\nlose " + formatSiteLog(siteKey{scope: formatDay(1), site: "a"}) + "0")
+	var violation error
+	if state := s.runCommand("send A=80"); state == "counted" {
+		violation = fmt.Errorf("the recount is %s; expected undecided", state)
+	}
+	knownbug.Expect(t, violation)
+	s.runLines("sum day1 -> 100 undecided")
+}

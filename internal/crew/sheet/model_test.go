@@ -140,7 +140,11 @@ func (c *crews) sendFiles(options client.SheetOptions, isQueued bool, files ...*
 			if isQueued {
 				return service.SendQueued(c.Context(), submission, queued)
 			}
-			return service.Send(c.Context(), submission)
+			sheet, err := service.Send(c.Context(), submission)
+			if errors.Is(err, client.CodeInvalidRequest) && f.id != "" && options.Replaces != "" { // it has corrected that sheet before
+				return service.Replace(c.Context(), f.id, AnyCount, []string{options.Replaces})
+			}
+			return sheet, err
 		})
 	}
 	sheets := c.runRequests(requests...)
