@@ -78,6 +78,7 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 		state, isResolved := states[job.ID]
 		delete(states, job.ID)
 		switch {
+		case !isMerged && strings.HasPrefix(job.ID, sheet.SharedFilePrefix): // no sheet
 		// A job that arrived after the first pass may be the correction of one that is listed.
 		case omitsReplaced && (!isResolved || state.State == client.SheetReplaced || state.State == client.SheetWithdrawn):
 			return nil

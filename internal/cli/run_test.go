@@ -72,3 +72,15 @@ func TestMergedTableReportsQueuedJobs(t *testing.T) {
 		runArguments(t, exitCode, "list", "--prefix", prefix, "--format", "merged-csv", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
 	}
 }
+
+func TestLatestListingHasSharedFiles(t *testing.T) {
+	const id = "ceres/shared/name/1"
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"jobs":[{"id":%q,"state":"saved"}]}`, id)
+	}))
+	defer server.Close()
+	stdout := runArguments(t, exitSuccess, "list", "--latest", "--prefix", "ceres/shared/", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
+	if !strings.Contains(stdout, id) {
+		t.Errorf("stdout is %q; expected %s", stdout, id)
+	}
+}
