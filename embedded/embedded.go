@@ -112,6 +112,7 @@ func Start(config Config) (*Node, error) {
 		EmulateLink:           config.EmulateLink,
 		IsMoved:               config.IsMoved,
 		DiskBudget:            config.DiskBudget,
+		HasQueuedSheets:       outbox.HasUnsentSheets(config.DataDirectory),
 		CompileCacheDirectory: config.CompileCacheDirectory,
 		CPUProfilePath:        config.CPUProfilePath,
 		Logger:                logger,

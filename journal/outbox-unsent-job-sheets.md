@@ -4,8 +4,8 @@
 
 **Cause.** The flag for other devices covered only entries of `POST /v1/sheets`. The local sum had a rule of its own.
 
-**Fix.** `Entry.IsUnsentSheet` is the only rule: whatever a sum may depend on, until the mesh has saved it. The flag is set before the queueing is acknowledged.
+**Fix.** `Entry.IsUnsentSheet` is the only rule: whatever a sum may depend on, until the mesh has saved it. The flag is set before the queueing is acknowledged, and read from the directory before the node starts.
 
-**Test.** `TestSheetIsUnsentUntilSavedWhateverItsID`.
+**Test.** `TestSheetIsUnsentUntilSavedWhateverItsID` and `TestQueuedSheetsAreReportedFromTheStart`.
 
 **Cost.** An unsent sheet now keeps every day's sum incomplete on its own device, as it did on the others.

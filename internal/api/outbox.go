@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
-	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: entry.Rejection, Sheet: entry.Sheet}
+	converted := client.OutboxEntry{ID: entry.ID, State: client.StateQueued, Spec: convertSpec(entry.Spec), Reason: cmp.Or(entry.Rejection, entry.Failure), Sheet: entry.Sheet}
 	converted.Spec.Arguments, converted.Spec.Environment = entry.Parameters.Arguments, entry.Parameters.Environment
 	converted.SharedInputs, converted.FileName = entry.Parameters.SharedInputs, entry.FileName
 	if entry.Rejection != "" {

@@ -50,7 +50,7 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		return model.MakeRefusal(model.RefusalMemoryLimit), model.Spec{}, nil
 	}
 	job := &model.Job{ID: submission.ID, Spec: model.Spec{Program: program, Parameters: submission.Parameters.Encode()}, Origin: d.makeOrigin(&submission, receivedAt)}
-	if err := d.readInput(job, submission.Input, submission.InputSize); err != nil {
+	if err := d.readInput(ctx, job, submission.Input, submission.InputSize); err != nil {
 		return model.Answer{}, model.Spec{}, err
 	}
 	if !job.Spec.Input.IsInline() {
@@ -73,6 +73,8 @@ func (d *driver) submitJob(ctx context.Context, job *model.Job, wait time.Durati
 	var submittedAt time.Time
 	answer, err := d.requestAnswer(ctx, len(job.Input), func(done func(model.Answer)) func() {
 		submittedAt = time.Now()
+		d.admitsFromReserve = allowsDiskReserve(ctx) && d.disk.claim(int64(len(job.ID)+len(job.Input)), true) == nil
+		defer func() { d.admitsFromReserve = false }()
 		return d.core.Submit(job, wait, done)
 	})
 	if answer.Phases != nil {
@@ -116,7 +118,7 @@ func (d *driver) requestAnswer(ctx context.Context, size int, start func(done fu
 
 // readInput sets job.Spec.Input, and either sets job.Input or stores a blob.
 // declaredSize is negative if unknown.
-func (d *driver) readInput(job *model.Job, reader io.Reader, declaredSize int64) error {
+func (d *driver) readInput(ctx context.Context, job *model.Job, reader io.Reader, declaredSize int64) error {
 	maxSize := model.MaxPayloadSize - int64(job.Spec.ComputePayloadSize())
 	if max(declaredSize, 0) > maxSize {
 		return makeInputSizeError(job)
@@ -136,7 +138,7 @@ func (d *driver) readInput(job *model.Job, reader io.Reader, declaredSize int64)
 			job.Input = bytes.Clone(prefix) // releases the unused capacity
 		}
 	} else {
-		job.Spec.Input, err = d.storeBlob(io.MultiReader(bytes.NewReader(prefix), reader), max(declaredSize, prefixSize), maxSize)
+		job.Spec.Input, err = d.storeBlob(ctx, io.MultiReader(bytes.NewReader(prefix), reader), max(declaredSize, prefixSize), maxSize)
 	}
 	switch size := int64(job.Spec.Input.Size); {
 	case size > maxSize || errors.Is(err, blob.ErrTooLarge):

@@ -24,7 +24,7 @@ func (d *driver) loadSharedInput(ctx context.Context, submission *Submission, re
 	if d.blobs.Has(ref) { // Opening an output fetches it, unless it is inline.
 		return nil
 	}
-	stored, err := d.storeBlob(reader, int64(ref.Size), int64(ref.Size))
+	stored, err := d.storeBlob(ctx, reader, int64(ref.Size), int64(ref.Size))
 	if err == nil && stored != ref {
 		err = fmt.Errorf("the shared input has the digest %s; expected %s", stored.Digest, ref.Digest)
 	}

@@ -14,15 +14,16 @@ type programUpload struct {
 	driver *driver
 	file   *os.File
 	// diskErr ends the writes but not the upload, because a program that is stored already needs no space.
-	diskErr error
+	diskErr       error
+	canUseReserve bool
 }
 
-func (d *driver) startUpload() *programUpload {
+func (d *driver) startUpload(canUseReserve bool) *programUpload {
 	if d.context.Err() != nil {
 		return &programUpload{driver: d, diskErr: ErrClosed}
 	}
 	file, err := os.CreateTemp(d.blobs.GetTemporaryDirectory(), "program-")
-	return &programUpload{driver: d, file: file, diskErr: err}
+	return &programUpload{driver: d, file: file, diskErr: err, canUseReserve: canUseReserve}
 }
 
 func (u *programUpload) receiveProgram(reader io.Reader) (model.BlobRef, error) {
@@ -39,7 +40,7 @@ func (u *programUpload) receiveProgram(reader io.Reader) (model.BlobRef, error) 
 
 func (u *programUpload) Write(content []byte) (int, error) {
 	if u.diskErr == nil {
-		u.diskErr = u.driver.disk.claim(int64(len(content)), false)
+		u.diskErr = u.driver.disk.claim(int64(len(content)), u.canUseReserve)
 	}
 	if u.diskErr == nil {
 		_, u.diskErr = u.file.Write(content)

@@ -13,6 +13,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
+func (meshDevice) ClaimDiskSpace(int64) error { return nil }
+
 // reportingDevice has testProgram, and keeps the flag of its heartbeats.
 type reportingDevice struct {
 	meshDevice

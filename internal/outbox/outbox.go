@@ -33,6 +33,9 @@ const (
 	MaxSize       = 2 << 30 // bytes of inputs and distinct programs
 )
 
+// fileOverhead is the disk space that a job file is assumed to need besides its input.
+const fileOverhead = 4 << 10
+
 // Errors of the package, for errors.Is.
 var (
 	ErrFull         = errors.New("outbox is full")
@@ -44,6 +47,7 @@ var (
 type Device interface {
 	shared.Device
 	SetHasQueuedSheets(hasQueuedSheets bool)
+	ClaimDiskSpace(size int64) error
 }
 
 // Outbox is safe for concurrent use.
@@ -180,8 +184,8 @@ func (o *Outbox) storeEntry(entry *Entry, module, input []byte) (Entry, error) {
 	if len(o.entries) >= MaxEntryCount || o.size+growth > MaxSize {
 		return Entry{}, fmt.Errorf("%w: it holds %d of %d jobs and %d of %d bytes", ErrFull, len(o.entries), MaxEntryCount, o.size, int64(MaxSize))
 	}
-	if !o.device.GetStatus().HasDiskSpace {
-		return Entry{}, node.ErrDiskFull
+	if err := o.device.ClaimDiskSpace(growth + fileOverhead); err != nil {
+		return Entry{}, err
 	}
 	return o.writeEntry(entry, module, input)
 }

@@ -43,6 +43,8 @@ func newFakeDevice() *fakeDevice {
 
 func (*fakeDevice) SetHasQueuedSheets(bool) {}
 
+func (*fakeDevice) ClaimDiskSpace(int64) error { return nil }
+
 func (*fakeDevice) GetStatus() node.Status {
 	return node.Status{Status: model.Status{HasMajority: true}, HasDiskSpace: true}
 }

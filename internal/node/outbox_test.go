@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+func TestOutboxSubmitsFromDiskReserve(t *testing.T) {
+	t.Parallel()
+	node := startMesh(t, 3).nodes[0]
+	program := putProgram(t, node, "checksum")
+	commitJobs(t, node, "job", 1)
+	disk := node.driver.Load().disk
+	for _, size := range []int{1, 1 << 20} {
+		waitUntil(t, func() string {
+			disk.mutex.Lock()
+			disk.measuredAt, disk.freeSize = time.Now().Add(time.Hour), 0
+			disk.mutex.Unlock()
+			answer, _, err := node.Submit(AllowDiskReserve(t.Context()), makeSubmission(strconv.Itoa(size), program, make([]byte, size)))
+			if err != nil || answer.Cause == model.CauseDiskFull {
+				t.Fatalf("Submit of %d bytes returned the cause %v and the error %v", size, answer.Cause, err)
+			}
+			if answer.State != model.StateCommitted || !errors.Is(node.ClaimDiskSpace(1), ErrDiskFull) {
+				return "the job is not committed, or the outbox may grow into the reserve"
+			}
+			return ""
+		})
+	}
+}
+
+func TestQueuedSheetsAreReportedFromTheStart(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 3)
+	config := mesh.stopNode(0)
+	config.HasQueuedSheets = true
+	node := mesh.startNode(config)
+	mesh.nodes[0] = node
+	mesh.waitUntilReady()
+	waitUntil(t, func() string {
+		survey, err := mesh.nodes[1].SurveyOutboxes(t.Context())
+		requireNoError(t, err)
+		state := survey.States[node.GetStatus().Device]
+		if state == model.OutboxHasNoSheets {
+			t.Fatal("the restarted device reports no unsent sheets")
+		}
+		if state == model.OutboxUnknown {
+			return "the restarted device has not answered"
+		}
+		return ""
+	})
+}
