@@ -20,8 +20,6 @@ const (
 	queueRetryTimeout = 2 * time.Second
 	// sheetWait is how long a sheet waits for tally, so that its sender learns whether it counts.
 	sheetWait = 5 * time.Second
-	// slowUploadDuration is the duration from which a submission that timed out is taken for a slow upload.
-	slowUploadDuration = time.Minute
 )
 
 // batch is the state that the jobs of one submit or correct command share.
@@ -43,8 +41,6 @@ type batch struct {
 	// commonErr is a failure that every further submission would repeat, each after its own timeout.
 	commonErr  atomic.Pointer[error]
 	savedCount atomic.Int64
-	// uploadSlot is set once an upload was too slow. Each submission then holds it, and so has the link to itself.
-	uploadSlot atomic.Pointer[chan struct{}]
 }
 
 func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency int) error {
@@ -186,7 +182,7 @@ func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (
 	}
 	for {
 		initialCount := b.savedCount.Load()
-		value, err := submitOverLink(b, timeout, submit)
+		value, err := submit(timeout)
 		_, isUnreachable := errors.AsType[*client.ConnectionError](err)
 		switch {
 		case err == nil:
@@ -199,27 +195,4 @@ func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (
 			return value, err
 		}
 	}
-}
-
-// submitOverLink repeats a slow upload that has failed, with no other beside it.
-func submitOverLink[T any](b *batch, timeout time.Duration, submit func(timeout time.Duration) (*T, error)) (*T, error) {
-	if b.uploadSlot.Load() == nil {
-		startTime := time.Now()
-		value, err := submit(timeout)
-		if b.isSingle || !isTransferTimeout(err) || time.Since(startTime) < slowUploadDuration {
-			return value, err
-		}
-		b.uploadSlot.CompareAndSwap(nil, new(make(chan struct{}, 1)))
-	}
-	slot := *b.uploadSlot.Load()
-	slot <- struct{}{}
-	defer func() { <-slot }()
-	if err := b.commonErr.Load(); err != nil {
-		return nil, *err
-	}
-	return submit(timeout)
-}
-
-func isTransferTimeout(err error) bool {
-	return errors.Is(err, client.CodeTimeout) || errors.As(err, new(*client.ConnectionError))
 }
