@@ -29,9 +29,9 @@
 // # Speed
 //
 // The speed score is millions of iterations of the spin guest per CPU second. A new executor measures
-// it in about 20 ms, which is also the self-test: at each start, and whenever a run or a compilation
-// passes its limit. Below 1,000, limits on CPU time are multiplied by 1,000 over the lower of the last
-// two scores, which is twice the time that the score implies; see model.ComputeCPUTimeLimit.
+// it, which is also the self-test: in about 20 ms at each start, and as the mean of 150 ms whenever a
+// run or a compilation passes its limit. Below 1,000, limits on CPU time are multiplied by 1,000 over the
+// lower of the last two scores, which is twice the time that the score implies; see model.ComputeCPUTimeLimit.
 //
 // # Caps
 //

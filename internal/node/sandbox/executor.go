@@ -115,8 +115,8 @@ func (e *executor) handleRequest(request *executorRequest) (response executorRes
 	case operationUnload:
 		err = e.programs[digest].close()
 		delete(e.programs, digest)
-	case operationMeasure:
-		response.Speed, err = measureSpinSpeed(e.guest)
+	case operationMeasure, operationMeasureSustained:
+		response.Speed, err = measureSpinSpeed(e.guest, request.Operation == operationMeasureSustained)
 	case operationRun:
 		return e.guest.run(e.programs[digest], request)
 	}

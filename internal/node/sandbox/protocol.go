@@ -20,7 +20,7 @@ import (
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "5"
+	protocolVersion  = "6"
 )
 
 // executorSettings is the command line of an executor.
@@ -46,11 +46,12 @@ func parseExecutorSettings(version string, arguments []string) (*executorSetting
 type operation uint8
 
 const (
-	operationCompile operation = iota // compile Program from Path into the cache
-	operationLoad                     // load Program from Path and the cache
-	operationUnload                   // release Program
-	operationRun                      // run the loaded Program on Input, or on the file at Path
-	operationMeasure                  // measure Speed
+	operationCompile          operation = iota // compile Program from Path into the cache
+	operationLoad                              // load Program from Path and the cache
+	operationUnload                            // release Program
+	operationRun                               // run the loaded Program on Input, or on the file at Path
+	operationMeasure                           // measure Speed
+	operationMeasureSustained                  // measure Speed over sustainedRunTime
 )
 
 type requestHeader struct {

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -11,9 +12,11 @@ import (
 	"github.com/tetratelabs/wazero"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 //go:generate wat2wasm testdata/miscompiled.wat -o testdata/miscompiled.wasm
+//go:generate wat2wasm testdata/vector_recursion.wat -o testdata/vector_recursion.wasm
 
 func TestMiscompiledInstructions(t *testing.T) {
 	request, cache := makeRequest(t, loadModule(t, "miscompiled"), nil), diskCache{t.TempDir()}
@@ -93,6 +96,19 @@ func TestLargestFunctionOfReplacedInstructionsCompiles(t *testing.T) {
 		body.writeBytes(bytes.Repeat(operation, (maxFunctionSize-20)/len(operation))...).writeOpcodes(storeOpcodes[valueType]).writeBytes(0, 0)
 		requireSuccess(t, moduleParts{memories: []byte{1, 0, 1}, locals: []byte{1, 1, valueType}, code: body.code}.encode())
 	}
+}
+
+// Without the translation, amd64 has room for 2.6 million of these frames. The call that replaces i64x2.mul enlarges them.
+func TestTranslationKeepsTheRecursionDepth(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("the depth is that of amd64")
+	}
+	t.Parallel()
+	var violation error
+	if result := runRequest(t, newTestPool(t, Config{}), makeRequest(t, loadModule(t, "vector_recursion"), nil)); result.FailureSource == FailureSourceEngine {
+		violation = fmt.Errorf("2,000,000 frames give %.100q; expected exit code 0", result.Stderr)
+	}
+	knownbug.Expect(t, violation)
 }
 
 // Each module refers to the first index that its translation adds.

@@ -1,5 +1,5 @@
 ;; Each exported case returns 1 if it has the result that WebAssembly defines, or traps if its name says so.
-;; Without the workarounds, wazero v1.12.0 fails each on some architecture.
+;; Without the workarounds, wazero v1.12.0 fails most on some architecture. The others check the workarounds.
 (module
   (memory 1)
   (table $references 2 externref)
@@ -40,6 +40,15 @@
   (func (export "select") (result i32)
     (drop (call $store_selected (f64.const 450) (i32.const 0)))
     (f64.eq (global.get $float) (f64.const 5)))
+  ;; The translation must find the type of a select across blocks with parameters and table instructions.
+  (func (export "select after blocks") (result i32)
+    (f64.const 3) (f32.const 4)
+    (loop (param f32) (result f64 i64) (f64.promote_f32) (i64.const 1))
+    (if (param i64) (result i32) (i32.const 1) (then (i64.eqz)) (else (i32.wrap_i64)))
+    (table.set $references (i32.const 0) (table.get $references (i32.const 1)))
+    (table.fill $references (table.grow $references (ref.null extern) (table.size $references)) (ref.null extern) (ref.is_null (ref.null func)))
+    (select)
+    (f64.eq (f64.const 4)))
 
   (func $store_signed (param $value f64) (param $sign f64) (result f64)
     (local.set $value (f64.add (local.get $value) (local.get $value)))
