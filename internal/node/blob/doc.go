@@ -79,7 +79,8 @@
 //     behind a failure changes its source.
 //   - Less than 4 Mbit/s arrives for 1 s: Try a complete or fast source that serves at most one
 //     receiver. Return after 1 s unless it reaches 4 Mbit/s or twice the earlier rate. Stop after two
-//     failed trials.
+//     failed trials. If the source has the data, delivers under 2 Mbit/s and needs over 10 s more,
+//     try every holder, however busy, and again after at most 5 s.
 //   - The source reports for 2 s that its chunks go unacknowledged, or has been opening the file for 10
 //     s: Count it as absent for 20 s: small datagrams may pass where chunks do not. Until a chunk
 //     arrives, tell successors to look elsewhere.

@@ -47,6 +47,7 @@ type download struct {
 	id           transferID
 	subscribedTo *model.Peer // nil outside phaseReceiving
 	nextPoll     time.Duration
+	pollDelay    time.Duration // from the previous poll to nextPoll
 	ackDeadline  time.Duration
 	echo         timestamp
 	minDelay     minimumFilter // set if chunks have arrived since the last acknowledgement
@@ -167,7 +168,7 @@ func (e *Exchange) subscribe(d *download) {
 	}
 	e.subscriptions[d.id] = d
 	d.subscribedTo = d.selector.current.peer
-	d.minDelay, d.nextPoll = minimumFilter{}, e.now+pollInterval
+	d.minDelay, d.pollDelay, d.nextPoll = minimumFilter{}, pollInterval, e.now+pollInterval
 	e.sendAck(d, flagPoll)
 }
 
@@ -202,8 +203,9 @@ func (e *Exchange) pollSources(d *download) {
 		return
 	}
 	path := e.probeSource(d)
-	d.nextPoll = e.now + path.getPollInterval()
-	d.selector.advance(d.missingCount)
+	d.selector.advance(d.missingCount, d.pollDelay)
+	d.pollDelay = path.getPollInterval()
+	d.nextPoll = e.now + d.pollDelay
 	isCanceled := len(d.waiters) == 0
 	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool {
 		err := d.selector.checkAvailability(w.firstPoll)

@@ -46,6 +46,11 @@ const (
 	minTrialGain = 2
 	// maxFailedTrials bounds the trials of one download that gain nothing.
 	maxFailedTrials = 2
+	// A source is a bottleneck if it has the data, delivers under maxBottleneckChunks per period, which is
+	// 2 Mbit/s, and would need more than minBottleneckPeriods. All other holders are then tried, at least every maxTrialPausePolls.
+	maxBottleneckChunks  = minChunksPerPeriod / 2
+	minBottleneckPeriods = 20
+	maxTrialPausePolls   = 50
 )
 
 type source struct {
@@ -75,7 +80,8 @@ type sourceSelector struct {
 	hasStalled bool
 
 	periodChunkCount int
-	rate             receiveRate // in the last period
+	periodDuration   time.Duration // above ratePolls times pollInterval if the polls were delayed
+	rate             receiveRate   // in the last period
 	slowPeriodCount  int
 	// bestSlowChunkCount is what a trial is compared with. The latest period would
 	// mislead: after another trial a receiver can be ahead of its source and get nothing.
@@ -89,6 +95,8 @@ type sourceSelector struct {
 type trial struct {
 	previous    *source
 	periodCount int
+	// baselineCount is the number of chunks per period that the current source must exceed.
+	baselineCount int
 }
 
 // addSources appends the unknown peers. In a full list a new peer replaces one
@@ -163,9 +171,10 @@ func (s *sourceSelector) isUsable(candidate *source) bool {
 	return state >= stateSupplied || state == stateSearching && s.pollCount-s.suppliedPoll < searchPolls
 }
 
-// advance runs once per poll and may change the current source.
-func (s *sourceSelector) advance(missingCount int) {
+// advance runs once per poll, interval after the previous one, and may change the current source.
+func (s *sourceSelector) advance(missingCount int, interval time.Duration) {
 	s.pollCount++
+	s.periodDuration += interval
 	if s.current.status.isStalled && s.getState(s.current) != stateAbsent {
 		s.stalledPollCount++
 	}
@@ -189,7 +198,7 @@ func (s *sourceSelector) advance(missingCount int) {
 
 func (s *sourceSelector) selectSource(selected *source) {
 	s.current, s.selectedPoll = selected, s.pollCount
-	s.periodChunkCount, s.slowPeriodCount, s.trial = 0, 0, nil
+	s.periodChunkCount, s.periodDuration, s.slowPeriodCount, s.trial = 0, 0, 0, nil
 }
 
 // selectNext moves on from a source that delivered corrupt data.
@@ -200,11 +209,15 @@ func (s *sourceSelector) selectNext() {
 // finishPeriod starts and judges trials. A slow link slows every receiver behind
 // it, so a receiver waits while its source reports a trial of its own.
 func (s *sourceSelector) finishPeriod(missingCount int) {
-	chunkCount := s.periodChunkCount
-	s.periodChunkCount = 0
+	chunkCount := int(time.Duration(s.periodChunkCount) * ratePolls * pollInterval / s.periodDuration)
+	s.periodChunkCount, s.periodDuration = 0, 0
 	if s.trial != nil {
 		s.judgeTrial(chunkCount)
 		return
+	}
+	isBottleneck := s.hasData(s.current) && chunkCount < maxBottleneckChunks && missingCount > chunkCount*minBottleneckPeriods
+	if isBottleneck && s.slowPeriodCount == 0 {
+		s.bestSlowChunkCount = 0
 	}
 	s.rate = rateFast
 	if chunkCount < minChunksPerPeriod {
@@ -212,7 +225,7 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 		// A forwarder that has sent nothing yet is waiting, like this device, for the head of the chain.
 		isWaiting := missingCount == 0 && s.getState(s.current) != stateComplete
 		isNearlyDone := missingCount > 0 && missingCount < chunkCount*2*trialPeriods
-		if !s.keepsSource && !isWaiting && !isNearlyDone && s.failedTrialCount < maxFailedTrials && s.pollCount >= s.nextTrialPoll {
+		if !s.keepsSource && !isWaiting && !isNearlyDone && (isBottleneck || s.failedTrialCount < maxFailedTrials) && s.pollCount >= s.nextTrialPoll {
 			s.rate = rateRerouting
 		}
 	}
@@ -221,27 +234,39 @@ func (s *sourceSelector) finishPeriod(missingCount int) {
 	} else {
 		s.slowPeriodCount++
 		if s.slowPeriodCount >= trialPeriods {
-			s.startTrial()
+			s.startTrial(isBottleneck)
 		}
 	}
 }
 
-// startTrial selects a source that could be faster: one that is complete or
-// receiving fast itself, and serves at most one other receiver.
-func (s *sourceSelector) startTrial() {
+// hasData reports whether candidate is complete, or receiving fast itself.
+func (s *sourceSelector) hasData(candidate *source) bool {
+	state := s.getState(candidate)
+	return state == stateComplete || state == stateSupplied && candidate.status.rate == rateFast
+}
+
+// startTrial selects a source that could be faster: one that has data and, unless isBottleneck, serves at most one other receiver.
+func (s *sourceSelector) startTrial(isBottleneck bool) {
 	index := slices.IndexFunc(s.sources, func(candidate *source) bool {
-		state := s.getState(candidate)
-		hasData := state == stateComplete || state == stateSupplied && candidate.status.rate == rateFast
-		return hasData && candidate != s.current && !candidate.wasTried && candidate.status.uploadCount <= 1
+		return s.hasData(candidate) && candidate != s.current && !candidate.wasTried && (isBottleneck || candidate.status.uploadCount <= 1)
 	})
 	if index < 0 {
 		s.slowPeriodCount, s.rate, s.nextTrialPoll = 0, rateSlow, 2*s.pollCount
+		if isBottleneck {
+			s.nextTrialPoll = min(s.nextTrialPoll, s.pollCount+maxTrialPausePolls)
+			for _, candidate := range s.sources {
+				candidate.wasTried = false
+			}
+		}
 		return
 	}
 	previous := s.current
 	s.selectSource(s.sources[index])
 	previous.wasTried, s.current.wasTried = true, true
-	s.trial = &trial{previous: previous}
+	s.trial = &trial{previous: previous, baselineCount: min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod)}
+	if isBottleneck {
+		s.trial.baselineCount = s.bestSlowChunkCount // The new source's window may still be growing.
+	}
 }
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
@@ -249,7 +274,7 @@ func (s *sourceSelector) judgeTrial(chunkCount int) {
 	if s.trial.periodCount < trialPeriods {
 		return
 	}
-	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
+	if chunkCount <= s.trial.baselineCount {
 		s.failedTrialCount++
 		s.selectSource(s.trial.previous)
 	}

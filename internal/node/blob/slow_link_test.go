@@ -60,3 +60,20 @@ func TestRepeatedFetchResumesAfterAnOutage(t *testing.T) {
 		t.Error("the blob has not arrived in four connections of 4 s")
 	})
 }
+
+func TestReceiverLeavesSlowHoldersForABusyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newTestNetwork(t, 7, fieldLink, 1)
+		origin, receiver, data := devices[3], devices[4], makeRandomBytes(4_000_000, 1)
+		for _, slow := range devices[:3] {
+			slow.uplink.profile.bitsPerSecond = 500e3
+			slow.put(data)
+		}
+		ref := origin.put(data)
+		for _, other := range devices[5:] {
+			other.downlink = &bottleneck{profile: linkProfile{bitsPerSecond: 500e3, maxQueueDelay: time.Second}}
+			other.startFetch(ref, origin)
+		}
+		requireAtMost(t, "duration", receiver.waitForBlob(ref, receiver.startFetch(ref, devices[:4]...)), 15*time.Second)
+	})
+}

@@ -51,11 +51,12 @@ func (e *Exchange) probeSource(d *download) *sourcePath {
 	path := e.sourcePaths[d.subscribedTo.Device]
 	if path == nil || e.now-path.probedAt > pathLifetime {
 		maps.DeleteFunc(e.sourcePaths, func(_ model.DeviceID, path *sourcePath) bool { return e.now-path.probedAt > pathLifetime })
-		path = &sourcePath{probedAt: e.now - pathLifetime}
+		path = &sourcePath{heardAt: e.now, probedAt: e.now - pathLifetime}
 		e.sourcePaths[d.subscribedTo.Device] = path
 	}
 	interval := path.getPollInterval()
-	if len(path.probes) == 0 && e.now-path.heardAt < silencePolls*interval {
+	isAnswering := len(path.probes) == 0 && e.now-path.heardAt < silencePolls*interval
+	if isAnswering {
 		interval = max(interval, probeStride*pollInterval)
 	} else if path.isSilent() {
 		interval = max(interval, silencePolls*pollInterval)
@@ -63,15 +64,18 @@ func (e *Exchange) probeSource(d *download) *sourcePath {
 	if e.now-path.probedAt < interval {
 		return path
 	}
-	path.downloadCount = 0
+	path.probedAt, path.downloadCount = e.now, 0
 	for _, other := range e.subscriptions {
 		if other.subscribedTo.Device == d.subscribedTo.Device {
 			path.downloadCount++
 		}
 	}
+	if isAnswering && path.downloadCount == 1 && path.replyDelay <= toleratedReplyDelay {
+		return path // The polls of one download fill no link.
+	}
 	probe := request{id: transferID(rand.Uint32()), flags: flagPoll, ref: d.ref} //nolint:gosec // the ID is not a secret
 	path.probes = append(path.probes[max(0, len(path.probes)-maxProbeCount+1):], delayProbe{probe.id, e.now})
-	path.probedAt, path.silentProbeCount = e.now, path.silentProbeCount+1
+	path.silentProbeCount++
 	e.send(d.subscribedTo, probe.appendTo(e.sendBuffer))
 	return path
 }
