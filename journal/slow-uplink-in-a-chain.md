@@ -6,7 +6,7 @@
 
 **Cause.** A fast member behind a slow one in the chain tried only holders with at most one receiver. Under load those were the other slow ones, and after two such trials it stayed for good.
 
-**Fix.** A source that has the data, delivers under 2 Mbit/s and would need over 10 s more is a bottleneck. The receiver then tries every holder in turn, keeps any that is faster, and starts over after at most 5 s. Demanding twice the rate there had also made `TestChainBypassesDevices` fail in about 1% of its runs.
+**Fix.** A source that has the data, delivers under 2 Mbit/s and would need over 10 s more is a bottleneck. The receiver then tries every holder in turn, keeps any that is faster, and starts over after at most 5 s.
 
 **Test.** `TestReceiverLeavesSlowHoldersForABusyOne`, which took 76 s of virtual time before.
 

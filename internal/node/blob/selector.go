@@ -93,10 +93,9 @@ type sourceSelector struct {
 
 // trial records the source to return to if the current one is not faster.
 type trial struct {
-	previous    *source
-	periodCount int
-	// baselineCount is the number of chunks per period that the current source must exceed.
-	baselineCount int
+	previous     *source
+	periodCount  int
+	isBottleneck bool // of previous
 }
 
 // addSources appends the unknown peers. In a full list a new peer replaces one
@@ -263,10 +262,7 @@ func (s *sourceSelector) startTrial(isBottleneck bool) {
 	previous := s.current
 	s.selectSource(s.sources[index])
 	previous.wasTried, s.current.wasTried = true, true
-	s.trial = &trial{previous: previous, baselineCount: min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod)}
-	if isBottleneck {
-		s.trial.baselineCount = s.bestSlowChunkCount // The new source's window may still be growing.
-	}
+	s.trial = &trial{previous: previous, isBottleneck: isBottleneck}
 }
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
@@ -274,9 +270,11 @@ func (s *sourceSelector) judgeTrial(chunkCount int) {
 	if s.trial.periodCount < trialPeriods {
 		return
 	}
-	if chunkCount <= s.trial.baselineCount {
+	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
 		s.failedTrialCount++
-		s.selectSource(s.trial.previous)
+		if !s.trial.isBottleneck || chunkCount <= s.bestSlowChunkCount {
+			s.selectSource(s.trial.previous)
+		}
 	}
 	s.trial, s.rate = nil, rateSlow
 }
