@@ -176,9 +176,15 @@ func excludeNodes(t *testing.T, cluster *harness.Cluster, founder user, lost []*
 	abandonedID, revokedID := lost[0].GetDeviceID(), lost[len(lost)-1].GetDeviceID()
 	harness.KillNodes(lost)
 	founder.runCeres(0, "recover", "--abandon-missing", "--yes")
+	// The abandoned node would rejoin a mesh that has a majority.
+	stopped := cluster.ListRunningNodes()[1:]
+	harness.KillNodes(stopped)
+	waitUntil(t, "the founder reports no majority", func() bool { return !founder.getStatus().HasMajority })
 	requireNoError(t, cluster.StartNode(t.Context(), lost[0]))
 	user{t: t, dataDirectory: lost[0].DataDirectory}.waitUntilAbandoned()
 	lost[0].Kill()
+	requireNoError(t, cluster.StartNodes(t.Context(), stopped))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	founder.runCeres(0, "revoke", revokedID)
 	founder.runCeres(0, "invite", "--replace")
 	return &fixtureAdministration{Policy: founder.getPolicy(), AbandonedDeviceID: abandonedID}
