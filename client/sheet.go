@@ -92,6 +92,8 @@ type Sheet struct {
 	// Totals is omitted in a Sum, and so is VersionIDs: the other versions, which an assignment moves too.
 	Totals     []Total  `json:"totals,omitempty"`
 	VersionIDs []string `json:"version_ids,omitempty"`
+	// ReplacedIDs are the sheets that take its place again if it is withdrawn. It is omitted in a Sum.
+	ReplacedIDs []string `json:"replaced_ids,omitempty"`
 }
 
 // OtherSheet is a sheet that a [Question] refers to.
@@ -148,6 +150,8 @@ type Today struct {
 	Day string `json:"day"` // YYYY-MM-DD
 	// Doubt is set if the node's clock and the mesh disagree, so that a request must name its day.
 	Doubt string `json:"doubt,omitempty"`
+	// RemainingMillis is the time until Day ends on the node's clock.
+	RemainingMillis int64 `json:"remaining_ms,omitempty"`
 }
 
 // SendSheet counts a sheet once, however often and under whatever name it is

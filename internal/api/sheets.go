@@ -176,5 +176,10 @@ func (s *Server) getToday(writer http.ResponseWriter, request request) error {
 		defer cancel()
 		today, _ = s.sheets.GetToday(ctx)
 	}
+	date, err := time.Parse(time.DateOnly, today.Day)
+	if err != nil {
+		return err
+	}
+	today.RemainingMillis = time.Until(time.Date(date.Year(), date.Month(), date.Day(), 23, 59, 59, 0, time.Local).Add(time.Second)).Milliseconds()
 	return writeJSON(writer, http.StatusOK, today)
 }

@@ -396,6 +396,8 @@ class Sheet(TypedDict):
     """Why the sheet is not counted, or what else its sender must know."""
     repeated: NotRequired[bool]
     """The mesh had this content before the request."""
+    replaced_ids: NotRequired[list[str]]
+    """The sheets that take its place again if it is withdrawn. Absent in a sum."""
     sent_at: NotRequired[str]
     """By the sending node's clock."""
     sites: NotRequired[list[str]]
@@ -555,6 +557,8 @@ class Sum(TypedDict):
 class Today(TypedDict):
     day: str
     doubt: NotRequired[str]
+    remaining_ms: NotRequired[int]
+    """The time until the day ends on the node's clock."""
 
 
 class Peer(TypedDict):

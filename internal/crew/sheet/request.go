@@ -213,5 +213,19 @@ func (r *request) finish() (client.Sheet, error) {
 	for _, other := range r.listVersions(r.getSheet())[1:] {
 		sheet.VersionIDs = append(sheet.VersionIDs, other.id)
 	}
+	sheet.ReplacedIDs = r.listReplacedIDs(r.getSheet())
 	return sheet, nil
+}
+
+// listReplacedIDs returns the live sheets of v's lineage that would have no head if v were withdrawn.
+func (r *request) listReplacedIDs(v *version) (ids []string) {
+	wasWithdrawn := v.isWithdrawn
+	v.isWithdrawn = true
+	for _, member := range v.lineage[1:] {
+		if member.isLive() && r.findHead(member, nil, map[*version]bool{}) == nil {
+			ids = append(ids, member.id)
+		}
+	}
+	v.isWithdrawn = wasWithdrawn
+	return ids
 }
