@@ -25,6 +25,7 @@ func TestMain(m *testing.M) {
 		"TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep",
 		"TestCampAndConvoyKeepAllJobs",
 		"TestClearMajorityResumesAfterEveningShutdown",
+		"TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite",
 		"TestLosingSideKeepsOutcomesFromBeforeTheFork",
 		"TestMeshThatAnOperatorHasShrunkReplacesItsDevices",
 		"TestMildRecoveryOfTwoOfThreeDevices",

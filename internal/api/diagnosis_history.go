@@ -9,12 +9,26 @@ import (
 
 const forkCause = "some devices have had another history of this mesh, after a backup was restored or `ceres recover` ran out of its range"
 
+const remedyRefusedFork = "if the devices that are shut out are yours, restart them with --invite-file and the other side's invite, and the sides merge; " +
+	"if they are revoked, stop them, keep their directories for `ceres export`, and send their files again"
+
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	if status.HasFork && status.HasMajority {
 		problems = append(problems, client.Problem{
 			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side goes on",
 			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict",
+		})
+	}
+	if status.HasMajority && status.IsExclusionRecent {
+		problems = append(problems, client.Problem{
+			Code: "fork_refused", Severity: client.SeverityError, Remedy: remedyRefusedFork,
+			Cause: fmt.Sprintf("another history of this mesh has shut this side out, so each commits by itself and lacks the other's jobs and sheets: %v", status.Exclusion),
+		})
+	} else if status.RefusedAbandonedDevice.IsValid() {
+		problems = append(problems, client.Problem{
+			Code: "fork_refused", Severity: client.SeverityWarning, Remedy: remedyRefusedFork,
+			Cause: fmt.Sprintf("an abandoned device runs at %v and is shut out; it may hold jobs and sheets that this side lacks, or belong to a second mesh", status.RefusedAbandonedDevice),
 		})
 	}
 	if status.HasDisputes {

@@ -68,7 +68,7 @@ func (e *meshExport) listProblems() (problems []string) {
 		problems = append(problems, "this device reports a fork, so another history may have further outcomes; see `ceres status`")
 	}
 	for _, problem := range e.status.Problems {
-		if problem.Code == "merging" || problem.Code == "payload_lost" || problem.Code == "superseded" {
+		if problem.Code == "merging" || problem.Code == "fork_refused" || problem.Code == "payload_lost" || problem.Code == "superseded" {
 			problems = append(problems, problem.Cause)
 		}
 	}

@@ -15,6 +15,9 @@ import (
 // refusalTimeout is how long a refused first start waits for another contact to answer.
 const refusalTimeout = 3 * time.Second
 
+// recentExclusionAge is the time within which the probes of two histories that are in range repeat a refusal.
+const recentExclusionAge = time.Minute
+
 // joinMonitor remembers why joining fails.
 type joinMonitor struct {
 	hasJoined bool // before this driver started; immutable
@@ -22,13 +25,14 @@ type joinMonitor struct {
 	mutex   sync.Mutex
 	refusal error
 	// exclusion is the latest refusal that is due to the admission policy.
-	exclusion error
+	exclusion  error
+	excludedAt time.Time
 }
 
-func (m *joinMonitor) getExclusion() error {
+func (m *joinMonitor) getExclusion() (isRecent bool, exclusion error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.exclusion
+	return m.exclusion != nil && time.Since(m.excludedAt) < recentExclusionAge, m.exclusion
 }
 
 // handleRejection records a refused handshake. A refusal is not
@@ -42,7 +46,7 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	isFirst := d.join.refusal == nil
 	d.join.refusal = refusal
 	if errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrInviteReplaced) {
-		isFirst, d.join.exclusion = d.join.exclusion == nil, refusal
+		isFirst, d.join.exclusion, d.join.excludedAt = d.join.exclusion == nil, refusal, time.Now()
 	}
 	d.join.mutex.Unlock()
 	if !isFirst {

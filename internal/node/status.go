@@ -77,7 +77,10 @@ type Status struct {
 	Paths          reachability.Report
 	LookupFailures []string
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
-	Exclusion error
+	Exclusion         error
+	IsExclusionRecent bool
+	// RefusedAbandonedDevice is the address of an abandoned device that this one's admission policy has recently refused, if it is valid.
+	RefusedAbandonedDevice netip.AddrPort
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
 	// BlobWriteFailure is why blobs cannot be written, or nil.
@@ -132,7 +135,8 @@ func (n *Node) GetStatus() Status {
 	status.BlobWriteFailure = d.blobs.GetWriteError()
 	confinement := d.sandbox.GetConfinement()
 	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
-	status.Exclusion = d.join.getExclusion()
+	status.IsExclusionRecent, status.Exclusion = d.join.getExclusion()
+	status.RefusedAbandonedDevice = d.transport.FindRejectedAbandonedDevice(recentExclusionAge)
 	status.Superseded = n.directory.listSupersededOutcomes()
 	status.MissesRestores = d.lacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()

@@ -45,6 +45,9 @@ type handshakeTable struct {
 	pending         map[destination]*pendingHandshake
 	pendingBytes    int
 	lastHandshakeID uint64
+
+	abandonedCaller netip.AddrPort
+	abandonedCallAt time.Duration
 }
 
 // heldDatagram waits for its sender's proof.
@@ -118,6 +121,9 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
+		if device != nil && t.view.policy.IsAbandoned(device.id) {
+			t.abandonedCaller, t.abandonedCallAt = d.route.remote, now
+		}
 		t.sendRejection(d.route, message.challenge, err)
 		return
 	}

@@ -70,3 +70,13 @@ func decodeRejectionReason(code byte) error {
 	}
 	return rejectionReasons[code]
 }
+
+// FindRejectedAbandonedDevice returns the address of an abandoned device that the policy has rejected within maxAge, or the zero value.
+func (t *Transport) FindRejectedAbandonedDevice(maxAge time.Duration) netip.AddrPort {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.clock.now()-t.abandonedCallAt > maxAge {
+		return netip.AddrPort{}
+	}
+	return t.abandonedCaller
+}

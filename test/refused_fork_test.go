@@ -1,0 +1,38 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
+
+// Headquarters gives the camp up for lost, and replaces the invite. A refusal is not authenticated, so it must not stop the camp.
+func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	headquarters, camp := nodes[:2], nodes[2:]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(headquarters, harness.DropBothWays, 0)))
+	runOnNode(t, headquarters[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	invite := runOnNode(t, headquarters[0], "", 0, []string{"invite", "--replace"}).stdout
+	uncontested := runChecksum(t, headquarters[0], "uncontested", "")
+
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
+		waitUntil(t, node.String()+" reports the refusal", func() bool { return hasProblem(t, node, "fork_refused") })
+	}
+	runOnNode(t, headquarters[0], "", 6, []string{"export", t.TempDir()}, "is shut out")
+	runChecksum(t, camp[0], "contested", "first")
+	var violation error
+	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", headquarters[0].DataDirectory).exitCode == 0 {
+		violation = errors.New("both sides commit one ID while they are in range")
+	}
+	knownbug.Expect(t, violation)
+
+	harness.KillNodes(camp)
+	requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(invite), 0o600))
+	requireNoError(t, cluster.StartNodes(t.Context(), camp))
+	requireOutcomeOnAll(t, cluster, uncontested)
+}
