@@ -10,4 +10,4 @@
 
 **Cost.** A slow source can limit a device to 1 MiB of other fetches.
 
-**Limit.** No order saves bytes that there was no time to send. In the test that found it, the uplinks could carry 75 of the 100 MB.
+**Limit.** No order saves bytes that there was no time to send. In the test that found it, the uplinks can carry at most 75 of the 100 MB, and one run still lost 54 outputs. The rest of that gap is not traced.

@@ -118,6 +118,19 @@ func TestDeviceStaysIfTheOthersCannotStoreItsOutputs(t *testing.T) {
 	})
 }
 
+func TestDeviceStaysJustAfterAnotherHasCrashed(t *testing.T) {
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 1
+		s.formMesh(3)
+		s.runFor(5 * time.Second)
+		followers := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.process.core.GetStatus().IsLeader })
+		s.crashDevice(followers[0])
+		if len(s.runDepartures(30*time.Second, followers[1])) == 0 || !followers[1].process.isMember() {
+			s.fail("no-progress", "the mesh has one running member")
+		}
+	})
+}
+
 func TestEvictionIsNoPermanentLeave(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		s.tuning.ShardCount = 1
