@@ -48,6 +48,11 @@ func newProof(view *placement.View, recoveryEpoch model.Epoch, replicas []*repli
 	}
 	// A successor needs a sealed majority (V1, V3), and its first holder is a member of this view.
 	p.isFinal = len(view.Members)-unsealedCount < view.GetMajoritySize() || len(p.unknownMembers) == 0
+	for _, r := range replicas {
+		if r.AbandonedID == r.device.String() && !view.Policy.IsAbandoned(r.device) {
+			p.isFinal = false // The recovery has decided a view that no replica holds.
+		}
+	}
 	return p
 }
 

@@ -15,6 +15,8 @@ type ReplicaPaths struct {
 	Store, Blobs string
 	// IsSetAside means that the store lost a fork or failed a check.
 	IsSetAside bool
+	// AbandonedID is the device ID, if any, under which the directory has learned that a recovery abandoned it.
+	AbandonedID string
 	// IsKnownCopy means that a node has found the store restored, relocated or truncated, and no view has admitted it since.
 	IsKnownCopy bool
 }
@@ -24,6 +26,8 @@ func ListReplicas(path string) []ReplicaPaths {
 	directory := dataDirectory{path: path}
 	replicas := []ReplicaPaths{{Store: directory.getPath(storeName), Blobs: directory.getPath(blobsName)}}
 	replicas[0].IsKnownCopy = directory.hasEntry(knownCopyName) || directory.hasEntry(truncatedStoreName)
+	abandonedID, _ := os.ReadFile(directory.getPath(abandonedName)) // Most directories have no such file.
+	replicas[0].AbandonedID = string(abandonedID)
 	for _, prefix := range []string{forkedPrefix, damagedPrefix} {
 		names, _ := fs.Glob(os.DirFS(path), prefix+"*") // fails only on a bad pattern
 		for _, name := range names {
