@@ -103,6 +103,11 @@ func TestWebPageRanksPhotosAfterANodeRestart(t *testing.T) {
 	requireContains(t, content, `2,"'=dry.jpg",0`)
 	_, content = page.downloadFile("GPX")
 	requireContains(t, content, `<wpt lat="-19.6061000" lon="34.7402000"><name>river &amp; road.jpg`)
+
+	page.runActions(chromedp.Reload())
+	page.pressButton("Remove from list and ranking")
+	page.pressButton("Photos")
+	page.waitForText("#photo-count", "Photos: 1,")
 }
 
 func TestWebPageDrawsARoute(t *testing.T) {
@@ -143,14 +148,21 @@ func TestWebPageDrawsARoute(t *testing.T) {
 	page.checkLayout("trip")
 }
 
+func formatFlood(position string) string {
+	return `{"type":"Feature","properties":{"flooded":true},"geometry":{"type":"Point","coordinates":[` + position + `]}}`
+}
+
+// enterTrip asks for a route along the first road of makeGridMap.
+func (b browser) enterTrip() {
+	b.t.Helper()
+	b.runActions(chromedp.SetValue("#program", "route"), chromedp.SetValue("#start", "1, 2"), chromedp.SetValue("#end", "1, 2.002"))
+}
+
 func TestWebPageRoutesOverPublishedMaps(t *testing.T) {
 	t.Parallel()
 	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
 	page, directory := openPage(t, users[0]), t.TempDir()
-	formatFlood := func(position string) string {
-		return `{"type":"Feature","properties":{"flooded":true},"geometry":{"type":"Point","coordinates":[` + position + `]}}`
-	}
-	page.runActions(chromedp.SetValue("#program", "route"), chromedp.SetValue("#start", "1, 2"), chromedp.SetValue("#end", "1, 2.002"))
+	page.enterTrip()
 	page.pressButton("Submit")
 	page.waitForText("#form-error", "Choose a file")
 	page.runActions(chromedp.Click("#publish-form summary"), chromedp.SetValue("#publish-name", "district"),

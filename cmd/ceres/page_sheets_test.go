@@ -4,34 +4,13 @@ package main
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 )
-
-// startLossyProxy returns the URL of a proxy to u's node. While losesResponses is set, sheets reach the node and their responses are lost.
-func startLossyProxy(t *testing.T, u user, losesResponses *atomic.Bool) string {
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: readAPIAddress(t, u)})
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/v1/sheets" || !losesResponses.Load() {
-			proxy.ServeHTTP(writer, request)
-			return
-		}
-		proxy.ServeHTTP(httptest.NewRecorder(), request)
-		panic(http.ErrAbortHandler)
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
-}
 
 func (b browser) sendCorrection(content string) {
 	b.t.Helper()
@@ -95,11 +74,7 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	t.Parallel()
 	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 2, NodeEnvironment: makeNoonEnvironment()})
 	headquarters := users[0]
-	var losesResponses atomic.Bool
-	origin := startLossyProxy(t, headquarters, &losesResponses)
-	page := startBrowser(t)
-	page.runActions(chromedp.Navigate(origin), chromedp.SendKeys("#token", decodeJSON[client.SignIn](t, headquarters.runCeres(0, "web", "--json").stdout).Token+"\r"))
-	page.waitForText("#today", "Sheets count in the sum of")
+	page, proxy := openPageThroughProxy(t, headquarters)
 
 	original := formatSheet("Camp 1", 100)
 	page.submitFile("stock.csv", "", original)
@@ -127,11 +102,11 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 
 	page.sendCorrection(formatSheet("Camp 1", "n/a"))
 	page.waitForState(`Not counted: the job exited with code 1: tally: row 2`)
-	page.waitForText("#recent", `not counted: the job exited with code 1: tally: row 2`)
+	page.waitForText("#recent", `its sender was told: the job exited with code 1: tally: row 2`)
 	page.checkLayout("rejected")
 	headquarters.requireSum(3, "130")
 	page.pressButton("Withdraw")
-	page.waitForText("#uploads > :nth-child(2) .state", "its replacement stock-updated.csv is withdrawn")
+	page.waitForText("#uploads > :nth-child(2) .state", "its replacement corrected.csv is withdrawn")
 	headquarters.requireSum(0, "130")
 
 	page.submitFile("stock.csv", "", formatSheet("Camp 2", "50.0"))
@@ -164,13 +139,13 @@ func TestWebPageCountsEachSheetOnce(t *testing.T) {
 	page.waitForText(newestCard+" h2", "corrected.csv")
 
 	// Neither another upload, a lookup, leaving the page nor a lost response ends an upload.
-	losesResponses.Store(true)
+	proxy.setFault("/v1/sheets", dropResponse)
 	page.submitFile("five.csv", "", formatSheet("Camp 5", 1000))
 	page.submitFile("six.csv", "", formatSheet("Camp 6", 2000))
 	page.waitForText(newestCard, "trying again")
 	page.addCard(chromedp.Click("#recent button"))
-	page.runActions(chromedp.Navigate(origin + "/icon.svg"))
-	losesResponses.Store(false)
+	page.runActions(chromedp.Navigate(proxy.origin + "/icon.svg"))
+	proxy.setFault("/v1/sheets", nil)
 	page.runActions(chromedp.Evaluate[chromedp.Void]("history.back()"))
 	page.waitForCondition(`["five.csv", "six.csv"].every(name => [...document.querySelectorAll(".upload")].some(card => card.firstChild.textContent === name && card.querySelector(".ok")))`)
 	headquarters.requireSum(0, "3136")

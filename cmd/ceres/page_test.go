@@ -51,6 +51,11 @@ func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 	requireNoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
+func (b browser) runScript(statements string) {
+	b.t.Helper()
+	b.runActions(chromedp.Evaluate[chromedp.Void]("{" + statements + "}; undefined"))
+}
+
 // waitForCondition polls from outside the page, so that it survives a reload.
 func (b browser) waitForCondition(expression string) {
 	b.t.Helper()
@@ -63,6 +68,13 @@ func (b browser) waitForCondition(expression string) {
 func (b browser) waitForText(selector, text string) {
 	b.t.Helper()
 	b.waitForCondition(fmt.Sprintf(`(element => element.checkVisibility() && element.textContent.includes(%q))(document.querySelector(%q))`, text, selector))
+}
+
+// waitForStoredUploads waits until expression is true for the array uploads, which a reload would restore.
+func (b browser) waitForStoredUploads(expression string) {
+	b.t.Helper()
+	b.runScript("window.uploads = undefined")
+	b.waitForCondition(`(import("/storage.js").then(({loadUploads}) => loadUploads()).then(stored => window.uploads = stored), ` + expression + ")")
 }
 
 // newestCard selects the card of the latest upload or lookup.
@@ -112,6 +124,11 @@ func (b browser) checkLayout(name string) {
 			requireNoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", name, width)), screenshot, 0o600))
 		}
 	}
+}
+
+func startSingleNode(t *testing.T) user {
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	return users[0]
 }
 
 func TestWebPage(t *testing.T) {

@@ -6,7 +6,7 @@
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
  *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
- *   totals?: Total[], origin?: JobOrigin}} Sheet */
+ *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin}} Sheet */
 /** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
@@ -75,6 +75,9 @@ export async function sendBlob(method, path, blob, onProgress) {
   if (request.status >= 400) throw new ApiError(request.status, request.response.error.message);
   return request.response;
 }
+
+/** @returns {string} */
+export const generateId = () => Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /** Puts the ID in the query, because a browser resolves the path segments "." and ".." even when they are escaped.
  * @param {string} id @returns {string} */

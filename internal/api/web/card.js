@@ -1,7 +1,8 @@
 // The card of one upload: its state, its output, and the buttons that settle it.
 import { createButton, createContainer, createElement } from "./dom.js";
+import { isRecent, MAX_AGE_MS } from "./freshness.js";
 import { createOutputDetails } from "./output.js";
-import { createDecisionButtons, createState } from "./sheet.js";
+import { createDecisionButtons, createState, updateState } from "./sheet.js";
 import { SHEET_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./uploads.js").Upload} Upload */
@@ -14,7 +15,7 @@ import { SHEET_PROGRAM } from "./transfer.js";
 
 /** @param {Upload} upload @param {Sheet} result @param {Actions} actions @returns {HTMLElement[]} */
 function createControls(upload, result, actions) {
-  const hide = createButton("Hide", () => actions.removeUpload(upload));
+  const hide = createButton(upload.photo ? "Remove from list and ranking" : "Hide", () => actions.removeUpload(upload));
   if (result.question === "unknown_day") {
     const day = Object.assign(document.createElement("input"), { type: "date", ariaLabel: "Day", required: true });
     return [day, createButton("Count it for this day", () => day.reportValidity() && actions.resend(upload, { day: day.value, confirm_day: "true" })), hide];
@@ -32,22 +33,28 @@ function createControls(upload, result, actions) {
   ];
 }
 
+/** @param {HTMLElement} card @param {Upload} upload @returns {void} */
+export function showCardState(card, upload) {
+  updateState(card, upload.result, upload.program === SHEET_PROGRAM || Boolean(upload.result?.day), isRecent(upload.readTime, MAX_AGE_MS.sheet));
+}
+
 /** @param {HTMLElement} card @param {Upload} upload @param {Actions} actions @returns {void} */
 export function renderCard(card, upload, actions) {
   const { result } = upload;
   // A card that is unchanged keeps its focus, and is not read aloud again.
   const signature = JSON.stringify([result, upload.problem, upload.sentFraction]);
-  if (card.dataset.signature === signature) return;
+  if (card.dataset.signature === signature) return showCardState(card, upload);
   card.dataset.signature = signature;
   card.className = "card upload";
   const hasOutput = result && !["queued", "pending", "refused", "rejected"].includes(result.state) && result.question !== "unknown_day";
   card.replaceChildren(
     createElement("h2", upload.name || result?.name || upload.id),
-    ...createState(result, (request) => actions.decide(upload, request), upload.program === SHEET_PROGRAM || Boolean(result?.day)),
+    ...createState(result, (request) => actions.decide(upload, request)),
     ...(upload.sentFraction ? [Object.assign(document.createElement("progress"), { value: upload.sentFraction, ariaLabel: "Sent so far" })] : []),
     ...(upload.problem ? [createElement("p", `Error: ${upload.problem}`, "notice error")] : []),
     createContainer("div", "controls", result ? createControls(upload, result, actions) : []),
     ...(hasOutput ? [createOutputDetails(upload, result, !card.previousSibling && !(result.others && result.sent_at))] : []),
     createElement("p", result?.id ?? "", "hint job-id"),
   );
+  showCardState(card, upload);
 }

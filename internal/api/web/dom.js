@@ -17,13 +17,15 @@ export function createElement(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
-/** Shows text in an element, and hides the element if text is empty.
- * @param {string} id @param {string} text @param {string} [className] @returns {void} */
-export function showText(id, text, className = getElement(id).className) {
-  const element = getElement(id);
+/** Shows text in element, and hides element if text is empty.
+ * @param {HTMLElement} element @param {string} text @param {string} [className] @returns {void} */
+export function setText(element, text, className = element.className) {
   if (element.textContent !== text) element.textContent = text; // keeps live regions from repeating themselves
   Object.assign(element, { hidden: text === "", className });
 }
+
+/** @param {string} id @param {string} text @param {string} [className] @returns {void} */
+export const showText = (id, text, className) => setText(getElement(id), text, className);
 
 /** @param {string} id @param {() => void} handle @returns {void} */
 export function handleSubmit(id, handle) {

@@ -12,11 +12,11 @@ const MEDIA_TYPES = {
 /** @param {string} name of a file, or a job ID @returns {string} a file name without an extension */
 export const getStem = (name) => name.replace(/\.[a-z]\w{0,6}$/i, "").replace(/[^\p{L}\p{M}\p{N}._-]+/gu, "-").slice(0, 80);
 
-/** @param {string} label @param {string} stem @param {keyof MEDIA_TYPES} extension @param {() => BlobPart[]} createContent @returns {HTMLElement} */
+/** @param {string} label @param {string | (() => string)} stem @param {keyof MEDIA_TYPES} extension @param {() => BlobPart[]} createContent @returns {HTMLElement} */
 export function createDownload(label, stem, extension, createContent) {
   return createButton(label, () => {
     const href = URL.createObjectURL(new Blob(createContent(), { type: MEDIA_TYPES[extension] }));
-    Object.assign(document.createElement("a"), { href, download: `${stem}.${extension}` }).click();
+    Object.assign(document.createElement("a"), { href, download: `${typeof stem === "string" ? stem : stem()}.${extension}` }).click();
     setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MS);
   });
 }

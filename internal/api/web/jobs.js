@@ -1,9 +1,10 @@
 // The forms that submit and find jobs.
-import { formatIdQuery, requestJson } from "./api.js";
+import { formatIdQuery, generateId, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { formatLimit, programSizes } from "./limits.js";
-import { initializeShared, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
+import { initializeShared, isListCurrent, listSelectedInputs, refreshMaps, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
+import { loadToday, readSubmissionDay } from "./today.js";
 import { ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 import { initializeTrip, readTrip } from "./trip.js";
 import { addUpload, restoreUploads } from "./uploads.js";
@@ -13,22 +14,23 @@ const MAX_FOUND_COUNT = 10;
 /** @type {Set<string>} */
 const builtinNames = new Set();
 
-/** @returns {string} */
-const generateJobId = () => Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-
 /** @returns {File | undefined} */
 const getModule = () => (getInput("program").value ? undefined : getInput("module").files?.[0]);
 
 /** Each file is one job, except that the files of a route are the layers of one map. Without a file there is one job, if it has parameters.
- * @param {string} program @returns {Partial<import("./uploads.js").Upload>[]} */
-function listInputs(program) {
+ * @param {string} program @param {string} id @returns {Partial<import("./uploads.js").Upload>[]} */
+function listInputs(program, id) {
   const files = Array.from(getInput("input").files ?? []);
   const trip = program === ROUTE_PROGRAM ? readTrip() : undefined;
   const shared = getElement("shared").hidden ? [] : listSelectedInputs();
   const jobArguments = trip?.arguments ?? (getElement("arguments-field").hidden ? [] : getInput("arguments").value.split("\n").filter(Boolean));
-  if (files.length + shared.length + (trip ? 0 : jobArguments.length) === 0) throw new Error("Choose a file.");
+  if (files.length + shared.length + (trip ? 0 : jobArguments.length) === 0) {
+    throw new Error(trip && !isListCurrent() ? "The published maps cannot be read now. Try again when the node is connected, or send your own map." : "Choose a file.");
+  }
+  // With digests, every attempt sends the same spec. A route without an ID is safer on the layers that are the latest when it reaches the mesh.
+  const usesDigests = isListCurrent() && (id !== "" || !trip);
   const fields = {
-    parameters: [...shared.map(({ name }) => ["shared", name]), ...jobArguments.map((argument) => ["arg", argument])],
+    parameters: [...shared.map(({ name, digest }) => ["shared", usesDigests ? digest : name]), ...jobArguments.map((argument) => ["arg", argument])],
     sharedSize: shared.reduce((sum, { size }) => sum + size, 0),
   };
   if (files.length > 0 && !trip) return files.map((file) => ({ ...fields, name: file.name, content: file }));
@@ -39,14 +41,16 @@ function listInputs(program) {
 /** @returns {Promise<void>} */
 async function submitFiles() {
   const [program, id] = [getInput("program").value, getInput("job-id").value.trim()];
-  // A flood layer may have been published since the form was opened.
-  if (program === ROUTE_PROGRAM) await refreshSharedFiles();
+  const [day, isDelivery] = [getInput("day").value, getInput("delivery").checked];
+  // A file may have been published since the form was opened.
+  if (program === ROUTE_PROGRAM) await refreshMaps();
+  else if (listSelectedInputs().length > 0) await refreshSharedFiles();
+  const submissionDay = program === SHEET_PROGRAM && !id && !day ? await readSubmissionDay() : {};
   try {
-    const inputs = listInputs(program);
+    const inputs = listInputs(program, id);
     if (id && inputs.length > 1) throw new Error(`A job ID names one job, but ${inputs.length} files are selected.`);
-    for (const input of inputs) {
-      addUpload({ ...input, program, id, module: getModule(), answers: { day: getInput("day").value, add: String(getInput("delivery").checked) } });
-    }
+    if (id && program === SHEET_PROGRAM && (isDelivery || day)) throw new Error("A sheet with its own job ID can neither be a delivery nor name a day. Clear the job ID under More options.");
+    for (const input of inputs) addUpload({ ...input, ...submissionDay, program, id, module: getModule(), answers: { day, add: String(isDelivery) } });
   } catch (error) {
     return showText("form-error", /** @type {Error} */ (error).message);
   }
@@ -71,19 +75,11 @@ function showProgramFields() {
 
 /** @returns {Promise<void>} */
 async function showPublishedFiles() {
-  await refreshSharedFiles();
+  await (getInput("program").value === ROUTE_PROGRAM ? refreshMaps() : refreshSharedFiles());
   for (const { name, size } of sharedFiles.filter(({ kind }) => kind === "program")) {
     if (!programSizes.has(name)) getElement("program").lastChild?.before(new Option(`${name}: published`, name));
     programSizes.set(name, size);
   }
-}
-
-/** The node chooses the day, because phones differ in their time zones and clocks.
- * @returns {Promise<void>} */
-async function showToday() {
-  /** @type {{day: string, doubt?: string}} */
-  const today = await requestJson("/v1/today");
-  getElement("today").textContent = today.doubt ? `Choose the day under More options: ${today.doubt}.` : `Sheets count in the sum of ${today.day}.`;
 }
 
 /** @param {string} id @returns {void} */
@@ -94,8 +90,9 @@ export function showJob(id) {
 /** @param {string} query @returns {Promise<string[]>} the IDs of today's sheets and the node's recent jobs whose ID, file name or site contains query */
 async function listMatchingIds(query) {
   /** @type {[import("./sum.js").Sum, import("./monitor.js").Activity]} */
-  const [{ sheets }, { recent }] = await Promise.all([getSum(""), requestJson("/v1/activity")]);
+  const [{ sheets, failed_shards: failedShards }, { recent }] = await Promise.all([getSum(""), requestJson("/v1/activity")]);
   const matches = [...sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query)), ...recent.filter(({ id, file }) => matchesQuery([id, file], query))];
+  if (matches.length === 0 && failedShards.length > 0) throw new Error(`${failedShards.length} shards do not answer`);
   return [...new Set(matches.map(({ id }) => id))];
 }
 
@@ -104,13 +101,13 @@ async function listMatchingIds(query) {
 async function findJobs(query) {
   showText("lookup-state", "Searching…");
   try {
-    const isJob = await requestJson(`/v1/jobs/${formatIdQuery(query)}`).then(() => true, (error) => error.status !== 404);
+    const isJob = await requestJson(`/v1/jobs/${formatIdQuery(query)}`).then(() => true, (error) => ([400, 404].includes(error.status) ? false : Promise.reject(error)));
     const found = isJob ? [query] : await listMatchingIds(query);
     for (const id of found.slice(0, MAX_FOUND_COUNT)) showJob(id);
     const summary = found.length > MAX_FOUND_COUNT ? `${MAX_FOUND_COUNT} of ${found.length} matching jobs are shown.` : "";
     showText("lookup-state", found.length > 0 ? summary : "No sheet of today or recent job of this node matches, and a job with this ID was never saved.");
   } catch (error) {
-    showText("lookup-state", `Error: ${/** @type {Error} */ (error).message}`);
+    showText("lookup-state", `The page cannot search now: ${/** @type {Error} */ (error).message}`);
   }
 }
 
@@ -133,10 +130,10 @@ export function initializeJobs({ builtin }) {
   showPublishedFiles();
   initializeShared();
   initializeTrip();
-  getElement("input").addEventListener("change", () => showToday().catch(console.error));
-  getElement("random-id").addEventListener("click", () => (getInput("job-id").value = generateJobId()));
+  getElement("input").addEventListener("change", loadToday);
+  getElement("random-id").addEventListener("click", () => (getInput("job-id").value = generateId()));
   handleSubmit("submit-form", submitFiles);
   handleSubmit("lookup-form", () => findJobs(getInput("lookup-id").value.trim()));
-  showToday().catch(console.error);
+  loadToday();
   restoreUploads();
 }

@@ -1,5 +1,5 @@
 // The visible part of the list of uploads, and the progress of the whole.
-import { renderCard } from "./card.js";
+import { renderCard, showCardState } from "./card.js";
 import { getElement, getInput, showText } from "./dom.js";
 import { matchesQuery } from "./sum.js";
 
@@ -59,6 +59,9 @@ export function showList(uploads, actions) {
   showText("attention-count", `Only those to check: ${uploads.filter(needsAttention).length}`);
   showText("more-uploads", matches.length > shown.size ? `Show more (${(matches.length - shown.size).toLocaleString()})` : "");
 }
+
+/** @returns {void} */
+export const showCardStates = () => shownCards.forEach(showCardState);
 
 /** Lets a new upload be seen.
  * @returns {void} */

@@ -1,7 +1,7 @@
 // The maps on which a route was planned.
-import { createElement } from "./dom.js";
+import { createElement, getElement, setText } from "./dom.js";
 import { loadShapes } from "./geodata.js";
-import { isMap, readSharedFile, refreshSharedFiles, sharedFiles } from "./shared.js";
+import { isListCurrent, isMap, readSharedFile, refreshMaps, sharedFiles } from "./shared.js";
 
 /** @typedef {import("./geodata.js").Shape} Shape */
 /** @typedef {import("./api.js").Job["spec"]} Spec */
@@ -17,9 +17,33 @@ export async function loadMaps({ shared = [], input_size: inputSize }, input = n
   return [...layers, await loadShapes(input)].flat();
 }
 
-/** @param {Spec} spec @returns {Promise<HTMLElement[]>} */
-export async function createMapWarnings({ shared = [] }) {
-  await refreshSharedFiles();
-  const names = sharedFiles.filter((file) => isMap(file) && !shared.some(({ digest }) => digest === file.digest)).map(({ name }) => name);
-  return names.length > 0 ? [createElement("p", `This route was planned without the latest published version of: ${names.join(", ")}.`, "notice warning")] : [];
+/** @returns {NodeListOf<HTMLElement>} those of the routes whose results are open */
+const listWarnings = () => document.querySelectorAll("details[open] .map-warning");
+
+/** @param {HTMLElement} warning @returns {void} */
+function updateWarning(warning) {
+  const names = sharedFiles.filter((file) => isMap(file) && !warning.dataset.digests?.includes(file.digest)).map(({ name }) => name);
+  setText(warning, [
+    ...(names.length > 0 ? [`This route was planned without the latest published version of: ${names.join(", ")}.`] : []),
+    ...(isListCurrent() ? [] : ["The published maps cannot be checked now, so this route may cross a new flood or closure."]),
+  ].join(" "));
+}
+
+/** @param {Spec} spec @returns {Promise<HTMLElement>} an element that showMapWarnings keeps current */
+export async function createMapWarning({ shared = [] }) {
+  const warning = Object.assign(createElement("p", "", "notice warning map-warning"), { role: "status" });
+  warning.dataset.digests = shared.map(({ digest }) => digest).join(" ");
+  await refreshMaps();
+  updateWarning(warning);
+  return warning;
+}
+
+/** @returns {void} */
+export const showMapWarnings = () => listWarnings().forEach(updateWarning);
+
+/** @returns {Promise<void>} */
+export async function refreshMapWarnings() {
+  if (getElement("send").hidden || listWarnings().length === 0) return;
+  await refreshMaps();
+  showMapWarnings();
 }

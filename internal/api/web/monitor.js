@@ -3,10 +3,11 @@ import { requestJson } from "./api.js";
 import { createElement, createSvgElement, getElement, showText } from "./dom.js";
 import { describeDevice, formatAge } from "./format.js";
 import { showJob } from "./jobs.js";
+import { clearOverview, refreshOverview } from "./overview.js";
 import { showProblems } from "./problems.js";
 
 /** @typedef {import("./problems.js").Problem} Problem */
-/** @typedef {{member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
+/** @typedef {{member: boolean, member_count: number, has_majority: boolean, field_size: number, queued_jobs: number, problems: Problem[]}} Status */
 /** @typedef {{id: string, state: string, age_s: number, latency_ms: number, file?: string, failure?: string}} RecentSubmission */
 /** @typedef {{recent: RecentSubmission[], seconds: {accepted: number, refused: number, p50_ms: number, p99_ms: number}[]}} Activity */
 /** @typedef {{device_id: string, name?: string, version?: string, address: string, workers: number, absent: boolean, self: boolean}} Peer */
@@ -65,7 +66,8 @@ function showRecent(submissions) {
   }
   list.querySelectorAll("small").forEach((detail, index) => {
     const { state, failure, age_s: age } = latest[index];
-    detail.textContent = `${formatAge(age)} ago: ${failure ? `not counted: ${failure}` : state}`;
+    // The node records its response, and no later decision.
+    detail.textContent = `${formatAge(age)} ago: ${failure ? `its sender was told: ${failure}` : state}`;
     detail.classList.toggle("failure", Boolean(failure));
   });
   getElement("recent-empty").hidden = latest.length > 0;
@@ -87,18 +89,41 @@ async function showMembers(epoch, signal) {
   }));
 }
 
+/** @param {string} reason @returns {void} */
+function clearDevices(reason) {
+  showText("mesh-outdated", reason);
+  showText("member-count", "unknown");
+  getElement("member-list").replaceChildren();
+  listedEpoch = -1;
+  clearOverview();
+}
+
+/** @returns {void} */
+export function clearMonitor() {
+  clearDevices("The node does not answer, so the state of the mesh is unknown.");
+  for (const id of ["majority", "queued-jobs"]) showText(id, "unknown");
+  for (const id of ["throughput", "latency"]) getElement(id).replaceChildren();
+}
+
 /** @returns {Promise<void>} */
 export async function refreshMonitor() {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   /** @type {[Status & {epoch: number}, Activity]} */
   const [status, { recent, seconds }] = await Promise.all([requestJson("/v1/status", { signal }), requestJson("/v1/activity", { signal })]);
-  showProblems(status.problems);
-  showText("member-count", `${status.member_count.toLocaleString()} of ${status.field_size.toLocaleString()}`);
-  getElement("mesh-outdated").hidden = status.has_majority;
+  // A quorum without a field majority still installs views.
+  const hasCurrentView = status.member && (status.has_majority || status.problems.some(({ code }) => code === "no_field_majority"));
+  if (hasCurrentView) {
+    showProblems(status.problems, Math.max(await refreshOverview(status.epoch, signal), status.field_size - status.member_count));
+    showText("member-count", `${status.member_count.toLocaleString()} of ${status.field_size.toLocaleString()}`);
+    showText("mesh-outdated", "");
+  } else {
+    showProblems(status.problems);
+    clearDevices("This node is cut off, so it does not know which devices are present.");
+  }
   showText("majority", status.has_majority ? "Yes" : "No");
   showText("queued-jobs", status.queued_jobs.toLocaleString());
   drawPlot("throughput", [seconds.map((sample) => sample.accepted), seconds.map((sample) => sample.refused || null)]);
   drawPlot("latency", [seconds.map((sample) => sample.p50_ms || null), seconds.map((sample) => sample.p99_ms || null)]);
   showRecent(recent);
-  await showMembers(status.epoch, signal);
+  if (hasCurrentView) await showMembers(status.epoch, signal);
 }

@@ -3,7 +3,7 @@ import { formatIdQuery, requestJson, sendRequest } from "./api.js";
 import { createElement, createTable } from "./dom.js";
 import { createDownload, formatCsv, getStem } from "./download.js";
 import { formatSize } from "./format.js";
-import { createMapWarnings, loadMaps } from "./maps.js";
+import { createMapWarning, loadMaps } from "./maps.js";
 import { createPhoto } from "./photos.js";
 import { createRoute } from "./route.js";
 import { formatQuantity } from "./sheet.js";
@@ -47,8 +47,8 @@ async function createOutput(upload, { id, name, totals, reason = "" }) {
   /** @type {import("./api.js").Job} */
   const { spec, outcome } = await requestJson(`/v1/jobs/${formatIdQuery(id)}`);
   if (route?.flooded_segment_count !== undefined) {
-    const [warnings, shapes] = await Promise.all([createMapWarnings(spec), loadMaps(spec, upload.content).catch(console.error)]);
-    return [...warnings, ...createRoute(text, route, stem, shapes ?? [])];
+    const [warning, shapes] = await Promise.all([createMapWarning(spec), loadMaps(spec, upload.content).catch(console.error)]);
+    return [warning, ...createRoute(text, route, stem, shapes ?? [])];
   }
   if (object?.water_fraction !== undefined) {
     return [...createPhoto(upload.photo ?? { name: stem, scores: object }), createDownload("Download JSON", `${stem}-triage`, "json", () => [output])];

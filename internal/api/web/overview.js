@@ -2,16 +2,19 @@
 import { requestJson } from "./api.js";
 import { createElement, createTable, getElement, showText } from "./dom.js";
 import { describeDevice, formatAge } from "./format.js";
+import { isRecent } from "./freshness.js";
 
 /** @typedef {{address: string, device_name?: string, present_count: number, lost_count: number, workers: number, self: boolean}} Site */
 /** @typedef {{sites: Site[], lost_devices: {device_id: string, device_name?: string, address: string, age_s: number}[],
  *   sampled_share: number, sampled_commits: number, sampled_backlog: number, uptime_ms: number}} Overview */
 
-const REQUEST_TIMEOUT_MS = 5000;
+const MAX_HIDDEN_AGE_MS = 60_000;
 const RATE_WINDOW_MS = 30_000;
 
 /** @type {Overview[]} those within RATE_WINDOW_MS, oldest first */
 let samples = [];
+/** @type {{epoch: number, lostCount: number, readTime: number} | undefined} */
+let shown;
 
 /** @param {number} sampledValue @param {number} share @returns {string} */
 function formatEstimate(sampledValue, share) {
@@ -28,14 +31,23 @@ function showLoad(overview) {
   showText("mesh-backlog", formatEstimate(overview.sampled_backlog, overview.sampled_share));
 }
 
-/** @returns {Promise<void>} */
-export async function refreshOverview() {
-  if (getElement("mesh").hidden) return;
+/** @returns {void} */
+export function clearOverview() {
+  shown = undefined;
+  for (const id of ["lost-count", "mesh-rate", "mesh-backlog"]) showText(id, "unknown");
+  for (const id of ["mesh-sites", "lost-devices"]) getElement(id).replaceChildren();
+}
+
+/** @param {number} epoch of the node's view @param {AbortSignal} signal @returns {Promise<number>} the number of lost devices */
+export async function refreshOverview(epoch, signal) {
+  if (getElement("mesh").hidden && shown?.epoch === epoch && isRecent(shown.readTime, MAX_HIDDEN_AGE_MS)) return shown.lostCount;
   /** @type {Overview} */
-  const overview = await requestJson("/v1/overview", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const overview = await requestJson("/v1/overview", { signal });
   const { sites, lost_devices: lostDevices } = overview;
   showLoad(overview);
-  showText("lost-count", sites.reduce((count, site) => count + site.lost_count, 0).toLocaleString());
+  const lostCount = sites.reduce((count, site) => count + site.lost_count, 0);
+  shown = { epoch, lostCount, readTime: Date.now() };
+  showText("lost-count", lostCount.toLocaleString());
   getElement("mesh-sites").replaceChildren(
     ...sites.filter((site) => site.present_count === 0).map((site) => (
       createElement("p", `No device answers at the site of ${site.device_name ?? site.address}. Call its crew, and have them check their power and their link.`, "notice warning"))),
@@ -49,4 +61,5 @@ export async function refreshOverview() {
     createTable(["Device", "Lost"], rows),
     createElement("p", "A device joins again by itself once it is switched on and in range.", "hint"),
   ]));
+  return lostCount;
 }

@@ -31,10 +31,10 @@ function createNotice({ code, severity, cause, remedy }) {
   return createContainer("div", `notice ${severity}`, [createElement("span", advice), details]);
 }
 
-/** @param {Problem[]} problems @returns {void} */
-export function showProblems(problems) {
-  const severity = problems[0]?.severity ?? "ok";
-  showText("health", { ok: "Healthy", warning: "Warning" }[severity] ?? "Problem", `badge ${severity}`);
+/** @param {Problem[]} problems @param {number} [lostCount] of devices @returns {void} */
+export function showProblems(problems, lostCount = 0) {
+  const severity = problems[0]?.severity ?? (lostCount > 0 ? "warning" : "ok");
+  showText("health", { ok: "Healthy", warning: problems.length > 0 ? "Warning" : `Devices lost: ${lostCount}` }[severity] ?? "Problem", `badge ${severity}`);
   const [container, signature] = [getElement("problems"), JSON.stringify(problems)];
   if (container.dataset.signature !== signature) container.replaceChildren(...problems.map(createNotice));
   container.dataset.signature = signature;

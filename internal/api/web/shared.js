@@ -1,20 +1,37 @@
 // The files that are published for all jobs: choosing them, publishing one and reading one.
-import { requestJson, sendBlob, sendRequest } from "./api.js";
+import { generateId, requestJson, sendBlob, sendRequest } from "./api.js";
 import { createContainer, createElement, getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { describeSender, formatSize } from "./format.js";
+import { isRecent, MAX_AGE_MS } from "./freshness.js";
 
 /** @typedef {{name: string, kind: string, digest: string, size: number, version: number, origin?: import("./api.js").JobOrigin}} SharedFile */
 
 const MAP_NAME = /road|flood|\.(osm|xml|(geo)?json)$/i;
+const MAP_CONTENT = /"(features|geometry|coordinates|elements)"\s*:|<osm[\s>]/;
+const MAX_SNIFFED_SIZE = 64 * 2 ** 10;
+const REQUEST_TIMEOUT_MS = 5000;
 
 /** @type {SharedFile[]} as of the last refresh */
 export let sharedFiles = [];
 /** @type {Map<string, boolean>} the user's choices by name, for the selected program */
 const choices = new Map();
 let selectsMaps = false;
+/** @type {number | undefined} of sharedFiles */
+let readTime;
+/** @type {Map<string, boolean>} whether content matches MAP_CONTENT, by its digest */
+const sniffResults = new Map();
+/** Changes with the form, so that pressing Publish again after an error publishes once. */
+let publicationId = generateId();
+
+/** @returns {boolean} */
+export const isListCurrent = () => isRecent(readTime, MAX_AGE_MS.maps);
 
 /** @param {SharedFile} file @returns {boolean} */
-export const isMap = ({ name, kind, origin }) => kind === "input" && [name, origin?.file ?? ""].some((text) => MAP_NAME.test(text));
+const hasMapName = ({ name, origin }) => MAP_NAME.test(name) || MAP_NAME.test(origin?.file ?? "");
+
+/** An input is a map until its content shows otherwise, because a version may have no file name.
+ * @param {SharedFile} file @returns {boolean} */
+export const isMap = (file) => file.kind === "input" && (hasMapName(file) || sniffResults.get(file.digest) !== false);
 
 /** A route uses every map unless the user says otherwise, because one that omits a flood layer is unsafe.
  * @param {SharedFile} file @returns {boolean} */
@@ -46,16 +63,43 @@ export function resetChoices(isRoute) {
 /** Keeps the last list if the mesh does not answer.
  * @returns {Promise<void>} */
 export async function refreshSharedFiles() {
+  const startTime = Date.now();
   try {
     /** @type {{files: SharedFile[]}} */
-    const { files } = await requestJson("/v1/shared", { signal: AbortSignal.timeout(5000) });
+    const { files } = await requestJson("/v1/shared", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (isRecent(readTime, Date.now() - startTime)) return; // a later request has finished first
+    readTime = startTime;
     showText("shared-error", "");
     if (JSON.stringify(files) === JSON.stringify(sharedFiles)) return;
     sharedFiles = files;
     renderChoices();
   } catch {
+    readTime = undefined;
     showText("shared-error", "The list of published files cannot be read now, so it may lack some.");
   }
+}
+
+/** @param {SharedFile} file @returns {Promise<void>} */
+async function sniffContent({ digest }) {
+  const { body } = await sendRequest(`/v1/shared/${digest}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  while (text.length < MAX_SNIFFED_SIZE) {
+    const { done, value } = await reader.read();
+    if (done) break;
+    text += value;
+  }
+  await reader.cancel();
+  // Without its zero bytes, ASCII in UTF-16 matches too.
+  sniffResults.set(digest, MAP_CONTENT.test(text.slice(0, MAX_SNIFFED_SIZE).replaceAll("\0", "")));
+  renderChoices();
+}
+
+/** Refreshes the list, and finds out which of its inputs are maps.
+ * @returns {Promise<void>} */
+export async function refreshMaps() {
+  await refreshSharedFiles();
+  await Promise.allSettled(listInputs().filter((file) => !hasMapName(file) && !sniffResults.has(file.digest)).map(sniffContent));
 }
 
 /** @param {string} digest @returns {Promise<Blob>} */
@@ -68,13 +112,15 @@ async function publishFile() {
   if (sharedFiles.some((published) => published.name === name) && !confirm(`${file.name} replaces ${name}, for everyone.`)) return;
   const showFraction = (/** @type {number} */ fraction) => showText("publish-state", `Sending ${file.name}: ${Math.floor(100 * fraction)}%`, "notice");
   /** @type {SharedFile} */
-  const { version } = await sendBlob("PUT", `/v1/shared/${name}?${new URLSearchParams({ file: file.name, request_id: crypto.getRandomValues(new Uint32Array(4)).join("-") })}`, file, showFraction);
+  const { version } = await sendBlob("PUT", `/v1/shared/${name}?${new URLSearchParams({ file: file.name, request_id: publicationId })}`, file, showFraction);
   await refreshSharedFiles();
-  showText("publish-state", `${file.name} is published as version ${version} of ${name}.`, "notice ok");
+  const isReplaced = sharedFiles.some((published) => published.name === name && published.version > version);
+  showText("publish-state", `${file.name} is published as version ${version} of ${name}${isReplaced ? ", and a later version has replaced it" : ""}.`, `notice ${isReplaced ? "warning" : "ok"}`);
   getInput("publish-file").value = "";
 }
 
 /** @returns {void} */
 export function initializeShared() {
+  getElement("publish-form").addEventListener("change", () => (publicationId = generateId()));
   handleSubmit("publish-form", () => publishFile().catch((error) => showText("publish-state", `Error: ${error.message}`, "notice error")));
 }

@@ -1,5 +1,5 @@
 // A sheet's state, its question and the buttons that decide about it, for an upload's card and for the day's sum.
-import { createButton, createContainer, createElement, createTable } from "./dom.js";
+import { createButton, createContainer, createElement, createTable, setText } from "./dom.js";
 import { describeDevice, describeSender } from "./format.js";
 import { decideSheet, getSheet } from "./transfer.js";
 
@@ -9,10 +9,27 @@ import { decideSheet, getSheet } from "./transfer.js";
 
 const MAX_NAMED_SITES = 3;
 const MAX_CONFIRMED_TOTALS = 15;
+const SHEET_ID_PATTERN = /tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g;
 /** @type {Record<string, string>} */
 const UNDO_LABELS = {
   replace: "Undo the replacement", replaced: "Undo the replacement", confirm: "Undo the answer", withdraw: "Undo the withdrawal", delivery: "It is no delivery",
 };
+
+/** The ID of a correction has the name of the file that it corrects, not its own.
+ * @type {Map<string, string | undefined>} by sheet ID */
+const fileNames = new Map();
+
+/** @param {Sheet[]} sheets @returns {void} */
+export function recordNames(sheets) {
+  for (const { id, name } of sheets) fileNames.set(id, name);
+}
+
+/** Reads the file names of the sheets that the reason of sheet mentions.
+ * @param {Sheet} sheet @returns {Promise<void>} */
+export async function loadNames({ reason = "" }) {
+  const ids = (reason.match(SHEET_ID_PATTERN) ?? []).filter((id) => !fileNames.has(id));
+  await Promise.all(ids.map(getSheet)).then(recordNames, console.error);
+}
 
 /** @param {string} quantity @param {string} unit @returns {string} */
 export const formatQuantity = (quantity, unit) => (quantity ? `${quantity} ${unit}`.trim() : "none");
@@ -30,10 +47,10 @@ function describeOrigin({ sites = [], sent_at: sentAt, device = "", device_name:
   return [joinSites(sites), ...sending].filter(Boolean).join(" · ");
 }
 
-/** @param {Sheet | undefined} sheet @param {boolean} isSheet @returns {[string, string]} the text and its severity */
-function describeState(sheet, isSheet) {
+/** @param {Sheet | undefined} sheet @param {boolean} isSheet @param {boolean} isCurrent @returns {[string, string]} the text and its severity */
+function describeState(sheet, isSheet, isCurrent) {
   const notDone = isSheet ? "Not counted" : "No result";
-  const reason = sheet?.reason?.replace(/tally\/([\d-]{10})\/(\S+)@[0-9a-f]{12}/g, (_, day, name) => (day === sheet.day ? name : `${name} on ${day}`));
+  const reason = sheet?.reason?.replace(SHEET_ID_PATTERN, (id, day, stem) => `${fileNames.get(id) ?? `a version of ${stem}`}${day === sheet.day ? "" : ` on ${day}`}`);
   switch (sheet?.state) {
     case undefined: return [`${notDone} yet: sending…`, ""];
     case "queued": return [`${notDone} yet: queued, not saved. The node sends it as soon as the mesh can take it.`, "warning"];
@@ -42,6 +59,7 @@ function describeState(sheet, isSheet) {
     case "counted":
       if (!sheet.day) return ["Committed under its own job ID, and so in no day's sum until headquarters assigns it a day.", "warning"];
       if (sheet.day === "none") return ["Not counted: it was assigned to no day's sum.", "warning"];
+      if (!isCurrent) return [`Its current state is unknown. When last read, it counted for ${sheet.day}.`, "warning"];
       return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
     case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
@@ -73,10 +91,16 @@ function createComparison(sheet, other, decide) {
   ]);
 }
 
-/** @param {Sheet | undefined} sheet @param {Decide} decide @param {boolean} [isSheet] @returns {HTMLElement[]} */
-export function createState(sheet, decide, isSheet = true) {
-  const [text, severity] = describeState(sheet, isSheet);
-  const state = Object.assign(createElement("p", text, `notice state ${severity}`), { role: "status" });
+/** Fills in the state line of a card with the elements of createState, and keeps the card's focus and open result.
+ * @param {HTMLElement} card @param {Sheet | undefined} sheet @param {boolean} isSheet @param {boolean} isCurrent @returns {void} */
+export function updateState(card, sheet, isSheet, isCurrent) {
+  const [text, severity] = describeState(sheet, isSheet, isCurrent);
+  setText(/** @type {HTMLElement} */ (card.querySelector(".state")), text, `notice state ${severity}`);
+}
+
+/** @param {Sheet | undefined} sheet @param {Decide} decide @returns {HTMLElement[]} */
+export function createState(sheet, decide) {
+  const state = Object.assign(createElement("p", "", "state"), { role: "status" });
   if (!sheet) return [state];
   const others = sheet.others ?? [];
   return [
@@ -88,14 +112,20 @@ export function createState(sheet, decide, isSheet = true) {
   ];
 }
 
-/** Shows the totals that leave the sum with sheet id, and asks.
- * @param {string} id @returns {Promise<boolean>} */
-async function confirmRemoval(id) {
-  const sheet = await getSheet(id);
-  if (sheet.state !== "counted") return true;
+/** @param {Sheet} sheet @param {string} effect @returns {string} */
+function describeTotals(sheet, effect) {
   const lines = (sheet.totals ?? []).map(({ site, item, quantity, unit }) => `${site}, ${item}: ${formatQuantity(quantity, unit)}`);
   if (lines.length > MAX_CONFIRMED_TOTALS) lines.splice(MAX_CONFIRMED_TOTALS, Infinity, `and ${lines.length - MAX_CONFIRMED_TOTALS} more`);
-  return confirm([`These totals of ${getName(sheet)} leave the sum, for everyone:`, ...lines].join("\n"));
+  return [`These totals of ${getName(sheet)} ${effect}, for everyone:`, ...lines].join("\n");
+}
+
+/** Shows the totals that leave the sum with sheet id and those that return, and asks.
+ * @param {string} id @param {string} [restoredId] the sheet that replaces it, unless it is withdrawn @returns {Promise<boolean>} */
+async function confirmRemoval(id, restoredId) {
+  const sheet = await getSheet(id);
+  const restored = await Promise.all((restoredId ? [restoredId] : sheet.replaced_ids ?? []).map(getSheet));
+  const paragraphs = [...(sheet.state === "counted" ? [describeTotals(sheet, "leave the sum")] : []), ...restored.map((other) => describeTotals(other, "return to the sum"))];
+  return paragraphs.length === 0 || confirm(paragraphs.join("\n\n"));
 }
 
 /** @param {Sheet} sheet @param {Decide} decide @returns {HTMLElement[]} */
@@ -103,7 +133,7 @@ export function createDecisionButtons(sheet, decide) {
   const { id, state, question, repeated, other_id: otherId = "", last_decision: decision } = sheet;
   /** @param {string} label @param {string} action @param {string[][]} [parameters] @param {string} [removedId] @returns {HTMLElement} */
   const offerDecision = (label, action, parameters, removedId) => createButton(label, () => (
-    decide(async () => (!removedId || (await confirmRemoval(removedId)) ? decideSheet(sheet, action, parameters) : getSheet(id)))));
+    decide(async () => (!removedId || (await confirmRemoval(removedId, removedId === id ? undefined : id)) ? decideSheet(sheet, action, parameters) : getSheet(id)))));
   const buttons = [];
   if (state === "undecided" && [undefined, "other_day", "unknown_site", "withdrawn_version"].includes(question)) {
     const label = { other_day: "Count it on this day too", unknown_site: "The site's name is right" }[question ?? ""] ?? "Count it";
@@ -113,6 +143,7 @@ export function createDecisionButtons(sheet, decide) {
   // The card of a repetition shows another upload's sheet, so withdrawing it would not remove a copy.
   if (repeated && state === "counted") return buttons;
   if (decision && UNDO_LABELS[decision.action]) buttons.push(offerDecision(UNDO_LABELS[decision.action], "undo", [["decision", decision.id]]));
-  if (["counted", "undecided", "rejected"].includes(state)) buttons.push(offerDecision("Withdraw", "withdrawal", [], id));
+  const isUnfinishedUpload = state === "pending" && sheet.sent_at && sheet.reason;
+  if (["counted", "undecided", "rejected"].includes(state) || isUnfinishedUpload) buttons.push(offerDecision("Withdraw", "withdrawal", [], id));
   return buttons;
 }

@@ -19,6 +19,20 @@ const database = new Promise((resolve, reject) => {
 const operations = [];
 let isRunning = false;
 
+/** Repeats the operations of a failed transaction singly, so that one file that does not fit fails no other operation.
+ * @param {Operation[]} batch @returns {Promise<void>} */
+async function runTransaction(batch) {
+  try {
+    const transaction = (await database).transaction(STORE_NAME, "readwrite", { durability: "strict" });
+    const requests = batch.map(({ createRequest }) => createRequest(transaction.objectStore(STORE_NAME)));
+    await new Promise((resolve, reject) => Object.assign(transaction, { oncomplete: resolve, onabort: () => reject(transaction.error) }));
+    batch.forEach(({ resolve }, index) => resolve(requests[index]));
+  } catch (error) {
+    if (batch.length === 1) return batch[0].reject(error);
+    for (const operation of batch) await runTransaction([operation]);
+  }
+}
+
 /** Shares transactions among operations, because each transaction syncs the disk.
  * @returns {Promise<void>} */
 async function runOperations() {
@@ -27,14 +41,7 @@ async function runOperations() {
     let size = 0;
     const count = operations.findIndex((operation) => (size += operation.size) > MAX_TRANSACTION_SIZE) + 1;
     const batch = operations.splice(0, count || operations.length);
-    try {
-      const transaction = (await database).transaction(STORE_NAME, "readwrite", { durability: "strict" });
-      const requests = batch.map(({ createRequest }) => createRequest(transaction.objectStore(STORE_NAME)));
-      await new Promise((resolve, reject) => Object.assign(transaction, { oncomplete: resolve, onabort: () => reject(transaction.error) }));
-      batch.forEach(({ resolve }, index) => resolve(requests[index]));
-    } catch (error) {
-      for (const { reject } of batch) reject(error);
-    }
+    await runTransaction(batch);
   }
   isRunning = false;
 }

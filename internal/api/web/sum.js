@@ -1,9 +1,10 @@
 // The day's sum: what it lacks, its totals and its sheets.
-import { requestJson } from "./api.js";
+import { generateId, requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
 import { describeDevice } from "./format.js";
-import { createDecisionButtons, createState, formatQuantity, getName, joinSites } from "./sheet.js";
+import { isRecent, MAX_AGE_MS } from "./freshness.js";
+import { createDecisionButtons, createState, formatQuantity, getName, joinSites, recordNames, updateState } from "./sheet.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
@@ -13,17 +14,26 @@ import { createDecisionButtons, createState, formatQuantity, getName, joinSites 
 
 const MAX_SHOWN_COUNT = 100;
 const MIN_PAUSE_MS = 2000;
-// A sum reads every job of the mesh. The pause between two, as a multiple of the last one's duration, bounds that load.
+// A sum reads every job of the mesh. The pause between two, as a multiple of their usual duration, bounds that load.
 const PAUSE_FACTOR = 20;
+// The usual duration is the shortest of this many, so that a stall of the link or the node does not count.
+const DURATION_COUNT = 3;
+const REQUEST_TIMEOUT_MS = 300_000;
 const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
 
 /** @type {Sum | undefined} */
 let shownSum;
-let nextLoadTime = 0;
+/** @type {number | undefined} of shownSum */
+let readTime;
+/** @type {number[]} of the last successful requests */
+let durations = [];
+let pause = { startTime: 0, duration: 0 };
+/** @type {Map<HTMLElement, Sheet>} */
+const sheetsByCard = new Map();
 let loadCount = 0;
 
 /** @param {string} day empty for today @returns {Promise<Sum>} */
-export const getSum = (day) => requestJson(`/v1/sum?day=${day}`);
+export const getSum = (day) => requestJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
 /** @param {(string | undefined)[]} texts @param {string} query @returns {boolean} */
 export const matchesQuery = (texts, query) => texts.some((text) => text?.toLowerCase().includes(query.trim().toLowerCase()));
@@ -36,7 +46,8 @@ async function decide(request) {
 
 /** @param {string} text @param {string} severity @param {string} label @param {SiteDecision} decision @returns {HTMLElement} */
 function createSiteNotice(text, severity, label, decision) {
-  const button = createButton(label, () => decide(() => requestJson("/v1/site-decisions", { method: "POST", body: JSON.stringify(decision) })));
+  // With an ID, the browser's own repetition of the request changes nothing.
+  const button = createButton(label, () => decide(() => requestJson("/v1/site-decisions", { method: "POST", body: JSON.stringify({ id: generateId(), ...decision }) })));
   return createContainer("div", `notice site ${severity}`, [createElement("span", text), button]);
 }
 
@@ -67,7 +78,9 @@ function createSiteNotices({ day, unreachable_devices: unreachableCount, unreach
 /** @param {Sheet} sheet @returns {HTMLElement} */
 function createSheetCard(sheet) {
   const controls = createContainer("div", "controls", createDecisionButtons(sheet, decide));
-  return createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(sheet, decide), controls, createElement("p", sheet.id, "hint job-id")]);
+  const card = createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(sheet, decide), controls, createElement("p", sheet.id, "hint job-id")]);
+  sheetsByCard.set(card, sheet);
+  return card;
 }
 
 /** @template T @param {string} id @param {T[]} items @param {(items: T[]) => HTMLElement[]} create @returns {void} */
@@ -96,38 +109,65 @@ function describeSum(sum) {
   return `The sum of ${sum.day} is incomplete (${counts.map(([name, count]) => `${name}: ${count}`).join(", ")}). Do not use its totals yet.`;
 }
 
+/** @returns {boolean} */
+const isSumCurrent = () => isRecent(readTime, MAX_AGE_MS.sum);
+
+/** Updates everything that depends on the age of the sum.
+ * @returns {void} */
+export function showSumState() {
+  const isCurrent = isSumCurrent();
+  getElement("sum-reload").hidden = !shownSum || isCurrent;
+  if (!shownSum) return;
+  if (shownSum.complete && !isCurrent) showText("sum-state", `This sum of ${shownSum.day} may be out of date. Add up again before you use its totals.`, "notice warning");
+  else showText("sum-state", describeSum(shownSum), `notice ${shownSum.complete ? "ok" : "error"}`);
+  for (const [card, sheet] of sheetsByCard) updateState(card, sheet, true, isRecent(readTime, MAX_AGE_MS.sheet));
+}
+
+/** @param {Sum} sum @returns {string} */
+function formatFileStem({ day, complete }) {
+  if (!complete) return `sum-${day}-incomplete`;
+  return isSumCurrent() ? `sum-${day}` : `sum-${day}-outdated`;
+}
+
 /** @returns {void} */
 function renderSum() {
   const sum = shownSum;
+  sheetsByCard.clear();
   getElement("sum-content").hidden = !sum;
-  if (!sum) return;
+  if (!sum) return showSumState();
   const query = getInput("sum-filter").value;
   const sheets = sum.sheets.filter(({ id, name, sites = [] }) => matchesQuery([id, name, ...sites], query));
   /** @param {Sheet[]} shown @returns {HTMLElement[]} */
   const createCards = (shown) => shown.map(createSheetCard);
-  showText("sum-state", describeSum(sum), `notice ${sum.complete ? "ok" : "error"}`);
+  recordNames(sum.sheets);
   getElement("sum-sites").replaceChildren(...createSiteNotices(sum));
   showFirstItems("sum-questions", sheets.filter(({ state }) => !SETTLED_STATES.includes(state)), createCards);
   showFirstItems("sum-items", sum.items.filter(({ item }) => matchesQuery([item], query)), createTotals);
   showFirstItems("sum-site-totals", sum.sites.filter(({ site, item }) => matchesQuery([site, item], query)), createTotals);
-  getElement("sum-download").replaceChildren(createDownload("Download CSV", `sum-${sum.day}${sum.complete ? "" : "-incomplete"}`, "csv", () => formatCsv([
+  getElement("sum-download").replaceChildren(createDownload("Download CSV", () => formatFileStem(sum), "csv", () => formatCsv([
     ["site", "item", "quantity", "unit", "delivered"], ...sum.sites.map(({ site, item, quantity, unit, delivered = "0" }) => [site, item, quantity, unit, delivered]),
   ])));
   const hasNote = (/** @type {Sheet} */ { state, reason, omissions }) => Number(state === "counted" && Boolean(reason || omissions));
   showFirstItems("sum-sheets", sheets.filter(({ state }) => SETTLED_STATES.includes(state)).sort((left, right) => hasNote(right) - hasNote(left)), createCards);
+  showSumState();
 }
 
 /** @returns {Promise<void>} */
 async function loadSum() {
-  const [loadNumber, startTime] = [++loadCount, performance.now()];
-  nextLoadTime = Infinity;
+  const [loadNumber, startTime] = [++loadCount, Date.now()];
+  pause = { startTime, duration: REQUEST_TIMEOUT_MS };
   /** @type {Sum | Error} */
   const result = await getSum(getInput("sum-day").value).catch((error) => error);
   if (loadNumber !== loadCount) return;
-  nextLoadTime = performance.now() + Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * (performance.now() - startTime));
+  pause = { startTime: Date.now(), duration: MIN_PAUSE_MS };
   if (result instanceof Error) return clearSum(`The sum is unavailable: ${result.message}.`, "error");
-  showText("sum-time", `As of ${new Date().toLocaleTimeString()}.`);
-  if (JSON.stringify(result) === JSON.stringify(shownSum)) return;
+  durations = [...durations, Math.max(0, Date.now() - startTime)].slice(-DURATION_COUNT);
+  const usualDuration = Math.min(...durations);
+  // Any time beyond usualDuration counts as the age of the response.
+  readTime = startTime + usualDuration;
+  if (durations.length === DURATION_COUNT) pause.duration = Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usualDuration);
+  showText("sum-time", `As of ${new Date(readTime).toLocaleTimeString()}.`);
+  if (JSON.stringify(result) === JSON.stringify(shownSum)) return showSumState();
   shownSum = result;
   renderSum();
 }
@@ -142,17 +182,19 @@ function clearSum(text, severity) {
 /** Loads the sum again if it is displayed and its pause is over.
  * @returns {Promise<void>} */
 export async function refreshSum() {
-  if (!getElement("sum").hidden && performance.now() >= nextLoadTime) await loadSum();
+  if (!getElement("sum").hidden && !isRecent(pause.startTime, pause.duration)) await loadSum();
 }
 
 /** @returns {Promise<void>} */
 export async function reloadSum() {
   clearSum("Adding up…", "");
+  durations = [];
   await loadSum();
 }
 
 /** @returns {void} */
 export function initializeSum() {
   getElement("sum-day").addEventListener("change", reloadSum);
+  getElement("sum-reload").addEventListener("click", reloadSum);
   getElement("sum-filter").addEventListener("input", renderSum);
 }

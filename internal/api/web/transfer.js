@@ -17,8 +17,13 @@ const OUTBOX_LIFETIME_MS = 1000;
 // After these, the node's outbox takes over the retries, so that the page can be closed.
 const QUEUED_STATUS_CODES = [429, 503];
 
-/** The IDs of the queued jobs, which all uploads share. */
-let outbox = { ids: new Set(), readTime: -Infinity };
+/** @typedef {{id: string, state: string, reason?: string, sheet?: object}} OutboxEntry */
+
+/** The entries by job ID, which all uploads share.
+ * @type {{entries: Map<string, OutboxEntry>, startTime: number, endTime: number}} */
+let outbox = { entries: new Map(), startTime: -Infinity, endTime: -Infinity };
+/** @type {Map<string, number>} by job ID */
+const enqueueTimes = new Map();
 
 /** @template T @param {string} method @param {string} path @returns {Promise<T>} */
 const callNode = (method, path) => requestJson(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -51,7 +56,7 @@ const isSheet = ({ program, id, answers }) => program === SHEET_PROGRAM && (!id 
 /** @param {Upload} upload @param {boolean} isQueued @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
 async function sendContent(upload, isQueued, onProgress) {
   if (isSheet(upload)) {
-    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), ...upload.answers });
+    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), submitted_on: upload.submittedOn ?? "", ...upload.answers });
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
@@ -63,28 +68,37 @@ async function sendContent(upload, isQueued, onProgress) {
   return isQueued ? { id: job.id, state: "queued" } : describeJob(job);
 }
 
-/** @param {string} id @returns {Promise<boolean>} */
-async function isInOutbox(id) {
-  if (performance.now() - outbox.readTime > OUTBOX_LIFETIME_MS) {
-    /** @type {{entries: (Job & {sheet?: object})[]}} */
+/** @param {string} id of a job that was queued @returns {Promise<OutboxEntry | undefined>} */
+async function findOutboxEntry(id) {
+  const startTime = performance.now();
+  if (startTime - outbox.endTime > OUTBOX_LIFETIME_MS) {
+    /** @type {{entries: OutboxEntry[]}} */
     const { entries } = await callNode("GET", "/v1/outbox");
-    // A sheet that is queued again has a suffix.
-    const ids = entries.filter(({ state }) => state === "queued").map((entry) => (entry.sheet ? entry.id.replace(/\+\d+$/, "") : entry.id));
-    outbox = { ids: new Set(ids), readTime: performance.now() };
+    // A sheet that is queued again has a suffix. Of its entries, the map keeps a queued one.
+    entries.sort((left, right) => Number(left.state === "queued") - Number(right.state === "queued"));
+    outbox = { entries: new Map(entries.map((entry) => [entry.sheet ? entry.id.replace(/\+\d+$/, "") : entry.id, entry])), startTime, endTime: performance.now() };
   }
-  return outbox.ids.has(id);
+  return (enqueueTimes.get(id) ?? -Infinity) >= outbox.startTime ? { id, state: "queued" } : outbox.entries.get(id);
 }
 
 /** @param {Upload} upload @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
 export async function advanceUpload(upload, onProgress) {
-  const { result } = upload;
+  const { result, answers } = upload;
   if (!upload.content) return readJob(upload.id);
-  if (result?.state === "queued" && (await isInOutbox(result.id))) return result;
-  // Another input may have taken the ID of a queued job, which only a submission shows.
-  if (result && (isSheet(upload) || !upload.id || result.state === "pending")) {
-    // Without a job that the outbox has saved, the next request finds out why.
+  if (result) {
+    const wasQueued = result.state === "queued";
+    const entry = wasQueued ? await findOutboxEntry(result.id) : undefined;
+    if (entry?.state === "queued") return result;
     const saved = await (isSheet(upload) ? getSheet : readJob)(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
-    if (saved) return { ...saved, repeated: result.repeated };
+    // Another input may have taken the ID of a queued job, which only a submission shows.
+    if (saved && (isSheet(upload) || !upload.id || !wasQueued)) return { ...saved, repeated: result.repeated };
+    if (!saved && wasQueued) {
+      return { id: result.id, state: "refused", reason: entry?.reason ?? "it was removed from the node's outbox, and no job has its ID. Ask the node's operator before you send it again." };
+    }
+  }
+  // Earlier releases stored neither submittedOn nor dayDoubt.
+  if (isSheet(upload) && !answers.replaces && !answers.day && !upload.submittedOn) {
+    return { id: "", state: "undecided", question: "unknown_day", reason: upload.dayDoubt ?? "this browser has not stored the day on which it was submitted" };
   }
   try {
     const sent = await sendContent(upload, false, onProgress);
@@ -92,7 +106,7 @@ export async function advanceUpload(upload, onProgress) {
   } catch (error) {
     if (!(error instanceof ApiError) || !QUEUED_STATUS_CODES.includes(error.status) || result) throw error;
     const queued = await sendContent(upload, true, onProgress);
-    outbox.ids.add(queued.id);
+    enqueueTimes.set(queued.id, performance.now());
     return queued;
   }
 }

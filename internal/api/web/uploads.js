@@ -5,6 +5,7 @@ import { createLimiter } from "./limiter.js";
 import { checkSize } from "./limits.js";
 import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
 import { createPreview, showPhotos } from "./photos.js";
+import { loadNames } from "./sheet.js";
 import { deleteUpload, loadUpload, loadUploads, storeUpload } from "./storage.js";
 import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
 
@@ -15,12 +16,15 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
  * @property {string} program a built-in or published one, or empty with a module
  * @property {string} id empty if the node derives it
  * @property {Record<string, string>} answers parameters of POST /v1/sheets
+ * @property {string} [submittedOn] the node's day at Submit
+ * @property {string} [dayDoubt] why a sheet lacks submittedOn
  * @property {string[][]} [parameters] "arg" and "shared" of POST /v1/jobs
  * @property {number} [sharedSize] of its shared inputs
  * @property {Blob} [module]
  * @property {Blob} [content] kept until the upload has a result, and for the drawing of a route
  * @property {import("./photos.js").Photo} [photo]
  * @property {Sheet} [result]
+ * @property {number} [readTime] of result; absent if the last read failed
  * @property {number} [sentFraction] of content, while it is being sent
  * @property {string} [problem] why the last request failed */
 
@@ -65,7 +69,8 @@ export function renderUploads() {
 
 /** @param {Upload} upload @returns {Promise<void>} */
 async function saveUpload(upload) {
-  const isContentNeeded = upload.program === ROUTE_PROGRAM || !hasResult(upload) || upload.result?.question === "unknown_day";
+  const needsDay = upload.result?.question === "unknown_day";
+  const isContentNeeded = upload.program === ROUTE_PROGRAM || !hasResult(upload) || needsDay;
   if (!isContentNeeded || upload.result?.state === "refused") upload.content = upload.module = undefined;
   try {
     if (upload.name) await storeUpload(upload);
@@ -76,8 +81,10 @@ async function saveUpload(upload) {
     unstored.delete(upload);
   } catch (error) {
     showText("storage-error", `This browser cannot keep the list of uploads (${error}). Leave the page open until each has a result.`);
+    // The stored copy may lack the result, and a later visit would send it again.
+    if (upload.result && !needsDay) await deleteUpload(upload).catch(console.error);
   }
-  if (hasResult(upload)) unstored.delete(upload);
+  if (hasResult(upload) && !needsDay) unstored.delete(upload);
   renderUploads();
 }
 
@@ -105,7 +112,7 @@ async function driveUpload(upload) {
     try {
       await (upload.content && !upload.result ? scheduleSend : scheduleRead)(async () => {
         const result = await advanceUpload(upload, showProgressOfFile).finally(() => delete upload.sentFraction);
-        Object.assign(upload, { photo: await readPhoto(upload, result), result, problem: "" });
+        Object.assign(upload, { photo: await readPhoto(upload, result), result, readTime: Date.now(), problem: "" });
       });
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
@@ -123,11 +130,15 @@ async function driveUpload(upload) {
 async function refreshSheet(upload) {
   const result = /** @type {Sheet} */ (upload.result);
   refreshTimes.set(upload, performance.now());
+  const readTime = Date.now();
   /** @type {Sheet} */
   const latest = await getSheet(result.id).catch((error) => (
     error.status === 404 ? { id: result.id, state: "refused", reason: "the mesh no longer has this sheet; send it again" } : result));
+  if (upload.result !== result || !uploads.has(upload)) return;
+  upload.readTime = latest === result ? undefined : readTime;
+  loadNames(latest).finally(renderUploads);
   if (latest.state === result.state) latest.repeated = result.repeated;
-  if (upload.result !== result || !uploads.has(upload) || JSON.stringify(latest) === JSON.stringify(result)) return;
+  if (JSON.stringify(latest) === JSON.stringify(result)) return;
   upload.result = latest;
   await saveUpload(upload);
 }
@@ -152,7 +163,7 @@ async function resend(upload, answers) {
 /** @param {Upload} upload @param {() => Promise<Sheet>} request @returns {Promise<void>} */
 async function decide(upload, request) {
   try {
-    Object.assign(upload, { result: await request(), problem: "" });
+    Object.assign(upload, { result: await request(), readTime: Date.now(), problem: "" });
   } catch (error) {
     upload.problem = /** @type {Error} */ (error).message;
   }
