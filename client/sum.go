@@ -65,6 +65,8 @@ type Sum struct {
 	// UnreachableDevices may have sheets in their outboxes, and no [SiteAccept] covers them. UnreachableSenders are among them.
 	UnreachableDevices int      `json:"unreachable_devices,omitempty"`
 	UnreachableSenders []Sender `json:"unreachable_senders,omitempty"`
+	// MayLackDecisions means that the day has sheets from before the severe recovery step, and no [SiteAccept] since. UnreachableDevices is then positive.
+	MayLackDecisions bool `json:"may_lack_decisions,omitempty"`
 	// SiteDecisions are those that apply to Day.
 	SiteDecisions []SiteDecision `json:"site_decisions,omitempty"`
 	// Days lists the days that may have sheets.

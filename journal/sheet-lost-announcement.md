@@ -6,6 +6,6 @@ Found by an independent test of the operator's tools.
 
 **Cause.** One record told that day's sum where to look, and only `assign` wrote it.
 
-**Fix.** Sending the file again restores it, and so does a sum that lists the sheet. The same test lost the last entry of a log, a withdrawal. That looks like no decision, and is not fixed.
+**Fix.** Sending the file again restores it, and so does a sum that lists the sheet. The same test lost the last entry of a log, a withdrawal. That has [its own fix](sheet-lost-withdrawal.md).
 
-**Test.** `TestLostAnnouncementOfAnAssignmentIsRestored`; `TestLostWithdrawalIsAskedAbout` is expected to fail.
+**Test.** `TestLostAnnouncementOfAnAssignmentIsRestored`.

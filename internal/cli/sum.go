@@ -140,7 +140,10 @@ func checkDevices(sum *client.Sum) error {
 		}
 		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+state))
 	}
-	if silentCount > 0 {
+	if sum.MayLackDecisions {
+		fmt.Fprintf(&text, "\n  The severe recovery step may have given up sheets or decisions of this day. Send its files again, repeat its withdrawals,\n"+
+			"  assignments and decisions about sites, and then: ceres sites accept --day %s", sum.Day)
+	} else if silentCount > 0 {
 		fmt.Fprintf(&text, "\n  If they have nothing more to send: ceres sites accept --day %s\n  If they have left for good: ceres resize", sum.Day)
 	}
 	return newExitError(exitSilentSites, "the sum may be incomplete: %d devices are unreachable or still sending, and may hold sheets or corrections%s", sum.UnreachableDevices, &text)

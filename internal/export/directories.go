@@ -223,7 +223,7 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
 	conditions := sheet.Conditions{Outboxes: model.OutboxSurvey{States: d.outboxes, UnnamedCount: 1}}
 	if d.view != nil {
-		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.outboxes), Members: d.view.Members}
+		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.outboxes), Members: d.view.Members, RecoveryEpoch: d.view.Policy.AbandonedBefore}
 	}
 	return d.resolveSheets().SumDay(day, conditions)
 }

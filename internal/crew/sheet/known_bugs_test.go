@@ -32,10 +32,6 @@ func TestUnobservedEarlyClockIsAskedAbout(t *testing.T) {
 	expectWrongSum(t, "send A=5\nnode day2\nsend B=3000 add", "3005")
 }
 
-func TestLostWithdrawalIsAskedAbout(t *testing.T) {
-	expectWrongSum(t, "a: send A=100 add\nwithdraw a -> withdrawn\nsend B=100 add\nlose_entry a 1", "100")
-}
-
 func TestDecisionFollowsALongGap(t *testing.T) {
 	lines := "send A=100\n" + strings.Repeat("sites expect day1 A\n", maxLostEntries+2) + "sites close day1 B\n"
 	for index := range maxLostEntries + 2 {

@@ -76,6 +76,8 @@ type record struct {
 	FirstID string `json:"first,omitempty"`
 	// IsImplicit marks a replacement that came with the file, and a confirmation that named no question or sheet.
 	IsImplicit bool `json:"implicit,omitempty"`
+	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.
+	RecoveryEpoch model.Epoch `json:"recovery,omitempty"`
 
 	index int // in its log
 	// legacyGroup is shared by the sheets that an earlier release has compared with each other.

@@ -195,6 +195,7 @@ func (r *sending) claimContent(sent record) {
 	}
 	entries, _ := r.days.getEntries()
 	days := listDays(entries)
+	sent.RecoveryEpoch = r.device.GetView().Policy.AbandonedBefore
 	sent.Action, sent.Token, sent.Time, sent.IsDelivery = actionSend, MakeToken(), r.startTime.Truncate(time.Microsecond), r.IsDelivery
 	status := r.device.GetStatus()
 	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate

@@ -18,11 +18,14 @@ type Conditions struct {
 	Outboxes model.OutboxSurvey
 	// Members provide the names of devices.
 	Members []*model.Member
+	// RecoveryEpoch is model.Policy.AbandonedBefore.
+	RecoveryEpoch model.Epoch
 }
 
 func (s *Service) readConditions(ctx context.Context) (Conditions, error) {
 	outboxes, err := s.device.SurveyOutboxes(ctx)
-	return Conditions{ClockDay: s.getTime().Add(maxClockSkew).Format(time.DateOnly), Outboxes: outboxes, Members: s.device.GetView().Members}, err
+	view := s.device.GetView()
+	return Conditions{ClockDay: s.getTime().Add(maxClockSkew).Format(time.DateOnly), Outboxes: outboxes, Members: view.Members, RecoveryEpoch: view.Policy.AbandonedBefore}, err
 }
 
 // formatAcceptance changes with the sender's next sheet, so that a device that returns and is lost again is reported again.
@@ -71,6 +74,15 @@ func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Condition
 	sum.UnreachableDevices = len(sum.UnreachableSenders)
 	if !list.acceptsAbsence {
 		sum.UnreachableDevices = max(sum.UnreachableDevices, unreachableCount)
+	}
+	// A lost decision looks like none. Only an acceptance after the severe step covers the devices that it has abandoned.
+	sum.MayLackDecisions = conditions.RecoveryEpoch != 0 && !slices.Contains(list.acceptedRecoveries, conditions.RecoveryEpoch) &&
+		slices.ContainsFunc(sum.Sheets, func(sheet client.Sheet) bool {
+			v := r.versions[sheet.ID]
+			return v != nil && v.sent.RecoveryEpoch != conditions.RecoveryEpoch
+		})
+	if sum.MayLackDecisions {
+		sum.UnreachableDevices = max(sum.UnreachableDevices, 1)
 	}
 }
 

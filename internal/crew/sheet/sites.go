@@ -8,16 +8,18 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/supply"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // siteList is the effect of the site decisions on one day. Its maps have the keys of sites.
 type siteList struct {
-	decisions       []client.SiteDecision
-	listed, excused map[string]string // to the spelling
-	closingDays     map[string]string
-	confirmed       map[string]bool // by supply.FoldName
-	acceptsAbsence  bool
-	acceptedSenders []string // by formatAcceptance
+	decisions          []client.SiteDecision
+	listed, excused    map[string]string // to the spelling
+	closingDays        map[string]string
+	confirmed          map[string]bool // by supply.FoldName
+	acceptsAbsence     bool
+	acceptedSenders    []string // by formatAcceptance
+	acceptedRecoveries []model.Epoch
 }
 
 func (r *Resolution) getSiteList(day string) *siteList {
@@ -36,6 +38,7 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		list.decisions = append(list.decisions, client.SiteDecision{ID: entry.Token, Action: action, Day: entry.Day, Sites: entry.Sites})
 		list.acceptsAbsence = list.acceptsAbsence || action == client.SiteAccept
 		list.acceptedSenders = append(list.acceptedSenders, entry.Others...)
+		list.acceptedRecoveries = append(list.acceptedRecoveries, entry.RecoveryEpoch)
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
@@ -215,6 +218,7 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 		return decision, newError(client.CodeForbidden, "changing the list of sites needs the node's own token, not a guest token")
 	}
 	if decision.Action == client.SiteAccept {
+		entry.RecoveryEpoch = s.device.GetView().Policy.AbandonedBefore
 		entry.Others, err = s.listAcceptances(ctx, decision.Day)
 	}
 	if err == nil && !hasEntry(entries, entry) {
