@@ -43,13 +43,24 @@ var (
 	nameKeys = makeSet("name title")
 	// assessmentKeys hold what a crew has seen.
 	assessmentKeys = makeSet("comments info notes remark remarks state")
+	// closingKeys can close a road. With an unknown suffix, such as "ford:wet_season", no rule interprets them.
+	closingKeys = makeSet("barrier dry_weather_only ford ice_road locked seasonal tidal winter_road")
+	// unrelatedKeys restrict no profile, whatever note or condition is added to them.
+	unrelatedKeys = makeSet("busway cycleway fee lanes lit maxspeed overtaking parking sidewalk toll turn wheelchair")
+	// mappingWords are those of a "fixme" that is only about the map.
+	mappingWords = makeSet(`a accuracy add aerial align alignment and approx approximate approximated check classification confirm continuation continue continued
+		continues correct estimate estimated exact from geometry gps imagery improve inaccurate incomplete is lanes location maxspeed missing name names
+		need needed needs of please position ref resurvey road street streetname stub survey tag tagging tags the this verify way yes`)
 	// neutralValues are directions and traffic signs that restrict no profile.
 	neutralValues = makeSet("both two-way two_way twoway up down clockwise anticlockwise city_limit give_way maxspeed stop")
 )
 
 // mayRestrict reports whether a key that is no rule resembles one.
 func mayRestrict(key string) bool {
-	name, _, _ := strings.Cut(key, ":")
+	name, suffix, _ := strings.Cut(key, ":")
+	if closingKeys[name] || suffix == "conditional" && !surfaceKeys[name] {
+		return !hasWord(key, unrelatedQualifiers, unrelatedKeys)
+	}
 	return name == "dir" || name == "sign" || containsAny(name, []string{"traffic_sign", "direction", "weight", "height", "tonnage"})
 }
 
@@ -63,6 +74,9 @@ func isUnderstood(candidate tag, tags tagList) bool {
 		return true
 	}
 	name, suffix, _ := strings.Cut(key, ":")
+	if hasWord(suffix, noteKeys, assessmentKeys) && !strings.Contains(suffix, "state") { // unlike "addr:state"
+		return unrelatedKeys[name] || unrelatedQualifiers[name] && !noteKeys[name]
+	}
 	if _, isRule := parseRule(tag{name, candidate.value}); isRule {
 		return true
 	}
@@ -119,10 +133,10 @@ func isFreeText(candidate tag) bool {
 	return candidate.key != "state" && hasWord(candidate.key, noteKeys, assessmentKeys, nameKeys) && !isMappingNote(candidate)
 }
 
-// isMappingNote reports whether a note is about the map: a "fixme", a note on another key such as "note:name", a date or a link.
+// isMappingNote reports whether a note is about the map: a "fixme" of mappingWords, a note on another key such as "note:name", a date or a link.
 func isMappingNote(note tag) bool {
 	name, suffix, _ := strings.Cut(note.key, ":")
-	return name == "fixme" || note.value == "fixme" || slices.Contains(textKeys, suffix) || strings.Trim(note.value, "0123456789_-./ ") == "" ||
+	return name == "fixme" && areAllIn(strings.Join(splitWords(note.value), ";"), mappingWords) || note.value == "fixme" || slices.Contains(textKeys, suffix) || strings.Trim(note.value, "0123456789_-./ ") == "" ||
 		strings.HasPrefix(note.value, "http") && !strings.Contains(note.value, " ")
 }
 

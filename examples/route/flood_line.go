@@ -59,6 +59,12 @@ func (b *blocker) blockLine(vertices vertexRange) error {
 		// Unless the line also has its ends on vertices of the nearest road, another road may have been copied.
 		if deviation > copyTolerance || max(maxTrims[0], maxTrims[1]) > copyTolerance+exactTolerance {
 			corridors[0].width = positionTolerance
+			// A stroke across several roads is also near a road throughout. Only a long copy may overshoot a junction.
+			crossing := exact
+			if length > 4*positionTolerance && b.matchCorridor(line, length, corridor{width: positionTolerance}, 0).parallelLength > length*3/4 {
+				crossing = makeCorridor(exactTolerance, roadHalfWidth)
+			}
+			corridors = append(corridors, crossing)
 			b.blockShortSegments(line)
 		}
 	}

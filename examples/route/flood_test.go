@@ -182,18 +182,19 @@ func TestPolygonsAgainstExhaustiveSearch(t *testing.T) {
 	}
 }
 
-// touchesRing casts a ray from a to the east.
-func touchesRing(a, b position, ring []position) (isInside bool) {
+// touchesRing casts a ray from a to the east, and applies the nonzero winding rule.
+func touchesRing(a, b position, ring []position) bool {
+	crossingCounts := map[bool]int{}
 	for index, to := range ring[1:] {
 		from := ring[index]
 		if doSegmentsTouch(a, b, from, to) {
 			return true
 		}
 		if isRising := to.latitude > a.latitude; isRising != (from.latitude > a.latitude) && isRising == (getSide(a, from, to) > 0) {
-			isInside = !isInside
+			crossingCounts[isRising]++
 		}
 	}
-	return isInside
+	return crossingCounts[true] != crossingCounts[false]
 }
 
 // makeFloodedRows returns 200 rows of 500 segments, a dry detour around them, and floods of one kind on all rows.

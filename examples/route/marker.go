@@ -64,6 +64,9 @@ const (
 // returns an error for one that a crew added and that names an obstacle, wherever it is.
 func classifyMarker(tags tagList, state marking, isPoint bool) (markerKind, error) {
 	obstacle, hasObstacle := tags.findObstacle()
+	if !hasObstacle && obstacle.key != "" { // the state of a site
+		hasObstacle = slices.ContainsFunc(tags, func(candidate tag) bool { return mayCloseSite(candidate, isPoint) })
+	}
 	// Only the name of a mapped thing, such as "Avalanche Creek", may have any of obstacleWords.
 	if name := tags.getValue("name"); !hasObstacle && mentionsObstacle(name) && !tags.isDeclaredPassable() {
 		isMapped := tags.hasKeyIn(siteKeys) || tags.getValue("place")+tags.getValue("waterway") != "" || tags.isUploaded() && (tags.hasFeatureKey() || tags.getValue("type") == "route")
@@ -84,7 +87,7 @@ func (r *request) addMarker(f *feature, s shape, kind markerKind, barrierMask ui
 	if len(r.markers) == maxMarkerCount {
 		return fmt.Errorf("the input has more than %d features of unknown kind; export the map with IDs (osmium export -a id)", maxMarkerCount)
 	}
-	radius, err := parseRadius(f.tags)
+	radius, err := parseRadius(f.tags, nil)
 	if s.kind == shapeLine && f.tags.getValue("barrier") != "" {
 		radius = exactTolerance // a fence along a road does not close it
 	}
@@ -104,7 +107,10 @@ func (r *request) mayBeExported(f *feature, s shape) bool {
 	if f.isEdited() || s.kind == shapePoint && r.collectionRoadCount > 0 { // nodes precede ways
 		return false
 	}
-	return f.isGeometryFirst || f.tags.hasFeatureKey() || f.tags.hasKeyIn(roadsideKeys) ||
+	isOnlyLabel := !slices.ContainsFunc(f.tags, func(candidate tag) bool {
+		return !labelKeys[candidate.key] && !assessmentKeys[candidate.key] && !plainKeys[candidate.key]
+	})
+	return f.isGeometryFirst && !isOnlyLabel || f.tags.hasFeatureKey() || f.tags.hasKeyIn(roadsideKeys) ||
 		!f.tags.isPlain() && !slices.ContainsFunc(f.tags, func(candidate tag) bool {
 			return labelKeys[candidate.key] || candidate.key != "fixme" && !isUnderstood(candidate, f.tags)
 		})

@@ -45,7 +45,9 @@ var (
 	referenceKeys = slices.Concat(textKeys, []string{"is_in", "state", "adm"})
 )
 
-// hasWord reports whether a word of text is in one of sets.
+// hasWord reports whether a word of text is in one of sets. It is not inlined, for the same reason as getValue.
+//
+//go:noinline
 func hasWord(text string, sets ...map[string]bool) bool {
 	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !unicode.IsLetter(character) }) {
 		for _, set := range sets {
@@ -71,7 +73,7 @@ func describesObstacle(candidate tag) bool {
 		return !trueValues[value]
 	case isStatusKey(key) && key != "state" || otherStatusKeys[key]:
 		return !openStatuses[normalizeWord(value)] && !dryWords[normalizeWord(value)]
-	case warningKeys[key] || mentionsObstacle(key):
+	case warningKeys[key] || mentionsObstacle(key) || closureWords[normalizeWord(key)]:
 		return !falseValues[value] && value != "none" && !areAllIn(value, warningHazards) &&
 			!containsAny(normalizeWord(key), permanentStems) && !containsAny(key, []string{":animal", ":bicycle", ":wheelchair"})
 	case !mentionsObstacle(value) || containsAny(normalizeWord(key), permanentStems) || value == "avalanche_protector":
@@ -88,6 +90,18 @@ func (t tagList) findObstacle() (obstacle tag, isFound bool) {
 	}
 	isSite := t.getRoadClass() == "" && t.hasKeyIn(siteKeys) && t.getValue("hazard") == ""
 	return t[index], !isSite || mentionsRoad(t[index]) || hasWord(t[index].key+" "+t[index].value, collapseWords)
+}
+
+// mayCloseSite reports whether a tag may close the roads that cross a site. A Point that is "closed" is only out of service.
+func mayCloseSite(candidate tag, isPoint bool) bool {
+	if !describesObstacle(candidate) {
+		return false
+	}
+	if isPoint {
+		key, value := normalizeWord(candidate.key), normalizeWord(candidate.value)
+		return closureWords[key] && key != "closed" || closureWords[value] && value != "closed"
+	}
+	return candidate.key != "official_status" // the legal rank of a settlement
 }
 
 func mentionsRoad(candidate tag) bool {
@@ -119,6 +133,8 @@ func isUnusable(candidate tag) bool {
 		return trueValues[candidate.value]
 	case "locked:conditional", "ford:conditional":
 		return true
+	case "route":
+		return candidate.value == "ferry"
 	case "highway":
 		return candidate.value == "ford"
 	case "bridge":

@@ -53,6 +53,7 @@ var (
 	openBarriers = makeSet("no gate lift_gate swing_gate sliding_gate entrance cattle_grid toll_booth border_control checkpoint sally_port arch kerb")
 	// solidBarriers also stop a person on foot.
 	solidBarriers      = makeSet("yes wall fence hedge retaining_wall city_wall ditch debris")
+	surfaceKeys        = makeSet("4wd_only smoothness surface tracktype")
 	roughSurfaces      = []string{"horrible", "grade4", "grade5", "mud", "water"}
 	drivableSmoothness = makeSet("excellent very_good good intermediate bad very_bad")
 	// roadblocks close a road that has them as its own tag.
@@ -78,18 +79,31 @@ func areAllIn(values string, set map[string]bool) bool {
 	return true
 }
 
+// isRoughSurface reports whether any value of a key in surfaceKeys fits no vehicle profile, under any condition or in any lane.
+func isRoughSurface(name, values string) bool {
+	if name == "surface" || name == "tracktype" {
+		return containsAny(values, roughSurfaces)
+	}
+	for _, clause := range splitClauses(strings.ReplaceAll(values, "|", ";")) {
+		value, _, _ := strings.Cut(clause, "@")
+		if name == "smoothness" && !areAllIn(value, drivableSmoothness) || name == "4wd_only" && !areAllIn(value, falseValues) {
+			return true
+		}
+	}
+	return false
+}
+
 // excludesVehicles reports whether a tag describes a surface or a use that no vehicle profile fits.
 func excludesVehicles(candidate tag) bool {
+	if name, suffix, _ := strings.Cut(candidate.key, ":"); surfaceKeys[name] {
+		return !hasWord(suffix, unrelatedQualifiers) && isRoughSurface(name, candidate.value)
+	}
 	switch candidate.key {
-	case "smoothness":
-		return !areAllIn(candidate.value, drivableSmoothness)
 	case "barrier":
 		return roadblocks[candidate.value]
 	case "note", "notes", "description", "comment":
 		return containsAny(candidate.value, restrictionPhrases)
-	case "tracktype", "surface":
-		return containsAny(candidate.value, roughSurfaces)
-	case "4wd_only", "area":
+	case "area":
 		return trueValues[candidate.value]
 	case "service":
 		return candidate.value == "emergency_access"
@@ -113,11 +127,22 @@ func getRoadDirections(tags tagList, class string) (flags vertexFlags) {
 		if !p.isVehicle && (vehicleClasses[class] && !isSuitable || trueValues[tags.getValue("motorroad")]) {
 			isSuitable = isExplicit
 		}
-		if isSuitable {
+		if isSuitable && (isExplicit || !p.isStoppedByBarrier(tags)) {
 			flags |= directions << (2 * index)
 		}
 	}
 	return flags
+}
+
+// isStoppedByBarrier reports whether the tag "barrier" of a point or a road stops p, unless an access tag permits p.
+func (p *profile) isStoppedByBarrier(tags tagList) bool {
+	kind := tags.getValue("barrier")
+	if kind == "" || !p.isVehicle {
+		return solidBarriers[kind]
+	}
+	height := tags.getValue("maxheight")
+	hasClearance := kind == "height_restrictor" && height != "" && !absentLimits[height]
+	return !openBarriers[kind] && !hasClearance || kind == "kerb" && tags.getValue("kerb") == "raised"
 }
 
 // getBlockedProfiles returns a bit for each profile that cannot pass a point.
@@ -125,17 +150,11 @@ func getBlockedProfiles(tags tagList) (mask uint8) {
 	if tags.isImpassable() {
 		return 1<<len(profiles) - 1
 	}
-	rules, isRough, kind := appendRules(make([]rule, 0, 8), tags), slices.ContainsFunc(tags, excludesVehicles), tags.getValue("barrier")
+	rules, isRough := appendRules(make([]rule, 0, 8), tags), slices.ContainsFunc(tags, excludesVehicles)
 	for index := range profiles {
 		p := &profiles[index]
 		directions, isExplicit := p.applyRules(rules, segmentOpen)
-		isObstacle := solidBarriers[kind]
-		if p.isVehicle {
-			height := tags.getValue("maxheight")
-			hasClearance := kind == "height_restrictor" && height != "" && !absentLimits[height]
-			isObstacle = kind != "" && !openBarriers[kind] && !hasClearance || kind == "kerb" && tags.getValue("kerb") == "raised"
-		}
-		if directions != segmentOpen || isObstacle && !isExplicit || p.isVehicle && isRough {
+		if directions != segmentOpen || p.isStoppedByBarrier(tags) && !isExplicit || p.isVehicle && isRough {
 			mask |= 1 << index
 		}
 	}

@@ -174,14 +174,24 @@ func (r *request) setOptions(tags tagList) error {
 	return nil
 }
 
-// parseRadius returns the radius of a point in metres, or 0 if it has none.
-func parseRadius(tags tagList) (float32, error) {
-	text := cmp.Or(tags.getValue("radius"), tags.getValue("radius_m"), "0")
-	radius, err := strconv.ParseFloat(strings.TrimRight(text, " m"), 32)
-	if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange {
-		return 0, fmt.Errorf(`the property "radius" is %.40q; expected 0 to 100000 metres`, text)
+// sizeWords are in the keys that may give the size of a flood.
+var sizeWords = makeSet("buffer diameter extent radio raio rayon")
+
+// parseRadius returns the radius of a point in metres, or 0 if it has none. It refuses a radius under another key, or under one with otherWords.
+func parseRadius(tags tagList, otherWords map[string]bool) (largest float32, err error) {
+	for _, candidate := range tags {
+		key, value := candidate.key, candidate.value
+		isKnown := key == "radius" || key == "radius_m"
+		if !isKnown && (!strings.Contains(key, "radius") && (!hasWord(key, otherWords) || trueValues[value]) || !strings.ContainsAny(value, "123456789") || strings.HasPrefix(key, "seamark:")) {
+			continue
+		}
+		radius, err := strconv.ParseFloat(strings.TrimRight(value, " m"), 32)
+		if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange || !isKnown {
+			return 0, fmt.Errorf(`the property %.40q is %.40q; expected 0 to 100000 metres under the key "radius"`, key, value)
+		}
+		largest = max(largest, float32(radius))
 	}
-	return float32(radius), nil
+	return largest, nil
 }
 
 func (r *request) addFloods(f *feature) error {
@@ -198,7 +208,7 @@ func (r *request) addFloods(f *feature) error {
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
 		switch {
 		case next.kind == shapePoint:
-			added.radius, err = parseRadius(f.tags)
+			added.radius, err = parseRadius(f.tags, sizeWords)
 			if err != nil {
 				return err
 			}
@@ -207,6 +217,9 @@ func (r *request) addFloods(f *feature) error {
 		case isOutline: // of an area, unless it is a copy of a roundabout, so it blocks as both
 			r.network.markLine(next.vertices, segmentFloodEdge|segmentFloodLine, 0)
 		default:
+			if radius, err := parseRadius(f.tags, nil); err != nil || radius > positionTolerance {
+				return errors.New("a flooded line has a radius, which only a Point can have; draw a Polygon, or delete that property")
+			}
 			r.network.markLine(next.vertices, segmentFloodLine, getLayer(f.tags))
 		}
 		if next.kind == shapePolygon && next.hasSibling {

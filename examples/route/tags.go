@@ -87,7 +87,9 @@ func (t tagList) getValue(key string) string {
 	return ""
 }
 
-// makeSet returns the set of the space-separated words.
+// makeSet returns the set of the space-separated words. It is not inlined, for the same reason as getValue.
+//
+//go:noinline
 func makeSet(words string) map[string]bool {
 	set := map[string]bool{}
 	for _, word := range strings.Fields(words) {

@@ -17,7 +17,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"units are separate", "site,item,quantity received,unit\nA,rice,1,kg\nA,rice,3,KG\nA,rice,2,bags\n", "A,rice,2,bags\nA,rice,4,kg\n"},
 	{"exact decimals", deliveryHeader + "A,oil,0.1\nA,oil,0.30000000000000004\nA,oil,0.2\n", "A,oil,0.6,\n"},
 	{"three decimals stay unambiguous", inputHeader + "A,oil,1.1250\n", "A,oil,1.1250,\n"},
-	{"grouping", deliveryHeader + "A,x,\"1,234,567\"\nA,x,1 000\nA,x,1'000\nA,x,\"1,00,000\"\n", "A,x,1336567,\n"},
+	{"grouping", deliveryHeader + "A,x,\"1,234,567\"\nA,x,1 000\nA,x,2'000\nA,x,\"1,00,000\"\n", "A,x,1337567,\n"},
 	{"signs", inputHeader + "A,x,(1)\nA,x,\u22122\nA,x,4-\nA,x,+0.5\n", "A,x,-6.5,\n"},
 	{"exponents", deliveryHeader + "A,x,1.200E+03\nA,x,5E-2\n", "A,x,1200.05,\n"},
 	{"summaries and repeated headers", inputHeader + "A,x,1\n,Subtotal,1\n,,\nSite,Item,Quantity\nB,x,2\nTotal:,,3\n", "A,x,1,\nB,x,2,\n"},
@@ -48,7 +48,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"the currency of a price", "site,item,qty received,Price,Currency\nA,x,2,10,USD\nA,x,3,9,EUR\n", "A,x,5,\n"},
 	{"a currency as the unit", "site,item,qty,unit,Currency\nA,cash,2,USD,usd\nA,x,3,kg,USD\n", "A,cash,2,USD\nA,x,3,kg\n"},
 	{"equal pack sizes", "site,item,qty received,unit,Pack size\nA,x,2,bags,25 kg\nA,x,1,bags,25KG\nA,y,1,bags,5 kg\n", "A,x,3,bags\nA,y,1,bags\n"},
-	{"kilograms in two pack sizes", "site,item,qty received,unit,Pack size\nA,x,50,kg,25\nA,x,10,kg,5\n", "A,x,60,kg\n"},
+	{"kilograms in two pack sizes", "site,item,qty received,unit,Pack size\nA,x,50,kg,25 kg\nA,x,10,kg,5 kg\n", "A,x,60,kg\n"},
 	{"a ledger with signs", "site,item,type,qty\nA,x,IN,5\nA,x,OUT,-2\n", "A,x,3,\n"},
 	{"joined files", "site,item,Qty (tonnes)\nA,rice,2\nqty,unit,item,site\n50,kg,rice,B\n", "A,rice,2,tonnes\nB,rice,50,kg\n"},
 
@@ -69,7 +69,7 @@ var validSheets = []struct{ name, input, expected string }{
 	{"a spreadsheet's subtotals", deliveryHeader + "Camp 1,x,1\nCamp 1,x,2\nCamp 1 Total,,3\n,Total x,3\nGrandTotal,,\n", "Camp 1,x,3,\n"},
 	{"totals in other languages", twoSites + "Total général,rice,150\nИтого,rice,150\nالإجمالي,rice,150\nSoma,,150\n", twoTotals},
 	{"names with the word total", inputHeader + "A,tripod,3\nA,Total station,1\nA,General supplies,4\n", "A,General supplies,4,\nA,Total station,1,\nA,tripod,3,\n"},
-	{"a site named Total, repeated", deliveryHeader + "Total,diesel,20\nTotal,diesel,20\nTotal,diesel,5\n", "Total,diesel,45,\n"},
+	{"a site named Total, repeated", deliveryHeader + "Total,diesel,20\nTotal,petrol,1\nTotal,diesel,20\nTotal,diesel,5\n", "Total,diesel,45,\nTotal,petrol,1,\n"},
 	{"places named like totals", twoSites + "Jumla,rice,7\nAll Saints,rice,158\nGrand Camp,rice,214\n", "A,rice,100,\nAll Saints,rice,158,\nB,rice,50,\nGrand Camp,rice,214,\nJumla,rice,7,\n"},
 }
 

@@ -21,10 +21,16 @@ type contextChecker struct {
 	// firstUnits has the first unit of each column.
 	firstUnits    map[int]cellReference
 	statuses      statusChecker
+	expiries      expiryChecker
 	omissions     *omissionList
 	acceptedCells hashCache
 	// firstAreas has the first area of each site in each column.
 	firstAreas map[areaKey]areaReference
+}
+
+//go:noinline
+func newContextChecker(omissions *omissionList) *contextChecker {
+	return &contextChecker{firstUnits: map[int]cellReference{}, firstAreas: map[areaKey]areaReference{}, omissions: omissions}
 }
 
 // areaKey is a hash, so that 20,000 sites fit a job's memory.
@@ -123,7 +129,7 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 	if r.quantity.isZero() {
 		return nil
 	}
-	return checkExpiry(h, row)
+	return c.expiries.checkRow(h, row, r)
 }
 
 func (c *contextChecker) checkOtherCell(h *header, row *sheet.Row, index int, text string, r *record) error {
@@ -137,6 +143,8 @@ func (c *contextChecker) checkOtherCell(h *header, row *sheet.Row, index int, te
 	case isPackSize(other, text):
 		if !getWordKind(r.name.Unit).has(measureWord) { // kilograms add up however they are packed
 			r.packSize = strings.TrimSpace(r.packSize + " " + strings.ReplaceAll(supply.FoldText(text), " ", ""))
+		} else if !r.hasExplicitUnit && text != "1" && !other.words.has(measureWord) && !strings.ContainsFunc(text, unicode.IsLetter) {
+			err = fmt.Errorf("%s says %q, so the quantity may count packs and not %q; write the unit in that cell, and that of the quantity in the column \"unit\"", h.describeColumn(index), text, r.name.Unit)
 		}
 	case !startsWithNumber(text):
 		err = c.checkOtherWord(h, other, index, text, r)
@@ -181,7 +189,7 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 // checkOtherNumber refuses a number that may be the real quantity.
 func checkOtherNumber(h *header, other *column, index int, text string, r *record) error {
 	quantityIndex := h.getIndex(quantityRole)
-	if !h.mayCompete(index) || text == r.quantityText && other.kind.isCounted() && !other.words.has(lossWord) && other.title != "" {
+	if quantityIndex < 0 || !h.mayCompete(index) || text == r.quantityText && other.kind.isCounted() && !other.words.has(lossWord) && other.title != "" {
 		return nil
 	}
 	if number := parseQuantity(text); !number.isNumber() || number.isZero() && other.words.has(notStockWord) {
@@ -195,9 +203,9 @@ func (c *contextChecker) checkOtherWord(h *header, other *column, index int, tex
 	kind := getWordKind(text)
 	distance := index - h.getIndex(quantityRole)
 	switch {
-	case other.role == itemRole && other.rank == secondaryRank && len(r.name.Item) <= 3 && supply.AreDigits(r.name.Item):
+	case other.role == itemRole && other.rank == secondaryRank && r.name.Item != "" && len(r.name.Item) <= 3 && supply.AreDigits(r.name.Item):
 		return fmt.Errorf("the item %q may be a line number, and %s the item; delete one of the columns", r.name.Item, h.describeColumn(index))
-	case r.name.Unit == "" && isUnitName(text, kind, distance == 1 || other.role == packSizeRole || other.role == quantityRole):
+	case r.name.Unit == "" && isUnitName(text, kind, distance == 1 && index > 0 || other.role == packSizeRole || other.role == quantityRole):
 		return fmt.Errorf("it has no unit, but %s says %q; put units in a column \"unit\"", h.describeColumn(index), text)
 	case kind.has(scaleWord):
 		return fmt.Errorf("%s says %q; write the quantity in full", h.describeColumn(index), text)

@@ -90,6 +90,9 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 		hashtag := row.GetText(index)
 		titled, tagged := result.columns[index], classifyHashtag(hashtag)
 		result.columns[index] = combineColumns(titled, tagged)
+		if titled.role == quantityRole && tagged.role >= metadataRole {
+			result.columns[index].problem = cmp.Or(titled.problem, describeUnknownHashtag(hashtag))
+		}
 		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
 		result.columns[index].words = titled.words | tagged.words
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
@@ -143,7 +146,15 @@ func (h *header) selectCandidates() {
 			// "Quantity" excludes "Weight", but not "Qty received", which excludes nothing.
 			minRank--
 		}
-		h.candidates[target] = slices.DeleteFunc(indexes, func(index int) bool { return h.columns[index].rank < minRank })
+		if target == siteRole && slices.ContainsFunc(indexes, func(index int) bool {
+			return h.columns[index].rank == primaryRank && h.columns[index].words.has(locationWord)
+		}) && !h.hasHashtags {
+			minRank = secondaryRank // "Location" may be a shelf of "Warehouse"
+		}
+		h.candidates[target] = slices.DeleteFunc(indexes, func(index int) bool {
+			c := &h.columns[index]
+			return c.rank < minRank || c.rank < bestRank && c.words.has(settlementWord)
+		})
 	}
 	if stockIndex := h.findStockColumn(); stockIndex >= 0 {
 		h.candidates[quantityRole] = []int{stockIndex}
@@ -154,7 +165,8 @@ func (h *header) selectCandidates() {
 		}
 	}
 	for index := range h.columns {
-		h.columns[index].distinction = h.columns[index].getDistinction()
+		c := &h.columns[index]
+		c.distinction, c.isArea = c.getDistinction(), c.isArea || c.role == siteRole && c.words.has(settlementWord)
 	}
 	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(dateWord) && c.distinction == occasionDistinction })
 	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
@@ -162,6 +174,8 @@ func (h *header) selectCandidates() {
 }
 
 // getColumn returns a column, and adds untitled ones for a row that is wider than the header.
+//
+//go:noinline
 func (h *header) getColumn(index int) *column {
 	if index < len(h.columns) {
 		return &h.columns[index]
@@ -172,6 +186,7 @@ func (h *header) getColumn(index int) *column {
 	return &h.untitledColumns[index-len(h.columns)]
 }
 
+//go:noinline
 func (h *header) getQuantityColumn() *column { return &h.columns[h.getIndex(quantityRole)] }
 
 // isCountedColumn reports whether a column is the site, item, quantity or unit.
@@ -194,6 +209,8 @@ func (h *header) checkDisplay(row *sheet.Row) error {
 }
 
 // findColumn returns the index of the column with exactly this title, or -1.
+//
+//go:noinline
 func (h *header) findColumn(title string) int {
 	return slices.IndexFunc(h.columns, func(c column) bool { return c.title == title })
 }
@@ -206,11 +223,14 @@ func (h *header) getIndex(target role) int {
 	return h.candidates[target][0]
 }
 
+//go:noinline
 func (h *header) hasRole(target role) bool {
 	return h.getIndex(target) >= 0 || target == siteRole && h.titleSite != ""
 }
 
 // countRequiredRoles returns how many of site, item and quantity the header has.
+//
+//go:noinline
 func (h *header) countRequiredRoles() (count int) {
 	for target := range unitRole {
 		if h.hasRole(target) {

@@ -1,6 +1,11 @@
 package main
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+
+	"cepheid.example/ceres/examples/tally/sheet"
+)
 
 // quantityKind is what the title of a quantity column says that it measures.
 type quantityKind uint8
@@ -21,6 +26,7 @@ const (
 func (k quantityKind) isStock() bool   { return k == stockKind || k == remainderKind }
 func (k quantityKind) isCounted() bool { return k < openingKind }
 
+//go:noinline
 func (t titleWords) getQuantityKind() quantityKind {
 	switch last := len(t.words) - 1; {
 	case t.union.has(lossWord):
@@ -41,6 +47,7 @@ func (t titleWords) getQuantityKind() quantityKind {
 	return plainKind
 }
 
+//go:noinline
 func (h *header) getQuantityKind() quantityKind {
 	if !h.hasRole(quantityRole) {
 		return plainKind
@@ -52,9 +59,13 @@ func (h *header) getQuantityKind() quantityKind {
 // quantity may change it. Movements must precede it, as on a stock card, unless it is a closing balance.
 func (h *header) findStockColumn() int {
 	var counts [plannedKind + 1]int
-	stockIndex, lastMovementIndex := -1, -1
+	stockIndex, lastMovementIndex, hasTarget := -1, -1, false
 	for index := range h.columns {
 		c := &h.columns[index]
+		// A target, or a dispatch that precedes its delivery, is what a remainder may be missing from.
+		if c.words.has(targetWord) || c.kind == deliveryKind && counts[outflowKind] > 0 && counts[openingKind]+counts[deliveryKind] == 0 {
+			hasTarget = true
+		}
 		if c.role != quantityRole || c.kind == plainKind && (c.mayBeMoney || c.isWeight && c.isVague) {
 			continue
 		}
@@ -65,7 +76,7 @@ func (h *header) findStockColumn() int {
 			lastMovementIndex = index
 		}
 	}
-	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 ||
+	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || hasTarget && counts[remainderKind] > 0 ||
 		counts[plannedKind] > 0 && (counts[remainderKind] > 0 || h.columns[stockIndex].words.has(totalWord)) {
 		return -1
 	}
@@ -75,6 +86,31 @@ func (h *header) findStockColumn() int {
 		return -1
 	}
 	return stockIndex
+}
+
+// checkBalance refuses a remainder on a stock card that exceeds what the row's movements leave.
+func (h *header) checkBalance(row *sheet.Row, r *record) error {
+	if !h.isStockCard || h.getQuantityKind() != remainderKind {
+		return nil
+	}
+	excess := r.quantity.values
+	for index := range h.columns {
+		if c := &h.columns[index]; c.isSuperseded && c.kind <= outflowKind {
+			for mark, value := range readQuantity(row, index, row.GetText(index)).values {
+				if c.kind == outflowKind {
+					value = -value
+				}
+				excess[mark] -= value
+			}
+		}
+	}
+	const maxRoundingError = 2 // in the last decimal
+	for mark, value := range excess {
+		if r.quantity.isValid[mark] && value <= maxRoundingError {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s says %q, which is more than the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)
 }
 
 // inheritQuantityKind applies an upper header row, in which "Needed" can span "Quantity" and "Unit".
@@ -102,7 +138,7 @@ func (h *header) mayCompete(index int) bool {
 	case other.role == quantityRole:
 		return quantity.isVague && quantity.kind != stockKind || other.kind != plainKind || !other.isWeight && !other.mayBeMoney
 	case other.role == metadataRole:
-		return other.words.has(lossWord)
+		return other.words.has(lossWord) || other.words.has(targetWord) && quantity.kind == remainderKind
 	case other.title == "":
 		return quantity.isVague || index > 0 // the first is a line number
 	case quantity.kind == stockKind && other.words.has(needWord|outflowWord): // "Monthly consumption"

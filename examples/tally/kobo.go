@@ -3,27 +3,47 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
 	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
-// submissionSites gives each row of a KoboToolbox repeat group the site of its
-// submission. The export has them in separate worksheets, in which the row's
+// submissionSites gives each row of a KoboToolbox repeat group the site, unit, lot
+// and date of its submission. The export has them in separate worksheets, in which the row's
 // _parent_index is the submission's _index.
 type submissionSites struct {
 	// tableName is the name of the worksheet of submissions, as getTableKey returns it.
 	tableName                           string
 	parentIndexColumn, parentNameColumn int
-	sites                               map[string]string
+	// byIndex is keyed by the hash of _index.
+	byIndex   map[uint64]*submission
+	omissions []supply.Omission
+}
+
+// submissionSize is the memory of a submission, without its text.
+const submissionSize = 48
+
+// submission is what the rows of a repeat group inherit.
+type submission struct {
+	site        string
+	fingerprint fingerprint
+	*submissionDetails
+}
+
+// submissionDetails is shared by consecutive submissions that agree in it, to save memory.
+type submissionDetails struct {
+	unit, packSize string
+	date           writtenDate
 }
 
 // joinSubmissions returns nil and all of others unless counted is a repeat group without a site.
 func joinSubmissions(counted worksheet, others []worksheet) (*submissionSites, []worksheet, error) {
 	s := &submissionSites{
 		parentIndexColumn: counted.header.findColumn("_parent_index"), parentNameColumn: counted.header.findColumn("_parent_table_name"),
-		sites: map[string]string{},
+		byIndex: map[uint64]*submission{},
 	}
 	index := slices.IndexFunc(others, func(w worksheet) bool { return w.header.hasRole(siteRole) && w.header.findColumn("_index") >= 0 })
 	if counted.header.hasRole(siteRole) || s.parentIndexColumn < 0 || s.parentNameColumn < 0 || index < 0 {
@@ -31,7 +51,7 @@ func joinSubmissions(counted worksheet, others []worksheet) (*submissionSites, [
 	}
 	parent := others[index]
 	s.tableName = getTableKey(parent.Name)
-	if err := s.readSites(parent); err != nil {
+	if err := s.readSites(parent, counted.header); err != nil {
 		return nil, nil, parent.wrapError(err)
 	}
 	counted.header.candidates[siteRole] = []int{s.parentIndexColumn}
@@ -41,63 +61,81 @@ func joinSubmissions(counted worksheet, others []worksheet) (*submissionSites, [
 // getTableKey drops punctuation, which the export replaces in a worksheet's name.
 func getTableKey(name string) string { return strings.Join(splitWords(name), "") }
 
-func (s *submissionSites) readSites(parent worksheet) error {
-	if err := parent.header.checkRole(siteRole); err != nil {
+func (s *submissionSites) readSites(parent worksheet, counted *header) error {
+	h := parent.header
+	if err := cmp.Or(h.checkRole(siteRole), h.checkRole(unitRole)); err != nil {
 		return err
 	}
 	rows, err := parent.openDisplayedRows()
 	if err != nil {
 		return err
 	}
-	var statuses statusChecker
+	h.candidates[itemRole], h.candidates[quantityRole] = nil, nil
+	context, indexColumn := newContextChecker(&omissionList{}), h.findColumn("_index")
+	hasUnits := counted.hasRole(unitRole) || counted.hasRole(quantityRole) && counted.getQuantityColumn().unit != ""
 	var repeats repeatChecker
-	indexColumn := parent.header.findColumn("_index")
-	return sheet.VisitRows(rows, func(row *sheet.Row) (err error) {
+	previous := &submission{submissionDetails: &submissionDetails{}}
+	err = sheet.VisitRows(rows, func(row *sheet.Row) error {
 		index := row.GetText(indexColumn)
-		if _, isRepeated := s.sites[index]; isRepeated && index != "" {
+		key, added := extendHash(0, index), &submission{site: strings.Clone(readName(row, h.getIndex(siteRole))), submissionDetails: previous.submissionDetails}
+		if s.byIndex[key] != nil && index != "" {
 			return fmt.Errorf("row %d: an earlier row has the same _index %.20q", row.Number, index)
 		}
-		site := readName(row, parent.header.getIndex(siteRole))
-		s.sites[strings.Clone(index)] = strings.Clone(site)
-		if row.Number > parent.header.rowNumber && site != "" {
-			err = cmp.Or(checkSubmissionRow(parent.header, row, site, &statuses), repeats.checkSubmission(parent.header, row))
+		s.byIndex[key], previous = added, added
+		if row.Number <= h.rowNumber || added.site == "" {
+			return nil
 		}
-		if err != nil {
+		if err := cmp.Or(added.readRow(h, row, context, hasUnits), repeats.checkSubmission(h, row)); err != nil {
 			return fmt.Errorf("row %d: %w", row.Number, err)
 		}
 		return nil
 	})
+	if len(s.byIndex) > maxGroupCount/4 {
+		context.firstAreas = nil
+		runtime.GC() // the repeat group needs the memory of these checks
+	}
+	for _, omission := range context.omissions.listOmissions() {
+		s.omissions = append(s.omissions, omission+" of the submissions")
+	}
+	return cmp.Or(err, context.expiries.checkOrder())
 }
 
-// checkSubmissionRow applies the checks of a counted row to the submission that gives it its site.
-func checkSubmissionRow(h *header, row *sheet.Row, site string, statuses *statusChecker) error {
+// readRow applies the checks of a counted row to a submission. hasUnits means that the repeat group has its own.
+func (s *submission) readRow(h *header, row *sheet.Row, context *contextChecker, hasUnits bool) error {
 	if row.IsHidden {
 		return errHiddenRow
 	}
-	if err := checkCell(siteRole, site, row.GetProperties(h.getIndex(siteRole))); err != nil {
+	unit := strings.Clone(row.GetText(h.getIndex(unitRole)))
+	if err := checkCell(siteRole, s.site, row.GetProperties(h.getIndex(siteRole))); err != nil {
 		return fmt.Errorf("the site %w", err)
 	}
-	// The quantities are in the repeat group, so any positive one stands for them.
-	r := record{rowNumber: row.Number, quantity: writtenQuantity{values: quantities{1, 1}}}
-	for index := range row.Cells {
-		if index == h.getIndex(siteRole) {
-			continue
-		}
-		err := statuses.checkCell(h, row, index, row.GetText(index), &r)
-		if err != nil {
-			return err
-		}
+	if err := checkCell(unitRole, unit, row.GetProperties(h.getIndex(unitRole))); err != nil {
+		return fmt.Errorf("the unit %w", err)
 	}
-	return nil
+	// The quantities are in the repeat group, so any positive one stands for them, and any unit for theirs.
+	r := record{rowNumber: row.Number, name: supply.Name{Site: s.site, Unit: unit}, quantity: writtenQuantity{values: quantities{1, 1}}}
+	if hasUnits && unit == "" {
+		r.name.Unit = "pieces"
+	}
+	err := context.checkDataRow(h, row, &r)
+	// A form's other answers, such as its start time, differ even if it was submitted twice.
+	r.fingerprint.hashes[unknownDistinction] = 0
+	s.fingerprint = r.fingerprint
+	if details := (submissionDetails{unit, r.packSize, context.expiries.readDate(row, h.dateIndex)}); details != *s.submissionDetails {
+		s.submissionDetails = new(details)
+	}
+	return err
 }
 
-func (s *submissionSites) findSite(row *sheet.Row) (string, error) {
+// applySubmission gives r what it inherits from its submission.
+func (s *submissionSites) applySubmission(row *sheet.Row, r *record) error {
 	parentName, parentIndex := row.GetText(s.parentNameColumn), row.GetText(s.parentIndexColumn)
-	site, isFound := s.sites[parentIndex]
+	parent, isFound := s.byIndex[extendHash(0, parentIndex)]
 	// A worksheet's name is cut to 31 characters. In a nested group, the parent is another group.
 	key := getTableKey(parentName)
 	if !isFound || parentIndex == "" || key != s.tableName && (len(parentName) <= 31 || !strings.HasPrefix(key, s.tableName)) {
-		return "", fmt.Errorf("no worksheet has a site for the _parent_index %.20q of %.40q", parentIndex, parentName)
+		return fmt.Errorf("no worksheet has a site for the _parent_index %.20q of %.40q", parentIndex, parentName)
 	}
-	return site, nil
+	r.name.Site, r.packSize, r.fingerprint, r.date = parent.site, parent.packSize, parent.fingerprint, parent.date
+	return r.resolveUnit(parent.unit)
 }

@@ -5,6 +5,9 @@
 // the header "site,item,quantity,unit", sorted without regard to letter case.
 // Input that cannot be read with certainty gives exit code 1 and a message that
 // names the row or column. On success, stderr lists what was not counted.
+//
+// The module and its input share a job's 8 MiB, so the functions whose inlining
+// enlarges the module most are marked go:noinline.
 package main
 
 import (
@@ -29,7 +32,7 @@ const (
 func main() {
 	// Garbage may not double the heap, or the largest sheet exceeds a job's 16 MiB.
 	debug.SetGCPercent(50)
-	debug.SetMemoryLimit(12 << 20)
+	debug.SetMemoryLimit(11 << 20)
 	if err := tallySupplies(os.Stdin, os.Stdout, os.Stderr); err != nil {
 		fmt.Fprintln(os.Stderr, "tally:", err)
 		os.Exit(1)

@@ -124,10 +124,7 @@ func TestRemarksOfAPlainQuantityMustBeUnderstood(t *testing.T) {
 			guesttest.RequireOutput(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark))
 		}
 	}
-	result := guesttest.RunJob(t, []byte("site,item,Stock on hand,Remarks\nA,oil,1,dry\nA,rice,400,long grain\n"))
-	if expected := `the remark "long grain" in row 3`; result.ExitCode != 0 || !strings.Contains(string(result.Stderr), expected) {
-		t.Errorf("exit code %d, stderr %q; expected 0 and %q", result.ExitCode, result.Stderr, expected)
-	}
+	guesttest.ExpectFailure(t, []byte("site,item,Stock on hand,Remarks\nA,oil,1,dry\nA,rice,400,long grain\n"), 1, `row 3: column 4 ("Remarks") says "long grain"`)
 }
 
 func TestSecondCountIsRefused(t *testing.T) {
@@ -169,7 +166,7 @@ func TestFormulaResultIsChecked(t *testing.T) {
 		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the number 9 in column 6 is not the result of its formula")
 	}
 	for _, formula := range []string{"ROUND(C2&#44;0)", "Sheet2!C2", "C2^2", "C2*5%", "Stock[[#This Row]&#44;[In]]"} {
-		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t))
+		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "formula")
 	}
 }
 

@@ -33,22 +33,15 @@ type omissionList struct {
 	columns    []string
 	// unlistedColumnCount counts the columns after the first maxListedColumnCount.
 	unlistedColumnCount int
-	// remarks has the first of the remarkCount remarks that are not understood.
-	remarks     []string
-	remarkCount int
-}
-
-func (o *omissionList) addRemark(cell cellReference) {
-	o.remarkCount++
-	if len(o.remarks) < maxRowErrorCount {
-		o.remarks = append(o.remarks, fmt.Sprintf("%.40q in row %d", cell.text, cell.rowNumber))
-	}
+	// allRowNumbers has the rows of rowNumbers in ascending order.
+	allRowNumbers []int
 }
 
 func (o *omissionList) addRow(reason skipReason, rowNumber int) {
 	// supply.FormatStderr refuses a list that has reached this size.
 	if len(o.rowNumbers[reason]) <= supply.MaxOmissionsSize {
 		o.rowNumbers[reason] = strconv.AppendInt(append(o.rowNumbers[reason], ", "...), int64(rowNumber), 10)
+		o.allRowNumbers = append(o.allRowNumbers, rowNumber)
 	}
 }
 
@@ -57,7 +50,7 @@ func (o *omissionList) addColumn(h *header, index int, first cellReference) {
 	c := h.getColumn(index)
 	c.isListed = true
 	switch {
-	case c.role != quantityRole && (c.distinction != unknownDistinction || c.words.has(statusWord)) && !c.words.has(expiryWord):
+	case c.role != quantityRole && (c.distinction != unknownDistinction || c.words.has(statusWord)) && !c.words.has(expiryWord|conditionWord):
 	case slices.ContainsFunc(o.columns, func(text string) bool { return strings.HasPrefix(text, h.describeColumn(index)+" ") }): // under an earlier header
 	case len(o.columns) < maxListedColumnCount:
 		o.columns = append(o.columns, fmt.Sprintf("%s with %.40q in row %d", h.describeColumn(index), first.text, first.rowNumber))
@@ -71,12 +64,6 @@ func (o *omissionList) listOmissions() (omissions []supply.Omission) {
 		if len(numbers) > 0 {
 			omissions = append(omissions, supply.Omission("skipped "+skipReasonNames[reason]+" in row "+string(numbers[len(", "):])))
 		}
-	}
-	if o.remarkCount > len(o.remarks) {
-		o.remarks = append(o.remarks, "and others")
-	}
-	if o.remarkCount > 0 {
-		omissions = append(omissions, supply.Omission("did not understand the remark "+strings.Join(o.remarks, ", ")+"; such a row still counts"))
 	}
 	if len(o.columns) == 0 {
 		return omissions

@@ -42,6 +42,10 @@ type siteFiller struct {
 	firstInheritedRowNumber int
 }
 
+func (f *siteFiller) canInherit(rowNumber int) bool {
+	return rowNumber == f.rowNumber+1 && (f.writtenCount == 1 || f.firstInheritedRowNumber != 0)
+}
+
 func (f *siteFiller) fillSite(r *record) error {
 	switch {
 	case r.name.Site == f.site && f.firstInheritedRowNumber != 0:
@@ -49,7 +53,7 @@ func (f *siteFiller) fillSite(r *record) error {
 	case r.name.Site != "":
 		f.site = r.name.Site
 		f.writtenCount++
-	case r.rowNumber == f.rowNumber+1 && (f.writtenCount == 1 || f.firstInheritedRowNumber != 0):
+	case f.canInherit(r.rowNumber):
 		r.name.Site, r.hasInheritedSite = f.site, true
 		if f.firstInheritedRowNumber == 0 {
 			f.firstInheritedRowNumber = r.rowNumber

@@ -59,14 +59,19 @@ func checkSiteName(site string, sites *termIndex) error {
 	if index := strings.LastIndexAny(site, "+&"); index > 0 && sites.byFolded[supply.FoldName(site[index+1:])] != nil || getWordKind(site).has(areaWord) {
 		return makeUnclearTotalError("the site column", site)
 	}
-	if findDoubtfulWord(site, notStockWord) == "" {
-		return nil
-	}
-	t := newTitleWords(splitWords(site[strings.LastIndexAny(site, "([-,:/")+1:]))
-	if t.union.has(notStockWord) && t.hasOnly(notStockWord|stateWord|anyItemWord) {
+	if isNotStockName(site) {
 		return fmt.Errorf("the site %q may mean that the row is not on hand; delete the row, or rename the site", site)
 	}
 	return nil
+}
+
+// isNotStockName reports whether a name, or its last part, has only words such as "in transit".
+func isNotStockName(name string) bool {
+	if findDoubtfulWord(name, notStockWord) == "" || strings.EqualFold(name, "Will") {
+		return false
+	}
+	t := newTitleWords(splitWords(name[strings.LastIndexAny(name, "([-,:/")+1:]))
+	return t.union.has(notStockWord|noWord) && t.hasOnly(notStockWord|noWord|stateWord|anyItemWord)
 }
 
 func hasWord(text string, kinds wordKind) bool {

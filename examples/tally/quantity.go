@@ -183,6 +183,9 @@ func parseDecimal(text, mark, groupSeparator string) (value supply.Quantity, isV
 }
 
 func cutSign(text string) (magnitude string, sign supply.Quantity) {
+	if strings.HasSuffix(text, ",-") || strings.HasSuffix(text, ".-") { // the dash may stand for zero decimals
+		return text, 1
+	}
 	for _, minus := range [...]struct{ prefix, suffix string }{{"-", ""}, {"", "-"}, {"(", ")"}} {
 		if strings.HasPrefix(text, minus.prefix) && strings.HasSuffix(text, minus.suffix) {
 			return text[len(minus.prefix) : len(text)-len(minus.suffix)], -1

@@ -28,6 +28,10 @@ type record struct {
 	fingerprint fingerprint
 	// hasInheritedSite means that the site is that of the row above.
 	hasInheritedSite bool
+	// hasExplicitUnit means that the quantity's cell or title names the unit.
+	hasExplicitUnit bool
+	// date is that of the row's KoboToolbox submission.
+	date writtenDate
 }
 
 func readRecord(h *header, row *sheet.Row) record {
@@ -36,14 +40,20 @@ func readRecord(h *header, row *sheet.Row) record {
 		name:         supply.Name{Site: readName(row, h.getIndex(siteRole)), Item: readName(row, h.getIndex(itemRole)), Unit: row.GetText(h.getIndex(unitRole))},
 		quantityText: row.GetText(h.getIndex(quantityRole)),
 	}
-	if properties := row.GetProperties(h.getIndex(quantityRole)); properties.IsNumber {
-		r.quantity = parseStoredNumber(r.quantityText)
-		r.quantity.unit = properties.Format.GetDisplay(r.quantityText).Label
-	} else if r.quantityText != "" && len(r.quantityText) <= maxCellSize && !strings.Contains(strings.TrimSpace(row.Cells[h.getIndex(quantityRole)]), "\n") {
-		// Two lines, 5 and 600, are not the grouped number 5 600.
-		r.quantity = parseQuantity(r.quantityText)
-	}
+	r.quantity = readQuantity(row, h.getIndex(quantityRole), r.quantityText)
 	return r
+}
+
+// readQuantity parses the cell at index, whose cleaned content is text.
+func readQuantity(row *sheet.Row, index int, text string) (quantity writtenQuantity) {
+	if properties := row.GetProperties(index); properties.IsNumber {
+		quantity = parseStoredNumber(text)
+		quantity.unit = properties.Format.GetDisplay(text).Label
+	} else if text != "" && len(text) <= maxCellSize && !strings.Contains(strings.TrimSpace(row.Cells[index]), "\n") {
+		// Two lines, 5 and 600, are not the grouped number 5 600.
+		quantity = parseQuantity(text)
+	}
+	return quantity
 }
 
 // readName returns a stored number with the 15 digits that a spreadsheet shows.
@@ -103,7 +113,7 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 		return checkQuantityCell(text, properties)
 	case properties.IsNumber && properties.Format.GetDisplay(text) != sheet.Display{}:
 		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again", text)
-	case isSpreadsheetError(text), len(text) <= len("same as above.") && getWordKind(text).has(dittoWord),
+	case isSpreadsheetError(text), len(text) <= len("same as above.") && getWordKind(strings.Trim(text, "-–—() ")).has(dittoWord),
 		target != unitRole && !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }):
 		return fmt.Errorf("%q is not a name; write it out", text)
 	case target == unitRole && startsWithNumber(text) && !strings.ContainsFunc(text, unicode.IsLetter):
@@ -143,7 +153,7 @@ func (r *record) resolveUnit(titleUnit string) error {
 	if len(unit) > maxCellSize {
 		return fmt.Errorf("the unit %.40q has %d bytes; the limit is %d", unit, len(unit), maxCellSize)
 	}
-	r.name.Unit = unit
+	r.name.Unit, r.hasExplicitUnit = unit, r.quantity.unit != "" || titleUnit != ""
 	return nil
 }
 

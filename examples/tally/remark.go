@@ -4,6 +4,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // Words that leave a row's quantity as it is. They are not in wordTable, which every job builds.
@@ -23,6 +25,9 @@ const (
 // isHarmlessRemark reports whether each word of a remark is understood. It requires that findDoubtfulWord has accepted text.
 func isHarmlessRemark(text string) bool {
 	if getWordKind(text).has(noWord | zeroWord) {
+		return true
+	}
+	if prefix, number, _ := strings.Cut(text, "-"); len(prefix) <= len("GRN") && supply.AreDigits(number) && prefix == strings.ToUpper(prefix) && number != "" { // the number of a delivery note
 		return true
 	}
 	if strings.ContainsAny(text, "0123456789") && hasWord(text, stockWord|countWord) && !hasWord(text, metadataWord) { // "80 usable"

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/examples/tally/sheet"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // distinction is what a difference in a column means for two rows of one site, item and unit.
@@ -32,6 +33,8 @@ func (c *column) getDistinction() distinction {
 	switch {
 	case c.words.has(ignoredWord), c.isLineNumber:
 		return noDistinction
+	case c.words.has(remarkWord|conditionWord) && !c.words.has(identifierWord) && !strings.HasPrefix(c.title, "_"):
+		return unknownDistinction
 	case c.words.has(expiryWord), c.words.has(dateWord) && c.words.has(inflowWord):
 		return lotDistinction
 	case c.words.has(dateWord | personWord | submissionWord), strings.HasPrefix(c.title, "_"):
@@ -48,13 +51,28 @@ func (c *column) getDistinction() distinction {
 type fingerprint struct {
 	hashes [noDistinction]uint32
 	// dayHash covers the dates without their times.
-	dayHash       uint32
-	hasIdentifier bool
+	dayHash uint32
+	// consignmentHash covers the lot without its date of receipt.
+	consignmentHash uint32
+	// hasWaybill means an identifier other than a batch.
+	hasIdentifier, hasWaybill bool
+}
+
+// getContentHash covers the lot, the day and the remarks.
+func (f *fingerprint) getContentHash() uint64 {
+	return combineHashes(uint64(f.hashes[lotDistinction])<<32|uint64(f.hashes[unknownDistinction]), uint64(f.dayHash))
 }
 
 func (f *fingerprint) addCell(c *column, row *sheet.Row, index int, text string, textHash uint64) {
 	if c.distinction == noDistinction {
 		return
+	}
+	if c.distinction == lotDistinction && (!c.words.has(dateWord) || c.words.has(expiryWord)) {
+		if c.words.has(lotWord | identifierWord) {
+			textHash = hashIdentifier(uint64(index), text)
+		}
+		f.consignmentHash = uint32(combineHashes(uint64(f.consignmentHash), textHash))
+		f.hasWaybill = f.hasWaybill || c.words.has(identifierWord) && !c.words.has(batchWord) && strings.ContainsAny(text, "0123456789")
 	}
 	f.hashes[c.distinction] = uint32(combineHashes(uint64(f.hashes[c.distinction]), textHash))
 	f.hasIdentifier = f.hasIdentifier || c.words.has(identifierWord)
@@ -72,6 +90,11 @@ type rowHistory struct {
 	// firstHashes is the first row's fingerprint, and firstContent covers that row's quantity, lot, day and remarks.
 	firstHashes  [noDistinction]uint32
 	firstContent uint32
+	// recountRowNumber is the first row that may be a recount, or 0, and recountDifference is how it differs.
+	recountRowNumber  int32
+	recountDifference distinction
+	// isLedger means that a negative quantity adds to another. No count is negative, so the rows are movements.
+	isLedger bool
 	// rowCount saturates above maxCopyCount.
 	rowCount                      uint8
 	hasDifferentRows, endsWithSum bool
@@ -79,25 +102,21 @@ type rowHistory struct {
 
 // repeatChecker decides whether the rows of one site, item and unit add up.
 type repeatChecker struct {
-	// identifiers has the row number of each submission, and of each lot of the groups with several rows.
-	identifiers map[uint64]int32
-	// isLedger means that a negative quantity adds to another. No count is negative, so the rows are movements.
-	isLedger bool
-	// recountError is the first error that applies unless the sheet is a ledger.
-	recountError error
+	// identifierCount counts the submissions, and the lots of the groups with several rows. They are in copies.rows too.
+	identifierCount int
+	copies          copyChecker
 }
 
 // checkRecord checks r, which has not been added to target yet.
 func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	history, hashes := &target.history, r.fingerprint.hashes
-	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]),
-		uint64(hashes[lotDistinction])<<32|uint64(hashes[unknownDistinction]), uint64(r.fingerprint.dayHash)))
+	content := uint32(combineHashes(uint64(r.quantity.values[decimalPoint]), uint64(r.quantity.values[decimalComma]), r.fingerprint.getContentHash()))
 	history.lastRowNumber, history.rowCount = int32(r.rowNumber), min(history.rowCount, maxCopyCount)+1
 	if history.rowCount == 1 {
 		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
-		return nil
+		return c.copies.checkRecord(h, r, uint64(r.rowNumber))
 	}
-	c.isLedger = c.isLedger || r.quantity.isNegative() || min(target.totals[decimalPoint], target.totals[decimalComma]) < 0
+	history.isLedger = history.isLedger || r.quantity.isNegative() || min(target.totals[decimalPoint], target.totals[decimalComma]) < 0
 	history.hasDifferentRows = history.hasDifferentRows || content != history.firstContent
 	history.endsWithSum = history.rowCount > 2 && !r.quantity.isZero() && r.quantity.equals(target.totals) && hashes[lotDistinction]|r.fingerprint.dayHash == 0
 	quantity := h.getQuantityColumn()
@@ -109,38 +128,33 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 		difference = unknownDistinction
 	}
 	if r.hasInheritedSite && isSameLot && difference == noDistinction || quantity.kind.isStock() && (isSameLot || difference != noDistinction || h.isStockCard) {
-		return makeRecountError(h, r, history.firstRowNumber, difference)
+		return makeRecountError(h, r.name, history.firstRowNumber, difference)
 	}
 	// "Total received" may be cumulative.
 	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction {
-		c.addRecount(h, r, history.firstRowNumber, difference)
+		history.addRecount(r, difference)
 	}
-	lotKey := uint64(history.firstRowNumber)<<32 | uint64(hashes[lotDistinction])
-	switch {
-	case quantity.kind.isStock():
-		return c.addIdentifier(lotKey, r.rowNumber)
-	case r.fingerprint.hasIdentifier && content == history.firstContent:
-		return makeCopyError(history.firstRowNumber)
-	case quantity.kind != plainKind || c.isLedger:
-	case isSameLot:
-		c.addRecount(h, r, history.firstRowNumber, noDistinction)
-	case c.identifiers[lotKey] != 0:
-		c.addRecount(h, r, c.identifiers[lotKey], noDistinction)
-	default:
-		err := c.addIdentifier(lotKey, r.rowNumber)
-		if err != nil {
-			return err
+	if quantity.kind != deliveryKind && !history.isLedger {
+		earlierRowNumber := history.firstRowNumber
+		if !isSameLot {
+			var err error
+			earlierRowNumber, err = c.addIdentifier(combineHashes(uint64(history.firstRowNumber), uint64(hashes[lotDistinction])), r.rowNumber)
+			if err != nil {
+				return err
+			}
+		}
+		if earlierRowNumber != 0 && quantity.kind.isStock() {
+			return makeCopyError(earlierRowNumber)
+		} else if earlierRowNumber != 0 {
+			history.addRecount(r, noDistinction)
 		}
 	}
-	if !r.fingerprint.hasIdentifier {
-		return nil
-	}
-	return c.addIdentifier(uint64(history.firstRowNumber)<<32|uint64(content), r.rowNumber)
+	return c.copies.checkRecord(h, r, uint64(history.firstRowNumber))
 }
 
-func (c *repeatChecker) addRecount(h *header, r *record, earlierRowNumber int32, difference distinction) {
-	if c.recountError == nil && !c.isLedger {
-		c.recountError = fmt.Errorf("row %d: %w", r.rowNumber, makeRecountError(h, r, earlierRowNumber, difference))
+func (h *rowHistory) addRecount(r *record, difference distinction) {
+	if h.recountRowNumber == 0 {
+		h.recountRowNumber, h.recountDifference = int32(r.rowNumber), difference
 	}
 }
 
@@ -150,42 +164,46 @@ func (c *repeatChecker) checkSubmission(h *header, row *sheet.Row) error {
 	if identifier == "" {
 		return nil
 	}
-	err := c.addIdentifier(extendHash(0, identifier), row.Number)
+	earlierRowNumber, err := c.addIdentifier(combineHashes(extendHash(0, identifier)), row.Number)
+	if earlierRowNumber != 0 {
+		err = makeCopyError(earlierRowNumber)
+	}
 	if err != nil {
 		return fmt.Errorf("%s says %.60q: %w", h.describeColumn(h.submissionIndex), identifier, err)
 	}
 	return nil
 }
 
-func (c *repeatChecker) addIdentifier(key uint64, rowNumber int) error {
-	if earlierRowNumber := c.identifiers[key]; earlierRowNumber != 0 {
-		return makeCopyError(earlierRowNumber)
+// addIdentifier returns the number of an earlier row with hash, or 0.
+func (c *repeatChecker) addIdentifier(hash uint64, rowNumber int) (int32, error) {
+	if c.identifierCount == maxIdentifierCount {
+		return 0, fmt.Errorf("more than %d submissions or batches; split the file", maxIdentifierCount)
 	}
-	if len(c.identifiers) == maxIdentifierCount {
-		return fmt.Errorf("more than %d submissions, batches or waybills; split the file", maxIdentifierCount)
-	}
-	if c.identifiers == nil {
-		c.identifiers = map[uint64]int32{}
-	}
-	c.identifiers[key] = int32(rowNumber)
-	return nil
+	c.identifierCount++
+	return c.copies.rows.addRow(hash, rowNumber), nil
 }
 
 // checkGroups returns the error, if any, that only the whole sheet shows.
-func (c *repeatChecker) checkGroups(sums *accumulator) error {
+func (c *repeatChecker) checkGroups(h *header, sums *accumulator) error {
 	var first *rowHistory
+	var recount *group
 	for _, target := range sums.groups {
 		history := &target.history
 		isCopy := !history.hasDifferentRows && history.rowCount > 1 && history.rowCount <= maxCopyCount && target.totals != quantities{}
 		if (isCopy || history.endsWithSum) && (first == nil || history.lastRowNumber < first.lastRowNumber) {
 			first = history
 		}
+		if history.recountRowNumber != 0 && !history.isLedger && (recount == nil || history.recountRowNumber < recount.history.recountRowNumber) {
+			recount = target
+		}
 	}
 	switch {
-	case first == nil && !c.isLedger:
-		return c.recountError
+	case first == nil && recount != nil:
+		history := &recount.history
+		return fmt.Errorf("row %d: %w", history.recountRowNumber, makeRecountError(h, recount.getSpelling(), history.firstRowNumber, history.recountDifference))
 	case first == nil:
-		return nil
+		c.copies.endRun()
+		return c.copies.runError
 	case first.endsWithSum:
 		return fmt.Errorf("row %d: it equals the sum of the earlier rows of its site and item; delete it if it is their total, and otherwise combine it with row %d", first.lastRowNumber, first.firstRowNumber)
 	}
@@ -193,10 +211,10 @@ func (c *repeatChecker) checkGroups(sums *accumulator) error {
 }
 
 // checkUnits refuses what may be a recount in another unit. The groups are sorted by name.
-func (c *repeatChecker) checkUnits(groups []*group) error {
-	for index := 1; index < len(groups) && !c.isLedger; index++ {
+func checkUnits(groups []*group) error {
+	for index := 1; index < len(groups); index++ {
 		a, b := groups[index-1], groups[index]
-		if a.site == b.site && a.item == b.item && a.history.firstHashes[occasionDistinction] != b.history.firstHashes[occasionDistinction] {
+		if a.site == b.site && a.item == b.item && !a.history.isLedger && !b.history.isLedger && a.history.firstHashes[occasionDistinction] != b.history.firstHashes[occasionDistinction] {
 			return fmt.Errorf("row %d: row %d also has %q at %q, in another unit and from another date, person or table; keep only the row that is the stock now, or make them agree if both count",
 				b.history.firstRowNumber, a.history.firstRowNumber, a.item.firstSpelling, a.site.firstSpelling)
 		}
@@ -208,7 +226,7 @@ func makeCopyError(earlierRowNumber int32) error {
 	return fmt.Errorf("it may repeat row %d; delete one of them, or combine them into one row if both count", earlierRowNumber)
 }
 
-func makeRecountError(h *header, r *record, earlierRowNumber int32, difference distinction) error {
+func makeRecountError(h *header, name supply.Name, earlierRowNumber int32, difference distinction) error {
 	var columns []string
 	for index := range h.columns {
 		if difference != noDistinction && h.columns[index].distinction == difference && !h.isCountedColumn(index) && len(columns) < maxListedColumnCount {
@@ -225,5 +243,5 @@ func makeRecountError(h *header, r *record, earlierRowNumber int32, difference d
 	if h.getQuantityColumn().kind == plainKind {
 		advice = `; if all rows are deliveries, title the quantity "quantity received"`
 	}
-	return fmt.Errorf("row %d also has %q at %q%s; keep only the row that is the stock now, or combine the rows if both count%s", earlierRowNumber, r.name.Item, r.name.Site, detail, advice)
+	return fmt.Errorf("row %d also has %q at %q%s; keep only the row that is the stock now, or combine the rows if both count%s", earlierRowNumber, name.Item, name.Site, detail, advice)
 }

@@ -9,8 +9,7 @@ import (
 
 // statusChecker refuses the rows that another cell marks as something other than stock on hand or received.
 type statusChecker struct {
-	columns   []statusColumn
-	omissions *omissionList
+	columns []statusColumn
 }
 
 type statusColumn struct {
@@ -79,10 +78,16 @@ func (s *statusChecker) checkCell(h *header, row *sheet.Row, index int, text str
 		h.getQuantityKind() == plainKind && !getWordKind(text).has(noWord) && text != "0":
 		// "Issued to" or "Date needed" describes the whole row.
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise title the quantity \"stock on hand\" or \"quantity received\"", h.describeColumn(index), text)
-	case c.isArea, c.words.has(personWord | submissionWord):
+	case c.hasNames() && !isNotStockName(text):
 		return nil
 	}
 	return s.checkText(h, index, text, r)
+}
+
+// hasNames reports whether the title can only mean names of areas, people or submissions, which may have any word.
+func (c *column) hasNames() bool {
+	return !c.words.has(remarkWord|statusWord|conditionWord) &&
+		(c.isArea || c.words.has(personWord|submissionWord) && (!c.words.has(unknownWord) || c.words.has(byWord)))
 }
 
 func (s *statusChecker) checkText(h *header, index int, text string, r *record) error {
@@ -116,10 +121,7 @@ func (s *statusChecker) checkText(h *header, index int, text string, r *record) 
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise clear that cell", h.describeColumn(index), text)
 	}
 	if text != "" && (c.words.has(remarkWord) || c.title == "") && !isHarmlessRemark(text) {
-		if h.getQuantityKind() == plainKind {
-			return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title the quantity \"stock on hand\" or \"quantity received\"", h.describeColumn(index), text)
-		}
-		s.omissions.addRemark(cellReference{text, r.rowNumber})
+		return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title that column \"other\"", h.describeColumn(index), text)
 	}
 	opposite := state.addValue(c, kind, cellReference{text, r.rowNumber})
 	if opposite.rowNumber != 0 {
@@ -142,6 +144,9 @@ func (c *column) getDoubtfulKinds(h *header, text string) wordKind {
 // addValue returns an earlier cell of the column that says the opposite, if any.
 func (s *statusColumn) addValue(c *column, kind wordKind, cell cellReference) cellReference {
 	class := classifyValue(cell.text, kind)
+	if class == unknownClass && c.words.has(conditionWord) && isCountedStatus(cell.text) {
+		class = usableClass
+	}
 	if s.firstCells[class].rowNumber != 0 {
 		return cellReference{}
 	}

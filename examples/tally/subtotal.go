@@ -49,7 +49,7 @@ func scoreNearSum(target *group, parts []*group, mark decimalMark, gaps rowGaps)
 	}
 	score := countSummedParts(quantity, sum, parts, mark)
 	switch difference := max(quantity-sum, sum-quantity); {
-	case difference <= sum/100:
+	case difference <= sum/100, difference <= sum/2 && len(parts) > 2 && hasWord(target.site.firstSpelling, allWord):
 		return minNearScore
 	case difference <= sum/10:
 		score = max(score, len(parts)-1)

@@ -42,7 +42,8 @@ type summaryDetector struct {
 }
 
 // skipIfSummary reports whether row is a total row, or returns an error if that is unclear.
-func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record) (bool, error) {
+// hasDefaultSite means that the row can be counted without a site of its own.
+func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record, hasDefaultSite bool) (bool, error) {
 	label, isFound := d.findLabel(h, row)
 	// A word in the remarks of consecutive rows, as in the job ID day/total.csv, marks none of them.
 	isRepeated := isFound && !label.isCertain && d.previousLabel.text != "" && d.previousLabel.columnIndex == label.columnIndex
@@ -54,7 +55,8 @@ func (d *summaryDetector) skipIfSummary(h *header, row *sheet.Row, r *record) (b
 	sums := d.listSums(key, label)
 	isSum := len(d.sums.groups) > 0 && slices.ContainsFunc(sums, func(sum *term) bool { return sum.hasSum(r.quantity) })
 	kind := classifyIncompleteRow(h, key, label, isSum)
-	if key.Site != "" && key.Item != "" {
+	isTotalItem := label.isCertain && label.columnIndex == h.getIndex(itemRole) && hasWord(label.text, totalWord)
+	if key.Item != "" && (key.Site != "" || hasDefaultSite && !isTotalItem) {
 		kind = d.classifyCompleteRow(h, r, label, isSum)
 	} else if label.columnIndex == h.getIndex(quantityRole) && key.Item != "" && d.sums.items.byFolded[key.Item] == nil {
 		kind = unclearRow // a new item, such as one groundsheet for each tent above
@@ -116,6 +118,9 @@ func (d *summaryDetector) findLabel(h *header, row *sheet.Row) (best totalLabel,
 			continue
 		}
 		label := d.parseLabel(sheet.CleanText(cell))
+		if label.isCertain && index == h.getIndex(itemRole) && !hasWord(label.text, totalWord) {
+			label.isCertain = !hasWord(label.text, packagingWord) && !strings.EqualFold(label.text, "aggregate") // "Combined kits" and gravel are goods
+		}
 		if label.text != "" && (!isFound || label.isCertain && (!best.isCertain || isName)) {
 			best, isFound = label, true
 			best.columnIndex = index

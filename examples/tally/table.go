@@ -25,8 +25,8 @@ type table struct {
 	kind                    supply.Kind
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
-	// hasFormulas means that a counted quantity is a formula.
-	hasFormulas bool
+	// formulaIndexes has the columns in which a counted quantity is a formula.
+	formulaIndexes []int
 	// rowErrors has the errors that do not affect later rows.
 	rowErrors []error
 	// submissions gives the sites of a KoboToolbox repeat group, and is nil otherwise.
@@ -36,7 +36,7 @@ type table struct {
 	marks     markDetector
 	summaries summaryDetector
 	shape     shapeChecker
-	context   contextChecker
+	context   *contextChecker
 	headings  headingChecker
 	gaps      rowGaps
 	repeats   repeatChecker
@@ -51,11 +51,12 @@ type tableResult struct {
 }
 
 // newTable returns a table whose first header is h, as findHeader returned it.
+//
+//go:noinline
 func newTable(h *header) *table {
 	sums := newAccumulator()
 	t := &table{header: h, sums: sums, summaries: summaryDetector{sums: sums, doubtfulSites: map[string]cellReference{}}}
-	t.context = contextChecker{firstUnits: map[int]cellReference{}, firstAreas: map[areaKey]areaReference{}, omissions: &t.omissions}
-	t.context.statuses.omissions = &t.omissions
+	t.context = newContextChecker(&t.omissions)
 	return t
 }
 
@@ -93,23 +94,29 @@ func (t *table) getResult() (tableResult, error) {
 	if len(t.sums.groups) == 0 && len(t.omissions.rowNumbers[totalReason]) > 0 {
 		return tableResult{}, errors.New("every row is marked as a total of other rows; write each row's site and item without such a word")
 	}
-	err = t.repeats.checkGroups(t.sums)
+	err = cmp.Or(t.repeats.checkGroups(t.header, t.sums), t.context.expiries.checkOrder())
 	if err != nil {
 		return tableResult{}, err
 	}
 	groups := t.sums.takeGroups()
 	if len(groups) > maxGroupCount/4 {
 		// Nothing below yields to the collector, and the output needs the memory of the maps.
-		t.repeats.identifiers, t.context.firstAreas = nil, nil
+		t.repeats, t.context.firstAreas = repeatChecker{}, nil
+		if t.submissions != nil {
+			t.submissions.byIndex = nil
+		}
 		runtime.GC()
 	}
 	err = checkUnlabelledTotals(groups, mark, t.gaps)
+	if len(groups) > maxGroupCount/4 {
+		runtime.GC()
+	}
 	if err == nil && t.header.getQuantityKind() == plainKind {
 		err = t.headings.checkUnknownWords(groups)
 	}
 	slices.SortFunc(groups, func(a, b *group) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
 	if err == nil && t.hasStock {
-		err = t.repeats.checkUnits(groups)
+		err = checkUnits(groups)
 	}
 	result := tableResult{totals: listTotals(groups, mark), omissions: t.omissions.listOmissions(), kind: t.kind}
 	return result, err
@@ -194,13 +201,13 @@ func (t *table) replaceHeader(row *sheet.Row) bool {
 		next.sectionIndex = t.header.sectionIndex + 1
 		t.omissions.addRow(headerReason, row.Number)
 	}
-	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{omissions: &t.omissions}
+	t.header, t.isBelowHeader, t.shape, t.context.statuses = next, true, shapeChecker{}, statusChecker{}
 	return true
 }
 
 func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 	if t.submissions != nil {
-		r.name.Site, err = t.submissions.findSite(row)
+		err = t.submissions.applySubmission(row, r)
 		if err != nil {
 			return err
 		}
@@ -214,7 +221,7 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 			return nil
 		}
 	}
-	isSummary, err := t.summaries.skipIfSummary(t.header, row, r)
+	isSummary, err := t.summaries.skipIfSummary(t.header, row, r, t.header.titleSite != "" || t.sites.canInherit(row.Number))
 	if isSummary {
 		t.omissions.addRow(totalReason, row.Number)
 	}
@@ -225,7 +232,7 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		return fmt.Errorf("it follows the signature or date in row %d, and may belong to another count; delete either row", t.signatureRowNumber)
 	}
 	r.name.Site = cmp.Or(r.name.Site, t.header.titleSite)
-	r.fingerprint.hashes[occasionDistinction] = t.header.sectionIndex // a second table may be a second count
+	r.fingerprint.hashes[occasionDistinction] += t.header.sectionIndex // a second table may be a second count
 	err = t.sites.fillSite(r)
 	if err == nil {
 		err = t.repeats.checkSubmission(t.header, row)
@@ -237,10 +244,12 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		t.rowErrors = append(t.rowErrors, fmt.Errorf("row %d: %w", row.Number, err))
 		return nil
 	}
-	t.hasFormulas = t.hasFormulas || row.GetProperties(t.header.getIndex(quantityRole)).HasFormula
+	if index := t.header.getIndex(quantityRole); row.GetProperties(index).HasFormula && !slices.Contains(t.formulaIndexes, index) {
+		t.formulaIndexes = append(t.formulaIndexes, index)
+	}
 	t.gaps.addRow(int32(row.Number))
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
-	return t.sums.addRecord(t.header, r, &t.repeats)
+	return cmp.Or(t.sums.addRecord(t.header, r, &t.repeats), t.header.checkBalance(row, r))
 }
 
 func (t *table) checkRecord(row *sheet.Row, r *record) error {

@@ -96,6 +96,8 @@ func newTitleWords(words []string) titleWords {
 }
 
 // findOtherWord returns the first word that is neither neutral nor of the kinds, or "".
+//
+//go:noinline
 func (t titleWords) findOtherWord(kinds wordKind) string {
 	index := slices.IndexFunc(t.kinds, func(kind wordKind) bool { return !kind.has(kinds | neutralWord) })
 	if index < 0 {
@@ -249,6 +251,7 @@ func (t titleWords) makeQuantityColumn() column {
 	return result
 }
 
+//go:noinline
 func describeNotStock(word string) string {
 	return fmt.Sprintf(`says %q, so it may not be stock on hand or received; send the stock in a column "stock on hand", or delete that word if it is stock`, word)
 }
@@ -286,6 +289,17 @@ func classifyHashtagWords(words []string) column {
 		return column{role: noRole}
 	}
 	return classifyTitle(strings.Join(words, " "))
+}
+
+// describeUnknownHashtag returns the problem of a quantity whose hashtag, such as #inneed, is not known to mean stock or deliveries.
+func describeUnknownHashtag(hashtag string) string {
+	for _, word := range splitWords(strings.ToLower(hashtag)) {
+		kind := getWordKind(word)
+		if kind.has(notStockWord) || !kind.has(quantityTitleWord|neutralWord|codeWord) && word != "indicator" && word != "output" && word != "x" {
+			return describeNotStock(word)
+		}
+	}
+	return ""
 }
 
 // isHashtag reports whether text has the syntax of an HXL hashtag.

@@ -45,6 +45,7 @@ type termIndex struct {
 	bySpelling map[string]*term
 }
 
+//go:noinline
 func newTermIndex() *termIndex { return &termIndex{map[string]*term{}, map[string]*term{}} }
 
 type groupKey struct {
@@ -78,6 +79,7 @@ type accumulator struct {
 	termsSize           int
 }
 
+//go:noinline
 func newAccumulator() *accumulator {
 	return &accumulator{groups: map[uint64]*group{}, sites: newTermIndex(), items: newTermIndex(), units: newTermIndex()}
 }
@@ -139,6 +141,8 @@ func (a *accumulator) internTerm(terms *termIndex, spelling string) *term {
 }
 
 // keepText copies a cell, which is a substring of input that must not stay in memory.
+//
+//go:noinline
 func (a *accumulator) keepText(text string) string {
 	a.termsSize += len(text)
 	return strings.Clone(text)

@@ -14,8 +14,10 @@ import (
 type wordKind uint64
 
 const (
-	siteWord      wordKind = 1 << iota
-	otherSiteWord          // names the site if no title has a siteWord
+	siteWord       wordKind = 1 << iota
+	otherSiteWord           // names the site if no title has a siteWord
+	locationWord            // a siteWord that can also mean a shelf
+	settlementWord          // an otherSiteWord that can contain sites
 	itemWord
 	otherItemWord // names the item if no title has an itemWord
 	quantityWord
@@ -49,6 +51,8 @@ const (
 	lossWord
 	cancelledWord
 	thresholdWord // a level to compare the stock with
+	targetWord    // a thresholdWord of which a balance may remain
+	conditionWord // an areaWord that can also title a status
 	statusWord    // titles a column in which every value must be understood
 	restockWord   // makes a needWord refer to other goods than the row's
 	usableWord
@@ -64,6 +68,7 @@ const (
 	submissionWord
 	lotWord
 	identifierWord // a lotWord whose value identifies one consignment
+	batchWord      // an identifierWord whose goods can arrive in several deliveries
 	lineNumberWord
 	categoryWord
 	categoryFillerWord
@@ -87,6 +92,8 @@ var wordLists = [...]struct {
 }{
 	{siteWord, "site sites location camp lieu emplacement sitio ubicacion lugar campamento acampamento الموقع موقع المخيم место місце лагерь табір"},
 	{otherSiteWord, "loc warehouse depot facility settlement village place center centre evacuation point centro entrepot localite almacen bodega albergue localidad local armazem abrigo localidade المستودع склад"},
+	{locationWord, "location lieu emplacement ubicacion lugar место місце"},
+	{settlementWord, "settlement village localite localidad localidade"},
 	{itemWord, "item items supply product article produit articulo producto artigo produto الصنف صنف المادة товар наименование наименування"},
 	{otherItemWord, "description commodity supplies material goods sku designation descripcion insumo descricao"},
 	{quantityWord, "quantity quantities qty qnty many much quantite quantites qte cantidad cant quantidade qtd qtde الكمية كمية количество кількість"},
@@ -112,9 +119,9 @@ var wordLists = [...]struct {
 	{totalWord, "total totals subtotal subtotals sum summary tot ttl σ totaal gesamtsumme totaux totale totales totais somme suma soma summe gesamt zwischensumme jumla jumlah toplam " +
 		"المجموع الاجمالي مجموع اجمالي итого всего разом всього 合计 小计 总计 合計 小計 कुल जम्मा মোট"},
 	{placeNameWord, "somme suma soma jumla"},
-	{allWord, "all both average overall combined consolidated aggregate tous toutes todos todas"},
+	{allWord, "all whole entire both average overall combined consolidated aggregate tous toutes todos todas"},
 	{labelFillerWord, "grand sub sous general geral running cumulative daily weekly monthly camps locations products los las"},
-	{dittoWord, "ditto idem same same_as_above as_above \" '' ” “ 〃 ,,"},
+	{dittoWord, "ditto do dito idem same same_as_above as_above \" '' ” “ 〃 ,,"},
 	{stockWord, "stock stocks instock in_stock on_hand hand onhand soh inventory available counted have physical actual usable disponible disponibles existencia existencias estoque المخزون наличии наявності"},
 	{closingWord, "closing ending final"},
 	{remainderWord, "balance bal remaining left solde restant restante saldo الرصيد остаток залишок"},
@@ -134,6 +141,8 @@ var wordLists = [...]struct {
 		"تالف منتهي просрочено прострочено"},
 	{cancelledWord, "cancelled canceled rejected void deleted delete removed duplicate duplicated ignore exclude excluded superseded obsolete mistake annule annulee doublon anulado cancelado duplicado"},
 	{thresholdWord, "min minimum max maximum reorder safety buffer target threshold seuil minimo"},
+	{targetWord, "target"},
+	{conditionWord, "state estado"},
 	{restockWord, "more restock restocking resupply replenish replenishment"},
 	{statusWord, "status condition quality availability disposition movement transaction direction statut etat condicion situacion situacao الحالة статус состояние стан"},
 	{usableWord, "in ok okay very good excellent working fine fair new intact sealed dry serviceable functional ready stored store storage low critical sufficient adequate enough normal surplus full " +
@@ -141,7 +150,8 @@ var wordLists = [...]struct {
 	{yesWord, "yes y true x ✓ ✔ oui si sim نعم да так"},
 	{noWord, "no n not none never false non pas nao لا غير не нет ні"},
 	{zeroWord, "nil none zero out_of_stock neant aucun cero ninguno nenhum"},
-	{remarkWord, "note notes remark remarks obs info problem problems comment comments observation observations remarque remarques commentaire commentaires notas observaciones observacoes ملاحظات примечание примітка"},
+	{remarkWord, "note notes remark remarks obs info problem problems comment comments observation observations remarque remarques commentaire commentaires notas observaciones observacoes " +
+		"feedback nota observacion observacao comentario comentarios ملاحظات примечание примітка"},
 	{propertyWord, "urgent priority cold fragile perishable"},
 	{ignoredWord, "other"},
 	{dateWord, "date day week month year time timestamp today jour fecha dia التاريخ дата"},
@@ -150,6 +160,7 @@ var wordLists = [...]struct {
 	{submissionWord, "uuid submission version round"},
 	{lotWord, "bin shelf rack stack store room tent container owner org organisation organization source supplier vendor donor brand job fournisseur proveedor fornecedor"},
 	{identifierWord, "batch lot lote waybill grn invoice ref reference consignment shipment"},
+	{batchWord, "batch lot lote"},
 	{lineNumberWord, "s n sl sr serial line row"},
 	{categoryWord, "food foods nfi nfis hygiene wash sanitation shelter health medical medicines drugs nutrition education protection logistics clothing bedding kitchen household tools equipment cereals " +
 		"vivres abris sante alimentos higiene salud"},

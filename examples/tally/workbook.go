@@ -51,9 +51,15 @@ func countWorkbook(input io.Reader) (tableResult, error) {
 	if err != nil {
 		return tableResult{}, err
 	}
+	if t.submissions != nil {
+		t.sums.termsSize += len(t.submissions.byIndex) * submissionSize
+	}
 	result, err := countWorksheet(counted, t)
 	if err != nil {
 		return tableResult{}, counted.wrapError(err)
+	}
+	if t.submissions != nil {
+		result.omissions = append(result.omissions, t.submissions.omissions...)
 	}
 	for _, other := range others {
 		err = checkSkippedWorksheet(other)
@@ -110,8 +116,12 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 		t.headings.addHeading("its name", w.Name)
 	}
 	result, err := t.countRows(rows)
-	if err == nil && t.hasFormulas {
-		err = w.CheckFormulas()
+	if err == nil && len(t.formulaIndexes) > 0 {
+		counted := sheet.CountedCells{Indexes: t.formulaIndexes, SkippedRowNumbers: t.omissions.allRowNumbers}
+		for index := range t.header.columns {
+			counted.Titles = append(counted.Titles, t.header.columns[index].title)
+		}
+		err = w.CheckFormulas(counted)
 	}
 	return result, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"strings"
 )
 
@@ -50,9 +51,24 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (size int, err error) 
 		if position < 0 || position >= f.size {
 			return size, io.EOF
 		}
-		size += copy(buffer[size:], f.chunks[position/chunkSize][position%chunkSize:])
+		chunk := f.chunks[position/chunkSize]
+		if chunk == nil {
+			return size, errors.New("the workbook is damaged: a part overlaps a picture")
+		}
+		size += copy(buffer[size:], chunk[position%chunkSize:])
 	}
 	return size, nil
+}
+
+// releasePart frees the chunks that lie wholly inside the data of part.
+func (f *chunkedFile) releasePart(part *zip.File) {
+	offset, err := part.DataOffset()
+	if err != nil || offset < 0 || part.CompressedSize64 > uint64(f.size) {
+		return
+	}
+	for index := (offset + chunkSize - 1) / chunkSize; index < min(f.size, offset+int64(part.CompressedSize64))/chunkSize; index++ {
+		f.chunks[index] = nil
+	}
 }
 
 // archive is the ZIP container of a workbook.
@@ -75,6 +91,14 @@ func openArchive(input io.Reader) (*archive, error) {
 		return nil, fmt.Errorf("the input is not a complete xlsx workbook: %w", err)
 	}
 	file.remainingReadCount = -1
+	for _, part := range reader.File {
+		if name := strings.ToLower(part.Name); !strings.HasSuffix(name, ".xml") && !strings.HasSuffix(name, ".rels") {
+			file.releasePart(part)
+		}
+	}
+	if file.size > 1<<20 {
+		runtime.GC() // a job's memory never shrinks, so the rows must reuse the released chunks
+	}
 	return &archive{files: reader.File, remainingWorkSize: maxWorkSize}, nil
 }
 

@@ -2,16 +2,18 @@ package sheet
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // maxEvaluatedSize bounds the time and the recursion of an evaluation.
-const maxEvaluatedSize = 128
+const maxEvaluatedSize = 256
 
-const delimiters = "+-*/(),: "
+const delimiters = `+-*/(),: <>=%"[`
 
-// evaluator computes +, -, *, / and SUM of numbers and the saved values of cells. Anything else gives NaN.
+// evaluator computes +, -, *, /, comparisons and the functions of applyFunction from numbers and the saved values
+// of cells. Anything else gives NaN.
 type evaluator struct {
 	remainingText string
 	recalculation *recalculation
@@ -19,6 +21,9 @@ type evaluator struct {
 	// rowOffset and columnOffset are added to the relative references of a shared formula.
 	rowOffset, columnOffset int
 	isDeferred              bool
+	// column and rowNumber locate the formula's cell.
+	rowNumber int
+	column    *numberColumn
 }
 
 func (e *evaluator) evaluateFormula() float64 {
@@ -29,6 +34,7 @@ func (e *evaluator) evaluateFormula() float64 {
 	return result
 }
 
+//go:noinline
 func (e *evaluator) skipPrefix(prefix string) (isFound bool) {
 	e.remainingText, isFound = strings.CutPrefix(strings.TrimLeft(e.remainingText, " "), prefix)
 	return isFound
@@ -70,30 +76,41 @@ func (e *evaluator) readOperand() (result float64) {
 		return -e.readOperand()
 	case e.skipPrefix("("):
 		result = e.readSum()
-	case e.skipPrefix("SUM("):
-		result = e.readArgument()
-		for e.skipPrefix(",") {
-			result += e.readArgument()
+		if !e.skipPrefix(")") {
+			return math.NaN()
 		}
-	default:
-		return e.readCells(false)
-	}
-	if !e.skipPrefix(")") {
+	case e.skipPrefix(`"`):
+		_, e.remainingText, _ = strings.Cut(e.remainingText, `"`)
 		return math.NaN()
+	default:
+		result = e.readNamedOperand()
+	}
+	if e.skipPrefix("%") {
+		return result / 100
 	}
 	return result
 }
 
-// readArgument reads a range or an expression.
-func (e *evaluator) readArgument() float64 {
-	if index := strings.IndexAny(e.remainingText, ":,()"); index >= 0 && e.remainingText[index] == ':' {
-		return e.readCells(true)
+// readNamedOperand reads a call, a cell of a table such as Stock[[#This Row],[In]], a reference or a number.
+func (e *evaluator) readNamedOperand() float64 {
+	text := e.remainingText
+	switch name := e.readToken(); {
+	case !strings.HasPrefix(name, "'") && e.skipPrefix("("):
+		return e.readCall(name)
+	case e.skipPrefix("[[#This Row],["):
+		name, e.remainingText, _ = strings.Cut(e.remainingText, "]]")
+		index := slices.Index(e.recalculation.counted.Titles, CleanText(name))
+		if index < 0 || e.worksheet != e.recalculation.worksheet {
+			return math.NaN()
+		}
+		return e.sumRange(e.worksheet, index, index, e.rowNumber, e.rowNumber)
 	}
-	return e.readSum()
+	e.remainingText = text
+	return e.readCells(false)
 }
 
 // readCells reads a number or a reference, or sums a range if isRange.
-func (e *evaluator) readCells(isRange bool) (sum float64) {
+func (e *evaluator) readCells(isRange bool) float64 {
 	worksheet, token := e.readWorksheet(), e.readToken()
 	firstIndex, firstRowNumber := e.resolveReference(token)
 	if firstIndex < 0 && !isRange {
@@ -106,13 +123,22 @@ func (e *evaluator) readCells(isRange bool) (sum float64) {
 	if worksheet == nil || firstIndex < 0 || lastIndex < firstIndex || lastRowNumber < firstRowNumber {
 		return math.NaN()
 	}
+	return e.sumRange(worksheet, firstIndex, lastIndex, firstRowNumber, lastRowNumber)
+}
+
+func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstRowNumber, lastRowNumber int) (sum float64) {
 	table := e.recalculation.loadTable(worksheet)
 	if lastRowNumber > table.lastRowNumber {
 		e.isDeferred = true
 		return math.NaN()
 	}
 	for index := firstIndex; index <= min(lastIndex, len(table.columns)-1); index++ {
-		sum += table.sumCells(index, firstRowNumber, lastRowNumber)
+		source := table.columns[index]
+		sum += source.sumCells(firstRowNumber, lastRowNumber)
+		if !slices.Contains(e.column.sources, source) {
+			e.column.sources = append(e.column.sources, source)
+			e.recalculation.cellCount++
+		}
 	}
 	return sum
 }

@@ -257,6 +257,7 @@ func (p *sectionParser) addBracketedCode(code string) {
 	}
 }
 
+//go:noinline
 func (p *sectionParser) setKind(kind string) { p.kind = cmp.Or(p.kind, kind) }
 
 func (p *sectionParser) getSection() formatSection {

@@ -17,15 +17,44 @@ type numberCell struct {
 	sum       float64
 }
 
+// numberColumn has the numbers of a column, and what its formulas depend on.
+type numberColumn struct {
+	cells []numberCell
+	// sources are the columns that its formulas refer to.
+	sources []*numberColumn
+	// err reports its first formula that cannot be evaluated.
+	err error
+}
+
+// findError returns the err of c or of a column that it depends on. It clears sources, which may form cycles.
+func (c *numberColumn) findError() error {
+	sources := c.sources
+	c.sources = nil
+	for index := 0; index < len(sources) && c.err == nil; index++ {
+		c.err = sources[index].findError()
+	}
+	return c.err
+}
+
+// CountedCells describes the cells of a worksheet whose formulas must all be evaluated.
+type CountedCells struct {
+	// Indexes are those of the columns.
+	Indexes []int
+	// Titles are those of all columns.
+	Titles []string
+	// SkippedRowNumbers lists, in ascending order, the rows that are not counted.
+	SkippedRowNumbers []int
+}
+
 // numberTable has the numbers of a worksheet by column index, up to lastRowNumber.
 type numberTable struct {
-	columns       [][]numberCell
+	columns       []*numberColumn
 	lastRowNumber int
 }
 
 // sumCells returns the sum of a column from firstRowNumber to lastRowNumber. Text is 0 in a range, and NaN by itself.
-func (t *numberTable) sumCells(columnIndex, firstRowNumber, lastRowNumber int) (sum float64) {
-	cells := t.columns[columnIndex]
+func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64) {
+	cells := c.cells
 	compareRow := func(cell numberCell, rowNumber int) int { return int(cell.rowNumber) - rowNumber }
 	start, isFound := slices.BinarySearchFunc(cells, firstRowNumber, compareRow)
 	end, _ := slices.BinarySearchFunc(cells, lastRowNumber+1, compareRow)
@@ -44,17 +73,26 @@ func (t *numberTable) sumCells(columnIndex, firstRowNumber, lastRowNumber int) (
 type recalculation struct {
 	tables    map[*Worksheet]*numberTable
 	cellCount int
+	// counted is a column of worksheet.
+	worksheet *Worksheet
+	counted   CountedCells
 	// err is the first error of a worksheet that a formula refers to.
 	err error
 }
 
-// CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to.
-func (w *Worksheet) CheckFormulas() error {
+// CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to,
+// or if counted depends on a formula that cannot be evaluated.
+func (w *Worksheet) CheckFormulas(counted CountedCells) error {
 	w.workbook.archive.remainingWorkSize += maxPartSize // for the second pass
-	r := recalculation{tables: map[*Worksheet]*numberTable{}}
+	r := recalculation{tables: map[*Worksheet]*numberTable{}, worksheet: w, counted: counted}
 	err := r.checkWorksheet(w)
 	if r.err != nil {
 		return r.err
+	}
+	for _, index := range counted.Indexes {
+		if columns := r.tables[w].columns; err == nil && index < len(columns) {
+			err = columns[index].findError()
+		}
 	}
 	return err
 }
@@ -88,7 +126,7 @@ func (r *recalculation) checkWorksheet(w *Worksheet) error {
 			if isDeferred {
 				cell.formula.text = strings.Clone(cell.formula.text)
 				deferredCells = append(deferredCells, cell)
-				r.cellCount += 16 // its largest size, in numberCells
+				r.cellCount += 8 + len(cell.formula.text)/16 // its size, in numberCells
 			}
 		}
 		if r.cellCount > maxRecalculatedCellCount {
@@ -113,12 +151,13 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 			continue
 		}
 		for len(table.columns) <= index {
-			table.columns = append(table.columns, nil)
+			table.columns = append(table.columns, &numberColumn{})
 		}
-		if column := table.columns[index]; len(column) > 0 {
-			cell.sum += column[len(column)-1].sum
+		column := table.columns[index]
+		if len(column.cells) > 0 {
+			cell.sum += column.cells[len(column.cells)-1].sum
 		}
-		table.columns[index] = append(table.columns[index], cell)
+		column.cells = append(column.cells, cell)
 		r.cellCount++
 	}
 }
@@ -126,12 +165,22 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 // checkCell reports isDeferred if the formula refers to a row that has not been read.
 func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bool, err error) {
 	e := evaluator{
-		remainingText: cell.formula.text, recalculation: r, worksheet: w,
+		remainingText: cell.formula.text, recalculation: r, worksheet: w, column: r.tables[w].columns[cell.columnIndex], rowNumber: cell.rowNumber,
 		rowOffset: cell.rowNumber - cell.formula.rowNumber, columnOffset: cell.columnIndex - cell.formula.columnIndex,
 	}
-	if result := e.evaluateFormula(); math.Abs(result-cell.savedResult) > 1e-4+1e-7*math.Abs(result) {
+	result := e.evaluateFormula()
+	if e.isDeferred {
+		return true, nil
+	}
+	if math.Abs(result-cell.savedResult) > 1e-4+1e-7*math.Abs(result) {
 		return false, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
 			cell.rowNumber, cell.savedResult, cell.columnIndex+1, result)
 	}
-	return e.isDeferred, nil
+	if (math.IsNaN(result) || math.IsInf(result, 0)) && e.column.err == nil {
+		if _, isSkipped := slices.BinarySearch(r.counted.SkippedRowNumbers, cell.rowNumber); !isSkipped || w != r.worksheet {
+			e.column.err = fmt.Errorf("the quantities depend on a formula that cannot be checked, in row %d, column %d of %.40q; recalculate the workbook, and paste the quantities as values",
+				cell.rowNumber, cell.columnIndex+1, w.Name)
+		}
+	}
+	return false, nil
 }

@@ -81,6 +81,8 @@ func (r *Row) GetProperties(index int) CellProperties {
 func yieldToCollector() { runtime.Gosched() }
 
 // AreBlank reports whether no cell has visible text.
+//
+//go:noinline
 func AreBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return CleanText(cell) != "" })
 }

@@ -164,7 +164,7 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 	case kind == "" || kind == "n":
 		properties.IsNumber = true
 	}
-	if cellFormula.text != "" && properties.IsNumber {
+	if hasFormula && properties.IsNumber {
 		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, parseNumber(text), cellFormula})
 	}
 	if !properties.IsNumber && properties.Format != nil && properties.Format.changesText {

@@ -182,6 +182,7 @@ func (t tag) hasValueBelow(name string, limit float64) bool {
 	return err == nil && value < limit
 }
 
+//go:noinline
 func isTrue(value string) bool  { return value == "1" || value == "true" }
 func isFalse(value string) bool { return value == "0" || value == "false" }
 
