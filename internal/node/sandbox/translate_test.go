@@ -18,11 +18,36 @@ import (
 //go:generate wat2wasm testdata/miscompiled.wat -o testdata/miscompiled.wasm
 //go:generate wat2wasm testdata/vector_recursion.wat -o testdata/vector_recursion.wasm
 
-func TestMiscompiledInstructions(t *testing.T) {
-	request, cache := makeRequest(t, loadModule(t, "miscompiled"), nil), diskCache{t.TempDir()}
+// loadInProcess needs no executor, which qemu-user could not start.
+func loadInProcess(t *testing.T, module []byte) *loadedProgram {
+	t.Helper()
+	request, cache := makeRequest(t, module, nil), diskCache{t.TempDir()}
 	requireNoError(t, compileProgram(cache, request.Program, request.ProgramPath))
 	program, err := loadProgram(cache, request.Program)
 	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, program.close()) })
+	return program
+}
+
+func TestBitmaskUnderRegisterPressure(t *testing.T) {
+	const liveCount = 32
+	var body codeWriter
+	body.writeConstant(opcodeI32Const, 0)
+	for range liveCount {
+		body.getLocal(0).getLocal(0).writeOpcodes(opcodeI32Add)
+	}
+	body.writeOpcodes(opcodeV128Const).writeBytes([]byte{7: 0x80, 15: 0}...).writeOpcodes(opcodeI64x2Bitmask).setLocal(0)
+	body.writeBytes(bytes.Repeat([]byte{opcodeI32Add}, liveCount-1)...).getLocal(0).writeOpcodes(opcodeI32Add, storeOpcodes[typeI32]).writeBytes(0, 0)
+	program := loadInProcess(t, moduleParts{memories: []byte{1, 0, 1}, locals: []byte{1, 1, typeI32}, code: body.code}.encode())
+	instance, err := program.runtime.InstantiateModule(t.Context(), program.module, wazero.NewModuleConfig())
+	requireNoError(t, err)
+	if mask, _ := instance.Memory().ReadUint32Le(0); mask != 1 {
+		t.Errorf("the mask is %d; expected 1", mask)
+	}
+}
+
+func TestMiscompiledInstructions(t *testing.T) {
+	program := loadInProcess(t, loadModule(t, "miscompiled"))
 	for name, definition := range program.module.ExportedFunctions() {
 		if len(definition.ResultTypes()) == 0 {
 			continue
@@ -34,7 +59,6 @@ func TestMiscompiledInstructions(t *testing.T) {
 			t.Errorf("%s: results are %v, error is %v", name, results, err)
 		}
 	}
-	requireNoError(t, program.close())
 }
 
 // The generator draws from getInstructionFormats, so it cannot notice a missing instruction.
