@@ -134,7 +134,7 @@ func (f *forkGuard) getHistory() model.History {
 func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *extendedNotice) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
-		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.env.HasMajority(),
+		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
 	}
 	var extensions model.Extensions
