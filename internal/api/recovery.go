@@ -95,6 +95,10 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 	if err != nil {
 		return err
 	}
+	if len(answering) == 0 {
+		return newError(client.CodeInvalidRequest, "no member answers, and this device is none. Start a member; "+
+			"if its data directory was restored at another path or machine, start it with --moved. Nothing was changed")
+	}
 	for _, device := range amendment.Abandoned {
 		if listsDevice(answering, device) {
 			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/programs"
 )
@@ -66,7 +67,10 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 // checkDataDirectory reports whether a node can run on the directory.
 func (c *doctorCommand) checkDataDirectory(report *doctorReport) bool {
 	_, err := identity.LoadDevice(filepath.Join(c.DataDirectory, identity.DeviceFileName))
+	_, storeErr := os.Stat(filepath.Join(c.DataDirectory, node.StorePath))
 	switch {
+	case storeErr == nil && (errors.Is(err, os.ErrNotExist) || errors.Is(err, identity.ErrCorruptFile)):
+		report.addError("damaged_device", "restart the node, which restores the key from its store", "%v", err)
 	case errors.Is(err, os.ErrNotExist):
 		report.addError("no_device", "join a mesh with `ceres node --invite-file FILE`, create one with `ceres init`, or select another --data-dir",
 			"data directory %s holds no device", c.DataDirectory)

@@ -81,7 +81,11 @@ func (d *driver) explainJoinFailure() string {
 		return refusal.Error()
 	}
 	view := d.view.Load()
+	const relocationHint = "the data directory comes from another machine or path, so pass --moved if the original will never run again"
 	if d.node.counters.messagesReceived.Load() > 0 || view != nil && !d.isRelocated {
+		if d.isRelocated && d.node.directory.hasEntry(knownCopyName) {
+			return relocationHint // The peers that answer may be copies too.
+		}
 		return "" // The core's status names the awaited devices.
 	}
 	var reason string
@@ -101,7 +105,7 @@ func (d *driver) explainJoinFailure() string {
 		reason += "; no network interface is known to be connected"
 	}
 	if d.isRelocated {
-		reason += "; the data directory comes from another machine or path, so pass --moved if the original will never run again"
+		reason += "; " + relocationHint
 	}
 	return reason
 }
