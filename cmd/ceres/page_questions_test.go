@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -23,9 +24,6 @@ func TestWebPageKeepsUnansweredQuestions(t *testing.T) {
 	page.waitForText("#today", "Sheets count in the sum of")
 	page.submitFile("stock.csv", "", formatSheet("Hilltop", 100))
 	page.waitForState("Counted for")
-	page.runActions(chromedp.Click("#delivery"))
-	page.submitFile("stock.csv", "", formatSheet("Hilltop", 100))
-	page.waitForState("it was first sent as a stock count")
 	page.runActions(chromedp.Click("#delivery"))
 	page.submitFile("waybill.csv", "", formatSheet("Hilltop", 50))
 	page.pressButton("It adds to that one")
@@ -50,6 +48,7 @@ func TestWebPageKeepsAStockCountThatIsResentAsADelivery(t *testing.T) {
 	page.waitForText("#progress", "1 of 2 done · 1 to check")
 	page.waitForState("there already is a stock count")
 	page.waitForText("#uploads > :nth-child(2) .origin", "stock count")
+	page.waitForText("#uploads > :nth-child(2)", "this file stays a stock count")
 	u.requireSum(7, "100")
 }
 
@@ -76,6 +75,17 @@ func TestWebPageAsksAboutARecountAfterACrash(t *testing.T) {
 	page.waitForState("Counted for")
 	page.submitFile("recount.csv", "", formatSheet("Hilltop", 140))
 	page.waitForState("there already is a stock count")
+}
+
+func TestWebPageExplainsASumAfterARecovery(t *testing.T) {
+	t.Parallel()
+	page, proxy := openPageThroughProxy(t, startSingleNode(t))
+	proxy.setFault("/v1/sum", func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"day": "2026-03-01", "complete": false, "sites": [], "items": [], "sheets": [], "failed_shards": [],
+			"unreachable_devices": 1, "may_lack_decisions": true}`)
+	})
+	page.pressButton("Day's sum")
+	page.waitForText("#sum-sites", "repeat its decisions before you accept.Accept")
 }
 
 func TestWebPageRefusesALateAnswer(t *testing.T) {

@@ -47,9 +47,12 @@ export function renderCard(card, upload, actions) {
   card.dataset.signature = signature;
   card.className = "card upload";
   const hasOutput = result && !["queued", "pending", "refused", "rejected"].includes(result.state) && result.question !== "unknown_day";
+  // The node says this only in its first response.
+  const ignoresDelivery = upload.answers.add === "true" && result?.sent_at && !result.delivery;
   card.replaceChildren(
     createElement("h2", upload.name || result?.name || upload.id),
     ...createState(result, (request) => actions.decide(upload, request)),
+    ...(ignoresDelivery ? [createElement("p", "The delivery tick had no effect: this file stays a stock count.", "notice warning")] : []),
     ...(upload.sentFraction ? [Object.assign(document.createElement("progress"), { value: upload.sentFraction, ariaLabel: "Sent so far" })] : []),
     ...(upload.problem ? [createElement("p", `Error: ${upload.problem}`, "notice error")] : []),
     createContainer("div", "controls", result ? createControls(upload, result, actions) : []),

@@ -9,7 +9,7 @@ import { createDecisionButtons, createState, formatQuantity, getName, joinSites,
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
-/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number,
+/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean,
  *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
@@ -52,13 +52,15 @@ function createSiteNotice(text, severity, label, decision) {
 }
 
 /** @param {Sum} sum @returns {HTMLElement[]} */
-function createSiteNotices({ day, unreachable_devices: unreachableCount, unreachable_senders: senders = [], site_reports: reports = [], site_decisions: decisions = [] }) {
+function createSiteNotices(sum) {
+  const { day, unreachable_devices: unreachableCount, unreachable_senders: senders = [], site_reports: reports = [], site_decisions: decisions = [] } = sum;
   const newSites = reports.filter(({ state }) => state === "new").map(({ site }) => site);
   const unreachable = [
     `Devices that are unreachable or still sending, and may hold sheets or corrections: ${unreachableCount}.`,
     ...senders.map(({ device, device_name: name, sites = ["this day"], has_unsent_sheets: hasUnsentSheets }) => (hasUnsentSheets
       ? `Sheets are still in the outbox of ${describeDevice(device, name)}.`
       : `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`)),
+    ...(sum.may_lack_decisions ? ["A recovery may have given up sheets or decisions of this day. Send its files again and repeat its decisions before you accept."] : []),
   ].join(" ");
   const unreachableNotice = senders.filter((sender) => sender.has_unsent_sheets).length === unreachableCount
     ? createElement("p", unreachable, "notice warning")
