@@ -24,7 +24,7 @@ type nodeCommand struct {
 	NoDiscovery     bool          `env:"CERES_NO_DISCOVERY" help:"Send and receive no multicast."`
 	API             string        `env:"CERES_API" default:"${default_api_address}" help:"The address of the API and web page over plain HTTP, as HOST:PORT. Port 0 is any free port."`
 	Web             string        `env:"CERES_WEB" placeholder:"HOST:PORT" help:"Also serve the web page and API over HTTPS, for other devices."`
-	Workers         uint16        `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once. With 0 the device only stores and submits."`
+	Workers         uint16        `env:"CERES_WORKERS" default:"${cpu_count}" help:"Jobs that run at once, at most one per usable core. With 0 the device only stores and submits."`
 	DiskBudget      uint32        `env:"CERES_DISK_BUDGET" placeholder:"MIB" help:"The largest size in MiB of the stored jobs and programs, without the outbox. The default is the whole disk."`
 	Moved           bool          `env:"CERES_MOVED" help:"Keep the device ID of a data directory that was moved here. The original must never run again."`
 	CompileCacheDir string        `env:"CERES_COMPILE_CACHE_DIR" type:"path" placeholder:"DIR" help:"Where compiled programs are cached. Nodes on one machine may share it."`
