@@ -179,7 +179,11 @@ func (n *Node) SetAcceptingJobs(isAccepting bool) error {
 	defer n.pauseMutex.Unlock()
 	n.isRejectingJobs.Store(!isAccepting)
 	d := n.driver.Load()
-	d.loop.post(func() { d.core.SetAcceptingJobs(!n.isRejectingJobs.Load()) })
+	// An error means that the driver has stopped. Its successor reads isRejectingJobs.
+	_, _ = call(context.Background(), d, func(done func(struct{})) {
+		d.core.SetAcceptingJobs(isAccepting)
+		done(struct{}{})
+	})
 	if !isAccepting {
 		return atomicfile.Write(n.directory.getPath(pausedName), nil)
 	}

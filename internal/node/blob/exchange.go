@@ -78,6 +78,8 @@ type Exchange struct {
 	mutex    sync.Mutex
 	inbox    inbox
 	isClosed bool
+	// uploadProgress holds the acknowledged share of each upload at its latest poll.
+	uploadProgress map[*upload]float64
 
 	// The remaining fields belong to the event loop.
 	now             time.Duration
@@ -126,18 +128,19 @@ func NewExchange(store *Store, link Link, options ExchangeOptions) *Exchange {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	e := &Exchange{
-		store:         store,
-		link:          link,
-		logger:        options.Logger,
-		startTime:     time.Now(),
-		workerSlots:   make(chan struct{}, maxWorkerCount),
-		wakeup:        make(chan struct{}, 1),
-		streams:       map[model.BlobRef]*sharedStream{},
-		downloads:     map[model.BlobRef]*download{},
-		subscriptions: map[transferID]*download{},
-		uploads:       map[uploadKey]*upload{},
-		receiverPaths: map[model.DeviceID]*receiverPath{},
-		sourcePaths:   map[model.DeviceID]*sourcePath{},
+		store:          store,
+		link:           link,
+		logger:         options.Logger,
+		startTime:      time.Now(),
+		workerSlots:    make(chan struct{}, maxWorkerCount),
+		wakeup:         make(chan struct{}, 1),
+		streams:        map[model.BlobRef]*sharedStream{},
+		downloads:      map[model.BlobRef]*download{},
+		subscriptions:  map[transferID]*download{},
+		uploads:        map[uploadKey]*upload{},
+		uploadProgress: map[*upload]float64{},
+		receiverPaths:  map[model.DeviceID]*receiverPath{},
+		sourcePaths:    map[model.DeviceID]*sourcePath{},
 	}
 	e.goroutines.Go(e.runEventLoop)
 	return e

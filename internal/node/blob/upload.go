@@ -85,7 +85,29 @@ func (e *Exchange) handleRequest(from *model.Peer, message *request) {
 	if message.flags&flagPoll != 0 {
 		reply := e.makeStatus(from, message)
 		e.send(from, reply.appendTo(e.sendBuffer))
+		e.recordUploadProgress(e.uploads[uploadKey{from.Device, message.id}])
 	}
+}
+
+func (e *Exchange) recordUploadProgress(u *upload) {
+	if u == nil || u.streamID.size == 0 {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.uploadProgress[u] = min(1, float64(u.acked.countNotIn(&chunkSet{}))/float64(countChunks(u.streamID.size)))
+}
+
+// GetUploadProgress returns the largest share of the blob, from 0 to 1, that a current receiver has acknowledged.
+func (e *Exchange) GetUploadProgress(ref model.BlobRef) (progress float64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for u, share := range e.uploadProgress {
+		if u.ref == ref {
+			progress = max(progress, share)
+		}
+	}
+	return progress
 }
 
 func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
@@ -165,6 +187,9 @@ func (e *Exchange) handleCancel(from *model.Peer, message cancel) {
 func (e *Exchange) removeUpload(u *upload) {
 	e.releaseStream(u.source)
 	delete(e.uploads, u.key)
+	e.mutex.Lock()
+	delete(e.uploadProgress, u)
+	e.mutex.Unlock()
 	index := slices.Index(e.uploadQueue, u)
 	e.uploadQueue = slices.Delete(e.uploadQueue, index, index+1)
 }

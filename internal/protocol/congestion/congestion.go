@@ -65,7 +65,7 @@ func (m *Monitor) AdmitRequest() bool {
 	probability := m.bucket.takeToken(getRateLimit(m.env), m.env.Now())
 	m.recordDemand()
 	report := m.openReport()
-	if probability < 1 && m.env.Random.Float64() >= probability {
+	if probability < 1 && !m.env.BypassesLoadLimits && m.env.Random.Float64() >= probability {
 		report.RefusalCount++
 		return false
 	}

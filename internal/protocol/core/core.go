@@ -133,6 +133,14 @@ func (c *Core) Submit(job *model.Job, wait time.Duration, done func(model.Answer
 	return c.scheduler.Submit(job, wait, done)
 }
 
+// BypassLoadLimits exempts the submissions, reads and listings that start begins from the limits of congestion control.
+// The caller must pace them.
+func (c *Core) BypassLoadLimits(start func()) {
+	c.env.BypassesLoadLimits = true
+	start()
+	c.env.BypassesLoadLimits = false
+}
+
 // AddProgram compiles a local program. If another worker proves to have compiled it first, it calls onCompiledElsewhere.
 func (c *Core) AddProgram(program model.BlobRef, onCompiledElsewhere func()) {
 	c.scheduler.AddProgram(program, onCompiledElsewhere)

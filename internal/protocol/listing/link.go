@@ -89,7 +89,7 @@ func (p *page) pauseRequests() {
 
 func (p *page) sendRequests() {
 	// A probe lists no record, and ceres leave and ceres recover depend on it.
-	if p.env.IsCongested() && p.env.Congestion.RateLimit < minRateLimit && !p.filter.IsProbe {
+	if p.env.IsCongested() && p.env.Congestion.RateLimit < minRateLimit && !p.filter.IsProbe && !p.bypassesLoadLimits {
 		p.pauseRequests()
 		return
 	}

@@ -48,6 +48,7 @@ func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize i
 		for index, active := range l.pages {
 			if active == nil {
 				p := &page{env: l.env, barrier: l.barrier, reader: l.reader, id: l.env.AllocateID(), filter: filter, from: from, maxSize: maxSize}
+				p.bypassesLoadLimits = l.env.BypassesLoadLimits
 				p.onFinished = func(result model.ListPage) {
 					l.pages[index] = nil
 					if isIncomplete() {

@@ -14,6 +14,8 @@ const windowGrowth = 16
 
 // page reads consecutive shards in parallel until they are exhausted or maxSize is reached.
 type page struct {
+	bypassesLoadLimits bool
+
 	env     *machine.Env
 	barrier *barrier.Client
 	reader  Reader

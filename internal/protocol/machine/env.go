@@ -18,6 +18,9 @@ func (e CorruptionError) Unwrap() error { return e.Cause }
 
 // Env is what all state machines of one device share.
 type Env struct {
+	// BypassesLoadLimits is set while a client's request starts that congestion must not refuse.
+	BypassesLoadLimits bool
+
 	Host    Host
 	Storage Storage
 	Tuning  Tuning

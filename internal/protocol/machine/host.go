@@ -65,6 +65,8 @@ type Host interface {
 	FetchRelayedBlob(ref model.BlobRef, sources []model.Peer, done func(error))
 	// FetchBlobsInBackground is like FetchBlobs, for blobs that no job waits for. Sources serve the other fetches first.
 	FetchBlobsInBackground(refs []model.BlobRef, sources []model.Peer, done func(error)) (cancel func())
+	// GetUploadProgress returns the largest share of the blob, from 0 to 1, that a current receiver has acknowledged.
+	GetUploadProgress(ref model.BlobRef) float64
 	// HasDiskSpace reports whether the device can store new jobs.
 	HasDiskSpace() bool
 	// IsDiskLow reports whether HasDiskSpace is false or about to be after pendingSize further bytes, so that optional data must go.

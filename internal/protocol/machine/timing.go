@@ -20,6 +20,8 @@ const (
 	StallMargin = 6 * time.Second
 	// MaxSavedTransferTime is the further time for a saved job's output. It is 8 MiB at 2.7 Mbit/s.
 	MaxSavedTransferTime = 25 * time.Second
+	// MaxSavedOutputAge replaces that limit while the transfer advances fast enough to end this long after the job was saved.
+	MaxSavedOutputAge = 55 * time.Second
 	// DeliveryTimeout is how long C3 waits for a present member whose copy it needs only to expose further old disks.
 	DeliveryTimeout = 10 * time.Second
 	// MaxPassDelay bounds the pause between two passes of a catch-up over its sources.

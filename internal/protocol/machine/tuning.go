@@ -72,6 +72,8 @@ type Tuning struct {
 	RequestTimeout time.Duration
 	// SaveDelay is how long a job may run before its spec is written ahead of its outcome.
 	SaveDelay time.Duration
+	// FirstRunSaveDelay replaces it until the job's program has run on the worker, because only a run shows the size of an output.
+	FirstRunSaveDelay time.Duration
 	// MinUploadSize is the size from which an input or output waits for its turn on the uplink.
 	MinUploadSize int
 	// MaxActiveUploadSize bounds the bytes of those being uploaded, so that large jobs finish one after another.
@@ -126,6 +128,7 @@ func DefaultTuning() Tuning {
 		PromiseRetention:    30 * time.Second,
 		RequestTimeout:      10 * time.Second,
 		SaveDelay:           50 * time.Millisecond,
+		FirstRunSaveDelay:   time.Second,
 		MinUploadSize:       256 << 10,
 		MaxActiveUploadSize: model.MaxPayloadSize,
 		RepairPageSize:      64 << 10,

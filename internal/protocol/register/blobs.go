@@ -63,6 +63,14 @@ func (r *Register) listChainSources(key model.JobKey, origin *model.Peer, upload
 	if origin != nil && origin.Device != r.env.Self.Device {
 		sources = append(sources, *origin)
 	}
+	// Of the predecessors and the origin, those at this site come first, so only one member of each site uses its backhaul.
+	computeDistance := func(peer model.Peer) int {
+		if _, member := r.env.View.FindMember(peer.Device); member != nil && member.GetSiteID() == r.env.Self.GetSiteID() {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(sources, func(left, right model.Peer) int { return computeDistance(left) - computeDistance(right) })
 	for position, member := range group.Members {
 		if position >= ownPosition || uploaders.Contains(position) {
 			addMember(member)

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
@@ -24,6 +25,10 @@ type progress struct {
 	// fetching holds the positions that have begun to fetch a blob, and fetchFailed those that have failed to fetch the output.
 	fetching, fetchFailed model.GroupMask
 	lostLeaseCount        uint8
+	// outputProgress is the highest value of Host.GetUploadProgress for the output.
+	outputProgress float64
+	// transferSeenAt is when the output was last on its way to a majority, and in time.
+	transferSeenAt time.Duration
 }
 
 // GetLostLeaseCount returns how many earlier holders have let the job's lease lapse, as far as the promises show.
@@ -54,18 +59,44 @@ func (p *Proposal) IsStalled(isSaved bool) bool {
 	case p.answeredAt < cutoff:
 		return true
 	case p.IsWritingOutcome():
-		if !p.group.IsMajority(p.done.accepted | p.fetching&^p.fetchFailed) {
+		if !p.group.IsMajority(p.done.accepted | p.done.withheld | p.fetching&^p.fetchFailed) {
 			return p.doneStartedAt < cutoff // No transfer explains the delay.
 		}
-		transferTime := time.Duration(p.done.record.Outcome.OutputRef.Size) * byteTime
-		if isSaved {
-			transferTime = min(transferTime, machine.MaxSavedTransferTime)
-		}
-		return max(p.doneStartedAt, p.uplinkProgressAt)+transferTime < cutoff
+		return p.isTransferOverdue(isSaved, cutoff)
 	case p.saved != nil && !p.saved.isStopped:
 		return p.savedStartedAt+time.Duration(p.job.Spec.ComputePayloadSize())*byteTime < cutoff
 	}
 	return false
+}
+
+// isTransferOverdue reports whether the write of the outcome should have been confirmed before cutoff.
+func (p *Proposal) isTransferOverdue(isSaved bool, cutoff time.Duration) bool {
+	transferTime := time.Duration(p.done.record.Outcome.OutputRef.Size) * byteTime
+	switch {
+	case !p.group.IsMajority(p.done.accepted) && (!isSaved || p.isOutputLeavingInTime()):
+		// Each member may forward an output of every other member at the same time.
+		p.transferSeenAt, transferTime = p.env.Now(), transferTime*time.Duration(len(p.group.Members))
+	case p.transferSeenAt != 0 && p.transferSeenAt >= cutoff:
+		return false
+	case isSaved:
+		transferTime = min(transferTime, machine.MaxSavedTransferTime)
+	}
+	return max(p.doneStartedAt, p.uplinkProgressAt)+transferTime < cutoff
+}
+
+// isOutputLeavingInTime reports whether another member has the output, or at the rate so far will have it within
+// machine.MaxSavedOutputAge or machine.StallMargin from now. A second run on another worker would then gain nothing.
+func (p *Proposal) isOutputLeavingInTime() bool {
+	if !p.done.record.HasBlobOutput() {
+		return false
+	}
+	if p.register.includesOthers(p.group, p.done.accepted) {
+		return true
+	}
+	p.outputProgress = max(p.outputProgress, p.env.Host.GetUploadProgress(p.done.record.Outcome.OutputRef))
+	now := p.env.Now()
+	deadline := max(cmp.Or(p.savedStartedAt, p.doneStartedAt)+machine.MaxSavedOutputAge, now+machine.StallMargin)
+	return p.outputProgress >= float64(now-p.doneStartedAt)/float64(deadline-p.doneStartedAt)
 }
 
 // NeedsOtherWorker reports whether every majority holds an outcome whose output this device cannot reproduce.

@@ -54,7 +54,7 @@ func (s *Scheduler) CheckAccounting() error {
 		if t.slot.isInOwnBacklog {
 			expected.OwnBacklog += t.slot.expectedTime
 		}
-		if t.saving.isDeferred() && (e.hasFreeSavePermit() && !e.permits.awaitsUplink || !slices.Contains(e.permits.deferred, t)) {
+		if t.saving.isDeferred() && (e.hasFreeSavePermit() && !e.permits.awaitsMesh || !slices.Contains(e.permits.deferred, t)) {
 			stalledCount++
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoi
 		s.executor.recordOverload()
 	case !s.canSaveInTime(job, choice):
 		reason = model.RefusalUploadBacklog
-	case s.concurrency.isAtLimit(s.concurrency.jobCount):
+	case s.concurrency.isAtLimit(s.concurrency.jobCount) && !s.env.BypassesLoadLimits:
 		reason = model.RefusalConcurrencyLimit
 	case !s.register.Congestion.AdmitRequest():
 		reason = model.RefusalRateLimit
@@ -62,7 +62,7 @@ func (s *Scheduler) admitJob(job *model.Job, deadline time.Duration) (workerChoi
 func (s *Scheduler) admitRead(key model.JobKey) model.RefusalReason {
 	switch {
 	case s.waiters[key] != nil:
-	case s.concurrency.checkCongestion() && s.register.GetReadCount() >= s.concurrency.limit:
+	case s.concurrency.checkCongestion() && s.register.GetReadCount() >= s.concurrency.limit && !s.env.BypassesLoadLimits:
 		return model.RefusalConcurrencyLimit
 	case !s.register.Congestion.AdmitRequest():
 		return model.RefusalRateLimit
@@ -144,7 +144,7 @@ func (t *task) refuseLateJob() {
 // OnCongestion implements register.Driver. A burst is admitted whole until the leader's limit arrives. Refusing
 // the jobs that have cost only a Prepare so far keeps that backlog from occupying the network for long.
 func (t *task) OnCongestion() bool {
-	return t.isNew() && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner(model.RefusalRateLimit)
+	return t.isNew() && !t.bypassesLoadLimits && len(t.excluded) == 0 && t.outcome == nil && t.slot.state != slotRunning && t.refuseOwner(model.RefusalRateLimit)
 }
 
 // isNew reports whether the task's client still waits, and no earlier proposal can have written the job.

@@ -14,27 +14,39 @@ func (t *task) resumeCommit() {
 	}
 }
 
-// commitOutcome writes Done, once a large output has its turn on the uplink. It reports
+// commitOutcome writes Done, once the output has its turn on the uplink. It reports
 // false if the outcome is for another spec than the job's.
 func (t *task) commitOutcome() bool {
 	isOriginal := t.outcomeSpec == t.job.Spec && t.role != roleTakeover
 	if isOriginal && !t.outcome.OutputRef.IsInline() && t.scheduler.getUploadSize(t.job) == 0 {
 		t.save() // With the input on the group, a lost output can be recomputed.
 	}
-	if isOriginal && t.scheduler.uploads.isLarge(t.outcome.OutputRef.Size) {
-		if !t.inputUpload.isActive {
-			t.scheduler.uploads.release(&t.inputUpload)
-		}
-		priority := priorityUnsavedOutput
-		if t.mayBeSaved() {
-			priority = prioritySavedOutput
-		}
-		if !t.scheduler.uploads.acquire(&t.outputUpload, t.outcome.OutputRef.Size, priority, t.resumeCommit) {
-			return true
-		}
-		t.scheduler.uploads.trackOutput(t.key)
+	if !t.acquireOutputUpload() {
+		return true
 	}
 	return t.proposal.Commit(t.outcomeSpec, *t.outcome, t.isOutcomeStored)
+}
+
+// acquireOutputUpload reports whether the output may leave this device now. Otherwise the commit resumes once it may.
+func (t *task) acquireOutputUpload() bool {
+	if t.outcomeSpec != t.job.Spec || t.isOutcomeStored {
+		return true
+	}
+	s, size, priority := t.scheduler, t.outcome.OutputRef.Size, priorityUnsavedOutput
+	if t.mayBeSaved() {
+		priority = prioritySavedOutput
+	}
+	if !t.inputUpload.isActive {
+		t.inputUpload.release()
+	}
+	if !s.uploads.isLarge(size) {
+		return s.smallUploads.acquire(&t.outputUpload, s.smallUploads.computeSentSize(size), priority, t.resumeCommit)
+	}
+	if !s.uploads.acquire(&t.outputUpload, size, priority, t.resumeCommit) {
+		return false
+	}
+	s.uploads.trackOutput(t.key)
+	return true
 }
 
 // OnCommitted ends the job's task and answers its clients.
@@ -52,7 +64,7 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 				s.env.Send(dispatcher.peer, &wire.Committed{Record: record})
 			}
 		}
-		s.uploads.finish(&t.outputUpload)
+		t.outputUpload.finish()
 		t.end()
 	}
 	if waiters := s.waiters[key]; waiters != nil {

@@ -32,7 +32,8 @@
 //	executor.go, run_time.go, contention.go   this device's queue, run times and cores
 //	workers.go, speed.go, programs.go         other workers' load, speed and compiled programs
 //	deadline.go, share.go, concurrency.go     the limits of admission
-//	upload.go                                 the uplink, for large inputs and outputs
+//	upload.go, small_uploads.go               the uplink, with an upload_queue.go for each size of payloads
+//	capacity.go                               the workers and links that saved jobs can rely on
 //	backhaul.go                               the backhauls, for large inputs
 //
 // # States
@@ -70,9 +71,10 @@
 // run over after 5 s.
 //
 // Stalls: A holder releases its lease when no majority has answered it for a lease plus 6 s, when a
-// write is unconfirmed after that time plus its transfer at 256 kbit/s (at most 25 s once the job is
-// saved; none unless a majority is fetching; counted from the confirmation of the holder's earlier
-// outputs), or when it cannot fetch the input. It then leaves the job to other workers for 8 to 24 s. A
+// write is unconfirmed after that time plus its transfer, or when it cannot fetch the input. An output
+// may take its group's share of 256 kbit/s while a majority is fetching it, counted from the confirmation
+// of the holder's earlier outputs. That of a saved job gets 25 s, unless it advances fast enough to reach
+// another member 55 s after the save. The holder then leaves the job to other workers for 8 to 24 s. A
 // saved job that has waited 15 s for its input moves to a group member, and one that has found no
 // worker to another holder. Jobs that wait behind runs of 12 s move too. After two lapsed leases, a job
 // runs only on a device that has been a member for 10 s. A process that the view does not list gets no

@@ -44,7 +44,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		c.isOwner = true
 		s.addClient(key, c, wait, timeout)
 		t := s.addTask(key, job, roleSubmitter)
-		t.owner, t.isAdmitted, t.deadline = c, true, deadline
+		t.owner, t.isAdmitted, t.deadline, t.bypassesLoadLimits = c, true, deadline, s.env.BypassesLoadLimits
 		s.concurrency.startJob()
 		t.admittedSize = s.getUploadSize(job)
 		s.admission.unsavedSize += int64(t.admittedSize)

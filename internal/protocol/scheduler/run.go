@@ -32,7 +32,7 @@ type batch struct {
 }
 
 func (e *executor) startRuns() {
-	for len(e.running) < int(e.env.Self.Workers) {
+	for !e.isPaused && len(e.running) < int(e.env.Self.Workers) {
 		var next *runQueue
 		for index := range e.queues {
 			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.precedes(next, e.env.Now())) {
@@ -64,8 +64,8 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
 		case t.dropUnneededJob():
-		case !t.saving.hasPermit() && t.scheduler.uploads.hasWaitingOutput() && t.scheduler.estimateOutputWait(t.job) > 0:
-			// Another large output would only wait. task.checkAssignment queues it again, or moves it.
+		case !t.saving.hasPermit() && t.scheduler.isUplinkBacklogged(t.job):
+			// Another output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
 			e.leaveOwnBacklog(t)

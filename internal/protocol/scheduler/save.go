@@ -104,15 +104,27 @@ func (t *task) save() {
 	if t.saving.permit == permitPostponed {
 		t.saving.permit = permitNone
 	}
-	if !t.saving.isConfirmed && t.phase == phaseProposing && t.acquireSavePermit() && t.acquireInputUpload(t.save) {
+	if delay := t.getFirstRunDelay(); delay > 0 {
+		t.env.StartTimer(&t.saving.timer, delay, t.save)
+		return
+	}
+	if !t.saving.isConfirmed && t.phase == phaseProposing && t.acquireSavePermit() && t.acquireInputUpload(t.save) && t.acquireSmallInputUpload() {
 		t.proposal.Save()
 	}
+}
+
+// getFirstRunDelay returns how much longer the save of a new job waits for its program's first output on this device.
+func (t *task) getFirstRunDelay() time.Duration {
+	if t.phase != phaseProposing || t.slot.state == slotNone || t.mayBeSaved() || t.scheduler.executor.hasRunProgram(t.job) {
+		return 0
+	}
+	return t.startedAt + t.env.Tuning.FirstRunSaveDelay - t.env.Now()
 }
 
 // OnSaved implements register.Driver.
 func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 	t.saving.isConfirmed = true
-	t.scheduler.uploads.finish(&t.inputUpload)
+	t.inputUpload.finish()
 	t.leaveAdmission()
 	answer := model.Answer{State: model.StateSaved, Spec: spec, Receipt: receipt}
 	if t.owner != nil && t.owner.isOwner {
@@ -124,6 +136,8 @@ func (t *task) OnSaved(spec model.Spec, receipt *model.Receipt) {
 	}
 	if t.outputUpload.isWaiting() {
 		t.resumeCommit() // The output now has prioritySavedOutput.
+	} else if t.outputUpload.isActive {
+		t.outputUpload.priority = prioritySavedOutput
 	}
 }
 

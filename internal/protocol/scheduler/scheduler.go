@@ -26,11 +26,12 @@ type Scheduler struct {
 	compilations []*compilation
 	timings      []timing // oldest first
 
-	executor    executor
-	workers     workerTable
-	admission   admission
-	concurrency concurrencyLimiter
-	uploads     uploadQueue
+	executor     executor
+	workers      workerTable
+	admission    admission
+	concurrency  concurrencyLimiter
+	uploads      largeUploads
+	smallUploads smallUploads
 }
 
 // New returns an idle scheduler.
@@ -41,9 +42,12 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 			env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()),
 			runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32),
 		},
-		concurrency: makeConcurrencyLimiter(env, jobs),
-		uploads:     uploadQueue{env: env, byteTime: machine.ByteTransferTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
+		concurrency:  makeConcurrencyLimiter(env, jobs),
+		uploads:      largeUploads{byteTime: machine.ByteTransferTime, lastByteTime: maxByteTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
+		smallUploads: smallUploads{byteTime: maxByteTime},
 	}
+	s.uploads.uploadQueue = uploadQueue{env: env, limiter: &s.uploads}
+	s.smallUploads.uploadQueue = uploadQueue{env: env, limiter: &s.smallUploads}
 	s.workers = workerTable{env: env, executor: &s.executor}
 	return s
 }
@@ -82,7 +86,10 @@ func (s *Scheduler) OnViewInstalled() {
 }
 
 // SetAcceptingJobs stops or resumes starting jobs on this device.
-func (s *Scheduler) SetAcceptingJobs(isAccepting bool) { s.executor.isPaused = !isAccepting }
+func (s *Scheduler) SetAcceptingJobs(isAccepting bool) {
+	s.executor.isPaused = !isAccepting
+	s.executor.startRuns()
+}
 
 // GetTaskCount returns the number of jobs that this device drives.
 func (s *Scheduler) GetTaskCount() int { return len(s.tasks) }

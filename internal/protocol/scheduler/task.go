@@ -61,6 +61,8 @@ type task struct {
 	admittedSize uint32
 	inputSize    int // its share of taskInputSize
 
+	bypassesLoadLimits bool
+
 	// Assignment and dispatch.
 	excluded    []model.DeviceID
 	urgentAt    time.Duration // the earliest time of the next urgent dispatch

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
@@ -23,35 +22,13 @@ const (
 	uplinkTestLifetime = 5 * time.Second
 )
 
-// uploadPriority orders the waiting uploads. Only a saved job has a deadline.
-type uploadPriority uint8
-
-const (
-	priorityInput uploadPriority = iota
-	priorityUnsavedOutput
-	prioritySavedOutput
-)
-
-// upload is a task's claim on this device's uplink.
-type upload struct {
-	size      uint32 // 0 without a claim
-	priority  uploadPriority
-	isActive  bool
-	startedAt time.Duration
-	start     func()
-	timer     machine.Timer
-}
-
-func (u *upload) isWaiting() bool { return u.size != 0 && !u.isActive }
-
-// uploadQueue orders the large inputs and outputs that originate on this device.
-type uploadQueue struct {
-	env                     *machine.Env
-	waiting                 []*upload
-	activeSize, waitingSize int64
+// largeUploads orders the large inputs and outputs that originate on this device.
+type largeUploads struct {
+	uploadQueue
 	// byteTime is the smoothed time per byte from the start of an upload to its confirmation.
-	byteTime   time.Duration
-	startTimer machine.Timer
+	byteTime time.Duration
+	// lastByteTime is that of the latest upload alone, or maxByteTime before the first. Only it justifies saving a job.
+	lastByteTime time.Duration
 	// outputDeadlines holds the time by which a field link would have carried each unconfirmed large output.
 	outputDeadlines map[model.JobKey]time.Duration
 	// wasOutputLate means that the latest output to end had missed its deadline.
@@ -60,7 +37,7 @@ type uploadQueue struct {
 }
 
 // trackOutput starts the deadline of the output of key, which has begun to leave.
-func (q *uploadQueue) trackOutput(key model.JobKey) {
+func (q *largeUploads) trackOutput(key model.JobKey) {
 	if _, isTracked := q.outputDeadlines[key]; !isTracked {
 		q.outputDeadlines[key] = q.env.Now() + commitRoundTrips*q.env.RoundTrip.GetMean() + uploadTimeoutFactor*time.Duration(q.activeSize)*machine.ByteTransferTime
 	}
@@ -68,7 +45,7 @@ func (q *uploadQueue) trackOutput(key model.JobKey) {
 
 // hasOverdueOutput reports whether an unconfirmed output is late, or follows a late one. It then waits at a bottleneck,
 // such as a backhaul that other workers fill too. byteTime would show that only when many more jobs have been saved.
-func (q *uploadQueue) hasOverdueOutput() bool {
+func (q *largeUploads) hasOverdueOutput() bool {
 	for _, deadline := range q.outputDeadlines {
 		if q.wasOutputLate || deadline < q.env.Now() {
 			return true
@@ -77,89 +54,32 @@ func (q *uploadQueue) hasOverdueOutput() bool {
 	return false
 }
 
-func (q *uploadQueue) estimateTime(size int64) time.Duration { return time.Duration(size) * q.byteTime }
+func (q *largeUploads) estimateTime(size int64) time.Duration {
+	return time.Duration(size) * q.byteTime
+}
 
 // estimateWait returns the time until a new upload of size bytes would start.
-func (q *uploadQueue) estimateWait(size uint32) time.Duration {
-	if !q.isLarge(size) || q.canStart(size) && len(q.waiting) == 0 {
+func (q *largeUploads) estimateWait(size uint32) time.Duration {
+	if !q.isLarge(size) || q.canStart(size, priorityInput) && len(q.waiting) == 0 {
 		return 0
 	}
 	return q.estimateTime(q.activeSize + q.waitingSize)
 }
 
-func (q *uploadQueue) canStart(size uint32) bool {
-	return q.activeSize == 0 || q.activeSize+int64(size) <= int64(q.env.Tuning.MaxActiveUploadSize)
+func (q *largeUploads) getMaxActiveSize() int64 { return int64(q.env.Tuning.MaxActiveUploadSize) }
+
+func (q *largeUploads) getUploadTimeout() time.Duration {
+	return minUploadTimeout + uploadTimeoutFactor*q.estimateTime(q.getMaxActiveSize())
 }
 
-func (q *uploadQueue) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
-
-// acquire reports whether u may upload now. Otherwise it calls start once u may.
-// A waiting upload is queued again if priority is higher than its own.
-func (q *uploadQueue) acquire(u *upload, size uint32, priority uploadPriority, start func()) bool {
-	if !q.isLarge(size) || u.isActive {
-		return true
-	}
-	if u.priority < priority {
-		q.release(u)
-	}
-	u.start = start
-	if u.size != 0 {
-		return false
-	}
-	u.size, u.priority = size, priority
-	index := len(q.waiting)
-	for index > 0 && q.waiting[index-1].priority < priority {
-		index--
-	}
-	if index == 0 && q.canStart(size) {
-		q.activate(u)
-		return true
-	}
-	q.waiting, q.waitingSize = slices.Insert(q.waiting, index, u), q.waitingSize+int64(size)
-	return false
+func (q *largeUploads) recordUpload(u *upload) {
+	elapsed := q.env.Now() - u.startedAt
+	sample := elapsed / time.Duration(q.activeSize+q.overdueSize)
+	q.byteTime = max(1, min(maxByteTime, q.byteTime+(sample-q.byteTime)/4))
+	q.lastByteTime = elapsed / time.Duration(u.size)
 }
 
-func (q *uploadQueue) activate(u *upload) {
-	u.isActive, u.startedAt = true, q.env.Now()
-	q.activeSize += int64(u.size)
-	q.env.StartTimer(&u.timer, minUploadTimeout+uploadTimeoutFactor*q.estimateTime(int64(q.env.Tuning.MaxActiveUploadSize)), func() { q.finish(u) })
-}
-
-// finish releases u and takes its duration as a sample of the uplink.
-func (q *uploadQueue) finish(u *upload) {
-	if u.isActive {
-		sample := (q.env.Now() - u.startedAt) / time.Duration(q.activeSize)
-		q.byteTime = max(1, min(maxByteTime, q.byteTime+(sample-q.byteTime)/4))
-	}
-	q.release(u)
-}
-
-// release ends the claim of u, if it has one.
-func (q *uploadQueue) release(u *upload) {
-	switch {
-	case u.size == 0:
-		return
-	case u.isActive:
-		q.activeSize -= int64(u.size)
-	default:
-		q.waiting = slices.DeleteFunc(q.waiting, func(other *upload) bool { return other == u })
-		q.waitingSize -= int64(u.size)
-	}
-	u.timer.Stop()
-	*u = upload{}
-	if len(q.waiting) > 0 {
-		q.env.AdvanceTimer(&q.startTimer, 0, q.startUploads)
-	}
-}
-
-func (q *uploadQueue) startUploads() {
-	for len(q.waiting) > 0 && q.canStart(q.waiting[0].size) {
-		u := q.waiting[0]
-		q.waiting, q.waitingSize = slices.Delete(q.waiting, 0, 1), q.waitingSize-int64(u.size)
-		q.activate(u)
-		u.start()
-	}
-}
+func (q *largeUploads) isLarge(size uint32) bool { return int(size) >= q.env.Tuning.MinUploadSize }
 
 // getUploadSize returns the size of the job's input if that needs a turn on the uplink, or 0.
 func (s *Scheduler) getUploadSize(job *model.Job) uint32 {
@@ -179,24 +99,26 @@ func (t *task) acquireInputUpload(start func()) bool {
 	return !t.isInputLocal() || t.scheduler.uploads.acquire(&t.inputUpload, t.scheduler.getUploadSize(t.job), priorityInput, start)
 }
 
-// canUploadOutputInTime reports whether the uplink allows saving the job, if its output and those of the saved
-// jobs before it are like its program's last, or the largest if there is none. Each member forwards the outputs
-// of its groups, so the backlog counts once per member, as if they all had one like it.
+// canUploadOutputInTime reports whether the uplink allows saving the job. The outputs of the saved jobs before it are
+// taken to be like its own, which until its run has ended is like its program's last, or the largest if there is none.
 func (t *task) canUploadOutputInTime() bool {
-	q := &t.scheduler.uploads
-	size, isKnown := t.scheduler.executor.outputSizes[t.job.Spec.Program.Digest]
-	if !isKnown {
-		size = model.MaxOutputSize
+	s := t.scheduler
+	size, isKnown := s.executor.outputSizes[t.job.Spec.Program.Digest]
+	if t.outcome != nil {
+		size, isKnown = t.outcome.OutputRef.Size, true
 	}
-	if !q.isLarge(size) {
-		return true
-	}
-	if t.scheduler.isAtOutputLimit(t.job) {
+	q, savedCount := &s.uploads, int64(s.executor.permits.count)
+	switch {
+	case isKnown && !q.isLarge(size):
+		return s.canUploadSmallOutputs(size, savedCount+1)
+	case s.isAtOutputLimit(t.job):
 		return false
+	case !isKnown:
+		memberCount := int64(len(t.env.View.GetGroup(t.key.GetShard()).Members))
+		return q.estimateTime(model.MaxOutputSize+memberCount*(q.getBacklogSize()+savedCount*model.MaxOutputSize)) <= maxOutputBacklog
 	}
-	backlog := q.activeSize + q.waitingSize + int64(t.scheduler.executor.permits.count)*int64(size)
-	memberCount := len(t.env.View.GetGroup(t.key.GetShard()).Members)
-	return q.estimateTime(int64(size)+int64(memberCount)*backlog) <= maxOutputBacklog
+	backlog := q.getBacklogSize() - int64(t.outputUpload.size) + (savedCount+1)*int64(size)
+	return time.Duration(backlog*s.workers.countWorkersPerLink())*q.lastByteTime <= maxOutputBacklog
 }
 
 // isAtOutputLimit reports whether this device takes no further saved job with a large output, because its backhaul may be full.
@@ -208,8 +130,8 @@ func (s *Scheduler) isAtOutputLimit(job *model.Job) bool {
 }
 
 func (t *task) releaseUploads() {
-	t.scheduler.uploads.release(&t.inputUpload)
-	t.scheduler.uploads.release(&t.outputUpload)
+	t.inputUpload.release()
+	t.outputUpload.release()
 	q := &t.scheduler.uploads
 	if deadline, isTracked := q.outputDeadlines[t.key]; isTracked {
 		q.wasOutputLate, q.testedUntil = deadline < t.env.Now(), t.env.Now()+uplinkTestLifetime
@@ -217,14 +139,25 @@ func (t *task) releaseUploads() {
 	delete(q.outputDeadlines, t.key)
 }
 
-func (q *uploadQueue) hasWaitingOutput() bool {
+func (q *largeUploads) hasWaitingOutput() bool {
 	return len(q.waiting) > 0 && q.waiting[0].priority != priorityInput || q.hasOverdueOutput()
+}
+
+// isUplinkBacklogged reports whether the output of job would only wait, if it is like its program's last.
+func (s *Scheduler) isUplinkBacklogged(job *model.Job) bool {
+	if size := s.executor.outputSizes[job.Spec.Program.Digest]; !s.uploads.isLarge(size) {
+		return s.smallUploads.estimateWait(size, 0) > maxSmallOutputWait
+	}
+	return s.uploads.hasWaitingOutput() && s.estimateOutputWait(job) > 0
 }
 
 // estimateOutputWait returns how long the job's output would wait for the uplink, if it is like its program's last.
 func (s *Scheduler) estimateOutputWait(job *model.Job) time.Duration {
 	size := s.executor.outputSizes[job.Spec.Program.Digest]
-	if s.uploads.isLarge(size) && s.uploads.hasOverdueOutput() {
+	if !s.uploads.isLarge(size) {
+		return s.smallUploads.estimateWait(size, s.executor.slotCount)
+	}
+	if s.uploads.hasOverdueOutput() {
 		return maxOutputBacklog
 	}
 	return s.uploads.estimateWait(size)

@@ -182,8 +182,12 @@ func (t *task) explainTimeout() model.Answer {
 	case t.saving.isConfirmed:
 	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
 		return model.Answer{Cause: model.CauseSlowWorker}
+	case t.inputUpload.isWaiting(), t.outputUpload.size != 0 && t.phase == phaseProposing && t.proposal.HoldsLease():
+		return model.MakeRefusal(model.RefusalUploadBacklog)
 	case t.saving.isDeferred():
 		return model.MakeRefusal(model.RefusalSavePermits)
+	case t.phase == phaseDispatched && t.remote.isAccepted && t.isAdmitted:
+		return model.MakeRefusal(model.RefusalQueueWait) // The worker would have returned a job whose group does not answer.
 	}
 	return model.Answer{Cause: model.CauseTimeout}
 }

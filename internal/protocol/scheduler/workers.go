@@ -31,9 +31,11 @@ type candidate struct {
 	member    *model.Member
 	roundTrip time.Duration
 	// freeAt is when the worker is expected to have a free slot.
-	freeAt           time.Duration
-	skippedUntil     time.Duration
-	isAccepting      bool // as last reported
+	freeAt       time.Duration
+	skippedUntil time.Duration
+	isAccepting  bool // as last reported
+	// isKnownPaused means that a reply, and not a timeout, has cleared isAccepting.
+	isKnownPaused    bool
 	compiledPrograms programList
 	// pendingProgram is expected to be compiled there at compiledAt.
 	pendingProgram model.Digest
@@ -50,12 +52,13 @@ type workerTable struct {
 	candidates  []*candidate
 	nextProbeAt time.Duration
 	speeds      speedIndex
+	capacity    meshCapacity
 	// credits counts, on a slow device, the short jobs of each program since its last long one.
 	credits map[model.Digest]int
 }
 
 func (w *workerTable) onViewInstalled() {
-	w.speeds.isCurrent = false
+	w.speeds.isCurrent, w.capacity.isCurrent = false, false
 	for _, c := range w.candidates {
 		_, c.member = w.env.View.FindMember(c.member.Device)
 	}
@@ -101,6 +104,7 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	c, now := w.findOrAddCandidate(member), w.env.Now()
 	c.freeAt, c.skippedUntil = now+time.Duration(load.WaitMillis)*time.Millisecond, 0
 	c.isAccepting, c.compiledPrograms = load.IsAccepting, load.CompiledPrograms
+	c.isKnownPaused = !load.IsAccepting && roundTrip > 0
 	if !load.IsAccepting {
 		c.skippedUntil = now + refusalPeriod
 	}

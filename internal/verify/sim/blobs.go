@@ -83,6 +83,16 @@ type blobTransfer struct {
 	receiver *process
 	ref      model.BlobRef
 	fetches  []*blobFetch
+	// startedAt and endsAt are set once the source sends.
+	startedAt, endsAt time.Duration
+}
+
+func (p *process) GetUploadProgress(ref model.BlobRef) float64 {
+	queue := p.device.slot.blobQueue
+	if len(queue) == 0 || queue[0].ref != ref || queue[0].endsAt <= queue[0].startedAt {
+		return 0
+	}
+	return min(1, float64(p.now-queue[0].startedAt)/float64(queue[0].endsAt-queue[0].startedAt))
 }
 
 // FetchBlobs fails a canceled fetch when its transfer ends or is skipped.
@@ -132,7 +142,7 @@ func (p *process) continueFetch(fetch *blobFetch) {
 		p.continueFetch(fetch)
 		return
 	}
-	transfer := &blobTransfer{source, p, ref, []*blobFetch{fetch}}
+	transfer := &blobTransfer{source: source, receiver: p, ref: ref, fetches: []*blobFetch{fetch}}
 	p.blobTransfers[ref.Digest] = transfer
 	transfer.enqueue()
 	if s.link.bitsPerSecond > 0 {
@@ -207,6 +217,7 @@ func (s *simulation) sendNextBlob(sender *slot) {
 		}
 		s.statistics.BlobBytes += int64(getStreamSize(t.ref))
 		duration := s.reserveBlobTime(sender, t.receiver.device.slot, getStreamSize(t.ref)) - s.now
+		t.startedAt, t.endsAt = s.now, s.now+duration
 		t.receiver.scheduleExclusiveCallback(duration+2*s.drawDelay(sender, t.receiver.device.slot), func() { t.finish(t.isViable()) })
 		s.schedule(duration, func() {
 			sender.blobQueue = sender.blobQueue[1:]

@@ -24,6 +24,8 @@ type executorProfile struct {
 	hasTwoArchitectures bool
 	// speeds repeats over the slots, and 0 is a device without workers. By default all have model.ReferenceSpeed.
 	speeds []uint32
+	// workerCounts, if set, replaces workerCount and repeats over the slots.
+	workerCounts []int
 	// kinds holds the equally likely kinds of a spec. By default all are kindPlain.
 	kinds []jobKind
 	// sharedCores, if set, runs the jobs of all devices, as on one test machine.
@@ -43,6 +45,9 @@ func (e *executorProfile) getCapacity(target *slot) (workerCount, speed uint32) 
 	speed = model.ReferenceSpeed
 	if len(e.speeds) > 0 {
 		speed = e.speeds[target.index%len(e.speeds)]
+	}
+	if len(e.workerCounts) > 0 {
+		return uint32(e.workerCounts[target.index%len(e.workerCounts)]), speed
 	}
 	return uint32(e.workerCount) * min(speed, 1), speed
 }

@@ -271,6 +271,7 @@ func TestJobThatBothHistoriesCommitIsListedAsAConflict(t *testing.T) {
 func TestResultFromBeforeAForkSurvivesASecondRun(t *testing.T) {
 	t.Parallel()
 	runOnSeeds(t, func(s *simulation) {
+		s.tuning.FirstRunSaveDelay = s.tuning.SaveDelay // The set-up needs a Saved record within a second.
 		s.tuning.ShardCount = 1
 		s.formMesh(5)
 		s.runFor(10 * time.Second)

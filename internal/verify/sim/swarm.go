@@ -156,6 +156,7 @@ func (w *swarm) drawTuning() {
 	tuning.PromiseRetention = w.tick * drawChoice[time.Duration](random, 2, 30)
 	tuning.RequestTimeout = w.tick * drawChoice[time.Duration](random, 10, 20)
 	tuning.SaveDelay = drawChoice(random, 0, w.tick/20, w.tick)
+	tuning.FirstRunSaveDelay = tuning.SaveDelay
 	tuning.RepairPageSize = drawChoice(random, 1, 512, 48<<10)
 	tuning.MinUploadSize, tuning.MaxActiveUploadSize = 2*model.MaxInlineSize, 4*model.MaxInlineSize
 	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)

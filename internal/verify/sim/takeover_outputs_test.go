@@ -10,6 +10,7 @@ import (
 
 func TestOutputsThatWaitForTheUplinkAreNoStall(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
+		s.tuning.FirstRunSaveDelay = s.tuning.SaveDelay // The set-up needs all jobs saved within one run.
 		s.tuning.ShardCount, s.groupSize, s.link.bitsPerSecond = 1, 3, 4_000_000
 		s.executor = executorProfile{workerCount: 16, minRunTime: 5 * time.Second, maxRunTime: 5 * time.Second, blobOutputThreshold: 255, blobSize: 512 << 10}
 		s.formMesh(15)

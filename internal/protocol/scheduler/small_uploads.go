@@ -1,0 +1,99 @@
+package scheduler
+
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	// minCountedPayloadSize is the size below which a payload costs less than the other messages of its job.
+	minCountedPayloadSize = 512
+	// smallUploadDelay, plus commitRoundTrips idle round trips, is the time in which the active small uploads should be confirmed.
+	smallUploadDelay = 500 * time.Millisecond
+	// minSmallWindowSize may always be active. It takes smallUploadDelay at 1 Mbit/s.
+	minSmallWindowSize = 64 << 10
+	// maxSmallByteTime bounds the estimate at a sixteenth of 1 Mbit/s.
+	maxSmallByteTime = 16 * maxByteTime
+	// maxSmallOutputBacklog is like maxOutputBacklog. Both kinds of outputs may wait at once.
+	maxSmallOutputBacklog = 15 * time.Second
+	// maxSmallOutputWait is the backlog above which no unsaved job starts. It outlasts the interval of task.checkAssignment.
+	maxSmallOutputWait = 2 * time.Second
+)
+
+// smallUploads orders the inputs and outputs below Tuning.MinUploadSize, inline ones included. Their transfers
+// end before any congestion control converges, so only as many are active as the groups confirm within getTargetTime.
+type smallUploads struct {
+	uploadQueue
+	// byteTime is an upper bound of the time per byte, because the samples include latency. It starts at maxByteTime.
+	byteTime time.Duration
+	// saturatedUntil is uplinkTestLifetime after the latest upload that exceeded getTargetTime.
+	saturatedUntil time.Duration
+}
+
+// computeSentSize returns the bytes that this device sends to write a payload of size bytes, or 0 if they do not count here.
+func (q *smallUploads) computeSentSize(size uint32) uint32 {
+	switch receiverCount := min(q.env.View.GroupSize, len(q.env.View.Members)-1); {
+	case size < minCountedPayloadSize || int(size) >= q.env.Tuning.MinUploadSize || receiverCount <= 0:
+		return 0
+	case size <= model.MaxInlineSize:
+		return size * uint32(receiverCount)
+	}
+	return size
+}
+
+func (q *smallUploads) getTargetTime() time.Duration {
+	return smallUploadDelay + commitRoundTrips*q.env.GetBaseRoundTrip()
+}
+
+func (q *smallUploads) getMaxActiveSize() int64 {
+	return max(minSmallWindowSize, int64(q.getTargetTime()/q.byteTime))
+}
+
+// getUploadTimeout allows for every member of a group starting as many uploads at once.
+func (q *smallUploads) getUploadTimeout() time.Duration {
+	return minUploadTimeout + min(maxSmallOutputBacklog, time.Duration(int64(q.env.View.GroupSize)*q.activeSize)*q.byteTime)
+}
+
+// recordUpload lets an upload within getTargetTime only lower byteTime: its duration may be all latency.
+func (q *smallUploads) recordUpload(u *upload) {
+	elapsed := q.env.Now() - u.startedAt
+	if elapsed <= q.getTargetTime() {
+		q.byteTime = max(1, min(q.byteTime, elapsed/time.Duration(u.initialActiveSize)))
+		return
+	}
+	q.byteTime = max(1, min(maxSmallByteTime, elapsed/time.Duration(max(u.initialActiveSize, q.activeSize))))
+	q.saturatedUntil = q.env.Now() + uplinkTestLifetime
+}
+
+// estimateWait returns the time until a payload of size bytes would start, if precedingCount like it are queued first.
+// Until an upload has been late, the uplink counts as at least a field link, so that a first burst is not refused.
+func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Duration {
+	if len(q.waiting) == 0 && q.overdueSize < minSmallWindowSize {
+		return 0
+	}
+	sentSize, byteTime := int64(q.computeSentSize(size)), q.byteTime
+	if sentSize == 0 {
+		return 0
+	}
+	if q.env.Now() >= q.saturatedUntil && q.overdueSize == 0 && byteTime <= maxByteTime {
+		byteTime = min(byteTime, machine.ByteTransferTime)
+	}
+	return time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize) * byteTime
+}
+
+// canUploadSmallOutputs reports whether outputCount further outputs of size bytes would reach their groups within maxSmallOutputBacklog.
+func (s *Scheduler) canUploadSmallOutputs(size uint32, outputCount int64) bool {
+	q := &s.smallUploads
+	sentSize := int64(q.computeSentSize(size))
+	backlog := q.getBacklogSize() + outputCount*sentSize
+	return sentSize == 0 || backlog <= minSmallWindowSize ||
+		time.Duration(backlog*s.workers.countWorkersPerLink())*q.byteTime <= maxSmallOutputBacklog
+}
+
+// acquireSmallInputUpload reports whether the job's Saved record may be written now. Otherwise the task saves it once it may.
+func (t *task) acquireSmallInputUpload() bool {
+	q := &t.scheduler.smallUploads
+	return t.mayBeSaved() || q.acquire(&t.inputUpload, q.computeSentSize(t.job.Spec.Input.Size), priorityInput, t.save)
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/history"
+)
+
+// runBatchWithoutWait submits jobsPerClient jobs in sequence through each of submitters. It fails unless
+// every saved job commits within history.CommitTimeout of its answer, some job commits, and none runs twice.
+func (s *simulation) runBatchWithoutWait(submitters []*device, jobsPerClient int) {
+	hasRun := map[string]bool{}
+	s.onExecution = func(p *process, job *model.Job) {
+		if hasRun[job.ID] {
+			p.fail("no-progress", "job %s runs twice; expected once", job.ID)
+		}
+		hasRun[job.ID] = true
+	}
+	var saved []*trackedJob
+	activeCount := len(submitters)
+	var submitJobs func(d *device, count int)
+	submitJobs = func(d *device, count int) {
+		job := s.createJob()
+		s.sendRequest(d.process, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+			s.schedule(history.CommitTimeout, func() {
+				if answer.State == model.StateSaved && !s.hasCommittedCopy(job) {
+					s.fail("no-progress", "saved job %s has not committed in %v", job.id, history.CommitTimeout)
+				}
+			})
+			if answer.State == model.StateSaved {
+				saved = append(saved, job)
+			}
+			if count > 1 {
+				submitJobs(d, count-1)
+			} else {
+				activeCount--
+			}
+		})
+	}
+	firstIndex := len(s.jobs)
+	for _, d := range submitters {
+		submitJobs(d, jobsPerClient)
+	}
+	s.runUntil(time.Hour, func() bool { return activeCount == 0 })
+	s.runFor(3 * history.CommitTimeout)
+	s.requireCommits("the batch", time.Second, append(saved, s.jobs[firstIndex])...)
+}
+
+func TestBatchOfMediumOutputsCommitsInTimeAndRunsOnce(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		bitsPerSecond int64
+		outputSize    uint32
+	}{{20e6, 250_000}, {2e6, 40_000}, {2e6, 250_000}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runOnSeedCount(t, 2, func(s *simulation) {
+				s.tuning.ShardCount, s.link.bitsPerSecond = 16, test.bitsPerSecond
+				s.executor = executorProfile{workerCount: 2, blobOutputThreshold: 255, blobSize: test.outputSize}
+				s.formMesh(7)
+				submitters := make([]*device, 16)
+				for index := range submitters {
+					submitters[index] = s.listDevices()[0]
+				}
+				s.runBatchWithoutWait(submitters, 60)
+			})
+		})
+	}
+}
+
+func TestAdvancingOutputIsNotComputedAgain(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		deviceCount   int
+		bitsPerSecond int64
+	}{{2, 5e6}, {2, 1.5e6}, {3, 1.5e6}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runOnSeedCount(t, 2, func(s *simulation) {
+				s.tuning.ShardCount, s.link.bitsPerSecond = 1, test.bitsPerSecond
+				s.executor = executorProfile{workerCount: 1, minRunTime: time.Second, maxRunTime: time.Second, blobOutputThreshold: 255, blobSize: 8_000_000}
+				s.formMesh(test.deviceCount)
+				s.runBatchWithoutWait(s.listDevices()[:1], 1)
+			})
+		})
+	}
+}
+
+// Each worker has measured the idle backhaul, which carries one output in time, and not one of each.
+func TestWorkersOfOneSiteShareItsBudgetForSavedOutputs(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 2, func(s *simulation) {
+		workers := s.formMeshWithRemoteWorkers(4_000_000, time.Second)
+		s.executor.blobSize = 3 << 20
+		for _, worker := range workers {
+			job := s.createJob()
+			s.requestAnswer(worker.process, job, s.createPayload(job, sharedProgram, 8), time.Minute)
+			s.runFor(20 * time.Second)
+		}
+		s.runBatchWithoutWait(workers, 1)
+	})
+}
+
+func TestSavedJobsCommitAfterTheLargestWorkersStop(t *testing.T) {
+	t.Parallel()
+	for _, workerCounts := range [][]int{{16, 1, 0}, {8, 8, 1, 0, 0}} {
+		t.Run(fmt.Sprint(workerCounts), func(t *testing.T) {
+			runOnSeedCount(t, 3, func(s *simulation) {
+				s.tuning.ShardCount = 16
+				s.executor = executorProfile{workerCounts: workerCounts, minRunTime: model.MaxCPUTime, maxRunTime: model.MaxCPUTime}
+				s.formMesh(len(workerCounts))
+				largest := s.listDevices()[:len(workerCounts)/2]
+				var saved []*trackedJob
+				for _, jobCount := range []int{1, 40} { // The first job shows that the outputs are small.
+					s.runFor(2 * model.MaxCPUTime)
+					for index := range jobCount * len(largest) {
+						job := s.createJob()
+						s.sendRequest(largest[index%len(largest)].process, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+							if answer.State == model.StateSaved {
+								saved = append(saved, job)
+							}
+						})
+					}
+				}
+				s.runFor(2 * time.Second)
+				s.crashDevices(largest)
+				if len(saved) <= len(largest) {
+					s.fail("no-progress", "no job of the batch was saved")
+				}
+				s.requireCommits("the remaining worker", history.CommitTimeout, saved...)
+			})
+		})
+	}
+}
