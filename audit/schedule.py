@@ -69,7 +69,8 @@ async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s
     index = 0
     while index < len(schedule) or get_time() < start + duration_s:
         if get_time() > start + max_duration_s:
-            print(f"skipped after {max_duration_s:.0f} s: {schedule[index:]}", file=sys.stderr)
+            if index < len(schedule):
+                injector.mesh.report_health("faults", f"not injected within {max_duration_s:.0f} s: {schedule[index:]}")
             break
         name = schedule[index % len(schedule)]
         print(f"{get_time() - start:6.1f} s  {name}, at {get_time():.3f}", file=sys.stderr)

@@ -101,7 +101,7 @@ func (d *driver) requestAnswer(ctx context.Context, size int, start func(done fu
 	cancel := func() {} // Only steps access it.
 	answer, err := tryCall(ctx, d, size, func(done func(model.Answer)) {
 		if ctx.Err() == nil {
-			cancel = start(done)
+			d.startRequest(ctx, func() { cancel = start(done) })
 		}
 	})
 	switch {

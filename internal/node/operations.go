@@ -15,7 +15,9 @@ const listPageSize = 2 << 20
 // ListPage returns the page of the mesh's jobs that starts at from.
 func (n *Node) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
 	d := n.driver.Load()
-	return call(ctx, d, func(done func(model.ListPage)) { d.core.ListPage(filter, from, listPageSize, done) })
+	return call(ctx, d, func(done func(model.ListPage)) {
+		d.startRequest(ctx, func() { d.core.ListPage(filter, from, listPageSize, done) })
+	})
 }
 
 // Describe returns what a job's group and lease holders know about it.

@@ -25,7 +25,7 @@ var errMeshUnavailable = errors.New("mesh is unavailable")
 // Run submits queued entries until ctx ends. It sets no timer while the outbox is empty.
 func (o *Outbox) Run(ctx context.Context) {
 	// The outbox may occupy all the space above the reserve, and each submission frees some.
-	ctx = node.AllowDiskReserve(ctx)
+	ctx = markFlush(node.AllowDiskReserve(ctx))
 	for nextUnsettledTime := time.Now(); ; {
 		if o.device.GetStatus().HasMajority {
 			includesUnsettled := !time.Now().Before(nextUnsettledTime)

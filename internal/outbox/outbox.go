@@ -73,6 +73,7 @@ type Outbox struct {
 
 // Open loads the outbox in directory, which it creates if necessary.
 func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error) {
+	device = &priorityDevice{Device: device}
 	o := &Outbox{
 		directory: directory, device: device, sheets: sheet.NewService(device), shared: shared.NewService(device), logger: logger, retryInterval: time.Second,
 		added:             make(chan struct{}, 1),
