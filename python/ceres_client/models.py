@@ -543,6 +543,8 @@ class Sum(TypedDict):
     """The days that may have sheets."""
     failed_shards: list[ShardFailure]
     items: list[Total]
+    may_lack_decisions: NotRequired[bool]
+    """The day has sheets from before the severe recovery step, and no acceptance since. unreachable_devices is then positive."""
     prefix: str
     sheets: list[Sheet]
     site_decisions: NotRequired[list[SiteDecision]]
