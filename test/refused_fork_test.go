@@ -24,6 +24,9 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 		waitUntil(t, node.String()+" reports the refusal", func() bool { return hasProblem(t, node, "fork_refused") })
 	}
 	runOnNode(t, headquarters[0], "", 6, []string{"export", t.TempDir()}, "is shut out")
+	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
+		runOnNode(t, node, "", 10, []string{"sum"}, "unreachable")
+	}
 	runChecksum(t, camp[0], "contested", "first")
 	var violation error
 	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", headquarters[0].DataDirectory).exitCode == 0 {
