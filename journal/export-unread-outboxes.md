@@ -6,6 +6,8 @@
 
 **Fix.** The export builds the same `OutboxSurvey` as a live sum. Its only evidence about a device is that device's directory.
 
+An independent test of this fix passed an old backup, whose outbox was empty. A directory now counts only with a recent view or, for a departed device, with its last incarnation. A backup from that device's last run still passes.
+
 **Cost.** Half of the directories still prove the jobs, but the sum then exits with 10.
 
-**Test.** `TestExportNeedsTheDirectoryOfEveryMemberForASum`.
+**Tests.** `TestExportNeedsTheDirectoryOfEveryMemberForASum`, `TestOldBackupProvesNoEmptyOutbox`.

@@ -40,6 +40,8 @@ type replica struct {
 	// isSealed means that the device has accepted a successor of its view (V3).
 	isSealed bool
 	shards   map[model.Shard]*wire.ShardState
+	// incarnation is the last one of the device that the store's view knows, or 0.
+	incarnation model.Incarnation
 }
 
 // Directories reads the data directories of one mesh, without changing them.
@@ -52,6 +54,7 @@ type Directories struct {
 	// view is the latest one, or nil. recoveryEpoch is the latest Policy.GetVerificationEpoch.
 	view          *placement.View
 	recoveryEpoch model.Epoch
+	// outboxes has the devices of which a directory may have an unsent sheet.
 	outboxes      map[model.DeviceID]model.OutboxState
 	problems      []string
 	sheets        *sheet.Records
@@ -136,8 +139,9 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 	if paths.IsSetAside {
 		return nil
 	}
+	var view *placement.View
 	if checkpoint := r.ledger.GetCheckpoint(); checkpoint != nil {
-		view := placement.BuildView(checkpoint, model.ShardCount)
+		view = placement.BuildView(checkpoint, model.ShardCount)
 		for decision := r.ledger.GetDecision(view.Epoch); decision != nil; decision = r.ledger.GetDecision(view.Epoch) {
 			view = view.ApplyChange(decision.Change)
 		}
@@ -154,9 +158,11 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 		return err
 	}
 	d.meshPaths[mesh] = dataDirectory
-	// Several copies of one directory may be given.
-	if known, isKnown := d.outboxes[device]; !isKnown || known == model.OutboxHasNoSheets {
+	if outboxState != model.OutboxHasNoSheets {
 		d.outboxes[device] = outboxState
+	}
+	if view != nil {
+		r.incarnation = view.FindLastIncarnation(device)
 	}
 	if storage.MayLackCommits {
 		d.addProblem("%s lacks its latest writes, because a *.log file is missing or truncated; copy the whole directory again from the stopped device", paths.Store)
@@ -219,11 +225,24 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 	return nil
 }
 
+// collectOutboxStates takes an empty outbox as evidence only if its directory is no evident backup.
+func (d *Directories) collectOutboxStates() map[model.DeviceID]model.OutboxState {
+	states, proof := map[model.DeviceID]model.OutboxState{}, newProof(d.view, d.recoveryEpoch, d.replicas)
+	for _, r := range d.replicas {
+		hasDeparted := d.view.FindPresentMember(r.device) == nil
+		if r.device != (model.DeviceID{}) && (proof.isRecent(r) || hasDeparted && r.incarnation == d.view.FindLastIncarnation(r.device)) {
+			states[r.device] = model.OutboxHasNoSheets
+		}
+	}
+	maps.Copy(states, d.outboxes)
+	return states
+}
+
 // SumDay returns a day's sum over the jobs that Export has read. Only a device's own directory shows that it has no unsent sheet.
 func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error) {
 	conditions := sheet.Conditions{Outboxes: model.OutboxSurvey{States: d.outboxes, UnnamedCount: 1}}
 	if d.view != nil {
-		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.outboxes), Members: d.view.Members, RecoveryEpoch: d.view.Policy.AbandonedBefore}
+		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.collectOutboxStates()), Members: d.view.Members, RecoveryEpoch: d.view.Policy.AbandonedBefore}
 	}
 	return d.resolveSheets().SumDay(day, conditions)
 }

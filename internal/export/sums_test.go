@@ -40,3 +40,24 @@ func TestSumUsesOnlyTheCommittedOutcomeOfADecision(t *testing.T) {
 		t.Errorf("the decisions are %+v, with %d conflicts and error %v; expected the current one and 1 conflict", sum.SiteDecisions, conflictCount, err)
 	}
 }
+
+func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
+	view, _ := makeReplicas()
+	view.Epoch += 5
+	member, departed := view.Members[0], model.MissingDevice{Device: model.DeviceID{200}, Incarnation: 7}
+	view.Missing.Devices = []model.MissingDevice{departed}
+	for name, test := range map[string]struct {
+		replica  replica
+		expected model.OutboxState
+	}{
+		"current member":            {replica{device: member.Device, history: view.GetHistory()}, model.OutboxHasNoSheets},
+		"backup of a member":        {replica{device: member.Device, incarnation: member.Incarnation}, model.OutboxUnknown},
+		"departed device":           {replica{device: departed.Device, incarnation: 7}, model.OutboxHasNoSheets},
+		"backup of its earlier run": {replica{device: departed.Device, incarnation: 5}, model.OutboxUnknown},
+	} {
+		directories := &Directories{view: view, replicas: []*replica{&test.replica}}
+		if state := directories.collectOutboxStates()[test.replica.device]; state != test.expected {
+			t.Errorf("%s: the state is %d; expected %d", name, state, test.expected)
+		}
+	}
+}

@@ -1,20 +1,30 @@
 package model
 
-// MaxMissingDevices bounds MissingDevices.Devices, and with it the growth of a snapshot, to about 9 KB.
+// MaxMissingDevices bounds each list of MissingDevices, and with them the growth of a snapshot, to about 11 KB.
 const MaxMissingDevices = 256
 
 // MissingDevice is a former member whose outbox may hold jobs.
 type MissingDevice struct {
-	Device  DeviceID
-	Address string // of its last entry
+	Device      DeviceID
+	Incarnation Incarnation // of its last entry
 }
 
-// MissingDevices are the devices that the views up to Epoch have removed, unless they have returned or left for good.
+// MissingDevices are the devices that the views up to Epoch have removed, and that have not returned. The lists are in the order of removal.
 type MissingDevices struct {
 	Epoch   Epoch
-	Devices []MissingDevice // in the order of their removal
-	// IsTruncated means that earlier devices were dropped from Devices. Only a resize clears it.
-	IsTruncated bool
+	Devices []MissingDevice
+	// Left holds the devices that have left for good, which takes an empty outbox.
+	Left []DeviceID
+	// IsPartial means that Devices has overflowed, or lacks the members of another history. Only a resize clears it.
+	IsPartial bool
+}
+
+// CountDevices returns a lower bound of the devices that may hold jobs.
+func (m *MissingDevices) CountDevices() int {
+	if m.IsPartial {
+		return len(m.Devices) + 1
+	}
+	return len(m.Devices)
 }
 
 // OutboxState is the evidence about one device's unsent sheets.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -15,7 +16,7 @@ const missingDevicesTag model.ExtensionTag = 16
 func (v *View) makeSnapshotPolicy() model.Policy {
 	policy, fields := v.Policy, v.Policy.Extensions.Decode()
 	delete(fields, missingDevicesTag)
-	if len(v.Missing.Devices) > 0 || v.Missing.IsTruncated {
+	if v.Missing.CountDevices()+len(v.Missing.Left) > 0 {
 		fields[missingDevicesTag] = string(wire.MissingDevicesFormat.Append(nil, &v.Missing))
 	}
 	policy.Extensions = fields.Encode()
@@ -35,67 +36,64 @@ func (v *View) extractMissingDevices() {
 
 // updateMissingDevices derives v.Missing from the previous view and its change.
 func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
-	v.Missing = model.MissingDevices{Epoch: v.Epoch}
-	if change.FieldSizeLimit <= 1 {
-		return // A resize or the severe recovery step has given up all other devices.
-	}
-	devices := slices.Clone(previous.Missing.Devices)
-	// The field size falls by one for each member that leaves for good, and such a change removes no other.
-	if int(change.FieldSizeLimit)+len(change.Removed) > previous.FieldSize {
+	devices, left := slices.Clone(previous.Missing.Devices), slices.Clone(previous.Missing.Left)
+	isPartial := previous.Missing.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
+	switch {
+	case change.FieldSizeLimit <= 1: // A resize or the severe recovery step has given up all other devices.
+		devices, isPartial = nil, false
+	case int(change.FieldSizeLimit)+len(change.Removed) <= previous.FieldSize:
+		// The field size falls by one for each member that leaves for good, and such a change removes no other.
+		left = append(left, change.Removed...)
+	default:
 		for _, device := range change.Removed {
 			if _, member := previous.FindMember(device); member != nil {
-				devices = append(devices, model.MissingDevice{Device: device, Address: member.Address})
+				devices = append(devices, model.MissingDevice{Device: device, Incarnation: member.Incarnation})
 			}
 		}
 	}
-	devices = v.omitReplacedDevices(slices.DeleteFunc(devices, func(missing model.MissingDevice) bool {
-		_, isListed := v.SearchMember(missing.Device)
-		return isListed || v.Policy.IsRevoked(missing.Device)
-	}))
-	droppedCount := max(0, len(devices)-model.MaxMissingDevices)
-	v.Missing.Devices, v.Missing.IsTruncated = devices[droppedCount:], previous.Missing.IsTruncated || droppedCount > 0
+	isObsolete := func(device model.DeviceID) bool {
+		_, isListed := v.SearchMember(device)
+		return isListed || v.Policy.IsRevoked(device)
+	}
+	devices = slices.DeleteFunc(devices, func(missing model.MissingDevice) bool { return isObsolete(missing.Device) })
+	left = slices.DeleteFunc(left, isObsolete)
+	v.Missing = model.MissingDevices{
+		Epoch: v.Epoch, Devices: keepLatest(devices), Left: keepLatest(left), IsPartial: isPartial || len(devices) > model.MaxMissingDevices,
+	}
 }
 
-// omitReplacedDevices deletes each device whose key and address a present member has. Its data directory,
-// with the outbox, has taken a new ID after damage or a fork.
-func (v *View) omitReplacedDevices(devices []model.MissingDevice) []model.MissingDevice {
-	if len(devices) == 0 {
-		return nil
+// keepLatest returns nil for an empty list, as the decoder does.
+func keepLatest[T any](list []T) []T {
+	return append([]T(nil), list[max(0, len(list)-model.MaxMissingDevices):]...)
+}
+
+// FindLastIncarnation returns the incarnation of the last entry of a member or missing device, or 0.
+func (v *View) FindLastIncarnation(device model.DeviceID) model.Incarnation {
+	if _, member := v.FindMember(device); member != nil {
+		return member.Incarnation
 	}
-	presentAddresses := make(map[model.KeyFingerprint][]string, len(devices))
-	for _, missing := range devices {
-		presentAddresses[missing.Device.GetKeyFingerprint()] = nil
-	}
-	for _, member := range v.Members {
-		if addresses, isFound := presentAddresses[member.Device.GetKeyFingerprint()]; isFound && !member.IsAbsent() {
-			presentAddresses[member.Device.GetKeyFingerprint()] = append(addresses, member.Address)
+	for _, missing := range v.Missing.Devices {
+		if missing.Device == device {
+			return missing.Incarnation
 		}
 	}
-	return slices.DeleteFunc(devices, func(missing model.MissingDevice) bool {
-		return slices.Contains(presentAddresses[missing.Device.GetKeyFingerprint()], missing.Address)
-	})
+	return 0
 }
 
-// MakeOutboxSurvey adds to evidence, as unknown, each member and missing device that it lacks.
+// MakeOutboxSurvey returns the state of each member and former member, which is unknown unless evidence has it or the device has left for good.
 func (v *View) MakeOutboxSurvey(evidence map[model.DeviceID]model.OutboxState) model.OutboxSurvey {
-	var expected, departed []model.MissingDevice
+	states := map[model.DeviceID]model.OutboxState{}
 	for _, member := range v.Members {
-		if entry := (model.MissingDevice{Device: member.Device, Address: member.Address}); member.IsAbsent() {
-			departed = append(departed, entry)
-		} else {
-			expected = append(expected, entry)
-		}
+		states[member.Device] = model.OutboxUnknown
 	}
-	expected = append(expected, v.omitReplacedDevices(append(departed, v.Missing.Devices...))...)
-	for _, entry := range expected {
-		if _, isKnown := evidence[entry.Device]; !isKnown {
-			evidence[entry.Device] = model.OutboxUnknown
-		}
+	for _, missing := range v.Missing.Devices {
+		states[missing.Device] = model.OutboxUnknown
 	}
 	// The field size also covers the devices that an earlier release has removed.
-	survey := model.OutboxSurvey{States: evidence, UnnamedCount: max(0, v.FieldSize-len(expected))}
-	if v.Missing.IsTruncated {
-		survey.UnnamedCount = max(survey.UnnamedCount, 1)
+	unnamedCount := max(v.Missing.CountDevices()-len(v.Missing.Devices), v.FieldSize-len(states))
+	for _, device := range v.Missing.Left {
+		states[device] = model.OutboxHasNoSheets
 	}
-	return survey
+	maps.Copy(states, evidence)
+	return model.OutboxSurvey{States: states, UnnamedCount: unnamedCount}
 }

@@ -12,8 +12,13 @@ func TestMissingDevices(t *testing.T) {
 	full := makeView(memberCount, 1)
 	lost := full.Members[0]
 	removal := &model.ViewChange{Removed: []model.DeviceID{lost.Device}, FieldSizeLimit: memberCount}
-	view, renewed := full.ApplyChange(removal), makeMember(99, 1)
-	renewed.Address = lost.Address
+	view, clone := full.ApplyChange(removal), makeMember(99, 1)
+	clone.Address = lost.Address
+	left := full.ApplyChange(&model.ViewChange{Removed: removal.Removed, FieldSizeLimit: memberCount - 1})
+	if state := BuildView(left.MakeSnapshot(), 1).MakeOutboxSurvey(nil).States[lost.Device]; state != model.OutboxHasNoSheets {
+		t.Errorf("a device that has left has the state %d; expected no sheets", state)
+	}
+	fork := &model.Policy{Forks: []model.ForkRecord{{Epoch: full.Epoch + 1}}}
 	admit := func(member *model.Member) *View {
 		return view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{member}, FieldSizeLimit: memberCount})
 	}
@@ -27,16 +32,17 @@ func TestMissingDevices(t *testing.T) {
 		"removal":                         {view, 1},
 		"joiner":                          {admit(makeMember(99, 1)), 1},
 		"return":                          {admit(lost), 0},
-		"new ID of the same directory":    {admit(renewed), 0},
+		"clone at its address":            {admit(clone), 1},
+		"fork":                            {full.ApplyChange(&model.ViewChange{Policy: fork, FieldSizeLimit: memberCount}), 1},
 		"resize":                          {view.ApplyChange(&model.ViewChange{FieldSizeLimit: 1}), 0},
 		"revocation":                      {view.ApplyChange(&model.ViewChange{Policy: revocation, FieldSizeLimit: memberCount}), 0},
-		"leave":                           {full.ApplyChange(&model.ViewChange{Removed: removal.Removed, FieldSizeLimit: memberCount - 1}), 0},
+		"leave":                           {left, 0},
 		"forwarded by an earlier release": {BuildView(forwarded, 1), 0},
 	} {
-		if len(test.view.Missing.Devices) != test.expectedCount {
+		if test.view.Missing.CountDevices() != test.expectedCount {
 			t.Errorf("%s: Missing is %v; expected %d devices", name, test.view.Missing, test.expectedCount)
 		}
-		if restored := BuildView(test.view.MakeSnapshot(), 1); len(restored.Missing.Devices) != test.expectedCount || !reflect.DeepEqual(restored.Policy, test.view.Policy) {
+		if restored := BuildView(test.view.MakeSnapshot(), 1); restored.Missing.CountDevices() != test.expectedCount || !reflect.DeepEqual(restored.Policy, test.view.Policy) {
 			t.Errorf("%s: the snapshot gives %v and %v; expected %v and %v", name, restored.Missing, restored.Policy, test.view.Missing, test.view.Policy)
 		}
 	}
@@ -47,7 +53,7 @@ func TestDroppedMissingDevicesStillCount(t *testing.T) {
 	view := makeView(memberCount, 1)
 	removed, removal := view.Members[:removedCount], &model.ViewChange{FieldSizeLimit: memberCount}
 	for _, member := range removed {
-		member.Address, removal.Removed = "10.9.9.9:7420", append(removal.Removed, member.Device)
+		removal.Removed = append(removal.Removed, member.Device)
 	}
 	view = view.ApplyChange(removal)
 	if len(view.Missing.Devices) != model.MaxMissingDevices {

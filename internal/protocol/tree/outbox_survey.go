@@ -2,6 +2,7 @@ package tree
 
 import (
 	"slices"
+	"strconv"
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -14,6 +15,9 @@ const (
 	outboxQueryTag model.ExtensionTag = 16
 	// A member that has some adds the empty extension firstMemberTag plus its index to the findings, which merge by union.
 	firstMemberTag model.ExtensionTag = 1 << 20
+	// missingCountTag holds the highest decimal count of a member's placement.View.Missing. A device that
+	// has its snapshot from an earlier release lacks the devices that were removed before it.
+	missingCountTag model.ExtensionTag = 16
 	// outboxPollCount is the number of half heartbeat intervals for which a survey waits for replies, and for outboxes to drain.
 	outboxPollCount = 6
 )
@@ -25,10 +29,19 @@ func needsEveryMember(call *wire.Call) bool {
 	return call.Kind != wire.CallBarrier || call.Extensions == outboxQuery
 }
 
+func (t *Tree) describeOutbox() model.Extensions {
+	fields := model.ExtensionFields{missingCountTag: strconv.Itoa(t.env.View.Missing.CountDevices())}
+	if t.env.HasQueuedSheets {
+		fields[firstMemberTag+model.ExtensionTag(t.env.SelfIndex)] = ""
+	}
+	return fields.Encode()
+}
+
 // outboxSurvey repeats a round until every present member has reported that it has no unsent sheet. It outlives view changes.
 type outboxSurvey struct {
 	tree           *Tree
 	states         map[model.DeviceID]model.OutboxState
+	unnamedCount   int
 	remainingCount int
 	timer          machine.Timer
 	done           func(model.OutboxSurvey)
@@ -67,6 +80,8 @@ func (s *outboxSurvey) startRound() {
 // recordReplies reports whether a member that has answered the round still has sheets.
 func (s *outboxSurvey) recordReplies() (hasSheets bool) {
 	findings := s.round.Findings.Extensions.Decode()
+	missingCount, _ := strconv.Atoi(findings[missingCountTag]) // 0 before the first reply
+	s.unnamedCount = max(s.unnamedCount, missingCount-len(s.view.Missing.Devices))
 	for subtree, indexes := range s.subtrees {
 		for offset, index := range indexes {
 			device := s.view.Members[index].Device
@@ -106,5 +121,6 @@ func (s *outboxSurvey) finish() {
 	s.round.Stop()
 	s.timer.Stop()
 	survey := s.tree.env.View.MakeOutboxSurvey(s.states)
+	survey.UnnamedCount = max(survey.UnnamedCount, s.unnamedCount)
 	s.tree.env.Emit(func() { s.done(survey) })
 }

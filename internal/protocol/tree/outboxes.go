@@ -26,8 +26,8 @@ func decodeQueueingDevice(extensions model.Extensions) (device model.DeviceID) {
 // answerRequest returns this device's part of the reply. A heartbeat also exchanges machine.Env.QueueingDevice.
 func (t *Tree) answerRequest(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
 	votes, findings := t.respond(request, bit)
-	if request.Call.Extensions == outboxQuery && t.env.HasQueuedSheets {
-		findings.Extensions = findings.Extensions.Merge(model.ExtensionFields{firstMemberTag + model.ExtensionTag(t.env.SelfIndex): ""}.Encode())
+	if request.Call.Extensions == outboxQuery {
+		findings.Extensions = findings.Extensions.Merge(t.describeOutbox())
 	}
 	if request.Call.Kind != wire.CallHeartbeat {
 		return votes, findings

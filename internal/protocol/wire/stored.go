@@ -26,9 +26,10 @@ func codeMissingDevices(c *coder, missing *model.MissingDevices) {
 	codeUint(c, &missing.Epoch)
 	codeList(c, &missing.Devices, func(c *coder, device *model.MissingDevice) {
 		codeDevice(c, &device.Device)
-		codeString(c, &device.Address)
+		codeUint(c, &device.Incarnation)
 	})
-	codeBool(c, &missing.IsTruncated)
+	codeList(c, &missing.Left, codeDevice)
+	codeBool(c, &missing.IsPartial)
 }
 
 func codeLostFork(c *coder, fork *model.LostFork) {

@@ -1,0 +1,23 @@
+package tree
+
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+func TestSurveyCountsDevicesThatOnlyOthersMiss(t *testing.T) {
+	s := newScript()
+	var survey model.OutboxSurvey
+	s.tree.SurveyOutboxes(func(result model.OutboxSurvey) { survey = result })
+	s.RunFor(0)
+	roundID := s.tree.rounds[0].request.ID
+	for index, count := range []string{"0", "12", "9", "0"} {
+		findings := wire.Findings{Extensions: model.ExtensionFields{missingCountTag: count}.Encode()}
+		s.Receive(index+1, &wire.RoundReply{ID: roundID, Votes: wire.Votes{Present: s.getBit(index + 1)}, Findings: findings})
+	}
+	if survey.UnnamedCount != 12 {
+		t.Errorf("UnnamedCount is %d; expected 12", survey.UnnamedCount)
+	}
+}
