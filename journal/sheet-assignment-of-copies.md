@@ -6,6 +6,6 @@ Found by an independent test of upgrades.
 
 **Cause.** As in [the undone replacement](sheet-assignment-after-undo.md): a request also loads the original of a copy.
 
-**Fix.** The same. In addition, copies whose original is in another day are now duplicates of each other.
+**Fix.** The same. Copies whose original is in another day [are asked about](sheet-withdrawn-copy.md).
 
 **Test.** `TestScenarios`: "an assignment leaves an equal job".

@@ -19,6 +19,7 @@ func TestRepeatedUndoCancelsOneDecision(t *testing.T) {
 	u.runCeres(0, "withdraw", id)
 	u.runCeres(0, "undo", id)
 	u.runCeres(0, "undo", id, "--decision-count", "2")
+	requireContains(t, u.runCeres(2, "undo", id, "--decision-count", "1").stderr, "has changed since it was read")
 	repetition := u.runCeres(5, "undo", id)
 	requireEqual(t, decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).Items[0].Quantity, "5")
 	u.runRemedy(repetition.stderr, "before it too")

@@ -208,7 +208,8 @@ func (c *undoCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	isCurrent := c.DecisionCount != nil && int(*c.DecisionCount) == sheet.DecisionCount
-	decision, isRepetition := sheet.LastDecision, sheet.UndoneDecision != nil && !isCurrent
+	// With a count, the cancellation must be the only decision since. Otherwise it has cancelled another one.
+	decision, isRepetition := sheet.LastDecision, sheet.UndoneDecision != nil && (c.DecisionCount == nil || int(*c.DecisionCount)+1 == sheet.DecisionCount)
 	switch {
 	case isRepetition:
 		decision = sheet.UndoneDecision // its cancellation may have been interrupted

@@ -28,8 +28,9 @@ func (r *sending) needsDeliveryKind() bool {
 }
 
 // applyKind turns a stock count into a delivery only for a correction, which names its sheet. A batch has one kind for all files.
+// A queued correction may be older than an undo of that change.
 func (r *sending) applyKind() {
-	if r.Replaces != "" && r.needsDeliveryKind() && !r.getSheet().hasAction(actionDelivery) {
+	if r.isCorrection && r.needsDeliveryKind() && (r.queuedDay == "" || !r.getSheet().hasAction(actionDelivery)) {
 		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
 	}
 }
@@ -54,16 +55,9 @@ func (r *sending) applyAnswers() {
 func (r *sending) applyCorrection() {
 	own, isQueued := r.getSheet(), r.queuedDay != ""
 	isRepetition := r.Replaces == r.id || own.isDecidedSinceCorrecting(r.Replaces)
-	// A late repetition and the wish to restore this version look the same. So the sender is refused, and for an outbox the sum asks.
-	isReverted := r.versions[r.Replaces].head == nil && (own.isWithdrawn || own.head != nil)
-	switch {
-	case isRepetition && isReverted && !isQueued && own.isWithdrawn:
-		r.err = newError(client.CodeInvalidRequest, "this file is sheet %q, which was withdrawn, so nothing was changed; to count it again, undo the withdrawal", r.id)
-		return
-	case isRepetition && isReverted && !isQueued:
-		r.err = newError(client.CodeInvalidRequest, "this file is sheet %q, which %q has since replaced, so nothing was changed; to count it again, let it replace that sheet", r.id, own.head.id)
-		return
-	case isRepetition && (!isReverted || own.isWithdrawn):
+	// A late repetition and the wish to restore this version look the same. So finishCommand refuses the sender, and for an outbox the sum asks.
+	isReverted := r.versions[r.Replaces].head == nil && own.head != nil && !own.isWithdrawn
+	if isRepetition && (!isQueued || !isReverted) {
 		return
 	}
 	// A queued correction may be older than what has since been decided about its content. Only one device's times compare.

@@ -33,7 +33,8 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 		entry := r.makeDecision(actionConfirm, client.QuestionSameSite, answer.OtherIDs...)
 		entry.IsImplicit = len(answer.OtherIDs) == 0 && answer.Question == nil
 		switch {
-		case answer.Question != nil && *answer.Question != sheet.Question,
+		case sheet.State.IsSettled() && sheet.State != client.SheetCounted,
+			answer.Question != nil && *answer.Question != sheet.Question,
 			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool { return other.Action == actionConfirm && other.IsImplicit }):
 			return
 		case len(entry.Others) > 0, sheet.Question == client.QuestionUnassigned:
@@ -49,7 +50,7 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 		}
 		r.confirmAddition(entry)
 	})
-	return r.finish()
+	return r.finishCommand(effect{isCounted: true})
 }
 
 func (r *request) confirmAddition(entry record) {
@@ -70,7 +71,7 @@ func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (clien
 			r.appendToSheet(r.id, r.makeDecision(actionWithdraw, ""))
 		}
 	})
-	return r.finish()
+	return r.finishCommand(effect{isWithdrawn: true})
 }
 
 // Replace makes a sheet count instead of otherIDs.
@@ -79,8 +80,9 @@ func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherID
 	if len(otherIDs) == 0 {
 		r.err = newError(client.CodeInvalidRequest, "parameter other_id is missing; expected the sheets that %q replaces", id)
 	}
+	var entry record
 	r.runCommand(seenCount, func() {
-		entry := r.makeDecision(actionReplace, "")
+		entry = r.makeDecision(actionReplace, "")
 		for _, otherID := range otherIDs {
 			targetID := r.findSheet(otherID)
 			if r.err == nil && (targetID == r.id || r.versions[targetID].day != r.getSheet().day) {
@@ -90,7 +92,7 @@ func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherID
 		}
 		r.replaceSheets(entry, func(target *version) bool { return slices.Contains(entry.Others, target.id) || r.keepsTotals(target) })
 	})
-	return r.finish()
+	return r.finishCommand(effect{isCounted: true, replacedIDs: entry.Others})
 }
 
 // keepsTotals reports whether no total leaves the sum if the sheet replaces target.
@@ -190,7 +192,7 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 			r.updateIndex(v.id)
 		}
 	})
-	return r.openSheet(id).finish()
+	return r.openSheet(r.id).finishCommand(effect{day: day})
 }
 
 // listVersions returns v, and then the sheets that are connected with it by replacements that are in effect or intended.
@@ -253,5 +255,5 @@ func (s *Service) Undo(ctx context.Context, id, token string, isOwner bool) (cli
 			}
 		}
 	})
-	return r.openSheet(id).finish()
+	return r.openSheet(r.id).finishCommand(effect{undoneToken: token})
 }

@@ -97,13 +97,14 @@ func (m *manualModel) areAdded(index, otherIndex int) bool {
 }
 
 // isConfirmed reports whether the question about member is answered for it, or for index or a correction between the two.
+// No sheet is asked about its own withdrawal.
 func (m *manualModel) isConfirmed(kind client.Question, index, member int) bool {
 	for ; index >= 0 && index != member; index = m.sheets[index].correctedIndex {
 		if m.answers[modelQuestion{kind, index, index}] {
 			return true
 		}
 	}
-	return m.answers[modelQuestion{kind, member, member}]
+	return kind != client.QuestionWithdrawnVersion && m.answers[modelQuestion{kind, member, member}]
 }
 
 func (m *manualModel) listQuestions(day string) (questions []modelQuestion) {

@@ -38,6 +38,48 @@ type file struct {
 	id, content             string
 	rice                    map[int]int // by site; nil if tally rejects the file
 	isWithdrawn, isMisspelt bool
+	fileHistory
+}
+
+// fileHistory is what the crews have done with a file on one day. It predicts refusals and questions.
+type fileHistory struct {
+	corrected         *file   // the target of its first sending, until another replacement by it
+	targets           []*file // all that it was meant to replace
+	confirmationToken string  // of its answer about a withdrawn version
+	isFromYesterday   bool
+}
+
+// addTarget includes the targets of a withdrawn target, which count in its stead.
+func (f *file) addTarget(target *file) {
+	f.corrected = nil
+	for _, other := range target.listEarlier(func(other *file) bool { return other.isWithdrawn }) {
+		if other != f && !slices.Contains(f.targets, other) {
+			f.targets = append(f.targets, other)
+		}
+	}
+}
+
+// listEarlier returns f, and the targets of each returned file for which isExpanded is true.
+func (f *file) listEarlier(isExpanded func(*file) bool) []*file {
+	files := []*file{f}
+	for index := 0; index < len(files); index++ {
+		for _, target := range files[index].targets {
+			if isExpanded(files[index]) && !slices.Contains(files, target) {
+				files = append(files, target)
+			}
+		}
+	}
+	return files
+}
+
+// predictWithdrawalQuestion is exact along corrections. Beyond them, the question needs a withdrawn file that f was meant to replace.
+func (f *file) predictWithdrawalQuestion() (isRequired, isAllowed bool) {
+	for member := f; member != nil; member = member.corrected {
+		if member.isWithdrawn || member.confirmationToken != "" {
+			return member.isWithdrawn, member.isWithdrawn
+		}
+	}
+	return false, slices.ContainsFunc(f.listEarlier(func(*file) bool { return true }), func(other *file) bool { return other.isWithdrawn })
 }
 
 func (d *document) getCurrent() *file {
@@ -49,7 +91,9 @@ func (d *document) getCurrent() *file {
 	return nil
 }
 
-type crewCounts struct{ sheets, questions, completeSums, incompleteSums atomic.Int64 }
+type crewCounts struct {
+	sheets, questions, withdrawalQuestions, refusals, completeSums, incompleteSums atomic.Int64
+}
 
 // crews plays the senders and headquarters of one mesh. It never takes an expected total from the service.
 type crews struct {
@@ -127,25 +171,31 @@ func (c *crews) runRequests(requests ...func(*Service) (client.Sheet, error)) []
 	return sheets
 }
 
+func (c *crews) makeSubmission(options client.SheetOptions, f *file) client.SheetSubmission {
+	options.Name, options.IsDelivery = pick(c, []string{"stock.csv", "stock (1).csv", "Copy of stock.csv", "new.csv"}), f.isDelivery
+	if f.isDelivery {
+		options.Name = fmt.Sprintf(pick(c, []string{"waybill %d.csv", "waybill %d (1).csv", "Waybill %d fixed.csv"}), f.number)
+	}
+	return client.SheetSubmission{SheetOptions: options, Content: []byte(strings.ReplaceAll(f.content, "\n", pick(c, []string{"\n", "\r\n"})))}
+}
+
 func (c *crews) sendFiles(options client.SheetOptions, isQueued bool, files ...*file) client.Sheet {
 	var requests []func(*Service) (client.Sheet, error)
 	for _, f := range files {
-		options.Name, options.IsDelivery = pick(c, []string{"stock.csv", "stock (1).csv", "Copy of stock.csv", "new.csv"}), f.isDelivery
-		if f.isDelivery {
-			options.Name = fmt.Sprintf(pick(c, []string{"waybill %d.csv", "waybill %d (1).csv", "Waybill %d fixed.csv"}), f.number)
-		}
-		submission := client.SheetSubmission{SheetOptions: options, Content: []byte(strings.ReplaceAll(f.content, "\n", pick(c, []string{"\n", "\r\n"})))}
+		submission := c.makeSubmission(options, f)
 		queued := Queued{ID: "tally/" + c.day + "/queued", Token: MakeToken()}
 		requests = append(requests, func(service *Service) (client.Sheet, error) {
 			if isQueued {
 				return service.SendQueued(c.Context(), submission, queued)
 			}
-			sheet, err := service.Send(c.Context(), submission)
-			if errors.Is(err, client.CodeInvalidRequest) && f.id != "" && options.Replaces != "" { // it has corrected that sheet before
-				return service.Replace(c.Context(), f.id, AnyCount, []string{options.Replaces})
-			}
-			return sheet, err
+			return service.Send(c.Context(), submission)
 		})
+		if target := c.filesByID[options.Replaces]; target != nil {
+			f.addTarget(target)
+			if f.id == "" {
+				f.corrected = target
+			}
+		}
 	}
 	sheets := c.runRequests(requests...)
 	for index, f := range files {
@@ -167,6 +217,34 @@ func (c *crews) sendEdits(earlier []*file, files ...*file) {
 	}
 	targets := slices.DeleteFunc(slices.Clone(earlier), func(f *file) bool { return f.rice == nil })
 	c.sendFiles(client.SheetOptions{Replaces: pick(c, targets).id, ChangesSites: c.IntN(3) == 0}, c.IntN(4) == 0, files...)
+}
+
+// restoreFile sends an earlier file as a correction. That must be refused exactly if
+// the file was meant to replace current before, and a decision has settled it otherwise.
+func (c *crews) restoreFile(f, current *file) client.Sheet {
+	sheet, err := c.nodes[0].Get(c.Context(), f.id)
+	target, targetErr := c.nodes[0].Get(c.Context(), current.id)
+	if err != nil || targetErr != nil {
+		c.Fatal(err, targetErr)
+	}
+	options := client.SheetOptions{Replaces: current.id}
+	if !slices.Contains(f.targets, current) || !sheet.State.IsSettled() || target.State == client.SheetReplaced && target.OtherID == f.id {
+		return c.sendFiles(options, false, f)
+	}
+	c.refusals.Add(1)
+	sheet, err = c.nodes[0].Send(c.Context(), c.makeSubmission(options, f))
+	if !errors.Is(err, client.CodeInvalidRequest) {
+		c.Fatalf("the repeated correction of %s gives %+v, %v; expected %s", current.id, sheet, err, client.CodeInvalidRequest)
+	}
+	return c.replaceFile(f, current)
+}
+
+func (c *crews) replaceFile(f, other *file) client.Sheet {
+	c.Log("replace", f.id, other.id)
+	f.addTarget(other)
+	return c.runRequests(func(service *Service) (client.Sheet, error) {
+		return service.Replace(c.Context(), f.id, AnyCount, []string{other.id})
+	})[0]
 }
 
 func (c *crews) withdrawFile(f *file) {
@@ -196,7 +274,7 @@ func (c *crews) startDocument(site int) {
 		} else {
 			f.document = c.addDocument(site, false)
 		}
-		f.files = []*file{&f}
+		f.files, f.fileHistory = []*file{&f}, fileHistory{isFromYesterday: true}
 		c.sendPlainly(&f)
 	default:
 		c.sendPlainly(c.writeFile(c.addDocument(site, choice > 3), false))
@@ -228,7 +306,7 @@ func (c *crews) changeDocument(d *document) {
 		c.undoDecision(chosen)
 	case choice == 7 && current != nil && chosen != current && chosen.rice != nil:
 		chosen.isWithdrawn, d.files = false, append(slices.DeleteFunc(d.files, func(f *file) bool { return f == chosen }), chosen)
-		c.revertTokens[c.sendFiles(client.SheetOptions{Replaces: current.id}, false, chosen).LastDecision.ID] = true
+		c.revertTokens[c.restoreFile(chosen, current).LastDecision.ID] = true
 	default:
 		c.sendEdits(earlier, c.writeFile(d, false))
 	}
@@ -239,10 +317,19 @@ func (c *crews) undoDecision(f *file) {
 	if decision := c.getState(f).LastDecision; decision != nil && !c.revertTokens[decision.ID] {
 		c.Log("undo", decision.Action, f.id)
 		f.isWithdrawn = f.isWithdrawn && decision.Action != actionWithdraw
+		if decision.ID == f.confirmationToken {
+			f.confirmationToken = ""
+		}
 		c.runRequests(func(service *Service) (client.Sheet, error) {
 			return service.Undo(c.Context(), f.id, decision.ID, true)
 		})
 	}
+}
+
+func (c *crews) confirmQuestion(sheet client.Sheet) client.Sheet {
+	return c.runRequests(func(service *Service) (client.Sheet, error) {
+		return service.Confirm(c.Context(), sheet.ID, sheet.DecisionCount, Answer{Question: &sheet.Question})
+	})[0]
 }
 
 func (c *crews) answerQuestion(sheet client.Sheet) {
@@ -250,11 +337,14 @@ func (c *crews) answerQuestion(sheet client.Sheet) {
 	switch f := c.filesByID[sheet.ID]; {
 	case sheet.Question == client.QuestionUnknownSite && f == f.getCurrent():
 		c.sendFiles(client.SheetOptions{Replaces: f.id}, false, c.writeFile(f.document, false))
-	case sheet.Question == client.QuestionWithdrawnVersion, // the crew has withdrawn only the earlier file
-		sheet.Question == client.QuestionOtherDay && slices.Contains(c.documents, f.document): // the stock is unchanged
-		c.runRequests(func(service *Service) (client.Sheet, error) {
-			return service.Confirm(c.Context(), f.id, sheet.DecisionCount, Answer{Question: &sheet.Question})
-		})
+	case sheet.Question == client.QuestionWithdrawnVersion:
+		if _, isAllowed := f.predictWithdrawalQuestion(); !isAllowed {
+			c.Fatalf("the sheet %+v is asked about a withdrawal; expected no such question", sheet)
+		}
+		c.withdrawalQuestions.Add(1)
+		f.confirmationToken = c.confirmQuestion(sheet).LastDecision.ID
+	case sheet.Question == client.QuestionOtherDay && f.isFromYesterday && slices.Contains(c.documents, f.document): // the stock is unchanged
+		c.confirmQuestion(sheet)
 	case len(sheet.Others) == 0:
 		if f == f.getCurrent() && slices.Contains(c.documents, f.document) {
 			c.Fatalf("the sheet %+v is right, but cannot be counted", sheet)
@@ -265,11 +355,12 @@ func (c *crews) answerQuestion(sheet client.Sheet) {
 		if slices.Index(f.files, f) < slices.Index(f.files, other) {
 			f, other = other, f
 		}
-		c.Logf("answer %s %s replaces=%t", f.id, other.id, f.document == other.document)
+		if f.document == other.document {
+			c.replaceFile(f, other)
+			return
+		}
+		c.Log("confirm", f.id, other.id)
 		c.runRequests(func(service *Service) (client.Sheet, error) {
-			if f.document == other.document {
-				return service.Replace(c.Context(), f.id, AnyCount, []string{other.id})
-			}
 			return service.Confirm(c.Context(), f.id, AnyCount, Answer{OtherIDs: []string{other.id}})
 		})
 	}
@@ -292,6 +383,9 @@ func (c *crews) checkSum() *client.Sum {
 	expected, actual := map[int]int{}, map[int]int{}
 	for _, d := range c.documents {
 		if current := d.getCurrent(); current != nil {
+			if isRequired, _ := current.predictWithdrawalQuestion(); isRequired {
+				c.Fatalf("the sum is complete; expected a question about the withdrawn version of %s", current.id)
+			}
 			for site, quantity := range current.rice {
 				expected[site] += quantity
 			}
@@ -369,8 +463,8 @@ func playDays(t *testing.T, dayCount, siteCount int, playDay func(*crews)) {
 		}
 		return nil
 	})
-	t.Logf("%d days: %d sheets, %d questions, %d complete sums compared, %d incomplete ones",
-		dayCount, counts.sheets.Load(), counts.questions.Load(), counts.completeSums.Load(), counts.incompleteSums.Load())
+	t.Logf("%d days: %d sheets, %d questions (%d about withdrawals), %d refusals, %d complete sums compared, %d incomplete ones",
+		dayCount, counts.sheets.Load(), counts.questions.Load(), counts.withdrawalQuestions.Load(), counts.refusals.Load(), counts.completeSums.Load(), counts.incompleteSums.Load())
 }
 
 // The crews do only what a sum can detect. A site's name is misspelt only with a list,

@@ -185,6 +185,9 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
 	for _, v := range versions {
 		v.scope, v.lineage = findScope(v.id, v.day, prefix), []*version{v}
+		if resolution.hasStaleAlias(v, prefix) {
+			v.aliasedID = ""
+		}
 	}
 	if len(imported) > 0 {
 		resolution.markDuplicates(versions)
@@ -207,6 +210,16 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 	return resolution
 }
 
+// hasStaleAlias reports whether an alias from mergeWithCopy has ended: its original has left the day,
+// or a person has decided about v since then. A sum by prefix may lack an original that is still in the day.
+func (r *Resolution) hasStaleAlias(v *version, prefix string) bool {
+	if v.aliasedID == "" || v.isImported() || GetDay(v.id) == "" {
+		return false
+	}
+	original := r.versions[v.aliasedID]
+	return v.listDecisions() != nil || original == nil && prefix == "" || original != nil && original.day != v.day
+}
+
 // markDuplicates limits the duplicates that importJobs has found to their current scopes, and adds the copies of sent sheets.
 func (r *Resolution) markDuplicates(versions []*version) {
 	// After a fork, a job that lost its log to another name of the same sheet may differ from that in its line endings.
@@ -216,14 +229,12 @@ func (r *Resolution) markDuplicates(versions []*version) {
 			sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
 		}
 	}
-	firstCopies := map[[2]string]string{} // by scope, and by the ID of an original in another scope
 	for _, v := range versions {
 		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
 			v.duplicatedID = cmp.Or(v.duplicatedID, sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)])
 		}
-		if original := r.versions[v.duplicatedID]; v.duplicatedID != "" && (original == nil || original.scope != v.scope) {
-			key := [2]string{v.scope, v.duplicatedID}
-			v.duplicatedID, firstCopies[key] = firstCopies[key], cmp.Or(firstCopies[key], v.id)
+		if original := r.versions[v.duplicatedID]; original == nil || original.scope != v.scope {
+			v.duplicatedID = ""
 		}
 	}
 }
@@ -314,7 +325,8 @@ func (r *Resolution) addClaims(versions []*version) {
 func areAdded(members []*version, other *version, isRelevant func(*version) bool) bool {
 	for _, a := range members {
 		for _, b := range other.origins {
-			isAdded := a.addsTo[b.id] || b.addsTo[a.id] || a.legacyGroup != "" && a.legacyGroup == b.legacyGroup ||
+			isCopy := a.contentKey == b.contentKey && isDay(a.scope) // of an original in another day; no earlier release has added the two
+			isAdded := a.addsTo[b.id] || b.addsTo[a.id] || a.legacyGroup != "" && a.legacyGroup == b.legacyGroup && !isCopy ||
 				!isDay(members[0].scope) && (a.addsTo[anySheet] || b.addsTo[anySheet])
 			if isAdded && isRelevant(a) && isRelevant(b) {
 				return true

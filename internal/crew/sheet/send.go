@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -27,10 +28,14 @@ type sending struct {
 	fingerprint string
 	queuedDay   string
 	queuedDoubt string
+	// rerunOf is the sheet whose content runs again under a derived fingerprint, or nil.
+	rerunOf *version
+	// isCorrection means that the sender has set Replaces, and not rerunSheet.
+	isCorrection bool
 }
 
 func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
-	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content)}
+	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content), isCorrection: submission.Replaces != ""}
 }
 
 // Send saves a sheet or a correction, unless its day has that content already, and returns its state.
@@ -73,7 +78,7 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 		}
 		return sheet, cmp.Or(err, r.err)
 	}
-	r.err, r.Replaces = nil, ""
+	r.err, r.Replaces, r.isCorrection = nil, "", false
 	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
 	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
 }
@@ -134,8 +139,10 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		return r.finish()
 	}
 	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
-		r.fingerprint, r.Replaces = fingerprint, r.id
-		return r.sendCorrection()
+		return r.rerunSheet(sent.ID, fingerprint)
+	}
+	if own := r.getSheet(); !r.isCorrection && (own.correctedID != r.Replaces || own.isDecidedSinceCorrecting(r.Replaces)) {
+		r.Replaces = "" // the rerun exists already, so this is a repetition
 	}
 	r.repeatOnConflict(r.applyKind)
 	hasNeighbors := r.updateIndex(r.id)
@@ -148,7 +155,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	}
 	r.orderAfterNeighbors()
 	r.repeatOnConflict(r.applyAnswers)
-	sheet, err := r.finish()
+	sheet, err := r.finishCommand(r.getEffect())
 	sheet.Repeated = isRepeated
 	if err == nil && r.needsDeliveryKind() && (sheet.State == client.SheetCounted || sheet.State == client.SheetUndecided) {
 		sheet.Reason = strings.TrimPrefix(sheet.Reason+"; it was first sent as a stock count, and stays one until `ceres correct --add`", "; ")
@@ -157,6 +164,14 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 		go r.indexWhenCommitted(context.WithoutCancel(r.ctx), r.id, r.isNew)
 	}
 	return sheet, err
+}
+
+// getEffect is empty for a new sheet, which only has to be saved, and for a queued one, whose sender cannot be refused.
+func (r *sending) getEffect() effect {
+	if !r.isCorrection || r.queuedDay != "" {
+		return effect{}
+	}
+	return effect{isCounted: true, replacedIDs: []string{r.Replaces}, isDelivery: r.IsDelivery && r.getSheet().kind != supply.KindStock}
 }
 
 // mergeWithCopy makes the sheet an alias of one that has brought its content into the day by an assignment, and reports whether it did.
@@ -170,7 +185,7 @@ func (r *sending) mergeWithCopy() bool {
 	for _, other := range slices.SortedFunc(maps.Values(r.versions), compareOrder) {
 		isOriginal := other != own && isDay(own.day) && other.day == own.day && other.aliasedID == "" && (other.duplicatedID == "" || other.isWithdrawn)
 		if isOriginal && haveSameContent(own, other) && (r.isNew || slices.Contains(conflicts, other.getCurrent())) {
-			r.appendToSheet(r.id, record{Action: actionMove, Others: []string{other.id}})
+			r.appendToSheet(r.id, record{Action: actionMove, Token: hashKey(actionMove, other.id), Others: []string{other.id}})
 			r.isNew = false
 			r.openSheet(other.id)
 			return true
@@ -236,6 +251,9 @@ func (r *sending) claimContent(sent record) {
 
 // indexContent returns the sheet of another day than that of id which had the content first, or "".
 func (r *sending) indexContent(id string) (string, error) {
+	if v := r.rerunOf; v != nil && v.findRepetition() == v { // the index knows the content by the fingerprint of v
+		return cmp.Or(v.repetition.Others...), nil
+	}
 	first, err := r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: id})
 	if err != nil || formatSheetLog(first.ID) == formatSheetLog(id) {
 		return "", err
@@ -267,26 +285,42 @@ func (r *sending) runTally() {
 	r.resolveRecords()
 }
 
-// chooseRerunFingerprint returns the fingerprint under which the content runs again as a correction of v, or "".
-// That happens if another release of tally has run v, and has rejected it or the sender names it. It also happens for a
-// correction with other bytes, because the fingerprint ignores empty lines, and tally does not.
+// chooseRerunFingerprint returns the fingerprint under which the content of v runs again, or "". The outcome may
+// differ with another release of tally or with other bytes, because the fingerprint ignores empty lines, and tally does not.
 func (r *sending) chooseRerunFingerprint(v *version) string {
 	tally, _ := r.tally.getReference() // sendSheet has checked the error
-	isRejected, isNamed := v.state == client.SheetRejected, r.Replaces == v.id
-	for _, rerun := range []struct {
-		stored, current string
-		isNeeded        bool
-	}{
-		{v.spec.Program, tally.Digest.String(), isRejected || isNamed},
-		{v.spec.InputSHA256, fmt.Sprintf("%x", sha256.Sum256(r.Content)), isRejected && r.Replaces != "" || isNamed},
-	} {
-		fingerprint := hashKey(r.fingerprint, rerun.stored)
+	hasOtherInput := v.spec.InputSHA256 != fmt.Sprintf("%x", sha256.Sum256(r.Content))
+	if !hasOtherInput && v.spec.Program == tally.Digest.String() {
+		return ""
+	}
+	byProgram, byInput := hashKey(r.fingerprint, v.spec.Program), hashKey(r.fingerprint, v.spec.InputSHA256)
+	isRejected, isCurrent := v.state == client.SheetRejected, !v.isWithdrawn && v.head == nil
+	for _, fingerprint := range []string{byProgram, byInput} {
 		rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)
-		if rerun.stored != rerun.current && (rerun.isNeeded && !v.isWithdrawn && v.head == nil || v.head != nil && slices.Contains(v.successorIDs, rerunID)) {
+		if (isRejected || v.head != nil) && slices.Contains(v.successorIDs, rerunID) {
 			return fingerprint
 		}
 	}
-	return ""
+	isNeeded := isCurrent && r.Replaces == v.id || isRejected && (isCurrent || hasOtherInput || r.isCorrection && r.queuedDay == "")
+	switch {
+	case !isNeeded:
+		return ""
+	case hasOtherInput:
+		return byInput
+	}
+	return byProgram
+}
+
+// rerunSheet sends the content under fingerprint instead of that in id. A correction
+// keeps its target. Any other file replaces the sheet that has its content, unless that is withdrawn.
+func (r *sending) rerunSheet(id, fingerprint string) (client.Sheet, error) {
+	r.rerunOf, r.fingerprint = r.getSheet(), fingerprint
+	if r.Replaces == "" && r.rerunOf.isWithdrawn {
+		stem, _ := cutFingerprint(id)
+		return r.saveSheet(record{ID: stem + "@" + fingerprint[:idFingerprintSize]})
+	}
+	r.Replaces = cmp.Or(r.Replaces, r.id)
+	return r.sendCorrection()
 }
 
 // orderAfterNeighbors makes a new sheet the one that is asked about, even if the node's clock is behind.

@@ -30,6 +30,7 @@ func (r *Resolution) getSiteList(day string) *siteList {
 	r.siteLists[day] = list
 	entries := listEffective(r.records.logs[siteDecisionLog])
 	slices.SortStableFunc(entries, func(left, right *record) int { return cmp.Compare(left.Day, right.Day) })
+	expectIndexes := map[string]int{} // by site; an expectation overrides a closure that is earlier by day or in the log
 	for _, entry := range entries {
 		action := client.SiteAction(entry.Action)
 		if !isDay(day) || entry.Day > day || entry.Day < day && (action == client.SiteExcuse || action == client.SiteAccept) {
@@ -42,9 +43,12 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
-				list.listed[site] = name
+				list.listed[site], expectIndexes[site] = name, max(expectIndexes[site], entry.index)
 				delete(list.closingDays, site)
 			case client.SiteClose:
+				if entry.index < expectIndexes[site] {
+					continue
+				}
 				list.closingDays[site] = entry.Day
 				if entry.Day < day {
 					delete(list.listed, site)

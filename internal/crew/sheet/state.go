@@ -31,7 +31,7 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 		undone := v.entries[slices.IndexFunc(v.entries, func(entry *record) bool { return entry.Token == decisions[len(decisions)-1].Token })]
 		sheet.UndoneDecision = &client.Decision{ID: undone.Token, Action: undone.Action}
 	}
-	switch other := v.findVersionInOtherDay(); {
+	switch other := r.findVersionInOtherDay(v); {
 	case v.isWithdrawn:
 		sheet.State, sheet.Reason = client.SheetWithdrawn, "it was withdrawn"
 	case other != nil:
@@ -60,14 +60,21 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 	return sheet
 }
 
-// findVersionInOtherDay returns the head of v or a sheet that v replaces, if both have days and these differ.
-func (v *version) findVersionInOtherDay() *version {
+// findVersionInOtherDay returns the head of v, a sheet that v replaces or a rival, if both have days and these differ.
+func (r *Resolution) findVersionInOtherDay(v *version) *version {
+	isInOtherDay := func(other *version) bool { return v.day != other.day && v.day != "" && other.day != "" }
 	others := v.lineage[1:]
 	if v.head != nil {
 		others = v.head.lineage[:1]
 	}
-	for _, other := range others {
-		if v.day != other.day && v.day != "" && other.day != "" {
+	if index := slices.IndexFunc(others, isInOtherDay); index >= 0 {
+		return others[index]
+	}
+	if !v.isLive() || v.head != nil {
+		return nil
+	}
+	for _, other := range r.families[v.findFamily()] {
+		if isInOtherDay(other) && (slices.Contains(r.listRivals(v), other) || slices.Contains(r.listRivals(other), v)) {
 			return other
 		}
 	}
@@ -76,7 +83,10 @@ func (v *version) findVersionInOtherDay() *version {
 
 // findUnanswered returns v or an earlier version for which raisesQuestion is true, unless question is confirmed for that or a later version.
 func (v *version) findUnanswered(question client.Question, raisesQuestion func(*version) bool) *version {
-	isConfirmed := func(member *version) bool { return slices.Contains(member.confirmedQuestions, question) }
+	isConfirmed := func(member *version) bool {
+		isAboutEarlier := question == client.QuestionWithdrawnVersion && raisesQuestion(member) // its answer precedes its own withdrawal
+		return !isAboutEarlier && slices.Contains(member.confirmedQuestions, question)
+	}
 	for _, member := range v.ancestors {
 		if isConfirmed(member) {
 			return nil
