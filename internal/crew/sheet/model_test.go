@@ -49,12 +49,14 @@ type fileHistory struct {
 	isFromYesterday   bool
 }
 
-// addTarget includes the targets of a withdrawn target, which count in its stead.
+// addTarget includes the targets of a withdrawn target, which count in its stead, and the rejected corrections of each.
 func (f *file) addTarget(target *file) {
 	f.corrected = nil
-	for _, other := range target.listEarlier(func(other *file) bool { return other.isWithdrawn }) {
-		if other != f && !slices.Contains(f.targets, other) {
-			f.targets = append(f.targets, other)
+	for _, earlier := range target.listEarlier(func(other *file) bool { return other.isWithdrawn }) {
+		for _, other := range f.files {
+			if (other == earlier || other.rice == nil && slices.Contains(other.targets, earlier)) && other != f && !slices.Contains(f.targets, other) {
+				f.targets = append(f.targets, other)
+			}
 		}
 	}
 }
@@ -305,11 +307,16 @@ func (c *crews) changeDocument(d *document) {
 	case choice == 5 || choice == 6:
 		c.undoDecision(chosen)
 	case choice == 7 && current != nil && chosen != current && chosen.rice != nil:
-		chosen.isWithdrawn, d.files = false, append(slices.DeleteFunc(d.files, func(f *file) bool { return f == chosen }), chosen)
-		c.revertTokens[c.restoreFile(chosen, current).LastDecision.ID] = true
+		c.revertToFile(chosen)
 	default:
 		c.sendEdits(earlier, c.writeFile(d, false))
 	}
+}
+
+func (c *crews) revertToFile(chosen *file) {
+	current := chosen.getCurrent()
+	chosen.isWithdrawn, chosen.files = false, append(slices.DeleteFunc(chosen.files, func(f *file) bool { return f == chosen }), chosen)
+	c.revertTokens[c.restoreFile(chosen, current).LastDecision.ID] = true
 }
 
 // undoDecision changes what the crew means only for a withdrawal. Any other answer must be asked for again.
@@ -478,6 +485,25 @@ func TestSumEqualsWhatTheCrewsMeant(t *testing.T) {
 				c.changeDocument(d)
 			}
 			c.settleDay(pick(c, []int{0, 0, 1, 10}))
+		}
+	})
+}
+
+// The crews above seldom send a correction twice. This one keeps going back to earlier files.
+func TestCrewReturnsToEarlierFiles(t *testing.T) {
+	playDays(t, *randomDayCount/4, 1, func(c *crews) {
+		d := c.addDocument(0, c.IntN(2) == 0)
+		c.sendPlainly(c.writeFile(d, false))
+		for range 10 {
+			switch current, chosen := d.getCurrent(), pick(c, d.files); {
+			case current != nil && chosen != current:
+				c.revertToFile(chosen)
+			case current != nil && c.IntN(2) == 0:
+				c.withdrawFile(current)
+			default:
+				c.sendEdits(slices.Clone(d.files), c.writeFile(d, false))
+			}
+			c.settleDay(10)
 		}
 	})
 }
