@@ -42,11 +42,11 @@ const (
 
 // Client talks to one node. It is safe for concurrent use.
 type Client struct {
-	baseURL       string
-	authorization string
-	httpClient    *http.Client
-	uploads       singleflight.Group
-	stream        atomic.Pointer[jobStream] // the latest one, or nil
+	baseURL    string
+	token      atomic.Pointer[string] // For [Open], the one that the node has last proved.
+	httpClient *http.Client
+	uploads    singleflight.Group
+	stream     atomic.Pointer[jobStream] // the latest one, or nil
 	// submissionCount is the number of submissions in progress that a job stream could carry.
 	submissionCount atomic.Int32
 }
@@ -76,7 +76,9 @@ func newClient(address, token string, dial dialFunc, options []Option) *Client {
 	for _, option := range options {
 		option(httpClient, transport)
 	}
-	return &Client{baseURL: makeBaseURL("http", address), authorization: "Bearer " + token, httpClient: httpClient}
+	c := &Client{baseURL: makeBaseURL("http", address), httpClient: httpClient}
+	c.token.Store(&token)
+	return c
 }
 
 // makeBaseURL converts HOST:PORT to a URL, in which the % before an IPv6 zone is escaped. A URL keeps its own scheme.
@@ -93,7 +95,7 @@ func makeBaseURL(scheme, address string) string {
 // Open returns a client of the node that runs on dataDirectory. The error
 // matches [os.ErrNotExist] if no node listens there. The address file outlives a
 // crash, so the server must prove on each connection that it has the token already.
-// The client outlasts restarts of the node, also on another port.
+// The client outlasts restarts of the node, also on another port or with a new token.
 func Open(dataDirectory string, options ...Option) (*Client, error) {
 	dataDirectory, err := filepath.Abs(dataDirectory)
 	if err != nil {
@@ -107,15 +109,24 @@ func Open(dataDirectory string, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	dialAddress := makeVerifyingDialer(token)
+	var c *Client
 	dialNode := func(ctx context.Context, network, _ string) (net.Conn, error) {
 		currentAddress, err := readAddress(dataDirectory)
 		if err != nil {
 			currentAddress = address
 		}
-		return dialAddress(ctx, network, currentAddress)
+		currentToken, err := ReadToken(dataDirectory)
+		if err != nil {
+			return nil, err
+		}
+		connection, err := makeVerifyingDialer(currentToken)(ctx, network, currentAddress)
+		if err == nil {
+			c.token.Store(&currentToken)
+		}
+		return connection, err
 	}
-	return newClient(address, token, dialNode, options), nil
+	c = newClient(address, token, dialNode, options)
+	return c, nil
 }
 
 func readAddress(dataDirectory string) (string, error) {
@@ -169,7 +180,8 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body io.
 	if err != nil {
 		return nil, err
 	}
-	request.Header["Authorization"] = []string{c.authorization}
+	token := *c.token.Load()
+	request.Header["Authorization"] = []string{"Bearer " + token}
 	if method == http.MethodPut {
 		// This sends no header. It lets http.Transport repeat the request if the node has closed the idle connection.
 		request.Header["Idempotency-Key"] = nil
@@ -178,7 +190,19 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body io.
 	if err != nil {
 		return nil, classifyTransportError(err)
 	}
-	return response, nil
+	if response.StatusCode != http.StatusUnauthorized || *c.token.Load() == token {
+		return response, nil
+	}
+	// The dialer has read a new token after the header was set.
+	_ = response.Body.Close()
+	if request.GetBody != nil {
+		if body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	} else if body != nil {
+		return nil, &ConnectionError{Err: fmt.Errorf("%s %s: the node's API token has changed", method, path)}
+	}
+	return c.openResponse(ctx, method, path, body)
 }
 
 // readBody reads the body of response to its end, or fails.

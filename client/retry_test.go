@@ -49,18 +49,22 @@ func TestLetterCaseOfDigestsIsIgnored(t *testing.T) {
 func TestOpenedClientFollowsNodeToAnotherPort(t *testing.T) {
 	directory := t.TempDir()
 	var nodeClient *Client
-	for range 2 {
+	for _, token := range []string{"token", "token", "rotated"} {
 		server := httptest.NewUnstartedServer(nil)
 		address := server.Listener.Addr().String()
 		server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.URL.Path == "/v1/proof" {
-				writeResponse(writer, http.StatusOK, ComputeProof("token", address, request.URL.Query().Get("nonce")))
+				writeResponse(writer, http.StatusOK, ComputeProof(token, address, request.URL.Query().Get("nonce")))
+				return
+			}
+			if request.Header.Get("Authorization") != "Bearer "+token {
+				writeResponse(writer, http.StatusUnauthorized, "{}")
 			} else {
 				writeResponse(writer, http.StatusOK, "{}")
 			}
 		})
 		server.Start()
-		for name, content := range map[string]string{AddressFileName: address, TokenFileName: "token"} {
+		for name, content := range map[string]string{AddressFileName: address, TokenFileName: token} {
 			if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
 				t.Fatal(err)
 			}
