@@ -103,14 +103,19 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 
 func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*client.Job, error) {
 	// The outbox needs the names too, to recognize a repeated command that could not resolve them.
-	submission.SharedInputs = slices.Clone(submission.SharedInputs)
+	named := submission
+	named.SharedInputs = slices.Clone(submission.SharedInputs)
 	for index, name := range b.sharedNames {
 		if digest := submission.SharedInputs[index]; digest != name {
-			submission.SharedInputs[index] = name + "@" + digest
+			named.SharedInputs[index] = name + "@" + digest
 		}
 	}
 	entry, err := callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
-		return nodeClient.Enqueue(ctx, submission)
+		entry, err := nodeClient.Enqueue(ctx, named)
+		if errors.Is(err, client.CodeInvalidRequest) && !slices.Equal(named.SharedInputs, submission.SharedInputs) {
+			return nodeClient.Enqueue(ctx, submission) // A node of an earlier release refuses NAME@DIGEST.
+		}
+		return entry, err
 	})
 	switch {
 	case err != nil:

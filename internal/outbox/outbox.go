@@ -172,8 +172,7 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 	switch {
 	case existing == nil:
 		return o.storeEntry(entry, module, input)
-	case existing.Spec != spec || !existing.Parameters.EqualsParameters(job.Parameters),
-		digests != nil && existing.SharedDigests != nil && !slices.Equal(digests, existing.SharedDigests):
+	case existing.Spec != spec || !existing.hasSameParameters(entry):
 		return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
 	}
 	return o.repairEntry(existing, module, input)

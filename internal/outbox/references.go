@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"slices"
 	"strings"
 
 	"cepheid.example/ceres/internal/protocol/model"
@@ -22,4 +23,25 @@ func splitReferences(references []string) (names, digests []string) {
 		return references, nil
 	}
 	return names, digests
+}
+
+// hasSameParameters compares each shared input by its digest if both entries have one, and otherwise by its name.
+func (e *Entry) hasSameParameters(other *Entry) bool {
+	parameters, otherParameters := e.Parameters, other.Parameters
+	parameters.SharedInputs, otherParameters.SharedInputs = slices.Clone(parameters.SharedInputs), slices.Clone(otherParameters.SharedInputs)
+	for index := range min(len(parameters.SharedInputs), len(otherParameters.SharedInputs)) {
+		digest, isResolved := e.findSharedDigest(index)
+		otherDigest, isOtherResolved := other.findSharedDigest(index)
+		if isResolved && isOtherResolved {
+			parameters.SharedInputs[index], otherParameters.SharedInputs[index] = digest.String(), otherDigest.String()
+		}
+	}
+	return parameters.EqualsParameters(otherParameters)
+}
+
+func (e *Entry) findSharedDigest(index int) (model.Digest, bool) {
+	if index < len(e.SharedDigests) {
+		return model.ParseDigest(e.SharedDigests[index])
+	}
+	return model.ParseDigest(e.Parameters.SharedInputs[index])
 }
