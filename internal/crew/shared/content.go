@@ -6,6 +6,8 @@
 //
 // Logs have no gaps: those that a severe recovery leaves are filled before the next lookup. A version
 // names the one that it replaces, so the entries that a fork's losing side adds to a log replace none of the winner's.
+// Each publication also has a record under an ID of its own, which a merge cannot replace. The records show
+// whether both sides have changed a name, which then has no content until it is published again.
 package shared
 
 import (
@@ -17,7 +19,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -30,11 +31,12 @@ import (
 
 // The prefixes of job IDs, which sheet.CheckJobID reserves.
 const (
-	contentPrefix    = sheet.SharedFilePrefix + "content/"
-	versionLogPrefix = sheet.SharedFilePrefix + "version/"
-	nameLog          = sheet.SharedFilePrefix + "name/"
-	requestPrefix    = sheet.SharedFilePrefix + "request/"
-	repairPrefix     = sheet.SharedFilePrefix + "repair/"
+	contentPrefix     = sheet.SharedFilePrefix + "content/"
+	versionLogPrefix  = sheet.SharedFilePrefix + "version/"
+	nameLog           = sheet.SharedFilePrefix + "name/"
+	requestPrefix     = sheet.SharedFilePrefix + "request/"
+	repairPrefix      = sheet.SharedFilePrefix + "repair/"
+	publicationPrefix = sheet.SharedFilePrefix + "publication/"
 )
 
 const (
@@ -59,11 +61,12 @@ type Device interface {
 
 // Service is safe for concurrent use.
 type Service struct {
-	device        Device
-	installations singleflight.Group // by digest
-	repairs       singleflight.Group // by the prefix of their record
-	repairedEpoch atomic.Uint64
-	cursors       sync.Map // a versionCursor by log prefix and history key
+	device          Device
+	installations   singleflight.Group // by digest
+	repairs         singleflight.Group // by the prefix of their record
+	finishedRepairs sync.Map           // a set of such prefixes
+	cursors         sync.Map           // a versionCursor by log prefix and history key
+	mergedHeads     sync.Map           // by name, a hash of the heads that mergeHeads has last checked
 
 	mutex        sync.Mutex
 	knownLengths map[string]int // by log prefix
@@ -117,7 +120,11 @@ func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadM
 
 // storeContent returns once every device can read content by its digest.
 func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content []byte, fileName string) error {
-	reader, copyCount, err := s.openCopy(ctx, ref.Digest)
+	self := s.device.GetStatus().Device
+	// Any other copy may be read from this device's cache, which no reader asks.
+	reader, copyCount, err := s.openCopy(ctx, ref.Digest, func(answer *model.Answer) bool {
+		return ref.IsInline() || slices.ContainsFunc(answer.Holders, func(holder model.Peer) bool { return holder.Device == self })
+	})
 	if err == nil {
 		return reader.Close()
 	} else if !errors.Is(err, client.CodeSharedMissing) && !errors.Is(err, node.ErrOutputUnavailable) {
@@ -136,7 +143,7 @@ func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content [
 	return nil
 }
 
-// formatContentID returns the ID of a job that stores a file. A publication adds a copy if the earlier ones cannot be read.
+// formatContentID returns the ID of a job that stores a file. A publication adds a copy unless its device is a holder of a readable one.
 func formatContentID(digest model.Digest, copyIndex int) string {
 	if copyIndex == 0 {
 		return contentPrefix + digest.String()
@@ -155,17 +162,20 @@ func (s *Service) findContent(ctx context.Context, digest model.Digest, copyInde
 
 // OpenContent returns the verified bytes of a published file.
 func (s *Service) OpenContent(ctx context.Context, ref model.BlobRef) (io.ReadCloser, error) {
-	reader, _, err := s.openCopy(ctx, ref.Digest)
+	reader, _, err := s.openCopy(ctx, ref.Digest, func(*model.Answer) bool { return true })
 	return reader, err
 }
 
-// openCopy opens the first copy that can be read, and returns the number of those before it.
-func (s *Service) openCopy(ctx context.Context, digest model.Digest) (io.ReadCloser, int, error) {
+// openCopy opens the first eligible copy that can be read, and returns the number of those before it.
+func (s *Service) openCopy(ctx context.Context, digest model.Digest, isEligible func(*model.Answer) bool) (io.ReadCloser, int, error) {
 	var unavailableErr error
 	for copyIndex := 0; ; copyIndex++ {
 		answer, err := s.findContent(ctx, digest, copyIndex)
 		if err != nil {
 			return nil, copyIndex, cmp.Or(unavailableErr, err)
+		}
+		if !isEligible(&answer) {
+			continue
 		}
 		reader, err := s.device.OpenOutput(ctx, &answer)
 		if !errors.Is(err, node.ErrOutputUnavailable) {

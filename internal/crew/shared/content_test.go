@@ -54,3 +54,13 @@ func TestInputReplacesNoConcurrentProgram(t *testing.T) {
 	}
 	requireContent(t, module, NewService(mesh))
 }
+
+func TestPublishingAgainRestoresContentThatOnlyPublisherHasCached(t *testing.T) {
+	mesh, content := newMesh(), strings.Repeat("x", 1<<16)
+	ref := model.MakeBlobRef([]byte(content))
+	publishVersions(t, NewService(mesh), content, content)
+	answer, err := mesh.Get(t.Context(), formatContentID(ref.Digest, 0), 0)
+	requireNoError(t, err)
+	_, err = NewService(&contentMesh{SharedMesh: mesh, lostOutcome: answer.Outcome}).readContent(t.Context(), ref)
+	requireNoError(t, err)
+}

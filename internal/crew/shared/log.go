@@ -62,11 +62,36 @@ func (s *Service) readEntries(ctx context.Context, prefix string, startIndex, en
 	return mapConcurrently(max(endIndex-startIndex, 0), func(offset int) (entry, error) { return s.readEntry(ctx, prefix, startIndex+offset+1) })
 }
 
+// visitEntries calls visit for each entry after startIndex, in order, until one is missing.
+func (s *Service) visitEntries(ctx context.Context, prefix string, startIndex int, visit func(entry)) error {
+	for readCount := 1; ; readCount = min(2*readCount, maxConcurrentNames) {
+		entries, err := s.readEntries(ctx, prefix, startIndex, startIndex+readCount)
+		if err != nil {
+			return err
+		}
+		for _, next := range entries {
+			if next.index == 0 {
+				return nil
+			}
+			visit(next)
+		}
+		startIndex += readCount
+	}
+}
+
 // writeEntry writes values unless index is taken, and returns the entry at index.
 func (s *Service) writeEntry(ctx context.Context, prefix string, index int, fileName string, values ...string) (entry, error) {
 	submission := node.Submission{ID: prefix + strconv.Itoa(index), Parameters: model.ParameterValues{Arguments: values}, FileName: fileName, Wait: entryTimeout}
 	answer, err := s.submitCopy(ctx, submission, nil)
 	return entry{index, answer.Spec.Parameters.Decode().Arguments, answer.Origin}, err
+}
+
+// getValue returns "" for a field that the entry lacks.
+func (e *entry) getValue(field int) string {
+	if field >= len(e.values) {
+		return ""
+	}
+	return e.values[field]
 }
 
 func (e *entry) joinValues() string { return strings.Join(e.values, "") }

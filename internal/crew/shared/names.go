@@ -2,9 +2,12 @@ package shared
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +33,8 @@ type File struct {
 	Content model.BlobRef
 	Version int
 	Origin  model.Origin
+
+	conflict string // the competing versions, if a fork has left several
 }
 
 // CheckName returns an error unless a file can be published as name.
@@ -55,7 +60,7 @@ func (s *Service) readLatestVersion(ctx context.Context, name string) (File, err
 func (s *Service) findFile(ctx context.Context, name string) (File, error) {
 	file, err := s.readLatestVersion(ctx, name)
 	if err == nil && file.Kind == "" {
-		err = newMissingNameError(name)
+		err = cmp.Or(file.checkConflict(), newMissingNameError(name))
 	}
 	return file, err
 }
@@ -70,7 +75,8 @@ type Publication struct {
 	IsByGuest bool
 }
 
-// Publish makes the content the latest version of the name, unless it is. A name keeps its kind until it is unpublished.
+// Publish makes the content the latest version of the name. Unchanged content keeps its version number.
+// A name keeps its kind until it is unpublished.
 func (s *Service) Publish(ctx context.Context, publication Publication) (File, error) {
 	name, content := publication.Name, publication.Content
 	if maxSize := model.MaxPayloadSize - len(copyModule); len(content) > maxSize {
@@ -141,7 +147,8 @@ func (s *Service) addName(ctx context.Context, name string, isByGuest bool) erro
 
 // readNames returns the entries of the name log, with an invalid name for a lost one. A name may repeat.
 func (s *Service) readNames(ctx context.Context) ([]string, error) {
-	if err := s.repairLogs(ctx, s.device.GetView().Policy.AbandonedBefore); err != nil {
+	policy := s.device.GetView().Policy
+	if err := s.repairLogs(ctx, &policy); err != nil {
 		return nil, err
 	}
 	last, err := s.findLastEntry(ctx, nameLog)
@@ -154,15 +161,41 @@ func (s *Service) readNames(ctx context.Context) ([]string, error) {
 	})
 }
 
-// List returns the published files, sorted by name.
-func (s *Service) List(ctx context.Context) ([]File, error) {
+// findNames adds to readNames the names whose entry was lost or replaced. After a severe recovery step or a fork,
+// a returning device may bring such a name, or a competing publication, at any time, so each call lists the mesh.
+func (s *Service) findNames(ctx context.Context) ([]string, error) {
 	names, err := s.readNames(ctx)
+	policy := s.device.GetView().Policy
+	if err != nil || policy.AbandonedBefore == 0 && len(policy.Forks) == 0 {
+		return names, err
+	}
+	listing, err := s.listLogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for prefix := range listing.indexes {
+		if strings.HasPrefix(prefix, versionLogPrefix) {
+			names = append(names, path.Base(prefix))
+		}
+	}
+	if len(policy.Forks) > 0 {
+		err = s.mergePublications(ctx, listing.publications)
+	}
+	return names, err
+}
+
+// List returns the published files, sorted by name. It fails if a name has a conflict, because a list without it would hide a file.
+func (s *Service) List(ctx context.Context) ([]File, error) {
+	names, err := s.findNames(ctx)
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(names)
 	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return CheckName(name) != nil })
 	files, err := mapConcurrently(len(names), func(index int) (File, error) { return s.readLatestVersion(ctx, names[index]) })
+	for _, file := range files {
+		err = cmp.Or(err, file.checkConflict())
+	}
 	return slices.DeleteFunc(files, func(file File) bool { return file.Kind == "" }), err
 }
 

@@ -2,6 +2,7 @@ package shared
 
 import (
 	"context"
+	"fmt"
 	"path"
 	"slices"
 	"strconv"
@@ -16,23 +17,42 @@ const lostValue = "?"
 
 func (e *entry) isLost() bool { return e.joinValues() == lostValue }
 
-// repairLogs returns once no log has a gap from the severe recovery step of epoch, or at once for epoch 0.
-// The first device that needs it lists the mesh, fills the gaps, and records that for the others.
-func (s *Service) repairLogs(ctx context.Context, epoch model.Epoch) error {
-	if epoch == 0 || s.repairedEpoch.Load() == uint64(epoch) {
+// repairLogs returns once no log has a gap from the latest severe recovery step, and the conflicts of the latest fork are in the logs.
+func (s *Service) repairLogs(ctx context.Context, policy *model.Policy) error {
+	if epoch := policy.AbandonedBefore; epoch > 0 {
+		if err := s.runRepairOnce(ctx, strconv.FormatUint(uint64(epoch), 10), s.fillGaps); err != nil {
+			return err
+		}
+	}
+	if len(policy.Forks) == 0 {
 		return nil
 	}
-	prefix := repairPrefix + strconv.FormatUint(uint64(epoch), 10) + "/"
+	fork := policy.Forks[len(policy.Forks)-1] // Its rank differs between the sides.
+	return s.runRepairOnce(ctx, "fork-"+hashTexts(fmt.Sprint(fork.ID, fork.Epoch, fork.Rank)), func(ctx context.Context) error {
+		listing, err := s.listLogs(ctx)
+		if err != nil {
+			return err
+		}
+		return s.mergePublications(ctx, listing.publications)
+	})
+}
+
+// runRepairOnce calls repairMesh unless a device has recorded the repair with key, and records it for the others.
+func (s *Service) runRepairOnce(ctx context.Context, key string, repairMesh func(context.Context) error) error {
+	prefix := repairPrefix + key + "/"
+	if _, isFinished := s.finishedRepairs.Load(prefix); isFinished {
+		return nil
+	}
 	repair := s.repairs.DoChan(prefix, func() (any, error) {
 		ctx := context.WithoutCancel(ctx) // In a large mesh the listing outlasts a request.
 		record, err := s.readEntry(ctx, prefix, 1)
 		if err == nil && record.index == 0 {
-			if err = s.fillGaps(ctx); err == nil {
+			if err = repairMesh(ctx); err == nil {
 				_, err = s.writeEntry(ctx, prefix, 1, "")
 			}
 		}
 		if err == nil {
-			s.repairedEpoch.Store(uint64(epoch))
+			s.finishedRepairs.Store(prefix, true)
 		}
 		return nil, err
 	})
@@ -46,11 +66,11 @@ func (s *Service) repairLogs(ctx context.Context, epoch model.Epoch) error {
 
 // fillGaps writes from the end of each log, so that no reader takes a written entry for the last.
 func (s *Service) fillGaps(ctx context.Context) error {
-	logs, err := s.listLogs(ctx)
+	listing, err := s.listLogs(ctx)
 	if err != nil {
 		return err
 	}
-	for prefix, indexes := range logs {
+	for prefix, indexes := range listing.indexes {
 		slices.Sort(indexes)
 		for index := indexes[len(indexes)-1]; index > 0; index-- {
 			if _, exists := slices.BinarySearch(indexes, index); exists {
@@ -64,9 +84,14 @@ func (s *Service) fillGaps(ctx context.Context) error {
 	return nil
 }
 
-// listLogs returns the indexes of the saved entries by the prefix of their log.
-func (s *Service) listLogs(ctx context.Context) (map[string][]int, error) {
-	logs := map[string][]int{}
+type logListing struct {
+	indexes      map[string][]int   // of the saved entries, by the prefix of their log
+	publications map[string][]entry // the recorded versions, by name
+}
+
+// listLogs needs every shard, and fails during a merge.
+func (s *Service) listLogs(ctx context.Context) (*logListing, error) {
+	listing := &logListing{indexes: map[string][]int{}, publications: map[string][]entry{}}
 	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
 		page, err := s.device.ListPage(ctx, model.ListFilter{Prefix: sheet.SharedFilePrefix}, from)
 		switch {
@@ -80,11 +105,16 @@ func (s *Service) listLogs(ctx context.Context) (map[string][]int, error) {
 		for _, job := range page.Jobs {
 			prefix, suffix := path.Split(job.ID)
 			index, err := strconv.Atoi(suffix)
-			if err == nil && job.Spec.Program.Digest == copyDigest && (prefix == nameLog || strings.HasPrefix(prefix, versionLogPrefix)) {
-				logs[prefix] = append(logs[prefix], index)
+			switch {
+			case err != nil || job.Spec.Program.Digest != copyDigest:
+			case prefix == nameLog || strings.HasPrefix(prefix, versionLogPrefix):
+				listing.indexes[prefix] = append(listing.indexes[prefix], index)
+			case strings.HasPrefix(prefix, publicationPrefix):
+				name, _, _ := strings.Cut(strings.TrimPrefix(prefix, publicationPrefix), "/")
+				listing.publications[name] = append(listing.publications[name], entry{index: index, values: job.Spec.Parameters.Decode().Arguments})
 			}
 		}
 		from = page.Next
 	}
-	return logs, nil
+	return listing, nil
 }

@@ -2,6 +2,7 @@ package shared
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -12,13 +13,16 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// The values of a version are its kind, digest, size and parent. The kind is empty if it unpublishes the name.
-// The parent is the hash of the version that it replaces, which earlier releases do not write.
+// The values of a version. Earlier releases write only the first three.
 const (
-	kindField = iota
+	kindField = iota // empty if the version unpublishes the name, or has a conflict
 	digestField
 	sizeField
-	parentField
+	parentField   // the hash of the version that it replaces
+	numberField   // File.Version
+	nonceField    // tells equal publications on the two sides of a fork apart
+	mergedField   // the hash of a competing publication that the version accounts for
+	conflictField // File.conflict
 )
 
 // versionCursor is the state of a name after the first length entries of its log.
@@ -50,7 +54,10 @@ func hashTexts(texts ...string) string {
 func formatVersionLog(name string) string { return versionLogPrefix + name + "/" }
 
 func parseVersion(name string, version entry) File {
-	file := File{Name: name, Version: version.index, Origin: version.origin}
+	file := File{Name: name, Version: version.index, Origin: version.origin, conflict: version.getValue(conflictField)}
+	if number, err := strconv.Atoi(version.getValue(numberField)); err == nil {
+		file.Version = number
+	}
 	if len(version.values) > sizeField && version.values[kindField] != "" {
 		digest, isDigest := model.ParseDigest(version.values[digestField])
 		size, err := strconv.ParseUint(version.values[sizeField], 10, 32)
@@ -68,7 +75,7 @@ func (s *Service) readVersions(ctx context.Context, name string) (versionCursor,
 	}
 	for {
 		policy := s.device.GetView().Policy
-		if err := s.repairLogs(ctx, policy.AbandonedBefore); err != nil {
+		if err := s.repairLogs(ctx, &policy); err != nil {
 			return versionCursor{}, err
 		}
 		cursor, err := s.readVersionLog(ctx, formatVersionLog(name), &policy)
@@ -88,88 +95,110 @@ func (s *Service) getHistoryKey() string {
 	return formatHistoryKey(&policy)
 }
 
-// readVersionLog reads each entry once if the mesh has had a fork, and otherwise only the last.
+// readVersionLog reads each entry once if the mesh has had a fork or a severe recovery step, and otherwise only the last.
 func (s *Service) readVersionLog(ctx context.Context, prefix string, policy *model.Policy) (versionCursor, error) {
+	var last entry
 	if len(policy.Forks) == 0 {
-		last, err := s.findLastEntry(ctx, prefix)
-		return versionCursor{last.index, last}, err
+		var err error
+		if last, err = s.findLastEntry(ctx, prefix); err != nil || policy.AbandonedBefore == 0 {
+			return versionCursor{last.index, last}, err
+		}
 	}
 	cacheKey := prefix + formatHistoryKey(policy)
 	cached, _ := s.cursors.Load(cacheKey)
 	cursor, _ := cached.(versionCursor)
-	for readCount := 1; ; readCount = min(2*readCount, maxConcurrentNames) {
-		entries, err := s.readEntries(ctx, prefix, cursor.length, cursor.length+readCount)
-		if err != nil {
-			return versionCursor{}, err
-		}
-		for _, next := range entries {
-			if next.index == 0 {
-				return cursor, nil
-			}
-			cursor.addEntry(next)
-			s.cursors.Store(cacheKey, cursor)
-		}
+	err := s.visitEntries(ctx, prefix, cursor.length, func(next entry) {
+		cursor.addEntry(next)
+		s.cursors.Store(cacheKey, cursor)
+	})
+	if last.index > cursor.length { // An abandoned device has returned with an entry after a lost one.
+		cursor = versionCursor{last.index, last}
 	}
+	return cursor, err
 }
 
-// writeVersion makes the content of next the latest version, unless it is or an attempt with requestID has done that.
+// writeVersion makes the content of next the latest version, unless an attempt with requestID has done that.
+// Unchanged content gets an entry too, because the other side of a fork may have changed it.
 func (s *Service) writeVersion(ctx context.Context, next File, requestID string) (written File, hasChanged bool, err error) {
 	historyKey := s.getHistoryKey()
 	cursor, err := s.readVersions(ctx, next.Name)
 	if err != nil {
 		return File{}, false, err
 	}
-	latest := parseVersion(next.Name, cursor.latest)
-	initialVersion, err := s.recordRequest(ctx, next, requestID, latest.Version)
+	initialIndex, err := s.recordRequest(ctx, next, requestID, cursor.latest.index)
 	if err != nil {
 		return File{}, false, err
 	}
-	// Any version since the first attempt that has this content completes the request.
-	entries, err := s.readEntries(ctx, formatVersionLog(next.Name), max(initialVersion-1, 0), latest.Version-1)
+	entries, err := s.readEntries(ctx, formatVersionLog(next.Name), max(initialIndex-1, 0), cursor.latest.index-1)
 	if err != nil {
 		return File{}, false, err
 	}
 	entries = append(entries, cursor.latest)
-	if index := slices.IndexFunc(entries, next.matchesEntry); index >= 0 {
-		return parseVersion(next.Name, entries[index]), entries[index].index > initialVersion, nil
+	// Any version since the first attempt that has this content completes the request.
+	index := slices.IndexFunc(entries, func(version entry) bool {
+		return next.matchesEntry(version) && (version.index > initialIndex || next.Kind == "")
+	})
+	var version entry
+	switch {
+	case index < 0:
+		version, err = s.appendVersion(ctx, cursor, next)
+	case entries[index].index <= initialIndex:
+		return File{}, false, nil // There was nothing to unpublish.
+	default:
+		version = entries[index]
 	}
-	written, err = s.appendVersion(ctx, cursor, next)
+	if err == nil {
+		err = s.recordPublication(ctx, next.Name, version)
+	}
 	if err == nil && s.getHistoryKey() != historyKey {
 		err = newError(client.CodeTimeout, "the mesh was recovered or merged while %q was changed; repeating the request is safe", next.Name)
 	}
-	return written, true, err
+	return parseVersion(next.Name, version), true, err
 }
 
 func (f File) matchesEntry(version entry) bool {
-	return parseVersion(f.Name, version).Content == f.Content
+	return parseVersion(f.Name, version).Content == f.Content && version.getValue(conflictField) == ""
 }
 
-// recordRequest returns the latestVersion of the first attempt with requestID, on whichever device that was.
-func (s *Service) recordRequest(ctx context.Context, next File, requestID string, latestVersion int) (int, error) {
+// recordRequest returns the latestIndex of the first attempt with requestID, on whichever device that was.
+func (s *Service) recordRequest(ctx context.Context, next File, requestID string, latestIndex int) (int, error) {
 	if requestID == "" {
-		return latestVersion, nil
+		return latestIndex, nil
 	}
 	prefix := requestPrefix + hashTexts(requestID, next.Name, next.Content.Digest.String()) + "/"
-	record, err := s.writeEntry(ctx, prefix, 1, "", strconv.Itoa(latestVersion))
+	record, err := s.writeEntry(ctx, prefix, 1, "", strconv.Itoa(latestIndex))
 	if err != nil {
 		return 0, err
 	}
 	return strconv.Atoi(record.joinValues())
 }
 
-func (s *Service) appendVersion(ctx context.Context, cursor versionCursor, next File) (File, error) {
-	for !next.matchesEntry(cursor.latest) {
+// appendVersion returns a version after cursor that has the content of next.
+func (s *Service) appendVersion(ctx context.Context, cursor versionCursor, next File) (entry, error) {
+	for {
 		if err := checkKind(parseVersion(next.Name, cursor.latest), next.Kind); err != nil {
-			return File{}, err
+			return entry{}, err
 		}
-		written, err := s.writeEntry(ctx, formatVersionLog(next.Name), cursor.length+1, next.Origin.FileName,
-			string(next.Kind), next.Content.Digest.String(), fmt.Sprint(next.Content.Size), cursor.latest.computeHash())
+		written, err := s.writeSuccessor(ctx, cursor, next, "")
 		if err != nil {
-			return File{}, err
+			return entry{}, err
 		}
 		cursor.addEntry(written)
+		if cursor.latest.index == written.index && next.matchesEntry(written) {
+			return written, nil
+		}
 	}
-	return parseVersion(next.Name, cursor.latest), nil
+}
+
+// writeSuccessor writes next after cursor unless that index is taken, and returns the entry there.
+func (s *Service) writeSuccessor(ctx context.Context, cursor versionCursor, next File, mergedHash string) (entry, error) {
+	number := parseVersion(next.Name, cursor.latest).Version
+	if !next.matchesEntry(cursor.latest) {
+		number++
+	}
+	return s.writeEntry(ctx, formatVersionLog(next.Name), cursor.length+1, next.Origin.FileName,
+		string(next.Kind), next.Content.Digest.String(), fmt.Sprint(next.Content.Size),
+		cursor.latest.computeHash(), strconv.Itoa(number), rand.Text(), mergedHash, next.conflict)
 }
 
 func checkKind(latest File, kind client.SharedKind) error {

@@ -102,11 +102,8 @@ func TestLosingSideOfForkReplacesNoVersionOfWinner(t *testing.T) {
 		beforeMerge, duringMerge []string
 		expected                 string
 	}{{nil, nil, "loser 3"}, {[]string{"winner"}, nil, "winner"}, {nil, []string{"merged"}, "merged"}} {
-		mesh := newMesh()
-		winner, loser := NewService(mesh), NewService(newMesh())
-		publishVersions(t, winner, append([]string{"common"}, test.beforeMerge...)...)
-		publishVersions(t, loser, "common", "loser 1", "loser 2", "loser 3")
-		mesh.Policy.Forks = []model.ForkRecord{{ID: 1, Epoch: 12}}
+		mesh, loserMesh := forkMesh(t, test.beforeMerge, []string{"loser 1", "loser 2", "loser 3"})
+		winner, loser := NewService(mesh), NewService(loserMesh)
 		publishVersions(t, winner, test.duringMerge...)
 		entries, err := loser.readEntries(t.Context(), formatVersionLog(testName), 0, 4)
 		requireNoError(t, err)
