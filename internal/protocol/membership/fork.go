@@ -54,6 +54,8 @@ type forkEvidence struct {
 	hasDiverged bool
 	// movedMembers have answered from another history under a new device ID.
 	movedMembers map[model.DeviceID]bool
+	// departedMembers have answered from another history under any device ID.
+	departedMembers map[model.DeviceID]bool
 }
 
 func (f *forkGuard) start(origin Origin) {

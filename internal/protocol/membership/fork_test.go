@@ -50,10 +50,7 @@ func TestV7DeviceMovesOnlyToAHigherRank(t *testing.T) {
 			Kind: wire.NoticeReply, History: other, HasMajority: !test.otherLacksMajority,
 			IsRecorded: true, CurrentRank: test.otherCurrentRank, RecordedRank: test.otherFixedRank,
 		}})
-		isMoving := slices.ContainsFunc(machinetest.TakeSent[*wire.HistoryNotice](s.Device), func(sent machinetest.Sent[*wire.HistoryNotice]) bool {
-			return sent.Message.Kind == wire.NoticeSnapshotRequest
-		})
-		if isMoving != test.expected {
+		if isMoving := s.hasRequestedSnapshot(); isMoving != test.expected {
 			t.Errorf("%s: the device requests a snapshot: %t; expected %t", name, isMoving, test.expected)
 		}
 	}
@@ -100,4 +97,34 @@ func TestRecoveryOutlastsTheRemovalOfItsProposer(t *testing.T) {
 	if s.Env.SelfIndex >= 0 {
 		t.Fatal("the accepted change has not removed the proposer")
 	}
+}
+
+func TestV7AbandonedDeviceMovesOnceRestartedVotesCannotSuffice(t *testing.T) {
+	const branchEpoch = machinetest.Epoch - 2
+	other := model.History{Epoch: machinetest.Epoch, Hash: 3, Lineage: model.Lineage{{Epoch: branchEpoch, Hash: 2}}}
+	for _, test := range []struct {
+		survivorCount                       int
+		hasRestarted, isAbandoned, expected bool
+	}{{2, true, true, true}, {1, true, true, false}, {2, false, true, false}, {2, true, false, false}} {
+		snapshot := machinetest.MakeSnapshot(5, 5, 3)
+		snapshot.Lineage = model.Lineage{{Epoch: branchEpoch, Hash: 1}}
+		s := newScript(t, snapshot)
+		if test.hasRestarted {
+			s.restartProcess(Origin{})
+		}
+		for _, survivor := range snapshot.Members[1:][:test.survivorCount] {
+			s.Deliver(&survivor.Peer, wire.Envelope{Message: &wire.HistoryNotice{
+				Kind: wire.NoticeReply, History: other, HasMajority: true, IsRecorded: true, IsReceiverAbandoned: test.isAbandoned,
+			}})
+		}
+		if isMoving := s.hasRequestedSnapshot(); isMoving != test.expected {
+			t.Errorf("%+v: the device requests a snapshot: %t", test, isMoving)
+		}
+	}
+}
+
+func (s *script) hasRequestedSnapshot() bool {
+	return slices.ContainsFunc(machinetest.TakeSent[*wire.HistoryNotice](s.Device), func(sent machinetest.Sent[*wire.HistoryNotice]) bool {
+		return sent.Message.Kind == wire.NoticeSnapshotRequest
+	})
 }
