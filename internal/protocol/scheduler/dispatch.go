@@ -63,6 +63,9 @@ func (t *task) pollWorker() {
 		t.env.Send(&d.worker.Peer, d.message)
 	}
 	sendTime := t.scheduler.executor.estimateSendTime(t.scheduler.executor.getProposalSize() + len(t.job.Input))
+	if !d.isAccepted {
+		sendTime = max(sendTime, t.scheduler.smallUploads.estimateDeliveryTime(len(t.job.Input)))
+	}
 	t.env.StartTimer(&t.phaseTimer, sendTime+t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
 	d.unansweredCount++
 }

@@ -83,6 +83,15 @@ func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Durati
 	return time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize) * byteTime
 }
 
+// estimateDeliveryTime returns how long a message with a payload of size bytes queues behind the active uploads, up to
+// maxSmallOutputWait, or 0 unless one has been late. An earlier retransmission would only lengthen that queue.
+func (q *smallUploads) estimateDeliveryTime(size int) time.Duration {
+	if size < minCountedPayloadSize || q.env.Now() >= q.saturatedUntil && q.overdueSize == 0 {
+		return 0
+	}
+	return min(maxSmallOutputWait, time.Duration(q.activeSize+q.overdueSize+int64(size))*q.byteTime)
+}
+
 // canUploadSmallOutputs reports whether outputCount further outputs of size bytes would reach their groups within maxSmallOutputBacklog.
 func (s *Scheduler) canUploadSmallOutputs(size uint32, outputCount int64) bool {
 	q := &s.smallUploads

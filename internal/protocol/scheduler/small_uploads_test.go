@@ -23,3 +23,20 @@ func TestInlineOutputsTakeTurnsOnAnUntestedUplink(t *testing.T) {
 	s.commitJob("a")
 	s.expect("b", "submitter proposing", "committed", "Done")
 }
+
+func TestDispatchIsNotRepeatedWhileItQueuesOnASaturatedUplink(t *testing.T) {
+	s := makeScript(t, 0)
+	uploads := &s.scheduler.smallUploads
+	var late, active upload
+	uploads.acquire(&late, 200_000, priorityInput, nil)
+	s.advanceTime(2 * time.Second)
+	late.finish()
+	uploads.acquire(&active, 200_000, priorityInput, nil)
+	input := make([]byte, model.MaxInlineSize)
+	s.scheduler.Submit(&model.Job{ID: "a", Spec: model.Spec{Input: model.MakeBlobRef(input)}, Input: input}, time.Minute, func(model.Answer) {})
+	s.expect("a", "submitter dispatched", "Dispatch")
+	s.advanceTime(2 * time.Second)
+	s.expect("a", "submitter dispatched")
+	s.advanceTime(time.Second)
+	s.expect("a", "submitter dispatched", "Dispatch")
+}
