@@ -33,7 +33,7 @@ func simulateBackhauls(t *testing.T, seed uint64, run func(*simulation)) []Backh
 		run(s)
 		s.finishBackhaulScenario()
 	}}
-	result := scenario.simulate(Options{Seed: seed, DeviceCount: 64, BackhaulRate: testBackhaulRate, TuningOverrides: map[string]string{"ShardCount": "128"}})
+	result := scenario.simulate(makeBackhaulOptions(seed))
 	if result.Failure != nil {
 		t.Fatal(result.Failure)
 	}
@@ -44,6 +44,19 @@ func simulateBackhauls(t *testing.T, seed uint64, run func(*simulation)) []Backh
 		t.Logf("%s: offered %.0f, goodput %.0f, p50 %v, p99 %v, %.1f%% dropped", phase.Name, phase.OfferedRate, phase.Goodput, phase.MedianLatency, phase.P99Latency, 100*phase.DropShare)
 	}
 	return result.BackhaulPhases
+}
+
+func makeBackhaulOptions(seed uint64) Options {
+	return Options{Seed: seed, DeviceCount: 64, BackhaulRate: testBackhaulRate, TuningOverrides: map[string]string{"ShardCount": "128"}}
+}
+
+// runBackhaulBurst measures five phases around a load of factor times the capacity.
+func (s *simulation) runBackhaulBurst(factor float64) {
+	s.runBackhaulLoad("before", 20, testPhaseDuration)
+	s.runBackhaulLoad("onset", factor*testBackhaulCapacity, testPhaseDuration/2)
+	s.runBackhaulLoad("burst", factor*testBackhaulCapacity, testPhaseDuration)
+	s.runBackhaulLoad("settling", 20, settlingTime)
+	s.runBackhaulLoad("afterwards", 20, testPhaseDuration)
 }
 
 func requireGoodput(t *testing.T, phase BackhaulPhase, minimum float64) {
@@ -70,11 +83,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSeedSubtests(t, func(t *testing.T, seed uint64) {
 				phases := runOnBackhauls(t, seed, testCase.configure, func(s *simulation) {
-					s.runBackhaulLoad("before", 20, testPhaseDuration)
-					s.runBackhaulLoad("onset", testCase.factor*testBackhaulCapacity, testPhaseDuration/2)
-					s.runBackhaulLoad("burst", testCase.factor*testBackhaulCapacity, testPhaseDuration)
-					s.runBackhaulLoad("settling", 20, settlingTime)
-					s.runBackhaulLoad("afterwards", 20, testPhaseDuration)
+					s.runBackhaulBurst(testCase.factor)
 				})
 				before, after := phases[0], phases[4]
 				requireGoodput(t, phases[2], testCase.minShare*testBackhaulCapacity)

@@ -1,0 +1,13 @@
+# The congestion tests fail on a few other seeds
+
+**Found by** running the simulator's `congestion_test.go` with `-first-seed 1 -seed-count 32`, at `606881c`. Four runs failed. All are open, and none broke P1 to P5.
+
+| Case | Seeds | Cause |
+| --- | --- | --- |
+| A site behind a satellite | 8, 21 | In seed 8, the devices' own limits refuse most jobs, and the leader hears only of the refusals of its rate limit. It sees 61 of 1,070 jobs a second, takes the full queue as its baseline, and ends the limit during the burst. |
+| Delay without loss | 32 | The queue holds 5 s. It grows to 3 s although the limit is near its floor, 12 healthy devices are evicted, and the goodput returns 18 s after the onset. |
+| Saturated processors | 27 | Not traced. 84% of the jobs commit after the burst, not 95%. |
+
+**Tried.** A device also reported a job that its own limit refused, if the leader's would have too. The satellite case then passed all 32 seeds. But refusals also make the leader raise its limit, and a flood through one device dropped up to 31% of the datagrams in 24 seeds, against 8% before. That was undone. The count needs a field of its own, read only by `adoptIfIndependentOfLoad`.
+
+**Test.** `TestOverloadEndsCleanlyOnEverySeed` is expected to fail.
