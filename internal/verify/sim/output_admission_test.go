@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // runBatchWithoutWait submits jobsPerClient jobs in sequence through each of submitters. It fails unless
@@ -132,4 +135,51 @@ func TestSavedJobsCommitAfterTheLargestWorkersStop(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPausedMeshBoundsTheSavedJobsOfSimultaneousSubmitters(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.link.lossProbability = 16, 0
+		s.formMesh(7)
+		for _, d := range s.listDevices() {
+			s.pauseWorkers(d, 20*time.Second)
+		}
+		var saved []*trackedJob
+		for _, d := range slices.Repeat(s.listDevices(), 3) {
+			job := s.createJob()
+			s.sendRequest(d.process, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+				if answer.State == model.StateSaved {
+					saved = append(saved, job)
+				}
+			})
+		}
+		s.runFor(20 * time.Second)
+		if len(saved) == 0 || len(saved) > 6 {
+			s.fail("no-progress", "%d jobs were saved; expected 1 to 6", len(saved))
+		}
+		s.requireCommits("the resumed workers", history.CommitTimeout, saved...)
+	})
+}
+
+// The jobs are saved during their program's first runs, and the backhaul needs 235 s for one copy of each output.
+func TestFirstOutputsOfALongProgramCommitInTime(t *testing.T) {
+	t.Parallel()
+	var violation error
+	scenario := Scenario{run: func(s *simulation) {
+		workers := s.formMeshWithRemoteWorkers(4_000_000, model.MaxCPUTime)
+		s.executor.blobSize = model.MaxOutputSize
+		for _, worker := range workers {
+			job := s.createJob()
+			s.sendRequest(worker.process, job, s.createPayload(job, sharedProgram, 8), 0, func(model.Answer) {})
+		}
+		s.runFor(2 * history.CommitTimeout)
+	}}
+	if failure := scenario.simulate(Options{Seed: 1}).Failure; failure != nil {
+		if !strings.Contains(fmt.Sprint(failure), "has not committed in") {
+			t.Fatal(failure)
+		}
+		violation = fmt.Errorf("%v", failure)
+	}
+	knownbug.Expect(t, violation)
 }
