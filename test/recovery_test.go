@@ -38,11 +38,13 @@ func requireRecoveredJobs(t *testing.T, node *harness.Node, all, surviving map[s
 	t.Logf("%d of %d jobs had a surviving copy, and %d are listed", len(surviving), len(all), len(listed))
 }
 
-func TestSevereRecoveryAfterLostMajority(t *testing.T) {
-	t.Parallel()
-	cluster, nodes := startGroupedCluster(t, 5, 3)
+// recoverFromLostMajority abandons the last three of five nodes, and leaves only those running.
+// It returns the jobs from before and after the recovery.
+func recoverFromLostMajority(t *testing.T) (cluster *harness.Cluster, nodes []*harness.Node, all, after map[string]string) {
+	t.Helper()
+	cluster, nodes = startGroupedCluster(t, 5, 3)
 	runOnNode(t, nodes[0], "", 0, []string{"recover"}, "Nothing more is needed")
-	all := commitJobs(t, nodes[0].GetEndpoint().Client, "before/", 200)
+	all = commitJobs(t, nodes[0].GetEndpoint().Client, "before/", 200)
 	lost := nodes[2:]
 	surviving := filterSurvivingJobs(t, nodes[0], all, lost)
 	harness.KillNodes(lost)
@@ -53,7 +55,7 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	runOnNode(t, nodes[0], "", 2, []string{"recover", "--yes", "--abandon", lost[0].GetDeviceID()[:8]}, "no majority")
 	runOnNode(t, nodes[0], "abandon\n", 0, []string{"recover", "--abandon-missing"}, "every shard answers")
 	requireRecoveredJobs(t, nodes[1], all, surviving)
-	after := commitJobs(t, nodes[1].GetEndpoint().Client, "after/", 100)
+	after = commitJobs(t, nodes[1].GetEndpoint().Client, "after/", 100)
 
 	// A remnant without a majority only tells the abandoned devices of their state.
 	nodes[1].Kill()
@@ -62,6 +64,7 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	for _, node := range lost {
 		waitUntil(t, "the abandoned device reports its state", func() bool { return hasProblem(t, node, "abandoned") })
 	}
+	waitForMemberCount(t, nodes[0], 2)
 
 	// Out of the recovered mesh's range they are a majority of their last view, and the mild step would start it.
 	harness.KillNodes(nodes)
@@ -69,14 +72,32 @@ func TestSevereRecoveryAfterLostMajority(t *testing.T) {
 	runOnNode(t, lost[0], "", 6, []string{"recover", "--yes"}, "1 of 5 members answer", "would start a second mesh")
 	runOnNode(t, lost[0], "", 9, []string{"submit", "checksum", "--id", "second mesh", "--queue"})
 	runOnNode(t, lost[0], "", 0, []string{"status"}, "abandoned")
+	return cluster, nodes, all, after
+}
 
-	// In its range they rejoin, with the jobs that the severe step gave up.
+func TestSevereRecoveryAfterLostMajority(t *testing.T) {
+	t.Parallel()
+	cluster, nodes, _, after := recoverFromLostMajority(t)
+	lost := nodes[2:]
+	harness.KillNodes(lost)
+	requireNoError(t, cluster.StartNodes(t.Context(), nodes[:2]))
+	requireNoError(t, lost[0].EraseDisk())
+	requireNoError(t, cluster.StartNode(t.Context(), lost[0]))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	waitForMemberCount(t, nodes[0], 3)
+	requireListing(t, lost[0], "after/", after)
+}
+
+func TestAbandonedMajorityRejoinsWithItsJobs(t *testing.T) {
+	t.Parallel()
+	cluster, nodes, all, after := recoverFromLostMajority(t)
 	requireNoError(t, cluster.StartNodes(t.Context(), nodes[:2]))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	waitUntil(t, "the mesh lists every job from before the recovery", func() bool {
 		return maps.Equal(decodeListing(t, runCeres(t, "", "list", "--json", "--prefix", "before/", "--data-dir", nodes[0].DataDirectory).stdout), all)
 	})
-	requireListing(t, lost[0], "after/", after)
+	waitForMemberCount(t, nodes[0], 5)
+	requireListing(t, nodes[2], "after/", after)
 }
 
 func TestMildRecoveryAfterMassRestart(t *testing.T) {

@@ -23,6 +23,7 @@ var (
 	exemptionNoAddress         = defineExemption("no-address")
 	exemptionGroupFailed       = defineExemption("group-failed")
 	exemptionGivenUp           = defineExemption("given-up")
+	exemptionAbandonedReturn   = defineExemption("abandoned-return")
 	exemptionForked            = defineExemption("forked")
 	exemptionForkedRerun       = defineExemption("forked-rerun")
 	exemptionForkedBallot      = defineExemption("forked-ballot")

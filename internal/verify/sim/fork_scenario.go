@@ -84,10 +84,16 @@ func (s *simulation) requireMergedJobs() {
 // runCrossedMoves lets each of two histories in turn meet the other, which has no quorum then and the lower rank, because the
 // larger one shrinks in between. The snapshots that both have requested arrive together, while neither has a quorum.
 func runCrossedMoves(s *simulation) {
+	// Neither side is a majority, so their sizes decide the ranks.
+	s.crossMoves(2 - s.options.DeviceCount%2)
+}
+
+// crossMoves is runCrossedMoves with destroyedCount further devices, which are destroyed at the split.
+func (s *simulation) crossMoves(destroyedCount int) {
 	const phaseDuration = 15 * time.Second
 	s.tuning.ShardCount = 2
 	smallerCount := (s.options.DeviceCount - 1) / 2
-	s.formMesh(2 * (s.options.DeviceCount - smallerCount))
+	s.formMesh(s.options.DeviceCount + destroyedCount)
 	shared, _ := s.commitNewJob(clientWait)
 	s.requestAnswer(s.drawProcess(isReachable), shared, nil, clientWait)
 	s.runFor(phaseDuration)
@@ -96,7 +102,7 @@ func runCrossedMoves(s *simulation) {
 	devices := s.listDevices()
 	smaller, larger := devices[:smallerCount], devices[smallerCount:s.options.DeviceCount]
 	for _, d := range devices[s.options.DeviceCount:] {
-		s.destroyDevice(d) // Neither side is a majority, so their sizes decide the ranks.
+		s.destroyDevice(d)
 	}
 	s.splitHistory(smaller, larger, devices[s.options.DeviceCount:]...)
 	s.submitJobsToSecondHistory(smaller[0], 1, 8, clientWait, history.StatusCommitted)

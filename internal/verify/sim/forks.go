@@ -21,7 +21,7 @@ type fork struct {
 	// submissions holds the requests that the second history has received, and answers those that verifyMerge judges.
 	submissions, answers []history.Operation
 	// contestedIDs holds the job IDs that both histories have received, and rerunIDs those
-	// for which isRerunRequired held when the first device moved.
+	// for which isRerunRequired held both at healFork and when the first device moved.
 	contestedIDs, rerunIDs map[string]bool
 	// stoppedHolders holds, by job ID, the devices with a record at healFork, if none of them was running.
 	stoppedHolders map[string][]*device
@@ -103,6 +103,7 @@ func (s *simulation) healFork() {
 	f.statesAtHealing, f.blobsAtHealing = map[bool]sideState{false: s.inspectSide(false), true: s.inspectSide(true)}, map[model.Digest]bool{}
 	f.rerunIDs, f.stoppedHolders = map[string]bool{}, map[string][]*device{}
 	for _, job := range s.jobs {
+		f.rerunIDs[job.id] = s.isRerunRequired(job, false)
 		holders := slices.DeleteFunc(s.listDevices(), func(d *device) bool { return d.readRecord(job.key) == nil })
 		if !slices.ContainsFunc(holders, func(d *device) bool { return d.process != nil }) {
 			f.stoppedHolders[job.id] = holders

@@ -317,8 +317,13 @@ func (p *process) OnViewInstalled(view *placement.View) {
 	if s.options.Trace != nil {
 		p.tracef("%s installs view %d", p.device.name, view.Epoch)
 	}
+	previous := p.device.lastView
+	p.device.lastView = view
 	if int(view.Epoch) > len(s.viewHashes) || view.Hash != s.viewHashes[view.Epoch-1] {
-		p.runExclusively(func() { s.observeView(p, view) })
+		p.runExclusively(func() {
+			s.recordDecision(p.device, previous, view)
+			s.observeView(p, view)
+		})
 	}
 }
 

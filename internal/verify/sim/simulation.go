@@ -106,8 +106,9 @@ type simulation struct {
 	field       field
 	viewCache   *placement.Cache
 	latestView  *placement.View
-	viewHashes  []model.Digest    // by epoch - 1
-	recentViews []*placement.View // up to latestView
+	viewHashes  []model.Digest                 // by epoch - 1
+	recentViews []*placement.View              // up to latestView
+	decisions   map[model.Digest]*viewDecision // by view hash, for all histories
 	// groupHistory holds the group of every interval of every shard, oldest first.
 	groupHistory [][]*placement.Group
 
