@@ -95,6 +95,7 @@ type sourceSelector struct {
 type trial struct {
 	previous     *source
 	periodCount  int
+	chunkCount   int
 	isBottleneck bool // of previous
 }
 
@@ -267,9 +268,12 @@ func (s *sourceSelector) startTrial(isBottleneck bool) {
 
 func (s *sourceSelector) judgeTrial(chunkCount int) {
 	s.trial.periodCount++
+	s.trial.chunkCount += chunkCount
 	if s.trial.periodCount < trialPeriods {
 		return
 	}
+	// The last period shows a source that starts slowly, and the mean one whose rate has dropped briefly.
+	chunkCount = max(chunkCount, s.trial.chunkCount/trialPeriods)
 	if chunkCount <= min(minTrialGain*s.bestSlowChunkCount, minChunksPerPeriod) {
 		s.failedTrialCount++
 		if !s.trial.isBottleneck || chunkCount <= s.bestSlowChunkCount {
