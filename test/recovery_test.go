@@ -56,6 +56,7 @@ func recoverFromLostMajority(t *testing.T) (cluster *harness.Cluster, nodes []*h
 	runOnNode(t, nodes[0], "abandon\n", 0, []string{"recover", "--abandon-missing"}, "every shard answers")
 	requireRecoveredJobs(t, nodes[1], all, surviving)
 	after = commitJobs(t, nodes[1].GetEndpoint().Client, "after/", 100)
+	waitForMemberCount(t, nodes[0], 2)
 
 	// A remnant without a majority only tells the abandoned devices of their state.
 	nodes[1].Kill()
@@ -64,7 +65,11 @@ func recoverFromLostMajority(t *testing.T) (cluster *harness.Cluster, nodes []*h
 	for _, node := range lost {
 		waitUntil(t, "the abandoned device reports its state", func() bool { return hasProblem(t, node, "abandoned") })
 	}
-	waitForMemberCount(t, nodes[0], 2)
+	status, err := nodes[0].GetStatus(t.Context())
+	requireNoError(t, err)
+	if status.MemberCount != 2 {
+		t.Errorf("MemberCount is %d beside the abandoned devices; expected 2", status.MemberCount)
+	}
 
 	// Out of the recovered mesh's range they are a majority of their last view, and the mild step would start it.
 	harness.KillNodes(nodes)
