@@ -28,6 +28,9 @@ const (
 // StorePath is the path of the record store within a data directory.
 const StorePath = storeName
 
+// OutboxPath is the path of the outbox within a data directory.
+const OutboxPath = "outbox"
+
 // dataDirectory is a locked data directory.
 type dataDirectory struct {
 	path string // absolute, without symbolic links

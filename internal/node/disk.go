@@ -196,7 +196,11 @@ func (m *diskMonitor) refresh() {
 	}
 	if m.budget > 0 {
 		m.reserve = min(m.reserve, m.budget/4)
-		usedSize := m.blobs.GetTotalSize() + sumFileSizes(m.directory.getPath(storeName)) + sumFileSizes(m.directory.getPath(compiledName))
+		usedSize := m.blobs.GetTotalSize()
+		// A damaged store does not count, because its replacement would then have no space to rejoin.
+		for _, name := range []string{storeName, compiledName, OutboxPath} {
+			usedSize += sumFileSizes(m.directory.getPath(name))
+		}
 		m.freeSize = min(m.freeSize, m.budget-m.reserve-usedSize)
 	}
 	if m.freeSize <= m.getLowMargin() {

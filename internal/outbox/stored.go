@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"cepheid.example/ceres/internal/node"
 )
 
 // DirectoryName is the outbox's directory within a data directory.
-const DirectoryName = "outbox"
+const DirectoryName = node.OutboxPath
 
 // ReadStoredEntries returns the entries in the outbox of dataDirectory, without changing it.
 func ReadStoredEntries(dataDirectory string) ([]Entry, error) {
