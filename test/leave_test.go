@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
@@ -35,5 +37,39 @@ func TestLeaveHandsOverTheOnlyCopyOfOutputs(t *testing.T) {
 	nodes[2].Kill()
 	for id, output := range outputs {
 		runOnNode(t, nodes[0], "", 0, []string{"get", id}, string(output))
+	}
+}
+
+// startClusterWithLowDisks starts one group, whose last lowCount nodes copy no committed output.
+// They join after the others have committed some.
+func startClusterWithLowDisks(t *testing.T, largeCount, lowCount int) []*harness.Node {
+	t.Helper()
+	cluster := startConfiguredCluster(t, harness.Config{NodeCount: largeCount, GroupSize: 7, Workers: 1, NodeArguments: []string{"--disk-budget=64"}})
+	commitBlobOutputs(t, cluster.ListNodes()[0], 10)
+	joiners, err := cluster.CreateNodes(lowCount)
+	requireNoError(t, err)
+	for _, node := range joiners {
+		directory := filepath.Join(node.DataDirectory, "outbox", "filler")
+		requireNoError(t, os.MkdirAll(directory, 0o700))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 36<<20), 0o600))
+	}
+	requireNoError(t, cluster.StartNodes(t.Context(), joiners))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	waitUntil(t, "the low disk lacks outputs", func() bool { return hasProblem(t, joiners[0], "outputs_missing") })
+	return cluster.ListNodes()
+}
+
+func TestDeviceWithALowDiskLeaves(t *testing.T) {
+	t.Parallel()
+	runOnNode(t, startClusterWithLowDisks(t, 3, 1)[3], "", 0, []string{"leave"}, "has left the mesh")
+}
+
+func TestLeaveEndsAtItsTimeout(t *testing.T) {
+	t.Parallel()
+	holder := startClusterWithLowDisks(t, 1, 2)[0]
+	startTime := time.Now()
+	runOnNode(t, holder, "", 6, []string{"leave", "--timeout=2s"}, "stays a member", "repeat `ceres leave`")
+	if elapsed := time.Since(startTime); elapsed > 15*time.Second {
+		t.Errorf("leave --timeout=2s took %v", elapsed)
 	}
 }

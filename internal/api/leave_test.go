@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -65,4 +67,32 @@ func TestLeaveWaitsForShardsBeforeAndAfterTheViewChange(t *testing.T) {
 	}
 	f.device.update(func() { f.device.status.DepartingShards = 0 })
 	f.sendRequest("POST", "/v1/leave", "", 200)
+}
+
+func TestStalledOutboxUploadDoesNotDelayLeave(t *testing.T) {
+	for method, target := range map[string]string{"PUT": "/v1/outbox/a?program=" + testProgram.Digest, "POST": "/v1/sheets?queue=true"} {
+		f := newFixture(t)
+		body, bodyWriter := io.Pipe()
+		request, err := http.NewRequestWithContext(t.Context(), method, f.client.GetBaseURL()+target, body)
+		requireNoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+f.token)
+		request.Header.Set("Expect", "100-continue") // The first write then returns only once the handler reads.
+		statusCodes := make(chan int, 1)
+		go func() {
+			defer close(statusCodes)
+			if received, err := http.DefaultTransport.RoundTrip(request); err == nil {
+				defer received.Body.Close()
+				statusCodes <- received.StatusCode
+			}
+		}()
+		_, err = io.WriteString(bodyWriter, "site,item,quantity\n")
+		requireNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		_, err = f.client.LeaveMesh(ctx)
+		cancel()
+		requireNoError(t, errors.Join(err, bodyWriter.Close()))
+		if statusCode := <-statusCodes; statusCode != http.StatusServiceUnavailable {
+			t.Errorf("%s %s ends with status %d after the departure; expected 503", method, target, statusCode)
+		}
+	}
 }
