@@ -4,6 +4,6 @@ An independent test of the sandbox found that the mask of (-1, 0) was 0 while 32
 
 **Cause.** A 64-bit intermediate lives in the 32-bit result register, which is defined three times.
 
-**Fix.** Every `bitmask` becomes a call to a function of that one instruction, where nothing is spilled. [translation.md](translation.md) has the method and its cost.
+**Fix.** Every `bitmask` gathers the sign bits of each half by a multiplication. [translation.md](translation.md) has the method and its cost.
 
 **Test.** `TestBitmaskUnderRegisterPressure`.

@@ -11,7 +11,7 @@ The register allocator spills a value only at its last definition, and does not 
 
 These come from reading, and were not each seen to fail. For `clz` and `ctz`, 10,000 generated functions on an emulated Nehalem agreed without the workaround too.
 
-Scalar instructions are replaced inline. Most of the SIMD ones become a call to a function of that instruction alone. The interpreter gets no calls, which would use one of its 8,000 frames.
+Instructions are replaced inline. Most of the SIMD ones first became a call to a function of that instruction alone, which [was too slow](vector-calls.md). The interpreter gets no calls, which would use one of its 8,000 frames.
 
 The original is validated first, because an added local or global could make an invalid index valid.
 
@@ -45,5 +45,3 @@ CPU time on a busy Xeon, three alternating runs each. Run time on ARM was not me
 | triage, sample | 20 to 31 ms | 25 to 27 ms | 104 to 122 ms | 106 to 109 ms |
 
 Validation and translation take 0.2 s of those compilations for a Go program. Modules grow by at most 0.5%, and the compiler's memory by 1 MiB. `spin` is unchanged, and so is the speed score.
-
-A call spills vector registers. A recursive function with `i64x2.mul` now overflows the stack at 1.3 million frames instead of 2.6 million (`TestTranslationKeepsTheRecursionDepth`, expected to fail). The stack doubles, and the next size does not fit an executor. One with the inline `select` and `copysign` kept its depth.

@@ -38,6 +38,22 @@ func (w *codeWriter) writeConstant(code opcode, value int64) *codeWriter {
 	return w
 }
 
+func (w *codeWriter) writeVectorConstant(low, high uint64) *codeWriter {
+	w.code = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.writeOpcodes(opcodeV128Const).code, low), high)
+	return w
+}
+
+// writeSplatConstant writes a v128.const whose lanes each hold the low laneWidth bits of value.
+func (w *codeWriter) writeSplatConstant(laneWidth int, value uint64) *codeWriter {
+	return w.writeVectorConstant(repeatLane(laneWidth, value), repeatLane(laneWidth, value))
+}
+
+// repeatLane fills 64 bits with the low laneWidth bits of value.
+func repeatLane(laneWidth int, value uint64) uint64 {
+	mask := uint64(math.MaxUint64) >> (64 - laneWidth)
+	return (value & mask) * (math.MaxUint64 / mask)
+}
+
 func (w *codeWriter) getLocal(index uint32) *codeWriter { return w.writeIndexed(opcodeLocalGet, index) }
 func (w *codeWriter) setLocal(index uint32) *codeWriter { return w.writeIndexed(opcodeLocalSet, index) }
 func (w *codeWriter) teeLocal(index uint32) *codeWriter { return w.writeIndexed(opcodeLocalTee, index) }

@@ -18,7 +18,6 @@ const (
 	maxStatementDepth   = 3
 
 	opcodeBrIf       = 0x0d
-	opcodeDrop       = 0x1a
 	opcodeF32Const   = 0x43
 	opcodeF64Const   = 0x44
 	opcodeMemoryCopy = 0xfc0a
@@ -371,7 +370,6 @@ func (g *moduleGenerator) clearNaN(valueType byte, local uint32) {
 
 // clearNaNLanes zeroes the NaN lanes in the result of code, if it is vector arithmetic on floats.
 func (g *moduleGenerator) clearNaNLanes(code opcode) {
-	const opcodeF32x4Eq, opcodeF64x2Eq = 0xfd41, 0xfd47
 	var equal opcode
 	switch {
 	case code == 0xfd5e || isInRange(code, 0xfd67, 0xfd6a) || isInRange(code, 0xfde3, 0xfde9):

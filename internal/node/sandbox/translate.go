@@ -54,6 +54,8 @@ type translator struct {
 	operands          operandStack
 	previous, current instruction
 	scratchLocals     []scratchLocal
+	// remainingSize is the number of bytes after the current instruction.
+	remainingSize int
 }
 
 // declarationKey is the instruction for which a function or global was added.
@@ -88,6 +90,7 @@ func (t *translator) translateFunction(body *moduleReader, functionType signatur
 	t.code, t.scratchLocals = t.code[:0], nil
 	for len(t.operands.blocks) > 0 && *body.failure == nil {
 		t.previous, t.current = t.current, body.readInstruction()
+		t.remainingSize = len(body.remaining)
 		if writeReplacement := t.workarounds[t.current.opcode]; writeReplacement != nil {
 			writeReplacement(t)
 		} else {

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/tetratelabs/wazero"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 //go:generate wat2wasm testdata/miscompiled.wat -o testdata/miscompiled.wasm
@@ -114,25 +112,25 @@ func TestLargestFunctionOfReplacedInstructionsCompiles(t *testing.T) {
 		t.Skip("executors have no memory cap under the race detector")
 	}
 	t.Parallel()
-	for valueType, operation := range map[byte][]byte{typeI32: {opcodeI32Clz}, typeF64: {opcodeLocalGet, 0, opcodeF64Copysign}} {
+	for valueType, operation := range map[byte][]byte{
+		typeI32: {opcodeI32Clz},
+		typeF32: {opcodeLocalGet, 1, opcodeF32ConvertI64U, opcodeF32Mul},
+		typeF64: {opcodeLocalGet, 0, opcodeF64Copysign},
+	} {
 		var body codeWriter
 		body.writeConstant(opcodeI32Const, 0).writeConstant(opcodeI32Const, 0).writeOpcodes(loadOpcodes[valueType]).writeBytes(0, 0).teeLocal(0)
 		body.writeBytes(bytes.Repeat(operation, (maxFunctionSize-20)/len(operation))...).writeOpcodes(storeOpcodes[valueType]).writeBytes(0, 0)
-		requireSuccess(t, moduleParts{memories: []byte{1, 0, 1}, locals: []byte{1, 1, valueType}, code: body.code}.encode())
+		requireSuccess(t, moduleParts{memories: []byte{1, 0, 1}, locals: []byte{2, 1, valueType, 1, typeI64}, code: body.code}.encode())
 	}
 }
 
-// Without the translation, amd64 has room for 2.6 million of these frames. The call that replaces i64x2.mul enlarges them.
+// Without the translation, amd64 has room for 2.6 million of these frames. A call in place of i64x2.mul would enlarge them.
 func TestTranslationKeepsTheRecursionDepth(t *testing.T) {
 	if runtime.GOARCH != "amd64" {
 		t.Skip("the depth is that of amd64")
 	}
 	t.Parallel()
-	var violation error
-	if result := runRequest(t, newTestPool(t, Config{}), makeRequest(t, loadModule(t, "vector_recursion"), nil)); result.FailureSource == FailureSourceEngine {
-		violation = fmt.Errorf("2,000,000 frames give %.100q; expected exit code 0", result.Stderr)
-	}
-	knownbug.Expect(t, violation)
+	requireSuccess(t, loadModule(t, "vector_recursion"))
 }
 
 // Each module refers to the first index that its translation adds.

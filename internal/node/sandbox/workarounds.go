@@ -46,28 +46,49 @@ func listWorkarounds(architecture string) map[opcode]workaround {
 	case "amd64":
 		addComparisonWorkarounds(workarounds)
 		addAMD64VectorWorkarounds(workarounds)
-		maps.Copy(workarounds, map[opcode]workaround{
-			opcodeSelect: writeSelect, opcodeTypedSelect: writeSelect,
+		addLongWorkarounds(workarounds, map[opcode]workaround{
 			opcodeF32Copysign: scalar32.writeCopysign, opcodeF64Copysign: scalar64.writeCopysign,
 			opcodeF32ConvertI64U: scalar32.writeUnsignedConversion, opcodeF64ConvertI64U: scalar64.writeUnsignedConversion,
+		})
+		maps.Copy(workarounds, map[opcode]workaround{
+			opcodeSelect: writeSelect, opcodeTypedSelect: writeSelect,
 			opcodeI32Clz: scalar32.writeZeroCount, opcodeI64Clz: scalar64.writeZeroCount,
 			opcodeI32Ctz: scalar32.writeZeroCount, opcodeI64Ctz: scalar64.writeZeroCount,
 		})
 	case "arm64":
 		addComparisonWorkarounds(workarounds)
 		addARM64VectorWorkarounds(workarounds)
-		maps.Copy(workarounds, map[opcode]workaround{
+		addLongWorkarounds(workarounds, map[opcode]workaround{
 			opcodeI32RemS: scalar32.writeSignedRemainder, opcodeI64RemS: scalar64.writeSignedRemainder,
 			opcodeI32RemU: scalar32.writeUnsignedRemainder, opcodeI64RemU: scalar64.writeUnsignedRemainder,
-			// i32.popcnt counts all 64 bits of a register, which a signed load may have set.
-			opcodeI32Popcnt: replaceWith(opcodeI64ExtendI32U, opcodeI64Popcnt, opcodeI32WrapI64),
 		})
+		// i32.popcnt counts all 64 bits of a register, which a signed load may have set.
+		workarounds[opcodeI32Popcnt] = replaceWith(opcodeI64ExtendI32U, opcodeI64Popcnt, opcodeI32WrapI64)
 	default: // The interpreter, on 32-bit platforms.
-		workarounds[opcodeI64x2Bitmask] = writeBitmaskByLanes
+		workarounds[opcodeI64x2Bitmask] = gatherSignBits(64)
 		workarounds[opcodeF32ConvertI64S] = convertThroughF64(opcodeF64ConvertI64S)
 		workarounds[opcodeF32ConvertI64U] = convertThroughF64(opcodeF64ConvertI64U)
 	}
 	return workarounds
+}
+
+// addLongWorkarounds adds replacements of many instructions each. They apply while the translated function is
+// within maxFunctionSize. Beyond that they could exceed the compiler's memory, so a slower call replaces them.
+func addLongWorkarounds(workarounds, replacements map[opcode]workaround) {
+	for code, writeInline := range replacements {
+		workarounds[code] = func(t *translator) {
+			if len(t.code)+t.remainingSize > maxFunctionSize {
+				writeAsCall(t)
+			} else {
+				writeInline(t)
+			}
+		}
+	}
+}
+
+// writeAsCall moves an instruction into a function of its own, which has a register for every temporary.
+func writeAsCall(t *translator) {
+	t.writeIndexed(opcodeCall, t.declareOnce(t.current.opcode, t.declareFunction))
 }
 
 func replaceWith(codes ...opcode) workaround {
@@ -167,10 +188,6 @@ func (s *scalarOpcodes) writeFloatSelect(t *translator) {
 }
 
 func (s *scalarOpcodes) writeCopysign(t *translator) {
-	if len(t.code) > maxFunctionSize/4 {
-		writeAsCall(t) // slower, but a function full of the sequence below would exceed the compiler's memory
-		return
-	}
 	sign := t.reserveLocal(s.integerType, 0)
 	t.writeOpcodes(s.toBits).writeConstant(s.constant, s.signBit).writeOpcodes(s.and).setLocal(sign)
 	t.writeOpcodes(s.toBits).writeConstant(s.constant, ^s.signBit).writeOpcodes(s.and).getLocal(sign).writeOpcodes(s.or, s.fromBits)

@@ -1,6 +1,10 @@
 package sandbox
 
-import "maps"
+import (
+	"maps"
+	"math"
+	"slices"
+)
 
 // addAMD64VectorWorkarounds covers the SIMD instructions whose machine code is unsafe; see listWorkarounds.
 func addAMD64VectorWorkarounds(workarounds map[opcode]workaround) {
@@ -17,36 +21,30 @@ func addAMD64VectorWorkarounds(workarounds map[opcode]workaround) {
 	} {
 		workarounds[comparison] = replaceWith(inverse, opcodeV128Not)
 	}
-	for _, code := range []opcode{
-		0xfd62, 0xfd6b, 0xfd6c, 0xfd6d, // i8x16.popcnt, shl, shr_s, shr_u
-		0xfd7f,         // i32x4.extadd_pairwise_i16x8_u
-		0xfdc0, 0xfdd5, // i64x2.abs, mul
-		0xfddc, 0xfddd, 0xfdde, 0xfddf, // i64x2.extmul
-		0xfde8, 0xfde9, 0xfdf4, 0xfdf5, // min and max of f32x4 and f64x2
-		0xfdf8, 0xfdf9, 0xfdfc, 0xfdfd, // i32x4.trunc_sat
-		0xfdfb, 0xfdff, // f32x4.convert_i32x4_u, f64x2.convert_low_i32x4_u
-	} {
-		workarounds[code] = writeAsCall
-	}
+	addLongWorkarounds(workarounds, listLaneMultiplications())
+	addLongWorkarounds(workarounds, map[opcode]workaround{
+		opcodeI8x16Shl: writeByteShiftLeft, opcodeI8x16ShrU: writeUnsignedByteShift, opcodeI8x16ShrS: writeSignedByteShift,
+		opcodeI8x16Popcnt: writeBytePopulationCount, opcodeI32x4ExtaddPairwiseU: writeUnsignedPairwiseSum, opcodeI64x2Abs: writeAbsoluteValue,
+		opcodeF32x4Min: floatLanes32.writeMinimum, opcodeF64x2Min: floatLanes64.writeMinimum,
+		opcodeF32x4Max: floatLanes32.writeMaximum, opcodeF64x2Max: floatLanes64.writeMaximum,
+		opcodeI32x4TruncSatF32S: truncateF32Lanes(math.MinInt32), opcodeI32x4TruncSatF32U: truncateF32Lanes(0),
+		opcodeI32x4TruncSatF64S: truncateF64Lanes(math.MinInt32), opcodeI32x4TruncSatF64U: truncateF64Lanes(0),
+		opcodeF32x4ConvertU: writeUnsignedLanesToF32, opcodeF64x2ConvertLowU: writeUnsignedLanesToF64,
+	})
 }
 
 // addARM64VectorWorkarounds covers the SIMD instructions whose machine code is unsafe; see listWorkarounds.
 func addARM64VectorWorkarounds(workarounds map[opcode]workaround) {
 	workarounds[opcodeF32x4ReplaceLane] = scalar32.writeFloatLane
 	workarounds[opcodeF64x2ReplaceLane] = scalar64.writeFloatLane
-	for _, code := range []opcode{
-		0xfd64, 0xfd84, 0xfda4, 0xfdc4, // bitmask
-		0xfd65, 0xfd66, 0xfd85, 0xfd86, // narrow
-		0xfdba,                                 // i32x4.dot_i16x8_s
-		0xfdd5, 0xfddc, 0xfddd, 0xfdde, 0xfddf, // i64x2.mul, extmul
-	} {
-		workarounds[code] = writeAsCall
-	}
-}
-
-// writeAsCall moves an instruction into a function of its own, which has a register for every temporary.
-func writeAsCall(t *translator) {
-	t.writeIndexed(opcodeCall, t.declareOnce(t.current.opcode, t.declareFunction))
+	addLongWorkarounds(workarounds, listLaneMultiplications())
+	addLongWorkarounds(workarounds, map[opcode]workaround{
+		opcodeI8x16Bitmask: gatherSignBits(8), opcodeI16x8Bitmask: gatherSignBits(16),
+		opcodeI32x4Bitmask: gatherSignBits(32), opcodeI64x2Bitmask: gatherSignBits(64),
+		opcodeI8x16NarrowS: narrowLanes(16, math.MinInt8, math.MaxInt8), opcodeI8x16NarrowU: narrowLanes(16, 0, math.MaxUint8),
+		opcodeI16x8NarrowS: narrowLanes(32, math.MinInt16, math.MaxInt16), opcodeI16x8NarrowU: narrowLanes(32, 0, math.MaxUint16),
+		opcodeI32x4Dot: writeDotProduct,
+	})
 }
 
 func writeBitselect(t *translator) {
@@ -58,6 +56,10 @@ func writeBitselect(t *translator) {
 // writeShuffle combines a swizzle of each operand. A swizzle gives zero for a lane index above 15.
 func writeShuffle(t *translator) {
 	const laneCount = 16
+	if slices.Max(t.current.immediates) < laneCount {
+		t.writeOpcodes(opcodeDrop, opcodeV128Const).writeBytes(t.current.immediates...).writeOpcodes(opcodeI8x16Swizzle)
+		return
+	}
 	second := t.reserveLocal(typeV128, 0)
 	t.writeOpcodes(opcodeV128Const)
 	for _, lane := range t.current.immediates {
@@ -80,14 +82,4 @@ func writeLoadedByteSplat(t *translator) {
 
 func (s *scalarOpcodes) writeFloatLane(t *translator) {
 	t.writeOpcodes(s.toBits, s.setLane).writeBytes(t.current.immediates...)
-}
-
-// writeBitmaskByLanes replaces i64x2.bitmask, for which a 32-bit interpreter reads bit 31 of lane 1.
-func writeBitmaskByLanes(t *translator) {
-	vector := t.reserveLocal(typeV128, 0)
-	t.setLocal(vector)
-	for lane := range byte(2) {
-		t.getLocal(vector).writeOpcodes(opcodeI64x2ExtractLane).writeBytes(lane).writeConstant(opcodeI64Const, 0).writeOpcodes(opcodeI64LtS)
-	}
-	t.writeConstant(opcodeI32Const, 2).writeOpcodes(opcodeI32Mul, opcodeI32Or)
 }
