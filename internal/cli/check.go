@@ -79,7 +79,15 @@ func (c *checkCommand) Run(ctx context.Context, console *Console) error {
 	} else {
 		err = errors.Join(writeJobStreams(console, report.Output, report.Stderr), report.printUsage(console))
 	}
+	report.printTimeWarning(console)
 	return errors.Join(err, checkOutcome(&client.Outcome{Kind: report.Kind, Limit: report.Limit, ExitCode: report.ExitCode}))
+}
+
+// printTimeWarning reports a run that finished only because of this device's margin on the time limit.
+func (r *checkReport) printTimeWarning(console *Console) {
+	if r.CPUMillis.Used > r.CPUMillis.Limit && r.Limit != model.LimitTime.String() {
+		console.printNotice("warning: the job took %d ms of CPU time, and the limit is %d ms. It finished here, but may fail with the limit \"time\" on other devices.", r.CPUMillis.Used, r.CPUMillis.Limit)
+	}
 }
 
 func (r *checkReport) printUsage(console *Console) error {
