@@ -16,3 +16,5 @@ The project's own records had this as a known defect, and an independent test sa
 **Cost.** At a score of 500, an endless job runs for 10 s instead of 5, and a worker has two save permits instead of four. Each check of a limit takes 150 ms of CPU time.
 
 **Left.** The margin falls from 2 at a score of 250 to 1 at 125 (`TestWeakCoreAtHalfItsScoreGetsEnoughTime`, expected to fail). A full margin there would let two saved jobs take 80 s. Classing those devices as slow would stop them from saving any job. No clock can tell a core that slowed by more than the margin, between samples, from a longer job.
+
+**Missed at first.** An independent test found that the simulator's `burst` still ran jobs of 5 s, which were no longer the worst case; they now run to the limit. It also saw `ceres check` pass a job at 143% of the limit without comment. The command now says that the job may fail on other devices (`TestCheckWarnsOfARunAboveTheTimeLimit`).
