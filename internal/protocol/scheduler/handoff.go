@@ -7,7 +7,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// maxRunDelay is how much longer than its time limit a run may take before it counts as starved of CPU time.
+// maxRunDelay is how much longer than its time limit, without the speed margin, a run may take before it counts as starved of CPU time.
 // It allows for compiling, and two starved workers in a row still leave time for a third within P4.
 const maxRunDelay = 15 * time.Second
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestStarvedRunsCommitInTime(t *testing.T) {
@@ -52,4 +54,22 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 		}}
 		t.Run(name, func(t *testing.T) { runScenarioOnSeeds(t, scenario, Options{}, 20) })
 	}
+}
+
+// Three endless jobs on one core take 30 s, which exceeds the run timeout. Two starved workers with such a timeout would exceed the 60 s of P4.
+func TestEndlessJobsOnSharedCoresRunOnce(t *testing.T) {
+	var violation error
+	scenario := &Scenario{JobRate: 2, run: func(s *simulation) {
+		s.tuning.ShardCount, s.executor.workerCount = 16, 3
+		s.formMesh(7)
+		runTime := 3 * model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+		s.executor.minRunTime, s.executor.maxRunTime = runTime, runTime
+		s.startLoad(s.getMixedLoad(), 5*time.Second)
+		s.runFor(2 * time.Minute)
+		if int(s.history.ExecutionCount) > len(s.jobs) {
+			violation = fmt.Errorf("%d jobs had %d executions; expected one each", len(s.jobs), s.history.ExecutionCount)
+		}
+	}}
+	runScenarioOnSeeds(t, scenario, Options{}, 1)
+	knownbug.Expect(t, violation)
 }
