@@ -8,6 +8,15 @@
 
 A ping before each admission would be exact too, but a joiner of the earlier release answers none.
 
+An independent test of this fix stopped the mesh again, with three devices that restarted in turn from their own disks. There were four more causes:
+
+- A new process inherited the request times of the dead one.
+- An absent member with a pending or delayed request kept its entry, so the view outgrew the field.
+- A joiner's wait for an eviction went on for 2 s after its last request.
+- A member that restarted during a heartbeat answered it, and counted as running at its start.
+
+The first two fixes ended the stops, but left 68 of 200 seeds with too large a field. `TestDevicesThatRestartInTurnCountOnce` failed 164 of 200 before all four, and fails none now.
+
 **Cost.** Growth may wait for one more request, at most a second.
 
 **Left.** A dead joiner's last request counts if the network delays it past its replacement's first.

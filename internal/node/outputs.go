@@ -8,13 +8,18 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// maxBufferedOutputSize bounds the outputs that reads hold in memory. Further reads wait.
-const maxBufferedOutputSize = 2 * model.MaxOutputSize
+const (
+	// maxBufferedOutputSize bounds the outputs that reads hold in memory. Further reads use the disk's reserve.
+	maxBufferedOutputSize = 2 * model.MaxOutputSize
+	// outputMemoryTimeout bounds the wait of a read that fits in neither, because a stalled client keeps its memory.
+	outputMemoryTimeout = 30 * time.Second
+)
 
 // OpenOutput returns the verified output bytes of a committed answer. It asks the job's group, and then the former holders.
 func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadCloser, error) {
@@ -42,7 +47,7 @@ func (n *Node) OpenOutput(ctx context.Context, answer *model.Answer) (io.ReadClo
 }
 
 func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources []model.Peer) (io.ReadCloser, error) {
-	if d.disk.isLow(int64(output.Size)) {
+	if d.disk.isLow(int64(output.Size)) && d.node.outputMemory.TryAcquire(int64(output.Size)) {
 		return d.receiveOutput(ctx, output, sources)
 	}
 	results := make(chan error, 1)
@@ -53,6 +58,11 @@ func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources 
 	case err != nil:
 		return nil, err
 	case fetchErr != nil && !errors.Is(fetchErr, blob.ErrUnavailable) && (errors.Is(fetchErr, ErrDiskFull) || d.blobs.GetWriteError() != nil):
+		waitContext, cancelWait := context.WithTimeout(ctx, outputMemoryTimeout)
+		defer cancelWait()
+		if d.node.outputMemory.Acquire(waitContext, int64(output.Size)) != nil {
+			return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w, and unfinished downloads hold the memory for outputs", ErrDiskFull))
+		}
 		return d.receiveOutput(ctx, output, sources)
 	case fetchErr != nil:
 		return nil, fmt.Errorf("%w: %w", ErrOutputUnavailable, fetchErr)
@@ -64,11 +74,8 @@ func (d *driver) fetchOutput(ctx context.Context, output model.BlobRef, sources 
 	return file, nil
 }
 
-// receiveOutput reads an output into memory, for a disk that cannot take it.
+// receiveOutput reads an output into memory, for a disk that cannot take it. The caller has acquired its size from Node.outputMemory.
 func (d *driver) receiveOutput(ctx context.Context, output model.BlobRef, sources []model.Peer) (io.ReadCloser, error) {
-	if err := d.node.outputMemory.Acquire(ctx, int64(output.Size)); err != nil {
-		return nil, err
-	}
 	buffered := &bufferedOutput{release: sync.OnceFunc(func() { d.node.outputMemory.Release(int64(output.Size)) })}
 	results := make(chan error, 1)
 	cancel := d.exchange.Receive(output, d.listOtherDevices(sources), func(content []byte, err error) {

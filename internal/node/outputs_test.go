@@ -58,6 +58,15 @@ func TestFullDiskReadsAnOutputOfAnotherDevice(t *testing.T) {
 	if output := readOutput(t, mesh.nodes[1], answer); !bytes.Equal(output, content) || reader.blobs.Has(ref) {
 		t.Errorf("read %d bytes, and Has is %t; expected the output and no file", len(output), reader.blobs.Has(ref))
 	}
+
+	// Stalled clients hold all of the memory, and the disk is only low.
+	requireNoError(t, mesh.nodes[1].outputMemory.Acquire(t.Context(), maxBufferedOutputSize))
+	reader.disk.setFreeSize(1)
+	ctx, cancel := context.WithTimeout(t.Context(), outputMemoryTimeout)
+	defer cancel()
+	output, err := mesh.nodes[1].OpenOutput(ctx, &answer)
+	requireNoError(t, err)
+	requireNoError(t, output.Close())
 }
 
 func TestFailedBlobWriteIsReportedUntilWritesSucceed(t *testing.T) {

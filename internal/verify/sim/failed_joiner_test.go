@@ -49,3 +49,29 @@ func TestJoinersInACrashLoopCountOnce(t *testing.T) {
 		s.commitNewJob(time.Minute)
 	})
 }
+
+func TestDevicesThatRestartInTurnCountOnce(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 200, func(s *simulation) {
+		const deviceCount = 3
+		s.tuning.ShardCount = 1
+		s.formMesh(deviceCount)
+		var restarting [3]*device
+		maxLifetime := drawChoice(s.random, 2500*time.Millisecond, 7*time.Second)
+		for range 50 {
+			index := s.random.IntN(len(restarting))
+			if restarting[index] == nil {
+				restarting[index] = s.startNewDevice(s.addSlot())
+			} else {
+				s.startDevice(restarting[index])
+			}
+			s.runFor(s.random.drawDuration(300*time.Millisecond, maxLifetime))
+			s.crashDevice(restarting[index])
+		}
+		s.runFor(20 * time.Second)
+		s.commitNewJob(time.Minute)
+		if s.latestView.FieldSize > deviceCount+1 {
+			s.fail("field-size", "FieldSize is %d; expected at most %d", s.latestView.FieldSize, deviceCount+1)
+		}
+	})
+}
