@@ -255,6 +255,9 @@ func (j *joiner) poll() {
 	}
 	// Every member polls while the leader is silent, which may be because of overload, so they poll little.
 	interval, fanOut := 2*env.Tuning.HeartbeatInterval, 1
+	if env.Now() >= env.QuorumUntil {
+		fanOut = 2 // This device has probably been evicted, and half of its view may not know either.
+	}
 	var message wire.Message = &wire.ViewRequest{}
 	if !j.isListedCorrectly() {
 		interval, fanOut = j.getJoinInterval(), pollFanOut

@@ -8,7 +8,8 @@ import (
 // maxPingsPerHeartbeat bounds the leader's traffic after a partition, when a whole side is silent.
 const maxPingsPerHeartbeat = 32
 
-// lastPingCopyCount repeats the last pings before an eviction. At 15% loss, four single ones all fail once in 170 cases.
+// lastPingCopyCount repeats the pings before an eviction. At 15% loss, four single ones all fail once in 170 cases,
+// and behind a slow link only the first two are answered in time.
 const lastPingCopyCount = 3
 
 // pingSilentMembers asks some of the members that missed the last round directly. A round ends after one
@@ -32,7 +33,7 @@ func (l *leader) sendPings() {
 			continue
 		}
 		copyCount := 1
-		if 2*silence > l.env.Tuning.EvictionTimeout && silence < l.env.Tuning.EvictionTimeout && len(l.silence)*lastPingCopyCount <= maxPingsPerHeartbeat {
+		if silence < l.env.Tuning.EvictionTimeout && len(l.silence)*lastPingCopyCount <= maxPingsPerHeartbeat {
 			copyCount = lastPingCopyCount
 		}
 		for range copyCount {
