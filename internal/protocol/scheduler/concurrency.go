@@ -58,7 +58,12 @@ func (c *concurrencyLimiter) checkCongestion() bool {
 		return false
 	}
 	if now-c.lastCutAt >= min(max(roundTrip.GetMean(), congestionDelay), time.Second) {
-		c.limit, c.lastCutAt = max(1, min(c.limit, c.jobCount+firstCutSlack)*3/4), now
+		// Jitter alone can raise one estimate, so a first sign that the leader does not share only stops the growth.
+		isConfirmed := c.limit < maxAdmissionLimit || c.env.IsCongested() || c.env.Congestion.Backoff != 0
+		c.limit, c.lastCutAt = min(c.limit, c.jobCount+firstCutSlack), now
+		if isConfirmed {
+			c.limit = max(1, c.limit*3/4)
+		}
 	}
 	return true
 }
