@@ -121,3 +121,187 @@ One file for each design decision: the problem, every option that was tried with
 - [Flipped bits in the simulator](simulated-damage.md)
 - [Six simulated hours of 4,000 devices](parallel-simulation.md)
 - [Measurements for 0.2.0](release-measurements.md)
+
+## Bugs
+
+One file for each bug since 0.2.0: who found it, how it showed, its cause, its fix and its test.
+
+- [All abandoned devices returned, and none rejoined](abandoned-majority-without-quorum.md)
+- [memory.init copied from an active segment](active-data-segment.md)
+- [An output was discarded while its transfer advanced](advancing-output-was-discarded.md)
+- [A float select took the wrong operand on amd64](amd64-float-select.md)
+- [i64x2.bitmask lost a lane on arm64](arm64-bitmask.md)
+- [A population count was 32 too large on arm64](arm64-population-count.md)
+- [A remainder was arbitrary on arm64](arm64-remainder.md)
+- [An unsigned (a & b) > 0 was false on arm64](arm64-unsigned-mask.md)
+- [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
+- [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
+- [Members that reached only the leader stalled their groups](bridged-members.md)
+- [A Go client never reached its restarted node](client-after-node-restart.md)
+- [A running command never reached its node after a token revocation](client-after-token-rotation.md)
+- [The congestion tests fail on a few other seeds](congestion-tests-on-other-seeds.md)
+- [A digest in upper case gave a job a second ID](digest-letter-case.md)
+- [The disk budget omitted the outbox](disk-budget-omitted-files.md)
+- [Two statements about disk space contradicted others](disk-promises-contradicted.md)
+- [Repeated dispatches filled a slow uplink, and outcomes were discarded](dispatches-repeated-on-a-full-uplink.md)
+- [The last intact copy of an output was dropped, or never offered again](dropped-last-intact-copy.md)
+- [A module ran although an element segment exceeded its table](element-segment-bounds.md)
+- [Endless jobs on a shared core run twice](endless-job-handoff.md)
+- [An export trusted a restored store that had been started](export-known-copy.md)
+- [An export from abandoned directories claimed to be complete](export-of-abandoned-directories.md)
+- [An export applied a decision that a recovery had given up](export-replaced-decision.md)
+- [A live export omitted a day's sum](export-unlogged-day.md)
+- [An export called a day complete without a member's outbox](export-unread-outboxes.md)
+- [table.init trapped on an externref segment](externref-segment.md)
+- [A node that could write no blob reported nothing](failed-blob-writes-unreported.md)
+- [Joiners that died inflated the field size](failed-joiners.md)
+- [A job within the time limit committed as over it](false-time-limit.md)
+- [Two of seven devices committed alone after an upgrade](field-size-after-upgrade.md)
+- [One unavailable output stopped `follow_jobs`](follow-jobs-unavailable-output.md)
+- [Fork checks that had become weaker](fork-checks-restored.md)
+- [A minority could win a fork and replace the majority's outcomes](fork-ranking.md)
+- [A shard stayed blocked although two of its three members ran](former-member-range.md)
+- [ref.func exhausted the executor's memory](function-reference-leak.md)
+- [A guest could use up all shared names](guest-shared-names.md)
+- [i64x2.bitmask read the wrong bit on 32-bit devices](interpreter-bitmask.md)
+- [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
+- [An invalid chunk length got status 500](invalid-chunk-status.md)
+- [A job's argument `--json` changed its output](job-argument-json.md)
+- [`list --latest` omitted the jobs of shared files](latest-listing-shared-files.md)
+- [`ceres leave` abandoned the outbox](leave-abandoned-outbox.md)
+- [`ceres leave` just after another device's crash stopped the mesh](leave-after-a-crash.md)
+- [`ceres leave` succeeded without lowering the field size](leave-evicted-instead.md)
+- [`ceres leave` took the last copy of outputs](leave-lost-outputs.md)
+- [`ceres leave` overran its timeout](leave-overran-its-timeout.md)
+- [A large failed batch broke every listing](listing-response-bound.md)
+- [Listings kept a slow device from catching up](listings-during-catch-up.md)
+- [A lost device stayed admitted after the invite was replaced](lost-device-admission.md)
+- [0 < (a & b) was evaluated with swapped operands](masked-comparison.md)
+- [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
+- [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
+- [A joiner hid a cut-off device from the sum](missing-devices.md)
+- [More workers than cores delayed saved jobs to 98 s](more-workers-than-cores.md)
+- [A damaged queued sheet vanished from complete sums](outbox-damaged-sheet.md)
+- [A restart revived rejected outbox entries](outbox-durable-rejection.md)
+- [The outbox rejected jobs that it had saved](outbox-fixed-spec.md)
+- [An outbox that filled the disk was never submitted](outbox-full-disk.md)
+- [One unreadable outbox file blocked the others](outbox-read-error.md)
+- [Queueing a job over its damaged file stored nothing](outbox-repair-on-repetition.md)
+- [Queued sheets starved under a load limit](outbox-starved-under-a-limit.md)
+- [A sum trusted old and partial evidence about outboxes](outbox-survey.md)
+- [One outbox file kept the node from starting](outbox-unopenable-file.md)
+- [Queued sheets with their own IDs were not reported](outbox-unsent-job-sheets.md)
+- [After growth, outputs got a seventh copy before others had a fourth](outputs-copied-in-any-order.md)
+- [Outputs were unreadable beside three intact copies](outputs-on-former-holders.md)
+- [Large outputs used up the reserve and exceeded the budget](outputs-used-up-the-reserve.md)
+- [A sheet that waited in the browser counted for the next day](page-day-of-submit.md)
+- [The form dropped the delivery tick beside a job ID](page-delivery-with-job-id.md)
+- [Find said that a counted file "was never saved"](page-find-while-cut-off.md)
+- [Full browser storage forgot files that fitted](page-full-storage.md)
+- [The page said "Healthy" beside a lost device](page-health-with-lost-device.md)
+- [An interrupted upload had no Withdraw button](page-interrupted-upload.md)
+- [A route omitted a layer without a file name](page-layer-without-file-name.md)
+- [Opening the page sent a removed outbox entry again](page-removed-outbox-entry.md)
+- [The page's retries were new requests](page-repeated-requests.md)
+- [Small false statements of the page](page-small-false-statements.md)
+- [An open route ignored a new flood layer](page-stale-route.md)
+- [An open sum stayed "complete" after one slow request](page-stale-sum.md)
+- [The wrong result in the 60/40 partition](partition-wrong-result.md)
+- [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
+- [`ceres run` refused a digest](program-digest-argument.md)
+- [A guest's input replaced a program](publish-kind-race.md)
+- [Publishing a lost file again stored nothing](publish-lost-content.md)
+- [A retried publication replaced a newer one](publish-takes-effect-once.md)
+- [A stopped node made a published program a usage error](published-program-exit-code.md)
+- [The Python client ran out of file descriptors](python-connection-leak.md)
+- [Forked Python processes got each other's jobs](python-forked-connection.md)
+- [Python took a truncated response for an empty one](python-truncated-headers.md)
+- [`submit --shared NAME --queue` gave false mismatches, and failed on an older node](queue-repetition-by-digest.md)
+- [A repeated `submit --queue` reported false mismatches](queue-repetition-by-name.md)
+- [Queued jobs started after `ceres pause` had returned](queued-jobs-started-after-a-pause.md)
+- [Saved jobs read as not found, and committed anew, during a merge](reads-during-a-merge.md)
+- [A full disk could not read other devices' outputs](reads-on-a-full-disk.md)
+- [A recovery that had worked was reported as failed](recovery-check-failure.md)
+- [One slow moment refused a job on idle links](refusal-on-idle-links.md)
+- [A replaced invite hid a fork](refused-forks.md)
+- [770 jobs that could not be read back](refused-read-back.md)
+- [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
+- [One call of a client committed two jobs](retry-resolves-names-once.md)
+- [An abandoned device's intact jobs were refused](returning-abandoned-devices.md)
+- [Adopted revocations stalled a merge](revocations-in-a-merge.md)
+- [Revoking one device removed its running clones](revoking-clones.md)
+- [The published risk of losing a shard omitted the pacing of repair](risk-omitted-pacing.md)
+- [A closed ward and a radius in kilometres were ignored](route-closed-areas.md)
+- [A route crossed a blocked line](route-line-across-carriageways.md)
+- [Trucks took ferries, barriers and conditionally rough roads](route-qualified-road-tags.md)
+- [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
+- [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
+- [Go's `Run` waited for a job whose payload was lost](run-lost-payload.md)
+- [Saved jobs took 140 s after the largest worker stopped](saved-jobs-outlived-their-workers.md)
+- [Saved outputs missed 60 s behind a shared backhaul](saved-outputs-shared-a-backhaul.md)
+- [A minority that could only send delayed the majority's election](send-only-election.md)
+- [An abandoned device's old version replaced a later publication](shared-abandoned-versions.md)
+- [Publishing lost content again did nothing on a device that had cached it](shared-content-only-in-cache.md)
+- [Jobs read an old shared file after a recovery or a merge](shared-logs-after-recovery.md)
+- [After a merge, the list of shared files omitted a name](shared-name-hidden-by-merge.md)
+- [A merge chose silently between two confirmed publications](shared-publications-without-order.md)
+- [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)
+- [`assign` moved an equal sheet of an earlier release](sheet-assignment-of-copies.md)
+- [Commands succeeded without an effect](sheet-command-without-effect.md)
+- [An assignment was lost to a concurrent correction](sheet-concurrent-assignment.md)
+- [Two concurrent senders both read "counted"](sheet-concurrent-senders.md)
+- [A correction dropped the question about another day](sheet-corrected-repetition.md)
+- [A queued correction restored a withdrawn delivery](sheet-correction-of-withdrawn.md)
+- [A correction counted on another day](sheet-correction-on-other-day.md)
+- [The doubt about a device's clock had no answer](sheet-early-day-answer.md)
+- [The question about an early clock expired at midnight](sheet-early-day.md)
+- [Deleting an empty line did not repair a sheet](sheet-empty-line-repair.md)
+- [`sites expect` did not cancel a planned closure](sheet-expect-after-close.md)
+- [One answer closed two questions](sheet-inherited-answer.md)
+- [`undo` cancelled a part of a repeated `replace`](sheet-interrupted-decision.md)
+- [A decision after a recovery had no effect](sheet-log-gaps.md)
+- [An assigned sheet was in no sum after a recovery](sheet-lost-announcement.md)
+- [The severe step lost a withdrawal, and the sum was complete](sheet-lost-withdrawal.md)
+- [A sum that overlapped a correction counted both versions](sheet-overlapping-sum.md)
+- [An old answer hid a later withdrawal](sheet-own-withdrawal.md)
+- [Jobs with different parameters were taken for copies](sheet-parameters-of-copies.md)
+- [Setting the clock put a queued sheet on the wrong day](sheet-queued-day-doubt.md)
+- [A recount read "Counted" after a crash](sheet-read-repairs-index.md)
+- [A repaired correction erased the other totals](sheet-repaired-correction.md)
+- [A repeated `confirm` or `undo` decided twice](sheet-repeated-decisions.md)
+- [A repeated `--separate` answered a later question](sheet-repeated-options.md)
+- [Other line endings closed the question about another day](sheet-rerun-lost-question.md)
+- [A correction left its target counted](sheet-rerun-lost-target.md)
+- [An assigned file counted twice when it was sent again](sheet-resent-after-assignment.md)
+- [A withdrawn correction counted again when it was resent](sheet-resent-correction.md)
+- [Resending turned a stock count into a delivery](sheet-resent-kind.md)
+- [One command counted a sheet on two days](sheet-retry-after-midnight.md)
+- [An undecided correction was asked about on the wrong day](sheet-rival-in-other-day.md)
+- [A back-dated `sites close` cancelled a later `expect`](sheet-site-decision-order.md)
+- [Accents and leading zeros counted a site twice](sheet-site-spellings.md)
+- [An alias outlived its assignment](sheet-stale-alias.md)
+- [Yesterday's stock count stood in for today's](sheet-unchanged-count.md)
+- [A withdrawn copy hid the counted one](sheet-withdrawn-copy.md)
+- [A withdrawn rejection blocked its repair](sheet-withdrawn-rejection.md)
+- [One broken path is reported late](single-broken-path.md)
+- [Two lost datagrams evicted a slow member, or delayed a return](slow-member-evicted.md)
+- [Members with slow uplinks delayed a fast majority](slow-uplink-in-a-chain.md)
+- [Members that received only heartbeats stalled their group](stalled-verification.md)
+- [A survey reported dead members as running](survey-across-views.md)
+- [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)
+- [Five ambiguous cells were guessed](tally-ambiguous-cells.md)
+- [Expired rows counted unless their dates were ISO](tally-expiry-formats.md)
+- [The item "Aggregate" was skipped as a total](tally-item-as-total.md)
+- [A repeat group ignored its submission's waybill, district and unit](tally-kobo-submissions.md)
+- [A workbook with a photo exceeded the memory limit](tally-photo-memory.md)
+- [Pasted blocks and repeated waybills added up](tally-repeated-rows.md)
+- [A shortfall counted as stock](tally-shortfall.md)
+- [Unknown remarks and functions counted](tally-unchecked-content.md)
+- [Expired rows counted under `State` or `Storekeeper remarks`](tally-unread-status.md)
+- [Three histories could each move to the next](three-histories.md)
+- [A translated function exceeded the compiler's memory](translated-function-size.md)
+- [Working around wazero's miscompilations](translation.md)
+- [A faster source was rejected for one slow period](trial-judged-by-one-period.md)
+- [The translation made a SIMD job exceed its time limit](vector-calls.md)
+- [Verification never finished under short intervals](verification-in-short-intervals.md)
+- [`doctor` and `recover` named wrong remedies](wrong-remedies.md)
