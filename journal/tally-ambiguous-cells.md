@@ -8,4 +8,4 @@
 
 **Test.** `TestAmbiguousCellsAreRefused`
 
-**Cost and wrong guesses.** A ledger with an item that has only receipts needs the title `quantity received`. The earlier sample was one, and cannot be told from two counts.
+**Cost and wrong guesses.** A ledger with an item that has only receipts needs the title `quantity received`. The earlier sample was one, and [cannot be told from two counts](tally-earlier-sample.md).

@@ -8,4 +8,4 @@
 
 **Test.** `TestRepeatedRowsAreRefused`, `TestLargestDatedSheetFitsInMemory`
 
-**Cost and wrong guesses.** Two equal deliveries of one day must be combined, or have waybills, as the demo's random deliveries now do. The densest input, 4.15 MB in 350,000 rows, took 13 MiB for 9.5, and 3.9 to 4.5 s for 3.3, at a load average near 40. Buckets that grew by copying, and folding each identifier to a string, doubled the time of a large sheet.
+**Cost and wrong guesses.** Two equal deliveries of one day must be combined, or have waybills. The rule also refused [deliveries that are equal by chance](tally-chance-repeats.md). The densest input, 4.15 MB in 350,000 rows, took 13 MiB for 9.5, and 3.9 to 4.5 s for 3.3, at a load average near 40. Buckets that grew by copying, and folding each identifier to a string, doubled the time of a large sheet.

@@ -29,6 +29,7 @@ func TestRouteThroughAClosedSiteIsRefused(t *testing.T) {
 	for _, properties := range []string{
 		`"closed":true,"boundary":"administrative"`, `"impassable":true,"boundary":"hazard"`, `"status":"closed","office":"ngo"`,
 		`"underwater":true,"leisure":"park"`, `"isClosed":1,"landuse":"farmland"`, `"status":"hakuna njia","amenity":"marketplace"`,
+		`"@id":"way/5","closed":true,"leisure":"park","barrier":"fence"`, `"state":"closed","boundary":"administrative"`,
 	} {
 		encodeInput := func(bottom float64, suffix string) []byte {
 			return encodeRequest(west, east, directRoad, detourRoad, encodeFeature("Polygon", "["+encodeBox(0.001, bottom, 0.003, 0.001)+"]", properties+suffix))
@@ -45,8 +46,15 @@ func TestUnreadRadiusIsRefused(t *testing.T) {
 		flood := encodeFeature("Point", "[0.002,0.002]", fmt.Sprintf(`"flooded":true,%q:350`, key))
 		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, detourRoad, flood), 1, key)
 	}
-	line := encodeFeature("LineString", "[[0.001,0.001],[0.003,0.001]]", `"flooded":true,"radius":350`)
-	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, line), 1, "draw a Polygon")
+	for _, key := range []string{"radius", "buffer_m"} {
+		properties := fmt.Sprintf(`"flooded":true,%q:350`, key)
+		line := encodeFeature("LineString", "[[0.001,0.001],[0.003,0.001]]", properties)
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, line), 1, "draw a Polygon")
+		narrowArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.002)+"]", properties)
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, narrowArea), 1, key)
+		bufferedArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.0073)+"]", properties)
+		expectSteps(t, key+" inside the area", encodeRequest(west, east, directRoad, bufferedArea), directSteps)
+	}
 }
 
 func TestQualifiedTagsOfARoadApply(t *testing.T) {
@@ -55,6 +63,7 @@ func TestQualifiedTagsOfARoadApply(t *testing.T) {
 		`"smoothness:conditional":"bad @ dry; very_horrible @ wet"`: detourSteps, `"surface:forward":"mud"`: detourSteps,
 		`"barrier":"gate"`: directSteps, `"barrier":"bollard","hgv":"yes"`: directSteps, `"smoothness:conditional":"bad @ wet"`: directSteps,
 		`"smoothness:date":"2020"`: directSteps, `"smoothness:lanes":"good|bad"`: directSteps, `"cycleway:note":"narrow"`: directSteps,
+		`"barrier":"guard_rail"`: directSteps, `"surface:sidewalk":"mud"`: directSteps,
 	} {
 		expectSteps(t, properties, encodeAnnotatedMap(properties, 0, ""), expectedSteps)
 	}

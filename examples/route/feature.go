@@ -26,7 +26,8 @@ func (r *request) addFeature(f *feature) error {
 	}
 	kind, isPoint := markerNone, len(f.shapes) > 0 && f.shapes[0].kind == shapePoint
 	if !f.tags.isEndpoint() && (f.tags.getRoadClass() == "" || isPoint) {
-		kind, err = classifyMarker(f.tags, state, isPoint)
+		isArea := len(f.shapes) > 0 && isRing(r.network.getPositions(f.shapes[0].vertices))
+		kind, err = classifyMarker(f.tags, state, isPoint, isArea)
 		if err != nil {
 			return err
 		}

@@ -62,7 +62,7 @@ const (
 
 // classifyMarker returns whether a feature other than a road with a class may stand for an obstacle. It
 // returns an error for one that a crew added and that names an obstacle, wherever it is.
-func classifyMarker(tags tagList, state marking, isPoint bool) (markerKind, error) {
+func classifyMarker(tags tagList, state marking, isPoint, isArea bool) (markerKind, error) {
 	obstacle, hasObstacle := tags.findObstacle()
 	if !hasObstacle && obstacle.key != "" { // the state of a site
 		hasObstacle = slices.ContainsFunc(tags, func(candidate tag) bool { return mayCloseSite(candidate, isPoint) })
@@ -75,7 +75,7 @@ func classifyMarker(tags tagList, state marking, isPoint bool) (markerKind, erro
 	switch isMapFeature := tags.isMapFeature(isPoint); {
 	case hasObstacle && !isMapFeature:
 		return 0, fmt.Errorf(`the property %.40q is %.60q, which may mean an obstacle; add "blocked": true or false`, obstacle.key, obstacle.value)
-	case hasObstacle && (!tags.isUploaded() || tags.getValue("barrier")+tags.getRoadClass() == ""): // a mapped gate closes only its own road
+	case hasObstacle && (isArea || !tags.isUploaded() || tags.getValue("barrier")+tags.getRoadClass() == ""): // a mapped gate closes only its own road
 		return markerObstacle, nil
 	case !isMapFeature && state == markingAbsent:
 		return markerUnknown, nil

@@ -71,7 +71,9 @@ func describesObstacle(candidate tag) bool {
 		return false
 	case usabilityKeys[key]:
 		return !trueValues[value]
-	case isStatusKey(key) && key != "state" || otherStatusKeys[key]:
+	case key == "state": // it can also name a province
+		return closureWords[normalizeWord(value)] || mentionsObstacle(value)
+	case isStatusKey(key) || otherStatusKeys[key]:
 		return !openStatuses[normalizeWord(value)] && !dryWords[normalizeWord(value)]
 	case warningKeys[key] || mentionsObstacle(key) || closureWords[normalizeWord(key)]:
 		return !falseValues[value] && value != "none" && !areAllIn(value, warningHazards) &&

@@ -56,6 +56,10 @@ var (
 	surfaceKeys        = makeSet("4wd_only smoothness surface tracktype")
 	roughSurfaces      = []string{"horrible", "grade4", "grade5", "mud", "water"}
 	drivableSmoothness = makeSet("excellent very_good good intermediate bad very_bad")
+	// roadsideBarriers run along a road that has them as its own tag.
+	roadsideBarriers = makeSet("cable_barrier guard_rail guardrail handrail noise_barrier retaining_wall")
+	// roadsideParts are suffixes of surfaceKeys that describe no carriageway.
+	roadsideParts = makeSet("cycleway foot footway parking shoulder sidewalk verge")
 	// roadblocks close a road that has them as its own tag.
 	roadblocks         = makeSet("yes block debris log roadblock")
 	restrictionPhrases = []string{"4x4 only", "4wd only", "cars only", "foot only", "light vehicles", "no truck", "no lorr", "no heavy", "no vehicle", "weak bridge", "weight limit", "t max"}
@@ -96,7 +100,7 @@ func isRoughSurface(name, values string) bool {
 // excludesVehicles reports whether a tag describes a surface or a use that no vehicle profile fits.
 func excludesVehicles(candidate tag) bool {
 	if name, suffix, _ := strings.Cut(candidate.key, ":"); surfaceKeys[name] {
-		return !hasWord(suffix, unrelatedQualifiers) && isRoughSurface(name, candidate.value)
+		return !hasWord(suffix, unrelatedQualifiers, roadsideParts) && isRoughSurface(name, candidate.value)
 	}
 	switch candidate.key {
 	case "barrier":
@@ -127,7 +131,7 @@ func getRoadDirections(tags tagList, class string) (flags vertexFlags) {
 		if !p.isVehicle && (vehicleClasses[class] && !isSuitable || trueValues[tags.getValue("motorroad")]) {
 			isSuitable = isExplicit
 		}
-		if isSuitable && (isExplicit || !p.isStoppedByBarrier(tags)) {
+		if isSuitable && (isExplicit || roadsideBarriers[tags.getValue("barrier")] || !p.isStoppedByBarrier(tags)) {
 			flags |= directions << (2 * index)
 		}
 	}

@@ -194,6 +194,24 @@ func parseRadius(tags tagList, otherWords map[string]bool) (largest float32, err
 	return largest, nil
 }
 
+// checkBuffer refuses a radius or a buffer that ring is too narrow to include. GIS tools keep that property on the area that they make from it.
+func checkBuffer(tags tagList, ring []position) error {
+	for _, candidate := range tags {
+		if !containsAny(candidate.key, []string{"radius", "buffer"}) {
+			continue
+		}
+		radius, _ := strconv.ParseFloat(strings.TrimRight(candidate.value, " km"), 64) // 0 if it is no number
+		if strings.Contains(candidate.key+candidate.value, "km") {
+			radius *= 1000
+		}
+		const minWidthInRadii = 1.5 // of an equilateral triangle in its circumcircle
+		if radius*minWidthInRadii > measureBoxWidth(ring) {
+			return fmt.Errorf("the property %.40q is %.40q, but only a Point can have a radius; draw the whole flooded area, and delete that property", candidate.key, candidate.value)
+		}
+	}
+	return nil
+}
+
 func (r *request) addFloods(f *feature) error {
 	if len(f.shapes) == 0 {
 		return errors.New("it is marked as flooded and has no geometry; draw the flood as a Point, LineString or Polygon")
@@ -206,6 +224,12 @@ func (r *request) addFloods(f *feature) error {
 		}
 		r.addWay(f, next)
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
+		if next.kind == shapePolygon && !next.hasSibling || next.kind == shapeLine && isOutline {
+			err = checkBuffer(f.tags, r.network.getPositions(next.vertices))
+			if err != nil {
+				return err
+			}
+		}
 		switch {
 		case next.kind == shapePoint:
 			added.radius, err = parseRadius(f.tags, sizeWords)
@@ -217,8 +241,8 @@ func (r *request) addFloods(f *feature) error {
 		case isOutline: // of an area, unless it is a copy of a roundabout, so it blocks as both
 			r.network.markLine(next.vertices, segmentFloodEdge|segmentFloodLine, 0)
 		default:
-			if radius, err := parseRadius(f.tags, nil); err != nil || radius > positionTolerance {
-				return errors.New("a flooded line has a radius, which only a Point can have; draw a Polygon, or delete that property")
+			if radius, err := parseRadius(f.tags, sizeWords); err != nil || radius > positionTolerance {
+				return errors.New("a flooded line has a radius or a buffer, which only a Point can have; draw a Polygon, or delete that property")
 			}
 			r.network.markLine(next.vertices, segmentFloodLine, getLayer(f.tags))
 		}

@@ -24,6 +24,7 @@ type contextChecker struct {
 	expiries      expiryChecker
 	omissions     *omissionList
 	acceptedCells hashCache
+	names         nameHashCache
 	// firstAreas has the first area of each site in each column.
 	firstAreas map[areaKey]areaReference
 }
@@ -82,6 +83,8 @@ func (c *contextChecker) addTitleWords(words []string, rowNumber int, isUnitExpe
 
 // isUnitName reports whether a word is a unit. "L" and "kits" have other
 // meanings, so they count only where a unit is expected.
+//
+//go:noinline
 func isUnitName(word string, kind wordKind, isUnitExpected bool) bool {
 	return isUnitExpected && kind.has(anyUnitName) || kind.has(measureWord) && utf8.RuneCountInString(word) > 1
 }
@@ -109,8 +112,8 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 			return fmt.Errorf("it has more than %d columns", maxColumnCount)
 		}
 		other, text := h.getColumn(index), sheet.CleanText(cell)
-		textHash := extendHash(uint64(index), text)
-		if key := combineHashes(textHash, rowClass|uint64(row.GetProperties(index).Anomalies)); !c.acceptedCells.hasHash(key) {
+		textHash := extendHash(0, text)
+		if key := combineHashes(textHash, uint64(index), rowClass|uint64(row.GetProperties(index).Anomalies)); !c.acceptedCells.hasHash(key) {
 			err := c.statuses.checkCell(h, row, index, text, r)
 			if err != nil {
 				return err
@@ -166,11 +169,7 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 			return fmt.Errorf("it has the unit %q, and %s says %q; put the currency in the unit, or title that column \"other\"", r.name.Unit, h.describeColumn(index), text)
 		}
 	case other.isArea:
-		spellingHash := extendHash(extendHash(extendHash(0, other.title), r.name.Site), text)
-		if c.acceptedCells.hasHash(spellingHash) {
-			return nil
-		}
-		key, hash := areaKey(extendHash(extendHash(0, other.title), supply.FoldName(r.name.Site))), uint32(extendHash(0, supply.FoldName(text)))
+		key, hash := areaKey(combineHashes(other.titleHash, c.names.hashName(r.name.Site))), uint32(c.names.hashName(text))
 		first, isKnown := c.firstAreas[key]
 		if isKnown && first.hash != hash {
 			return fmt.Errorf("%s says %q, but has another value for the site %q in row %d; give two sites different names, or title that column \"other\"",
@@ -181,7 +180,6 @@ func (c *contextChecker) checkQualifier(h *header, other *column, index int, tex
 		} else if !isKnown {
 			return fmt.Errorf("more than %d combinations of a site and an area column; split the file", maxAreaCount)
 		}
-		c.acceptedCells.addHash(spellingHash)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/crew/supply"
@@ -58,13 +59,16 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 	if text == "" {
 		return nil
 	}
-	date, expiry := cmp.Or(c.readDate(row, h.dateIndex), r.date), c.readDate(row, h.expiryIndex)
+	date, expiry := c.readRowDate(h, row), c.readDate(row, h.expiryIndex)
 	if date == (writtenDate{}) {
-		return nil
+		date = r.date
+	}
+	if date == (writtenDate{}) {
+		return checkUnreadDate(h, row, expiry)
 	}
 	if expiry == (writtenDate{}) {
-		if strings.ContainsAny(text, "0123456789") && !supply.AreDigits(text) && !strings.HasSuffix(text, "s") { // unlike "N/A", "90" and "6 months"
-			return fmt.Errorf("%s says %.40q, which is not understood; write the date as YYYY-MM-DD", h.describeColumn(h.expiryIndex), text)
+		if mayBeExpiryDate(text) {
+			return makeUnreadDateError(h, row, h.expiryIndex)
 		}
 		return nil
 	}
@@ -82,6 +86,51 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 		}
 	}
 	return nil
+}
+
+// mayBeExpiryDate is false for "N/A", "90" and "6 months".
+func mayBeExpiryDate(text string) bool {
+	return strings.ContainsFunc(text, unicode.IsDigit) && (len(text) > len("365") || !supply.AreDigits(text)) && !strings.HasSuffix(text, "s")
+}
+
+// checkUnreadDate refuses a row's date that parseDate cannot read, unless it is too short to have a year or its year precedes expiry.
+func checkUnreadDate(h *header, row *sheet.Row, expiry writtenDate) error {
+	text, _, _ := strings.Cut(trimTime(row.GetText(h.dateIndex), false), ":")
+	digitCount, number, year := 0, 0, 0
+	for _, character := range text + " " {
+		if unicode.IsDigit(character) {
+			digitCount, number = digitCount+1, 10*number+int(character-'0')
+			continue
+		}
+		if number/100 == 20 {
+			year = max(year, number)
+		}
+		number = 0
+	}
+	isTimeOfDay := strings.HasPrefix(text, "0.") // as a spreadsheet stores it
+	hasYear := year != 0 || digitCount > len("2801") || digitCount > len("28") && len(splitWords(text)) != 2
+	if !hasYear || isTimeOfDay || !mayBeExpiryDate(row.GetText(h.expiryIndex)) || year != 0 && year < max(expiry[dayFirst], expiry[monthFirst])/10000 {
+		return nil
+	}
+	return makeUnreadDateError(h, row, h.dateIndex)
+}
+
+func makeUnreadDateError(h *header, row *sheet.Row, index int) error {
+	return fmt.Errorf("%s says %.40q, which is not understood; write the date as YYYY-MM-DD", h.describeColumn(index), row.GetText(index))
+}
+
+// readRowDate returns the first readable date of row, because a column "Time" or "Week" can precede "Date".
+func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (date writtenDate) {
+	for index := h.dateIndex; index >= 0 && index < len(h.columns) && date == (writtenDate{}); index++ {
+		if h.columns[index].isRowDate() {
+			date = c.readDate(row, index)
+		}
+	}
+	return date
+}
+
+func (c *column) isRowDate() bool {
+	return c.words.has(dateWord) && c.distinction == occasionDistinction
 }
 
 // checkOrder returns the error of an order that the file's dates allow. If they mix both, each is possible.
@@ -124,6 +173,7 @@ func parseDate(text string) writtenDate {
 	first, second, third := numbers[0], numbers[1], numbers[2]
 	var date int
 	switch {
+	case first <= 31 && (month != 0 && count == 1 && startsWithNumber(text) || month == 0 && count == 2 && first > 12): // "28-Jan" and "28/01" have no year
 	case month != 0 && count == 1 && (first > 99 || !strings.Contains(text, " ")): // "Dec-26" has a year, and "Dec 26" a day
 		date = encodeDate(first, month, endOfMonth)
 	case month != 0 && count == 2 && first > 99:
@@ -138,7 +188,7 @@ func parseDate(text string) writtenDate {
 	case count == 2:
 		date = encodeDate(max(first, second), min(first, second), endOfMonth)
 	case !supply.AreDigits(text):
-	case len(text) == len("2027"):
+	case len(text) == len("2027") && (first < 2100 || first == 9999): // unlike the month 2612
 		date = encodeDate(first, endOfYear, endOfMonth)
 	case len(text) == len("20270109"):
 		date = encodeDate(first/10000, first/100%100, first%100)
@@ -162,6 +212,7 @@ func findMonth(word string) int {
 	return 0
 }
 
+//go:noinline
 func encodeDate(year, month, day int) int {
 	if year > 12 && year < 100 {
 		year += 2000

@@ -1,6 +1,10 @@
 package main
 
-import "unicode"
+import (
+	"unicode"
+
+	"cepheid.example/ceres/internal/crew/supply"
+)
 
 // extendHash is FNV-1a without regard to ASCII letter case. hash/fnv would allocate for each cell.
 func extendHash(hash uint64, text string) uint64 {
@@ -51,3 +55,16 @@ type hashCache [512]uint64
 
 func (c *hashCache) hasHash(hash uint64) bool { return c[hash%uint64(len(c))] == hash }
 func (c *hashCache) addHash(hash uint64)      { c[hash%uint64(len(c))] = hash }
+
+// nameHashCache remembers recent names, because supply.FoldName is slow and allocates.
+type nameHashCache [512]struct{ spellingHash, foldedHash uint64 }
+
+// hashName returns a hash of supply.FoldName(name).
+func (c *nameHashCache) hashName(name string) uint64 {
+	spellingHash := extendHash(0, name)
+	entry := &c[spellingHash%uint64(len(c))]
+	if entry.spellingHash != spellingHash {
+		entry.spellingHash, entry.foldedHash = spellingHash, extendHash(0, supply.FoldName(name))
+	}
+	return entry.foldedHash
+}

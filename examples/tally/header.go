@@ -32,6 +32,8 @@ type header struct {
 	candidates [countedRoleCount][]int
 	// isStockCard means that the quantity is a balance beside the movements that led to it.
 	isStockCard bool
+	// hasTarget means that a column has a target or an order, of which a balance may be the shortfall.
+	hasTarget bool
 	// These indexes are -1 if there is no such column.
 	dateIndex, expiryIndex, submissionIndex int
 	// sectionIndex counts the earlier headers that have rows below them.
@@ -63,6 +65,7 @@ func parseHeader(row *sheet.Row) *header {
 	return h
 }
 
+//go:noinline
 func cutGroup(title string) (group, name string) {
 	index := strings.LastIndexByte(title, '/')
 	return title[:max(0, index)], title[index+1:]
@@ -94,6 +97,7 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 			result.columns[index].problem = cmp.Or(titled.problem, describeUnknownHashtag(hashtag))
 		}
 		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
+		result.columns[index].isWaybill = titled.isWaybill || newTitleWords(splitWords(hashtag)).isWaybill()
 		result.columns[index].words = titled.words | tagged.words
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
 	}
@@ -156,6 +160,7 @@ func (h *header) selectCandidates() {
 			return c.rank < minRank || c.rank < bestRank && c.words.has(settlementWord)
 		})
 	}
+	h.classifyBalances()
 	if stockIndex := h.findStockColumn(); stockIndex >= 0 {
 		h.candidates[quantityRole] = []int{stockIndex}
 		for index := range h.columns {
@@ -166,11 +171,22 @@ func (h *header) selectCandidates() {
 	}
 	for index := range h.columns {
 		c := &h.columns[index]
+		if index < h.getIndex(siteRole) && strings.EqualFold(c.title, "store") {
+			h.refuseLocationColumn()
+		}
+		c.titleHash = extendHash(0, c.title)
 		c.distinction, c.isArea = c.getDistinction(), c.isArea || c.role == siteRole && c.words.has(settlementWord)
 	}
-	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(dateWord) && c.distinction == occasionDistinction })
+	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.isRowDate() })
 	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
 	h.submissionIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.title == "_uuid" || strings.HasSuffix(c.title, "instanceID") })
+}
+
+// refuseLocationColumn is called if a store or a title may be the site, so that "Location" may be its shelves.
+func (h *header) refuseLocationColumn() {
+	if index := h.getIndex(siteRole); index >= 0 && h.columns[index].words.has(locationWord) && !h.hasHashtags && h.getQuantityKind() != deliveryKind {
+		h.columns[index].problem = `may have sites, or shelves of one store; title it "site", or title it "shelf" and the store "site"`
+	}
 }
 
 // getColumn returns a column, and adds untitled ones for a row that is wider than the header.
@@ -327,6 +343,9 @@ func findHeader(rows sheet.Reader) (*header, error) {
 		previous = parseHeader(row)
 		if len(titleSites) == 1 && !previous.hasRole(siteRole) && previous.hasRole(itemRole) {
 			previous.titleSite = titleSites[0]
+		}
+		if len(titleSites) > 0 {
+			previous.refuseLocationColumn()
 		}
 		if len(titleSites) < 2 {
 			titleSites = append(titleSites, findTitleSites(row)...)

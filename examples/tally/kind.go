@@ -55,16 +55,34 @@ func (h *header) getQuantityKind() quantityKind {
 	return h.getQuantityColumn().kind
 }
 
+// classifyBalances sets h.hasTarget, and takes "Final balance" for a remainder if it follows a target or a target has deliveries.
+func (h *header) classifyBalances() {
+	targetIndex, hasDelivery := -1, false
+	for index := len(h.columns) - 1; index >= 0; index-- {
+		c := &h.columns[index]
+		if c.words.has(targetWord) || c.kind == plannedKind {
+			targetIndex = index
+		}
+		hasDelivery = hasDelivery || c.kind == deliveryKind
+	}
+	h.hasTarget = targetIndex >= 0
+	for index := range h.columns {
+		if c := &h.columns[index]; h.hasTarget && c.kind == stockKind && !c.words.has(stockWord) && (hasDelivery || targetIndex < index) {
+			c.kind = remainderKind
+		}
+	}
+}
+
 // findStockColumn returns the one column of stock on hand, or -1 if there is none or another
 // quantity may change it. Movements must precede it, as on a stock card, unless it is a closing balance.
 func (h *header) findStockColumn() int {
 	var counts [plannedKind + 1]int
-	stockIndex, lastMovementIndex, hasTarget := -1, -1, false
+	stockIndex, lastMovementIndex, hasDispatch := -1, -1, false
 	for index := range h.columns {
 		c := &h.columns[index]
-		// A target, or a dispatch that precedes its delivery, is what a remainder may be missing from.
-		if c.words.has(targetWord) || c.kind == deliveryKind && counts[outflowKind] > 0 && counts[openingKind]+counts[deliveryKind] == 0 {
-			hasTarget = true
+		// A remainder may be missing from a dispatch that precedes its delivery.
+		if c.kind == deliveryKind && counts[outflowKind] > 0 && counts[openingKind]+counts[deliveryKind] == 0 {
+			hasDispatch = true
 		}
 		if c.role != quantityRole || c.kind == plainKind && (c.mayBeMoney || c.isWeight && c.isVague) {
 			continue
@@ -76,8 +94,10 @@ func (h *header) findStockColumn() int {
 			lastMovementIndex = index
 		}
 	}
-	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || hasTarget && counts[remainderKind] > 0 ||
-		counts[plannedKind] > 0 && (counts[remainderKind] > 0 || h.columns[stockIndex].words.has(totalWord)) {
+	// checkBalance tells the balance of a complete stock card from a shortfall.
+	mayBeShortfall := hasDispatch || h.hasTarget && counts[openingKind]+counts[outflowKind] == 0
+	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || mayBeShortfall && counts[remainderKind] > 0 ||
+		counts[plannedKind] > 0 && h.columns[stockIndex].words.has(totalWord) {
 		return -1
 	}
 	hasSource := counts[openingKind]+counts[deliveryKind] > 0
@@ -88,16 +108,16 @@ func (h *header) findStockColumn() int {
 	return stockIndex
 }
 
-// checkBalance refuses a remainder on a stock card that exceeds what the row's movements leave.
+// checkBalance refuses a remainder on a stock card that exceeds what the row's movements leave, or differs from it if h.hasTarget.
 func (h *header) checkBalance(row *sheet.Row, r *record) error {
 	if !h.isStockCard || h.getQuantityKind() != remainderKind {
 		return nil
 	}
 	excess := r.quantity.values
 	for index := range h.columns {
-		if c := &h.columns[index]; c.isSuperseded && c.kind <= outflowKind {
+		if c := &h.columns[index]; c.isSuperseded && (c.kind <= outflowKind || c.kind == lossKind && h.hasTarget) {
 			for mark, value := range readQuantity(row, index, row.GetText(index)).values {
-				if c.kind == outflowKind {
+				if c.kind >= outflowKind {
 					value = -value
 				}
 				excess[mark] -= value
@@ -106,11 +126,11 @@ func (h *header) checkBalance(row *sheet.Row, r *record) error {
 	}
 	const maxRoundingError = 2 // in the last decimal
 	for mark, value := range excess {
-		if r.quantity.isValid[mark] && value <= maxRoundingError {
+		if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s says %q, which is more than the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)
+	return fmt.Errorf("%s says %q, which is not what the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)
 }
 
 // inheritQuantityKind applies an upper header row, in which "Needed" can span "Quantity" and "Unit".
@@ -138,7 +158,7 @@ func (h *header) mayCompete(index int) bool {
 	case other.role == quantityRole:
 		return quantity.isVague && quantity.kind != stockKind || other.kind != plainKind || !other.isWeight && !other.mayBeMoney
 	case other.role == metadataRole:
-		return other.words.has(lossWord) || other.words.has(targetWord) && quantity.kind == remainderKind
+		return other.words.has(lossWord) || other.words.has(targetWord) && quantity.kind == remainderKind && !h.isStockCard
 	case other.title == "":
 		return quantity.isVague || index > 0 // the first is a line number
 	case quantity.kind == stockKind && other.words.has(needWord|outflowWord): // "Monthly consumption"

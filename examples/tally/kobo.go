@@ -24,7 +24,7 @@ type submissionSites struct {
 }
 
 // submissionSize is the memory of a submission, without its text.
-const submissionSize = 48
+const submissionSize = 56
 
 // submission is what the rows of a repeat group inherit.
 type submission struct {
@@ -121,7 +121,7 @@ func (s *submission) readRow(h *header, row *sheet.Row, context *contextChecker,
 	// A form's other answers, such as its start time, differ even if it was submitted twice.
 	r.fingerprint.hashes[unknownDistinction] = 0
 	s.fingerprint = r.fingerprint
-	if details := (submissionDetails{unit, r.packSize, context.expiries.readDate(row, h.dateIndex)}); details != *s.submissionDetails {
+	if details := (submissionDetails{unit, r.packSize, context.expiries.readRowDate(h, row)}); details != *s.submissionDetails {
 		s.submissionDetails = new(details)
 	}
 	return err

@@ -57,7 +57,7 @@ func tallySupplies(input io.Reader, output, notes io.Writer) error {
 	if omissions != "" {
 		fmt.Fprint(notes, omissions)
 	}
-	return supply.WriteTotals(output, result.totals)
+	return writeGroups(output, result.groups, result.mark)
 }
 
 // countCSV chooses the delimiter that gives the most complete header.

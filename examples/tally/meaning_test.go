@@ -165,8 +165,11 @@ func TestFormulaResultIsChecked(t *testing.T) {
 		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 5)).encodeFile(t))
 		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the number 9 in column 6 is not the result of its formula")
 	}
-	for _, formula := range []string{"ROUND(C2&#44;0)", "Sheet2!C2", "C2^2", "C2*5%", "Stock[[#This Row]&#44;[In]]"} {
-		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "formula")
+	for _, formula := range []string{"ROUND(C2&#44;0)", "C2*5%"} {
+		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 2: the number 120 in column 6 is not the result of its formula")
+	}
+	for _, formula := range []string{"Sheet2!C2", "C2^2", "Stock[[#This Row]&#44;[In]]"} {
+		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "a formula that cannot be checked, in row 2, column 6")
 	}
 }
 

@@ -113,13 +113,22 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 		return checkQuantityCell(text, properties)
 	case properties.IsNumber && properties.Format.GetDisplay(text) != sheet.Display{}:
 		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again", text)
-	case isSpreadsheetError(text), len(text) <= len("same as above.") && getWordKind(strings.Trim(text, "-–—() ")).has(dittoWord),
+	case isSpreadsheetError(text), isDittoMark(text),
 		target != unitRole && !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }):
 		return fmt.Errorf("%q is not a name; write it out", text)
 	case target == unitRole && startsWithNumber(text) && !strings.ContainsFunc(text, unicode.IsLetter):
 		return fmt.Errorf("%q is a number; expected a name such as kg", text)
 	}
 	return nil
+}
+
+// isDittoMark runs for each name of each row, so a name that starts and ends with an ASCII letter or digit is first tested by its size.
+func isDittoMark(text string) bool {
+	isAlphanumeric := func(character byte) bool { return (character|0x20)-'a' < 26 || character-'0' < 10 }
+	if len(text) > len("same as above.") || isAlphanumeric(text[0]) && isAlphanumeric(text[len(text)-1]) && dittoWordSizes[text[0]|0x20]>>len(text)&1 == 0 {
+		return false
+	}
+	return getWordKind(strings.Trim(text, "-–—() ")).has(dittoWord)
 }
 
 func checkQuantityCell(text string, properties sheet.CellProperties) error {

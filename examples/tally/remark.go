@@ -4,8 +4,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // Words that leave a row's quantity as it is. They are not in wordTable, which every job builds.
@@ -22,12 +20,36 @@ const (
 		metadataWord | codeWord | lineNumberWord | categoryWord | categoryFillerWord | propertyWord | restockWord | thresholdWord | totalWord | allWord | signedWord | byWord
 )
 
+// isDocumentNumber matches "DN 17" and "WFP/DN/2027-017": abbreviations and numbers, of which the last is a number.
+func isDocumentNumber(text string) (endsWithNumber bool) {
+	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+		endsWithNumber = strings.ContainsAny(word, "0123456789")
+		if !endsWithNumber && (len(word) > len("GRN") || word != strings.ToUpper(word) && len(word) > len("No")) {
+			return false
+		}
+	}
+	return endsWithNumber
+}
+
+// hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
+func (c *column) hasExpectedValue(text string) bool {
+	if !c.words.has(dateWord | expiryWord) {
+		return c.isWaybill && isDocumentNumber(text)
+	}
+	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+		if findMonth(word) == 0 && !strings.ContainsAny(word, "0123456789") {
+			return false
+		}
+	}
+	return strings.ContainsAny(text, "0123456789")
+}
+
 // isHarmlessRemark reports whether each word of a remark is understood. It requires that findDoubtfulWord has accepted text.
 func isHarmlessRemark(text string) bool {
 	if getWordKind(text).has(noWord | zeroWord) {
 		return true
 	}
-	if prefix, number, _ := strings.Cut(text, "-"); len(prefix) <= len("GRN") && supply.AreDigits(number) && prefix == strings.ToUpper(prefix) && number != "" { // the number of a delivery note
+	if isDocumentNumber(text) && !strings.Contains(text, " ") && text == strings.ToUpper(text) {
 		return true
 	}
 	if strings.ContainsAny(text, "0123456789") && hasWord(text, stockWord|countWord) && !hasWord(text, metadataWord) { // "80 usable"

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strings"
+	"unicode"
 
 	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/crew/supply"
@@ -33,7 +34,7 @@ func (c *column) getDistinction() distinction {
 	switch {
 	case c.words.has(ignoredWord), c.isLineNumber:
 		return noDistinction
-	case c.words.has(remarkWord|conditionWord) && !c.words.has(identifierWord) && !strings.HasPrefix(c.title, "_"):
+	case c.words.has(remarkWord|conditionWord) && !c.words.has(identifierWord|dateWord|expiryWord) && !strings.HasPrefix(c.title, "_"):
 		return unknownDistinction
 	case c.words.has(expiryWord), c.words.has(dateWord) && c.words.has(inflowWord):
 		return lotDistinction
@@ -52,10 +53,11 @@ type fingerprint struct {
 	hashes [noDistinction]uint32
 	// dayHash covers the dates without their times.
 	dayHash uint32
-	// consignmentHash covers the lot without its date of receipt.
-	consignmentHash uint32
-	// hasWaybill means an identifier other than a batch.
-	hasIdentifier, hasWaybill bool
+	// waybillHash covers the waybill numbers, and detailHash the rest of the lot without its date of receipt.
+	waybillHash, detailHash uint32
+	// detailTitleHash covers the titles of the cells in detailHash.
+	detailTitleHash uint16
+	hasIdentifier   bool
 }
 
 // getContentHash covers the lot, the day and the remarks.
@@ -63,24 +65,33 @@ func (f *fingerprint) getContentHash() uint64 {
 	return combineHashes(uint64(f.hashes[lotDistinction])<<32|uint64(f.hashes[unknownDistinction]), uint64(f.dayHash))
 }
 
+// addCell sums the hashes of cells, because joined files can order their columns differently. textHash is extendHash(0, text).
 func (f *fingerprint) addCell(c *column, row *sheet.Row, index int, text string, textHash uint64) {
 	if c.distinction == noDistinction {
 		return
 	}
-	if c.distinction == lotDistinction && (!c.words.has(dateWord) || c.words.has(expiryWord)) {
-		if c.words.has(lotWord | identifierWord) {
-			textHash = hashIdentifier(uint64(index), text)
-		}
-		f.consignmentHash = uint32(combineHashes(uint64(f.consignmentHash), textHash))
-		f.hasWaybill = f.hasWaybill || c.words.has(identifierWord) && !c.words.has(batchWord) && strings.ContainsAny(text, "0123456789")
+	titleHash := c.titleHash
+	if c.title == "" {
+		titleHash = uint64(index)
 	}
-	f.hashes[c.distinction] = uint32(combineHashes(uint64(f.hashes[c.distinction]), textHash))
+	isDetail := c.distinction == lotDistinction && (!c.words.has(dateWord) || c.words.has(expiryWord))
+	if c.isWaybill || isDetail && c.words.has(lotWord|identifierWord) {
+		textHash = hashIdentifier(1, text)
+	}
+	cellHash := uint32(combineHashes(titleHash, textHash))
+	if c.isWaybill && strings.ContainsFunc(text, unicode.IsDigit) && (!c.words.has(remarkWord) || isDocumentNumber(text)) {
+		f.waybillHash, f.hasIdentifier = f.waybillHash+uint32(textHash), true
+	} else if isDetail {
+		f.detailHash += cellHash
+		f.detailTitleHash += uint16(titleHash)
+	}
+	f.hashes[c.distinction] += cellHash
 	f.hasIdentifier = f.hasIdentifier || c.words.has(identifierWord)
 	if c.words.has(dateWord) {
 		if day := trimTime(text, row.GetProperties(index).IsNumber); len(day) < len(text) {
-			textHash = extendHash(uint64(index), day)
+			textHash = extendHash(0, day)
 		}
-		f.dayHash = uint32(combineHashes(uint64(f.dayHash), textHash))
+		f.dayHash += uint32(textHash)
 	}
 }
 
@@ -90,21 +101,23 @@ type rowHistory struct {
 	// firstHashes is the first row's fingerprint, and firstContent covers that row's quantity, lot, day and remarks.
 	firstHashes  [noDistinction]uint32
 	firstContent uint32
-	// recountRowNumber is the first row that may be a recount, or 0, and recountDifference is how it differs.
+	// recountRowNumber is the first row that may be a recount, 0 or ledgerRowNumber, and recountDifference is how it differs.
 	recountRowNumber  int32
 	recountDifference distinction
-	// isLedger means that a negative quantity adds to another. No count is negative, so the rows are movements.
-	isLedger bool
 	// rowCount saturates above maxCopyCount.
 	rowCount                      uint8
 	hasDifferentRows, endsWithSum bool
 }
 
+// ledgerRowNumber replaces a flag, which would enlarge each group from 80 to 96 bytes.
+const ledgerRowNumber = -1
+
+// isLedger reports whether a negative quantity adds to another. No count is negative, so the rows are movements.
+func (h *rowHistory) isLedger() bool { return h.recountRowNumber == ledgerRowNumber }
+
 // repeatChecker decides whether the rows of one site, item and unit add up.
 type repeatChecker struct {
-	// identifierCount counts the submissions, and the lots of the groups with several rows. They are in copies.rows too.
-	identifierCount int
-	copies          copyChecker
+	copies copyChecker
 }
 
 // checkRecord checks r, which has not been added to target yet.
@@ -116,7 +129,9 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 		history.firstRowNumber, history.firstHashes, history.firstContent = int32(r.rowNumber), hashes, content
 		return c.copies.checkRecord(h, r, uint64(r.rowNumber))
 	}
-	history.isLedger = history.isLedger || r.quantity.isNegative() || min(target.totals[decimalPoint], target.totals[decimalComma]) < 0
+	if r.quantity.isNegative() || min(target.totals[decimalPoint], target.totals[decimalComma]) < 0 {
+		history.recountRowNumber = ledgerRowNumber
+	}
 	history.hasDifferentRows = history.hasDifferentRows || content != history.firstContent
 	history.endsWithSum = history.rowCount > 2 && !r.quantity.isZero() && r.quantity.equals(target.totals) && hashes[lotDistinction]|r.fingerprint.dayHash == 0
 	quantity := h.getQuantityColumn()
@@ -134,11 +149,11 @@ func (c *repeatChecker) checkRecord(h *header, r *record, target *group) error {
 	if isDelivery := quantity.kind == deliveryKind && !quantity.words.has(totalWord); !isDelivery && difference != noDistinction {
 		history.addRecount(r, difference)
 	}
-	if quantity.kind != deliveryKind && !history.isLedger {
+	if quantity.kind != deliveryKind && !history.isLedger() {
 		earlierRowNumber := history.firstRowNumber
 		if !isSameLot {
 			var err error
-			earlierRowNumber, err = c.addIdentifier(combineHashes(uint64(history.firstRowNumber), uint64(hashes[lotDistinction])), r.rowNumber)
+			earlierRowNumber, err = c.copies.addIdentifier(combineHashes(uint64(history.firstRowNumber), uint64(hashes[lotDistinction])), r.rowNumber)
 			if err != nil {
 				return err
 			}
@@ -164,7 +179,7 @@ func (c *repeatChecker) checkSubmission(h *header, row *sheet.Row) error {
 	if identifier == "" {
 		return nil
 	}
-	earlierRowNumber, err := c.addIdentifier(combineHashes(extendHash(0, identifier)), row.Number)
+	earlierRowNumber, err := c.copies.addIdentifier(combineHashes(extendHash(0, identifier)), row.Number)
 	if earlierRowNumber != 0 {
 		err = makeCopyError(earlierRowNumber)
 	}
@@ -172,15 +187,6 @@ func (c *repeatChecker) checkSubmission(h *header, row *sheet.Row) error {
 		return fmt.Errorf("%s says %.60q: %w", h.describeColumn(h.submissionIndex), identifier, err)
 	}
 	return nil
-}
-
-// addIdentifier returns the number of an earlier row with hash, or 0.
-func (c *repeatChecker) addIdentifier(hash uint64, rowNumber int) (int32, error) {
-	if c.identifierCount == maxIdentifierCount {
-		return 0, fmt.Errorf("more than %d submissions or batches; split the file", maxIdentifierCount)
-	}
-	c.identifierCount++
-	return c.copies.rows.addRow(hash, rowNumber), nil
 }
 
 // checkGroups returns the error, if any, that only the whole sheet shows.
@@ -193,7 +199,7 @@ func (c *repeatChecker) checkGroups(h *header, sums *accumulator) error {
 		if (isCopy || history.endsWithSum) && (first == nil || history.lastRowNumber < first.lastRowNumber) {
 			first = history
 		}
-		if history.recountRowNumber != 0 && !history.isLedger && (recount == nil || history.recountRowNumber < recount.history.recountRowNumber) {
+		if history.recountRowNumber > 0 && (recount == nil || history.recountRowNumber < recount.history.recountRowNumber) {
 			recount = target
 		}
 	}
@@ -202,8 +208,7 @@ func (c *repeatChecker) checkGroups(h *header, sums *accumulator) error {
 		history := &recount.history
 		return fmt.Errorf("row %d: %w", history.recountRowNumber, makeRecountError(h, recount.getSpelling(), history.firstRowNumber, history.recountDifference))
 	case first == nil:
-		c.copies.endRun()
-		return c.copies.runError
+		return c.copies.checkRepeats()
 	case first.endsWithSum:
 		return fmt.Errorf("row %d: it equals the sum of the earlier rows of its site and item; delete it if it is their total, and otherwise combine it with row %d", first.lastRowNumber, first.firstRowNumber)
 	}
@@ -214,7 +219,7 @@ func (c *repeatChecker) checkGroups(h *header, sums *accumulator) error {
 func checkUnits(groups []*group) error {
 	for index := 1; index < len(groups); index++ {
 		a, b := groups[index-1], groups[index]
-		if a.site == b.site && a.item == b.item && !a.history.isLedger && !b.history.isLedger && a.history.firstHashes[occasionDistinction] != b.history.firstHashes[occasionDistinction] {
+		if a.site == b.site && a.item == b.item && !a.history.isLedger() && !b.history.isLedger() && a.history.firstHashes[occasionDistinction] != b.history.firstHashes[occasionDistinction] {
 			return fmt.Errorf("row %d: row %d also has %q at %q, in another unit and from another date, person or table; keep only the row that is the stock now, or make them agree if both count",
 				b.history.firstRowNumber, a.history.firstRowNumber, a.item.firstSpelling, a.site.firstSpelling)
 		}
@@ -222,6 +227,7 @@ func checkUnits(groups []*group) error {
 	return nil
 }
 
+//go:noinline
 func makeCopyError(earlierRowNumber int32) error {
 	return fmt.Errorf("it may repeat row %d; delete one of them, or combine them into one row if both count", earlierRowNumber)
 }

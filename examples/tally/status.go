@@ -120,7 +120,7 @@ func (s *statusChecker) checkText(h *header, index int, text string, r *record) 
 	if !isCounted {
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise clear that cell", h.describeColumn(index), text)
 	}
-	if text != "" && (c.words.has(remarkWord) || c.title == "") && !isHarmlessRemark(text) {
+	if text != "" && (c.words.has(remarkWord) || c.title == "") && !c.hasExpectedValue(text) && !isHarmlessRemark(text) {
 		return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title that column \"other\"", h.describeColumn(index), text)
 	}
 	opposite := state.addValue(c, kind, cellReference{text, r.rowNumber})

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"cepheid.example/ceres/internal/crew/supply"
@@ -82,7 +81,7 @@ func countSummedParts(quantity, sum supply.Quantity, parts []*group, mark decima
 // checkUnlabelledTotals refuses a site whose quantities are sums of other sites' quantities,
 // whatever its name. It reorders groups.
 func checkUnlabelledTotals(groups []*group, mark decimalMark, gaps rowGaps) error {
-	slices.SortFunc(groups, func(a, b *group) int {
+	sortGroups(groups, func(a, b *group) int {
 		return cmp.Or(int(a.item.index-b.item.index), int(a.unit.index-b.unit.index), int(a.history.firstRowNumber-b.history.firstRowNumber))
 	})
 	evidence := map[*term]sumEvidence{}

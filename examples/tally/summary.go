@@ -19,6 +19,18 @@ type totalLabel struct {
 	isCertain bool
 	// isPlaceName is true for a label such as "Soma", which is a total only in some languages.
 	isPlaceName bool
+	// mayBeGoods is true for an item such as "Aggregate" or "Overall", whose row is never skipped if it can be counted.
+	mayBeGoods bool
+}
+
+// classifyGoods recognizes the labels that also name goods. Gravel and "Combined kits" usually are goods, and a garment seldom.
+func (l *totalLabel) classifyGoods() {
+	word, remainingText := cutWord(strings.ToLower(l.text))
+	if !newTitleWords(splitWords(remainingText)).hasOnly(anyUnitName) {
+		return
+	}
+	l.isCertain = word != "aggregate" && (word != "combined" || !strings.Contains(remainingText, "kit") && !strings.Contains(remainingText, "set"))
+	l.mayBeGoods = !l.isCertain || word == "overall"
 }
 
 // rowKind is what a row with a totalLabel is.
@@ -98,7 +110,7 @@ func (d *summaryDetector) classifyCompleteRow(h *header, r *record, label totalL
 		} else if label.isCertain && item != nil && item.hasSum(r.quantity) {
 			return totalRow
 		}
-	case label.isCertain && isSum && slices.Contains([]int{h.getIndex(siteRole), h.getIndex(itemRole)}, label.columnIndex):
+	case label.isCertain && isSum && !label.mayBeGoods && slices.Contains([]int{h.getIndex(siteRole), h.getIndex(itemRole)}, label.columnIndex):
 		return totalRow
 	case !label.isCertain && !isSum && label.columnIndex != h.getIndex(siteRole):
 		return dataRow
@@ -119,7 +131,7 @@ func (d *summaryDetector) findLabel(h *header, row *sheet.Row) (best totalLabel,
 		}
 		label := d.parseLabel(sheet.CleanText(cell))
 		if label.isCertain && index == h.getIndex(itemRole) && !hasWord(label.text, totalWord) {
-			label.isCertain = !hasWord(label.text, packagingWord) && !strings.EqualFold(label.text, "aggregate") // "Combined kits" and gravel are goods
+			label.classifyGoods()
 		}
 		if label.text != "" && (!isFound || label.isCertain && (!best.isCertain || isName)) {
 			best, isFound = label, true
@@ -191,6 +203,9 @@ func (d *summaryDetector) parseLabel(text string) totalLabel {
 // listSums returns the sums of earlier rows that a total row could repeat.
 func (d *summaryDetector) listSums(key supply.Name, label totalLabel) []*term {
 	sums := []*term{&d.sums.all, d.sums.sites.byFolded[key.Site], d.sums.sites.byFolded[label.subject], d.sums.items.byFolded[key.Item], d.sums.items.byFolded[label.subject]}
+	if label.mayBeGoods {
+		sums = append(sums, d.sums.units.byFolded[key.Unit])
+	}
 	return slices.DeleteFunc(sums, func(sum *term) bool { return sum == nil })
 }
 

@@ -45,7 +45,8 @@ type table struct {
 }
 
 type tableResult struct {
-	totals    []supply.Total
+	groups    []*group
+	mark      decimalMark
 	omissions []supply.Omission
 	kind      supply.Kind
 }
@@ -114,11 +115,11 @@ func (t *table) getResult() (tableResult, error) {
 	if err == nil && t.header.getQuantityKind() == plainKind {
 		err = t.headings.checkUnknownWords(groups)
 	}
-	slices.SortFunc(groups, func(a, b *group) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
+	sortGroups(groups, func(a, b *group) int { return supply.CompareNames(a.getFoldedName(), b.getFoldedName()) })
 	if err == nil && t.hasStock {
 		err = checkUnits(groups)
 	}
-	result := tableResult{totals: listTotals(groups, mark), omissions: t.omissions.listOmissions(), kind: t.kind}
+	result := tableResult{groups: groups, mark: mark, omissions: t.omissions.listOmissions(), kind: t.kind}
 	return result, err
 }
 

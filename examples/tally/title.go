@@ -64,9 +64,12 @@ type column struct {
 	// isFlag marks a title such as "Expired?" or "Arrived", whose cells can say yes or no.
 	isFlag       bool
 	isLineNumber bool
+	// isWaybill marks the number of a document that belongs to one delivery.
+	isWaybill bool
 
 	// The fields below depend on the rest of the sheet.
 	distinction distinction
+	titleHash   uint64
 	// isSuperseded marks a quantity that is known not to be the stock, such as "Issued" on a stock card.
 	isSuperseded bool
 	// isListed means that omissionList has seen the column.
@@ -106,6 +109,7 @@ func (t titleWords) findOtherWord(kinds wordKind) string {
 	return t.words[index]
 }
 
+//go:noinline
 func (t titleWords) hasOnly(kinds wordKind) bool { return t.findOtherWord(kinds) == "" }
 
 // hasDefinite disregards the words that can be neutral, such as that of "Unit of issue".
@@ -138,8 +142,28 @@ func classifyTitle(title string) column {
 	if word := findDoubtfulWord(title, notStockWord); result.role == itemRole && word != "" {
 		result.problem = describeNotStock(word)
 	}
+	result.isWaybill = t.isWaybill()
 	result.isCurrency = t.union.has(currencyWord) && t.hasOnly(currencyWord|codeWord)
 	return result
+}
+
+// isWaybill matches "Waybill", "WB no", "Delivery note" and "Ref", but not "Item ref" or the French "Référence", which is an item's code.
+func (t titleWords) isWaybill() bool {
+	if t.union.has(batchWord | dateWord | anyQuantityWord) {
+		return false
+	}
+	title := " " + strings.ToLower(strings.Join(t.words, " "))
+	for _, phrase := range [...]string{" wb ", " dn ", " way bill", " delivery note", " delivery no ", " delivery number", " received note", " bon de livraison"} {
+		if strings.Contains(title+" ", phrase) {
+			return true
+		}
+	}
+	for index, kind := range t.kinds {
+		if kind.has(identifierWord) && !strings.HasPrefix(removeAccents(strings.ToLower(t.words[index])), "ref") {
+			return true
+		}
+	}
+	return t.union.has(identifierWord) && t.hasOnly(identifierWord|codeWord|inflowWord) && !strings.Contains(title, " réf")
 }
 
 // isArea ignores numbers, as in "Admin 2".

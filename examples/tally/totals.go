@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"sort"
 	"strings"
 
 	"cepheid.example/ceres/internal/crew/supply"
@@ -65,6 +67,20 @@ type group struct {
 	history rowHistory
 }
 
+// groupSorter uses the sort that archive/zip links already. slices.SortFunc would reduce the largest input.
+type groupSorter struct {
+	groups  []*group
+	compare func(a, b *group) int
+}
+
+func (s *groupSorter) Len() int           { return len(s.groups) }
+func (s *groupSorter) Less(i, j int) bool { return s.compare(s.groups[i], s.groups[j]) < 0 }
+func (s *groupSorter) Swap(i, j int)      { s.groups[i], s.groups[j] = s.groups[j], s.groups[i] }
+
+func sortGroups(groups []*group, compare func(a, b *group) int) {
+	sort.Sort(&groupSorter{groups, compare})
+}
+
 type firstRow struct {
 	name     supply.Name
 	packSize string
@@ -120,6 +136,7 @@ func (a *accumulator) addRecord(h *header, r *record, repeats *repeatChecker) er
 	a.all.add(r.quantity.values)
 	key.site.add(r.quantity.values)
 	key.item.add(r.quantity.values)
+	key.unit.add(r.quantity.values)
 	return target.totals.add(r.quantity.values)
 }
 
@@ -158,15 +175,37 @@ func (a *accumulator) takeGroups() []*group {
 	return groups
 }
 
-func listTotals(groups []*group, mark decimalMark) []supply.Total {
-	totals := make([]supply.Total, len(groups))
-	for index, target := range groups {
-		totals[index] = supply.Total{Name: target.getSpelling(), Quantity: target.totals[mark]}
-		if target.first != nil {
-			totals[index].Name = target.first.name
+// writeGroups converts few groups at a time. A slice of all totals needs 1 MiB of contiguous memory, which a full heap lacks.
+func writeGroups(output io.Writer, groups []*group, mark decimalMark) (err error) {
+	const chunkSize = 128
+	var totals []supply.Total
+	for start := 0; err == nil && (start == 0 || start < len(groups)); start += chunkSize {
+		totals = totals[:0]
+		for _, target := range groups[start:min(len(groups), start+chunkSize)] {
+			total := supply.Total{Name: target.getSpelling(), Quantity: target.totals[mark]}
+			if target.first != nil {
+				total.Name = target.first.name
+			}
+			totals = append(totals, total)
 		}
+		err = supply.WriteTotals(&chunkWriter{output, start > 0}, totals)
 	}
-	return totals
+	return err
+}
+
+// chunkWriter omits the first line if isInHeader is set.
+type chunkWriter struct {
+	output     io.Writer
+	isInHeader bool
+}
+
+func (w *chunkWriter) Write(text []byte) (int, error) {
+	offset := 0
+	for ; w.isInHeader && offset < len(text); offset++ {
+		w.isInHeader = text[offset] != '\n'
+	}
+	size, err := w.output.Write(text[offset:])
+	return offset + size, err
 }
 
 func (k groupKey) getFoldedName() supply.Name {

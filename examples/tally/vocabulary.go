@@ -180,8 +180,8 @@ type wordEntry struct {
 	size, listIndex uint8
 }
 
-// labelWordSizes has, for each first byte, a bit for the size of each word of a totalLabel.
-var labelWordSizes [256]uint64
+// labelWordSizes has, for each first byte, a bit for the size of each word of a totalLabel, and dittoWordSizes of each dittoWord.
+var labelWordSizes, dittoWordSizes [256]uint64
 
 func init() {
 	for listIndex, list := range &wordLists {
@@ -197,6 +197,8 @@ func init() {
 			*getWordEntry(hash) = wordEntry{uint16(start), uint8(end - start), uint8(listIndex)}
 			if list.kind.has(totalWord | allWord) {
 				labelWordSizes[list.words[start]] |= 1 << (end - start)
+			} else if list.kind == dittoWord {
+				dittoWordSizes[list.words[start]] |= 1 << (end - start)
 			}
 			start, hash = end+1, 0
 		}

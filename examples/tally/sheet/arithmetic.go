@@ -21,6 +21,9 @@ type evaluator struct {
 	// rowOffset and columnOffset are added to the relative references of a shared formula.
 	rowOffset, columnOffset int
 	isDeferred              bool
+	// rangeCount counts the ranges and cells that have been read, and isRangeEmpty describes the last.
+	rangeCount   int
+	isRangeEmpty bool
 	// column and rowNumber locate the formula's cell.
 	rowNumber int
 	column    *numberColumn
@@ -132,9 +135,14 @@ func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstR
 		e.isDeferred = true
 		return math.NaN()
 	}
+	e.rangeCount, e.isRangeEmpty = e.rangeCount+1, true
 	for index := firstIndex; index <= min(lastIndex, len(table.columns)-1); index++ {
 		source := table.columns[index]
-		sum += source.sumCells(firstRowNumber, lastRowNumber)
+		value, isEmpty := source.sumCells(firstRowNumber, lastRowNumber)
+		if firstIndex == lastIndex || !math.IsInf(value, 0) {
+			sum += value
+		}
+		e.isRangeEmpty = e.isRangeEmpty && isEmpty
 		if !slices.Contains(e.column.sources, source) {
 			e.column.sources = append(e.column.sources, source)
 			e.recalculation.cellCount++

@@ -19,18 +19,29 @@ type argument struct {
 func (e *evaluator) readCall(name string) float64 {
 	arguments := make([]argument, 0, 4)
 	for len(arguments) == 0 || e.skipPrefix(",") {
-		next := argument{value: math.NaN()}
+		next, start := argument{value: math.NaN()}, *e
 		if index := strings.IndexAny(e.remainingText, `:,()"`); index >= 0 && e.remainingText[index] == ':' {
 			next.value, next.isRange = e.readCells(true), true
 		} else if next.isEmptyText = e.skipPrefix(`""`); !next.isEmptyText {
 			next.value = e.readComparison()
+		}
+		if name == "SUM" && math.IsInf(next.value, 0) && e.hasReadOnlyReference(&start) {
+			next.value = 0 // SUM ignores text
 		}
 		arguments = append(arguments, next)
 	}
 	if !e.skipPrefix(")") {
 		return math.NaN()
 	}
+	if name == "IF" && len(arguments) == 2 {
+		arguments = append(arguments, argument{}) // FALSE
+	}
 	return applyFunction(name, arguments)
+}
+
+// hasReadOnlyReference reports whether e has read one reference and no operator since it equalled start.
+func (e *evaluator) hasReadOnlyReference(start *evaluator) bool {
+	return e.rangeCount == start.rangeCount+1 && !strings.ContainsAny(start.remainingText[:len(start.remainingText)-len(e.remainingText)], "+-*/(%")
 }
 
 // applyFunction returns NaN for an unknown function. It requires one argument at least.
@@ -70,13 +81,21 @@ func applyFunction(name string, arguments []argument) float64 {
 
 // readComparison reads an expression, or compares two and returns 1 or 0.
 func (e *evaluator) readComparison() float64 {
+	start := *e
 	left := e.readSum()
+	isReference := e.hasReadOnlyReference(&start)
 	allowsLess, allowsGreater, allowsEqual := e.skipPrefix("<"), e.skipPrefix(">"), e.skipPrefix("=")
 	if !allowsLess && !allowsGreater && !allowsEqual {
 		return left
 	}
 	const tolerance = 1e-7 // a cell's value is the difference of two running sums
-	switch difference := left - e.readSum(); {
+	difference := 1.0
+	if !isReference || allowsLess != allowsGreater || !e.skipPrefix(`""`) {
+		difference = left - e.readSum()
+	} else if e.isRangeEmpty {
+		difference = 0
+	}
+	switch {
 	case math.IsNaN(difference):
 		return difference
 	case allowsLess && difference < -tolerance, allowsGreater && difference > tolerance, allowsEqual && math.Abs(difference) <= tolerance:

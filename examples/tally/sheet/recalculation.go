@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -20,6 +21,8 @@ type numberCell struct {
 // numberColumn has the numbers of a column, and what its formulas depend on.
 type numberColumn struct {
 	cells []numberCell
+	// textBounds has the first row of each run of text that is no number, and the row after its last.
+	textBounds []int
 	// sources are the columns that its formulas refer to.
 	sources []*numberColumn
 	// err reports its first formula that cannot be evaluated.
@@ -34,6 +37,11 @@ func (c *numberColumn) findError() error {
 		c.err = sources[index].findError()
 	}
 	return c.err
+}
+
+// hasText reports whether the cell at rowNumber has text that is no number.
+func (c *numberColumn) hasText(rowNumber int) bool {
+	return sort.SearchInts(c.textBounds, rowNumber+1)%2 == 1
 }
 
 // CountedCells describes the cells of a worksheet whose formulas must all be evaluated.
@@ -52,21 +60,24 @@ type numberTable struct {
 	lastRowNumber int
 }
 
-// sumCells returns the sum of a column from firstRowNumber to lastRowNumber. Text is 0 in a range, and NaN by itself.
-func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64) {
+// sumCells returns the sum of a column from firstRowNumber to lastRowNumber. Text is 0 in a range. By itself
+// it is NaN if a spreadsheet may convert it to a number, and otherwise infinite, which stands for an error.
+func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64, isEmpty bool) {
 	cells := c.cells
 	compareRow := func(cell numberCell, rowNumber int) int { return int(cell.rowNumber) - rowNumber }
 	start, isFound := slices.BinarySearchFunc(cells, firstRowNumber, compareRow)
 	end, _ := slices.BinarySearchFunc(cells, lastRowNumber+1, compareRow)
 	switch {
 	case isFound && firstRowNumber == lastRowNumber && cells[start].isText:
-		return math.NaN()
+		return math.NaN(), false
+	case firstRowNumber == lastRowNumber && c.hasText(firstRowNumber):
+		return math.Inf(1), false
 	case start == end:
-		return 0
+		return 0, true
 	case start == 0:
-		return cells[end-1].sum
+		return cells[end-1].sum, false
 	}
-	return cells[end-1].sum - cells[start-1].sum
+	return cells[end-1].sum - cells[start-1].sum, false
 }
 
 // recalculation compares saved results with their formulas.
@@ -147,13 +158,23 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 		cell := numberCell{rowNumber: int32(row.Number), isText: !row.properties[index].IsNumber}
 		if !cell.isText {
 			cell.sum = parseNumber(text)
-		} else if text != "true" && strings.IndexAny(text, " +-.0123456789") != 0 { // no spreadsheet converts it to a number
+		} else if text == "" || row.properties[index].IsMerged {
 			continue
 		}
 		for len(table.columns) <= index {
 			table.columns = append(table.columns, &numberColumn{})
 		}
 		column := table.columns[index]
+		mayBeNumber := text == "true" || strings.IndexAny(text, " +-.0123456789") == 0 && strings.ContainsAny(text, "0123456789")
+		if cell.isText && !mayBeNumber {
+			if last := len(column.textBounds) - 1; last > 0 && column.textBounds[last] == row.Number {
+				column.textBounds[last]++
+			} else {
+				column.textBounds = append(column.textBounds, row.Number, row.Number+1)
+				r.cellCount++
+			}
+			continue
+		}
 		if len(column.cells) > 0 {
 			cell.sum += column.cells[len(column.cells)-1].sum
 		}
