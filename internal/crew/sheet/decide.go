@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,9 +13,16 @@ import (
 // anySheet stands for the sheets that a request cannot see: a lost one, or those in a sum of some prefix.
 const anySheet = "*"
 
-// Get returns the state of the sheet that job id holds.
+// Get returns the state of the sheet that job id holds. The ID of a queued sheet also finds it if it was saved without a day.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
-	return s.newRequest(ctx).openSheet(id).finish()
+	sheet, err := s.newRequest(ctx).openSheet(id).finish()
+	if stem, fingerprint := cutFingerprint(id); errors.Is(err, client.CodeNotFound) && fingerprint != "" && GetDay(id) != "" {
+		undated, undatedErr := s.Get(ctx, formatUndatedID(GetDay(id), stem, fingerprint))
+		if !errors.Is(undatedErr, client.CodeNotFound) {
+			return undated, undatedErr
+		}
+	}
+	return sheet, err
 }
 
 // Answer names the question that Confirm answers. Without either field that is
@@ -184,6 +192,7 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 			if r.err == nil {
 				r.err = r.announceDay(ctx, v.id, day)
 			}
+			r.indexAssignedContent(v, day)
 		}
 		for _, v := range moved {
 			r.appendToSheet(v.id, entry)
@@ -193,6 +202,17 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 		}
 	})
 	return r.openSheet(r.id).finishCommand(effect{day: day})
+}
+
+// indexAssignedContent must precede the assignment of v to day, so that an interruption skips no question.
+func (r *request) indexAssignedContent(v *version, day string) {
+	if r.err != nil || v.sent.Fingerprint == "" || !isDay(day) {
+		return
+	}
+	var firstID string
+	if firstID, r.err = r.indexFingerprint(v.id, v.sent.Fingerprint); firstID != "" {
+		r.noteRepetition(v.id, firstID)
+	}
 }
 
 // listVersions returns v, and then the sheets that are connected with it by replacements that are in effect or intended.

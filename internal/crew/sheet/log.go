@@ -74,6 +74,8 @@ type record struct {
 	IsSeparate bool `json:"separate,omitempty"`
 	// FirstID is the sheet of another day that had the content first.
 	FirstID string `json:"first,omitempty"`
+	// Fingerprint is set for a sheet that is sent without a day, and so enters the content index when it is assigned one.
+	Fingerprint string `json:"fingerprint,omitempty"`
 	// IsImplicit marks a replacement that came with the file, and a confirmation that named no question or sheet.
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.

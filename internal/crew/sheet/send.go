@@ -56,7 +56,7 @@ type Queued struct {
 func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queued Queued) (client.Sheet, error) {
 	r := s.newSending(ctx, submission)
 	r.token, r.queuedDay, r.startTime = queued.Token, GetDay(queued.ID), cmp.Or(queued.Time, r.startTime)
-	undatedID := undatedPrefix + cleanName(r.queuedDay+" "+cmp.Or(cleanName(r.Name), "unnamed")) + "@" + r.fingerprint[:idFingerprintSize]
+	undatedID := formatUndatedID(r.queuedDay, r.Name, r.fingerprint)
 	r.loadSheets(undatedID)
 	undated := r.versions[undatedID]
 	if undated != nil && undated.decision != nil {
@@ -81,6 +81,10 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 	r.err, r.Replaces, r.isCorrection = nil, "", false
 	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
 	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
+}
+
+func formatUndatedID(queuedDay, name, fingerprint string) string {
+	return undatedPrefix + cleanName(queuedDay+" "+cmp.Or(cleanName(name), "unnamed")) + "@" + fingerprint[:idFingerprintSize]
 }
 
 func (r *sending) sendSheet() (client.Sheet, error) {
@@ -220,6 +224,8 @@ func (r *sending) claimContent(sent record) {
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
 		if day != "" || sent.Day != "" {
 			sent.FirstID, err = r.indexContent(id)
+		} else {
+			sent.Fingerprint = r.fingerprint
 		}
 		if err == nil {
 			claimed, err = r.writeRecord(r.ctx, log+"0", sent)
@@ -242,7 +248,7 @@ func (r *sending) claimContent(sent record) {
 	}
 	r.linkTargets(claimed.Others)
 	if r.err == nil && cmp.Or(claimed.FirstID, sent.FirstID) != "" {
-		r.noteRepetition(cmp.Or(claimed.FirstID, sent.FirstID))
+		r.noteRepetition(r.id, cmp.Or(claimed.FirstID, sent.FirstID))
 	}
 	if r.err == nil && r.getSheet().aliasedID != "" {
 		r.id = r.findSheet(r.id)
@@ -254,19 +260,23 @@ func (r *sending) indexContent(id string) (string, error) {
 	if v := r.rerunOf; v != nil && v.findRepetition() == v { // the index knows the content by the fingerprint of v
 		return cmp.Or(v.repetition.Others...), nil
 	}
-	first, err := r.writeRecord(r.ctx, contentIndexPrefix+hashKey(r.fingerprint, ""), record{ID: id})
+	return r.indexFingerprint(id, r.fingerprint)
+}
+
+func (r *request) indexFingerprint(id, fingerprint string) (string, error) {
+	first, err := r.writeRecord(r.ctx, contentIndexPrefix+hashKey(fingerprint, ""), record{ID: id})
 	if err != nil || formatSheetLog(first.ID) == formatSheetLog(id) {
 		return "", err
 	}
 	return first.ID, nil
 }
 
-// noteRepetition records that another day has the content, before the sheet can count.
-func (r *sending) noteRepetition(firstID string) {
+// noteRepetition records that another day has the content of sheet id, before that can count.
+func (r *request) noteRepetition(id, firstID string) {
 	entries, err := r.readLog(r.ctx, formatSheetLog(firstID), 0)
 	r.err = err
 	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry *record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
-	r.appendToSheet(r.id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
+	r.appendToSheet(id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
 }
 
 // runTally waits for the outcome if an answer of the sender depends on it.
