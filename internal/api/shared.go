@@ -24,9 +24,14 @@ func convertMissingFile(err error) error {
 
 func (s *Server) listSharedFiles(writer http.ResponseWriter, request request) (err error) {
 	var files []shared.File
-	if request.query.Has("name") {
+	switch isPolling, parseErr := parseBoolean(request.query, "poll"); {
+	case parseErr != nil:
+		return parseErr
+	case request.query.Has("name"):
 		files, err = s.shared.FindFiles(request.Context(), request.query["name"])
-	} else {
+	case isPolling:
+		files, err = s.shared.PollFiles(request.Context())
+	default:
 		files, err = s.shared.List(request.Context())
 	}
 	if err != nil {

@@ -67,6 +67,7 @@ type Service struct {
 	finishedRepairs sync.Map           // a set of such prefixes
 	cursors         sync.Map           // a versionCursor by log prefix and history key
 	mergedHeads     sync.Map           // by name, a hash of the heads that mergeHeads has last checked
+	pollCache       listingCache
 
 	mutex        sync.Mutex
 	knownLengths map[string]int // by log prefix

@@ -162,14 +162,14 @@ func (s *Service) readNames(ctx context.Context) ([]string, error) {
 }
 
 // findNames adds to readNames the names whose entry was lost or replaced. After a severe recovery step or a fork,
-// a returning device may bring such a name, or a competing publication, at any time, so each call lists the mesh.
-func (s *Service) findNames(ctx context.Context) ([]string, error) {
+// a returning device may bring such a name, or a competing publication, at any time, so it then calls listLogs.
+func (s *Service) findNames(ctx context.Context, listLogs func(context.Context) (*logListing, error)) ([]string, error) {
 	names, err := s.readNames(ctx)
 	policy := s.device.GetView().Policy
 	if err != nil || policy.AbandonedBefore == 0 && len(policy.Forks) == 0 {
 		return names, err
 	}
-	listing, err := s.listLogs(ctx)
+	listing, err := listLogs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -186,7 +186,11 @@ func (s *Service) findNames(ctx context.Context) ([]string, error) {
 
 // List returns the published files, sorted by name. It fails if a name has a conflict, because a list without it would hide a file.
 func (s *Service) List(ctx context.Context) ([]File, error) {
-	names, err := s.findNames(ctx)
+	return s.listFiles(ctx, s.listLogs)
+}
+
+func (s *Service) listFiles(ctx context.Context, listLogs func(context.Context) (*logListing, error)) ([]File, error) {
+	names, err := s.findNames(ctx, listLogs)
 	if err != nil {
 		return nil, err
 	}
