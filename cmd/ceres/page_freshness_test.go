@@ -3,7 +3,6 @@
 package main
 
 import (
-	"net/http"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -19,13 +18,7 @@ func TestWebPageShowsNoStalledSumAsComplete(t *testing.T) {
 	page.pressButton("Day's sum")
 	page.waitForText("#sum-state", "is complete")
 	stallEnd := make(chan struct{})
-	proxy.setFault("/v1/sum", func(node http.Handler, writer http.ResponseWriter, request *http.Request) {
-		select {
-		case <-stallEnd:
-			node.ServeHTTP(writer, request)
-		case <-request.Context().Done():
-		}
-	})
+	proxy.setFault("/v1/sum", stallRequests(stallEnd))
 	page.waitForText("#sum-state", "may be out of date")
 	description, _ := page.downloadFile("Download CSV")
 	requireContains(t, description, "-outdated.csv")

@@ -2,11 +2,12 @@
 
 /** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
 /** @typedef {{device_id: string, device_name?: string, time: string, file?: string}} JobOrigin */
-/** @typedef {{id: string, state: string, spec: {input_size: number, shared?: {digest: string}[]}, origin?: JobOrigin, outcome?: Outcome}} Job */
+/** @typedef {{id: string, state: string, spec: {program: string, input_size: number, shared?: {digest: string}[]}, origin?: JobOrigin, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
+ * So are isResendable, and queuedProgram, the digest in a job's outbox entry.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
  *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
- *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin}} Sheet */
+ *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin, version_ids?: string[], isResendable?: boolean, queuedProgram?: string}} Sheet */
 /** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
@@ -76,8 +77,11 @@ export async function sendBlob(method, path, blob, onProgress) {
   return request.response;
 }
 
+/** @param {Uint8Array} bytes @returns {string} */
+export const formatHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
 /** @returns {string} */
-export const generateId = () => Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+export const generateId = () => formatHex(crypto.getRandomValues(new Uint8Array(12)));
 
 /** Puts the ID in the query, because a browser resolves the path segments "." and ".." even when they are escaped.
  * @param {string} id @returns {string} */

@@ -20,6 +20,7 @@ function createControls(upload, result, actions) {
     const day = Object.assign(document.createElement("input"), { type: "date", ariaLabel: "Day", required: true });
     return [day, createButton("Count it for this day", () => day.reportValidity() && actions.resend(upload, { day: day.value, confirm_day: "true" })), hide];
   }
+  if (result.isResendable) return [createButton("Send it again", () => actions.resend(upload, {})), hide];
   const file = Object.assign(document.createElement("input"), { type: "file", hidden: true });
   file.addEventListener("change", () => {
     if (file.files?.[0]) actions.addUpload({ program: SHEET_PROGRAM, name: file.files[0].name, content: file.files[0], answers: { replaces: result.id } });

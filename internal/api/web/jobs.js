@@ -2,9 +2,9 @@
 import { formatIdQuery, generateId, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { formatLimit, programSizes } from "./limits.js";
-import { initializeShared, isListCurrent, listSelectedInputs, refreshMaps, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
+import { copySelection, initializeShared, isListCurrent, isUnclassified, listSelectedInputs, refreshMaps, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
-import { loadToday, readSubmissionDay } from "./today.js";
+import { getSubmissionDay, loadToday } from "./today.js";
 import { ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
 import { initializeTrip, readTrip } from "./trip.js";
 import { addUpload, restoreUploads } from "./uploads.js";
@@ -17,45 +17,67 @@ const builtinNames = new Set();
 /** @returns {File | undefined} */
 const getModule = () => (getInput("program").value ? undefined : getInput("module").files?.[0]);
 
-/** Each file is one job, except that the files of a route are the layers of one map. Without a file there is one job, if it has parameters.
- * @param {string} program @param {string} id @returns {Partial<import("./uploads.js").Upload>[]} */
-function listInputs(program, id) {
-  const files = Array.from(getInput("input").files ?? []);
+/** @typedef {import("./uploads.js").Upload} Upload */
+/** @typedef {ReturnType<typeof readForm>} Form */
+
+/** Copies every field at once, because the user may edit the form while Submit waits for the node. */
+function readForm() {
+  const program = getInput("program").value;
   const trip = program === ROUTE_PROGRAM ? readTrip() : undefined;
-  const shared = getElement("shared").hidden ? [] : listSelectedInputs();
-  const jobArguments = trip?.arguments ?? (getElement("arguments-field").hidden ? [] : getInput("arguments").value.split("\n").filter(Boolean));
-  if (files.length + shared.length + (trip ? 0 : jobArguments.length) === 0) {
-    throw new Error(trip && !isListCurrent() ? "The published maps cannot be read now. Try again when the node is connected, or send your own map." : "Choose a file.");
-  }
-  // With digests, every attempt sends the same spec. A route without an ID is safer on the layers that are the latest when it reaches the mesh.
-  const usesDigests = isListCurrent() && (id !== "" || !trip);
-  const fields = {
-    parameters: [...shared.map(({ name, digest }) => ["shared", usesDigests ? digest : name]), ...jobArguments.map((argument) => ["arg", argument])],
-    sharedSize: shared.reduce((sum, { size }) => sum + size, 0),
+  return {
+    program, trip, id: getInput("job-id").value.trim(), day: getInput("day").value, isDelivery: getInput("delivery").checked,
+    files: Array.from(getInput("input").files ?? []), module: getModule(), selection: copySelection(),
+    jobArguments: trip?.arguments ?? (getElement("arguments-field").hidden ? [] : getInput("arguments").value.split("\n").filter(Boolean)),
   };
-  if (files.length > 0 && !trip) return files.map((file) => ({ ...fields, name: file.name, content: file }));
-  const name = trip?.name || [...shared, ...files].map((file) => file.name).join(" + ") || jobArguments.join(" ");
-  return [{ ...fields, name, content: new Blob(files) }];
 }
 
-/** @returns {Promise<void>} */
+/** @param {Form} form @returns {boolean} */
+const needsToday = ({ program, id, day }) => program === SHEET_PROGRAM && !id && !day;
+
+/** @param {Form} form @returns {Partial<Upload>} the fields that depend on the node's day and published files, as last read */
+function computeNodeFields(form) {
+  const { id, trip, files, selection, jobArguments } = form;
+  const shared = listSelectedInputs(selection);
+  // With digests, every attempt sends the same spec. A route without an ID is safer on the layers that are the latest when it reaches the mesh.
+  const usesDigests = isListCurrent() && (id !== "" || !trip);
+  const unclassifiedInputs = shared.filter((file) => !selection.choices.has(file.name) && isUnclassified(file));
+  return {
+    parameters: [...shared.map(({ name, digest }) => ["shared", usesDigests ? digest : name]), ...jobArguments.map((argument) => ["arg", argument])],
+    unclassifiedInputs,
+    sharedSize: shared.filter((file) => !unclassifiedInputs.includes(file)).reduce((sum, { size }) => sum + size, 0),
+    ...(needsToday(form) && getSubmissionDay()),
+    ...((trip || files.length === 0) && { name: trip?.name || [...shared, ...files].map((file) => file.name).join(" + ") || jobArguments.join(" ") }),
+  };
+}
+
+/** @param {Form} form @returns {Promise<void> | undefined} the request that may change computeNodeFields, if one is needed */
+function refreshNodeFields(form) {
+  if (form.trip) return refreshMaps();
+  if (listSelectedInputs(form.selection).length > 0) return refreshSharedFiles();
+  return needsToday(form) && getSubmissionDay().dayDoubt ? loadToday() : undefined;
+}
+
+/** @param {Form} form @returns {boolean} */
+const hasInput = ({ files, selection, trip, jobArguments }) => files.length + listSelectedInputs(selection).length + (trip ? 0 : jobArguments.length) > 0;
+
+/** Each file is one job, except that the files of a route are the layers of one map. Without a file there is one job, if it has parameters.
+ * @returns {Promise<void>} */
 async function submitFiles() {
-  const [program, id] = [getInput("program").value, getInput("job-id").value.trim()];
-  const [day, isDelivery] = [getInput("day").value, getInput("delivery").checked];
-  // A file may have been published since the form was opened.
-  if (program === ROUTE_PROGRAM) await refreshMaps();
-  else if (listSelectedInputs().length > 0) await refreshSharedFiles();
-  const submissionDay = program === SHEET_PROGRAM && !id && !day ? await readSubmissionDay() : {};
-  try {
-    const inputs = listInputs(program, id);
-    if (id && inputs.length > 1) throw new Error(`A job ID names one job, but ${inputs.length} files are selected.`);
-    if (id && program === SHEET_PROGRAM && (isDelivery || day)) throw new Error("A sheet with its own job ID can neither be a delivery nor name a day. Clear the job ID under More options.");
-    for (const input of inputs) addUpload({ ...input, ...submissionDay, program, id, module: getModule(), answers: { day, add: String(isDelivery) } });
-  } catch (error) {
-    return showText("form-error", /** @type {Error} */ (error).message);
+  const form = readForm();
+  const { program, id, day, isDelivery, files, module, trip } = form;
+  const contents = files.length > 0 && !trip ? files.map((file) => ({ name: file.name, content: file })) : [{ content: new Blob(files) }];
+  if (id && contents.length > 1) throw new Error(`A job ID names one job, but ${contents.length} files are selected.`);
+  if (id && program === SHEET_PROGRAM && (isDelivery || day)) throw new Error("A sheet with its own job ID can neither be a delivery nor name a day. Clear the job ID under More options.");
+  const refreshedFields = refreshNodeFields(form)?.then(() => computeNodeFields(form));
+  if (trip && !hasInput(form)) await refreshedFields;
+  if (!hasInput(form)) {
+    throw new Error(trip && !isListCurrent() ? "The published maps cannot be read now. Try again when the node is connected, or send your own map." : "Choose a file.");
   }
+  for (const content of contents) addUpload({ ...content, ...computeNodeFields(form), program, id, module, answers: { day, add: String(isDelivery) } }, refreshedFields);
   showText("form-error", "");
-  for (const field of ["job-id", "day", ...(program === ROUTE_PROGRAM ? [] : ["input"])]) getInput(field).value = "";
+  if (getInput("job-id").value.trim() === id) getInput("job-id").value = "";
+  if (trip) return;
+  for (const field of ["day", "input"]) getInput(field).value = "";
   getInput("delivery").checked = false;
 }
 
@@ -132,7 +154,7 @@ export function initializeJobs({ builtin }) {
   initializeTrip();
   getElement("input").addEventListener("change", loadToday);
   getElement("random-id").addEventListener("click", () => (getInput("job-id").value = generateId()));
-  handleSubmit("submit-form", submitFiles);
+  handleSubmit("submit-form", () => submitFiles().catch((error) => showText("form-error", error.message)));
   handleSubmit("lookup-form", () => findJobs(getInput("lookup-id").value.trim()));
   loadToday();
   restoreUploads();

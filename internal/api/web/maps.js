@@ -44,6 +44,6 @@ export const showMapWarnings = () => listWarnings().forEach(updateWarning);
 /** @returns {Promise<void>} */
 export async function refreshMapWarnings() {
   if (getElement("send").hidden || listWarnings().length === 0) return;
-  await refreshMaps();
+  await refreshMaps(true);
   showMapWarnings();
 }

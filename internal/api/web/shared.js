@@ -1,5 +1,5 @@
 // The files that are published for all jobs: choosing them, publishing one and reading one.
-import { generateId, requestJson, sendBlob, sendRequest } from "./api.js";
+import { ApiError, generateId, requestJson, sendBlob, sendRequest } from "./api.js";
 import { createContainer, createElement, getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { describeSender, formatSize } from "./format.js";
 import { isRecent, MAX_AGE_MS } from "./freshness.js";
@@ -33,15 +33,23 @@ const hasMapName = ({ name, origin }) => MAP_NAME.test(name) || MAP_NAME.test(or
  * @param {SharedFile} file @returns {boolean} */
 export const isMap = (file) => file.kind === "input" && (hasMapName(file) || sniffResults.get(file.digest) !== false);
 
+/** @param {SharedFile} file @returns {boolean} whether isMap only assumes that file is a map */
+export const isUnclassified = (file) => !hasMapName(file) && !sniffResults.has(file.digest);
+
+/** @typedef {{choices: Map<string, boolean>, selectsMaps: boolean}} InputSelection */
+
+/** @returns {InputSelection} */
+export const copySelection = () => ({ choices: new Map(choices), selectsMaps });
+
 /** A route uses every map unless the user says otherwise, because one that omits a flood layer is unsafe.
- * @param {SharedFile} file @returns {boolean} */
-const isSelected = (file) => choices.get(file.name) ?? (selectsMaps && isMap(file));
+ * @param {SharedFile} file @param {InputSelection} [selection] @returns {boolean} */
+const isSelected = (file, selection = { choices, selectsMaps }) => selection.choices.get(file.name) ?? (selection.selectsMaps && isMap(file));
 
 /** @returns {SharedFile[]} */
 const listInputs = () => sharedFiles.filter(({ kind }) => kind === "input");
 
-/** @returns {SharedFile[]} */
-export const listSelectedInputs = () => listInputs().filter(isSelected);
+/** @param {InputSelection} selection @returns {SharedFile[]} */
+export const listSelectedInputs = (selection) => listInputs().filter((file) => isSelected(file, selection));
 
 /** @returns {void} */
 function renderChoices() {
@@ -61,12 +69,12 @@ export function resetChoices(isRoute) {
 }
 
 /** Keeps the last list if the mesh does not answer.
- * @returns {Promise<void>} */
-export async function refreshSharedFiles() {
+ * @param {boolean} [isPolling] @returns {Promise<void>} */
+export async function refreshSharedFiles(isPolling = false) {
   const startTime = Date.now();
   try {
     /** @type {{files: SharedFile[]}} */
-    const { files } = await requestJson("/v1/shared", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const { files } = await requestJson(`/v1/shared?poll=${isPolling}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (isRecent(readTime, Date.now() - startTime)) return; // a later request has finished first
     readTime = startTime;
     showText("shared-error", "");
@@ -96,10 +104,20 @@ async function sniffContent({ digest }) {
 }
 
 /** Refreshes the list, and finds out which of its inputs are maps.
- * @returns {Promise<void>} */
-export async function refreshMaps() {
-  await refreshSharedFiles();
-  await Promise.allSettled(listInputs().filter((file) => !hasMapName(file) && !sniffResults.has(file.digest)).map(sniffContent));
+ * @param {boolean} [isPolling] @returns {Promise<void>} */
+export async function refreshMaps(isPolling) {
+  await refreshSharedFiles(isPolling);
+  await Promise.allSettled(listInputs().filter(isUnclassified).map(sniffContent));
+}
+
+/** Removes the unclassifiedInputs that are no maps. While one is unreadable it throws an error that is retried.
+ * @param {import("./uploads.js").Upload} upload @returns {Promise<string[][]>} */
+export async function resolveParameters({ parameters = [], unclassifiedInputs = [] }) {
+  await Promise.all(unclassifiedInputs.filter(isUnclassified).map((file) => sniffContent(file).catch((error) => {
+    throw new ApiError(error.status ?? 0, `cannot check whether ${file.name} is a map: ${error.message}`);
+  })));
+  const omittedReferences = unclassifiedInputs.filter((file) => !isMap(file)).flatMap(({ name, digest }) => [name, digest]);
+  return parameters.filter(([key, value]) => key !== "shared" || !omittedReferences.includes(value));
 }
 
 /** @param {string} digest @returns {Promise<Blob>} */

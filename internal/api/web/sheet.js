@@ -57,14 +57,16 @@ function describeState(sheet, isSheet, isCurrent) {
     case "pending": return [reason ? `Not counted yet: ${reason}.` : "Saved. Waiting for the result…", "warning"];
     case "committed": return ["Committed.", "ok"];
     case "counted":
-      if (!sheet.day) return ["Committed under its own job ID, and so in no day's sum until headquarters assigns it a day.", "warning"];
+      if (!isCurrent) return [`Its current state is unknown. When last read, it counted for ${sheet.day && sheet.day !== "none" ? sheet.day : "no day"}.`, "warning"];
+      if (!sheet.day) {
+        return [`${sheet.id.startsWith("tally/undated/") ? "Saved without a day" : "Committed under its own job ID"}, and so in no day's sum until headquarters assigns it a day.`, "warning"];
+      }
       if (sheet.day === "none") return ["Not counted: it was assigned to no day's sum.", "warning"];
-      if (!isCurrent) return [`Its current state is unknown. When last read, it counted for ${sheet.day}.`, "warning"];
       return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
     case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
     case "rejected": return [`Not counted: ${reason}`, "error"];
-    default: return [`${notDone}: ${reason}`, "error"];
+    default: return [`${sheet?.other_id ? "Not corrected" : notDone}: ${reason}`, "error"];
   }
 }
 

@@ -3,7 +3,7 @@ import { generateId, requestJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
 import { describeDevice } from "./format.js";
-import { isRecent, MAX_AGE_MS } from "./freshness.js";
+import { createDurationRecorder, isRecent, MAX_AGE_MS, PAUSE_FACTOR } from "./freshness.js";
 import { createDecisionButtons, createState, formatQuantity, getName, joinSites, recordNames, updateState } from "./sheet.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -14,10 +14,6 @@ import { createDecisionButtons, createState, formatQuantity, getName, joinSites,
 
 const MAX_SHOWN_COUNT = 100;
 const MIN_PAUSE_MS = 2000;
-// A sum reads every job of the mesh. The pause between two, as a multiple of their usual duration, bounds that load.
-const PAUSE_FACTOR = 20;
-// The usual duration is the shortest of this many, so that a stall of the link or the node does not count.
-const DURATION_COUNT = 3;
 const REQUEST_TIMEOUT_MS = 300_000;
 const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
 
@@ -25,8 +21,7 @@ const SETTLED_STATES = ["counted", "replaced", "withdrawn", "duplicate"];
 let shownSum;
 /** @type {number | undefined} of shownSum */
 let readTime;
-/** @type {number[]} of the last successful requests */
-let durations = [];
+const recordDuration = createDurationRecorder();
 let pause = { startTime: 0, duration: 0 };
 /** @type {Map<HTMLElement, Sheet>} */
 const sheetsByCard = new Map();
@@ -163,12 +158,11 @@ async function loadSum() {
   if (loadNumber !== loadCount) return;
   pause = { startTime: Date.now(), duration: MIN_PAUSE_MS };
   if (result instanceof Error) return clearSum(`The sum is unavailable: ${result.message}.`, "error");
-  durations = [...durations, Math.max(0, Date.now() - startTime)].slice(-DURATION_COUNT);
-  const usualDuration = Math.min(...durations);
+  const usualDuration = recordDuration(startTime);
   // Any time beyond usualDuration counts as the age of the response.
   readTime = startTime + usualDuration;
-  if (durations.length === DURATION_COUNT) pause.duration = Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usualDuration);
-  showText("sum-time", `As of ${new Date(readTime).toLocaleTimeString()}.`);
+  pause.duration = Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usualDuration);
+  showText("sum-time", `As of ${new Date(startTime).toLocaleTimeString()}.`);
   if (JSON.stringify(result) === JSON.stringify(shownSum)) return showSumState();
   shownSum = result;
   renderSum();
@@ -190,7 +184,6 @@ export async function refreshSum() {
 /** @returns {Promise<void>} */
 export async function reloadSum() {
   clearSum("Adding up…", "");
-  durations = [];
   await loadSum();
 }
 

@@ -32,10 +32,9 @@ export async function refreshToday() {
   if (getDoubt()) await loadToday();
 }
 
-/** @returns {Promise<{submittedOn?: string, dayDoubt?: string}>} the fields of an upload that is submitted now */
-export async function readSubmissionDay() {
+/** @returns {{submittedOn?: string, dayDoubt?: string}} the fields of an upload that is submitted now */
+export function getSubmissionDay() {
   const submitTime = new Date().toLocaleString();
-  await refreshToday();
   const doubt = getDoubt();
   return doubt ? { dayDoubt: `its day was unknown at Submit, ${submitTime} on this phone (${doubt})` } : { submittedOn: today?.day };
 }

@@ -1,5 +1,6 @@
 // One attempt to bring an upload to its result. Every request may be repeated.
-import { ApiError, formatIdQuery, requestJson, sendBlob } from "./api.js";
+import { ApiError, formatHex, formatIdQuery, requestJson, sendBlob } from "./api.js";
+import { resolveParameters } from "./shared.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -16,6 +17,9 @@ const REQUEST_TIMEOUT_MS = 120_000;
 const OUTBOX_LIFETIME_MS = 1000;
 // After these, the node's outbox takes over the retries, so that the page can be closed.
 const QUEUED_STATUS_CODES = [429, 503];
+// Parts of the node's messages.
+const CORRUPT_ENTRY_REASON = "outbox file is corrupt";
+const PROGRAM_MISMATCH_REMEDY = "the input is the same, so if that program is another release";
 
 /** @typedef {{id: string, state: string, reason?: string, sheet?: object}} OutboxEntry */
 
@@ -60,12 +64,12 @@ async function sendContent(upload, isQueued, onProgress) {
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
-  const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(upload.parameters ?? [])]);
+  const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(await resolveParameters(upload))]);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
   /** @type {Job} */
   const job = await sendBlob(method, `${target}${query}`, upload.content, onProgress);
-  return isQueued ? { id: job.id, state: "queued" } : describeJob(job);
+  return isQueued ? { id: job.id, state: "queued", queuedProgram: job.spec.program } : describeJob(job);
 }
 
 /** @param {string} id of a job that was queued @returns {Promise<OutboxEntry | undefined>} */
@@ -81,21 +85,69 @@ async function findOutboxEntry(id) {
   return (enqueueTimes.get(id) ?? -Infinity) >= outbox.startTime ? { id, state: "queued" } : outbox.entries.get(id);
 }
 
+/** The outbox lists an entry with a damaged header under the name of its file. Without crypto.subtle, as over plain HTTP, it is not found.
+ * @param {string} id @returns {Promise<OutboxEntry | undefined>} */
+async function findHeaderlessEntry(id) {
+  const digest = await crypto.subtle?.digest("SHA-256", new TextEncoder().encode(id));
+  return digest && outbox.entries.get(`${formatHex(new Uint8Array(digest, 0, 16))}.job`);
+}
+
+/** Also repairs the upload's outbox entry.
+ * @param {Upload} upload @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
+async function enqueueContent(upload, onProgress) {
+  const queued = await sendContent(upload, true, onProgress);
+  enqueueTimes.set(queued.id, performance.now());
+  return queued;
+}
+
+/** @param {Upload} upload @param {string} id @returns {Promise<Sheet | undefined>} */
+const findSaved = (upload, id) => (isSheet(upload) ? getSheet : readJob)(id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+
+/** A sheet with the content of a correction may have been sent without being one.
+ * @param {Sheet} saved @param {string} targetId @returns {Promise<boolean>} */
+async function isCorrectionOf(saved, targetId) {
+  const versionIds = [saved.id, ...(saved.version_ids ?? [])];
+  return versionIds.includes(targetId) || versionIds.includes((await getSheet(targetId)).id);
+}
+
+/** @param {Upload} upload @param {Sheet} queued its result @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
+async function advanceQueuedUpload(upload, queued, onProgress) {
+  const [{ id }, { replaces: targetId }] = [queued, upload.answers];
+  const entry = (await findOutboxEntry(id)) ?? (await findHeaderlessEntry(id));
+  if (entry?.state === "queued") return queued;
+  if (entry?.reason?.startsWith(CORRUPT_ENTRY_REASON)) {
+    // Earlier releases stored no submittedOn.
+    if (isSheet(upload) && !targetId) upload.submittedOn ??= id.split("/")[1];
+    return enqueueContent(upload, onProgress);
+  }
+  const saved = await findSaved(upload, id);
+  if (!saved) {
+    const reason = entry?.reason ?? "it was removed from the node's outbox or lost there, and no job has its ID. Ask the node's operator before you send it again.";
+    return { id, state: "refused", isResendable: true, reason };
+  }
+  if (targetId && !entry && !(await isCorrectionOf(saved, targetId))) {
+    const reason = `the mesh has this file, but not as a correction of ${targetId}. It was removed from the node's outbox, or someone has decided otherwise.`;
+    return { id, state: "refused", isResendable: true, other_id: targetId, reason };
+  }
+  if (isSheet(upload) || !upload.id) return saved;
+  // Another input may have taken the ID, which only a submission shows. The program's name may resolve to a later release by now.
+  return sendContent(upload, false, onProgress).catch(async (error) => {
+    if (entry || !error.message.includes(PROGRAM_MISMATCH_REMEDY)) throw error;
+    /** @type {Job} */
+    const { spec } = await callNode("GET", `/v1/jobs/${formatIdQuery(id)}`);
+    // Earlier releases stored no queuedProgram. Their outbox keeps an entry whose program differs.
+    if (spec.program !== (queued.queuedProgram ?? spec.program)) throw error;
+    return saved;
+  });
+}
+
 /** @param {Upload} upload @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
 export async function advanceUpload(upload, onProgress) {
   const { result, answers } = upload;
   if (!upload.content) return readJob(upload.id);
-  if (result) {
-    const wasQueued = result.state === "queued";
-    const entry = wasQueued ? await findOutboxEntry(result.id) : undefined;
-    if (entry?.state === "queued") return result;
-    const saved = await (isSheet(upload) ? getSheet : readJob)(result.id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
-    // Another input may have taken the ID of a queued job, which only a submission shows.
-    if (saved && (isSheet(upload) || !upload.id || !wasQueued)) return { ...saved, repeated: result.repeated };
-    if (!saved && wasQueued) {
-      return { id: result.id, state: "refused", reason: entry?.reason ?? "it was removed from the node's outbox, and no job has its ID. Ask the node's operator before you send it again." };
-    }
-  }
+  if (result?.state === "queued") return advanceQueuedUpload(upload, result, onProgress);
+  const saved = result && (await findSaved(upload, result.id));
+  if (saved) return { ...saved, repeated: result.repeated };
   // Earlier releases stored neither submittedOn nor dayDoubt.
   if (isSheet(upload) && !answers.replaces && !answers.day && !upload.submittedOn) {
     return { id: "", state: "undecided", question: "unknown_day", reason: upload.dayDoubt ?? "this browser has not stored the day on which it was submitted" };
@@ -105,8 +157,6 @@ export async function advanceUpload(upload, onProgress) {
     return { ...sent, repeated: result ? result.repeated : sent.repeated };
   } catch (error) {
     if (!(error instanceof ApiError) || !QUEUED_STATUS_CODES.includes(error.status) || result) throw error;
-    const queued = await sendContent(upload, true, onProgress);
-    enqueueTimes.set(queued.id, performance.now());
-    return queued;
+    return enqueueContent(upload, onProgress);
   }
 }

@@ -1,6 +1,7 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
 import { ApiError, formatIdQuery, requestJson } from "./api.js";
 import { getElement, showText } from "./dom.js";
+import { createDurationRecorder, isRecent, PAUSE_FACTOR } from "./freshness.js";
 import { createLimiter } from "./limiter.js";
 import { checkSize } from "./limits.js";
 import { clearFilter, hasResult, initializeList, isFinished, needsAttention, showList, shownCards, showProgress } from "./list.js";
@@ -19,9 +20,10 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
  * @property {string} [submittedOn] the node's day at Submit
  * @property {string} [dayDoubt] why a sheet lacks submittedOn
  * @property {string[][]} [parameters] "arg" and "shared" of POST /v1/jobs
+ * @property {import("./shared.js").SharedFile[]} [unclassifiedInputs] those of parameters that a route uses only if they prove to be maps
  * @property {number} [sharedSize] of its shared inputs
  * @property {Blob} [module]
- * @property {Blob} [content] kept until the upload has a result, and for the drawing of a route
+ * @property {Blob} [content] kept until the upload has a result that is not resendable, and for the drawing of a route
  * @property {import("./photos.js").Photo} [photo]
  * @property {Sheet} [result]
  * @property {number} [readTime] of result; absent if the last read failed
@@ -30,6 +32,7 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
 
 const MAX_FINISHED_COUNT = 10_000;
 const MAX_REFRESHED_COUNT = 6;
+const MIN_LISTING_PAUSE_MS = 5000;
 const MAX_RETRY_DELAY_MS = 8000;
 // An expired token is replaced by signing in again.
 const RETRIED_STATUS_CODES = [0, 401, 429, 503];
@@ -49,6 +52,8 @@ let isRenderScheduled = false;
 let scrollTarget;
 /** @type {WeakMap<Upload, number>} */
 const refreshTimes = new WeakMap();
+const recordListingDuration = createDurationRecorder();
+let listingPause = { startTime: 0, duration: 0 };
 
 /** Renders at most once per frame.
  * @returns {void} */
@@ -69,9 +74,9 @@ export function renderUploads() {
 
 /** @param {Upload} upload @returns {Promise<void>} */
 async function saveUpload(upload) {
-  const needsDay = upload.result?.question === "unknown_day";
-  const isContentNeeded = upload.program === ROUTE_PROGRAM || !hasResult(upload) || needsDay;
-  if (!isContentNeeded || upload.result?.state === "refused") upload.content = upload.module = undefined;
+  const isResendable = upload.result?.question === "unknown_day" || upload.result?.isResendable;
+  const isDrawn = upload.program === ROUTE_PROGRAM && upload.result?.state !== "refused";
+  if (hasResult(upload) && !isResendable && !isDrawn) upload.content = upload.module = undefined;
   try {
     if (upload.name) await storeUpload(upload);
     if (upload.name && !upload.result) {
@@ -82,9 +87,9 @@ async function saveUpload(upload) {
   } catch (error) {
     showText("storage-error", `This browser cannot keep the list of uploads (${error}). Leave the page open until each has a result.`);
     // The stored copy may lack the result, and a later visit would send it again.
-    if (upload.result && !needsDay) await deleteUpload(upload).catch(console.error);
+    if (upload.result && !isResendable) await deleteUpload(upload).catch(console.error);
   }
-  if (hasResult(upload) && !needsDay) unstored.delete(upload);
+  if (hasResult(upload) && !isResendable) unstored.delete(upload);
   renderUploads();
 }
 
@@ -117,7 +122,7 @@ async function driveUpload(upload) {
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       if (error instanceof ApiError && RETRIED_STATUS_CODES.includes(error.status)) upload.problem = `${message}; trying again`;
-      else Object.assign(upload, { result: { id: upload.id, state: "refused", reason: message }, problem: "" });
+      else Object.assign(upload, { result: { id: upload.id, state: "refused", reason: message, isResendable: previousState === "queued" }, problem: "" });
     }
     if (upload.result?.state === previousState) renderUploads();
     else await saveUpload(upload);
@@ -143,14 +148,20 @@ async function refreshSheet(upload) {
   await saveUpload(upload);
 }
 
+/** The node lists the mesh to read the state of a sheet with its own job ID.
+ * @param {Upload} upload @returns {boolean} */
+const needsListing = ({ result }) => !result?.sent_at;
+
 /** Rereads the shown and the unsettled sheets that were read longest ago, because a decision on any device can change them.
  * @returns {Promise<void>} */
 export async function refreshSheets() {
-  // The state of a job with its own ID takes a listing, so it is read only once.
+  const isListingPaused = isRecent(listingPause.startTime, listingPause.duration);
   const sheets = [...uploads].filter((upload) => shownCards.has(upload) || needsAttention(upload)).filter((upload) => (
-    SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day" && (upload.result?.sent_at || !refreshTimes.has(upload))));
-  sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0));
-  await Promise.all(sheets.slice(0, MAX_REFRESHED_COUNT).map(refreshSheet));
+    SHEET_STATES.includes(upload.result?.state ?? "") && upload.result?.question !== "unknown_day" && !(isListingPaused && needsListing(upload) && refreshTimes.has(upload))));
+  sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0)).splice(MAX_REFRESHED_COUNT);
+  const startTime = Date.now();
+  await Promise.all(sheets.map(refreshSheet));
+  if (sheets.some(needsListing)) listingPause = { startTime: Date.now(), duration: Math.max(MIN_LISTING_PAUSE_MS, PAUSE_FACTOR * recordListingDuration(startTime)) };
 }
 
 /** @param {Upload} upload @param {Record<string, string>} answers @returns {Promise<void>} */
@@ -166,13 +177,15 @@ async function decide(upload, request) {
     Object.assign(upload, { result: await request(), readTime: Date.now(), problem: "" });
   } catch (error) {
     upload.problem = /** @type {Error} */ (error).message;
+    refreshTimes.delete(upload);
   }
   await saveUpload(upload);
   await refreshSheets();
 }
 
-/** @param {Partial<Upload>} fields @returns {Promise<void>} */
-export async function addUpload(fields) {
+/** @param {Partial<Upload>} fields @param {Promise<Partial<Upload>>} [refreshedFields] override fields after the upload is stored and before it is sent
+ * @returns {Promise<void>} */
+export async function addUpload(fields, refreshedFields) {
   const key = `${Date.now()}-${String(uploadCount++).padStart(6, "0")}`.padStart(24, "0");
   /** @type {Upload} */
   const upload = { key, name: "", program: "", id: "", answers: {}, ...fields };
@@ -189,6 +202,7 @@ export async function addUpload(fields) {
     upload.result = { id: "", state: "refused", reason: /** @type {Error} */ (error).message };
   }
   await saveUpload(upload);
+  if (refreshedFields) await saveUpload(Object.assign(upload, await refreshedFields));
   await driveUpload(upload);
 }
 

@@ -1,0 +1,11 @@
+# A stalled first sum was shown as current
+
+**Found by** an independent test of the web page. The response to "Add up again" was held for 31 s, and read "complete" with totals that had been corrected meanwhile.
+
+**Cause.** Each reload forgot the earlier durations, so the stall was taken for the usual duration.
+
+**Fix.** Durations outlast a reload, and the usual duration is 0 until three are known. "As of" is the time of the request.
+
+**Test.** `TestWebPageShowsNoStalledFirstSumAsComplete`.
+
+**Cost.** If a sum takes over 6 s, the first two of a visit read "may be out of date". Three stalls in a row still pass for a slow sum.
