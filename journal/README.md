@@ -232,8 +232,10 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Revoking one device removed its running clones](revoking-clones.md)
 - [The published risk of losing a shard omitted the pacing of repair](risk-omitted-pacing.md)
 - [A closed ward and a radius in kilometres were ignored](route-closed-areas.md)
+- [Fenced parks, "state" and buffers were ignored](route-fenced-areas-and-buffers.md)
 - [A route crossed a blocked line](route-line-across-carriageways.md)
 - [Trucks took ferries, barriers and conditionally rough roads](route-qualified-road-tags.md)
+- [A guard rail or a muddy sidewalk closed a road](route-roadside-tags.md)
 - [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
 - [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
 - [Go's `Run` waited for a job whose payload was lost](run-lost-payload.md)
@@ -245,6 +247,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Jobs read an old shared file after a recovery or a merge](shared-logs-after-recovery.md)
 - [After a merge, the list of shared files omitted a name](shared-name-hidden-by-merge.md)
 - [A merge chose silently between two confirmed publications](shared-publications-without-order.md)
+- [`TestManySendersKeepASharedQueueShort` fails rarely](shared-queue-margins.md)
 - [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)
 - [`assign` moved an equal sheet of an earlier release](sheet-assignment-of-copies.md)
 - [Commands succeeded without an effect](sheet-command-without-effect.md)
@@ -290,14 +293,24 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A survey reported dead members as running](survey-across-views.md)
 - [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)
 - [Five ambiguous cells were guessed](tally-ambiguous-cells.md)
+- [Deliveries with two area columns exceeded the memory](tally-area-memory.md)
+- [A balance beside a target was judged by its title](tally-balance-and-target.md)
+- [Deliveries that were equal by chance were refused](tally-chance-repeats.md)
+- [The earlier sample is refused](tally-earlier-sample.md)
 - [Expired rows counted unless their dates were ISO](tally-expiry-formats.md)
+- [Usual formulas could not be checked](tally-formula-text-cells.md)
 - [The item "Aggregate" was skipped as a total](tally-item-as-total.md)
 - [A repeat group ignored its submission's waybill, district and unit](tally-kobo-submissions.md)
+- [Shelves in "Location" were still sites](tally-location-in-store.md)
+- ["Observation date" was no date](tally-observation-date.md)
 - [A workbook with a photo exceeded the memory limit](tally-photo-memory.md)
 - [Pasted blocks and repeated waybills added up](tally-repeated-rows.md)
 - [A shortfall counted as stock](tally-shortfall.md)
+- ["All bags" counted as an item](tally-total-as-item.md)
 - [Unknown remarks and functions counted](tally-unchecked-content.md)
+- [An unread date disabled the expiry check](tally-unread-dates.md)
 - [Expired rows counted under `State` or `Storekeeper remarks`](tally-unread-status.md)
+- [Waybills were missed, and item codes taken for them](tally-waybill-columns.md)
 - [Three histories could each move to the next](three-histories.md)
 - [A translated function exceeded the compiler's memory](translated-function-size.md)
 - [Working around wazero's miscompilations](translation.md)

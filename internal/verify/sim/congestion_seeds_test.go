@@ -8,29 +8,26 @@ import (
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// A change of the protocol moves the failures to other seeds, so each case searches on from one that has failed.
+// At four times the capacity only rare seeds fail, and each change of the protocol moves them. This burst is larger.
 func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 100
-	for name, testCase := range map[string]struct {
-		firstSeed uint64
-		configure func(*simulation)
-	}{
-		"a site behind a satellite": {8, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
-		"delay without loss":        {32, func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }},
+	const maxSeedCount = 10
+	for name, configure := range map[string]func(*simulation){
+		"a site behind a satellite": func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} },
+		"delay without loss":        func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario := Scenario{run: func(s *simulation) {
 				s.useBackhauls()
-				testCase.configure(s)
+				configure(s)
 				s.formMesh(s.options.DeviceCount)
 				s.runBackhaulLoad("warm-up", 20, 10*time.Second)
-				s.runBackhaulBurst(4)
+				s.runBackhaulBurst(16)
 				s.finishBackhaulScenario()
 			}}
 			var violation error
-			for seed := testCase.firstSeed; violation == nil && seed < testCase.firstSeed+maxSeedCount; seed++ {
+			for seed := uint64(1); violation == nil && seed <= maxSeedCount; seed++ {
 				result := scenario.simulate(makeBackhaulOptions(seed))
 				if result.Failure != nil {
 					t.Fatal(result.Failure)

@@ -20,6 +20,7 @@ func TestMain(m *testing.M) {
 		"TestJobsUnderChurnTakeTwoRoundTrips",
 		"TestMildRecoveryDoesNotTrustALaterRestore",
 		"TestOnlyABusyMeshSendsEachAcceptOnce",
+		"TestOverloadEndsCleanlyOnEverySeed",
 		"TestOverloadedBackhaulsKeepTheirGoodputAndRecover",
 		"TestRefusalNamesTheExceededLimit",
 		"TestSaturatedProcessorsRecover",
