@@ -79,3 +79,19 @@ func TestRevocationRemovesNoUnnamedClone(t *testing.T) {
 	runOnNode(t, nodes[0], "", 0, []string{"revoke", originalID, clone.GetDeviceID()})
 	waitUntil(t, "the named clone is revoked", func() bool { return hasProblem(t, clone, "revoked") })
 }
+
+func TestRevocationShutsOutNoUnnamedAbandonedClone(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 4, 7)
+	original := nodes[3]
+	originalID := original.GetDeviceID()
+	original.Kill()
+	clone := createClones(t, cluster, original, 1)[0]
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[:2], harness.DropBothWays, 0)))
+	runOnNode(t, nodes[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	runOnNode(t, nodes[0], "", 2, []string{"revoke", originalID}, clone.GetDeviceID())
+	runOnNode(t, nodes[0], "", 0, []string{"revoke", originalID, clone.GetDeviceID()})
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"}) // The revoked clone blocks no later amendment.
+}

@@ -33,7 +33,7 @@ var errNotListed = fmt.Errorf("%w: this device is not listed in its view; use a 
 type Amendment struct {
 	// InviteGeneration, if above the policy's, ends the older invites. The present members that are not Silent stay admitted.
 	InviteGeneration uint32
-	// Revoked devices are removed from the view, and their keys refused permanently. It must name every member with one of those keys.
+	// Revoked devices are removed from the view, and their keys refused permanently. It must name every member and abandoned device with one of those keys.
 	Revoked []model.DeviceID
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
@@ -140,20 +140,22 @@ func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 	return makeTooFewMembersError(presentCount, fieldSize)
 }
 
-// checkSharedKeys refuses a revocation whose policy removes a member that Revoked does not name.
+// checkSharedKeys refuses a revocation whose policy shuts out a member or an abandoned device that Revoked does not name.
+// An abandoned device may be only cut off, with the sole copies of committed jobs.
 func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.Policy) error {
-	var unnamed []model.DeviceID
-	for _, member := range view.Members {
-		if policy.IsRevoked(member.Device) && !slices.Contains(a.Revoked, member.Device) {
-			unnamed = append(unnamed, member.Device)
-		}
+	if len(a.Revoked) == 0 {
+		return nil
 	}
+	_, members := listIdentities(view.Members)
+	unnamed := slices.DeleteFunc(slices.Concat(members, view.Policy.AbandonedDevices), func(device model.DeviceID) bool {
+		return !policy.IsRevoked(device) || view.Policy.IsRevoked(device) || slices.Contains(a.Revoked, device)
+	})
 	if len(unnamed) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: it would also remove %d other members, whose data directories are copies with the same key: %v. "+
-		"`ceres invite --replace` shuts out a lost device and keeps these. To revoke the key, first run `ceres leave` on each of them, "+
-		"or name those that are lost too", ErrAmendmentRefused, len(unnamed), unnamed)
+	return fmt.Errorf("%w: it would also shut out %d other members or abandoned devices with the same key: %v. "+
+		"`ceres invite --replace` shuts out a lost device and keeps its running copies. To revoke the key, first run `ceres leave` on each of them, "+
+		"or name those that are lost too or are earlier IDs of the lost device", ErrAmendmentRefused, len(unnamed), unnamed)
 }
 
 // checkSilentMembers refuses a new invite if V2 forbids evicting the Silent members, because a present member needs no invite.
