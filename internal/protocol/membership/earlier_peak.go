@@ -9,22 +9,65 @@ func (l *leader) restoreEarlierPeak(change *model.ViewChange) {
 	if l.amendment != nil && (l.amendment.ResizesField || len(l.amendment.Abandoned) > 0) {
 		return
 	}
-	memberCount, peak := len(view.Members), 0
-	for epoch := view.Epoch; epoch > max(1, view.Policy.AbandonedBefore); epoch-- {
-		decision := l.ledger.GetDecision(epoch - 1)
-		if decision == nil || decision.Change.FieldSizeLimit != 0 {
+	readmitted, isCounted, peak := l.findReadmissions(), map[model.DeviceID]bool{}, 0
+	for _, member := range view.Members {
+		isCounted[member.Device] = true
+	}
+	for epoch := view.Epoch - 1; epoch >= max(1, view.Policy.AbandonedBefore); epoch-- {
+		decision := l.ledger.GetDecision(epoch)
+		if !isEarlyFormat(decision) {
 			break
 		}
-		// An admission may have replaced an entry, so memberCount is a lower bound.
-		memberCount = max(0, memberCount-len(decision.Change.Admitted))
-		for _, device := range decision.Change.Removed {
-			if !view.Policy.IsRevoked(device) && !view.Policy.IsAbandoned(device) {
-				memberCount++
+		for _, member := range decision.Change.Admitted {
+			if !readmitted[admissionKey{epoch, member.Device}] {
+				delete(isCounted, member.Device)
 			}
 		}
-		peak = max(peak, memberCount)
+		for _, device := range decision.Change.Removed {
+			if !view.Policy.IsRevoked(device) && !view.Policy.IsAbandoned(device) {
+				isCounted[device] = true
+			}
+		}
+		peak = max(peak, len(isCounted))
 	}
 	if peak > view.FieldSize {
 		change.SetEarlierPeak(peak)
 	}
+}
+
+// isEarlyFormat reports whether decision exists and is of disk format 1 or 2.
+func isEarlyFormat(decision *model.Decision) bool {
+	return decision != nil && decision.Change.FieldSizeLimit == 0
+}
+
+type admissionKey struct {
+	closedEpoch model.Epoch
+	device      model.DeviceID
+}
+
+// findReadmissions returns the admissions in disk format 1 or 2 that replaced an entry of the checkpoint or of an earlier stored decision.
+func (l *leader) findReadmissions() map[admissionKey]bool {
+	epoch := l.env.View.Epoch
+	for epoch > 1 && isEarlyFormat(l.ledger.GetDecision(epoch-1)) {
+		epoch--
+	}
+	if epoch == l.env.View.Epoch {
+		return nil
+	}
+	checkpoint, isListed, readmitted := l.ledger.GetCheckpoint(), map[model.DeviceID]bool{}, map[admissionKey]bool{}
+	for ; epoch < l.env.View.Epoch; epoch++ {
+		if epoch == checkpoint.Epoch {
+			for _, member := range checkpoint.Members {
+				isListed[member.Device] = true
+			}
+		}
+		change := l.ledger.GetDecision(epoch).Change
+		for _, device := range change.Removed {
+			delete(isListed, device)
+		}
+		for _, member := range change.Admitted {
+			readmitted[admissionKey{epoch, member.Device}], isListed[member.Device] = isListed[member.Device], true
+		}
+	}
+	return readmitted
 }

@@ -29,3 +29,24 @@ func TestV6FieldSizeAfterAnUpgradeCountsTheDevicesThatStoppedForIt(t *testing.T)
 		}
 	}
 }
+
+func TestV6FieldSizeAfterAnUpgradeIgnoresRestarts(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	members := s.Env.View.Members
+	var changes []*model.ViewChange
+	for _, member := range members[2:] {
+		changes = append(changes, &model.ViewChange{Removed: []model.DeviceID{member.Device}})
+	}
+	// Member 1 restarts twice. Member 2 returns, and then restarts.
+	for _, index := range []int{1, 1, 2, 2} {
+		changes = append(changes, &model.ViewChange{Admitted: []*model.Member{members[index]}})
+	}
+	for _, change := range changes {
+		s.membership.installer.applyDecision(&model.Decision{ParentHash: s.Env.View.GetShortHash(), Change: change})
+	}
+	var change model.ViewChange
+	s.membership.leader.restoreEarlierPeak(&change)
+	if actual := change.GetEarlierPeak(); actual != 7 {
+		t.Errorf("the earlier peak is %d; expected 7", actual)
+	}
+}
