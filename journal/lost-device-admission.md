@@ -13,7 +13,7 @@ The command surveys the members first, retains those that answer, and evicts the
 
 An extension of the policy lists the retained device IDs, and the handshake checks it. An earlier release ignores the list, so the rule holds once all devices are upgraded and the invite is replaced again.
 
-Damage and lost forks change a device's ID in place, and must not need an invite. A device therefore saves the instance number under which it was retained, and presents it in an extension of the handshake. A directory that finds itself copied deletes that file.
+Damage and lost forks change a device's ID in place, and must not need an invite. A device therefore saves the instance number under which it was retained, and presents it in an extension of the handshake. A directory that finds itself copied stops using that file.
 
 ## Rejected
 

@@ -228,3 +228,19 @@ func TestKeyFileDamagedWhileRunningIsRestored(t *testing.T) {
 		t.Errorf("the device changed its ID from %s to %s", device, restarted)
 	}
 }
+
+func TestMovedDirectoryKeepsItsRetainedInstanceAfterAStartAsACopy(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	config := mesh.stopNode(0)
+	requireNoError(t, os.WriteFile(filepath.Join(config.DataDirectory, retainedName), []byte("4711"), 0o600))
+	requireNoError(t, os.CopyFS(config.DataDirectory+"-moved", os.DirFS(config.DataDirectory)))
+	config.DataDirectory += "-moved"
+	for _, config.IsMoved = range []bool{false, false, true} {
+		mesh.nodes[0] = mesh.startNode(config)
+		mesh.stopNode(0)
+		if content, _ := os.ReadFile(filepath.Join(config.DataDirectory, retainedName)); (string(content) == "4711") != config.IsMoved {
+			t.Errorf("with IsMoved = %t, the retained instance is %q; expected 4711 only with IsMoved", config.IsMoved, content)
+		}
+	}
+}

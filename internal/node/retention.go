@@ -10,14 +10,27 @@ import (
 	"cepheid.example/ceres/internal/node/atomicfile"
 )
 
-// retainedName is the file that holds identity.Device.RetainedInstance.
-const retainedName = "retained"
+const (
+	// retainedName is the file that holds identity.Device.RetainedInstance.
+	retainedName = "retained"
+	// originalRetainedName holds that file in a copied directory, until Config.IsMoved declares that the original never runs again.
+	originalRetainedName = "retained-original"
+)
 
-// loadRetainedInstance reads the file, or deletes it if isCopy: a copy of a directory does not inherit the admission of its original.
-func (d *driver) loadRetainedInstance(isCopy bool) error {
-	path := d.node.directory.getPath(retainedName)
+// loadRetainedInstance reads the file. It first renames it if isCopy: a copy of a directory does not inherit the admission of its original.
+func (d *driver) loadRetainedInstance(isCopy bool) (err error) {
+	directory := d.node.directory
+	path, originalPath := directory.getPath(retainedName), directory.getPath(originalRetainedName)
 	if isCopy {
-		return os.RemoveAll(path)
+		err = os.Rename(path, originalPath)
+	} else if d.node.config.IsMoved && !directory.hasEntry(retainedName) {
+		err = os.Rename(originalPath, path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("move the retained instance: %w", err)
+	}
+	if isCopy && !d.isRelocated {
+		return os.RemoveAll(originalPath) // The original runs.
 	}
 	content, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
