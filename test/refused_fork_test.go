@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"cepheid.example/ceres/internal/verify/harness"
@@ -38,4 +39,48 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 	requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(invite), 0o600))
 	requireNoError(t, cluster.StartNodes(t.Context(), camp))
 	requireOutcomeOnAll(t, cluster, uncontested)
+}
+
+func TestMajorityThatReplacedTheInviteReportsTheFork(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	headquarters, camp := nodes[:3], nodes[3:]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	runOnNode(t, headquarters[0], "", 0, []string{"invite", "--replace"})
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitForRefusedFork(t, headquarters[0], camp[0])
+}
+
+func waitForRefusedFork(t *testing.T, nodes ...*harness.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(t, node.String()+" reports the refusal", func() bool { return hasProblem(t, node, "fork_refused") })
+	}
+}
+
+func TestRefusalByAnOutdatedMemberIsNoFork(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	renewed, outdated := nodes[3], nodes[4]
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	harness.KillNodes(nodes[3:])
+	requireNoError(t, os.RemoveAll(filepath.Join(renewed.DataDirectory, "replica")))
+	requireNoError(t, cluster.StartNode(t.Context(), renewed))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	invite := runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"}).stdout
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	renewed.Kill()
+	requireNoError(t, cluster.StartNode(t.Context(), renewed))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+
+	// The policy of outdated retains only the former ID of renewed.
+	requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(invite), 0o600))
+	requireNoError(t, cluster.StartNode(t.Context(), outdated))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	runChecksum(t, outdated, "after the return", "")
+	if hasProblem(t, renewed, "fork_refused") {
+		t.Errorf("%v reports fork_refused; expected no fork", renewed)
+	}
 }

@@ -28,7 +28,8 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	} else if status.RefusedAbandonedDevice.IsValid() {
 		problems = append(problems, client.Problem{
 			Code: "fork_refused", Severity: client.SeverityWarning, Remedy: remedyRefusedFork,
-			Cause: fmt.Sprintf("an abandoned device runs at %v and is shut out; it may hold jobs and sheets that this side lacks, or belong to a second mesh", status.RefusedAbandonedDevice),
+			Cause: fmt.Sprintf("a device that `ceres recover --abandon-missing` has separated from this side runs at %v and is shut out; "+
+				"it may hold jobs and sheets that this side lacks, or belong to a second mesh", status.RefusedAbandonedDevice),
 		})
 	}
 	if status.HasDisputes {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/transport"
 )
 
@@ -25,14 +24,13 @@ type joinMonitor struct {
 	mutex   sync.Mutex
 	refusal error
 	// exclusion is the latest refusal that is due to the admission policy.
-	exclusion  error
-	excludedAt time.Time
+	exclusion error
 }
 
-func (m *joinMonitor) getExclusion() (isRecent bool, exclusion error) {
+func (m *joinMonitor) getExclusion() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.exclusion != nil && time.Since(m.excludedAt) < recentExclusionAge, m.exclusion
+	return m.exclusion
 }
 
 // handleRejection records a refused handshake. A refusal is not
@@ -45,8 +43,8 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	d.join.mutex.Lock()
 	isFirst := d.join.refusal == nil
 	d.join.refusal = refusal
-	if errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrInviteReplaced) {
-		isFirst, d.join.exclusion, d.join.excludedAt = d.join.exclusion == nil, refusal, time.Now()
+	if transport.IsExclusion(reason) {
+		isFirst, d.join.exclusion = d.join.exclusion == nil, refusal
 	}
 	d.join.mutex.Unlock()
 	if !isFirst {

@@ -79,7 +79,7 @@ type Status struct {
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion         error
 	IsExclusionRecent bool
-	// RefusedAbandonedDevice is the address of an abandoned device that this one's admission policy has recently refused, if it is valid.
+	// RefusedAbandonedDevice is the address, if valid, of a recently refused device from the other side of a severe recovery step.
 	RefusedAbandonedDevice netip.AddrPort
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
@@ -135,7 +135,7 @@ func (n *Node) GetStatus() Status {
 	status.BlobWriteFailure = d.blobs.GetWriteError()
 	confinement := d.sandbox.GetConfinement()
 	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
-	status.IsExclusionRecent, status.Exclusion = d.join.getExclusion()
+	status.IsExclusionRecent, status.Exclusion = d.transport.HasRecentExclusion(recentExclusionAge), d.join.getExclusion()
 	status.RefusedAbandonedDevice = d.transport.FindRejectedAbandonedDevice(recentExclusionAge)
 	status.Superseded = n.directory.listSupersededOutcomes()
 	status.MissesRestores = d.lacksFileIdentity

@@ -26,6 +26,8 @@ const (
 	unsolicitedHandshakeID = math.MaxUint64
 	// retainedInstanceTag is the extension of a handshake that holds identity.Device.RetainedInstance.
 	retainedInstanceTag model.ExtensionTag = 2
+	// abandonedBeforeTag is the extension of a handshake that holds the sender's model.Policy.AbandonedBefore.
+	abandonedBeforeTag model.ExtensionTag = 3
 )
 
 var addressHashSeed = maphash.MakeSeed()
@@ -46,8 +48,14 @@ type handshakeTable struct {
 	pendingBytes    int
 	lastHandshakeID uint64
 
-	abandonedCaller netip.AddrPort
-	abandonedCallAt time.Duration
+	// forkedCaller is the latest device of another history that the policy has rejected.
+	forkedCaller struct {
+		device  *remoteDevice
+		address netip.AddrPort
+		at      time.Duration
+	}
+	// exclusionTimes holds when each peer's policy last rejected this device, until an authentic datagram arrives from that address.
+	exclusionTimes map[netip.AddrPort]time.Duration
 }
 
 // heldDatagram waits for its sender's proof.
@@ -88,6 +96,9 @@ func (t *Transport) sendHandshake(path route, issued challenge, prover *session,
 	if instance := t.device.RetainedInstance; instance != 0 && instance != t.device.Instance {
 		message.extensions = message.extensions.WithField(retainedInstanceTag, string(binary.AppendUvarint(nil, instance)))
 	}
+	if epoch := t.view.policy.AbandonedBefore; epoch != 0 {
+		message.extensions = message.extensions.WithField(abandonedBeforeTag, string(binary.AppendUvarint(nil, uint64(epoch))))
+	}
 	if prover != nil {
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
 	}
@@ -121,9 +132,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		if device != nil && t.view.policy.IsAbandoned(device.id) {
-			t.abandonedCaller, t.abandonedCallAt = d.route.remote, now
-		}
+		t.recordForkedCaller(device, &message, d.route.remote, now)
 		t.sendRejection(d.route, message.challenge, err)
 		return
 	}

@@ -1,13 +1,18 @@
 package transport
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/node/identity"
+	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// maxExclusionCount bounds exclusionTimes, whose keys are not authenticated.
+const maxExclusionCount = 1024
 
 // Reasons for a rejected handshake, in addition to the admission errors of package identity.
 var (
@@ -61,7 +66,30 @@ func (t *Transport) handleRejection(d datagram, now time.Duration) {
 		t.counters.countDrop(dropOtherMesh)
 	case t.onRejected != nil:
 		t.rejections = append(t.rejections, rejection{d.route.remote, reason})
+		if IsExclusion(reason) {
+			if t.exclusionTimes == nil || len(t.exclusionTimes) >= maxExclusionCount {
+				t.exclusionTimes = map[netip.AddrPort]time.Duration{}
+			}
+			t.exclusionTimes[d.route.remote] = now
+		}
 	}
+}
+
+// IsExclusion reports whether the reason of a rejection is the peer's admission policy.
+func IsExclusion(reason error) bool {
+	return errors.Is(reason, identity.ErrKeyRevoked) || errors.Is(reason, identity.ErrInviteReplaced)
+}
+
+// HasRecentExclusion reports whether a peer's policy has rejected this device within maxAge, and has not admitted it since.
+func (t *Transport) HasRecentExclusion(maxAge time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, rejectedAt := range t.exclusionTimes {
+		if t.clock.now()-rejectedAt < maxAge {
+			return true
+		}
+	}
+	return false
 }
 
 func decodeRejectionReason(code byte) error {
@@ -71,12 +99,22 @@ func decodeRejectionReason(code byte) error {
 	return rejectionReasons[code]
 }
 
-// FindRejectedAbandonedDevice returns the address of an abandoned device that the policy has rejected within maxAge, or the zero value.
+// recordForkedCaller notes a rejected device, which may be nil, if it is abandoned or its history has a later severe recovery step.
+func (t *Transport) recordForkedCaller(device *remoteDevice, message *handshake, address netip.AddrPort, now time.Duration) {
+	abandonedBefore, _ := binary.Uvarint([]byte(message.extensions.Decode()[abandonedBeforeTag])) // 0 without the extension
+	if device != nil && (t.view.policy.IsAbandoned(device.id) || model.Epoch(abandonedBefore) > t.view.policy.AbandonedBefore) {
+		t.forkedCaller.device, t.forkedCaller.address, t.forkedCaller.at = device, address, now
+	}
+}
+
+// FindRejectedAbandonedDevice returns the address of a device from the other side of a severe recovery step
+// that the policy has rejected within maxAge and still rejects, or the zero value.
 func (t *Transport) FindRejectedAbandonedDevice(maxAge time.Duration) netip.AddrPort {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.clock.now()-t.abandonedCallAt > maxAge {
+	caller := &t.forkedCaller
+	if caller.device == nil || t.clock.now()-caller.at > maxAge || t.view.checkPolicy(caller.device) == nil {
 		return netip.AddrPort{}
 	}
-	return t.abandonedCaller
+	return caller.address
 }

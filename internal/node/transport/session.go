@@ -98,6 +98,7 @@ func (s *session) getRoute() route { return route{s.address, s.localAddress} }
 // recordReceipt follows the addresses of the newest authenticated datagram.
 func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now time.Duration) {
 	s.lastUsedAt, s.lastReceivedAt, s.unansweredSince = now, now, 0
+	delete(t.exclusionTimes, path.remote)
 	if s.peer != nil && sequence != s.window.highest {
 		return
 	}
