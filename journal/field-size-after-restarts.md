@@ -14,4 +14,4 @@ The count is still a lower bound for a view before the checkpoint, if a device r
 
 ## Test
 
-`TestV6FieldSizeAfterAnUpgradeIgnoresRestarts` in `internal/protocol/membership`.
+`TestV6FieldSizeAfterAnUpgradeIgnoresRestarts` in `internal/protocol/membership`. `TestV6FieldSizeAfterAnUpgradeIgnoresRestartsBeforeTheCheckpoint` is an expected failure.

@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"fmt"
 	"testing"
 
 	"cepheid.example/ceres/internal/protocol/machine/machinetest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestV6FieldSizeAfterAnUpgradeCountsTheDevicesThatStoppedForIt(t *testing.T) {
@@ -31,6 +33,19 @@ func TestV6FieldSizeAfterAnUpgradeCountsTheDevicesThatStoppedForIt(t *testing.T)
 }
 
 func TestV6FieldSizeAfterAnUpgradeIgnoresRestarts(t *testing.T) {
+	if err := checkEarlierPeak(replayRestartsBeforeUpgrade(t), 7); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestV6FieldSizeAfterAnUpgradeIgnoresRestartsBeforeTheCheckpoint(t *testing.T) {
+	s := replayRestartsBeforeUpgrade(t)
+	s.membership.leader.ledger.PutCheckpoint(s.Env.View.MakeSnapshot())
+	knownbug.Expect(t, checkEarlierPeak(s, 7))
+}
+
+func replayRestartsBeforeUpgrade(t *testing.T) *script {
+	t.Helper()
 	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
 	members := s.Env.View.Members
 	var changes []*model.ViewChange
@@ -44,9 +59,14 @@ func TestV6FieldSizeAfterAnUpgradeIgnoresRestarts(t *testing.T) {
 	for _, change := range changes {
 		s.membership.installer.applyDecision(&model.Decision{ParentHash: s.Env.View.GetShortHash(), Change: change})
 	}
+	return s
+}
+
+func checkEarlierPeak(s *script, expected int) error {
 	var change model.ViewChange
 	s.membership.leader.restoreEarlierPeak(&change)
-	if actual := change.GetEarlierPeak(); actual != 7 {
-		t.Errorf("the earlier peak is %d; expected 7", actual)
+	if actual := change.GetEarlierPeak(); actual != expected {
+		return fmt.Errorf("the earlier peak is %d; expected %d", actual, expected)
 	}
+	return nil
 }
