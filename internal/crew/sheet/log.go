@@ -80,6 +80,8 @@ type record struct {
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.
 	RecoveryEpoch model.Epoch `json:"recovery,omitempty"`
+	// Generation orders the entries of a sheet's log and of siteDecisionLog; see order.go. It is 0 for actionSend and under earlier releases.
+	Generation model.Epoch `json:"generation,omitempty"`
 
 	index int // in its log
 	// legacyGroup is shared by the sheets that an earlier release has compared with each other.

@@ -259,7 +259,7 @@ func (r *Records) makeVersions(imported map[string][]*record) map[string]*versio
 		versions[id] = &version{tallyJob: job, entries: slices.Clip(imported[id])}
 	}
 	for log, entries := range r.logs {
-		for _, entry := range entries {
+		for _, entry := range sortByGeneration(entries) {
 			if versions[entry.ID] == nil && entry.Action == actionSend {
 				versions[entry.ID] = &version{tallyJob: &tallyJob{id: entry.ID, state: client.SheetPending, reason: "its upload has not finished; send the file again, or withdraw it"}}
 			}

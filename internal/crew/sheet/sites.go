@@ -28,7 +28,11 @@ func (r *Resolution) getSiteList(day string) *siteList {
 	}
 	list := &siteList{listed: map[string]string{}, excused: map[string]string{}, closingDays: map[string]string{}, confirmed: map[string]bool{}}
 	r.siteLists[day] = list
-	entries := listEffective(r.records.logs[siteDecisionLog])
+	entries := listEffective(sortByGeneration(r.records.logs[siteDecisionLog]))
+	writeIndexes := make(map[*record]int, len(entries))
+	for index, entry := range entries {
+		writeIndexes[entry] = index
+	}
 	slices.SortStableFunc(entries, func(left, right *record) int { return cmp.Compare(left.Day, right.Day) })
 	expectIndexes := map[string]int{} // by site; an expectation overrides a closure that is earlier by day or in the log
 	for _, entry := range entries {
@@ -43,10 +47,10 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
-				list.listed[site], expectIndexes[site] = name, max(expectIndexes[site], entry.index)
+				list.listed[site], expectIndexes[site] = name, max(expectIndexes[site], writeIndexes[entry])
 				delete(list.closingDays, site)
 			case client.SiteClose:
-				if entry.index < expectIndexes[site] {
+				if writeIndexes[entry] < expectIndexes[site] {
 					continue
 				}
 				list.closingDays[site] = entry.Day
@@ -215,7 +219,7 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 		return decision, newError(client.CodeNotFound, "no decision about sites has the ID %q", decision.ID)
 	}
 	decision.ID = cmp.Or(decision.ID, MakeToken())
-	entry := record{Action: string(decision.Action), Token: decision.ID, Day: decision.Day, Sites: decision.Sites, index: len(entries)}
+	entry := record{Action: string(decision.Action), Token: decision.ID, Day: decision.Day, Sites: decision.Sites, Generation: s.computeGeneration(entries), index: len(entries)}
 	if !isOwner && slices.ContainsFunc(append(entries, &entry), func(other *record) bool {
 		return other.Token == entry.Token && (other.Action == string(client.SiteExpect) || other.Action == string(client.SiteClose))
 	}) {
