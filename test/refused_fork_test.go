@@ -84,3 +84,28 @@ func TestRefusalByAnOutdatedMemberIsNoFork(t *testing.T) {
 		t.Errorf("%v reports fork_refused; expected no fork", renewed)
 	}
 }
+
+func TestImageThatReplacedTheInviteReportsTheFork(t *testing.T) {
+	t.Parallel()
+	cluster, originals := startGroupedCluster(t, 1, 7)
+	harness.KillNodes(originals)
+	images := createClones(t, cluster, originals[0], 1)
+	startAsImages(t, cluster, images)
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	runOnNode(t, images[0], "", 0, []string{"invite", "--replace"})
+	harness.KillNodes(images)
+
+	joiners, err := cluster.CreateNodes(2)
+	requireNoError(t, err)
+	requireNoError(t, cluster.StartNodes(t.Context(), originals))
+	requireNoError(t, cluster.StartNodes(t.Context(), joiners))
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	harness.KillNodes(originals) // The image would admit its own ID.
+	requireNoError(t, cluster.StartNodes(t.Context(), images))
+	waitForRefusedFork(t, joiners[0])
+	var violation error
+	if !hasProblem(t, images[0], "fork_refused") {
+		violation = errors.New("only the refused side reports a fork without a severe step")
+	}
+	knownbug.Expect(t, violation)
+}
