@@ -10,4 +10,4 @@
 
 **Tried.** A device also reported a job that its own limit refused, if the leader's would have too. The satellite case then passed all 32 seeds. But refusals also make the leader raise its limit, and a flood through one device dropped up to 31% of the datagrams in 24 seeds, against 8% before. That was undone. The count needs a field of its own, read only by `adoptIfIndependentOfLoad`.
 
-**Test.** `TestOverloadEndsCleanlyOnEverySeed` is expected to fail. It first searched for such seeds, which took 88 seeds and five minutes after the next change of the protocol. It now uses a burst of 16 times the capacity, after which the latency stays high; that form shows no eviction.
+**Test.** `TestOverloadEndsCleanlyOnEverySeed` is expected to fail. Its case with the deep queue first searched for such seeds, which took 88 seeds and five minutes after the next change of the protocol. It now uses a burst of 16 times the capacity, after which the latency stays high; that form shows no eviction.

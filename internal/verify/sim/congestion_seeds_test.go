@@ -8,26 +8,31 @@ import (
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// At four times the capacity only rare seeds fail, and each change of the protocol moves them. This burst is larger.
+// A change of the protocol moves the failures to other seeds, so a case searches on from one that has failed.
+// About one seed in 16 fails behind the satellite, and every one with the deep queue.
 func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 10
-	for name, configure := range map[string]func(*simulation){
-		"a site behind a satellite": func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} },
-		"delay without loss":        func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second },
+	const maxSeedCount = 100
+	for name, testCase := range map[string]struct {
+		firstSeed   uint64
+		burstFactor float64
+		configure   func(*simulation)
+	}{
+		"a site behind a satellite": {9, 4, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
+		"delay without loss":        {1, 16, func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			scenario := Scenario{run: func(s *simulation) {
 				s.useBackhauls()
-				configure(s)
+				testCase.configure(s)
 				s.formMesh(s.options.DeviceCount)
 				s.runBackhaulLoad("warm-up", 20, 10*time.Second)
-				s.runBackhaulBurst(16)
+				s.runBackhaulBurst(testCase.burstFactor)
 				s.finishBackhaulScenario()
 			}}
 			var violation error
-			for seed := uint64(1); violation == nil && seed <= maxSeedCount; seed++ {
+			for seed := testCase.firstSeed; violation == nil && seed < testCase.firstSeed+maxSeedCount; seed++ {
 				result := scenario.simulate(makeBackhaulOptions(seed))
 				if result.Failure != nil {
 					t.Fatal(result.Failure)
