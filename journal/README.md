@@ -134,6 +134,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A population count was 32 too large on arm64](arm64-population-count.md)
 - [A remainder was arbitrary on arm64](arm64-remainder.md)
 - [An unsigned (a & b) > 0 was false on arm64](arm64-unsigned-mask.md)
+- [An assigned delivery counted again on another day](assigned-sheet-content-index.md)
 - [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
 - [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
 - [Members that reached only the leader stalled their groups](bridged-members.md)
@@ -155,7 +156,9 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [table.init trapped on an externref segment](externref-segment.md)
 - [A node that could write no blob reported nothing](failed-blob-writes-unreported.md)
 - [Joiners that died inflated the field size](failed-joiners.md)
+- [A healthy mesh reported a refused fork](false-refused-fork.md)
 - [A job within the time limit committed as over it](false-time-limit.md)
+- [Restarts under 0.1.0 lowered the field size after the upgrade](field-size-after-restarts.md)
 - [Two of seven devices committed alone after an upgrade](field-size-after-upgrade.md)
 - [One unavailable output stopped `follow_jobs`](follow-jobs-unavailable-output.md)
 - [Fork checks that had become weaker](fork-checks-restored.md)
@@ -181,6 +184,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)
 - [More workers than cores delayed saved jobs to 98 s](more-workers-than-cores.md)
+- [A start without `--moved` ended a directory's admission](moved-directory-admission.md)
 - [A damaged queued sheet vanished from complete sums](outbox-damaged-sheet.md)
 - [A restart revived rejected outbox entries](outbox-durable-rejection.md)
 - [The outbox rejected jobs that it had saved](outbox-fixed-spec.md)
@@ -194,6 +198,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [After growth, outputs got a seventh copy before others had a fourth](outputs-copied-in-any-order.md)
 - [Outputs were unreadable beside three intact copies](outputs-on-former-holders.md)
 - [Large outputs used up the reserve and exceeded the budget](outputs-used-up-the-reserve.md)
+- [The page discarded the only intact copy of a queued sheet](page-damaged-outbox-entry.md)
 - [A sheet that waited in the browser counted for the next day](page-day-of-submit.md)
 - [The form dropped the delivery tick beside a job ID](page-delivery-with-job-id.md)
 - [Find said that a counted file "was never saved"](page-find-while-cut-off.md)
@@ -201,11 +206,18 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [The page said "Healthy" beside a lost device](page-health-with-lost-device.md)
 - [An interrupted upload had no Withdraw button](page-interrupted-upload.md)
 - [A route omitted a layer without a file name](page-layer-without-file-name.md)
+- [The card of a sheet with its own job ID was read only once](page-own-id-card.md)
+- [A queued job was shown as a mismatch after an upgrade](page-queued-job-after-upgrade.md)
+- [A removed correction was shown as counted](page-removed-correction.md)
 - [Opening the page sent a removed outbox entry again](page-removed-outbox-entry.md)
 - [The page's retries were new requests](page-repeated-requests.md)
 - [Small false statements of the page](page-small-false-statements.md)
 - [An open route ignored a new flood layer](page-stale-route.md)
 - [An open sum stayed "complete" after one slow request](page-stale-sum.md)
+- [A stalled first sum was shown as current](page-stalled-first-sum.md)
+- [Submit sent the next file with the previous delivery tick](page-submit-read-form-late.md)
+- [A waiting route took a price list for a map](page-unclassified-route-input.md)
+- [A counted sheet was shown as removed from the outbox](page-undated-sheet-shown-as-removed.md)
 - [The wrong result in the 60/40 partition](partition-wrong-result.md)
 - [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
 - [`ceres run` refused a digest](program-digest-argument.md)
@@ -225,10 +237,13 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [One slow moment refused a job on idle links](refusal-on-idle-links.md)
 - [A replaced invite hid a fork](refused-forks.md)
 - [770 jobs that could not be read back](refused-read-back.md)
+- [A majority that replaced the invite reported no fork](refusing-majority.md)
 - [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
+- [A returning device reverted a later decision](restored-decisions.md)
 - [One call of a client committed two jobs](retry-resolves-names-once.md)
 - [An abandoned device's intact jobs were refused](returning-abandoned-devices.md)
 - [Adopted revocations stalled a merge](revocations-in-a-merge.md)
+- [A revocation after the severe step shut out running clones](revoking-abandoned-clones.md)
 - [Revoking one device removed its running clones](revoking-clones.md)
 - [The published risk of losing a shard omitted the pacing of repair](risk-omitted-pacing.md)
 - [A closed ward and a radius in kilometres were ignored](route-closed-areas.md)
@@ -246,6 +261,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Publishing lost content again did nothing on a device that had cached it](shared-content-only-in-cache.md)
 - [Jobs read an old shared file after a recovery or a merge](shared-logs-after-recovery.md)
 - [After a merge, the list of shared files omitted a name](shared-name-hidden-by-merge.md)
+- [An open route listed the mesh every 2 s after a fork](shared-poll-listings.md)
 - [A merge chose silently between two confirmed publications](shared-publications-without-order.md)
 - [`TestManySendersKeepASharedQueueShort` fails rarely](shared-queue-margins.md)
 - [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)

@@ -20,10 +20,10 @@ An independent test of this fix then found four gaps:
 - I had dropped a missing device if a member had its key and address, as a directory has after damage. A cloned card that got its sibling's address hid that sibling. The exception is deleted.
 - A merge forgot the losing side's members. A fork now marks the list as partial.
 - A joiner that had its snapshot from the earlier release had an empty list. Each member now reports its count to the survey, and the highest holds.
-- A sender that had run `ceres leave` kept its day incomplete. The view now lists such devices too.
+- A sender that had run `ceres leave` kept its day incomplete. I listed such devices as having no sheets, and undid that: the next test restarted one out of range, queued a correction, and got a complete sum without it.
 
-**Cost.** Up to about 11 KB in a snapshot. A destroyed device, a damaged store or a fork keeps every later day incomplete until `ceres sites accept` or `resize`; before, the next joiner or the next day ended that. Beyond 256 devices only a flag remains.
+**Cost.** Up to about 7 KB in a snapshot. A destroyed device, a damaged store or a fork keeps every later day incomplete until `ceres sites accept` or `resize`; before, the next joiner or the next day ended that. Beyond 256 devices only a flag remains.
 
-**Left.** A device that has never been a member can queue a sheet of which no other device can know.
+**Left.** A device that has never been a member, or has left without sending a sheet that day, can queue a sheet of which no other device can know.
 
 **Tests.** `TestSumIsIncompleteFromTheCutUntilTheReturn`, `TestOutboxSurveyNamesEveryDevice`, `TestMissingDevices`, `TestSurveyCountsDevicesThatOnlyOthersMiss`.

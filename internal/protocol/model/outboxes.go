@@ -1,6 +1,6 @@
 package model
 
-// MaxMissingDevices bounds each list of MissingDevices, and with them the growth of a snapshot, to about 11 KB.
+// MaxMissingDevices bounds MissingDevices.Devices, and with it the growth of a snapshot, to about 7 KB.
 const MaxMissingDevices = 256
 
 // MissingDevice is a former member whose outbox may hold jobs.
@@ -9,12 +9,10 @@ type MissingDevice struct {
 	Incarnation Incarnation // of its last entry
 }
 
-// MissingDevices are the devices that the views up to Epoch have removed, and that have not returned. The lists are in the order of removal.
+// MissingDevices are the devices that the views up to Epoch have removed, unless they have returned or left for good, in the order of removal.
 type MissingDevices struct {
 	Epoch   Epoch
 	Devices []MissingDevice
-	// Left holds the devices that have left for good, which takes an empty outbox.
-	Left []DeviceID
 	// IsPartial means that Devices has overflowed, or lacks the members of another history. Only a resize clears it.
 	IsPartial bool
 }

@@ -16,7 +16,7 @@ const missingDevicesTag model.ExtensionTag = 16
 func (v *View) makeSnapshotPolicy() model.Policy {
 	policy, fields := v.Policy, v.Policy.Extensions.Decode()
 	delete(fields, missingDevicesTag)
-	if v.Missing.CountDevices()+len(v.Missing.Left) > 0 {
+	if v.Missing.CountDevices() > 0 {
 		fields[missingDevicesTag] = string(wire.MissingDevicesFormat.Append(nil, &v.Missing))
 	}
 	policy.Extensions = fields.Encode()
@@ -36,14 +36,13 @@ func (v *View) extractMissingDevices() {
 
 // updateMissingDevices derives v.Missing from the previous view and its change.
 func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
-	devices, left := slices.Clone(previous.Missing.Devices), slices.Clone(previous.Missing.Left)
+	devices := slices.Clone(previous.Missing.Devices)
 	isPartial := previous.Missing.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
 	switch {
 	case change.FieldSizeLimit <= 1: // A resize or the severe recovery step has given up all other devices.
 		devices, isPartial = nil, false
 	case int(change.FieldSizeLimit)+len(change.Removed) <= previous.FieldSize:
 		// The field size falls by one for each member that leaves for good, and such a change removes no other.
-		left = append(left, change.Removed...)
 	default:
 		for _, device := range change.Removed {
 			if _, member := previous.FindMember(device); member != nil {
@@ -51,20 +50,13 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 			}
 		}
 	}
-	isObsolete := func(device model.DeviceID) bool {
-		_, isListed := v.SearchMember(device)
-		return isListed || v.Policy.IsRevoked(device)
-	}
-	devices = slices.DeleteFunc(devices, func(missing model.MissingDevice) bool { return isObsolete(missing.Device) })
-	left = slices.DeleteFunc(left, isObsolete)
-	v.Missing = model.MissingDevices{
-		Epoch: v.Epoch, Devices: keepLatest(devices), Left: keepLatest(left), IsPartial: isPartial || len(devices) > model.MaxMissingDevices,
-	}
-}
-
-// keepLatest returns nil for an empty list, as the decoder does.
-func keepLatest[T any](list []T) []T {
-	return append([]T(nil), list[max(0, len(list)-model.MaxMissingDevices):]...)
+	devices = slices.DeleteFunc(devices, func(missing model.MissingDevice) bool {
+		_, isListed := v.SearchMember(missing.Device)
+		return isListed || v.Policy.IsRevoked(missing.Device)
+	})
+	droppedCount := max(0, len(devices)-model.MaxMissingDevices)
+	v.Missing = model.MissingDevices{Epoch: v.Epoch, IsPartial: isPartial || droppedCount > 0}
+	v.Missing.Devices = append(v.Missing.Devices, devices[droppedCount:]...) // nil if empty, as after decoding
 }
 
 // FindLastIncarnation returns the incarnation of the last entry of a member or missing device, or 0.
@@ -80,7 +72,7 @@ func (v *View) FindLastIncarnation(device model.DeviceID) model.Incarnation {
 	return 0
 }
 
-// MakeOutboxSurvey returns the state of each member and former member, which is unknown unless evidence has it or the device has left for good.
+// MakeOutboxSurvey returns the state of each member and missing device, which is unknown unless evidence has it.
 func (v *View) MakeOutboxSurvey(evidence map[model.DeviceID]model.OutboxState) model.OutboxSurvey {
 	states := map[model.DeviceID]model.OutboxState{}
 	for _, member := range v.Members {
@@ -91,9 +83,6 @@ func (v *View) MakeOutboxSurvey(evidence map[model.DeviceID]model.OutboxState) m
 	}
 	// The field size also covers the devices that an earlier release has removed.
 	unnamedCount := max(v.Missing.CountDevices()-len(v.Missing.Devices), v.FieldSize-len(states))
-	for _, device := range v.Missing.Left {
-		states[device] = model.OutboxHasNoSheets
-	}
 	maps.Copy(states, evidence)
 	return model.OutboxSurvey{States: states, UnnamedCount: unnamedCount}
 }

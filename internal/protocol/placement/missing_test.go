@@ -15,8 +15,8 @@ func TestMissingDevices(t *testing.T) {
 	view, clone := full.ApplyChange(removal), makeMember(99, 1)
 	clone.Address = lost.Address
 	left := full.ApplyChange(&model.ViewChange{Removed: removal.Removed, FieldSizeLimit: memberCount - 1})
-	if state := BuildView(left.MakeSnapshot(), 1).MakeOutboxSurvey(nil).States[lost.Device]; state != model.OutboxHasNoSheets {
-		t.Errorf("a device that has left has the state %d; expected no sheets", state)
+	if state := BuildView(left.MakeSnapshot(), 1).MakeOutboxSurvey(nil).States[lost.Device]; state != model.OutboxUnknown {
+		t.Errorf("a device that has left has the state %d; expected unknown, because it may restart and queue a correction", state)
 	}
 	fork := &model.Policy{Forks: []model.ForkRecord{{Epoch: full.Epoch + 1}}}
 	admit := func(member *model.Member) *View {

@@ -28,7 +28,6 @@ func codeMissingDevices(c *coder, missing *model.MissingDevices) {
 		codeDevice(c, &device.Device)
 		codeUint(c, &device.Incarnation)
 	})
-	codeList(c, &missing.Left, codeDevice)
 	codeBool(c, &missing.IsPartial)
 }
 
