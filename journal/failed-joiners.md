@@ -19,6 +19,6 @@ The first two fixes ended the stops, but left 68 of 200 seeds with too large a f
 
 **Cost.** Growth may wait for one more request, at most a second.
 
-**Left.** A dead joiner's last request counts if the network delays it past its replacement's first.
+**Left.** A dead joiner's last request counts if the network delays it past its replacement's first. And a third independent test found that running devices which come into range in turn still count together: requests on both sides of an instant prove that a device ran, not that it was connected. No fix was tried; `TestDevicesThatConnectInTurnCountOnce` is expected to fail.
 
 **Tests.** `TestFailedJoinerAndItsReplacementCountOnce` failed 86 of 100 seeds before, and `TestJoinersInACrashLoopCountOnce` 153 of 200. Both pass all now.

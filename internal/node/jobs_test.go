@@ -113,14 +113,15 @@ func TestFullDiskRefusesJobsUntilGarbageIsCollected(t *testing.T) {
 	mesh.waitUntilReady()
 
 	d := node.driver.Load()
-	var unpins []func()
+	// A full disk would refuse the program, or collect it.
+	program := putProgram(t, node, "checksum")
+	unpins := []func(){d.blobs.Pin(model.BlobRef{Digest: program})}
 	for index := range minDiskBudget / model.MaxPayloadSize {
 		content := bytes.Repeat([]byte{byte(index)}, model.MaxPayloadSize)
 		unpins = append(unpins, d.blobs.Pin(model.MakeBlobRef(content)))
 		_, err := d.blobs.Put(bytes.NewReader(content), model.MaxPayloadSize)
 		requireNoError(t, err)
 	}
-	program := putProgram(t, node, "checksum")
 	d.disk.expire()
 	if _, _, err := node.Submit(t.Context(), makeSubmission("large", program, make([]byte, 1<<20))); !errors.Is(err, ErrDiskFull) {
 		t.Errorf("Submit of a large input = %v; expected ErrDiskFull", err)

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // A joiner fails after a request that the leader can accept, and its replacement has another address.
@@ -74,4 +77,33 @@ func TestDevicesThatRestartInTurnCountOnce(t *testing.T) {
 			s.fail("field-size", "FieldSize is %d; expected at most %d", s.latestView.FieldSize, deviceCount+1)
 		}
 	})
+}
+
+func TestDevicesThatConnectInTurnCountOnce(t *testing.T) {
+	t.Parallel()
+	var violation error
+	runOnSeedCount(t, 20, func(s *simulation) {
+		const deviceCount = 5
+		s.tuning.ShardCount = 1
+		s.formMesh(deviceCount)
+		var intermittent []*device
+		for range 4 {
+			intermittent = append(intermittent, s.startNewDevice(s.addSlot()))
+		}
+		connectOnly := func(duration time.Duration, connected ...*device) {
+			cutOff := s.selectDevices(removeDevices(intermittent, connected...)...)
+			s.linkFaults = nil
+			s.dropMessages(cutOff, allSlots, classAll)
+			s.dropMessages(allSlots, cutOff, classAll)
+			s.runFor(duration)
+		}
+		for range 60 {
+			connectOnly(200 * time.Millisecond)
+			connectOnly(s.random.drawDuration(300*time.Millisecond, 2500*time.Millisecond), drawChoice(s.random, intermittent...))
+		}
+		if s.latestView.FieldSize > deviceCount+1 {
+			violation = fmt.Errorf("FieldSize is %d; expected at most %d", s.latestView.FieldSize, deviceCount+1)
+		}
+	})
+	knownbug.Expect(t, violation)
 }
