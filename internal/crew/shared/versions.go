@@ -96,13 +96,11 @@ func (s *Service) getHistoryKey() string {
 }
 
 // readVersionLog reads each entry once if the mesh has had a fork or a severe recovery step, and otherwise only the last.
+// In the former case it stops at a gap: an abandoned device has returned the entries after it, whose parents cannot be checked.
 func (s *Service) readVersionLog(ctx context.Context, prefix string, policy *model.Policy) (versionCursor, error) {
-	var last entry
-	if len(policy.Forks) == 0 {
-		var err error
-		if last, err = s.findLastEntry(ctx, prefix); err != nil || policy.AbandonedBefore == 0 {
-			return versionCursor{last.index, last}, err
-		}
+	if len(policy.Forks) == 0 && policy.AbandonedBefore == 0 {
+		last, err := s.findLastEntry(ctx, prefix)
+		return versionCursor{last.index, last}, err
 	}
 	cacheKey := prefix + formatHistoryKey(policy)
 	cached, _ := s.cursors.Load(cacheKey)
@@ -111,9 +109,6 @@ func (s *Service) readVersionLog(ctx context.Context, prefix string, policy *mod
 		cursor.addEntry(next)
 		s.cursors.Store(cacheKey, cursor)
 	})
-	if last.index > cursor.length { // An abandoned device has returned with an entry after a lost one.
-		cursor = versionCursor{last.index, last}
-	}
 	return cursor, err
 }
 

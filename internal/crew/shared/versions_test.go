@@ -10,6 +10,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 const testName = "floods"
@@ -134,4 +135,67 @@ func TestGuestsLeaveNamesToOwners(t *testing.T) {
 			t.Errorf("Publish of %+v returned %v", test, err)
 		}
 	}
+}
+
+// abandonVersions returns a mesh that has lost versions 2 to 4 in a severe recovery step, and the values of version 4.
+func abandonVersions(t *testing.T) (*sheettest.SharedMesh, []string) {
+	t.Helper()
+	mesh, prefix := newMesh(), formatVersionLog(testName)
+	s := NewService(mesh)
+	publishVersions(t, s, "old 1", "old 2", "old 3", "old 4")
+	abandoned, err := s.readEntry(t.Context(), prefix, 4)
+	requireNoError(t, err)
+	for index := 2; index <= 4; index++ {
+		mesh.DeleteJob(prefix + strconv.Itoa(index))
+	}
+	mesh.Policy.AbandonedBefore = 9
+	requireContent(t, "old 1", s)
+	return mesh, abandoned.values
+}
+
+func restoreFourthVersion(t *testing.T, s *Service, values []string) {
+	t.Helper()
+	_, err := s.writeEntry(t.Context(), formatVersionLog(testName), 4, "", values...)
+	requireNoError(t, err)
+}
+
+func TestAbandonedVersionAfterGapReplacesNoPublication(t *testing.T) {
+	contents := []string{"new 2", "new 3", "new 4"}
+	for _, contentAfterReturn := range contents {
+		mesh, abandoned := abandonVersions(t)
+		s := NewService(mesh)
+		for _, content := range contents {
+			if content == contentAfterReturn {
+				restoreFourthVersion(t, s, abandoned)
+			}
+			publishVersions(t, s, content)
+			requireContent(t, content, s, NewService(mesh))
+		}
+	}
+}
+
+func expectReplacedContent(t *testing.T, s *Service, content string) {
+	t.Helper()
+	var violation error
+	if file, err := s.findFile(t.Context(), testName); err == nil && file.Content != model.MakeBlobRef([]byte(content)) {
+		violation = fmt.Errorf("a lookup returns version %d; expected the content %q or an error", file.Version, content)
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestKnownBugAbandonedVersionOfEarlierReleaseReplacesPublication(t *testing.T) {
+	mesh, abandoned := abandonVersions(t)
+	s := NewService(mesh)
+	publishVersions(t, s, "new 2", "new 3")
+	restoreFourthVersion(t, s, abandoned[:parentField])
+	expectReplacedContent(t, s, "new 3")
+}
+
+func TestKnownBugSecondRecoveryAcceptsAbandonedVersionAfterGap(t *testing.T) {
+	mesh, abandoned := abandonVersions(t)
+	s := NewService(mesh)
+	publishVersions(t, s, "new 2")
+	restoreFourthVersion(t, s, abandoned)
+	mesh.Policy.AbandonedBefore++
+	expectReplacedContent(t, s, "new 2")
 }
