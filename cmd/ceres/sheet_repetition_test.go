@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
 	"cepheid.example/ceres/client"
@@ -25,4 +26,22 @@ func TestRepeatedUndoCancelsOneDecision(t *testing.T) {
 	u.runRemedy(repetition.stderr, "before it too")
 	requireContains(t, u.runCeres(2, "withdraw", id, "--decision-count", "1").stderr, "has changed since it was read")
 	requireEqual(t, decodeJSON[client.Sum](t, u.runCeres(0, "sum", "--json").stdout).Items[0].Quantity, "705")
+}
+
+func TestRepairedSheetIsAnnouncedUnderItsOwnID(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[0]
+	u.sendFile(0, "stock.csv", formatSheet("Northgate", 5), "submit", "tally")
+	for command, site := range map[string]string{"run": "Hilltop", "submit": "Riverside"} {
+		firstRows, lastRow := formatSheet(site, 500)+",Beans,20,kg\n", ",Soap,7,kg\n"
+		rejectedID, _ := u.sendFile(3, "truck.csv", firstRows+"\n"+lastRow, "submit", "--add", "tally")
+		u.runCeres(0, "withdraw", rejectedID)
+		_, repaired := u.sendFile(0, "truck.csv", firstRows+lastRow, command, "--add", "tally")
+		var announcedID string
+		_, err := fmt.Sscanf(repaired.stderr, "job ID: %s", &announcedID)
+		requireNoError(t, err)
+		u.runCeres(0, "withdraw", announcedID)
+		u.requireSum(0, "5")
+	}
 }

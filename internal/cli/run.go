@@ -87,11 +87,14 @@ func (c *runCommand) runSheet(ctx context.Context, console *Console, session *se
 	}
 	submission := client.SheetSubmission{SheetOptions: c.makeSheetOptions(c.Input), Content: content, Wait: pollDuration}
 	setSubmissionDay(&submission, today)
-	id, err := announceSheet(console, submission, today)
+	id, err := predictSheetID(submission, today)
 	if err != nil {
 		return err
 	}
 	result, err := session.sendSheet(ctx, submission, c.Timeout)
+	if err == nil {
+		console.printNotice("job ID: %s", escapeLine(result.ID))
+	}
 	for err == nil && result.State == client.SheetPending {
 		console.printNotice("job %q is saved; waiting for its outcome", result.ID)
 		isRepeated := result.Repeated

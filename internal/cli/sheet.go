@@ -197,14 +197,10 @@ func setSubmissionDay(submission *client.SheetSubmission, today *client.Today) {
 	}
 }
 
-// announceSheet shows the ID that a sheet gets, unless the mesh has it already.
-func announceSheet(console *Console, submission client.SheetSubmission, today *client.Today) (string, error) {
+// predictSheetID returns the ID that a sheet gets unless the mesh knows its fingerprint. Only the node's answer has the final ID.
+func predictSheetID(submission client.SheetSubmission, today *client.Today) (string, error) {
 	submission.Day = cmp.Or(submission.Day, today.Day)
-	id, err := sheet.DeriveID(submission.SheetOptions, submission.Content)
-	if err == nil {
-		console.printNotice("job ID: %s", id)
-	}
-	return id, err
+	return sheet.DeriveID(submission.SheetOptions, submission.Content)
 }
 
 func (s *session) sendSheet(ctx context.Context, submission client.SheetSubmission, timeout time.Duration) (*client.Sheet, error) {

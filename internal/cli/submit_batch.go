@@ -132,8 +132,9 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 		return b.todayErr
 	}
 	setSubmissionDay(&submission, b.today)
-	if b.isSingle && submission.Replaces == "" {
-		_, err = announceSheet(b.console, submission, b.today)
+	isAnnounced := b.isSingle && submission.Replaces == ""
+	if isAnnounced {
+		_, err = predictSheetID(submission, b.today) // validates the options
 		if err != nil {
 			return err
 		}
@@ -149,6 +150,9 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 	}
 	if err != nil {
 		return err
+	}
+	if isAnnounced {
+		b.console.printNotice("job ID: %s", escapeLine(sent.ID))
 	}
 	result.ID, result.Sheet = sent.ID, sent
 	switch {
