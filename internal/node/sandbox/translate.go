@@ -48,6 +48,8 @@ type translator struct {
 	additions map[byte][][]byte
 	// addedIndexes holds the index of each added function and global.
 	addedIndexes map[declarationKey]uint32
+	// expansionSize is the number of bytes that long replacements have written inline, in all functions.
+	expansionSize int
 
 	// The remaining fields describe the current function.
 	codeWriter

@@ -159,3 +159,14 @@ func TestElementSegmentMustFitItsTable(t *testing.T) {
 		checkRejection(t, err, invalidModule{name: name, reason: "table 0 has 127 entries"})
 	}
 }
+
+func TestManyFunctionsOfReplacedInstructionsCompile(t *testing.T) {
+	if isRaceDetectorEnabled {
+		t.Skip("executors have no memory cap under the race detector")
+	}
+	t.Parallel()
+	truncations := bytes.Repeat([]byte{0xfd, 0xf8, 1}, 500) // i32x4.trunc_sat_f32x4_s
+	load, store := []byte{0xfd, 0, 0, 0}, []byte{0xfd, 11, 0, 0}
+	code := slices.Concat([]byte{opcodeI32Const, 0, opcodeI32Const, 0}, load, truncations, store)
+	requireSuccess(t, moduleParts{memories: []byte{1, 0, 1}, code: code, extraFunctionCount: 1399}.encode())
+}

@@ -72,15 +72,21 @@ func listWorkarounds(architecture string) map[opcode]workaround {
 	return workarounds
 }
 
+// maxExpansionSize bounds translator.expansionSize.
+const maxExpansionSize = 2 << 20
+
 // addLongWorkarounds adds replacements of many instructions each. They apply while the translated function is
-// within maxFunctionSize. Beyond that they could exceed the compiler's memory, so a slower call replaces them.
+// within maxFunctionSize, and the module within maxExpansionSize.
+// Beyond that they could exceed the compiler's memory, so a slower call replaces them.
 func addLongWorkarounds(workarounds, replacements map[opcode]workaround) {
 	for code, writeInline := range replacements {
 		workarounds[code] = func(t *translator) {
-			if len(t.code)+t.remainingSize > maxFunctionSize {
+			if len(t.code)+t.remainingSize > maxFunctionSize || t.expansionSize >= maxExpansionSize {
 				writeAsCall(t)
 			} else {
+				initialSize := len(t.code)
 				writeInline(t)
+				t.expansionSize += len(t.code) - initialSize
 			}
 		}
 	}
