@@ -260,3 +260,12 @@ func TestPublishedTableIsNoSheet(t *testing.T) {
 	requireEqual(t, strings.Count(u.runCeres(0, "list", "--format", "merged-csv").stdout, "Camp 7,Rice,100"), 1)
 	requireContains(t, u.runCeres(0, "list", "--prefix", "ceres/shared/").stdout, "ceres/shared/version/table/1")
 }
+
+func TestHolderStoresUnchangedContentOnce(t *testing.T) {
+	t.Parallel()
+	_, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1})
+	for range 3 {
+		users[0].sendFile(0, "roads.osm", strings.Repeat("x", 1<<16), "publish", "roads")
+	}
+	requireEqual(t, strings.Count(users[0].runCeres(0, "list", "--prefix", "ceres/shared/content/").stdout, "\n"), 1)
+}

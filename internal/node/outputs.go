@@ -110,3 +110,9 @@ func (h host) VerifyBlobs(refs []model.BlobRef, done func()) {
 		h.loop.post(done)
 	})
 }
+
+// IsGroupMember reports whether this device is in the group of shard in the installed view.
+func (n *Node) IsGroupMember(shard model.Shard) bool {
+	view := n.driver.Load().view.Load()
+	return view != nil && view.GetGroup(shard).FindDevice(n.GetStatus().Device) >= 0
+}

@@ -234,3 +234,5 @@ func FuzzDecodeHeader(f *testing.F) {
 		}
 	})
 }
+
+func (d *fakeDevice) IsGroupMember(model.Shard) bool { return false }

@@ -57,6 +57,7 @@ var (
 type Device interface {
 	sheet.Device
 	OpenProgram(digest model.Digest) (io.ReadCloser, error)
+	IsGroupMember(shard model.Shard) bool
 }
 
 // Service is safe for concurrent use.
@@ -121,10 +122,9 @@ func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadM
 
 // storeContent returns once every device can read content by its digest.
 func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content []byte, fileName string) error {
-	self := s.device.GetStatus().Device
 	// Any other copy may be read from this device's cache, which no reader asks.
 	reader, copyCount, err := s.openCopy(ctx, ref.Digest, func(answer *model.Answer) bool {
-		return ref.IsInline() || slices.ContainsFunc(answer.Holders, func(holder model.Peer) bool { return holder.Device == self })
+		return ref.IsInline() || s.device.IsGroupMember(answer.Shard)
 	})
 	if err == nil {
 		return reader.Close()

@@ -45,3 +45,6 @@ func (m *SharedMesh) Submit(ctx context.Context, submission node.Submission) (mo
 	}
 	return answer, spec, err
 }
+
+// IsGroupMember models a device that has outputs only in its cache.
+func (m *SharedMesh) IsGroupMember(model.Shard) bool { return false }
