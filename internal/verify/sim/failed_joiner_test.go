@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func TestDevicesThatConnectInTurnCountOnce(t *testing.T) {
 			intermittent = append(intermittent, s.startNewDevice(s.addSlot()))
 		}
 		connectOnly := func(duration time.Duration, connected ...*device) {
-			cutOff := s.selectDevices(removeDevices(intermittent, connected...)...)
+			cutOff := s.selectDevices(removeDevices(slices.Clone(intermittent), connected...)...)
 			s.linkFaults = nil
 			s.dropMessages(cutOff, allSlots, classAll)
 			s.dropMessages(allSlots, cutOff, classAll)
