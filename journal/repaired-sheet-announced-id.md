@@ -9,3 +9,5 @@
 **Test.** `TestRepairedSheetIsAnnouncedUnderItsOwnID`.
 
 **Cost.** The line appears later, and not at all if the request fails. Repeating the command needs no ID.
+
+**Open.** A queued repair still shows the prediction (`TestKnownBugQueuedRepairIsAnnouncedUnderWithdrawnID`).

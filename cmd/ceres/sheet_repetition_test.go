@@ -8,6 +8,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestRepeatedUndoCancelsOneDecision(t *testing.T) {
@@ -44,4 +45,19 @@ func TestRepairedSheetIsAnnouncedUnderItsOwnID(t *testing.T) {
 		u.runCeres(0, "withdraw", announcedID)
 		u.requireSum(0, "5")
 	}
+}
+
+func TestKnownBugQueuedRepairIsAnnouncedUnderWithdrawnID(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	u := users[2]
+	firstRows, lastRow := formatSheet("Hilltop", 500)+",Beans,20,kg\n", ",Soap,7,kg\n"
+	rejectedID, _ := u.sendFile(3, "truck.csv", firstRows+"\n"+lastRow, "submit", "--add", "tally")
+	u.runCeres(0, "withdraw", rejectedID)
+	isolateNode(t, cluster, cluster.ListNodes()[2])
+	var violation error
+	if queuedID, _ := u.sendFile(9, "truck.csv", firstRows+lastRow, "submit", "--queue", "--add", "tally"); queuedID == rejectedID {
+		violation = fmt.Errorf("the queued repair has the ID %s of the withdrawn sheet; expected the ID under which it will count", queuedID)
+	}
+	knownbug.Expect(t, violation)
 }
