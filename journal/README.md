@@ -238,6 +238,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A replaced invite hid a fork](refused-forks.md)
 - [770 jobs that could not be read back](refused-read-back.md)
 - [A majority that replaced the invite reported no fork](refusing-majority.md)
+- [A repaired sheet was announced under the withdrawn sheet's ID](repaired-sheet-announced-id.md)
 - [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
 - [A returning device reverted a later decision](restored-decisions.md)
 - [One call of a client committed two jobs](retry-resolves-names-once.md)
@@ -258,12 +259,14 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Saved outputs missed 60 s behind a shared backhaul](saved-outputs-shared-a-backhaul.md)
 - [A minority that could only send delayed the majority's election](send-only-election.md)
 - [An abandoned device's old version replaced a later publication](shared-abandoned-versions.md)
+- [Each publication of unchanged content ran another copy job](shared-content-copied-by-holder.md)
 - [Publishing lost content again did nothing on a device that had cached it](shared-content-only-in-cache.md)
 - [Jobs read an old shared file after a recovery or a merge](shared-logs-after-recovery.md)
 - [After a merge, the list of shared files omitted a name](shared-name-hidden-by-merge.md)
 - [An open route listed the mesh every 2 s after a fork](shared-poll-listings.md)
 - [A merge chose silently between two confirmed publications](shared-publications-without-order.md)
 - [`TestManySendersKeepASharedQueueShort` fails rarely](shared-queue-margins.md)
+- [An abandoned version after a gap replaced a confirmed publication](shared-version-after-gap.md)
 - [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)
 - [`assign` moved an equal sheet of an earlier release](sheet-assignment-of-copies.md)
 - [Commands succeeded without an effect](sheet-command-without-effect.md)
@@ -292,6 +295,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Other line endings closed the question about another day](sheet-rerun-lost-question.md)
 - [A correction left its target counted](sheet-rerun-lost-target.md)
 - [An assigned file counted twice when it was sent again](sheet-resent-after-assignment.md)
+- [Two versions of a sheet counted after a recovery](sheet-resent-after-recovery.md)
 - [A withdrawn correction counted again when it was resent](sheet-resent-correction.md)
 - [Resending turned a stock count into a delivery](sheet-resent-kind.md)
 - [One command counted a sheet on two days](sheet-retry-after-midnight.md)
@@ -329,6 +333,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Waybills were missed, and item codes taken for them](tally-waybill-columns.md)
 - [Three histories could each move to the next](three-histories.md)
 - [A translated function exceeded the compiler's memory](translated-function-size.md)
+- [A translated module exceeded the compiler's memory](translated-module-size.md)
 - [Working around wazero's miscompilations](translation.md)
 - [A faster source was rejected for one slow period](trial-judged-by-one-period.md)
 - [The translation made a SIMD job exceed its time limit](vector-calls.md)

@@ -201,6 +201,9 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 		// Sheets that replace each other have no head, and so are in conflict.
 		if head := resolution.findHead(v, nil, map[*version]bool{}); head != nil && resolution.findHead(head, nil, map[*version]bool{}) == nil {
 			v.head, head.lineage = head, append(head.lineage, v)
+			if v.findFamily() != head.findFamily() { // a recovery may have lost the entries in which head names its target
+				v.findFamily().relative = head.findFamily()
+			}
 		}
 	}
 	for _, v := range versions {
