@@ -6,7 +6,7 @@ import "slices"
 // That takes twice maxSavedWorkTime, and leaves 20 s of P4 for their eviction and the takeovers.
 const survivorLoadFactor = 2
 
-// meshCapacity holds the limits on saving jobs that follow from one view.
+// meshCapacity holds the limits on saving jobs that follow from one view and the pauses that workers have reported.
 type meshCapacity struct {
 	isCurrent bool
 	// maxSavedCount is this device's share, at least 1, of the saved jobs that the weakest majority of the members can run in time.
@@ -43,7 +43,11 @@ func (w *workerTable) getCapacity() *meshCapacity {
 		if member.IsAbsent() {
 			continue
 		}
-		permitCounts = append(permitCounts, getSavePermitsPerWorker(member)*int(member.Workers))
+		permitCount := getSavePermitsPerWorker(member) * int(member.Workers)
+		if c := w.findCandidate(member.Device); c != nil && c.isKnownPaused {
+			permitCount = 0
+		}
+		permitCounts = append(permitCounts, permitCount)
 		if isWorker(member) {
 			workerCount++
 			if hasSites && member.GetSiteID() == self.GetSiteID() {

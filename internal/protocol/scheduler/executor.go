@@ -17,6 +17,8 @@ type executor struct {
 	compiledPrograms programList
 	// outputSizes holds the expected output size of each program that has run here.
 	outputSizes map[model.Digest]uint32
+	// maxOutputSizes holds the largest output size of each of those programs.
+	maxOutputSizes map[model.Digest]uint32
 
 	// queues share the workers' time equally, so that long jobs in one do not starve short ones in another.
 	queues [queueCount]runQueue

@@ -52,6 +52,7 @@ func (s *Scheduler) recordRunTime(job *model.Job, runTime time.Duration) {
 	if len(e.runTimes) == maxKnownPrograms {
 		clear(e.runTimes)
 		clear(e.outputSizes)
+		clear(e.maxOutputSizes)
 	}
 	e.runTimes[program] = runTime
 	for _, t := range s.tasks {
@@ -65,11 +66,10 @@ func (s *Scheduler) recordRunTime(job *model.Job, runTime time.Duration) {
 	}
 }
 
-// recordOutputSize expects the program's next output to be like this one. A large size only decays,
-// so that one small output among large ones does not lift the limits on saving.
+// recordOutputSize expects the program's next output to be like this one. The size only decays,
+// so that one small output among larger ones does not lift the limits on saving.
 func (e *executor) recordOutputSize(job *model.Job, size uint32) {
-	if previous := e.outputSizes[job.Spec.Program.Digest]; int(previous) >= e.env.Tuning.MinUploadSize {
-		size = max(size, previous/4*3)
-	}
-	e.outputSizes[job.Spec.Program.Digest] = size
+	program := job.Spec.Program.Digest
+	e.outputSizes[program] = max(size, e.outputSizes[program]/4*3)
+	e.maxOutputSizes[program] = max(size, e.maxOutputSizes[program])
 }

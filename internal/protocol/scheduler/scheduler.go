@@ -41,6 +41,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 		executor: executor{
 			env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()),
 			runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32),
+			maxOutputSizes: make(map[model.Digest]uint32),
 		},
 		concurrency:  makeConcurrencyLimiter(env, jobs),
 		uploads:      largeUploads{byteTime: machine.ByteTransferTime, lastByteTime: maxByteTime, outputDeadlines: make(map[model.JobKey]time.Duration)},

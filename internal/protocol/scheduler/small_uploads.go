@@ -10,8 +10,10 @@ import (
 const (
 	// minCountedPayloadSize is the size below which a payload costs less than the other messages of its job.
 	minCountedPayloadSize = 512
-	// smallUploadDelay, plus commitRoundTrips idle round trips, is the time in which the active small uploads should be confirmed.
+	// smallUploadDelay, plus the latency of idle links, is the time in which the active small uploads should be confirmed.
 	smallUploadDelay = 500 * time.Millisecond
+	// roundTripsPerReceiver is the latency that each receiver in the chain adds to the upload of a blob.
+	roundTripsPerReceiver = 2
 	// minSmallWindowSize may always be active. It takes smallUploadDelay at 1 Mbit/s.
 	minSmallWindowSize = 64 << 10
 	// maxSmallByteTime bounds the estimate at a sixteenth of 1 Mbit/s.
@@ -34,7 +36,7 @@ type smallUploads struct {
 
 // computeSentSize returns the bytes that this device sends to write a payload of size bytes, or 0 if they do not count here.
 func (q *smallUploads) computeSentSize(size uint32) uint32 {
-	switch receiverCount := min(q.env.View.GroupSize, len(q.env.View.Members)-1); {
+	switch receiverCount := q.countReceivers(); {
 	case size < minCountedPayloadSize || int(size) >= q.env.Tuning.MinUploadSize || receiverCount <= 0:
 		return 0
 	case size <= model.MaxInlineSize:
@@ -43,8 +45,19 @@ func (q *smallUploads) computeSentSize(size uint32) uint32 {
 	return size
 }
 
+func (q *smallUploads) countReceivers() int {
+	return min(q.env.View.GroupSize, len(q.env.View.Members)-1)
+}
+
+// getChainDelay returns the time by which the latency of a blob's chain of receivers exceeds smallUploadDelay.
+// The base round trip alone is too low at first, because Estimator.AddSample limits the first sample.
+func (q *smallUploads) getChainDelay() time.Duration {
+	roundTrip := min(q.env.IdleRoundTrip, 2*q.env.GetBaseRoundTrip())
+	return max(0, time.Duration(roundTripsPerReceiver*q.countReceivers())*roundTrip-smallUploadDelay)
+}
+
 func (q *smallUploads) getTargetTime() time.Duration {
-	return smallUploadDelay + commitRoundTrips*q.env.GetBaseRoundTrip()
+	return smallUploadDelay + q.getChainDelay() + commitRoundTrips*q.env.GetBaseRoundTrip()
 }
 
 func (q *smallUploads) getMaxActiveSize() int64 {
@@ -53,7 +66,7 @@ func (q *smallUploads) getMaxActiveSize() int64 {
 
 // getUploadTimeout allows for every member of a group starting as many uploads at once.
 func (q *smallUploads) getUploadTimeout() time.Duration {
-	return minUploadTimeout + min(maxSmallOutputBacklog, time.Duration(int64(q.env.View.GroupSize)*q.activeSize)*q.byteTime)
+	return max(minUploadTimeout, q.getTargetTime()) + min(maxSmallOutputBacklog, time.Duration(int64(q.env.View.GroupSize)*q.activeSize)*q.byteTime)
 }
 
 // recordUpload lets an upload within getTargetTime only lower byteTime: its duration may be all latency.
@@ -80,7 +93,7 @@ func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Durati
 	if q.env.Now() >= q.saturatedUntil && q.overdueSize == 0 && byteTime <= maxByteTime {
 		byteTime = min(byteTime, machine.ByteTransferTime)
 	}
-	return time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize) * byteTime
+	return max(0, time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize)*byteTime-q.getChainDelay())
 }
 
 // estimateDeliveryTime returns how long a message with a payload of size bytes queues behind the active uploads, up to
@@ -95,9 +108,8 @@ func (q *smallUploads) estimateDeliveryTime(size int) time.Duration {
 // canUploadSmallOutputs reports whether outputCount further outputs of size bytes would reach their groups within maxSmallOutputBacklog.
 func (s *Scheduler) canUploadSmallOutputs(size uint32, outputCount int64) bool {
 	q := &s.smallUploads
-	sentSize := int64(q.computeSentSize(size))
-	backlog := q.getBacklogSize() + outputCount*sentSize
-	return sentSize == 0 || backlog <= minSmallWindowSize ||
+	backlog := q.getBacklogSize() + outputCount*int64(q.computeSentSize(size))
+	return backlog <= minSmallWindowSize ||
 		time.Duration(backlog*s.workers.countWorkersPerLink())*q.byteTime <= maxSmallOutputBacklog
 }
 

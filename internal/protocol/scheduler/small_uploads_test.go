@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestInlineOutputsTakeTurnsOnAnUntestedUplink(t *testing.T) {
@@ -39,4 +41,77 @@ func TestDispatchIsNotRepeatedWhileItQueuesOnASaturatedUplink(t *testing.T) {
 	s.expect("a", "submitter dispatched")
 	s.advanceTime(time.Second)
 	s.expect("a", "submitter dispatched", "Dispatch")
+}
+
+// With a round trip of 600 ms, three receivers and the commit may take 6 s on idle links.
+func TestChainLatencyDoesNotCountAsSaturation(t *testing.T) {
+	s := makeScript(t, 0)
+	s.scheduler.env.IdleRoundTrip = 600 * time.Millisecond
+	s.scheduler.env.RoundTrip.AddSample(s.scheduler.env.IdleRoundTrip)
+	uploads := &s.scheduler.smallUploads
+	var first upload
+	uploads.acquire(&first, 40_000, prioritySavedOutput, nil)
+	s.advanceTime(4 * time.Second)
+	if first.isOverdue {
+		t.Error("the upload has timed out within 4 s")
+	}
+	first.finish()
+	for index := range 10 {
+		if !uploads.acquire(&upload{}, 40_000, prioritySavedOutput, nil) {
+			t.Fatalf("%d uploads of 40 KB are active; expected 10", index)
+		}
+	}
+}
+
+func TestSmallOutputsOfAProgramDoNotLiftItsUplinkLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstSize, backlogSize uint32
+		smallOutputCount       int
+		expectsSave            bool
+	}{
+		"one small output":       {firstSize: 250_000, backlogSize: 500_000, smallOutputCount: 1},
+		"backlog of small blobs": {firstSize: 250_000, backlogSize: 10_000_000, smallOutputCount: 100},
+		"backlog of large blobs": {firstSize: 2_000_000, backlogSize: 10_000_000, smallOutputCount: 100},
+		"no backlog":             {firstSize: 2_000_000, smallOutputCount: 100, expectsSave: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := makeScript(t, 1)
+			s.scheduler.executor.recordOutputSize(&model.Job{}, test.firstSize)
+			for range test.smallOutputCount {
+				s.scheduler.executor.recordOutputSize(&model.Job{}, 16)
+			}
+			s.submitJob("a", time.Minute)
+			queue := &s.scheduler.smallUploads.uploadQueue
+			if s.scheduler.uploads.isLarge(test.firstSize) {
+				queue = &s.scheduler.uploads.uploadQueue
+			}
+			for range test.backlogSize / test.firstSize {
+				queue.acquire(&upload{}, test.firstSize, prioritySavedOutput, nil)
+			}
+			if canSave := s.getTask("a").canUploadOutputInTime(); canSave != test.expectsSave {
+				t.Errorf("canUploadOutputInTime() = %v; expected %v", canSave, test.expectsSave)
+			}
+		})
+	}
+}
+
+// Five outputs of 40 KB a second need 8% of a field link. Each is confirmed after 6 s, which is all latency.
+func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
+	s := makeScript(t, 1)
+	s.scheduler.env.IdleRoundTrip = 800 * time.Millisecond
+	s.scheduler.env.RoundTrip.AddSample(s.scheduler.env.IdleRoundTrip)
+	const activeCount = 30
+	var outputs [75]upload
+	for index := range outputs {
+		if index >= activeCount {
+			outputs[index-activeCount].finish()
+		}
+		s.scheduler.smallUploads.acquire(&outputs[index], 40_000, priorityUnsavedOutput, func() {})
+		s.advanceTime(200 * time.Millisecond)
+	}
+	var violation error
+	if !s.scheduler.canUploadSmallOutputs(40_000, 1) {
+		violation = errors.New("canUploadSmallOutputs(40000, 1) = false; expected true")
+	}
+	knownbug.Expect(t, violation)
 }

@@ -104,13 +104,18 @@ func (t *task) acquireInputUpload(start func()) bool {
 func (t *task) canUploadOutputInTime() bool {
 	s := t.scheduler
 	size, isKnown := s.executor.outputSizes[t.job.Spec.Program.Digest]
+	maxSize := s.executor.maxOutputSizes[t.job.Spec.Program.Digest]
 	if t.outcome != nil {
-		size, isKnown = t.outcome.OutputRef.Size, true
+		size, maxSize, isKnown = t.outcome.OutputRef.Size, t.outcome.OutputRef.Size, true
 	}
 	q, savedCount := &s.uploads, int64(s.executor.permits.count)
 	switch {
 	case isKnown && !q.isLarge(size):
-		return s.canUploadSmallOutputs(size, savedCount+1)
+		// The output may exceed size, so each queue that an output of maxSize or less can join must have room.
+		if q.isLarge(maxSize) && q.hasWaitingOutput() {
+			return false
+		}
+		return maxSize < minCountedPayloadSize || s.canUploadSmallOutputs(size, savedCount+1)
 	case s.isAtOutputLimit(t.job):
 		return false
 	case !isKnown:

@@ -91,8 +91,15 @@ func (w *workerTable) findOrAddCandidate(member *model.Member) *candidate {
 		return c.roundTrip + min(max(0, c.freeAt-now), unknownWorkerPenalty/2)
 	}
 	worst := slices.MaxFunc(w.candidates, func(left, right *candidate) int { return cmp.Compare(getCost(left), getCost(right)) })
+	w.setKnownPaused(worst, false)
 	*worst = *added
 	return worst
+}
+
+func (w *workerTable) setKnownPaused(c *candidate, isKnownPaused bool) {
+	if c.isKnownPaused != isKnownPaused {
+		c.isKnownPaused, w.capacity.isCurrent = isKnownPaused, false
+	}
 }
 
 // recordLoad stores a worker's report. A roundTrip of 0 means that it was not measured.
@@ -104,7 +111,7 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	c, now := w.findOrAddCandidate(member), w.env.Now()
 	c.freeAt, c.skippedUntil = now+time.Duration(load.WaitMillis)*time.Millisecond, 0
 	c.isAccepting, c.compiledPrograms = load.IsAccepting, load.CompiledPrograms
-	c.isKnownPaused = !load.IsAccepting && roundTrip > 0
+	w.setKnownPaused(c, !load.IsAccepting && (roundTrip > 0 || c.isKnownPaused))
 	if !load.IsAccepting {
 		c.skippedUntil = now + refusalPeriod
 	}

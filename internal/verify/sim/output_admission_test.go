@@ -165,8 +165,7 @@ func TestPausedMeshBoundsTheSavedJobsOfSimultaneousSubmitters(t *testing.T) {
 // The jobs are saved during their program's first runs, and the backhaul needs 235 s for one copy of each output.
 func TestFirstOutputsOfALongProgramCommitInTime(t *testing.T) {
 	t.Parallel()
-	var violation error
-	scenario := Scenario{run: func(s *simulation) {
+	expectLateCommit(t, func(s *simulation) {
 		workers := s.formMeshWithRemoteWorkers(4_000_000, model.MaxCPUTime)
 		s.executor.blobSize = model.MaxOutputSize
 		for _, worker := range workers {
@@ -174,7 +173,85 @@ func TestFirstOutputsOfALongProgramCommitInTime(t *testing.T) {
 			s.sendRequest(worker.process, job, s.createPayload(job, sharedProgram, 8), 0, func(model.Answer) {})
 		}
 		s.runFor(2 * history.CommitTimeout)
-	}}
+	})
+}
+
+// saveJobs submits jobCount jobs through each of submitters, one per interval, and returns those that are saved 2 s later.
+func (s *simulation) saveJobs(submitters []*device, jobCount int, interval time.Duration) []*trackedJob {
+	var saved []*trackedJob
+	for _, d := range slices.Repeat(submitters, jobCount) {
+		job := s.createJob()
+		s.sendRequest(d.process, job, s.createPayload(job, sharedProgram, 8), 0, func(answer model.Answer) {
+			if answer.State == model.StateSaved {
+				saved = append(saved, job)
+			}
+		})
+		s.runFor(interval)
+	}
+	s.runFor(2 * time.Second)
+	if len(saved) == 0 {
+		s.fail("no-progress", "none of %d jobs per submitter was saved", jobCount)
+	}
+	return saved
+}
+
+// formMeshForEndlessJobs returns devices whose jobs reach the time limit, and which have run sharedProgram once.
+func (s *simulation) formMeshForEndlessJobs(workerCounts ...int) []*device {
+	s.tuning.ShardCount = 16
+	s.executor = executorProfile{workerCounts: workerCounts, minRunTime: time.Millisecond, maxRunTime: time.Millisecond}
+	s.formMesh(len(workerCounts))
+	for _, d := range s.listDevices() {
+		job := s.createJob()
+		s.requestAnswer(d.process, job, s.createPayload(job, sharedProgram, 8), time.Minute)
+	}
+	timeLimit := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+	s.executor.minRunTime, s.executor.maxRunTime = timeLimit, timeLimit
+	return s.listDevices()
+}
+
+func TestPausedWorkerDoesNotCountAsSurvivingCapacity(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		devices := s.formMeshForEndlessJobs(4, 4, 1)
+		s.pauseWorkers(devices[1], time.Hour)
+		s.runFor(5 * time.Second)
+		saved := s.saveJobs(devices[:1], 20, 0)
+		s.crashDevices(devices[:1])
+		s.requireCommits("the unpaused worker", history.CommitTimeout, saved...)
+	})
+}
+
+// The queued saved jobs of three paused devices all move to one worker.
+func TestQueuedSavedJobsCommitInTimeAfterMostWorkersPause(t *testing.T) {
+	t.Parallel()
+	expectLateCommit(t, func(s *simulation) {
+		largest := s.formMeshForEndlessJobs(4, 4, 4, 1)[:3]
+		saved := s.saveJobs(largest, 8, 0)
+		for _, d := range largest {
+			s.pauseWorkers(d, time.Hour)
+		}
+		s.requireCommits("the unpaused worker", history.CommitTimeout, saved...)
+	})
+}
+
+// A device with a free worker asks no other for its load, so it does not learn of the pause.
+func TestUnreportedPauseDoesNotCountAsSurvivingCapacity(t *testing.T) {
+	t.Parallel()
+	expectLateCommit(t, func(s *simulation) {
+		devices := s.formMeshForEndlessJobs(16, 16, 1)
+		s.pauseWorkers(devices[1], time.Hour)
+		s.runFor(5 * time.Second)
+		saved := s.saveJobs(devices[:1], 12, 200*time.Millisecond)
+		s.crashDevices(devices[:1])
+		s.requireCommits("the unpaused worker", history.CommitTimeout, saved...)
+	})
+}
+
+// expectLateCommit marks run as a known issue in which a saved job misses history.CommitTimeout.
+func expectLateCommit(t *testing.T, run func(s *simulation)) {
+	t.Helper()
+	var violation error
+	scenario := Scenario{run: run}
 	if failure := scenario.simulate(Options{Seed: 1}).Failure; failure != nil {
 		if !strings.Contains(fmt.Sprint(failure), "has not committed in") {
 			t.Fatal(failure)
