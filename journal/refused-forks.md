@@ -8,7 +8,7 @@ The handshake is refused before the sides can compare histories. The refused dev
 
 ## Fix
 
-A member with a majority that was refused in the last minute reports the error `fork_refused`. A device that refuses an abandoned one reports it as a warning. An export or a sum through either is incomplete. Both name the remedy, and the sides merge once the refused devices have the new invite.
+A member with a majority that was refused in the last minute reports the error `fork_refused`. A device that refuses an abandoned one reports it as a warning. An export through either is incomplete. So is the sum of every member, since another independent test got a complete one from a later joiner (`TestSurveyCountsARefusedFork`). Both name the remedy, and the sides merge once the refused devices have the new invite.
 
 ## Left open
 

@@ -24,9 +24,6 @@ type Conditions struct {
 
 func (s *Service) readConditions(ctx context.Context) (Conditions, error) {
 	outboxes, err := s.device.SurveyOutboxes(ctx)
-	if status := s.device.GetStatus(); status.IsExclusionRecent || status.RefusedAbandonedDevice.IsValid() {
-		outboxes.UnnamedCount++ // A device of another history runs, and a refused handshake hides its sheets.
-	}
 	view := s.device.GetView()
 	return Conditions{ClockDay: s.getTime().Add(maxClockSkew).Format(time.DateOnly), Outboxes: outboxes, Members: view.Members, RecoveryEpoch: view.Policy.AbandonedBefore}, err
 }

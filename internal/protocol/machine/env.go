@@ -54,6 +54,8 @@ type Env struct {
 	Congestion wire.CongestionSignal
 	// VerificationStalledUntil is the end of the time for which an unanswered verification (C7) makes this member slow. Only package repair writes it.
 	VerificationStalledUntil time.Duration
+	// HasRefusedFork, which may be nil, reports whether a refused handshake hides a running device of another history.
+	HasRefusedFork func() bool
 	// HasQueuedSheets means that this device's outbox has unsent sheets.
 	HasQueuedSheets bool
 	// QueueingDevice is a member with HasQueuedSheets as of the latest heartbeats, or zero. Only package tree writes it.

@@ -30,7 +30,11 @@ func needsEveryMember(call *wire.Call) bool {
 }
 
 func (t *Tree) describeOutbox() model.Extensions {
-	fields := model.ExtensionFields{missingCountTag: strconv.Itoa(t.env.View.Missing.CountDevices())}
+	missingCount := t.env.View.Missing.CountDevices()
+	if t.env.HasRefusedFork != nil && t.env.HasRefusedFork() {
+		missingCount++
+	}
+	fields := model.ExtensionFields{missingCountTag: strconv.Itoa(missingCount)}
 	if t.env.HasQueuedSheets {
 		fields[firstMemberTag+model.ExtensionTag(t.env.SelfIndex)] = ""
 	}

@@ -3,6 +3,7 @@ package tree
 import (
 	"testing"
 
+	"cepheid.example/ceres/internal/protocol/machine/machinetest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
@@ -19,5 +20,14 @@ func TestSurveyCountsDevicesThatOnlyOthersMiss(t *testing.T) {
 	}
 	if survey.UnnamedCount != 12 {
 		t.Errorf("UnnamedCount is %d; expected 12", survey.UnnamedCount)
+	}
+}
+
+func TestSurveyCountsARefusedFork(t *testing.T) {
+	s := newScript()
+	s.Env.HasRefusedFork = func() bool { return true }
+	s.Receive(1, &wire.RoundRequest{ID: 7, Origin: 2, Call: &wire.Call{Extensions: outboxQuery}})
+	if count := machinetest.TakeLast[*wire.RoundReply](t, s.Device).Findings.Extensions.Decode()[missingCountTag]; count != "1" {
+		t.Errorf("the reply counts %q missing devices; expected 1", count)
 	}
 }
