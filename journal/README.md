@@ -170,6 +170,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
 - [An invalid chunk length got status 500](invalid-chunk-status.md)
 - [A job's argument `--json` changed its output](job-argument-json.md)
+- [Long round trips shrank the upload window](latency-counted-as-saturation.md)
 - [`list --latest` omitted the jobs of shared files](latest-listing-shared-files.md)
 - [`ceres leave` abandoned the outbox](leave-abandoned-outbox.md)
 - [`ceres leave` just after another device's crash stopped the mesh](leave-after-a-crash.md)
@@ -183,6 +184,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)
+- [One small output lifted the limits on saving](mixed-output-sizes.md)
 - [More workers than cores delayed saved jobs to 98 s](more-workers-than-cores.md)
 - [A start without `--moved` ended a directory's admission](moved-directory-admission.md)
 - [A damaged queued sheet vanished from complete sums](outbox-damaged-sheet.md)
@@ -220,6 +222,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A counted sheet was shown as removed from the outbox](page-undated-sheet-shown-as-removed.md)
 - [The wrong result in the 60/40 partition](partition-wrong-result.md)
 - [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
+- [Paused workers counted as surviving capacity](paused-workers-counted-as-capacity.md)
 - [`ceres run` refused a digest](program-digest-argument.md)
 - [A guest's input replaced a program](publish-kind-race.md)
 - [Publishing a lost file again stored nothing](publish-lost-content.md)

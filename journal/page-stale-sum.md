@@ -6,6 +6,6 @@
 
 **Fix.** `freshness.js` gives each kind of answer a maximum age, which a timer checks apart from any request. The pause follows the shortest of three durations, and is 2 s after an error. A cap on the pause was rejected, because a sum reads every job of the mesh.
 
-**Cost.** `TestWebPageShowsNoStalledSumAsComplete`, `TestWebPageShowsNoUnreadableSheetAsCounted`
+**Tests.** `TestWebPageShowsNoStalledSumAsComplete`, `TestWebPageShowsNoUnreadableSheetAsCounted`
 
-**Test.** A sum that takes over 0.3 s reads "may be out of date" for part of each pause. Opening the tab runs three sums before the first long pause..
+**Cost.** A sum that takes over 0.3 s reads "may be out of date" for part of each pause. Opening the tab runs three sums before the first long pause.
