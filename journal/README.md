@@ -224,6 +224,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
 - [Paused workers counted as surviving capacity](paused-workers-counted-as-capacity.md)
 - [`ceres run` refused a digest](program-digest-argument.md)
+- [Open variants in `tally` and `route`](programs-open-variants.md)
 - [A guest's input replaced a program](publish-kind-race.md)
 - [Publishing a lost file again stored nothing](publish-lost-content.md)
 - [A retried publication replaced a newer one](publish-takes-effect-once.md)

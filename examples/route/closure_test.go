@@ -93,3 +93,13 @@ func TestKnownBugMarkerWithAnotherKeyInsideAnExport(t *testing.T) {
 	}
 	knownbug.Expect(t, violation)
 }
+
+func TestKnownBugRadiusOfADiagonalPolygonIsIgnored(t *testing.T) {
+	strip := encodePoints(point{0.002, -0.001}, point{0.0021, -0.001}, point{0.0081, -0.007}, point{0.008, -0.007}, point{0.002, -0.001})
+	flood := encodeFeature("Polygon", "["+strip+"]", `"flooded":true,"radius":350`)
+	var violation error
+	if result := guesttest.RunJob(t, encodeRequest(west, east, directRoad, flood)); result.ExitCode == 0 {
+		violation = fmt.Errorf("the output is %q; expected no route", result.Output)
+	}
+	knownbug.Expect(t, violation)
+}

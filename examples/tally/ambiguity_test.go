@@ -175,10 +175,28 @@ func TestKnownBugUnrecognizableRowsCount(t *testing.T) {
 	for _, input := range []string{
 		inputHeader + "North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n", // a miscalculated total under an unknown label
 		"site,item,Stock on hand,Hali\nA,x,5,imeharibika\n",                      // "condition: spoiled"
+		"Date,Dispatch ref,Site,Item,Qty received,Unit\n2027-01-08,SH-17,A,Rice,500,kg\n2027-01-08,SH-18,A,Oil,20,L\n2027-01-09,SH-17,A,Rice,500,kg\n",
+		"Site,Item,Stock on hand,Unit,Remarks\nA,Rice,100,kg,WET:20\n",
+		"Site,Item,Stock on hand,Unit,Expiry notes\nA,Rice,100,kg,20 decayed\n",
+		"Site,Item,Unit,Stock on hand,Manufacture date,Expiry date,Count date\nA,Rice,kg,100,2025-01-01,2026-06-30,2027-01-09\n",
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode == 0 {
 			violation = fmt.Errorf("%q gave %q; expected a refusal", input, result.Output)
+		}
+		knownbug.Expect(t, violation)
+	}
+}
+
+func TestKnownBugCorrectReportsAreRefused(t *testing.T) {
+	for _, input := range []string{
+		"Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n",
+		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n",
+		"Site,Item,Unit,Stock on hand,Date,Expiry date\nA,Rice,kg,100,09Jan2027,2027-12-31\n",
+	} {
+		var violation error
+		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode != 0 {
+			violation = fmt.Errorf("%q gave exit code %d; expected its total", input, result.ExitCode)
 		}
 		knownbug.Expect(t, violation)
 	}
