@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const forkCause = "some devices have had another history of this mesh, after a backup was restored or `ceres recover` ran out of its range"
@@ -50,6 +52,13 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 			Code: "superseded", Severity: client.SeverityError,
 			Cause:  fmt.Sprintf("after a fork or `ceres recover`, the mesh has committed other outcomes for %d jobs that this device held%s", superseded.Count, quoteFirstIDs(superseded.JobIDs)),
 			Remedy: fmt.Sprintf("the mesh's outcomes count; check any decision that used the earlier ones in %s, and then delete that directory", superseded.Directory),
+		})
+	}
+	if device := status.DisputingDevice; device != (model.DeviceID{}) && device != status.Device {
+		problems = append(problems, client.Problem{
+			Code: "unlisted_jobs", Severity: client.SeverityWarning,
+			Cause:  fmt.Sprintf("device %s, and perhaps others, holds jobs from a fork or from before `ceres recover` that the mesh lacks or has replaced", sheet.FormatDevice(device)),
+			Remedy: "keep that device in range; if this lasts, follow `ceres status` on it",
 		})
 	}
 	return problems

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,7 +69,7 @@ func (e *meshExport) listProblems() (problems []string) {
 		problems = append(problems, "this device reports a fork, so another history may have further outcomes; see `ceres status`")
 	}
 	for _, problem := range e.status.Problems {
-		if problem.Code == "merging" || problem.Code == "fork_refused" || problem.Code == "payload_lost" || problem.Code == "superseded" {
+		if slices.Contains([]string{"merging", "fork_refused", "payload_lost", "superseded", "unlisted_jobs"}, problem.Code) {
 			problems = append(problems, problem.Cause)
 		}
 	}

@@ -8,14 +8,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// maxListedSupersededJobs bounds the files that a status reads.
-const maxListedSupersededJobs = 100
+const (
+	// maxListedSupersededJobs bounds the files that a status reads.
+	maxListedSupersededJobs = 100
+	unlistedJobsInterval    = time.Second
+)
 
 // supersededJob is the content of a JSON file in supersededName. The file beside it holds the output, or the
 // input of a job that was only saved, unless this device lacked that.
@@ -99,9 +103,26 @@ func (d *driver) writePayload(path string, ref model.BlobRef, inline []byte) err
 	return atomicfile.Write(path, content)
 }
 
+// runUnlistedJobReports polls, because the operator deletes the superseded jobs without telling the node.
+func (d *driver) runUnlistedJobReports() {
+	for {
+		hasSuperseded := len(d.node.directory.listSupersededFiles()) > 0
+		d.loop.post(func() { d.core.UpdateUnlistedJobs(hasSuperseded) })
+		select {
+		case <-d.context.Done():
+			return
+		case <-time.After(unlistedJobsInterval):
+		}
+	}
+}
+
+func (d *dataDirectory) listSupersededFiles() []string {
+	names, _ := fs.Glob(os.DirFS(d.getPath(supersededName)), "*.json") // fails only on a bad pattern
+	return names
+}
+
 func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
-	directory := d.getPath(supersededName)
-	names, _ := fs.Glob(os.DirFS(directory), "*.json") // fails only on a bad pattern
+	directory, names := d.getPath(supersededName), d.listSupersededFiles()
 	outcomes := SupersededOutcomes{Directory: directory, Count: len(names)}
 	for _, name := range names[:min(len(names), maxListedSupersededJobs)] {
 		var description supersededJob

@@ -160,10 +160,17 @@ func (c *Core) Read(id string, wait time.Duration, done func(model.Answer)) (can
 func (c *Core) GetStatus() model.Status {
 	status := model.Status{PendingRecords: c.register.GetPendingCount(), LostOutputs: c.register.CountLostOutputs(), ActiveTasks: c.scheduler.GetTaskCount()}
 	status.RateLimit, status.JobLimit = c.congestion.GetRateLimit(), c.scheduler.GetJobLimit()
-	status.CommitCount = c.commitCount
+	status.CommitCount, status.DisputingDevice = c.commitCount, c.env.DisputingDevice
 	c.membership.FillStatus(&status)
 	c.repair.FillStatus(&status)
 	return status
+}
+
+// UpdateUnlistedJobs sets what heartbeats report as model.Status.DisputingDevice, from the disputes and from the host's superseded jobs.
+func (c *Core) UpdateUnlistedJobs(hasSuperseded bool) {
+	var status model.Status
+	c.repair.FillDisputeStatus(&status)
+	c.env.HasUnlistedJobs = hasSuperseded || status.HasDisputes || status.HasLostPayload
 }
 
 // GetView returns the installed view, or nil. It may be read from any goroutine.

@@ -60,6 +60,10 @@ type Env struct {
 	HasQueuedSheets bool
 	// QueueingDevice is a member with HasQueuedSheets as of the latest heartbeats, or zero. Only package tree writes it.
 	QueueingDevice model.DeviceID
+	// HasUnlistedJobs means that this device holds disputed or superseded jobs, which no listing of the mesh includes.
+	HasUnlistedJobs bool
+	// DisputingDevice is a member with HasUnlistedJobs as of the latest heartbeats, or zero. Only package tree writes it.
+	DisputingDevice model.DeviceID
 	// Merge is the state of a merge with another history. Only package membership writes it.
 	Merge Merge
 	// LocalMergeStage describes this device's own records in that merge. Only package repair writes it.

@@ -68,6 +68,8 @@ type Status struct {
 	IsAbandoned bool // a recovery gave up this device
 	// HasLostPayload means that a disputed record, which may have been confirmed, lacks the blobs to commit again. HasDisputes excludes it.
 	HasLostPayload bool
+	// DisputingDevice is one of the members that have HasDisputes, HasLostPayload or superseded jobs, or zero.
+	DisputingDevice DeviceID
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
 	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int

@@ -50,7 +50,8 @@ func (r *Repair) isPayloadLost(key model.JobKey, record *model.Record) bool {
 		!r.ledger.HasCommitted(key) && !r.records.NeedsRecord(key, makeUncommitted(record))
 }
 
-func (r *Repair) fillDisputeStatus(status *model.Status) {
+// FillDisputeStatus sets the fields of status that depend on disputed records.
+func (r *Repair) FillDisputeStatus(status *model.Status) {
 	r.ledger.ScanDisputed(model.JobKey{}, func(key model.JobKey, record *model.Record) bool {
 		switch {
 		case !r.isPayloadLost(key, record):

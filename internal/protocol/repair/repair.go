@@ -168,7 +168,7 @@ func (r *Repair) ListBlockedShards(limit int) (blocked []model.Shard) {
 // FillStatus sets the fields of status that repair knows.
 func (r *Repair) FillStatus(status *model.Status) {
 	status.HeldShards, status.IsReady, status.RepairedBytes = r.heldCount, r.env.IsMember, r.repairedBytes
-	r.fillDisputeStatus(status)
+	r.FillDisputeStatus(status)
 	missing := r.restorer.CountMissingOutputs()
 	status.MissingOutputs, status.OutputsAwaitingSpace = missing.Count, missing.AwaitingSpaceCount
 	if d := r.departure; d != nil {

@@ -5,25 +5,41 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-// queueingDeviceTag is the extension of a heartbeat and of its findings that holds the ID of a member
-// with unsent sheets in its outbox. Merged findings keep the greatest ID.
-const queueingDeviceTag model.ExtensionTag = 1
+// These extensions of a heartbeat and of its findings each hold the ID of one member. Merged findings keep the greatest ID.
+const (
+	queueingDeviceTag  model.ExtensionTag = 1 // machine.Env.QueueingDevice
+	disputingDeviceTag model.ExtensionTag = 3 // machine.Env.DisputingDevice
+)
 
-func encodeQueueingDevice(device model.DeviceID) model.Extensions {
+// memberReport is a condition for which heartbeats name one member.
+type memberReport struct {
+	tag          model.ExtensionTag
+	holdsLocally bool
+	device       *model.DeviceID
+}
+
+func (t *Tree) listMemberReports() [2]memberReport {
+	return [2]memberReport{
+		{queueingDeviceTag, t.env.HasQueuedSheets, &t.env.QueueingDevice},
+		{disputingDeviceTag, t.env.HasUnlistedJobs, &t.env.DisputingDevice},
+	}
+}
+
+func (r memberReport) encodeDevice(device model.DeviceID) model.Extensions {
 	if device == (model.DeviceID{}) {
 		return ""
 	}
-	return model.ExtensionFields{queueingDeviceTag: string(device[:])}.Encode()
+	return model.ExtensionFields{r.tag: string(device[:])}.Encode()
 }
 
-func decodeQueueingDevice(extensions model.Extensions) (device model.DeviceID) {
+func (r memberReport) decodeDevice(extensions model.Extensions) (device model.DeviceID) {
 	if extensions != "" {
-		copy(device[:], extensions.Decode()[queueingDeviceTag])
+		copy(device[:], extensions.Decode()[r.tag])
 	}
 	return device
 }
 
-// answerRequest returns this device's part of the reply. A heartbeat also exchanges machine.Env.QueueingDevice.
+// answerRequest returns this device's part of the reply. A heartbeat also exchanges each memberReport.
 func (t *Tree) answerRequest(request *wire.RoundRequest, bit uint64) (wire.Votes, wire.Findings) {
 	votes, findings := t.respond(request, bit)
 	if request.Call.Extensions == outboxQuery {
@@ -32,20 +48,24 @@ func (t *Tree) answerRequest(request *wire.RoundRequest, bit uint64) (wire.Votes
 	if request.Call.Kind != wire.CallHeartbeat {
 		return votes, findings
 	}
-	if request.Call.HasQuorum {
-		t.env.QueueingDevice = decodeQueueingDevice(request.Call.Extensions)
-	}
-	if t.env.HasQueuedSheets {
-		findings.Extensions = findings.Extensions.Merge(encodeQueueingDevice(t.env.Self.Device))
+	for _, report := range t.listMemberReports() {
+		if request.Call.HasQuorum {
+			*report.device = report.decodeDevice(request.Call.Extensions)
+		}
+		if report.holdsLocally {
+			findings.Extensions = findings.Extensions.Merge(report.encodeDevice(t.env.Self.Device))
+		}
 	}
 	return votes, findings
 }
 
-// UpdateQueueingDevice sets the device that the next heartbeats name, from the heartbeat that has ended.
+// UpdateMemberReports sets the devices that the next heartbeats name, from the heartbeat that has ended.
 // A present member that has missed it stays named, because a congested mesh loses replies.
-func (t *Tree) UpdateQueueingDevice(heartbeat *Round) {
-	index, member := t.env.View.FindMember(t.env.QueueingDevice)
-	if member == nil || member.IsAbsent() || heartbeat.GetMemberVotes(index).Present != 0 {
-		t.env.QueueingDevice = decodeQueueingDevice(heartbeat.Findings.Extensions)
+func (t *Tree) UpdateMemberReports(heartbeat *Round) {
+	for _, report := range t.listMemberReports() {
+		index, member := t.env.View.FindMember(*report.device)
+		if member == nil || member.IsAbsent() || heartbeat.GetMemberVotes(index).Present != 0 {
+			*report.device = report.decodeDevice(heartbeat.Findings.Extensions)
+		}
 	}
 }
