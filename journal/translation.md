@@ -27,7 +27,7 @@ The original is validated first, because an added local or global could make an 
 | arm | Not run | 0 of 10,000 |
 | amd64 as Nehalem | Not run | 0 of 10,000 |
 
-The WebAssembly 2.0 test suite passes with 1,558 of its modules passed through the translation, on amd64, arm64 and 386. On 386 I skipped its invalid modules and the uninstantiable ones of `elem.wast`. There wazero's validator panics on a huge index, which a pool reports as an invalid module, and accepts an invalid alignment.
+The WebAssembly 2.0 test suite passes with 1,558 of its modules passed through the translation, on amd64, arm64 and 386. On 386 I skipped its invalid modules and the uninstantiable ones of `elem.wast`. There wazero's validator panics on a huge index, which a pool reports as an invalid module, and accepts an [invalid alignment](invalid-alignment.md).
 
 Two mistakes of mine:
 

@@ -15,7 +15,7 @@ exit_code=0
 # The first run writes the reference. The settings are those of scripts/release.sh, which shares the build cache.
 for architecture in amd64 386 arm64; do
 	CGO_ENABLED=0 GOARM=6 GOARCH=$architecture go test -trimpath -exec "${launchers[$architecture]}" -timeout 0 -count 1 -v \
-		-run '^(TestEnginesAgree|TestMiscompiledInstructions|TestBitmaskUnderRegisterPressure|TestVectorReplacementsAgreeOnBoundaryValues)$' . \
+		-run '^(TestEnginesAgree|TestMiscompiledInstructions|TestBitmaskUnderRegisterPressure|TestHugeAlignmentIsRefused|TestVectorReplacementsAgreeOnBoundaryValues)$' . \
 		-args -functions "${1:-10000}" -reference "$scratch_directory/reference" "${@:2}" || exit_code=1
 done
 exit "$exit_code"

@@ -164,6 +164,10 @@ func (r *moduleReader) readInstruction() instruction {
 			decoded.operand = bits
 		}
 	}
+	// In a 32-bit program, wazero's comparison with the natural alignment overflows.
+	if code.hasAlignment() && decoded.operand > maxAlignmentExponent {
+		r.fail("the instruction %#x has an invalid memory alignment of 2^%d bytes", code, decoded.operand)
+	}
 	r.readBytes(decoded.format.byteCount)
 	decoded.encoding, decoded.immediates = start[:len(start)-len(r.remaining)], immediates[:len(immediates)-len(r.remaining)]
 	return decoded

@@ -204,6 +204,14 @@ type signature struct {
 	parameters, results []byte
 }
 
+// maxAlignmentExponent is the natural alignment of a v128, which is the widest access.
+const maxAlignmentExponent = 4
+
+// hasAlignment reports whether code is a load or store, whose first immediate is the exponent of its alignment.
+func (code opcode) hasAlignment() bool {
+	return 0x28 <= code && code <= 0x3e || 0xfd00 <= code && code <= 0xfd0b || 0xfd54 <= code && code <= 0xfd5d
+}
+
 // immediateFormat describes the bytes after an opcode: LEB128 integers, and then a fixed number of bytes.
 type immediateFormat struct {
 	integerCount, byteCount uint32
