@@ -10,8 +10,12 @@ The [walk through the old decisions](field-size-after-upgrade.md) subtracted one
 
 A forward pass over the checkpoint and the stored decisions finds the admissions that replaced an entry. The walk keeps a set of IDs, and skips those.
 
-The count is still a lower bound for a view before the checkpoint, if a device restarted between the two and no earlier stored decision names it. The disk cannot tell that from a first join.
+Before the checkpoint, the disk cannot tell a first join from the restart of a device that no earlier stored decision names. The first fix assumed a join, which still let a minority commit. The walk now assumes a restart, so the count is an upper bound.
+
+## Cost
+
+After 64 or more views, a device that replaced another before the checkpoint counts beside it. A mesh that had replaced as many devices as it has needs `ceres resize` once after the upgrade. A cap on the excess would not be safe: devices that each restart and then stop look the same as such replacements.
 
 ## Test
 
-`TestV6FieldSizeAfterAnUpgradeIgnoresRestarts` in `internal/protocol/membership`. `TestV6FieldSizeAfterAnUpgradeIgnoresRestartsBeforeTheCheckpoint` is an expected failure.
+`TestV6FieldSizeAfterAnUpgradeIgnoresRestarts` in `internal/protocol/membership`, and `TestV6FieldSizeAfterAnUpgradeIgnoresRestartsBeforeTheCheckpoint`.

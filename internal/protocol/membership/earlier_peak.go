@@ -45,7 +45,8 @@ type admissionKey struct {
 	device      model.DeviceID
 }
 
-// findReadmissions returns the admissions in disk format 1 or 2 that replaced an entry of the checkpoint or of an earlier stored decision.
+// findReadmissions returns the admissions in disk format 1 or 2 that may have replaced an entry. Before the checkpoint, the disk cannot
+// tell a device's first admission from a restart. A restart is assumed, because too small a field size lets a minority commit.
 func (l *leader) findReadmissions() map[admissionKey]bool {
 	epoch := l.env.View.Epoch
 	for epoch > 1 && isEarlyFormat(l.ledger.GetDecision(epoch-1)) {
@@ -63,10 +64,11 @@ func (l *leader) findReadmissions() map[admissionKey]bool {
 		}
 		change := l.ledger.GetDecision(epoch).Change
 		for _, device := range change.Removed {
-			delete(isListed, device)
+			isListed[device] = false
 		}
 		for _, member := range change.Admitted {
-			readmitted[admissionKey{epoch, member.Device}], isListed[member.Device] = isListed[member.Device], true
+			wasListed, isKnown := isListed[member.Device]
+			readmitted[admissionKey{epoch, member.Device}], isListed[member.Device] = wasListed || !isKnown && epoch < checkpoint.Epoch, true
 		}
 	}
 	return readmitted

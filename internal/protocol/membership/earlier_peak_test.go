@@ -7,7 +7,6 @@ import (
 	"cepheid.example/ceres/internal/protocol/machine/machinetest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestV6FieldSizeAfterAnUpgradeCountsTheDevicesThatStoppedForIt(t *testing.T) {
@@ -41,7 +40,9 @@ func TestV6FieldSizeAfterAnUpgradeIgnoresRestarts(t *testing.T) {
 func TestV6FieldSizeAfterAnUpgradeIgnoresRestartsBeforeTheCheckpoint(t *testing.T) {
 	s := replayRestartsBeforeUpgrade(t)
 	s.membership.leader.ledger.PutCheckpoint(s.Env.View.MakeSnapshot())
-	knownbug.Expect(t, checkEarlierPeak(s, 7))
+	if err := checkEarlierPeak(s, 7); err != nil {
+		t.Error(err)
+	}
 }
 
 func replayRestartsBeforeUpgrade(t *testing.T) *script {
