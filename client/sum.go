@@ -67,6 +67,8 @@ type Sum struct {
 	UnreachableSenders []Sender `json:"unreachable_senders,omitempty"`
 	// MayLackDecisions means that the day has sheets from before the severe recovery step, and no [SiteAccept] since. UnreachableDevices is then positive.
 	MayLackDecisions bool `json:"may_lack_decisions,omitempty"`
+	// HasRefusedFork means that a member reports the problem fork_refused, and no [SiteAccept] was made during it. UnreachableDevices is then positive.
+	HasRefusedFork bool `json:"has_refused_fork,omitempty"`
 	// SiteDecisions are those that apply to Day.
 	SiteDecisions []SiteDecision `json:"site_decisions,omitempty"`
 	// Days lists the days that may have sheets.

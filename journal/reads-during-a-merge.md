@@ -19,7 +19,13 @@ The first version let the other holders keep taking and releasing the lease. Tha
 
 New jobs and sums pause for at least 10 s per merge. Nine real nodes with 300 jobs to merge paused for 11 s, and the audit's two forks of 14 nodes on field links for 17 and 24 s.
 
-The wait for a side that stays in contact and cannot move ends after 40 s, because it would otherwise stop the mesh for good. Its jobs then read as not found until it moves, so `TestNoJobIsMissingWhileTheLoserCannotMove` is expected to fail.
+## A side that cannot move
+
+The wait for such a side first ended after 40 s, and its jobs then read as not found. Now only new jobs of the winner go on after that time. Reads of unknown IDs and listings get a 503 for as long as the contact lasts, and the loser saves and commits nothing. `status` says so on both sides.
+
+New jobs cannot wait without a bound, or one device on a poor link would stop the mesh. So an ID of the loser that is submitted again after 40 s still commits anew; `TestNoJobCommitsAnewWhileTheLoserCannotMove` is expected to fail.
+
+An abandoned device without a majority extends no wait unless it is moving, because the severe step has given up its jobs. One that outranked the survivors, and so never moved, had paused them for 41 s. The first 10 s remain.
 
 ## Tests
 

@@ -14,8 +14,8 @@ An extension of the handshake carries the epoch of the sender's last severe step
 
 A few bytes in each handshake after a severe step. The epoch is not authenticated, so a device with an old certificate can cause the warning, and with it an incomplete sum or export. It cannot stop jobs.
 
-A fork of restored images has no severe step, so only its refused side reports it. Reporting every refused caller that claims a quorum would also flag a running device just after its revocation.
+A fork of restored images has no severe step, so [the epoch and branch](refused-forks.md) have since replaced that extension.
 
 ## Test
 
-`TestMajorityThatReplacedTheInviteReportsTheFork` in `test/`. `TestImageThatReplacedTheInviteReportsTheFork` is an expected failure.
+`TestMajorityThatReplacedTheInviteReportsTheFork` in `test/`.

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/internal/verify/harness"
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// Headquarters gives the camp up for lost, and replaces the invite. A refusal is not authenticated, so it must not stop the camp.
+// Headquarters gives the camp up for lost, and replaces the invite. The camp stops, because its policy admits the devices that refuse it.
 func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 5, 7)
@@ -19,26 +21,72 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 	runOnNode(t, headquarters[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
 	invite := runOnNode(t, headquarters[0], "", 0, []string{"invite", "--replace"}).stdout
 	uncontested := runChecksum(t, headquarters[0], "uncontested", "")
+	runOnNode(t, headquarters[0], "", 0, []string{"sites", "accept"})
 
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
-	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
-		waitUntil(t, node.String()+" reports the refusal", func() bool { return hasProblem(t, node, "fork_refused") })
-	}
+	waitForRefusedFork(t, headquarters[0], camp[0])
 	runOnNode(t, headquarters[0], "", 6, []string{"export", t.TempDir()}, "is shut out")
-	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
-		runOnNode(t, node, "", 10, []string{"sum"}, "unreachable")
+	runOnNode(t, headquarters[0], "", 10, []string{"sum"}, "unreachable", "fork_refused")
+	runOnNode(t, headquarters[0], "", 0, []string{"sites", "accept"})
+	runOnNode(t, headquarters[0], "", 5, []string{"sum"})
+	for _, node := range camp {
+		requireStopped(t, node)
 	}
-	runChecksum(t, camp[0], "contested", "first")
-	var violation error
-	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", headquarters[0].DataDirectory).exitCode == 0 {
-		violation = errors.New("both sides commit one ID while they are in range")
-	}
-	knownbug.Expect(t, violation)
+	contested := runChecksum(t, headquarters[0], "contested", "second")
 
 	harness.KillNodes(camp)
 	requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(invite), 0o600))
 	requireNoError(t, cluster.StartNodes(t.Context(), camp))
 	requireOutcomeOnAll(t, cluster, uncontested)
+	requireOutcomeOnAll(t, cluster, contested)
+}
+
+// requireStopped waits until node reports that its side has stopped, and checks that it then accepts no job and omits none.
+func requireStopped(t *testing.T, node *harness.Node) {
+	t.Helper()
+	waitUntil(t, node.String()+" has stopped", func() bool {
+		return strings.Contains(runCeres(t, "", "status", "--data-dir", node.DataDirectory).stdout, "saves and commits nothing")
+	})
+	for _, arguments := range [][]string{{"run", "checksum", "-", "--id", "contested", "--timeout", "2s"}, {"get", "uncontested", "--timeout", "2s"}} {
+		runOnNode(t, node, "first", 6, arguments, "fork")
+	}
+}
+
+func TestRevokedSideOfAForkStops(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	headquarters, camp := nodes[:3], nodes[3:]
+	revocation := []string{"revoke", camp[0].GetDeviceID(), camp[1].GetDeviceID()}
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	runOnNode(t, headquarters[0], "", 0, revocation)
+	runChecksum(t, headquarters[0], "uncontested", "")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	for _, node := range camp {
+		requireStopped(t, node)
+	}
+	runChecksum(t, headquarters[0], "contested", "second")
+}
+
+// Each side takes the other's devices for stolen ones, whose refusals must not stop it.
+func TestSidesThatShutEachOtherOutCommitOneOutcome(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	headquarters, camp := nodes[:3], nodes[3:]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
+		runOnNode(t, node, "", 0, []string{"invite", "--replace", "--admin-key", filepath.Join(nodes[0].DataDirectory, "admin-key")})
+	}
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitForRefusedFork(t, headquarters[0], camp[0])
+	time.Sleep(5 * time.Second)
+	runChecksum(t, headquarters[0], "contested", "first")
+	var violation error
+	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", camp[0].DataDirectory).exitCode == 0 {
+		violation = errors.New("both sides commit one ID while they are in range")
+	}
+	knownbug.Expect(t, violation)
 }
 
 func TestMajorityThatReplacedTheInviteReportsTheFork(t *testing.T) {
@@ -102,10 +150,6 @@ func TestImageThatReplacedTheInviteReportsTheFork(t *testing.T) {
 	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
 	harness.KillNodes(originals) // The image would admit its own ID.
 	requireNoError(t, cluster.StartNodes(t.Context(), images))
-	waitForRefusedFork(t, joiners[0])
-	var violation error
-	if !hasProblem(t, images[0], "fork_refused") {
-		violation = errors.New("only the refused side reports a fork without a severe step")
-	}
-	knownbug.Expect(t, violation)
+	waitForRefusedFork(t, joiners[0], images[0])
+	requireStopped(t, joiners[0])
 }

@@ -6,6 +6,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -16,24 +17,7 @@ const remedyRefusedFork = "if the devices that are shut out are yours, restart t
 
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
-	if status.HasFork && status.HasMajority {
-		problems = append(problems, client.Problem{
-			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side goes on",
-			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict",
-		})
-	}
-	if status.HasMajority && status.IsExclusionRecent {
-		problems = append(problems, client.Problem{
-			Code: "fork_refused", Severity: client.SeverityError, Remedy: remedyRefusedFork,
-			Cause: fmt.Sprintf("another history of this mesh has shut this side out, so each commits by itself and lacks the other's jobs and sheets: %v", status.Exclusion),
-		})
-	} else if status.RefusedAbandonedDevice.IsValid() {
-		problems = append(problems, client.Problem{
-			Code: "fork_refused", Severity: client.SeverityWarning, Remedy: remedyRefusedFork,
-			Cause: fmt.Sprintf("a device that `ceres recover --abandon-missing` has separated from this side runs at %v and is shut out; "+
-				"it may hold jobs and sheets that this side lacks, or belong to a second mesh", status.RefusedAbandonedDevice),
-		})
-	}
+	problems = diagnoseFork(status)
 	if status.HasDisputes {
 		problems = append(problems, client.Problem{
 			Code: "merging", Severity: client.SeverityWarning,
@@ -62,6 +46,46 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 		})
 	}
 	return problems
+}
+
+// diagnoseFork reports another history that is in contact, or that this one has met.
+func diagnoseFork(status *node.Status) (problems []client.Problem) {
+	switch {
+	case !status.HasMajority:
+	case status.MergeStage == machine.MergeOutranked:
+		problems = append(problems, client.Problem{
+			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side saves and commits nothing until it has joined the other",
+			Remedy: "keep both sides in range, on a link that carries large messages",
+		})
+	case status.MergeStage == machine.MergeStalled:
+		problems = append(problems, client.Problem{
+			Code: "fork", Severity: client.SeverityWarning,
+			Cause:  forkCause + "; some of them are in range and have not joined this side, so listings and reads of unknown IDs are refused",
+			Remedy: "start the rest of their side, or follow `ceres status` on them; to go on without their jobs, stop them",
+		})
+	case status.HasFork && status.MergeStage != machine.MergeRefused:
+		problems = append(problems, client.Problem{
+			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side goes on",
+			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict",
+		})
+	}
+	refusal := client.Problem{Code: "fork_refused", Severity: client.SeverityError, Remedy: remedyRefusedFork}
+	switch {
+	case status.HasMajority && status.MergeStage == machine.MergeRefused:
+		refusal.Cause = "another history of this mesh has shut out devices of this side, which therefore saves and commits nothing"
+		if status.IsExclusionRecent {
+			refusal.Cause += fmt.Sprintf(": %v", status.Exclusion)
+		}
+	case status.HasMajority && status.IsExclusionRecent:
+		refusal.Cause = fmt.Sprintf("another history of this mesh has shut this side out, so each may commit by itself and lacks the other's jobs and sheets: %v", status.Exclusion)
+	case status.RefusedAbandonedDevice.IsValid():
+		refusal.Severity = client.SeverityWarning
+		refusal.Cause = fmt.Sprintf("a device that a fork or `ceres recover --abandon-missing` has separated from this side runs at %v and is shut out; "+
+			"it may hold jobs and sheets that this side lacks, or belong to a second mesh", status.RefusedAbandonedDevice)
+	default:
+		return problems
+	}
+	return append(problems, refusal)
 }
 
 func quoteFirstIDs(ids []string) string {

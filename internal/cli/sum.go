@@ -140,6 +140,10 @@ func checkDevices(sum *client.Sum) error {
 		}
 		text.WriteString("\n  " + escapeLine(describeSender(sender.Device, sender.DeviceName)+state))
 	}
+	if sum.HasRefusedFork {
+		text.WriteString("\n  Devices of a fork are in range but shut out, and may have sheets of this day. `ceres status` on the member that reports\n" +
+			"  fork_refused says how to merge them. An acceptance now counts the day without them.")
+	}
 	if sum.MayLackDecisions {
 		fmt.Fprintf(&text, "\n  The severe recovery step may have given up sheets or decisions of this day. Send its files again, repeat its withdrawals,\n"+
 			"  assignments and decisions about sites, and then: ceres sites accept --day %s", sum.Day)

@@ -33,8 +33,8 @@ func (m *joinMonitor) getExclusion() error {
 	return m.exclusion
 }
 
-// handleRejection records a refused handshake. A refusal is not
-// authenticated, so it stops only a device that no member has ever answered.
+// handleRejection records a refused handshake. A refusal need not
+// be authenticated, so it stops only a device that no member has ever answered.
 func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 	refusal := fmt.Errorf("%w at %s: %w", ErrJoinRefused, address, reason)
 	if errors.Is(reason, transport.ErrOtherMesh) {
@@ -57,6 +57,14 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 				d.cancel(refusal)
 			}
 		})
+	}
+}
+
+// checkExclusion stops this device's history while another one that commits refuses it (V7).
+func (d *driver) checkExclusion() {
+	d.transport.SetHasMajority(d.core.HasMajority())
+	if d.transport.HasProvenExclusion(recentExclusionAge) {
+		d.core.ObserveRefusal()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/reachability"
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -79,7 +80,9 @@ type Status struct {
 	// Exclusion is the latest refusal by a peer's admission policy, or nil. It is not authenticated.
 	Exclusion         error
 	IsExclusionRecent bool
-	// RefusedAbandonedDevice is the address, if valid, of a recently refused device from the other side of a severe recovery step.
+	// MergeStage is what this history awaits of another.
+	MergeStage machine.MergeStage
+	// RefusedAbandonedDevice is the address, if valid, of a recently refused device that is abandoned or of another history.
 	RefusedAbandonedDevice netip.AddrPort
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
@@ -96,7 +99,7 @@ type Status struct {
 func (n *Node) GetStatus() Status {
 	d := n.driver.Load()
 	status, err := call(context.Background(), d, func(done func(Status)) {
-		status := Status{Status: d.core.GetStatus(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
+		status := Status{Status: d.core.GetStatus(), MergeStage: d.core.GetMergeStage(), Counters: Counters{StoreSyncs: d.storage.GetSyncCount()}}
 		status.Paths, status.LookupFailures = d.paths.monitor.GetReport(), d.listLookupFailures()
 		if !status.IsMember {
 			status.JoinError = d.explainJoinFailure()

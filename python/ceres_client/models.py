@@ -542,6 +542,8 @@ class Sum(TypedDict):
     days: NotRequired[list[str]]
     """The days that may have sheets."""
     failed_shards: list[ShardFailure]
+    has_refused_fork: NotRequired[bool]
+    """A member reports the problem fork_refused, and no acceptance was made during it. unreachable_devices is then positive."""
     items: list[Total]
     may_lack_decisions: NotRequired[bool]
     """The day has sheets from before the severe recovery step, and no acceptance since. unreachable_devices is then positive."""

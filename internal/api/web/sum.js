@@ -9,7 +9,7 @@ import { createDecisionButtons, createState, formatQuantity, getName, joinSites,
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {import("./api.js").Total} Total */
 /** @typedef {{id?: string, action: string, day?: string, sites?: string[]}} SiteDecision */
-/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean,
+/** @typedef {{day: string, complete: boolean, sites: Total[], items: Total[], sheets: Sheet[], failed_shards: unknown[], unreachable_devices?: number, may_lack_decisions?: boolean, has_refused_fork?: boolean,
  *   unreachable_senders?: {device: string, device_name?: string, sites?: string[], has_unsent_sheets?: boolean}[], site_reports?: {site: string, state: string, reason?: string}[], site_decisions?: SiteDecision[]}} Sum */
 
 const MAX_SHOWN_COUNT = 100;
@@ -56,6 +56,7 @@ function createSiteNotices(sum) {
       ? `Sheets are still in the outbox of ${describeDevice(device, name)}.`
       : `Sheets for ${joinSites(sites)} came from ${describeDevice(device, name)}.`)),
     ...(sum.may_lack_decisions ? ["A recovery may have given up sheets or decisions of this day. Send its files again and repeat its decisions before you accept."] : []),
+    ...(sum.has_refused_fork ? ["Devices of a fork are in range but shut out, and may have sheets of this day. Accept only to count the day without them."] : []),
   ].join(" ");
   const unreachableNotice = senders.filter((sender) => sender.has_unsent_sheets).length === unreachableCount
     ? createElement("p", unreachable, "notice warning")

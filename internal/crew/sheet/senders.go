@@ -28,6 +28,9 @@ func (s *Service) readConditions(ctx context.Context) (Conditions, error) {
 	return Conditions{ClockDay: s.getTime().Add(maxClockSkew).Format(time.DateOnly), Outboxes: outboxes, Members: view.Members, RecoveryEpoch: view.Policy.AbandonedBefore}, err
 }
 
+// refusedForkAcceptance is among the senders of an acceptance that was made during a refused fork. An earlier one covers no such fork.
+const refusedForkAcceptance = "fork_refused"
+
 // formatAcceptance changes with the sender's next sheet, so that a device that returns and is lost again is reported again.
 func formatAcceptance(sender client.Sender) string {
 	return fmt.Sprint(sender.Device, "/", sender.SheetCount)
@@ -81,7 +84,8 @@ func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Condition
 			v := r.versions[sheet.ID]
 			return v != nil && v.sent.RecoveryEpoch != conditions.RecoveryEpoch
 		})
-	if sum.MayLackDecisions {
+	sum.HasRefusedFork = conditions.Outboxes.HasRefusedFork && !slices.Contains(list.acceptedSenders, refusedForkAcceptance)
+	if sum.MayLackDecisions || sum.HasRefusedFork {
 		sum.UnreachableDevices = max(sum.UnreachableDevices, 1)
 	}
 }
@@ -95,6 +99,9 @@ func (s *Service) listAcceptances(ctx context.Context, day string) (acceptances 
 		if !sender.HasUnsentSheets {
 			acceptances = append(acceptances, formatAcceptance(sender))
 		}
+	}
+	if sum.HasRefusedFork {
+		acceptances = append(acceptances, refusedForkAcceptance)
 	}
 	return acceptances, nil
 }

@@ -50,7 +50,10 @@
 //   - The receiver refuses the certificate. It answers with the reason: other mesh, other wire version,
 //     invalid certificate, revoked key or replaced invite.
 //
-// A rejection is not authenticated, so it changes no state and cannot stop a joined node.
+// A plain rejection is not authenticated, so it cannot stop a joined node. A device that a policy has
+// rejected adds its epoch and branch to later handshakes. A receiver with a majority answers those with
+// a proven rejection instead. That counts only if the rejected device's own policy admits its sender,
+// and the sender's view does not lead to its own; see HasProvenExclusion.
 //
 // # Replays and nonces
 //
@@ -97,6 +100,7 @@
 //   - 0xC3 rejection: the peer's challenge (32), reason (1).
 //   - 0xC4 data: as 0xC1, from a sender that asks for pieces.
 //   - 0xC5 piece: ID (8) and size (2) of a data datagram, index (1), up to 499 bytes.
+//   - 0xC6 proven rejection: as 0xC2 with a proof. Extensions hold the reason, epoch and branch.
 //
 // A tag covers the whole datagram. A frame is its kind (4 bits), a last-frame flag (1 bit), its channel
 // (3 bits), the size of its body (2, omitted with the flag) and the body:

@@ -23,6 +23,8 @@ const (
 	// kindSplittingData is kindData from a sender that asks for large datagrams in pieces.
 	kindSplittingData = 0xC4
 	kindPiece         = 0xC5
+	// kindProvenRejection has the format of kindHandshake, with a proof.
+	kindProvenRejection = 0xC6
 
 	prefixSize     = 2
 	tagSize        = chacha20poly1305.Overhead

@@ -26,8 +26,6 @@ const (
 	unsolicitedHandshakeID = math.MaxUint64
 	// retainedInstanceTag is the extension of a handshake that holds identity.Device.RetainedInstance.
 	retainedInstanceTag model.ExtensionTag = 2
-	// abandonedBeforeTag is the extension of a handshake that holds the sender's model.Policy.AbandonedBefore.
-	abandonedBeforeTag model.ExtensionTag = 3
 )
 
 var addressHashSeed = maphash.MakeSeed()
@@ -48,14 +46,9 @@ type handshakeTable struct {
 	pendingBytes    int
 	lastHandshakeID uint64
 
-	// forkedCaller is the latest device of another history that the policy has rejected.
-	forkedCaller struct {
-		device  *remoteDevice
-		address netip.AddrPort
-		at      time.Duration
-	}
 	// exclusionTimes holds when each peer's policy last rejected this device, until an authentic datagram arrives from that address.
 	exclusionTimes map[netip.AddrPort]time.Duration
+	forkTable
 }
 
 // heldDatagram waits for its sender's proof.
@@ -85,6 +78,15 @@ func (t *Transport) allowHandshake() bool {
 
 // sendHandshake sends the local certificate, with a proof for answered if prover is set.
 func (t *Transport) sendHandshake(path route, issued challenge, prover *session, answered challenge) {
+	var extensions model.Extensions
+	if len(t.exclusionTimes) > 0 {
+		extensions = t.encodeHistoryClaim()
+	}
+	t.sendCertificate(kindHandshake, path, issued, prover, answered, extensions)
+}
+
+// sendCertificate sends a datagram of kind in the format of a handshake.
+func (t *Transport) sendCertificate(kind byte, path route, issued challenge, prover *session, answered challenge, extensions model.Extensions) {
 	message := handshake{
 		challenge:   issued,
 		mesh:        t.meshID,
@@ -92,18 +94,17 @@ func (t *Transport) sendHandshake(path route, issued challenge, prover *session,
 		instance:    t.device.Instance,
 		incarnation: t.incarnation,
 		certificate: t.device.Certificate,
+		extensions:  extensions,
 	}
 	if instance := t.device.RetainedInstance; instance != 0 && instance != t.device.Instance {
 		message.extensions = message.extensions.WithField(retainedInstanceTag, string(binary.AppendUvarint(nil, instance)))
-	}
-	if epoch := t.view.policy.AbandonedBefore; epoch != 0 {
-		message.extensions = message.extensions.WithField(abandonedBeforeTag, string(binary.AppendUvarint(nil, uint64(epoch))))
 	}
 	if prover != nil {
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
 	}
 	p := newPacket(path, classControl, 0)
 	p.content, p.size = contentHandshake, len(message.append(p.data[:0]))
+	p.data[0] = kind
 	if prover != nil {
 		prover.aead.Seal(p.data[p.size:p.size], t.buildNonce(prover.direction, message.sequence), nil, p.data[:p.size])
 		p.size += tagSize
@@ -132,8 +133,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	device, err := t.admitDevice(process.device, &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		t.recordForkedCaller(device, &message, d.route.remote, now)
-		t.sendRejection(d.route, message.challenge, err)
+		t.rejectHandshake(device, &message, d.route, err, now)
 		return
 	}
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
@@ -199,9 +199,15 @@ func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteD
 	return device, t.view.checkPolicy(device)
 }
 
-func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now time.Duration) bool {
+// hasValidTag reports whether the peer of s has sent d, which is the encoding of message and has a proof.
+func (t *Transport) hasValidTag(s *session, message *handshake, d datagram) bool {
 	signed, tag := d.data[:len(d.data)-tagSize], d.data[len(d.data)-tagSize:]
-	if _, err := s.aead.Open(nil, t.buildNonce(s.direction^1, message.sequence), tag, signed); err != nil {
+	_, err := s.aead.Open(nil, t.buildNonce(s.direction^1, message.sequence), tag, signed)
+	return err == nil
+}
+
+func (t *Transport) verifyProof(s *session, message *handshake, d datagram, now time.Duration) bool {
+	if !t.hasValidTag(s, message, d) {
 		t.counters.countDrop(dropAuthentication)
 		return false
 	}

@@ -75,6 +75,8 @@ func (t *Transport) handleDatagram(d datagram, now time.Duration) {
 		t.handleHandshake(d, now)
 	case kindRejection:
 		t.handleRejection(d, now)
+	case kindProvenRejection:
+		t.handleProvenRejection(d, now)
 	default:
 		t.handleData(d, now)
 	}

@@ -1,17 +1,15 @@
 package transport
 
 import (
-	"encoding/binary"
 	"errors"
 	"net/netip"
 	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/node/identity"
-	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// maxExclusionCount bounds exclusionTimes, whose keys are not authenticated.
+// maxExclusionCount bounds exclusionTimes and provenExclusions, whose keys are not authenticated.
 const maxExclusionCount = 1024
 
 // Reasons for a rejected handshake, in addition to the admission errors of package identity.
@@ -64,14 +62,20 @@ func (t *Transport) handleRejection(d datagram, now time.Duration) {
 	case answered.getHandshakeID() == unsolicitedHandshakeID && errors.Is(reason, ErrOtherMesh):
 		// A short header names no mesh. Its sender addressed an earlier device at this address.
 		t.counters.countDrop(dropOtherMesh)
-	case t.onRejected != nil:
-		t.rejections = append(t.rejections, rejection{d.route.remote, reason})
-		if IsExclusion(reason) {
-			if t.exclusionTimes == nil || len(t.exclusionTimes) >= maxExclusionCount {
-				t.exclusionTimes = map[netip.AddrPort]time.Duration{}
-			}
-			t.exclusionTimes[d.route.remote] = now
+	default:
+		t.recordRejection(d.route.remote, reason, now)
+	}
+}
+
+func (t *Transport) recordRejection(source netip.AddrPort, reason error, now time.Duration) {
+	if t.onRejected != nil {
+		t.rejections = append(t.rejections, rejection{source, reason})
+	}
+	if IsExclusion(reason) {
+		if t.exclusionTimes == nil || len(t.exclusionTimes) >= maxExclusionCount {
+			t.exclusionTimes = map[netip.AddrPort]time.Duration{}
 		}
+		t.exclusionTimes[source] = now
 	}
 }
 
@@ -97,24 +101,4 @@ func decodeRejectionReason(code byte) error {
 		return ErrUnknownReason
 	}
 	return rejectionReasons[code]
-}
-
-// recordForkedCaller notes a rejected device, which may be nil, if it is abandoned or its history has a later severe recovery step.
-func (t *Transport) recordForkedCaller(device *remoteDevice, message *handshake, address netip.AddrPort, now time.Duration) {
-	abandonedBefore, _ := binary.Uvarint([]byte(message.extensions.Decode()[abandonedBeforeTag])) // 0 without the extension
-	if device != nil && (t.view.policy.IsAbandoned(device.id) || model.Epoch(abandonedBefore) > t.view.policy.AbandonedBefore) {
-		t.forkedCaller.device, t.forkedCaller.address, t.forkedCaller.at = device, address, now
-	}
-}
-
-// FindRejectedAbandonedDevice returns the address of a device from the other side of a severe recovery step
-// that the policy has rejected within maxAge and still rejects, or the zero value.
-func (t *Transport) FindRejectedAbandonedDevice(maxAge time.Duration) netip.AddrPort {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	caller := &t.forkedCaller
-	if caller.device == nil || t.clock.now()-caller.at > maxAge || t.view.checkPolicy(caller.device) == nil {
-		return netip.AddrPort{}
-	}
-	return caller.address
 }

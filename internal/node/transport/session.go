@@ -99,6 +99,7 @@ func (s *session) getRoute() route { return route{s.address, s.localAddress} }
 func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now time.Duration) {
 	s.lastUsedAt, s.lastReceivedAt, s.unansweredSince = now, now, 0
 	delete(t.exclusionTimes, path.remote)
+	delete(t.provenExclusions, path.remote)
 	if s.peer != nil && sequence != s.window.highest {
 		return
 	}

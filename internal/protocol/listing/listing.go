@@ -39,7 +39,7 @@ func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, cover
 // ListPage calls done once, with the page that starts at from. The page ends once it holds about maxSize bytes.
 func (l *Listing) ListPage(filter model.ListFilter, from model.JobKey, maxSize int, done func(model.ListPage)) {
 	// A probe lists no job, so it omits none of another history.
-	isIncomplete := func() bool { return l.env.IsMerging() && !filter.IsProbe }
+	isIncomplete := func() bool { return l.env.MayLackJobs() && !filter.IsProbe }
 	cause := l.env.FindMeshFailure()
 	if cause == model.CauseNone && isIncomplete() {
 		cause = model.CauseMerging

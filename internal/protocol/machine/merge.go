@@ -8,11 +8,17 @@ type MergeStage uint8
 // The values of MergeStage. Each includes the earlier ones.
 const (
 	MergeFinished MergeStage = iota
+	// MergeStalled means that the other history's devices are in contact but have not moved. New jobs no longer wait for them.
+	MergeStalled
 	MergingSavedJobs
 	MergingOutcomes
+	// MergeOutranked means that this history must move to the other.
+	MergeOutranked
+	// MergeRefused means that the other history has a majority, and that its admission policy refuses a member of this one.
+	MergeRefused
 )
 
-// MaxMergeDelay bounds how long a merge delays the outcome of a saved job.
+// MaxMergeDelay bounds how long a merge delays the outcome of a saved job in the history that goes on.
 const MaxMergeDelay = 25 * time.Second
 
 // Merge is what a device knows of a merge of two histories.
@@ -22,12 +28,12 @@ type Merge struct {
 	// AnnouncedStage is that of the latest heartbeat.
 	AnnouncedStage MergeStage
 	// Deadlines holds, by stage, the time until which it lasts without a heartbeat.
-	Deadlines [MergingOutcomes + 1]time.Duration
+	Deadlines [MergeRefused + 1]time.Duration
 }
 
 // GetMergeStage returns the stage of the whole mesh.
 func (e *Env) GetMergeStage() MergeStage {
-	for stage := MergingOutcomes; stage > e.Merge.AnnouncedStage; stage-- {
+	for stage := MergeRefused; stage > e.Merge.AnnouncedStage; stage-- {
 		if deadline := e.Merge.Deadlines[stage]; deadline != 0 && e.Now() < deadline {
 			return stage
 		}
@@ -35,10 +41,14 @@ func (e *Env) GetMergeStage() MergeStage {
 	return e.Merge.AnnouncedStage
 }
 
-// IsMerging reports whether a job that its group does not know may be saved in another history.
-func (e *Env) IsMerging() bool { return e.GetMergeStage() != MergeFinished }
+// MayLackJobs reports whether a job that its group does not know may be saved in another history.
+func (e *Env) MayLackJobs() bool { return e.GetMergeStage() != MergeFinished }
+
+// IsMerging reports whether new jobs wait for the jobs of another history.
+func (e *Env) IsMerging() bool { return e.GetMergeStage() > MergeStalled }
 
 // DefersOutcomes reports whether no new outcome may be written, because another history may have one for the same job.
 func (e *Env) DefersOutcomes() bool {
-	return e.GetMergeStage() == MergingOutcomes && e.Now() < e.Merge.StartedAt+MaxMergeDelay
+	stage := e.GetMergeStage()
+	return stage > MergingOutcomes || stage == MergingOutcomes && e.Now() < e.Merge.StartedAt+MaxMergeDelay
 }

@@ -43,6 +43,8 @@ type forkGuard struct {
 	latestRank model.Rank
 	nextRankAt time.Duration
 	queryTimer machine.Timer
+	// refusedUntil is the end of this device's own report of machine.MergeRefused.
+	refusedUntil time.Duration
 	forkEvidence
 }
 
@@ -159,7 +161,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
-		f.observeContact(other)
+		f.observeContact(from, other)
 		f.postponeNextRank(other)
 		f.requestRecord(other)
 	}

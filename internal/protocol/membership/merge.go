@@ -10,7 +10,8 @@ import (
 
 // From the meeting of two histories until the loser's records have committed again, a group that lacks a job proves nothing.
 // The leader announces that period in its heartbeats. Contact with the other history starts it, and members with unmerged
-// records extend it. They start none, so a device that returns alone much later does not pause the mesh (V7).
+// records extend it. They start none, so a device that returns alone much later delays no new job. Only the history that goes on
+// bounds the wait of new jobs: one that is outranked or refused saves and commits nothing while the contact lasts (V7).
 
 const (
 	// mergeStageTag is the extension of a heartbeat and of its findings that holds a machine.MergeStage. Findings keep the highest.
@@ -19,7 +20,7 @@ const (
 	moveHeartbeats = 10
 	// reportHeartbeats is how long such a report lasts, so that lost replies do not end the merge.
 	reportHeartbeats = 3
-	// maxContactHeartbeats bounds the wait for a history that stays in contact and does not move.
+	// maxContactHeartbeats bounds the wait of new jobs for a history that stays in contact and does not move.
 	maxContactHeartbeats = 30
 	// maxMergeHeartbeats bounds a merge. A recorded fork starts no further one within that time.
 	maxMergeHeartbeats = 300
@@ -35,7 +36,7 @@ func encodeMergeStage(stage machine.MergeStage) model.Extensions {
 func decodeMergeStage(extensions model.Extensions) machine.MergeStage {
 	if extensions != "" {
 		if value := extensions.Decode()[mergeStageTag]; value != "" {
-			return min(machine.MergeStage(value[0]), machine.MergingOutcomes)
+			return min(machine.MergeStage(value[0]), machine.MergeRefused)
 		}
 	}
 	return machine.MergeFinished
@@ -58,14 +59,20 @@ func (f *forkGuard) startMerge() {
 }
 
 // observeContact starts or extends the merge after a notice of other, and passes the notice to the leader.
-func (f *forkGuard) observeContact(other *otherHistory) {
+func (f *forkGuard) observeContact(from *model.Peer, other *otherHistory) {
+	isRecorded := f.env.View.Policy.FindFork(other.forkID) >= 0
+	if isRecorded && f.env.View.Policy.IsAbandoned(from.Device) && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest {
+		return // The severe step has given up this device's jobs, and it may never move.
+	}
 	switch {
-	case f.env.View.Policy.FindFork(other.forkID) < 0, other.HasMajority && !f.isMergeRecent(maxMergeHeartbeats):
+	case !isRecorded, other.HasMajority && !f.isMergeRecent(maxMergeHeartbeats):
 		f.startMerge()
 	case f.isMergeRecent(maxContactHeartbeats):
 		f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
-	case !other.HasMajority:
-		return
+	}
+	f.extendMerge(machine.MergeStalled, moveHeartbeats)
+	if f.isOutrankedBy(other) {
+		f.extendMerge(machine.MergeOutranked, moveHeartbeats)
 	}
 	if now := f.env.Now(); now >= f.nextForwardAt {
 		f.nextForwardAt = now + reportHeartbeats*f.env.Tuning.HeartbeatInterval
@@ -73,14 +80,23 @@ func (f *forkGuard) observeContact(other *otherHistory) {
 	}
 }
 
+// observeRefusal makes this device report MergeRefused for reportHeartbeats.
+func (f *forkGuard) observeRefusal() {
+	f.extendMerge(machine.MergeRefused, reportHeartbeats)
+	f.refusedUntil = f.env.Merge.Deadlines[machine.MergeRefused]
+}
+
 // exchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.
 func (f *forkGuard) exchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 	stage := decodeMergeStage(heartbeat.Extensions)
-	if stage != machine.MergeFinished && !f.env.IsMerging() {
+	if stage > machine.MergeStalled && !f.env.IsMerging() {
 		f.env.Merge.StartedAt = f.env.Now()
 	}
 	f.env.Merge.AnnouncedStage = stage
-	if stage == machine.MergeFinished {
+	switch {
+	case f.env.Now() < f.refusedUntil:
+		return encodeMergeStage(machine.MergeRefused)
+	case stage == machine.MergeFinished:
 		return ""
 	}
 	return encodeMergeStage(f.env.LocalMergeStage)
@@ -88,8 +104,10 @@ func (f *forkGuard) exchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 
 // updateMergeStage follows the end of a heartbeat of this device.
 func (f *forkGuard) updateMergeStage(findings *wire.Findings) {
-	if f.isMergeRecent(maxMergeHeartbeats) {
-		f.extendMerge(decodeMergeStage(findings.Extensions), reportHeartbeats)
+	stage := decodeMergeStage(findings.Extensions)
+	if stage != machine.MergeRefused && !f.isMergeRecent(maxMergeHeartbeats) {
+		stage = min(stage, machine.MergeStalled)
 	}
+	f.extendMerge(stage, reportHeartbeats)
 	f.env.Merge.AnnouncedStage = machine.MergeFinished
 }

@@ -40,4 +40,6 @@ type OutboxSurvey struct {
 	States map[DeviceID]OutboxState
 	// UnnamedCount is a lower bound of the further devices, whose IDs the view does not have.
 	UnnamedCount int
+	// HasRefusedFork means that a refused handshake hides a device of another history from some member.
+	HasRefusedFork bool
 }

@@ -117,7 +117,7 @@ func (r *Repair) checkDisputes() {
 
 // findMergeStage returns which of this device's records their groups may still lack, while the mesh waits for those (V7).
 func (r *Repair) findMergeStage() (stage machine.MergeStage) {
-	if !r.env.IsMerging() || r.env.IsMember && r.env.Now() >= max(r.admittedAt, r.env.Merge.StartedAt, r.disputeEndedAt)+disputeStallTimeout {
+	if !r.env.MayLackJobs() || r.env.IsMember && r.env.Now() >= max(r.admittedAt, r.env.Merge.StartedAt, r.disputeEndedAt)+disputeStallTimeout {
 		return machine.MergeFinished
 	}
 	// Ledger.LeaveHistory leaves the records from before the fork committed, in shards that have never been checked.

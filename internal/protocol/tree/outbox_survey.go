@@ -18,6 +18,8 @@ const (
 	// missingCountTag holds the highest decimal count of a member's placement.View.Missing. A device that
 	// has its snapshot from an earlier release lacks the devices that were removed before it.
 	missingCountTag model.ExtensionTag = 16
+	// refusedForkTag is an empty extension of the findings of a member with machine.Env.HasRefusedFork.
+	refusedForkTag model.ExtensionTag = 17
 	// outboxPollCount is the number of half heartbeat intervals for which a survey waits for replies, and for outboxes to drain.
 	outboxPollCount = 6
 )
@@ -30,11 +32,12 @@ func needsEveryMember(call *wire.Call) bool {
 }
 
 func (t *Tree) describeOutbox() model.Extensions {
-	missingCount := t.env.View.Missing.CountDevices()
+	missingCount, fields := t.env.View.Missing.CountDevices(), model.ExtensionFields{}
 	if t.env.HasRefusedFork != nil && t.env.HasRefusedFork() {
 		missingCount++
+		fields[refusedForkTag] = ""
 	}
-	fields := model.ExtensionFields{missingCountTag: strconv.Itoa(missingCount)}
+	fields[missingCountTag] = strconv.Itoa(missingCount)
 	if t.env.HasQueuedSheets {
 		fields[firstMemberTag+model.ExtensionTag(t.env.SelfIndex)] = ""
 	}
@@ -46,6 +49,7 @@ type outboxSurvey struct {
 	tree           *Tree
 	states         map[model.DeviceID]model.OutboxState
 	unnamedCount   int
+	hasRefusedFork bool
 	remainingCount int
 	timer          machine.Timer
 	done           func(model.OutboxSurvey)
@@ -86,6 +90,9 @@ func (s *outboxSurvey) recordReplies() (hasSheets bool) {
 	findings := s.round.Findings.Extensions.Decode()
 	missingCount, _ := strconv.Atoi(findings[missingCountTag]) // 0 before the first reply
 	s.unnamedCount = max(s.unnamedCount, missingCount-len(s.view.Missing.Devices))
+	if _, isFound := findings[refusedForkTag]; isFound {
+		s.hasRefusedFork = true
+	}
 	for subtree, indexes := range s.subtrees {
 		for offset, index := range indexes {
 			device := s.view.Members[index].Device
@@ -125,6 +132,6 @@ func (s *outboxSurvey) finish() {
 	s.round.Stop()
 	s.timer.Stop()
 	survey := s.tree.env.View.MakeOutboxSurvey(s.states)
-	survey.UnnamedCount = max(survey.UnnamedCount, s.unnamedCount)
+	survey.UnnamedCount, survey.HasRefusedFork = max(survey.UnnamedCount, s.unnamedCount), s.hasRefusedFork
 	s.tree.env.Emit(func() { s.done(survey) })
 }

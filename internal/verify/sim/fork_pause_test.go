@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
 	"cepheid.example/ceres/internal/verify/history"
@@ -121,7 +122,6 @@ func TestMergePausesNewJobsOnlyBriefly(t *testing.T) {
 	}
 }
 
-// Waiting without a bound would let one side that cannot move stop the other for good.
 func TestNoJobIsMissingWhileTheLoserCannotMove(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
@@ -131,11 +131,71 @@ func TestNoJobIsMissingWhileTheLoserCannotMove(t *testing.T) {
 		s.delaySnapshots(2 * time.Minute)
 		s.meetSecondHistory(others[0])
 		s.runFor(time.Minute)
+		for range 120 {
+			if s.requestAnswer(others[0].process, job, nil, 0).State == model.StateNotFound {
+				s.fail("fork-lost-job", "job %s reads as not found over a minute after the meeting", job.id)
+			}
+			s.runFor(time.Second)
+		}
+		if state := s.requestAnswer(others[0].process, s.createJob(), nil, 0).State; state != model.StateNotFound {
+			s.fail("no-progress", "an unused ID has state %d after the merge; expected not found", state)
+		}
+	})
+}
+
+// Waiting without a bound would let one side that cannot move stop the other for good.
+func TestNoJobCommitsAnewWhileTheLoserCannotMove(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		s.runFor(30 * time.Second)
+		job := s.submitJobsToSecondHistory(s.listDevices()[0], 1, 8, clientWait, history.StatusCommitted)[0]
+		s.delaySnapshots(2 * time.Minute)
+		s.meetSecondHistory(others[0])
+		s.runFor(time.Minute)
 		var violation error
-		if s.requestAnswer(others[0].process, job, nil, 0).State == model.StateNotFound {
-			violation = fmt.Errorf("job %s reads as not found a minute after the meeting", job.id)
+		if s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait).State == model.StateCommitted {
+			violation = fmt.Errorf("job %s commits again a minute after the meeting", job.id)
 		}
 		knownbug.Expect(t, violation)
+	})
+}
+
+func TestLoserThatCannotMoveCommitsNothing(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		remnant := removeDevices(s.listDevices(), others...)
+		s.runFor(30 * time.Second)
+		s.delaySnapshots(2 * time.Minute)
+		s.meetSecondHistory(others[0])
+		s.runFor(time.Minute)
+		for _, d := range remnant {
+			job := s.createJob()
+			if answer := s.requestAnswer(d.process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.Cause != model.CauseMerging {
+				s.fail("second-outcome", "%s answers a new job with state %d and cause %d; expected CauseMerging", d.name, answer.State, answer.Cause)
+			}
+		}
+	})
+}
+
+// Three of five devices decide a view, fail and are abandoned. The one that returns outranks the survivors, and has no quorum.
+func TestAbandonedDeviceThatDoesNotMovePausesJobsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		others := s.recoverRemnant(5, 2, 3)
+		remnant := removeDevices(s.listDevices(), others...)
+		s.runFor(30 * time.Second)
+		s.crashDevices(others)
+		s.startDevice(others[0])
+		s.meetSecondHistory(remnant[0])
+		s.runFor(16 * time.Second)
+		for range 30 {
+			if stage := remnant[0].process.core.GetMergeStage(); stage != machine.MergeFinished {
+				s.fail("no-progress", "the survivors have merge stage %d over 16 s after the meeting; expected none", stage)
+			}
+			s.runFor(time.Second)
+		}
 	})
 }
 
