@@ -8,4 +8,4 @@
 
 **Test.** `TestRouteThroughAClosedSiteIsRefused`, `TestUnreadRadiusIsRefused`
 
-**Cost and wrong guesses.** A wider area is taken to include its radius, because a polygon made by buffering may keep the property.
+**Cost and wrong guesses.** A wider area was taken to include its radius, which [was wrong](route-area-radius.md).

@@ -8,4 +8,4 @@
 
 **Test.** `TestLabelInTheFormOfAnExportIsAMarker`, `TestQualifiedTagsOfARoadApply`
 
-**Cost and wrong guesses.** Of 173 routes on exports without IDs, 10 are now refused, with the advice to export IDs. Taking every labelled feature of unknown kind for a marker refused 39 or more, so a marker that also has another key is still ignored there: `TestKnownBugMarkerWithAnotherKeyInsideAnExport`.
+**Cost and wrong guesses.** Of 173 routes on exports without IDs, 10 are now refused, with the advice to export IDs. Taking every labelled feature of unknown kind for a marker refused 39 or more, so a marker that also has another key needed [a narrower rule](route-marker-with-other-keys.md).

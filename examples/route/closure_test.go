@@ -2,10 +2,10 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"cepheid.example/ceres/examples/internal/guesttest"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestLineBlocksEveryRoadThatItCrosses(t *testing.T) {
@@ -52,8 +52,10 @@ func TestUnreadRadiusIsRefused(t *testing.T) {
 		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, line), 1, "draw a Polygon")
 		narrowArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.002)+"]", properties)
 		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, narrowArea), 1, key)
-		bufferedArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.0073)+"]", properties)
-		expectSteps(t, key+" inside the area", encodeRequest(west, east, directRoad, bufferedArea), directSteps)
+		wideArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.0073)+"]", properties)
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, wideArea), 1, key)
+		distantArea := encodeFeature("Polygon", "["+encodeBox(0, 0.0032, 0.009, 0.0033)+"]", properties)
+		expectSteps(t, key+" ends before the road", encodeRequest(west, east, directRoad, distantArea), directSteps)
 	}
 }
 
@@ -86,20 +88,49 @@ func TestLabelInTheFormOfAnExportIsAMarker(t *testing.T) {
 	guesttest.ExpectFailure(t, encodeExportWithPoint(`"name":"daraja limevunjika"`), 1, "the route passes")
 }
 
-func TestKnownBugMarkerWithAnotherKeyInsideAnExport(t *testing.T) {
-	var violation error
-	if result := guesttest.RunJob(t, encodeExportWithPoint(`"name":"daraja limevunjika","kikosi":3`)); result.ExitCode == 0 {
-		violation = fmt.Errorf("the output is %q; expected a refusal", result.Output)
+func TestMarkerWithAnotherKeyInsideAnExport(t *testing.T) {
+	const label = `"name":"daraja limevunjika",`
+	for _, properties := range []string{
+		label + `"kikosi":3`, label + `"date":"2027-01-09"`, label + `"ele":12`, label + `"source":"survey"`, label + `"layer":"vikwazo"`, label + `"area":"kaskazini"`,
+		`"hali":"daraja limevunjika"`, `"type":"daraja limevunjika"`, `"name:sw":"daraja limevunjika"`,
+	} {
+		guesttest.ExpectFailure(t, encodeExportWithPoint(properties), 1, "the route passes")
 	}
-	knownbug.Expect(t, violation)
+	for _, properties := range []string{`"name":"Soko","bus":"yes"`, `"name":"Soko","wikipedia":"sw:Soko"`, `"source":"survey"`, `"crossing_ref":"zebra"`} {
+		expectSteps(t, properties, encodeExportWithPoint(properties), directSteps)
+	}
 }
 
-func TestKnownBugRadiusOfADiagonalPolygonIsIgnored(t *testing.T) {
+func TestRadiusOfADiagonalPolygonIsRefused(t *testing.T) {
 	strip := encodePoints(point{0.002, -0.001}, point{0.0021, -0.001}, point{0.0081, -0.007}, point{0.008, -0.007}, point{0.002, -0.001})
-	flood := encodeFeature("Polygon", "["+strip+"]", `"flooded":true,"radius":350`)
-	var violation error
-	if result := guesttest.RunJob(t, encodeRequest(west, east, directRoad, flood)); result.ExitCode == 0 {
-		violation = fmt.Errorf("the output is %q; expected no route", result.Output)
+	for _, properties := range []string{`"radius":350`, `"buffer_km":0.35`, `"buffer":"0,35 km"`, `"radius_mi":0.2`} {
+		flood := encodeFeature("Polygon", "["+strip+"]", `"flooded":true,`+properties)
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, flood), 1, "delete that property")
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestRadiusAppliesToEveryEdgeOfAnArea(t *testing.T) {
+	const properties = `"flooded":true,"radius":350`
+	for _, flood := range []string{
+		encodeFeature("Polygon", "["+encodeBox(-0.1, 0.003, 0.1, 0.1)+"]", properties),
+		encodeFeature("Polygon", "["+encodeBox(-0.1, -0.1, 0.1, 0.1)+","+encodeBox(-0.05, -0.05, 0.05, 0.003)+"]", properties),
+		encodeFeature("MultiPolygon", "[["+encodeBox(0.1, 0.1, 0.2, 0.2)+"],["+encodeBox(-0.1, 0.003, 0.1, 0.05)+"]]", properties),
+		encodeFeature("LineString", encodeBox(-0.1, 0.003, 0.1, 0.1), properties),
+	} {
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, flood), 1, `"radius" reaches the route`)
+	}
+}
+
+func TestCircleIncludesItsRadius(t *testing.T) {
+	const radiusInDegrees = 350 / (metresPerUnit * unitsPerDegree)
+	var ring []point
+	for index := range 21 {
+		sin, cos := math.Sincos(2 * math.Pi * float64(index%20) / 20)
+		ring = append(ring, point{0.002 + radiusInDegrees*cos, 0.004 + radiusInDegrees*sin})
+	}
+	encodeInput := func(radius int) []byte {
+		return encodeRequest(west, east, directRoad, encodeFeature("Polygon", "["+encodePoints(ring...)+"]", fmt.Sprintf(`"flooded":true,"radius":%d`, radius)))
+	}
+	expectSteps(t, "the circle's own radius", encodeInput(350), directSteps)
+	guesttest.ExpectFailure(t, encodeInput(200), 1, "reaches the route")
 }

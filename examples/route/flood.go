@@ -15,6 +15,7 @@ const (
 	ambiguousDistance = 50
 	// barrierTolerance is how far from a segment a barrier that is on no vertex blocks it.
 	barrierTolerance = 1
+	maxRadius        = 100_000
 )
 
 const circleEdgeCount = 16
@@ -33,7 +34,7 @@ const (
 type flood struct {
 	vertices vertexRange
 	source   featureLocation
-	radius   float32 // of a point, in metres; 0 if unspecified
+	radius   float32 // in metres; 0 if unspecified
 	kind     shapeKind
 }
 

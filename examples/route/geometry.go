@@ -69,13 +69,6 @@ func measureLength(line []position) (length float64) {
 	return length
 }
 
-// measureBoxWidth returns the shorter side of the bounding box of points, in metres.
-func measureBoxWidth(points []position) float64 {
-	box := computeBounds(points)
-	width, height := newLocalPlane(box.low).projectPosition(box.high)
-	return min(width, height)
-}
-
 // localPlane is an equirectangular projection to metres, accurate near its origin.
 type localPlane struct {
 	origin         position

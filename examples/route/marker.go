@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxMarkerCount bounds the memory of the markers.
@@ -32,6 +33,11 @@ var (
 	placeKinds = makeSet("city town village hamlet suburb quarter neighbourhood locality isolated_dwelling farm island")
 	// roadsideKeys identify map features only inside an export.
 	roadsideKeys = makeSet("advertising golf mountain_pass traffic_sign")
+	// detailKeys are the first parts of other keys that only OpenStreetMap has.
+	detailKeys = makeSet(`addr crossing_ref cycleway elevator entrance harbour health_facility is_in junction milestone mooring opening_hours parking
+		pipeline playground public_transportation roof tactile_paving tmc traffic_signals wheelchair wikidata wikipedia xmas`)
+	// kindKeys can say in any words what a marker stands for.
+	kindKeys = makeSet("category class type")
 	// labelKeys are those that drawing tools give to a marker.
 	labelKeys = makeSet("comment desc description label marker-color marker-size marker-symbol name note notes title")
 )
@@ -107,13 +113,27 @@ func (r *request) mayBeExported(f *feature, s shape) bool {
 	if f.isEdited() || s.kind == shapePoint && r.collectionRoadCount > 0 { // nodes precede ways
 		return false
 	}
-	isOnlyLabel := !slices.ContainsFunc(f.tags, func(candidate tag) bool {
-		return !labelKeys[candidate.key] && !assessmentKeys[candidate.key] && !plainKeys[candidate.key]
-	})
-	return f.isGeometryFirst && !isOnlyLabel || f.tags.hasFeatureKey() || f.tags.hasKeyIn(roadsideKeys) ||
+	return f.tags.hasFeatureKey() || f.tags.hasKeyIn(roadsideKeys) || f.isGeometryFirst && slices.ContainsFunc(f.tags, isMapDetail) ||
 		!f.tags.isPlain() && !slices.ContainsFunc(f.tags, func(candidate tag) bool {
-			return labelKeys[candidate.key] || candidate.key != "fixme" && !isUnderstood(candidate, f.tags)
+			return hasWord(candidate.key, labelKeys, kindKeys) || labelKeys[candidate.key] || candidate.key != "fixme" && !isUnderstood(candidate, f.tags)
 		})
+}
+
+// isMapDetail reports whether a tag is one that OpenStreetMap has, and that a drawing tool or a crew has no use for.
+func isMapDetail(candidate tag) bool {
+	name, suffix, _ := strings.Cut(candidate.key, ":")
+	if lifecyclePrefixes[name] && featureKeys[suffix] || strings.Contains(candidate.value, "openstreetmap.org") {
+		return true
+	}
+	switch name {
+	case "area", "bus", "covered", "disused", "tunnel", "underground":
+		return candidate.value == "yes"
+	case "layer":
+		return strings.Trim(candidate.value, "-012345") == ""
+	case "highway":
+		return roadNodeKinds[candidate.value] || candidate.value == "elevator" || candidate.value == "emergency_access_point"
+	}
+	return detailKeys[name] || fixtureKeys[name]
 }
 
 // removeExportedMarkers is called for each road. An export without IDs has features of every kind before its last road.
@@ -124,10 +144,10 @@ func (r *request) removeExportedMarkers(roadTags tagList) {
 	}
 }
 
-// checkMarkers returns an error if path or a connector passes a marker or an annotation, and otherwise
+// checkMarkers returns an error if path or a connector passes a marker, an annotation or the radius of a flooded area, and otherwise
 // the notes of its roads. It removes all other roads from the network.
 func (r *request) checkMarkers(path []int32) (notes []string, err error) {
-	if len(r.markers)+len(r.annotations) == 0 {
+	if len(r.markers)+len(r.annotations)+len(r.floods) == 0 {
 		return nil, nil
 	}
 	n := r.network
@@ -145,6 +165,10 @@ func (r *request) checkMarkers(path []int32) (notes []string, err error) {
 			return nil, fmt.Errorf(`%s, at %s: the route passes this feature, which may be an obstacle or a restriction; add "blocked": true or false, `+
 				"or export the map with IDs (osmium export -a id) if it is part of it", next.source.formatPath(), n.positions[next.vertices.first].appendJSON(nil))
 		}
+	}
+	err = r.checkBuffers(b)
+	if err != nil {
+		return nil, err
 	}
 	return r.checkAnnotations(b)
 }

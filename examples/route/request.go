@@ -40,6 +40,8 @@ type request struct {
 	ignoredKeys      map[string]bool
 	// firstPendingMarker is the index of the first marker of this collection that removeExportedMarkers has not examined.
 	firstPendingMarker int
+	// bufferKeys has the keys that give a flooded area a radius.
+	bufferKeys []string
 	// explicitCount is the number of features with a marking or a role.
 	explicitCount int
 }
@@ -186,7 +188,7 @@ func parseRadius(tags tagList, otherWords map[string]bool) (largest float32, err
 			continue
 		}
 		radius, err := strconv.ParseFloat(strings.TrimRight(value, " m"), 32)
-		if isInRange := radius >= 0 && radius <= 100_000; err != nil || !isInRange || !isKnown {
+		if isInRange := radius >= 0 && radius <= maxRadius; err != nil || !isInRange || !isKnown {
 			return 0, fmt.Errorf(`the property %.40q is %.40q; expected 0 to 100000 metres under the key "radius"`, key, value)
 		}
 		largest = max(largest, float32(radius))
@@ -194,28 +196,11 @@ func parseRadius(tags tagList, otherWords map[string]bool) (largest float32, err
 	return largest, nil
 }
 
-// checkBuffer refuses a radius or a buffer that ring is too narrow to include. GIS tools keep that property on the area that they make from it.
-func checkBuffer(tags tagList, ring []position) error {
-	for _, candidate := range tags {
-		if !containsAny(candidate.key, []string{"radius", "buffer"}) {
-			continue
-		}
-		radius, _ := strconv.ParseFloat(strings.TrimRight(candidate.value, " km"), 64) // 0 if it is no number
-		if strings.Contains(candidate.key+candidate.value, "km") {
-			radius *= 1000
-		}
-		const minWidthInRadii = 1.5 // of an equilateral triangle in its circumcircle
-		if radius*minWidthInRadii > measureBoxWidth(ring) {
-			return fmt.Errorf("the property %.40q is %.40q, but only a Point can have a radius; draw the whole flooded area, and delete that property", candidate.key, candidate.value)
-		}
-	}
-	return nil
-}
-
 func (r *request) addFloods(f *feature) error {
 	if len(f.shapes) == 0 {
 		return errors.New("it is marked as flooded and has no geometry; draw the flood as a Point, LineString or Polygon")
 	}
+	firstIndex := len(r.floods)
 	for _, next := range f.shapes {
 		added := flood{vertices: next.vertices, source: f.location, kind: next.kind}
 		err := r.network.checkShape(next)
@@ -224,12 +209,6 @@ func (r *request) addFloods(f *feature) error {
 		}
 		r.addWay(f, next)
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
-		if next.kind == shapePolygon && !next.hasSibling || next.kind == shapeLine && isOutline {
-			err = checkBuffer(f.tags, r.network.getPositions(next.vertices))
-			if err != nil {
-				return err
-			}
-		}
 		switch {
 		case next.kind == shapePoint:
 			added.radius, err = parseRadius(f.tags, sizeWords)
@@ -255,5 +234,5 @@ func (r *request) addFloods(f *feature) error {
 		}
 		r.floods = append(r.floods, added)
 	}
-	return nil
+	return r.addBuffers(f.tags, firstIndex)
 }
