@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -171,33 +172,109 @@ func TestMostTotalsWithAPhotoFitInMemory(t *testing.T) {
 	guesttest.RequireOutput(t, workbook.encodeFile(t))
 }
 
-func TestKnownBugUnrecognizableRowsCount(t *testing.T) {
-	for _, input := range []string{
-		inputHeader + "North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n", // a miscalculated total under an unknown label
-		"site,item,Stock on hand,Hali\nA,x,5,imeharibika\n",                      // "condition: spoiled"
-		"Date,Dispatch ref,Site,Item,Qty received,Unit\n2027-01-08,SH-17,A,Rice,500,kg\n2027-01-08,SH-18,A,Oil,20,L\n2027-01-09,SH-17,A,Rice,500,kg\n",
-		"Site,Item,Stock on hand,Unit,Remarks\nA,Rice,100,kg,WET:20\n",
-		"Site,Item,Stock on hand,Unit,Expiry notes\nA,Rice,100,kg,20 decayed\n",
-		"Site,Item,Unit,Stock on hand,Manufacture date,Expiry date,Count date\nA,Rice,kg,100,2025-01-01,2026-06-30,2027-01-09\n",
+// expectKnownBug takes a sheet that is counted although it should be refused.
+func expectKnownBug(t *testing.T, input string) {
+	t.Helper()
+	var violation error
+	if result := guesttest.RunJob(t, []byte(input)); result.ExitCode == 0 {
+		violation = fmt.Errorf("%.200q gave %q; expected a refusal", input, result.Output)
+	}
+	knownbug.Expect(t, violation)
+}
+
+// The same bytes are a correct sheet of four sites.
+func TestKnownBugMiscalculatedTotalUnderUnknownLabelCounts(t *testing.T) {
+	expectKnownBug(t, inputHeader+"North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n")
+}
+
+// "mbovu" is "rotten". The same bytes are a correct sheet of a crew that has a category of that name.
+func TestKnownBugUnknownStatusInADescriptiveColumnCounts(t *testing.T) {
+	expectKnownBug(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n")
+}
+
+// The same bytes are a correct log with two equal deliveries.
+func TestKnownBugRowEnteredTwiceInUndatedLogCounts(t *testing.T) {
+	rows := generateDeliveries(0)
+	expectKnownBug(t, deliveryHeader+strings.Join(slices.Insert(rows, 20, rows[20]), ""))
+}
+
+// The row has expired if it is of 2027. The same bytes are a correct sheet of 2026, and a job has no clock.
+func TestKnownBugExpiredRowWithoutYearCounts(t *testing.T) {
+	expectKnownBug(t, "site,item,qty,Date,Expiry\nA,x,5,9-Jan,2026-12-31\n")
+}
+
+func TestUnrecognizableRowsAreRefused(t *testing.T) {
+	expectRefusals(t, map[string]string{
+		"site,item,Stock on hand,Hali\nA,x,5,imeharibika\n": "not understood", // "condition: spoiled"
+		"Date,Dispatch ref,Site,Item,Qty received,Unit\n2027-01-08,SH-17,A,Rice,500,kg\n2027-01-08,SH-18,A,Oil,20,L\n2027-01-09,SH-17,A,Rice,500,kg\n": "row 4: it may repeat row 2",
+		"Site,Item,Stock on hand,Unit,Remarks\nA,Rice,100,kg,WET:20\n":                                                                                 "not understood",
+		"Site,Item,Stock on hand,Unit,Expiry notes\nA,Rice,100,kg,20 decayed\n":                                                                        "not understood",
+		"Site,Item,Unit,Stock on hand,Manufacture date,Expiry date,Count date\nA,Rice,kg,100,2025-01-01,2026-06-30,2027-01-09\n":                       "is earlier",
+	})
+}
+
+func TestCorrectReportsAreCounted(t *testing.T) {
+	expectTotals(t, map[string]string{
+		"Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n":                                       "A,Rice,120,kg\n",
+		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n": "A,Rice,115,kg\n",
+		"Site,Item,Unit,Stock on hand,Date,Expiry date\nA,Rice,kg,100,09Jan2027,2027-12-31\n":                                          "A,Rice,100,kg\n",
+		"site,item,Target,Opening,Received,Issued,Losses,Balance\nA,x,200,100,50,-30,-5,115\n":                                         "A,x,115,\n",
+		"site,item,Target,Opening,Received,Issued,Balance\nA,x,200,100,50,-30,180\n":                                                   "A,x,180,\n",
+	})
+	expectRefusals(t, map[string]string{"site,item,Received,Closing balance,Requested\nA,x,100,900,1000\n": "can both be the quantity"})
+}
+
+func TestCellsUnderAnUnknownTitleMustBeUnderstood(t *testing.T) {
+	const header = "site,item,Stock on hand,"
+	for _, cells := range []string{"Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20", "QC\nA,x,1,WET:20"} {
+		expectRefusals(t, map[string]string{header + cells: `title that column "other"`})
+	}
+	for _, cells := range []string{
+		"Category\nA,x,1,Grains", "Driver\nA,x,1,Juma Ali", "Programme areas\nA,x,1,Livelihoods", "Marque\nA,x,1,Soleil", "ASIN\nA,x,1,B08XKA2", "Tarehe\nA,x,1,9 Jan 2027", "Hali\nA,x,1,OK",
 	} {
-		var violation error
-		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode == 0 {
-			violation = fmt.Errorf("%q gave %q; expected a refusal", input, result.Output)
-		}
-		knownbug.Expect(t, violation)
+		expectTotals(t, map[string]string{header + cells: "A,x,1,\n"})
 	}
 }
 
-func TestKnownBugCorrectReportsAreRefused(t *testing.T) {
+func TestRemarkIsToldFromACode(t *testing.T) {
+	const header = "site,item,Stock on hand,Remarks\nA,x,100,"
+	for _, remark := range []string{"WET-20", "WET20", "20wet", "wet=20", "HS:20", "DMG-20", "20mbovu"} {
+		expectRefusals(t, map[string]string{header + remark: "row 2: column 4"})
+	}
+	for _, remark := range []string{"DN-17", "GRN:17", "INV-17", "TRK-204", "ABC-017", "ABC/2027/17", "25kg bags", "checked 09Jan2027", "B12"} {
+		expectTotals(t, map[string]string{header + remark: "A,x,100,\n"})
+	}
+}
+
+func TestAnyDocumentNumberIdentifiesADelivery(t *testing.T) {
+	const rows = ",Date,site,item,Qty received\nS-17,8 Jan,A,x,5\nS-17,9 Jan,A,x,5\n"
+	for _, title := range []string{"Transfer reference", "Our ref", "Receipt no", "Dispatch ID", "Voucher number", "Tracking code"} {
+		expectRefusals(t, map[string]string{title + rows: "row 3: it may repeat row 2"})
+	}
+	for _, title := range []string{"Project ref", "Truck no", "Site ref", "Purchase order reference"} {
+		expectTotals(t, map[string]string{title + rows: "A,x,10,\n"})
+	}
+}
+
+func TestEveryDateIsComparedWithEveryExpiry(t *testing.T) {
+	const header = "site,item,Stock on hand,"
+	expectRefusals(t, map[string]string{
+		header + "Date received,Expiry\nA,x,5,2027-01-09,2026-12-31":                        "is earlier",
+		header + "Expiry notes,Date,Expiry date\nA,x,5,,2027-01-09,2026-12-31":              "is earlier",
+		header + "Date,Best before\nA,x,5,2027-01-09,2026-12-31":                            "is earlier",
+		header + "Date,Year,Expiry\nA,x,5,9-Jan,2027,2026-12-31":                            "is earlier",
+		header + "Date made,Date,Expiry\nA,x,5,2025-01-01,9 января 2027,2026-12-31":         "not understood",
+		"Stock count 9 January 2027\n" + header + "Expiry\nA,x,5,2026-12-31":                "is earlier",
+		"Date:,2027-01-09\n" + header + "Date received,Expiry\nA,x,5,2025-03-01,2026-12-31": "is earlier",
+	})
 	for _, input := range []string{
-		"Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n",
-		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n",
-		"Site,Item,Unit,Stock on hand,Date,Expiry date\nA,Rice,kg,100,09Jan2027,2027-12-31\n",
+		header + "Date,Next count date,Expiry\nA,x,5,2027-01-09,2027-07-01,2027-06-30",
+		header + "Date,Lead time,Expiry\nA,x,5,2027-01-09,45.5,2027-06-30",
+		header + "Week,Date,Expiry\nA,x,5,W2-2027,2027-01-09,2027-06-30",
+		"Next count: 1 July 2027\n" + header + "Expiry\nA,x,5,2027-06-30",
+		"Stock count 9 January 2027\n" + header + "Expiry\nA,x,5,Q3 2028",
+		"Deliveries 9 January 2027\nsite,item,Qty received,Date,Expiry\nA,x,5,2026-03-01,2026-12-31",
 	} {
-		var violation error
-		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode != 0 {
-			violation = fmt.Errorf("%q gave exit code %d; expected its total", input, result.ExitCode)
-		}
-		knownbug.Expect(t, violation)
+		expectTotals(t, map[string]string{input: "A,x,5,\n"})
 	}
 }

@@ -56,6 +56,9 @@ func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
 		if err := checkHeading(h, text); err != nil {
 			return fmt.Errorf("the title %w", err)
 		}
+		if !row.GetProperties(index).IsNumber {
+			c.expiries.addTitle(row.GetText(index-1), text)
+		}
 		words := splitWords(text)
 		c.addTitleWords(words, row.Number, isUnitExpected || len(words) == 1 && index == h.getIndex(quantityRole))
 		isUnitExpected = len(words) > 0 && getWordKind(words[len(words)-1]).has(unitWord)

@@ -33,9 +33,10 @@ type header struct {
 	// isStockCard means that the quantity is a balance beside the movements that led to it.
 	isStockCard bool
 	// hasTarget means that a column has a target or an order, of which a balance may be the shortfall.
-	hasTarget bool
-	// These indexes are -1 if there is no such column.
-	dateIndex, expiryIndex, submissionIndex int
+	hasTarget                  bool
+	dateIndexes, expiryIndexes []int
+	// submissionIndex is -1 if there is no such column.
+	submissionIndex int
 	// sectionIndex counts the earlier headers that have rows below them.
 	sectionIndex uint32
 	// titleSite is the site of all rows, if a title names it and no column does.
@@ -174,11 +175,10 @@ func (h *header) selectCandidates() {
 		if index < h.getIndex(siteRole) && strings.EqualFold(c.title, "store") {
 			h.refuseLocationColumn()
 		}
-		c.titleHash = extendHash(0, c.title)
+		c.titleHash, c.mayBeStatus = extendHash(0, c.title), c.hasUnknownTitle()
 		c.distinction, c.isArea = c.getDistinction(), c.isArea || c.role == siteRole && c.words.has(settlementWord)
 	}
-	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.isRowDate() })
-	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
+	h.findDateColumns()
 	h.submissionIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.title == "_uuid" || strings.HasSuffix(c.title, "instanceID") })
 }
 

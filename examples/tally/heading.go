@@ -69,7 +69,7 @@ func listUnknownWords(words []string) (unknownWords []string) {
 		switch isSiteWord := getWordKind(word).has(anySiteWord | areaWord); {
 		case isSiteWord, strings.Contains(organizationWords, paddedWord):
 			unknownWords, isNameExpected = unknownWords[:nameStart], isSiteWord
-		case isHarmlessRemark(word), strings.Contains(headingWords, paddedWord):
+		case strings.ContainsAny(word, "0123456789"), isHarmlessRemark(word), strings.Contains(headingWords, paddedWord):
 			nameStart, isNameExpected = len(unknownWords), strings.Contains(sourceWords, paddedWord)
 		case !unicode.IsUpper(initial):
 			unknownWords = append(unknownWords, word)

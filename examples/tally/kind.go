@@ -56,18 +56,21 @@ func (h *header) getQuantityKind() quantityKind {
 }
 
 // classifyBalances sets h.hasTarget, and takes "Final balance" for a remainder if it follows a target or a target has deliveries.
+// A target that follows the "Closing balance" of a card with issues is not what that balance remains of.
 func (h *header) classifyBalances() {
-	targetIndex, hasDelivery := -1, false
+	targetIndex, hasDelivery, hasOutflow := -1, false, false
 	for index := len(h.columns) - 1; index >= 0; index-- {
 		c := &h.columns[index]
 		if c.words.has(targetWord) || c.kind == plannedKind {
 			targetIndex = index
 		}
-		hasDelivery = hasDelivery || c.kind == deliveryKind
+		hasDelivery, hasOutflow = hasDelivery || c.kind == deliveryKind, hasOutflow || c.kind == outflowKind
 	}
 	h.hasTarget = targetIndex >= 0
 	for index := range h.columns {
-		if c := &h.columns[index]; h.hasTarget && c.kind == stockKind && !c.words.has(stockWord) && (hasDelivery || targetIndex < index) {
+		c := &h.columns[index]
+		isClosing := hasOutflow && !strings.HasPrefix(strings.ToLower(c.title), "final")
+		if h.hasTarget && c.kind == stockKind && !c.words.has(stockWord) && (hasDelivery && !isClosing || targetIndex < index) {
 			c.kind = remainderKind
 		}
 	}
@@ -113,21 +116,26 @@ func (h *header) checkBalance(row *sheet.Row, r *record) error {
 	if !h.isStockCard || h.getQuantityKind() != remainderKind {
 		return nil
 	}
-	excess := r.quantity.values
+	// A negative issue or loss is a return, or is written with the sign of its effect.
+	excesses := [...]quantities{r.quantity.values, r.quantity.values}
 	for index := range h.columns {
 		if c := &h.columns[index]; c.isSuperseded && (c.kind <= outflowKind || c.kind == lossKind && h.hasTarget) {
 			for mark, value := range readQuantity(row, index, row.GetText(index)).values {
+				effect, signedEffect := value, value
 				if c.kind >= outflowKind {
-					value = -value
+					effect, signedEffect = -value, min(value, -value)
 				}
-				excess[mark] -= value
+				excesses[0][mark] -= effect
+				excesses[1][mark] -= signedEffect
 			}
 		}
 	}
 	const maxRoundingError = 2 // in the last decimal
-	for mark, value := range excess {
-		if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
-			return nil
+	for _, excess := range excesses {
+		for mark, value := range excess {
+			if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
+				return nil
+			}
 		}
 	}
 	return fmt.Errorf("%s says %q, which is not what the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)

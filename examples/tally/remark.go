@@ -4,15 +4,20 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // Words that leave a row's quantity as it is. They are not in wordTable, which every job builds.
 const (
 	harmlessWords = " an and or with as has been it we our this that about approx approximately please soon urgently still running asap " +
 		"donated donation gift supplied provided from kept inside main tents rooms shelves pharmacy clinic school office fridge freezer cool chain " +
-		"small medium large big adult adults child children baby babies infant infants men women girls boys mixed assorted various sizes " +
+		"high small medium large big adult adults child children baby babies infant infants men women girls boys mixed assorted various sizes " +
 		"white brown red blue green yellow black plastic clean fresh unopened opened open loose packed boxed bagged bottled drinking " +
 		"days weeks months morning afternoon evening am pm unchanged change best before wfp unicef unhcr who iom ifrc icrc msf ngo government "
+	// codePrefixes are abbreviations with a vowel that precede a number.
+	codePrefixes        = " inv awb bol lpo sto iss rec req ord don doc del dis asn covid "
+	minSerialDigitCount = 5
 	// sourceWords precede a name.
 	sourceWords = " from by de par por "
 
@@ -31,17 +36,34 @@ func isDocumentNumber(text string) (endsWithNumber bool) {
 	return endsWithNumber
 }
 
-// hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
-func (c *column) hasExpectedValue(text string) bool {
-	if !c.words.has(dateWord | expiryWord) {
-		return c.isWaybill && isDocumentNumber(text)
-	}
-	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
-		if findMonth(word) == 0 && !strings.ContainsAny(word, "0123456789") {
-			return false
+// mayBeLabelledCount reports whether a text with digits may be a word and a part of the quantity, as "WET:20" and "20wet" are.
+// A code has only abbreviations, or a serial number such as 017 or 2027-17.
+func mayBeLabelledCount(text string) bool {
+	digitCount, hasWord, hasSeparator := 0, false, strings.ContainsAny(text, ":=")
+	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
+		if supply.AreDigits(word) {
+			digitCount += len(word)
+			if word[0] == '0' && len(word) > 1 {
+				digitCount += minSerialDigitCount
+			}
+		} else if size := utf8.RuneCountInString(word); size > 2 || size == 2 && hasSeparator {
+			hasWord = hasWord || (hasSeparator || strings.ContainsAny(word, "aeiouyAEIOUY") || !supply.IsASCII(word)) &&
+				!getWordKind(word).has(harmlessKinds) && !isListed(word, codePrefixes) && !isListed(word, harmlessWords) && !isMonthName(word)
 		}
 	}
-	return strings.ContainsAny(text, "0123456789")
+	return hasWord && (hasSeparator || digitCount < minSerialDigitCount)
+}
+
+// hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
+func (c *column) hasExpectedValue(text string) bool {
+	if c.words.has(dateWord | expiryWord) {
+		if isDateText(text) {
+			return true
+		}
+		words := splitWords(text) // "9 Januari 2027"
+		return len(words) == 3 && isYear(words[2]) && startsWithNumber(text) && findMonth(words[1]) != 0
+	}
+	return c.isWaybill && isDocumentNumber(text) && (!mayBeLabelledCount(text) || !strings.ContainsAny(text, ":=") && !hasListedWord(text, " wet rot old "))
 }
 
 // isHarmlessRemark reports whether each word of a remark is understood. It requires that findDoubtfulWord has accepted text.
@@ -50,20 +72,25 @@ func isHarmlessRemark(text string) bool {
 		return true
 	}
 	if isDocumentNumber(text) && !strings.Contains(text, " ") && text == strings.ToUpper(text) {
-		return true
+		return !mayBeLabelledCount(text)
 	}
 	if strings.ContainsAny(text, "0123456789") && hasWord(text, stockWord|countWord) && !hasWord(text, metadataWord) { // "80 usable"
 		return false
 	}
 	isNameExpected, isNegated := false, false
 	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+		if !isNegated && supply.AreDigits(word) {
+			isNameExpected = false
+			continue
+		}
 		kind, paddedWord := getWordKind(word), " "+strings.ToLower(word)+" "
 		initial, size := utf8.DecodeRuneInString(word)
 		isName := isNameExpected && unicode.IsUpper(initial)
 		switch {
 		case isNegated && !kind.has(notStockWord|propertyWord|remarkWord) && paddedWord != " change ": // "no more", "not clean"
 			return false
-		case isName, size == len(word), kind.has(harmlessKinds | notStockWord | noWord), strings.ContainsAny(word, "0123456789"), strings.Contains(harmlessWords, paddedWord):
+		case isName, size == len(word), kind.has(harmlessKinds | notStockWord | noWord), strings.Contains(harmlessWords, paddedWord):
+		case strings.ContainsAny(word, "0123456789") && !mayBeLabelledCount(word):
 		default:
 			return false
 		}

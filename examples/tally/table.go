@@ -25,8 +25,8 @@ type table struct {
 	kind                    supply.Kind
 	// signatureRowNumber is that of the last signature row, or 0.
 	signatureRowNumber int
-	// formulaIndexes has the columns in which a counted quantity is a formula.
-	formulaIndexes []int
+	// formulas has the columns in which a counted row has a formula.
+	formulas sheet.CountedCells
 	// rowErrors has the errors that do not affect later rows.
 	rowErrors []error
 	// submissions gives the sites of a KoboToolbox repeat group, and is nil otherwise.
@@ -245,12 +245,27 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 		t.rowErrors = append(t.rowErrors, fmt.Errorf("row %d: %w", row.Number, err))
 		return nil
 	}
-	if index := t.header.getIndex(quantityRole); row.GetProperties(index).HasFormula && !slices.Contains(t.formulaIndexes, index) {
-		t.formulaIndexes = append(t.formulaIndexes, index)
-	}
+	t.addFormulas(row)
 	t.gaps.addRow(int32(row.Number))
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
 	return cmp.Or(t.sums.addRecord(t.header, r, &t.repeats), t.header.checkBalance(row, r))
+}
+
+// addFormulas records the formulas that give a counted row its quantity, its names or a status.
+func (t *table) addFormulas(row *sheet.Row) {
+	for index := 0; row.Delimiter == "" && index < len(row.Cells); index++ {
+		properties, indexes := row.GetProperties(index), &t.formulas.NameIndexes
+		if !properties.HasFormula || properties.IsNumber && !t.header.isCountedColumn(index) || t.header.getColumn(index).words.has(ignoredWord) {
+			continue
+		}
+		if index == t.header.getIndex(quantityRole) {
+			indexes = &t.formulas.Indexes
+		}
+		if !slices.Contains(*indexes, index) {
+			*indexes = append(*indexes, index)
+		}
+		t.formulas.HasTextResults = t.formulas.HasTextResults || !properties.IsNumber
+	}
 }
 
 func (t *table) checkRecord(row *sheet.Row, r *record) error {

@@ -70,6 +70,8 @@ type column struct {
 	// The fields below depend on the rest of the sheet.
 	distinction distinction
 	titleHash   uint64
+	// mayBeStatus marks a column whose cells must be understood because its title is not.
+	mayBeStatus bool
 	// isSuperseded marks a quantity that is known not to be the stock, such as "Issued" on a stock card.
 	isSuperseded bool
 	// isListed means that omissionList has seen the column.
@@ -92,6 +94,9 @@ func newTitleWords(words []string) titleWords {
 		}
 		if index > 0 && strings.EqualFold(word, "store") && strings.EqualFold(words[index-1], "in") {
 			t.kinds[index] = stockWord
+		}
+		if index > 0 && t.kinds[index].has(unknownWord|byWord) && isListed(words[index-1]+"_"+word, " best_before use_by use_before valid_until ") {
+			t.kinds[index] = expiryWord
 		}
 		t.union |= t.kinds[index]
 	}
@@ -136,6 +141,9 @@ func classifyTitle(title string) column {
 	result.isArea, result.words = t.isArea(), t.union
 	result.isLineNumber = t.union.has(codeWord|lineNumberWord) && t.hasOnly(codeWord|lineNumberWord) && !t.union.has(identifierWord) && !strings.EqualFold(title, "number")
 	result.isFlag = t.hasDefinite(stateWord|cancelledWord) && t.hasOnly(stateWord|cancelledWord|yesWord|noWord) && result.role != metadataRole
+	if hasListedWord(title, " date fecha timestamp ") { // "Date and time"
+		result.words &^= periodWord
+	}
 	if !strings.EqualFold(strings.TrimRight(title, " 0123456789"), "other") {
 		result.words &^= ignoredWord
 	}
@@ -147,7 +155,15 @@ func classifyTitle(title string) column {
 	return result
 }
 
-// isWaybill matches "Waybill", "WB no", "Delivery note" and "Ref", but not "Item ref" or the French "Référence", which is an item's code.
+const (
+	// documentWords title the number of one delivery, beside a codeWord.
+	documentWords = " dispatch despatch delivery receipt document doc voucher transaction movement transfer tracking ticket manifest slip challan docket awb cmr bol grv guia remision albaran bordereau "
+	// agreementWords title a reference that several deliveries share.
+	agreementWords = " po order purchase contract agreement project programme program grant fund appeal donor request requisition catalogue catalog part stock "
+)
+
+// isWaybill matches "Waybill", "WB no", "Delivery note", "Receipt no" and most references, but not "Item ref" or
+// the French "Référence", which is an item's code.
 func (t titleWords) isWaybill() bool {
 	if t.union.has(batchWord | dateWord | anyQuantityWord) {
 		return false
@@ -163,7 +179,10 @@ func (t titleWords) isWaybill() bool {
 			return true
 		}
 	}
-	return t.union.has(identifierWord) && t.hasOnly(identifierWord|codeWord|inflowWord) && !strings.Contains(title, " réf")
+	if t.union.has(anyItemWord|anySiteWord|areaWord|unrelatedWord|personWord) || hasListedWord(title, agreementWords) {
+		return false
+	}
+	return t.union.has(codeWord) && hasListedWord(title, documentWords) || t.union.has(identifierWord) && !strings.Contains(title, " réf")
 }
 
 // isArea ignores numbers, as in "Admin 2".

@@ -63,6 +63,7 @@ const (
 	propertyWord // titles a column of yes and no that excludes no row
 	ignoredWord
 	dateWord
+	periodWord // a dateWord that can also be a duration
 	expiryWord
 	personWord
 	submissionWord
@@ -135,7 +136,7 @@ var wordLists = [...]struct {
 		"besoin besoins demande demandee necesidad necesidades necesario necesaria solicitado solicitada necessario necessaria مطلوب المطلوبة потребность потреба"},
 	{transitWord, "transit intransit route enroute way pipeline incoming arriving coming eta expected awaiting awaited plan planned forecast projected ordered order backorder backordered " +
 		"due will tomorrow hold pledged promised pending outstanding undelivered reserved allocated allocation committed earmarked commande commandee attendu prevu prevue transito pedido pendiente previsto пути дорозі"},
-	{lossWord, "expired damaged damage spoiled spoilt rotten mouldy moldy infested contaminated broken destroyed disposed lost loss losses missing stolen looted unusable unfit unavailable " +
+	{lossWord, "expired damaged damage dmg spoiled spoilt rotten mouldy moldy infested contaminated broken destroyed disposed lost loss losses missing stolen looted unusable unfit unavailable " +
 		"flooded washed soaked ruined burnt burned eaten discarded condemned writeoff " +
 		"bad quarantine quarantined recalled perime perimes perimee perimees endommage endommagee avarie perdu pertes vencido vencidos vencida caducado danado danificado perdido " +
 		"تالف منتهي просрочено прострочено"},
@@ -155,6 +156,7 @@ var wordLists = [...]struct {
 	{propertyWord, "urgent priority cold fragile perishable"},
 	{ignoredWord, "other"},
 	{dateWord, "date day week month year time timestamp today jour fecha dia التاريخ дата"},
+	{periodWord, "day week month year time jour dia"},
 	{expiryWord, "expiry expiration expires exp bbd peremption vencimiento caducidad validade"},
 	{personWord, "by manager enumerator storekeeper username reporting"},
 	{submissionWord, "uuid submission version round"},
@@ -262,7 +264,26 @@ func lookUpWord(word string) wordKind {
 	return kinds
 }
 
+// isListed reports whether word is in list, which has lower-case words with a space on each side.
+//
+//go:noinline
+func isListed(word, list string) bool {
+	return strings.Contains(list, " "+removeAccents(strings.ToLower(word))+" ")
+}
+
+func hasListedWord(text, list string) bool {
+	for _, word := range splitTokens(text) {
+		if isListed(word, list) {
+			return true
+		}
+	}
+	return false
+}
+
 func removeAccents(text string) string {
+	if supply.IsASCII(text) {
+		return text
+	}
 	return strings.Map(func(r rune) rune {
 		if r >= 0x300 && r <= 0x36f || r >= 0x64b && r <= 0x65f { // other scripts write vowels as marks
 			return -1

@@ -116,8 +116,9 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 		t.headings.addHeading("its name", w.Name)
 	}
 	result, err := t.countRows(rows)
-	if err == nil && len(t.formulaIndexes) > 0 {
-		counted := sheet.CountedCells{Indexes: t.formulaIndexes, SkippedRowNumbers: t.omissions.allRowNumbers}
+	if err == nil && len(t.formulas.Indexes)+len(t.formulas.NameIndexes) > 0 {
+		counted := t.formulas
+		counted.SkippedRowNumbers = t.omissions.allRowNumbers
 		for index := range t.header.columns {
 			counted.Titles = append(counted.Titles, t.header.columns[index].title)
 		}

@@ -60,20 +60,20 @@ func (f *chunkedFile) ReadAt(buffer []byte, offset int64) (size int, err error) 
 	return size, nil
 }
 
-// releasePart frees the chunks that lie wholly inside the data of part.
-func (f *chunkedFile) releasePart(part *zip.File) {
-	offset, err := part.DataOffset()
-	if err != nil || offset < 0 || part.CompressedSize64 > uint64(f.size) {
+// releasePart frees the chunks that lie wholly inside the data of p.
+func (f *chunkedFile) releasePart(p part) {
+	if p.offset < 0 || p.compressedSize < 0 || p.compressedSize > f.size {
 		return
 	}
-	for index := (offset + chunkSize - 1) / chunkSize; index < min(f.size, offset+int64(part.CompressedSize64))/chunkSize; index++ {
+	for index := (p.offset + chunkSize - 1) / chunkSize; index < min(f.size, p.offset+p.compressedSize)/chunkSize; index++ {
 		f.chunks[index] = nil
 	}
 }
 
 // archive is the ZIP container of a workbook.
 type archive struct {
-	files []*zip.File
+	file  *chunkedFile
+	parts []part
 	// remainingWorkSize is what is left of maxWorkSize.
 	remainingWorkSize int
 	buffer            [16 << 10]byte
@@ -91,27 +91,29 @@ func openArchive(input io.Reader) (*archive, error) {
 		return nil, fmt.Errorf("the input is not a complete xlsx workbook: %w", err)
 	}
 	file.remainingReadCount = -1
-	for _, part := range reader.File {
-		if name := strings.ToLower(part.Name); !strings.HasSuffix(name, ".xml") && !strings.HasSuffix(name, ".rels") {
-			file.releasePart(part)
+	parts := make([]part, len(reader.File))
+	for index, entry := range reader.File {
+		parts[index] = makePart(entry)
+		if name := strings.ToLower(entry.Name); !strings.HasSuffix(name, ".xml") && !strings.HasSuffix(name, ".rels") {
+			file.releasePart(parts[index])
 		}
 	}
 	if file.size > 1<<20 {
 		runtime.GC() // a job's memory never shrinks, so the rows must reuse the released chunks
 	}
-	return &archive{files: reader.File, remainingWorkSize: maxWorkSize}, nil
+	return &archive{file: file, parts: parts, remainingWorkSize: maxWorkSize}, nil
 }
 
-// openPart refuses a part by its declared size, which archive/zip enforces.
+// openPart refuses a part by its declared size, which partReader enforces.
 func (a *archive) openPart(name string) (*xmlScanner, error) {
-	for _, file := range a.files {
-		if !strings.EqualFold(strings.ReplaceAll(file.Name, `\`, "/"), name) {
+	for _, p := range a.parts {
+		if !strings.EqualFold(strings.ReplaceAll(p.name, `\`, "/"), name) {
 			continue
 		}
-		if file.UncompressedSize64 > maxPartSize {
+		if p.size > maxPartSize {
 			return nil, errLargeWorkbook
 		}
-		source, err := file.Open()
+		source, err := p.openReader(a.file)
 		return &xmlScanner{archive: a, source: source}, err
 	}
 	return nil, fmt.Errorf("the input is not an xlsx workbook: it has no part %q; save it as xlsx or \"CSV UTF-8\"", name)

@@ -24,6 +24,14 @@ type evaluator struct {
 	// rangeCount counts the ranges and cells that have been read, and isRangeEmpty describes the last.
 	rangeCount   int
 	isRangeEmpty bool
+	// text is the value of the last expression, if that is text.
+	text textHash
+	// isTextSaved means that the saved result is text.
+	isTextSaved bool
+	// isOperand means that the cell is a number or a counted quantity, and not other text such as a name.
+	isOperand bool
+	// Excel takes the result "" for an error in arithmetic, and other spreadsheets for 0.
+	isEmptyTextAnError, hasReadEmptyText bool
 	// column and rowNumber locate the formula's cell.
 	rowNumber int
 	column    *numberColumn
@@ -32,9 +40,26 @@ type evaluator struct {
 func (e *evaluator) evaluateFormula() float64 {
 	result := e.readSum()
 	if e.remainingText != "" {
+		e.text = noText
 		return math.NaN()
 	}
 	return result
+}
+
+// applyOperator propagates an error, which is infinite. Text that is no number and a division by 0 are errors.
+func (e *evaluator) applyOperator(left float64, operator byte, right float64) float64 {
+	e.text = noText
+	switch {
+	case math.IsInf(left, 0), math.IsInf(right, 0), operator == '/' && right == 0:
+		return math.Inf(1)
+	case operator == '+':
+		return left + right
+	case operator == '-':
+		return left - right
+	case operator == '*':
+		return left * right
+	}
+	return left / right
 }
 
 //go:noinline
@@ -48,9 +73,9 @@ func (e *evaluator) readSum() float64 {
 	for {
 		switch {
 		case e.skipPrefix("+"):
-			result += e.readProduct()
+			result = e.applyOperator(result, '+', e.readProduct())
 		case e.skipPrefix("-"):
-			result -= e.readProduct()
+			result = e.applyOperator(result, '-', e.readProduct())
 		default:
 			return result
 		}
@@ -62,9 +87,9 @@ func (e *evaluator) readProduct() float64 {
 	for {
 		switch {
 		case e.skipPrefix("*"):
-			result *= e.readOperand()
+			result = e.applyOperator(result, '*', e.readOperand())
 		case e.skipPrefix("/"):
-			result /= e.readOperand()
+			result = e.applyOperator(result, '/', e.readOperand())
 		default:
 			return result
 		}
@@ -72,24 +97,28 @@ func (e *evaluator) readProduct() float64 {
 }
 
 func (e *evaluator) readOperand() (result float64) {
+	e.text = noText
 	switch {
 	case e.skipPrefix("+"):
 		return e.readOperand()
 	case e.skipPrefix("-"):
-		return -e.readOperand()
+		return e.applyOperator(0, '-', e.readOperand())
 	case e.skipPrefix("("):
 		result = e.readSum()
 		if !e.skipPrefix(")") {
+			e.text = noText
 			return math.NaN()
 		}
 	case e.skipPrefix(`"`):
-		_, e.remainingText, _ = strings.Cut(e.remainingText, `"`)
+		var literal string
+		literal, e.remainingText, _ = strings.Cut(e.remainingText, `"`)
+		e.text = hashText(literal)
 		return math.NaN()
 	default:
 		result = e.readNamedOperand()
 	}
 	if e.skipPrefix("%") {
-		return result / 100
+		return e.applyOperator(result, '/', 100)
 	}
 	return result
 }
@@ -142,13 +171,27 @@ func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstR
 		if firstIndex == lastIndex || !math.IsInf(value, 0) {
 			sum += value
 		}
-		e.isRangeEmpty = e.isRangeEmpty && isEmpty
-		if !slices.Contains(e.column.sources, source) {
-			e.column.sources = append(e.column.sources, source)
-			e.recalculation.cellCount++
+		e.isRangeEmpty, e.text = e.isRangeEmpty && isEmpty, source.getText(firstRowNumber)
+		e.addSource(source)
+	}
+	if e.text == emptyText && firstIndex == lastIndex && firstRowNumber == lastRowNumber {
+		e.hasReadEmptyText = true
+		if !e.isEmptyTextAnError {
+			return 0
 		}
 	}
 	return sum
+}
+
+func (e *evaluator) addSource(source *numberColumn) {
+	sources := &e.column.sources
+	if !e.isOperand {
+		sources = &e.column.textSources
+	}
+	if !slices.Contains(*sources, source) {
+		*sources = append(*sources, source)
+		e.recalculation.cellCount++
+	}
 }
 
 // readWorksheet reads the optional worksheet name of a reference. It returns nil for an unknown name.

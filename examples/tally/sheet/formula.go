@@ -10,11 +10,13 @@ type formula struct {
 	columnIndex, rowNumber int
 }
 
-// formulaCell is a cell with a formula whose saved result is a number.
+// formulaCell is a cell with a formula whose saved result is a number or text.
 type formulaCell struct {
 	columnIndex, rowNumber int
 	savedResult            float64
-	formula                formula
+	// savedText is noText if the result is a number.
+	savedText textHash
+	formula   formula
 }
 
 // maxSharedTextCount bounds the memory of the texts of shared formulas.

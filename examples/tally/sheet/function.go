@@ -11,32 +11,62 @@ type argument struct {
 	value float64
 	// isRange means that value is the sum of several cells.
 	isRange bool
-	// isEmptyText marks the literal "", which cannot be the source of a saved number.
-	isEmptyText bool
+	text    textHash
 }
 
 // readCall reads the arguments of the function name, and its closing parenthesis.
 func (e *evaluator) readCall(name string) float64 {
+	if name == "VLOOKUP" && e.isTextSaved {
+		return e.readLookup()
+	}
 	arguments := make([]argument, 0, 4)
 	for len(arguments) == 0 || e.skipPrefix(",") {
 		next, start := argument{value: math.NaN()}, *e
 		if index := strings.IndexAny(e.remainingText, `:,()"`); index >= 0 && e.remainingText[index] == ':' {
 			next.value, next.isRange = e.readCells(true), true
-		} else if next.isEmptyText = e.skipPrefix(`""`); !next.isEmptyText {
+		} else {
 			next.value = e.readComparison()
+			next.text = e.text
 		}
 		if name == "SUM" && math.IsInf(next.value, 0) && e.hasReadOnlyReference(&start) {
 			next.value = 0 // SUM ignores text
 		}
 		arguments = append(arguments, next)
 	}
-	if !e.skipPrefix(")") {
-		return math.NaN()
-	}
+	result := argument{value: math.NaN()}
 	if name == "IF" && len(arguments) == 2 {
 		arguments = append(arguments, argument{}) // FALSE
 	}
-	return applyFunction(name, arguments)
+	if e.skipPrefix(")") {
+		result = e.selectResult(name, arguments)
+	}
+	e.text = result.text
+	return result.value
+}
+
+// selectResult returns the argument that IF or IFERROR selects, or the result of another function.
+func (e *evaluator) selectResult(name string, arguments []argument) argument {
+	switch first := arguments[0]; {
+	case name != "SUM" && slices.ContainsFunc(arguments, func(a argument) bool { return a.isRange }):
+	case name == "IF" && len(arguments) == 3:
+		// Empty text cannot be the source of a saved number.
+		isKnown := !math.IsNaN(first.value)
+		if first.value == 0 || !isKnown && !e.isTextSaved && arguments[1].text == emptyText {
+			return arguments[2]
+		} else if isKnown || !e.isTextSaved && arguments[2].text == emptyText {
+			return arguments[1]
+		}
+	case name == "IFERROR" && len(arguments) == 2:
+		if math.IsInf(first.value, 0) && first.text <= errorText {
+			return arguments[1]
+		}
+		return first
+	case (name == "UPPER" || name == "LOWER" || name == "PROPER") && first.text > unknownText: // a textHash ignores letter case
+		return first
+	default:
+		return argument{value: applyFunction(name, arguments)}
+	}
+	return argument{value: math.NaN()}
 }
 
 // hasReadOnlyReference reports whether e has read one reference and no operator since it equalled start.
@@ -48,7 +78,6 @@ func (e *evaluator) hasReadOnlyReference(start *evaluator) bool {
 func applyFunction(name string, arguments []argument) float64 {
 	result, count := arguments[0].value, len(arguments)
 	switch {
-	case name != "SUM" && slices.ContainsFunc(arguments, func(a argument) bool { return a.isRange }):
 	case name == "SUM" || name == "MAX" || name == "MIN":
 		for _, next := range arguments[1:] {
 			switch name {
@@ -59,17 +88,6 @@ func applyFunction(name string, arguments []argument) float64 {
 			default:
 				result = min(result, next.value)
 			}
-		}
-		return result
-	case name == "IF" && count == 3:
-		if result == 0 || math.IsNaN(result) && arguments[1].isEmptyText {
-			return arguments[2].value
-		} else if arguments[2].isEmptyText || !math.IsNaN(result) {
-			return arguments[1].value
-		}
-	case name == "IFERROR" && count == 2:
-		if math.IsInf(result, 0) {
-			return arguments[1].value
 		}
 		return result
 	case name == "ROUND" && count == 2 && !math.IsNaN(arguments[1].value):
@@ -83,7 +101,7 @@ func applyFunction(name string, arguments []argument) float64 {
 func (e *evaluator) readComparison() float64 {
 	start := *e
 	left := e.readSum()
-	isReference := e.hasReadOnlyReference(&start)
+	isReference, leftText := e.hasReadOnlyReference(&start), e.text
 	allowsLess, allowsGreater, allowsEqual := e.skipPrefix("<"), e.skipPrefix(">"), e.skipPrefix("=")
 	if !allowsLess && !allowsGreater && !allowsEqual {
 		return left
@@ -92,9 +110,13 @@ func (e *evaluator) readComparison() float64 {
 	difference := 1.0
 	if !isReference || allowsLess != allowsGreater || !e.skipPrefix(`""`) {
 		difference = left - e.readSum()
+		if allowsLess == allowsGreater && leftText > emptyText && e.text > emptyText && leftText != e.text {
+			difference = 1 // equal hashes can still differ in spaces
+		}
 	} else if e.isRangeEmpty {
 		difference = 0
 	}
+	e.text = noText
 	switch {
 	case math.IsNaN(difference):
 		return difference

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 )
 
@@ -20,34 +19,43 @@ type numberCell struct {
 
 // numberColumn has the numbers of a column, and what its formulas depend on.
 type numberColumn struct {
-	cells []numberCell
-	// textBounds has the first row of each run of text that is no number, and the row after its last.
-	textBounds []int
-	// sources are the columns that its formulas refer to.
-	sources []*numberColumn
-	// err reports its first formula that cannot be evaluated.
-	err error
+	cells    []numberCell
+	textRuns []textRun
+	// firstRowNumbers indexes the first indexedRunCount of textRuns for lookups.
+	firstRowNumbers map[textHash]int32
+	indexedRunCount int
+	// sources are the columns that its formulas refer to, and textSources those of the formulas that are no operands.
+	sources, textSources []*numberColumn
+	// isVisited and isVisitedAsOperand end findError on a cycle.
+	isVisited, isVisitedAsOperand bool
+	// err reports its first formula that cannot be evaluated, and staleError its first result that its cells contradict.
+	err, staleError error
 }
 
-// findError returns the err of c or of a column that it depends on. It clears sources, which may form cycles.
-func (c *numberColumn) findError() error {
-	sources := c.sources
-	c.sources = nil
-	for index := 0; index < len(sources) && c.err == nil; index++ {
-		c.err = sources[index].findError()
+// findError returns an error of c or of a column that it depends on. Only an operand of a quantity must be evaluable.
+func (c *numberColumn) findError(isOperand bool) error {
+	if c.isVisitedAsOperand || c.isVisited && !isOperand {
+		return nil
 	}
-	return c.err
-}
-
-// hasText reports whether the cell at rowNumber has text that is no number.
-func (c *numberColumn) hasText(rowNumber int) bool {
-	return sort.SearchInts(c.textBounds, rowNumber+1)%2 == 1
+	c.isVisited, c.isVisitedAsOperand = true, isOperand
+	err := c.staleError
+	if err == nil && isOperand {
+		err = c.err
+	}
+	for index, source := range slices.Concat(c.sources, c.textSources) {
+		if err == nil {
+			err = source.findError(isOperand && index < len(c.sources))
+		}
+	}
+	return err
 }
 
 // CountedCells describes the cells of a worksheet whose formulas must all be evaluated.
 type CountedCells struct {
-	// Indexes are those of the columns.
-	Indexes []int
+	// Indexes are those of the columns of quantities. NameIndexes are those of other columns, whose formulas may be unknown.
+	Indexes, NameIndexes []int
+	// HasTextResults means that a formula of these columns gives text.
+	HasTextResults bool
 	// Titles are those of all columns.
 	Titles []string
 	// SkippedRowNumbers lists, in ascending order, the rows that are not counted.
@@ -70,8 +78,8 @@ func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64,
 	switch {
 	case isFound && firstRowNumber == lastRowNumber && cells[start].isText:
 		return math.NaN(), false
-	case firstRowNumber == lastRowNumber && c.hasText(firstRowNumber):
-		return math.Inf(1), false
+	case firstRowNumber == lastRowNumber && c.getText(firstRowNumber) != noText:
+		return math.Inf(1), c.getText(firstRowNumber) == emptyText
 	case start == end:
 		return 0, true
 	case start == 0:
@@ -82,8 +90,8 @@ func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64,
 
 // recalculation compares saved results with their formulas.
 type recalculation struct {
-	tables    map[*Worksheet]*numberTable
-	cellCount int
+	tables                  map[*Worksheet]*numberTable
+	cellCount, textRunCount int
 	// counted is a column of worksheet.
 	worksheet *Worksheet
 	counted   CountedCells
@@ -100,9 +108,9 @@ func (w *Worksheet) CheckFormulas(counted CountedCells) error {
 	if r.err != nil {
 		return r.err
 	}
-	for _, index := range counted.Indexes {
+	for position, index := range slices.Concat(counted.Indexes, counted.NameIndexes) {
 		if columns := r.tables[w].columns; err == nil && index < len(columns) {
-			err = columns[index].findError()
+			err = columns[index].findError(position < len(counted.Indexes))
 		}
 	}
 	return err
@@ -122,7 +130,7 @@ func (r *recalculation) loadTable(w *Worksheet) *numberTable {
 func (r *recalculation) checkWorksheet(w *Worksheet) error {
 	table := &numberTable{}
 	r.tables[w] = table
-	rows, err := w.OpenRows()
+	rows, err := w.openReader(nil, true)
 	if err != nil {
 		return err
 	}
@@ -152,8 +160,20 @@ func (r *recalculation) checkWorksheet(w *Worksheet) error {
 	return err
 }
 
+func (t *numberTable) getColumn(index int) *numberColumn {
+	for len(t.columns) <= index {
+		t.columns = append(t.columns, &numberColumn{})
+	}
+	return t.columns[index]
+}
+
 func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 	table.lastRowNumber = row.Number
+	for _, cell := range row.formulaCells {
+		if cell.savedText == emptyText {
+			r.addText(table.getColumn(cell.columnIndex), int32(row.Number), "")
+		}
+	}
 	for index, text := range row.Cells {
 		cell := numberCell{rowNumber: int32(row.Number), isText: !row.properties[index].IsNumber}
 		if !cell.isText {
@@ -161,19 +181,13 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 		} else if text == "" || row.properties[index].IsMerged {
 			continue
 		}
-		for len(table.columns) <= index {
-			table.columns = append(table.columns, &numberColumn{})
-		}
-		column := table.columns[index]
-		mayBeNumber := text == "true" || strings.IndexAny(text, " +-.0123456789") == 0 && strings.ContainsAny(text, "0123456789")
-		if cell.isText && !mayBeNumber {
-			if last := len(column.textBounds) - 1; last > 0 && column.textBounds[last] == row.Number {
-				column.textBounds[last]++
-			} else {
-				column.textBounds = append(column.textBounds, row.Number, row.Number+1)
-				r.cellCount++
+		column := table.getColumn(index)
+		mayBeNumber := text == "true" || text == "false" || strings.IndexAny(text, " +-.0123456789") == 0 && strings.ContainsAny(text, "0123456789")
+		if cell.isText {
+			r.addText(column, cell.rowNumber, text)
+			if !mayBeNumber {
+				continue
 			}
-			continue
 		}
 		if len(column.cells) > 0 {
 			cell.sum += column.cells[len(column.cells)-1].sum
@@ -186,22 +200,50 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 // checkCell reports isDeferred if the formula refers to a row that has not been read.
 func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bool, err error) {
 	e := evaluator{
-		remainingText: cell.formula.text, recalculation: r, worksheet: w, column: r.tables[w].columns[cell.columnIndex], rowNumber: cell.rowNumber,
-		rowOffset: cell.rowNumber - cell.formula.rowNumber, columnOffset: cell.columnIndex - cell.formula.columnIndex,
+		remainingText: cell.formula.text, recalculation: r, worksheet: w, column: r.tables[w].getColumn(cell.columnIndex), rowNumber: cell.rowNumber,
+		rowOffset: cell.rowNumber - cell.formula.rowNumber, columnOffset: cell.columnIndex - cell.formula.columnIndex, isTextSaved: cell.savedText != noText,
 	}
+	e.isOperand = !e.isTextSaved || cell.savedText != emptyText && w == r.worksheet && slices.Contains(r.counted.Indexes, cell.columnIndex)
+	retry := e
 	result := e.evaluateFormula()
-	if e.isDeferred {
-		return true, nil
+	if e.hasReadEmptyText && cell.contradicts(result, e.text) {
+		retry.isEmptyTextAnError = true
+		if other := retry.evaluateFormula(); (isFinite(other) || retry.text > unknownText) && !cell.contradicts(other, retry.text) {
+			result, e.text = other, retry.text
+		}
 	}
-	if math.Abs(result-cell.savedResult) > 1e-4+1e-7*math.Abs(result) {
+	if e.isDeferred {
+		return e.isOperand || r.cellCount < maxRecalculatedCellCount/4, nil
+	}
+	isStale := cell.contradicts(result, e.text)
+	// A name needs no check of the numbers beside it.
+	if isStale && !e.isTextSaved && isFinite(result) && len(r.counted.Indexes) > 0 {
 		return false, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
 			cell.rowNumber, cell.savedResult, cell.columnIndex+1, result)
 	}
-	if (math.IsNaN(result) || math.IsInf(result, 0)) && e.column.err == nil {
-		if _, isSkipped := slices.BinarySearch(r.counted.SkippedRowNumbers, cell.rowNumber); !isSkipped || w != r.worksheet {
-			e.column.err = fmt.Errorf("the quantities depend on a formula that cannot be checked, in row %d, column %d of %.40q; recalculate the workbook, and paste the quantities as values",
-				cell.rowNumber, cell.columnIndex+1, w.Name)
-		}
+	if _, isSkipped := slices.BinarySearch(r.counted.SkippedRowNumbers, cell.rowNumber); isSkipped && w == r.worksheet {
+		return false, nil
+	}
+	if isStale && e.column.staleError == nil {
+		e.column.staleError = fmt.Errorf("the saved value in row %d, column %d of %.40q is not the result of its formula; recalculate the workbook and save it, or type the value",
+			cell.rowNumber, cell.columnIndex+1, w.Name)
+	}
+	if !isFinite(result) && e.text <= unknownText && e.isOperand && e.column.err == nil {
+		e.column.err = fmt.Errorf("the quantities depend on a formula that cannot be checked, in row %d, column %d of %.40q; recalculate the workbook, and paste the quantities as values",
+			cell.rowNumber, cell.columnIndex+1, w.Name)
 	}
 	return false, nil
+}
+
+func isFinite(number float64) bool { return !math.IsNaN(number) && !math.IsInf(number, 0) }
+
+// contradicts reports whether the saved result differs from an evaluated number or text. Some spreadsheets save a reference to an empty cell as "".
+func (c *formulaCell) contradicts(number float64, text textHash) bool {
+	switch {
+	case !isFinite(number) || text > unknownText && c.savedText != noText:
+		return text > unknownText && text != c.savedText
+	case c.savedText != noText:
+		return number != 0 || c.savedText != emptyText
+	}
+	return math.Abs(number-c.savedResult) > 1e-4+1e-7*math.Abs(number)
 }

@@ -30,10 +30,12 @@ type worksheetReader struct {
 	laterRanges  []cellRange
 	// sharedFormulas has, by ID, the shared formulas that are not the zero value.
 	sharedFormulas map[string]formula
+	// keepsFormulaRows includes the blank rows whose formulas give empty text.
+	keepsFormulaRows bool
 }
 
 // OpenRows returns a Reader that disregards merged cells, hidden columns and conditional formats.
-func (w *Worksheet) OpenRows() (Reader, error) { return w.openReader(nil) }
+func (w *Worksheet) OpenRows() (Reader, error) { return w.openReader(nil, false) }
 
 // OpenDisplayedRows returns a Reader that gives the text of a merged cell in each of its rows, and all
 // anomalies. It first calls visitAnnotation for each comment and text box, and sets w.HasDrawings.
@@ -46,15 +48,15 @@ func (w *Worksheet) OpenDisplayedRows(visitAnnotation func(location, text string
 	if err != nil {
 		return nil, err
 	}
-	return w.openReader(layout.ranges)
+	return w.openReader(layout.ranges, false)
 }
 
-func (w *Worksheet) openReader(ranges []cellRange) (Reader, error) {
+func (w *Worksheet) openReader(ranges []cellRange, keepsFormulaRows bool) (Reader, error) {
 	scanner, err := w.workbook.archive.openPart(w.partName)
 	if err != nil {
 		return nil, err
 	}
-	return &worksheetReader{workbook: w.workbook, scanner: scanner, laterRanges: ranges, sharedFormulas: map[string]formula{}}, nil
+	return &worksheetReader{workbook: w.workbook, scanner: scanner, laterRanges: ranges, sharedFormulas: map[string]formula{}, keepsFormulaRows: keepsFormulaRows}, nil
 }
 
 func (r *worksheetReader) ReadRow() (*Row, error) {
@@ -85,7 +87,7 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 			size += len(cell) / 16
 		}
 		err = r.workbook.archive.chargeXMLSize(size)
-		if err != nil || !isBlank {
+		if err != nil || !isBlank || r.keepsFormulaRows && len(r.row.formulaCells) > 0 {
 			return &r.row, err
 		}
 	}
@@ -147,7 +149,11 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 		anomalies |= Volatile
 	}
 	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), HasFormula: hasFormula, IsColumnSum: cellFormula.isColumnSum}
-	switch kind := cell.getAttribute("t"); {
+	kind := cell.getAttribute("t")
+	if hasFormula && kind == "str" && hasValue {
+		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, 0, hashText(decodeEscapes(text)), cellFormula})
+	}
+	switch {
 	case hasFormula && text == "" && (kind != "str" || !hasValue || !r.workbook.isCalculated):
 		text, anomalies = "=", Uncalculated
 	case text == "":
@@ -165,7 +171,7 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 		properties.IsNumber = true
 	}
 	if hasFormula && properties.IsNumber {
-		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, parseNumber(text), cellFormula})
+		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, parseNumber(text), noText, cellFormula})
 	}
 	if !properties.IsNumber && properties.Format != nil && properties.Format.changesText {
 		anomalies |= ReformattedText

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"cepheid.example/ceres/examples/internal/guesttest"
+)
+
+// encodeFormula returns a cell for makeWorksheet. result is a string or an int.
+func encodeFormula(formula string, result any) string {
+	formula = strings.NewReplacer(",", "&#44;", "&", "&amp;", "<", "&lt;", ">", "&gt;").Replace(formula)
+	if text, isText := result.(string); isText {
+		return fmt.Sprintf(`<c t="str"><f>%s</f><v>%s</v></c>`, formula, text)
+	}
+	return fmt.Sprintf("<c><f>%s</f><v>%d</v></c>", formula, result)
+}
+
+// encodeFormulaRow returns a workbook with the operands 70 in D2, text in E2 and F2, and #N/A in G2.
+func encodeFormulaRow(t *testing.T, item, quantity, laterRows string) string {
+	t.Helper()
+	const rows = "site,item,qty,other,other 2,other 3,other 4\nA,%s,%s,70,-,rice,<c t=\"e\"><v>#N/A</v></c>\n%s"
+	return string(makeWorkbook(fmt.Sprintf(rows, item, quantity, laterRows)).encodeFile(t))
+}
+
+const staleMessage = "is not the result of its formula"
+
+func TestErrorPropagatesToIFERROR(t *testing.T) {
+	for _, formula := range []string{"IFERROR(E2-F2,D2)", "IFERROR(E2*0,D2)", "IFERROR(D2/E2,D2)", "IFERROR(H2/H2,D2)", "IFERROR(G2,D2)"} {
+		expectTotals(t, map[string]string{encodeFormulaRow(t, "x", encodeFormula(formula, 70), ""): "A,x,70,\n"})
+		expectRefusals(t, map[string]string{encodeFormulaRow(t, "x", encodeFormula(formula, 0), ""): staleMessage})
+	}
+}
+
+func TestTextResultOfAQuantityIsChecked(t *testing.T) {
+	emptyText := encodeFormula(`IF(D2>99,D2,"")`, "")
+	expectRefusals(t, map[string]string{
+		encodeFormulaRow(t, "x", encodeFormula(`IF(D2=0,"nil",D2)`, "nil"), ""):                      staleMessage,
+		encodeFormulaRow(t, "x", encodeFormula(`IF(D2>0,"nil",D2)`, 70), ""):                         staleMessage,
+		encodeFormulaRow(t, "x", encodeFormula(`D2&" kg"`, "5 kg"), ""):                              "as values",
+		encodeFormulaRow(t, "x", encodeFormula(`TEXT(D2,"0")`, "5"), ""):                             "as values",
+		encodeFormulaRow(t, "x", encodeFormula("SUM(D2:D3)", 70), ",,,"+encodeFormula("D2*2", "")):   staleMessage,
+		encodeFormulaRow(t, "x", encodeFormula("D2", 70), ",,"+encodeFormula(`IF(D2="","",D2)`, "")): staleMessage,
+	})
+	expectTotals(t, map[string]string{
+		encodeFormulaRow(t, "x", encodeFormula("D2-D3", 70), ",,,"+encodeFormula("H3", "")):             "A,x,70,\n",
+		encodeFormulaRow(t, "x", encodeFormula(`IF(D2>0,"nil",D2)`, "nil"), ""):                         "A,x,0,\n",
+		encodeFormulaRow(t, "x", encodeFormula("D2", 70), ",,"+emptyText):                               "A,x,70,\n",
+		encodeFormulaRow(t, "x", encodeFormula("D2", 70), ",,"+encodeFormula(`IF(OR(A3=""),"",5)`, "")): "A,x,70,\n",
+		encodeFormulaRow(t, "x", encodeFormula(`IF(D3="",D2,0)`, 70), ",,,"+emptyText):                  "A,x,70,\n",
+		encodeFormulaRow(t, "x", encodeFormula("IFERROR(5-D3,D2)", 70), ",,,"+emptyText):                "A,x,70,\n",
+	})
+}
+
+func TestTextResultOfANameIsChecked(t *testing.T) {
+	for _, formula := range []string{"F2", "$F$2", `IF(F2="","",F2)`, `IFERROR(F2,"oil")`, `IF(D2>0,"Rice","oil")`, "UPPER(F2)", `IF(E2="x","oil",F2)`} {
+		expectTotals(t, map[string]string{encodeFormulaRow(t, encodeFormula(formula, "rice"), "5", ""): "A,rice,5,\n"})
+		expectRefusals(t, map[string]string{encodeFormulaRow(t, encodeFormula(formula, "oil"), "5", ""): staleMessage})
+	}
+}
+
+// encodeLookup returns a workbook whose item is a formula, and whose second worksheet is a catalogue with a price that cannot be checked.
+func encodeLookup(t *testing.T, formula, item string) string {
+	t.Helper()
+	rows := "site,Item code,item,qty,other\nA,R2," + encodeFormula(formula, item) + "," + encodeFormula(`IF(C2="","",E2)`, 5) + ",5"
+	catalogue := "Code,Name,Price\nR1,oil,1\nR2,rice," + encodeFormula("PI()", 3) + "\nR2,salt,2"
+	return string(newWorkbook(makeWorksheet(rows), makeWorksheet(catalogue)).encodeFile(t))
+}
+
+func TestLookupOfANameIsChecked(t *testing.T) {
+	for _, formula := range []string{"VLOOKUP(B2,Sheet2!$A$2:$C$9,2,FALSE)", "VLOOKUP(B2, Sheet2!A:C,2,0)", `IFERROR(VLOOKUP($B2,'Sheet2'!$A:$B,2,FALSE()),"")`, "Sheet2!B3"} {
+		expectTotals(t, map[string]string{encodeLookup(t, formula, "rice"): "A,rice,5,\n"})
+		expectRefusals(t, map[string]string{encodeLookup(t, formula, "oil"): staleMessage})
+	}
+	for _, formula := range []string{"VLOOKUP(B2,Sheet2!A4:C9,2,0)", "VLOOKUP(B2,Sheet2!A2:C9,2)", "VLOOKUP(B2,Catalogue,2,0)", "INDEX(Sheet2!A2:C9,3,2)"} {
+		expectTotals(t, map[string]string{encodeLookup(t, formula, "salt"): "A,salt,5,\n"})
+	}
+}
+
+func TestKnownBugStaleNameOfAnUnknownFunctionCounts(t *testing.T) {
+	expectKnownBug(t, encodeLookup(t, "INDEX(Sheet2!B2:B9,MATCH(B2,Sheet2!A2:A9,0))", "oil"))
+}
+
+func TestLargeWorksheetOfNameFormulasIsCounted(t *testing.T) {
+	var rows, catalogue strings.Builder
+	for index := range 2_000 {
+		fmt.Fprintf(&catalogue, "R%d,item %[1]d\n", index)
+	}
+	for index := range maxGroupCount {
+		item := encodeFormula(fmt.Sprintf("VLOOKUP(B%d,Sheet2!A:B,2,0)", index+2), fmt.Sprint("item ", index%2_000))
+		fmt.Fprintf(&rows, "Camp %d,R%d,%s,5\n", index/2_000, index%2_000, item)
+	}
+	workbook := newWorkbook(makeWorksheet("site,Item code,item,qty\n"+rows.String()), makeWorksheet("Code,Name\n"+catalogue.String()))
+	result := guesttest.RunJob(t, workbook.encodeFile(t))
+	t.Logf("%v of CPU time, %d KiB of memory", result.CPUTime, result.PeakMemory>>10)
+	if result.ExitCode != 0 {
+		t.Errorf("exit code is %d, stderr %q; expected 0", result.ExitCode, result.Stderr)
+	}
+}

@@ -1,0 +1,11 @@
+# An expired row counted if its first date was that of manufacture
+
+**Found by** an independent test of the fixes to the built-in programs, which also saw `09Jan2027` refused beside an expiry date. 0.2.0 had summed that sheet.
+
+**Cause.** Only the first date column and the first expiry column were compared. A date without separators was one word.
+
+**Fix.** Each expiry, including `Best before`, is compared with each date of the row that is not titled as a future one, and with a date in a title row. Letters are separated from digits.
+
+**Test.** `TestEveryDateIsComparedWithEveryExpiry`, `TestCorrectReportsAreCounted`
+
+**Cost.** A 4.15 MB sheet with both dates took 2.7 s instead of 2.0 s, in one run each on a loaded machine.

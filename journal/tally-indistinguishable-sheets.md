@@ -1,0 +1,13 @@
+# Wrong sheets that equal correct ones
+
+**Found by** independent tests of the built-in programs, and a review of the recorded limits.
+
+A job is a function of its bytes, and has no clock. Each of these files is also a correct sheet, so a rule that refuses the one refuses the other.
+
+| Wrong sheet | Correct sheet with the same bytes | Test |
+| --- | --- | --- |
+| A total of 130, 210 and 260, miscalculated as 510, under an unknown label | Four sites, of which the last has 510 | `TestKnownBugMiscalculatedTotalUnderUnknownLabelCounts` |
+| A row entered twice in an undated log in which equal rows are usual | Two equal deliveries. Refusing them [failed 6 logs in 10](tally-chance-repeats.md). | `TestKnownBugRowEnteredTwiceInUndatedLogCounts` |
+| A count of `9-Jan`, made in 2027, with the expiry 2026-12-31 | The same count, made in 2026 | `TestKnownBugExpiredRowWithoutYearCounts` |
+
+**Fix.** None is possible for these files. A `Year` column or a date in a title row [now dates the rows](tally-first-date-column.md).
