@@ -204,17 +204,6 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 	return r.openSheet(r.id).finishCommand(effect{day: day})
 }
 
-// indexAssignedContent must precede the assignment of v to day, so that an interruption skips no question.
-func (r *request) indexAssignedContent(v *version, day string) {
-	if r.err != nil || v.sent.Fingerprint == "" || !isDay(day) {
-		return
-	}
-	var firstID string
-	if firstID, r.err = r.indexFingerprint(v.id, v.sent.Fingerprint); firstID != "" {
-		r.noteRepetition(v.id, firstID)
-	}
-}
-
 // listVersions returns v, and then the sheets that are connected with it by replacements that are in effect or intended.
 func (r *Resolution) listVersions(v *version) []*version {
 	heads := []*version{v.getCurrent()}

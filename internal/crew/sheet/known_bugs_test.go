@@ -24,10 +24,6 @@ func TestRenamedAndRewrittenDeliveryCountsOnce(t *testing.T) {
 	expectWrongSum(t, "send A=100 add name=waybill.csv\nsend A=120 add name=truck.csv", "120")
 }
 
-func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
-	expectWrongSum(t, "own: job waybill-1 A=500\nassign own day0\nsend A=500 add\nsites excuse day1 A", "0")
-}
-
 func TestSiteWithTwoTypingErrorsCountsOnce(t *testing.T) {
 	expectWrongSum(t, "send Riverside=500\nsend Rivrsde=480", "480")
 }

@@ -188,6 +188,9 @@ func (r *Records) resolveWithImports(imported map[string][]*record, prefix strin
 		if resolution.hasStaleAlias(v, prefix) {
 			v.aliasedID = ""
 		}
+		if resolution.repeatsImportOfSameDay(v) {
+			v.repetition = nil
+		}
 	}
 	if len(imported) > 0 {
 		resolution.markDuplicates(versions)

@@ -3,7 +3,6 @@ package sheet
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -255,30 +254,6 @@ func (r *sending) claimContent(sent record) {
 	}
 }
 
-// indexContent returns the sheet of another day than that of id which had the content first, or "".
-func (r *sending) indexContent(id string) (string, error) {
-	if v := r.rerunOf; v != nil && v.findRepetition() == v { // the index knows the content by the fingerprint of v
-		return cmp.Or(v.repetition.Others...), nil
-	}
-	return r.indexFingerprint(id, r.fingerprint)
-}
-
-func (r *request) indexFingerprint(id, fingerprint string) (string, error) {
-	first, err := r.writeRecord(r.ctx, contentIndexPrefix+hashKey(fingerprint, ""), record{ID: id})
-	if err != nil || formatSheetLog(first.ID) == formatSheetLog(id) {
-		return "", err
-	}
-	return first.ID, nil
-}
-
-// noteRepetition records that another day has the content of sheet id, before that can count.
-func (r *request) noteRepetition(id, firstID string) {
-	entries, err := r.readLog(r.ctx, formatSheetLog(firstID), 0)
-	r.err = err
-	wasDelivery := slices.ContainsFunc(listEffective(entries), func(entry *record) bool { return entry.IsDelivery || entry.Action == actionDelivery })
-	r.appendToSheet(id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
-}
-
 // runTally waits for the outcome if an answer of the sender depends on it.
 func (r *sending) runTally() {
 	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
@@ -299,7 +274,7 @@ func (r *sending) runTally() {
 // differ with another release of tally or with other bytes, because the fingerprint ignores empty lines, and tally does not.
 func (r *sending) chooseRerunFingerprint(v *version) string {
 	tally, _ := r.tally.getReference() // sendSheet has checked the error
-	hasOtherInput := v.spec.InputSHA256 != fmt.Sprintf("%x", sha256.Sum256(r.Content))
+	hasOtherInput := v.spec.InputSHA256 != r.computeInputDigest()
 	if !hasOtherInput && v.spec.Program == tally.Digest.String() {
 		return ""
 	}
