@@ -32,14 +32,6 @@ func TestUnobservedEarlyClockIsAskedAbout(t *testing.T) {
 	expectWrongSum(t, "send A=5\nnode day2\nsend B=3000 add", "3005")
 }
 
-func TestDecisionFollowsALongGap(t *testing.T) {
-	lines := "send A=100\n" + strings.Repeat("sites expect day1 A\n", maxLostEntries+2) + "sites close day1 B\n"
-	for index := range maxLostEntries + 2 {
-		lines += fmt.Sprint("lose ", siteDecisionLog, index, "\n")
-	}
-	expectWrongSum(t, lines+"node day1\nsites expect day1 A B", "100 silent:B")
-}
-
 func TestSenderIsAskedAboutAnUnindexedSheet(t *testing.T) {
 	s := newScript(t)
 	s.runLines("send A=100\nlose " + formatSiteLog(siteKey{scope: formatDay(1), site: "a"}) + "0")

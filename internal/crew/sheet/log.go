@@ -82,6 +82,8 @@ type record struct {
 	RecoveryEpoch model.Epoch `json:"recovery,omitempty"`
 	// Generation orders the entries of a sheet's log and of siteDecisionLog; see order.go. It is 0 for actionSend and under earlier releases.
 	Generation model.Epoch `json:"generation,omitempty"`
+	// SeenTokens identifies the entries of its Generation that the writer has read, and that the entry contradicts.
+	SeenTokens []string `json:"seen,omitempty"`
 
 	index int // in its log
 	// legacyGroup is shared by the sheets that an earlier release has compared with each other.

@@ -4,21 +4,70 @@ import (
 	"cmp"
 	"slices"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // A severe recovery step can lose the last entries of a log, and new ones take their indexes. An abandoned
 // device may then restore a lost entry at a higher index, so entries apply by record.Generation first.
+// Indexes prove no order within a generation either, after a merge or across a gap. So a decision overrides
+// only one that it is known to follow. Otherwise a site stays expected, and a sheet is asked about.
 
-// computeGeneration returns the Generation of an entry that follows entries.
-// It never falls, although the winner of a fork may have a lower AbandonedBefore than the loser.
-func (s *Service) computeGeneration(entries []*record) model.Epoch {
-	generation := s.device.GetView().Policy.AbandonedBefore + 1
-	for _, entry := range entries {
-		generation = max(generation, entry.Generation)
+const unorderedReason = "two decisions about it contradict each other, and a recovery or a merge has left their order unknown"
+
+// setOrder records that entry follows entries. Its Generation never
+// falls, although the winner of a fork may have a lower AbandonedBefore than the loser.
+func (s *Service) setOrder(entry *record, entries []*record) {
+	entry.Generation = s.device.GetView().Policy.AbandonedBefore + 1
+	for _, other := range entries {
+		entry.Generation = max(entry.Generation, other.Generation)
 	}
-	return generation
+	for _, other := range entries {
+		if other.Generation == entry.Generation && entry.contradicts(other) {
+			entry.SeenTokens = append(entry.SeenTokens, other.Token)
+		}
+	}
 }
+
+// contradicts reports whether the entry, if it is applied after other, can cancel the effect of that without leaving a question.
+func (e *record) contradicts(other *record) bool {
+	switch e.Action {
+	case string(client.SiteClose):
+		return other.Action == string(client.SiteExpect)
+	case actionAssign:
+		return other.Action == actionAssign && other.Day != e.Day
+	case actionReplace:
+		return other.Action == actionWithdraw || other.Action == actionReplaced
+	case actionWithdraw, actionReplaced:
+		return other.Action == actionReplace
+	}
+	return false
+}
+
+// isUnorderedWith reports whether the entry contradicts other, which sortByGeneration puts before it, and may be the older one.
+// An entry of an earlier release records no order, and is trusted until a severe step.
+func (e *record) isUnorderedWith(other *record) bool {
+	if e.Generation == 0 {
+		return other.Generation > 1 && e.contradicts(other)
+	}
+	return other.Generation == e.Generation && e.contradicts(other) && !slices.Contains(e.SeenTokens, other.Token)
+}
+
+// applyUnordered applies a decision that may be older than one that it contradicts. The sheet stays in every sum that may have it.
+func (v *version) applyUnordered(entry *record) {
+	v.decision = entry
+	switch entry.Action {
+	case actionAssign:
+		v.day, v.isDated, v.hasUnorderedAssignment = "", false, true
+		return
+	case actionReplace:
+		v.applyDecision(entry)
+	}
+	v.question = makeQuestion(unorderedReason)
+}
+
+// needsReassignment reports whether no assignment has followed those whose order is unknown.
+func (v *version) needsReassignment() bool { return v.hasUnorderedAssignment && v.day == "" }
 
 // sortByGeneration returns entries, which are sorted by index and stay unchanged, in the order in which they were written.
 // An entry without a Generation follows all entries with a lower index.

@@ -175,7 +175,7 @@ func (r *request) appendToSheet(id string, entry record) {
 		return
 	}
 	entry.ID, entry.index, entry.Time, entry.Device = id, len(entries), cmp.Or(entry.Time, r.startTime), r.getShortDeviceID()
-	entry.Generation = r.computeGeneration(entries)
+	r.setOrder(&entry, entries)
 	if entry.isDecision() {
 		r.err = r.writeDecision(log, entry)
 	} else {

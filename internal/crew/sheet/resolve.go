@@ -20,6 +20,7 @@ type version struct {
 	order                            int64
 	day, legacyGroup                 string
 	isDelivery, isWithdrawn, isDated bool
+	hasUnorderedAssignment           bool
 	targetIDs, successorIDs          []string
 	answeredIDs                      []string // the keys of addsTo since the last actionReplace
 	addsTo                           map[string]bool
@@ -276,8 +277,13 @@ func (r *Records) makeVersions(imported map[string][]*record) map[string]*versio
 	}
 	for _, v := range versions {
 		v.day, v.order, v.sent = GetDay(v.id), math.MaxInt64, notSent
-		for _, entry := range listEffective(v.entries) {
-			v.applyEntry(entry)
+		entries := listEffective(v.entries)
+		for index, entry := range entries {
+			if slices.ContainsFunc(entries[:index], entry.isUnorderedWith) {
+				v.applyUnordered(entry)
+			} else {
+				v.applyEntry(entry)
+			}
 		}
 		v.isDelivery = v.isDelivery && v.kind != supply.KindStock
 	}

@@ -127,6 +127,9 @@ func (r *sending) sendCorrection() (client.Sheet, error) {
 		sent.Day = target.day
 	}
 	sent.ID, r.err = formatID(r.SheetOptions, r.fingerprint)
+	if target.needsReassignment() {
+		r.err = newError(client.CodeInvalidRequest, "sheet %q has no day, because %s; assign it before correcting it", target.id, unorderedReason)
+	}
 	if target.state == client.SheetRejected && target.outputDigest != "" {
 		r.err = newError(client.CodeInvalidRequest, "job %q is not a sheet: %s", target.id, target.reason)
 	}

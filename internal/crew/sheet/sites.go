@@ -34,7 +34,7 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		writeIndexes[entry] = index
 	}
 	slices.SortStableFunc(entries, func(left, right *record) int { return cmp.Compare(left.Day, right.Day) })
-	expectIndexes := map[string]int{} // by site; an expectation overrides a closure that is earlier by day or in the log
+	expectations := map[string][]*record{} // by site; each overrides a closure that is earlier by day, or may be earlier in the log
 	for _, entry := range entries {
 		action := client.SiteAction(entry.Action)
 		if !isDay(day) || entry.Day > day || entry.Day < day && (action == client.SiteExcuse || action == client.SiteAccept) {
@@ -47,10 +47,12 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {
 			case client.SiteExpect:
-				list.listed[site], expectIndexes[site] = name, max(expectIndexes[site], writeIndexes[entry])
+				list.listed[site], expectations[site] = name, append(expectations[site], entry)
 				delete(list.closingDays, site)
 			case client.SiteClose:
-				if writeIndexes[entry] < expectIndexes[site] {
+				if slices.ContainsFunc(expectations[site], func(other *record) bool {
+					return writeIndexes[entry] < writeIndexes[other] || entry.isUnorderedWith(other)
+				}) {
 					continue
 				}
 				list.closingDays[site] = entry.Day
@@ -212,6 +214,9 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 	}
 	_, dayErr := FormatDayPrefix(decision.Day)
 	entries, err := s.refreshLog(ctx, &s.siteDecisions)
+	if err == nil && decision.Action == client.SiteClose { // the cache lacks an expectation that was restored into a gap
+		entries, err = s.readLog(ctx, siteDecisionLog, 0)
+	}
 	if dayErr != nil || err != nil {
 		return decision, cmp.Or(dayErr, err)
 	}
@@ -219,7 +224,8 @@ func (s *Service) DecideSites(ctx context.Context, decision client.SiteDecision,
 		return decision, newError(client.CodeNotFound, "no decision about sites has the ID %q", decision.ID)
 	}
 	decision.ID = cmp.Or(decision.ID, MakeToken())
-	entry := record{Action: string(decision.Action), Token: decision.ID, Day: decision.Day, Sites: decision.Sites, Generation: s.computeGeneration(entries), index: len(entries)}
+	entry := record{Action: string(decision.Action), Token: decision.ID, Day: decision.Day, Sites: decision.Sites, index: len(entries)}
+	s.setOrder(&entry, entries)
 	if !isOwner && slices.ContainsFunc(append(entries, &entry), func(other *record) bool {
 		return other.Token == entry.Token && (other.Action == string(client.SiteExpect) || other.Action == string(client.SiteClose))
 	}) {

@@ -34,6 +34,8 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 	switch other := r.findVersionInOtherDay(v); {
 	case v.isWithdrawn:
 		sheet.State, sheet.Reason = client.SheetWithdrawn, "it was withdrawn"
+	case v.needsReassignment() && v.head == nil:
+		sheet.State, sheet.Question, sheet.Reason = client.SheetUndecided, client.QuestionUnassigned, unorderedReason
 	case other != nil:
 		sheet.State, sheet.Question, sheet.OtherID = client.SheetUndecided, client.QuestionUnassigned, other.id
 		sheet.Reason = fmt.Sprintf("its day is %s, but that of its version %s is %s", v.day, other.id, other.day)
