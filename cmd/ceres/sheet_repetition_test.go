@@ -4,11 +4,11 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestRepeatedUndoCancelsOneDecision(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRepairedSheetIsAnnouncedUnderItsOwnID(t *testing.T) {
 	}
 }
 
-func TestKnownBugQueuedRepairIsAnnouncedUnderWithdrawnID(t *testing.T) {
+func TestQueuedRepairIsFoundByItsAnnouncedID(t *testing.T) {
 	t.Parallel()
 	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
 	u := users[2]
@@ -55,9 +55,17 @@ func TestKnownBugQueuedRepairIsAnnouncedUnderWithdrawnID(t *testing.T) {
 	rejectedID, _ := u.sendFile(3, "truck.csv", firstRows+"\n"+lastRow, "submit", "--add", "tally")
 	u.runCeres(0, "withdraw", rejectedID)
 	isolateNode(t, cluster, cluster.ListNodes()[2])
-	var violation error
-	if queuedID, _ := u.sendFile(9, "truck.csv", firstRows+lastRow, "submit", "--queue", "--add", "tally"); queuedID == rejectedID {
-		violation = fmt.Errorf("the queued repair has the ID %s of the withdrawn sheet; expected the ID under which it will count", queuedID)
+	queuedID, _ := u.sendFile(9, "truck.csv", firstRows+lastRow, "submit", "--queue", "--add", "tally")
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "the sum is complete with the repair", func() bool {
+		output := u.runProgram(executable, "sum", "--json")
+		return output.exitCode == 0 && len(decodeJSON[client.Sum](t, output.stdout).Items) > 0
+	})
+	requireContains(t, u.runCeres(2, "assign", "none", queuedID).stderr, "sent again as")
+	match := regexp.MustCompile(`sent again as "(.*)"`).FindStringSubmatch(u.runCeres(2, "withdraw", queuedID).stderr)
+	if match == nil {
+		t.Fatalf("withdraw %s names no other sheet; expected the ID of the repair", queuedID)
 	}
-	knownbug.Expect(t, violation)
+	u.runCeres(0, "withdraw", match[1])
+	u.requireSum(0, "0")
 }

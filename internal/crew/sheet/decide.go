@@ -73,6 +73,7 @@ func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (clien
 	r.runCommand(seenCount, func() {
 		switch v := r.getSheet(); {
 		case v.isWithdrawn:
+			r.checkRerun(r.id)
 		case v.head != nil || r.id != id:
 			r.err = newError(client.CodeInvalidRequest, "sheet %q is now %q; to withdraw that version, name it", id, v.getCurrent().id)
 		default:
@@ -93,6 +94,7 @@ func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherID
 		entry = r.makeDecision(actionReplace, "")
 		for _, otherID := range otherIDs {
 			targetID := r.findSheet(otherID)
+			r.checkRerun(targetID)
 			if r.err == nil && (targetID == r.id || r.versions[targetID].day != r.getSheet().day) {
 				r.err = newError(client.CodeInvalidRequest, "sheet %q cannot replace %q; expected another sheet of the same day", id, otherID)
 			}
@@ -179,6 +181,7 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 	}
 	r.isListingReused = true // a sum reports a revision that is added later
 	r.id = r.findSheet(id)
+	r.checkRerun(r.id)
 	r.runCommand(seenCount, func() {
 		versions, entry := r.listVersions(r.getSheet()), r.makeDecision(actionAssign, "")
 		entry.Day = day

@@ -139,6 +139,7 @@ func (r *sending) sendCorrection() (client.Sheet, error) {
 // saveSheet writes the first entry of the sheet's log, the job, the site index and the sender's answers, in this order.
 func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	r.claimContent(sent)
+	r.linkRerun()
 	isRepeated := r.records.jobs[r.id] != nil
 	r.runTally()
 	if r.err != nil {

@@ -34,6 +34,9 @@ func (r *Resolution) describeState(v *version, maxOtherCount int) client.Sheet {
 	switch other := r.findVersionInOtherDay(v); {
 	case v.isWithdrawn:
 		sheet.State, sheet.Reason = client.SheetWithdrawn, "it was withdrawn"
+		if ids := v.listRerunIDs(); ids != nil {
+			sheet.Reason += ", and its file was sent again as " + ids[len(ids)-1]
+		}
 	case v.needsReassignment() && v.head == nil:
 		sheet.State, sheet.Question, sheet.Reason = client.SheetUndecided, client.QuestionUnassigned, unorderedReason
 	case other != nil:
