@@ -6,8 +6,18 @@ Found by an independent test of sheets and sums.
 
 **Cause.** The only evidence was the summing node's date.
 
-**Fix.** A sum that asks the question stores it, for the sheets that it saw and for the device that sent the first. Storing it for the whole day was rejected on paper: one sum on a clock that is behind would put every later sheet in doubt. If no other node sums or names its date before midnight, nothing is stored and nothing is asked.
+**Fix.** A sum that asks the question stores it, for the sheets that it saw and for the device that sent the first. Storing it for the whole day was rejected on paper: one sum on a clock that is behind would put every later sheet in doubt.
 
 **Test.** `TestScenarios`: "the question about a clock that is a day ahead outlasts midnight".
 
 **Cost.** After a sum on a node that is a day behind, the sheets so far need one `ceres assign DAY --prefix tally/DAY/`.
+
+## When nobody sums before midnight
+
+Nothing was stored then. A node that has sent a sheet for its own date now reads the day log every 30 s until that day ends, and runs the sum itself once the next day has begun too early. Letting every node do so was rejected on paper: one idle device with a late clock would raise the question every day.
+
+**Test.** `TestSenderOfTheDayStoresTheQuestionAboutAnEarlyClock`. With three real nodes, the next morning's sum of 80fbd92 was complete without the delivery, and now asks.
+
+**Cost.** Six reads every 30 s for each sender. A sender whose clock is over 15 minutes behind raises the question about the sheets from just after midnight.
+
+**Open.** If no such node runs for a minute afterwards, the records equal those of an ordinary next day (`TestUnobservedEarlyClockIsAskedAbout`).

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,7 +71,8 @@ type Service struct {
 	days, siteDecisions cachedLog
 	pageSlots           chan struct{}
 	imports             importCache
-	indexLengths        sync.Map // from a log of the site index to its length after this node's last append
+	sentDay             atomic.Pointer[string] // see noteSentDay
+	indexLengths        sync.Map               // from a log of the site index to its length after this node's last append
 }
 
 type program struct {

@@ -103,6 +103,7 @@ func (r *sending) sendSheet() (client.Sheet, error) {
 	if err != nil || idErr != nil || day.Doubt != "" {
 		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
 	}
+	r.noteSentDay(day.Day)
 	return r.saveSheet(record{ID: id})
 }
 
