@@ -4,8 +4,20 @@
 
 **Cause.** Only a sheet that was sent with a day entered the content index.
 
-**Fix.** A sheet without a day records its fingerprint. An assignment indexes it first, and raises `other_day` if another sheet has the content. Jobs with their own IDs and sheets of earlier releases have no recorded fingerprint, and stay outside the index.
+**Fix.** A sheet without a day records its fingerprint. An assignment indexes it first, and raises `other_day` if another sheet has the content.
 
 **Test.** Two cases of `TestScenarios`, one for each order.
 
 **Wrong guess.** Indexing the sheet when it is saved. Sending the file again, which is one way to settle it, then raised a question.
+
+## Jobs with their own IDs
+
+These and the sheets of the first two releases have no fingerprint, and the mesh does not keep their input. So the same file still counted on a second day.
+
+**Fix.** The index also has the first sheet of each input digest. A sender and an assignment both write there, and the later one is asked. The question lapses while both are in one day, where one is a duplicate.
+
+**Test.** `TestAssignedJobWithOwnIDCountsOnOneDay`. Three real nodes asked in both orders, and 80fbd92 counted twice.
+
+**Cost.** One more small job for each sheet.
+
+**Limits.** The comparison is by bytes, as among jobs with their own IDs, and covers what this release has sent or assigned. Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.

@@ -10,4 +10,12 @@
 
 **Cost.** The line appears later, and not at all if the request fails. Repeating the command needs no ID.
 
-**Open.** A queued repair still shows the prediction (`TestKnownBugQueuedRepairIsAnnouncedUnderWithdrawnID`).
+## A queued repair
+
+A device that is cut off cannot know of the withdrawal, so it can only print the prediction. Another ID for every queued sheet would break the programs that rely on the predicted one.
+
+**Fix.** A repair is linked to the withdrawn sheet before it runs. While it is not withdrawn too, `withdraw`, `assign` and `replace` refuse the old ID and name the new one. Following the link instead was rejected: a late repetition of the first `withdraw` would remove the repair.
+
+**Test.** `TestQueuedRepairIsFoundByItsAnnouncedID` replaces the test that expected another ID. `TestCommandsWithTheWithdrawnIDDoNotMissItsRepair`.
+
+**Cost.** Repeating the first `withdraw` after the repair fails.

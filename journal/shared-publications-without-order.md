@@ -8,6 +8,18 @@
 
 **Test.** `TestUnorderedPublicationsNeedAnotherOne`, `TestMergeKeepsUndisputedPublication`.
 
-**Cost.** One more small job per publication, and two if the content is unchanged. The first lookup after a fork lists the mesh. A node of 43c938f reads a conflict as an unpublished name.
+**Cost.** One more small job per publication, and two if the content is unchanged. After a fork, the first lookup of each process lists the mesh. A node of 43c938f reads a conflict as an unpublished name.
 
-**Open.** Publications through 43c938f have no record (`TestKnownBugMergeMissesConflictOfEarlierRelease`). A record that arrives after the merge is found only by the next list of names (`TestKnownBugLookupMissesConflictOfLateDevice`).
+## Late devices, and versions of 0.2.0
+
+A record that arrived after the merge was found only by the next list of names. A publication through 0.2.0 has no record, and its version survives only in `superseded/` on the losing side.
+
+**Fix.** Only the returning device knows that there is something to find. Once its disputes have ended, it writes records for the superseded versions, lists the mesh and stores the conflicts. In case it stops first, each process also lists before its first lookup, which replaces the stored note that one device had done so.
+
+**Rejected on paper.** A listing for each lookup reads every job of the mesh. An unreferenced content job does not tell its name.
+
+**Test.** `merge_test.go`. The former test of 0.2.0 gave the winner no trace of the other version, so no lookup could have passed it; its replacement has the superseded job. With five real nodes, 80fbd92 kept reading the winner's version in both cases, and lookups now report the conflict.
+
+**Cost.** One listing for each device of the losing side, and for each process that looks up a name in a mesh that has had a fork. That lookup needs every shard.
+
+**Limit.** Until the device has stored the conflict, a few seconds after the merge, lookups return the winner's version, as they did before it returned.

@@ -10,4 +10,12 @@
 
 **Cost.** A version that returns without its predecessors stays lost, even if nothing was published since.
 
-**Open.** The returned version still wins if it names no parent (`TestKnownBugAbandonedVersionOfEarlierReleaseReplacesPublication`), or if a second severe step marks the gap as lost (`TestKnownBugSecondRecoveryAcceptsAbandonedVersionAfterGap`).
+## Versions whose parent cannot be checked
+
+The returned version still won if 0.2.0 had written it, which names no parent, or if a second severe step marked the gap as lost.
+
+**Fix.** A version has a generation, as a [decision](restored-decisions.md) has. After a lost entry, a lower generation is skipped. A version of 0.2.0 after one from after a recovery is a conflict, because it may also be new. So is a higher generation with an unknown parent.
+
+**Test.** `TestAbandonedVersionOfEarlierReleaseReplacesNoPublication`, `TestSecondRecoverySkipsAbandonedVersionAfterGap`, `TestAbandonedVersionAtALostIndexHidesNoLaterPublication`. With five real nodes, 80fbd92 read the returned version of 0.2.0, and the lookup now reports the conflict.
+
+**Cost.** One more argument for each version. After a recovery, a publication through 0.2.0 over one of this release must be repeated on an upgraded device.

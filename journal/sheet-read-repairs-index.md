@@ -6,6 +6,6 @@ Found by an independent test of the web page.
 
 **Cause.** Only a goroutine of the killed node would have entered the sheet in the site index.
 
-**Fix.** Every request that opens a sheet indexes it if the index lacks it, and the page and the commands read a pending sheet until it has an outcome. If nobody reads it, only the sum asks. A log of pending sheets was rejected on paper: each sender of a batch would read all others.
+**Fix.** Every request that opens a sheet indexes it if the index lacks it, and the page and the commands read a pending sheet until it has an outcome. If nobody reads it, only the sum asks. A log of pending sheets was rejected on paper: each sender of a batch would read all others. Checkpoints in that log would bound the reads, but every sheet of a day would compete for its end. `TestSenderIsAskedAboutAnUnindexedSheet` shows what remains.
 
 **Test.** `TestReadingASheetIndexesIt`.

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
@@ -117,7 +119,11 @@ func (d *driver) runUnlistedJobReports() {
 }
 
 func (d *dataDirectory) listSupersededFiles() []string {
-	names, _ := fs.Glob(os.DirFS(d.getPath(supersededName)), "*.json") // fails only on a bad pattern
+	return listSupersededFiles(d.getPath(supersededName))
+}
+
+func listSupersededFiles(directory string) []string {
+	names, _ := fs.Glob(os.DirFS(directory), "*.json") // fails only on a bad pattern
 	return names
 }
 
@@ -125,11 +131,27 @@ func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
 	directory, names := d.getPath(supersededName), d.listSupersededFiles()
 	outcomes := SupersededOutcomes{Directory: directory, Count: len(names)}
 	for _, name := range names[:min(len(names), maxListedSupersededJobs)] {
-		var description supersededJob
-		content, _ := os.ReadFile(filepath.Join(directory, name))
-		if json.Unmarshal(content, &description) == nil { // Count still reports an unreadable file.
+		if description, isReadable := readSupersededJob(directory, name); isReadable { // Count still reports an unreadable file.
 			outcomes.JobIDs = append(outcomes.JobIDs, description.JobID)
 		}
 	}
 	return outcomes
+}
+
+func readSupersededJob(directory, name string) (description supersededJob, isReadable bool) {
+	content, _ := os.ReadFile(filepath.Join(directory, name)) // empty content is no JSON
+	err := json.Unmarshal(content, &description)
+	return description, err == nil
+}
+
+// ReadArguments yields the ID and the arguments of each superseded job whose ID starts with prefix. An ID may repeat.
+func (o SupersededOutcomes) ReadArguments(prefix string) iter.Seq2[string, []string] {
+	return func(yield func(string, []string) bool) {
+		for _, name := range listSupersededFiles(o.Directory) {
+			job, isReadable := readSupersededJob(o.Directory, name)
+			if isReadable && strings.HasPrefix(job.JobID, prefix) && !yield(job.JobID, job.Arguments) {
+				return
+			}
+		}
+	}
 }

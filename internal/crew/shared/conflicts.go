@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node"
@@ -18,7 +19,7 @@ func (f File) checkConflict() error {
 	if f.conflict == "" {
 		return nil
 	}
-	return conflictError{newError(client.CodeOutputUnavailable, "both sides of a fork have changed the shared file %q, to %s; read each with `ceres shared DIGEST`, "+
+	return conflictError{newError(client.CodeOutputUnavailable, "a fork or a recovery has left it unknown which version of the shared file %q is the latest, of %s; read each with `ceres shared DIGEST`, "+
 		"and then run `ceres publish %[1]s FILE` with the right content, or `ceres unpublish %[1]s`", f.Name, f.conflict)}
 }
 
@@ -32,6 +33,26 @@ func (f File) describeContent() string {
 	return f.Content.Digest.String()
 }
 
+// maxConflictLength bounds the contents that a conflict names, which must fit the arguments of a job.
+const maxConflictLength = 8
+
+// describeConflict returns the first and the last distinct contents of versions, or "" if they have one and no conflict.
+func describeConflict(versions ...entry) string {
+	const separator = " and "
+	var contents []string
+	for _, version := range versions {
+		for content := range strings.SplitSeq(parseVersion("", version).describeContent(), separator) {
+			if !slices.Contains(contents, content) {
+				contents = append(contents, content)
+			}
+		}
+	}
+	if len(contents) == 1 {
+		return ""
+	}
+	return strings.Join(slices.Delete(contents, 1, 1+max(0, len(contents)-maxConflictLength)), separator)
+}
+
 // recordPublication copies version to a job ID that no other version can take.
 func (s *Service) recordPublication(ctx context.Context, name string, version entry) error {
 	_, err := s.writeEntry(ctx, publicationPrefix+name+"/"+version.computeHash()+"/", version.index, "", version.values...)
@@ -40,14 +61,14 @@ func (s *Service) recordPublication(ctx context.Context, name string, version en
 
 // versionHistory is a cursor that also remembers the versions that the latest one has replaced.
 type versionHistory struct {
-	cursor      versionCursor
-	hashes      map[string]bool
-	lostIndexes map[int]bool
+	cursor  versionCursor
+	hashes  map[string]bool
+	entries map[int]entry // by index
 }
 
 func (h *versionHistory) addEntry(next entry) {
 	h.cursor.addEntry(next)
-	h.lostIndexes[next.index] = next.isLost()
+	h.entries[next.index] = next
 	if h.cursor.latest.index == next.index {
 		h.hashes[next.computeHash()], h.hashes[next.getValue(mergedField)] = true, true
 	}
@@ -77,19 +98,26 @@ func findHeads(versions []entry) map[string]entry {
 // mergeHeads appends a version for each head that the latest version does not descend from. It has a conflict unless their contents are equal.
 func (s *Service) mergeHeads(ctx context.Context, name string, heads map[string]entry) error {
 	hashes := slices.Sorted(maps.Keys(heads))
+	slices.SortStableFunc(hashes, func(left, right string) int { return heads[left].index - heads[right].index })
 	state := s.getHistoryKey() + hashTexts(hashes...)
 	if mergedState, _ := s.mergedHeads.Load(name); mergedState == state {
 		return nil
 	}
-	history := versionHistory{hashes: map[string]bool{}, lostIndexes: map[int]bool{}}
+	history := versionHistory{hashes: map[string]bool{}, entries: map[int]entry{}}
 	if err := s.visitEntries(ctx, formatVersionLog(name), 0, history.addEntry); err != nil {
 		return err
 	}
 	for _, hash := range hashes {
-		for head := heads[hash]; !history.hashes[hash] && !history.lostIndexes[head.index]; {
+		head := heads[hash]
+		rival, hasRival := history.entries[head.index]
+		for !history.hashes[hash] && !rival.isLost() {
+			competitors := []entry{history.cursor.latest, head}
+			if hasRival && !history.cursor.latest.hasParent() { // the latest version may be of the same side as head
+				competitors = append(competitors, rival)
+			}
 			next := parseVersion(name, history.cursor.latest)
-			if next.conflict != "" || !next.matchesEntry(head) {
-				next = File{Name: name, conflict: next.describeContent() + " and " + parseVersion(name, head).describeContent()}
+			if conflict := describeConflict(competitors...); conflict != "" {
+				next = File{Name: name, conflict: conflict}
 			}
 			written, err := s.writeSuccessor(ctx, history.cursor, next, hash)
 			if err != nil {

@@ -6,11 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // copyJobs submits the jobs of source whose IDs are free in destination, as a merge does.
@@ -89,25 +87,6 @@ func TestListHasNamesOfBothSides(t *testing.T) {
 	if files, err := NewService(winner).List(t.Context()); err != nil || len(files) != 3 {
 		t.Errorf("List returned %d files, error %v; expected 3", len(files), err)
 	}
-}
-
-func TestKnownBugLookupMissesConflictOfLateDevice(t *testing.T) {
-	winner, loser := forkMesh(t, []string{"a"}, []string{"b"})
-	requireContent(t, "a", NewService(winner))
-	copyJobs(t, loser, winner)
-	knownbug.Expect(t, checkLookupIsRefused(t, winner))
-	if _, err := NewService(winner).List(t.Context()); err == nil {
-		t.Error("List succeeded; expected a conflict")
-	}
-	requireNoError(t, checkLookupIsRefused(t, winner))
-}
-
-func TestKnownBugMergeMissesConflictOfEarlierRelease(t *testing.T) {
-	winner, loser := forkMesh(t, []string{"a"}, nil)
-	_, err := NewService(loser).writeEntry(t.Context(), formatVersionLog(testName), 2, "", string(client.SharedInput), model.MakeBlobRef([]byte("b")).Digest.String(), "1")
-	requireNoError(t, err)
-	copyJobs(t, loser, winner)
-	knownbug.Expect(t, checkLookupIsRefused(t, winner))
 }
 
 func TestAbandonedVersionsReplaceNoLaterPublication(t *testing.T) {

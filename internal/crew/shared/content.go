@@ -4,10 +4,11 @@
 // Each name has a log of its versions, and one more log lists the names. A name is
 // resolved anew for each job, so a job never gets a version that was replaced before it was sent.
 //
-// Logs have no gaps: those that a severe recovery leaves are filled before the next lookup. A version
+// Logs have no gaps: those that a recovery leaves are filled before the next lookup. A version
 // names the one that it replaces, so the entries that a fork's losing side adds to a log replace none of the winner's.
 // Each publication also has a record under an ID of its own, which a merge cannot replace. The records show
 // whether both sides have changed a name, which then has no content until it is published again.
+// So has a name whose last entry may be one that an abandoned device has returned; see versionCursor.
 package shared
 
 import (
@@ -64,8 +65,8 @@ type Device interface {
 type Service struct {
 	device          Device
 	installations   singleflight.Group // by digest
-	repairs         singleflight.Group // by the prefix of their record
-	finishedRepairs sync.Map           // a set of such prefixes
+	repairs         singleflight.Group // by the key of runRepairOnce
+	finishedRepairs sync.Map           // a set of such keys
 	cursors         sync.Map           // a versionCursor by log prefix and history key
 	mergedHeads     sync.Map           // by name, a hash of the heads that mergeHeads has last checked
 	pollCache       listingCache

@@ -17,6 +17,8 @@ type entry struct {
 	index  int // 0 for the empty log
 	values []string
 	origin model.Origin
+	// conflict is not stored. A versionCursor sets it if the entry may be older than the version before it.
+	conflict string
 }
 
 // maxSkippedCount is how many consecutive entries a recovery may have lost without hiding the later ones.
@@ -31,7 +33,7 @@ func (s *Service) readEntry(ctx context.Context, prefix string, index int) (entr
 	if err != nil || answer.State == model.StateNotFound {
 		return entry{}, err
 	}
-	return entry{index, answer.Spec.Parameters.Decode().Arguments, answer.Origin}, nil
+	return entry{index: index, values: answer.Spec.Parameters.Decode().Arguments, origin: answer.Origin}, nil
 }
 
 // findLastEntry is linearizable. It needs one round of reads if the log has not grown since the last call.
@@ -83,7 +85,7 @@ func (s *Service) visitEntries(ctx context.Context, prefix string, startIndex in
 func (s *Service) writeEntry(ctx context.Context, prefix string, index int, fileName string, values ...string) (entry, error) {
 	submission := node.Submission{ID: prefix + strconv.Itoa(index), Parameters: model.ParameterValues{Arguments: values}, FileName: fileName, Wait: entryTimeout}
 	answer, err := s.submitCopy(ctx, submission, nil)
-	return entry{index, answer.Spec.Parameters.Decode().Arguments, answer.Origin}, err
+	return entry{index: index, values: answer.Spec.Parameters.Decode().Arguments, origin: answer.Origin}, err
 }
 
 // getValue returns "" for a field that the entry lacks.

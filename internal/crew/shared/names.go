@@ -34,7 +34,7 @@ type File struct {
 	Version int
 	Origin  model.Origin
 
-	conflict string // the competing versions, if a fork has left several
+	conflict string // the competing versions, if a fork or a recovery has left several
 }
 
 // CheckName returns an error unless a file can be published as name.
@@ -161,12 +161,12 @@ func (s *Service) readNames(ctx context.Context) ([]string, error) {
 	})
 }
 
-// findNames adds to readNames the names whose entry was lost or replaced. After a severe recovery step or a fork,
+// findNames adds to readNames the names whose entry was lost or replaced. After a recovery or a fork,
 // a returning device may bring such a name, or a competing publication, at any time, so it then calls listLogs.
 func (s *Service) findNames(ctx context.Context, listLogs func(context.Context) (*logListing, error)) ([]string, error) {
 	names, err := s.readNames(ctx)
 	policy := s.device.GetView().Policy
-	if err != nil || policy.AbandonedBefore == 0 && len(policy.Forks) == 0 {
+	if err != nil || hasSingleHistory(&policy) {
 		return names, err
 	}
 	listing, err := listLogs(ctx)

@@ -2,7 +2,6 @@ package shared
 
 import (
 	"context"
-	"fmt"
 	"path"
 	"slices"
 	"strconv"
@@ -17,42 +16,30 @@ const lostValue = "?"
 
 func (e *entry) isLost() bool { return e.joinValues() == lostValue }
 
-// repairLogs returns once no log has a gap from the latest severe recovery step, and the conflicts of the latest fork are in the logs.
+// repairLogs returns once no log has a gap from the latest recovery, and the conflicts of the latest fork are in the logs.
+// Each process looks for those itself, because a device that returned late may have stopped before RunMerges had stored them.
 func (s *Service) repairLogs(ctx context.Context, policy *model.Policy) error {
-	if epoch := policy.AbandonedBefore; epoch > 0 {
-		if err := s.runRepairOnce(ctx, strconv.FormatUint(uint64(epoch), 10), s.fillGaps); err != nil {
+	if epoch := sheet.GetRecoveryEpoch(*policy); epoch > 0 {
+		prefix := repairPrefix + strconv.FormatUint(uint64(epoch), 10) + "/"
+		if err := s.runRepairOnce(ctx, prefix, func(ctx context.Context) error { return s.fillGapsOnce(ctx, prefix) }); err != nil {
 			return err
 		}
 	}
 	if len(policy.Forks) == 0 {
 		return nil
 	}
-	fork := policy.Forks[len(policy.Forks)-1] // Its rank differs between the sides.
-	return s.runRepairOnce(ctx, "fork-"+hashTexts(fmt.Sprint(fork.ID, fork.Epoch, fork.Rank)), func(ctx context.Context) error {
-		listing, err := s.listLogs(ctx)
-		if err != nil {
-			return err
-		}
-		return s.mergePublications(ctx, listing.publications)
-	})
+	return s.runRepairOnce(ctx, formatHistoryKey(policy), func(ctx context.Context) error { return s.mergeListing(ctx, s.listLogsCached) })
 }
 
-// runRepairOnce calls repairMesh unless a device has recorded the repair with key, and records it for the others.
+// runRepairOnce calls repairMesh unless this process has finished the repair with key.
 func (s *Service) runRepairOnce(ctx context.Context, key string, repairMesh func(context.Context) error) error {
-	prefix := repairPrefix + key + "/"
-	if _, isFinished := s.finishedRepairs.Load(prefix); isFinished {
+	if _, isFinished := s.finishedRepairs.Load(key); isFinished {
 		return nil
 	}
-	repair := s.repairs.DoChan(prefix, func() (any, error) {
-		ctx := context.WithoutCancel(ctx) // In a large mesh the listing outlasts a request.
-		record, err := s.readEntry(ctx, prefix, 1)
-		if err == nil && record.index == 0 {
-			if err = repairMesh(ctx); err == nil {
-				_, err = s.writeEntry(ctx, prefix, 1, "")
-			}
-		}
+	repair := s.repairs.DoChan(key, func() (any, error) {
+		err := repairMesh(context.WithoutCancel(ctx)) // In a large mesh the listing outlasts a request.
 		if err == nil {
-			s.finishedRepairs.Store(prefix, true)
+			s.finishedRepairs.Store(key, true)
 		}
 		return nil, err
 	})
@@ -62,6 +49,17 @@ func (s *Service) runRepairOnce(ctx context.Context, key string, repairMesh func
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// fillGapsOnce calls fillGaps unless a device has recorded that in the log with prefix, and records it for the others.
+func (s *Service) fillGapsOnce(ctx context.Context, prefix string) error {
+	record, err := s.readEntry(ctx, prefix, 1)
+	if err == nil && record.index == 0 {
+		if err = s.fillGaps(ctx); err == nil {
+			_, err = s.writeEntry(ctx, prefix, 1, "")
+		}
+	}
+	return err
 }
 
 // fillGaps writes from the end of each log, so that no reader takes a written entry for the last.

@@ -1,6 +1,7 @@
 package shared
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -18,26 +20,55 @@ const (
 	kindField = iota // empty if the version unpublishes the name, or has a conflict
 	digestField
 	sizeField
-	parentField   // the hash of the version that it replaces
-	numberField   // File.Version
-	nonceField    // tells equal publications on the two sides of a fork apart
-	mergedField   // the hash of a competing publication that the version accounts for
-	conflictField // File.conflict
+	parentField     // the hash of the version that it replaces
+	numberField     // File.Version
+	nonceField      // tells equal publications on the two sides of a fork apart
+	mergedField     // the hash of a competing publication that the version accounts for
+	conflictField   // File.conflict
+	generationField // the writer's sheet.GetRecoveryEpoch, or versionCursor.generation if that is higher
 )
 
 // versionCursor is the state of a name after the first length entries of its log.
 type versionCursor struct {
 	length int
 	latest entry
+	// generation is the highest of the versions up to latest. One with a lower generation is from before a recovery, and so older.
+	generation model.Epoch
+	hasGap     bool // an entry after latest is lost
 }
 
-// addEntry skips an entry that replaces another version than the latest: the losing side of a fork has written it.
+// addEntry lets next replace the latest version only if it is known to be newer. If its parent is
+// another version of that generation or it is older, it is skipped. If the order is unknown, the name has a conflict.
 func (c *versionCursor) addEntry(next entry) {
 	c.length = next.index
-	if len(next.values) <= parentField || next.values[parentField] == c.latest.computeHash() || c.latest.isLost() {
-		c.latest = next
+	generation, isOrdered := next.getGeneration(), true
+	switch {
+	case next.isLost():
+		c.hasGap = true
+		return
+	case !next.hasParent():
+		isOrdered = c.generation == 0 // an abandoned device may have returned it
+	case next.values[parentField] == c.latest.computeHash(), c.hasGap && generation >= c.generation:
+	case generation > c.generation:
+		isOrdered = false // an abandoned version or the winner of a fork has replaced its parent
+	default:
+		return
 	}
+	if !isOrdered {
+		next.conflict = describeConflict(c.latest, next)
+	}
+	c.latest, c.generation, c.hasGap = next, max(c.generation, generation), false
 }
+
+// hasParent is false for a version of an earlier release.
+func (e *entry) hasParent() bool { return len(e.values) > parentField }
+
+func (e *entry) getGeneration() model.Epoch {
+	generation, _ := strconv.ParseUint(e.getValue(generationField), 10, 64) // 0 under an earlier release
+	return model.Epoch(generation)
+}
+
+func (e *entry) getConflict() string { return cmp.Or(e.conflict, e.getValue(conflictField)) }
 
 func (e *entry) computeHash() string {
 	return hashTexts(append([]string{strconv.Itoa(e.index)}, e.values...)...)
@@ -54,11 +85,11 @@ func hashTexts(texts ...string) string {
 func formatVersionLog(name string) string { return versionLogPrefix + name + "/" }
 
 func parseVersion(name string, version entry) File {
-	file := File{Name: name, Version: version.index, Origin: version.origin, conflict: version.getValue(conflictField)}
+	file := File{Name: name, Version: version.index, Origin: version.origin, conflict: version.getConflict()}
 	if number, err := strconv.Atoi(version.getValue(numberField)); err == nil {
 		file.Version = number
 	}
-	if len(version.values) > sizeField && version.values[kindField] != "" {
+	if len(version.values) > sizeField && version.values[kindField] != "" && file.conflict == "" {
 		digest, isDigest := model.ParseDigest(version.values[digestField])
 		size, err := strconv.ParseUint(version.values[sizeField], 10, 32)
 		if isDigest && err == nil {
@@ -85,9 +116,14 @@ func (s *Service) readVersions(ctx context.Context, name string) (versionCursor,
 	}
 }
 
+// hasSingleHistory reports whether the mesh knows of no fork or recovery, after which a device may return entries.
+func hasSingleHistory(policy *model.Policy) bool {
+	return len(policy.Forks) == 0 && sheet.GetRecoveryEpoch(*policy) == 0
+}
+
 // formatHistoryKey returns a text that changes whenever entries may have been lost or replaced.
 func formatHistoryKey(policy *model.Policy) string {
-	return fmt.Sprint(policy.AbandonedBefore, policy.GetVerificationEpoch(), len(policy.Forks))
+	return fmt.Sprint(sheet.GetRecoveryEpoch(*policy), policy.GetVerificationEpoch(), len(policy.Forks))
 }
 
 func (s *Service) getHistoryKey() string {
@@ -95,12 +131,12 @@ func (s *Service) getHistoryKey() string {
 	return formatHistoryKey(&policy)
 }
 
-// readVersionLog reads each entry once if the mesh has had a fork or a severe recovery step, and otherwise only the last.
+// readVersionLog reads each entry once if the mesh has had a fork or a recovery, and otherwise only the last.
 // In the former case it stops at a gap: an abandoned device has returned the entries after it, whose parents cannot be checked.
 func (s *Service) readVersionLog(ctx context.Context, prefix string, policy *model.Policy) (versionCursor, error) {
-	if len(policy.Forks) == 0 && policy.AbandonedBefore == 0 {
+	if hasSingleHistory(policy) {
 		last, err := s.findLastEntry(ctx, prefix)
-		return versionCursor{last.index, last}, err
+		return versionCursor{length: last.index, latest: last}, err
 	}
 	cacheKey := prefix + formatHistoryKey(policy)
 	cached, _ := s.cursors.Load(cacheKey)
@@ -152,7 +188,7 @@ func (s *Service) writeVersion(ctx context.Context, next File, requestID string)
 }
 
 func (f File) matchesEntry(version entry) bool {
-	return parseVersion(f.Name, version).Content == f.Content && version.getValue(conflictField) == ""
+	return parseVersion(f.Name, version).Content == f.Content && version.getConflict() == ""
 }
 
 // recordRequest returns the latestIndex of the first attempt with requestID, on whichever device that was.
@@ -193,7 +229,8 @@ func (s *Service) writeSuccessor(ctx context.Context, cursor versionCursor, next
 	}
 	return s.writeEntry(ctx, formatVersionLog(next.Name), cursor.length+1, next.Origin.FileName,
 		string(next.Kind), next.Content.Digest.String(), fmt.Sprint(next.Content.Size),
-		cursor.latest.computeHash(), strconv.Itoa(number), rand.Text(), mergedHash, next.conflict)
+		cursor.latest.computeHash(), strconv.Itoa(number), rand.Text(), mergedHash, next.conflict,
+		fmt.Sprint(max(cursor.generation, sheet.GetRecoveryEpoch(s.device.GetView().Policy))))
 }
 
 func checkKind(latest File, kind client.SharedKind) error {

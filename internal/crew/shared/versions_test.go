@@ -10,7 +10,6 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 const testName = "floods"
@@ -174,28 +173,43 @@ func TestAbandonedVersionAfterGapReplacesNoPublication(t *testing.T) {
 	}
 }
 
-func expectReplacedContent(t *testing.T, s *Service, content string) {
-	t.Helper()
-	var violation error
-	if file, err := s.findFile(t.Context(), testName); err == nil && file.Content != model.MakeBlobRef([]byte(content)) {
-		violation = fmt.Errorf("a lookup returns version %d; expected the content %q or an error", file.Version, content)
-	}
-	knownbug.Expect(t, violation)
-}
-
-func TestKnownBugAbandonedVersionOfEarlierReleaseReplacesPublication(t *testing.T) {
+func TestAbandonedVersionOfEarlierReleaseReplacesNoPublication(t *testing.T) {
 	mesh, abandoned := abandonVersions(t)
 	s := NewService(mesh)
 	publishVersions(t, s, "new 2", "new 3")
 	restoreFourthVersion(t, s, abandoned[:parentField])
-	expectReplacedContent(t, s, "new 3")
+	requireNoError(t, checkLookupIsRefused(t, mesh))
+	publishVersions(t, s, "new 3")
+	requireContent(t, "new 3", s, NewService(mesh))
 }
 
-func TestKnownBugSecondRecoveryAcceptsAbandonedVersionAfterGap(t *testing.T) {
+func TestSecondRecoverySkipsAbandonedVersionAfterGap(t *testing.T) {
 	mesh, abandoned := abandonVersions(t)
 	s := NewService(mesh)
 	publishVersions(t, s, "new 2")
 	restoreFourthVersion(t, s, abandoned)
 	mesh.Policy.AbandonedBefore++
-	expectReplacedContent(t, s, "new 2")
+	requireContent(t, "new 2", s)
+	publishVersions(t, s, "new 3")
+	requireContent(t, "new 3", s, NewService(mesh))
+}
+
+func TestAbandonedVersionAtALostIndexHidesNoLaterPublication(t *testing.T) {
+	mesh, abandoned := abandonVersions(t)
+	publishVersions(t, NewService(mesh), "new 2", "new 3", "new 4", "new 5")
+	for index := 2; index <= 4; index++ {
+		mesh.DeleteJob(formatVersionLog(testName) + strconv.Itoa(index))
+	}
+	mesh.Policy.AbandonedBefore++
+	restoreFourthVersion(t, NewService(mesh), abandoned)
+	requireNoError(t, checkLookupIsRefused(t, mesh))
+}
+
+func TestReturnedVersionAfterTheMildStepReplacesNoPublication(t *testing.T) {
+	restored, current := forkMesh(t, nil, []string{"old 2", "old 3"})
+	restored.Policy = model.Policy{TrustedBefore: 9}
+	s := NewService(restored)
+	publishVersions(t, s, "new")
+	copyJobs(t, current, restored)
+	requireContent(t, "new", s, NewService(restored))
 }

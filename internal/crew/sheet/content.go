@@ -79,11 +79,11 @@ func (r *request) noteRepetition(id, firstID string) {
 	r.appendToSheet(id, record{Action: actionRepeat, Others: []string{firstID}, IsDelivery: wasDelivery})
 }
 
-// repeatsImportOfSameDay reports whether the imported job that had the content of v first is now in the day of v, where only one copy counts.
+// repeatsImportOfSameDay reports whether v and the sheet that had its content first are now in one day, where only one copy counts, and either is imported.
 func (r *Resolution) repeatsImportOfSameDay(v *version) bool {
 	if v.repetition == nil {
 		return false
 	}
 	first := r.versions[cmp.Or(v.repetition.Others...)]
-	return first != nil && first.isImported() && first.day == v.day
+	return first != nil && (first.isImported() || v.isImported()) && first.day == v.day
 }

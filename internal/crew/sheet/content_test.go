@@ -30,6 +30,15 @@ func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
 			assign own day0 -> duplicate
 			sum day0 -> 500
 			assign own day1 -> undecided other_day`,
+		"correction with the same file before the assignment": `own: job waybill-1 A=500
+			a: send A=500 add replaces=own
+			assign a day1
+			sum day1 -> 500`,
+		"correction with the same file after the assignment": `own: job waybill-1 A=500
+			assign own day0
+			a: send A=500 add replaces=own
+			assign a day1
+			sum day1 -> 500`,
 		"sheet on the assigned day": `own: job waybill-1 A=500
 			assign own day1
 			send A=500

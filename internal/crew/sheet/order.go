@@ -8,17 +8,22 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// A severe recovery step can lose the last entries of a log, and new ones take their indexes. An abandoned
+// A recovery can lose the last entries of a log, and new ones take their indexes. A returning
 // device may then restore a lost entry at a higher index, so entries apply by record.Generation first.
 // Indexes prove no order within a generation either, after a merge or across a gap. So a decision overrides
 // only one that it is known to follow. Otherwise a site stays expected, and a sheet is asked about.
 
 const unorderedReason = "two decisions about it contradict each other, and a recovery or a merge has left their order unknown"
 
+// GetRecoveryEpoch returns the first epoch after the latest recovery, or 0. The mild step loses entries too, if it trusts restored disks.
+func GetRecoveryEpoch(policy model.Policy) model.Epoch {
+	return max(policy.TrustedBefore, policy.AbandonedBefore)
+}
+
 // setOrder records that entry follows entries. Its Generation never
-// falls, although the winner of a fork may have a lower AbandonedBefore than the loser.
+// falls, although the winner of a fork may have a lower recovery epoch than the loser.
 func (s *Service) setOrder(entry *record, entries []*record) {
-	entry.Generation = s.device.GetView().Policy.AbandonedBefore + 1
+	entry.Generation = GetRecoveryEpoch(s.device.GetView().Policy) + 1
 	for _, other := range entries {
 		entry.Generation = max(entry.Generation, other.Generation)
 	}
@@ -45,7 +50,7 @@ func (e *record) contradicts(other *record) bool {
 }
 
 // isUnorderedWith reports whether the entry contradicts other, which sortByGeneration puts before it, and may be the older one.
-// An entry of an earlier release records no order, and is trusted until a severe step.
+// An entry of an earlier release records no order, and is trusted until a recovery.
 func (e *record) isUnorderedWith(other *record) bool {
 	if e.Generation == 0 {
 		return other.Generation > 1 && e.contradicts(other)

@@ -115,3 +115,13 @@ func TestUnorderedDecisionsAboutASheetAreAskedAbout(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisionAfterTheMildStepOverridesARestoredOne(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=100\nsend B=1\nassign a none\nassign a day1")
+	restoreEntry := s.loseEntries(formatSheetLog(s.values["a"]), 1)
+	s.mesh.RecoveryEpoch, s.mesh.TrustedBefore = 0, 9
+	s.runLines("assign a none")
+	restoreEntry()
+	s.runLines("sum day1 -> 1")
+}

@@ -1,0 +1,79 @@
+package shared
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+const (
+	mergeCheckInterval    = time.Second
+	maxMergeRetryInterval = 16 * time.Second
+)
+
+// RunMerges stores the conflicts that this device brings from the losing side of a fork, until ctx ends.
+// The device may return at any time after the merge, and no lookup on another one would find its records.
+func (s *Service) RunMerges(ctx context.Context) {
+	needsListing, recordedCount, device := false, 0, s.device.GetStatus().Device
+	for interval := mergeCheckInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if len(s.device.GetView().Policy.Forks) == 0 {
+			continue
+		}
+		status := s.device.GetStatus()
+		var err error
+		if count := status.Superseded.Count; count != recordedCount {
+			var hasVersions bool
+			if hasVersions, err = s.recordSupersededVersions(ctx, status.Superseded); err == nil {
+				needsListing, recordedCount = needsListing || hasVersions, count
+			}
+		}
+		needsListing, device = needsListing || status.HasDisputes || status.Device != device, status.Device // the losing side takes new IDs
+		// A dispute in a blocked shard may never end, so a ready device does not wait for it.
+		if err == nil && needsListing && status.IsReady {
+			err = s.mergeListing(ctx, s.listLogs)
+			needsListing = err != nil || status.HasDisputes
+		}
+		unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
+		isMerging := isUnavailable && unavailable.Answer.Cause == model.CauseMerging // lookups resume as soon as that ends
+		if err != nil && !isMerging || err == nil && status.IsReady && status.HasDisputes {
+			interval = min(2*interval, maxMergeRetryInterval)
+		} else {
+			interval = mergeCheckInterval
+		}
+	}
+}
+
+// recordSupersededVersions calls recordPublication for the versions of earlier releases whose indexes the winner has used too.
+func (s *Service) recordSupersededVersions(ctx context.Context, superseded node.SupersededOutcomes) (hasVersions bool, err error) {
+	for id, arguments := range superseded.ReadArguments(versionLogPrefix) {
+		name, suffix := path.Split(strings.TrimPrefix(id, versionLogPrefix))
+		index, err := strconv.Atoi(suffix)
+		if version := (entry{index: index, values: arguments}); err == nil && !version.hasParent() && !version.isLost() {
+			if err := s.recordPublication(ctx, path.Clean(name), version); err != nil {
+				return false, err
+			}
+			hasVersions = true
+		}
+	}
+	return hasVersions, nil
+}
+
+func (s *Service) mergeListing(ctx context.Context, listLogs func(context.Context) (*logListing, error)) error {
+	listing, err := listLogs(ctx)
+	if err != nil {
+		return err
+	}
+	return s.mergePublications(ctx, listing.publications)
+}

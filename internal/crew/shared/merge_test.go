@@ -1,0 +1,106 @@
+package shared
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// returnedDevice is a device of the losing side that has joined the winner.
+type returnedDevice struct {
+	*sheettest.SharedMesh
+	superseded  node.SupersededOutcomes
+	hasDisputes atomic.Bool
+}
+
+func (d *returnedDevice) GetStatus() node.Status {
+	status := d.SharedMesh.GetStatus()
+	status.Superseded, status.HasDisputes, status.IsReady = d.superseded, d.hasDisputes.Load(), !d.hasDisputes.Load()
+	return status
+}
+
+func waitForMergeCheck() {
+	time.Sleep(mergeCheckInterval)
+	synctest.Wait()
+}
+
+func TestLookupFindsConflictOfLateDevice(t *testing.T) {
+	winner, loser := forkMesh(t, []string{"a"}, []string{"b"})
+	requireContent(t, "a", NewService(winner))
+	copyJobs(t, loser, winner)
+	requireNoError(t, checkLookupIsRefused(t, winner))
+	if _, err := NewService(winner).List(t.Context()); err == nil {
+		t.Error("List succeeded; expected a conflict")
+	}
+}
+
+func TestLateDeviceStoresItsConflictForRunningDevices(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		winner, loser := forkMesh(t, []string{"a"}, []string{"b"})
+		running, device := NewService(winner), &returnedDevice{SharedMesh: winner}
+		requireContent(t, "a", running)
+		device.hasDisputes.Store(true)
+		go NewService(device).RunMerges(t.Context())
+		waitForMergeCheck()
+		copyJobs(t, loser, winner)
+		device.hasDisputes.Store(false)
+		waitForMergeCheck()
+		if file, err := running.findFile(t.Context(), testName); err == nil {
+			t.Errorf("the lookup returned version %d; expected a conflict", file.Version)
+		}
+	})
+}
+
+func TestMergeFindsConflictOfEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		winner, loser := forkMesh(t, []string{"a"}, nil)
+		digest := model.MakeBlobRef([]byte("b")).Digest.String()
+		version, err := NewService(loser).writeEntry(t.Context(), formatVersionLog(testName), 2, "", string(client.SharedInput), digest, "1")
+		requireNoError(t, err)
+		copyJobs(t, loser, winner)
+		device := &returnedDevice{SharedMesh: winner, superseded: node.SupersededOutcomes{Directory: t.TempDir(), Count: 1}}
+		description, err := json.Marshal(map[string]any{"id": formatVersionLog(testName) + "2", "arguments": version.values})
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(device.superseded.Directory, "job.json"), description, 0o600))
+		go NewService(device).RunMerges(t.Context())
+		waitForMergeCheck()
+		if err := checkLookupIsRefused(t, winner); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := NewService(winner).findFile(t.Context(), testName); !strings.Contains(err.Error(), digest) {
+			t.Errorf("the error is %q; expected it to name %s", err, digest)
+		}
+
+		publishVersions(t, NewService(winner), "c")
+		go NewService(device).RunMerges(t.Context()) // as after a restart
+		waitForMergeCheck()
+		requireContent(t, "c", NewService(winner))
+	})
+}
+
+func TestConflictOfManyVersionsNamesTheLatestOfEachSide(t *testing.T) {
+	winner, _ := forkMesh(t, []string{"a"}, nil)
+	winner.Policy.Forks = nil
+	var digest string
+	for index := 2; index < 200; index++ {
+		digest = model.MakeBlobRef([]byte{byte(index), 0}).Digest.String()
+		requireNoError(t, NewService(winner).recordPublication(t.Context(), testName, entry{index: index, values: []string{string(client.SharedInput), digest, "2"}}))
+	}
+	winner.Policy.Forks = []model.ForkRecord{{ID: 1, Epoch: 12}}
+	file, err := NewService(winner).readLatestVersion(t.Context(), testName)
+	requireNoError(t, err)
+	requireNoError(t, (&model.ParameterValues{Arguments: []string{file.conflict}}).Validate())
+	if !strings.HasPrefix(file.conflict, model.MakeBlobRef([]byte("a")).Digest.String()) || !strings.HasSuffix(file.conflict, digest) {
+		t.Errorf("the conflict is %q; expected it to start with the winner's digest and end with %s", file.conflict, digest)
+	}
+}
