@@ -1,9 +1,15 @@
-# `TestManySendersKeepASharedQueueShort` fails rarely
+# `TestManySendersKeepASharedQueueShort` failed rarely
 
-Found by repeating the test, and still open. The order of goroutines varies in virtual time, so its seed does not fix the result.
+**Found by** repeating the test: about 0.4% of its runs failed.
 
-- With 12 senders at 2 Mbit/s, 3 of 1,239 runs took over 30 s. The mean is 28.0 s, of which the link is busy for 23.2 s: windows are cut to their minimum and recover slowly.
-- With 48 senders that start together, 1 of 512 runs had a 90th percentile over 60 ms.
+**Cause.** All devices of the test network drew loss and jitter from one generator. Many send at the same virtual instant, so the scheduler decided which datagram got which draw, and every run was another random sample in spite of its seed.
+
+**Fix.** Each device has its own generator, derived from the same seed. The workload and the limits are unchanged. The three cases with 12 and 48 senders gave the same duration and delays, to the nanosecond, in 20 runs on 3 and 4 cores of a loaded machine. The closest one takes 29.2 s of the 30 s allowed.
+
+**Limit.** The controller is unchanged, so its tail remains, and another seed or a change of the controller can meet it, then in every run:
+
+- With 12 senders at 2 Mbit/s, 3 of 1,239 samples took over 30 s. The mean is 28.0 s, of which the link is busy for 23.2 s: windows are cut to their minimum and recover slowly.
+- With 48 senders that start together, 1 of 512 had a 90th percentile over 60 ms.
 
 No change that was tried was shown to remove both, so none was kept:
 

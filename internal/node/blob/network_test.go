@@ -42,7 +42,6 @@ type bottleneck struct {
 type testNetwork struct {
 	tb      testing.TB
 	mutex   sync.Mutex
-	random  *rand.Rand
 	devices []*testDevice
 }
 
@@ -54,6 +53,9 @@ type testDevice struct {
 	exchange  *Exchange
 
 	// network.mutex guards the remaining fields.
+	// random draws the loss and jitter of what this device sends. With one generator for all devices, the
+	// scheduler would decide which draw each of two simultaneous datagrams gets, and seed would not fix the run.
+	random   *rand.Rand
 	uplink   *bottleneck
 	downlink *bottleneck // nil is unlimited
 	isDown   bool
@@ -65,9 +67,9 @@ type testDevice struct {
 
 // newTestNetwork returns deviceCount devices whose uplinks have profile.
 func newTestNetwork(tb testing.TB, deviceCount int, profile linkProfile, seed uint64) []*testDevice {
-	network := &testNetwork{tb: tb, random: rand.New(rand.NewPCG(seed, 0))}
+	network := &testNetwork{tb: tb}
 	for i := range deviceCount {
-		device := &testDevice{network: network, directory: tb.TempDir(), uplink: &bottleneck{profile: profile}}
+		device := &testDevice{network: network, directory: tb.TempDir(), uplink: &bottleneck{profile: profile}, random: rand.New(rand.NewPCG(seed, uint64(i)))}
 		device.peer.Device[0] = byte(i)
 		device.store = openTestStore(tb, device.directory)
 		device.exchange = NewExchange(device.store, device, ExchangeOptions{})
@@ -101,9 +103,9 @@ func (d *testDevice) SendBlobDatagram(to *model.Peer, payload []byte) {
 	}
 	receiver, size := d.network.devices[to.Device[0]], len(payload)+datagramOverhead
 	d.sentBytes += size
-	arrival, isDelivered := d.uplink.transmit(time.Now(), size, d.network.random)
+	arrival, isDelivered := d.uplink.transmit(time.Now(), size, d.random)
 	if isDelivered && receiver.downlink != nil {
-		arrival, isDelivered = receiver.downlink.transmit(arrival, size, d.network.random)
+		arrival, isDelivered = receiver.downlink.transmit(arrival, size, d.random)
 	}
 	if !isDelivered || d.isDown || receiver.isDown || len(payload) > chunkSize && (d.dropsSentChunks || receiver.dropsReceivedChunks) {
 		return
