@@ -44,7 +44,8 @@
 // unless their source cannot read them, or one is an output that fails to arrive and can be computed
 // again.
 //
-// A device asks the source of the records, the former holders and the group. Up to 8 sources work at
+// A device asks the members before it in the group, then the one sender of the shard that the blob's
+// digest selects, and then the other members and former holders. Up to 8 sources work at
 // once, each on at most 16 blobs, and on a further one only while at most 1 MiB is under way. A failed
 // fetch is repeated after 0.5 s, and then at growing intervals up to 10 minutes. A restart resumes the
 // work. These fetches have background priority, and a device outside the group fetches no committed
@@ -81,6 +82,8 @@
 //     receiver. Return after 1 s unless it reaches 4 Mbit/s or twice the earlier rate. Stop after two
 //     failed trials. If the source has the data, delivers under 2 Mbit/s and needs over 10 s more,
 //     try every holder, however busy, and again after at most 5 s.
+//   - A background download has waited 1 s for a slot: Move to a complete source with under half as
+//     many subscriptions.
 //   - The source reports for 2 s that its chunks go unacknowledged, or has been opening the file for 10
 //     s: Count it as absent for 20 s: small datagrams may pass where chunks do not. Until a chunk
 //     arrives, tell successors to look elsewhere.
@@ -93,6 +96,8 @@
 // Copies of committed outputs and other restored blobs are background transfers. All others are
 // foreground transfers: a write, a run, a catch-up or a client waits for them. While a sender has a
 // foreground upload of a size class, background uploads get at most a quarter of that class's slots.
+// A background upload overtakes those that have not begun and whose blob another device has requested
+// before, for up to 30 s, so an uplink carries each blob once before it repeats one.
 // Queued foreground downloads start first. A download moves to the foreground when a foreground fetch
 // shares it or a foreground receiver subscribes to it.
 //

@@ -203,6 +203,7 @@ func (e *Exchange) pollSources(d *download) {
 		return
 	}
 	path := e.probeSource(d)
+	d.selector.isBackground = d.priority == Background
 	d.selector.advance(d.missingCount, d.pollDelay)
 	d.pollDelay = path.getPollInterval()
 	d.nextPoll = e.now + d.pollDelay

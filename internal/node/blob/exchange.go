@@ -82,23 +82,24 @@ type Exchange struct {
 	uploadProgress map[*upload]float64
 
 	// The remaining fields belong to the event loop.
-	now             time.Duration
-	sendBuffer      []byte
-	readBuffer      []byte
-	writer          chunkWriter
-	streams         map[model.BlobRef]*sharedStream
-	downloads       map[model.BlobRef]*download
-	queuedDownloads [2][]*download // by size class
-	subscriptions   map[transferID]*download
-	downloadCounts  [2]int          // by size class
-	partials        []partialStream // oldest first
-	uploads         map[uploadKey]*upload
-	uploadQueue     []*upload // oldest first
-	receiverPaths   map[model.DeviceID]*receiverPath
-	sourcePaths     map[model.DeviceID]*sourcePath
-	canceledUploads []uploadKey
-	sendingCount    int
-	backgroundCount int
+	now                time.Duration
+	sendBuffer         []byte
+	readBuffer         []byte
+	writer             chunkWriter
+	streams            map[model.BlobRef]*sharedStream
+	downloads          map[model.BlobRef]*download
+	queuedDownloads    [2][]*download // by size class
+	subscriptions      map[transferID]*download
+	downloadCounts     [2]int          // by size class
+	partials           []partialStream // oldest first
+	uploads            map[uploadKey]*upload
+	uploadQueue        []*upload           // in the order of service
+	backgroundRequests []backgroundRequest // oldest first
+	receiverPaths      map[model.DeviceID]*receiverPath
+	sourcePaths        map[model.DeviceID]*sourcePath
+	canceledUploads    []uploadKey
+	sendingCount       int
+	backgroundCount    int
 }
 
 // inbox holds the input of one iteration of the event loop.

@@ -53,3 +53,54 @@ func TestForegroundFetchOvertakesBackgroundFetches(t *testing.T) {
 		})
 	}
 }
+
+// Each receiver asks for the same blob first, and then for one of its own.
+func TestOriginSendsEachBackgroundBlobOnceFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const receiverCount = 12
+		devices := newTestNetwork(t, receiverCount+1, fieldLink, 1)
+		origin, receivers := devices[0], devices[1:]
+		common := origin.put(makeRandomBytes(1<<20, 0))
+		for _, receiver := range receivers {
+			receiver.exchange.Fetch([]model.BlobRef{common}, []model.Peer{origin.peer}, Background, func(error) {})
+			time.Sleep(10 * time.Millisecond)
+		}
+		var refs []model.BlobRef
+		for _, receiver := range receivers {
+			refs = append(refs, startBackgroundFetches(receiver, origin, 1)...)
+		}
+		time.Sleep(10 * time.Second) // The uplink needs 7.5 s for these blobs and the four uploads that have begun, and 11 s for all requests.
+		requireStoredBlobs(t, receivers, func(index int) model.BlobRef { return refs[index] })
+		time.Sleep(7 * time.Second)
+		requireStoredBlobs(t, receivers, func(int) model.BlobRef { return common })
+	})
+}
+
+func TestQueuedBackgroundFetchMovesToAShorterQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newTestNetwork(t, 9, fieldLink, 1)
+		busy, other, receiver := devices[0], devices[1], devices[2]
+		for _, d := range devices[3:8] {
+			startBackgroundFetches(d, busy, 6) // 14 s of the uplink in all
+		}
+		// The other source stays too busy for a trial, but has a free slot.
+		devices[8].configure(func() { devices[8].downlink = &bottleneck{profile: fieldLink.withRate(1e6)} })
+		startBackgroundFetches(devices[8], other, 2)
+		data := makeRandomBytes(1<<20, 1)
+		ref := busy.put(data)
+		other.put(data)
+		time.Sleep(100 * time.Millisecond)
+		receiver.exchange.Fetch([]model.BlobRef{ref}, []model.Peer{busy.peer, other.peer}, Background, func(error) {})
+		time.Sleep(8 * time.Second)
+		requireStoredBlobs(t, []*testDevice{receiver}, func(int) model.BlobRef { return ref })
+	})
+}
+
+func requireStoredBlobs(t *testing.T, devices []*testDevice, getRef func(index int) model.BlobRef) {
+	t.Helper()
+	for index, d := range devices {
+		if !d.store.Has(getRef(index)) {
+			t.Errorf("device %d lacks blob %s", d.peer.Device[0], getRef(index).Digest)
+		}
+	}
+}

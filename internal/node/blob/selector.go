@@ -69,6 +69,8 @@ type sourceSelector struct {
 	current *source
 	// keepsSource rules out a change from a usable source to a faster one.
 	keepsSource bool
+	// isBackground allows a change from a source that keeps the request queued to a less busy one.
+	isBackground bool
 
 	pollCount    int
 	selectedPoll int // when current was selected
@@ -191,9 +193,25 @@ func (s *sourceSelector) advance(missingCount int, interval time.Duration) {
 			return
 		}
 	}
+	if s.isQueued() {
+		if index := slices.IndexFunc(s.sources, s.hasShorterQueue); index >= 0 {
+			s.selectSource(s.sources[index])
+			return
+		}
+	}
 	if age%ratePolls == 0 {
 		s.finishPeriod(missingCount)
 	}
+}
+
+// isQueued reports whether a background download waits for a slot of a complete source.
+func (s *sourceSelector) isQueued() bool {
+	return s.isBackground && !s.keepsSource && s.isInBacklog() && s.getState(s.current) == stateComplete && s.current.status.uploadCount > maxSendingLarge
+}
+
+// hasShorterQueue requires a factor of 2, so that the receivers that move at once do not all move back.
+func (s *sourceSelector) hasShorterQueue(candidate *source) bool {
+	return s.getState(candidate) == stateComplete && 2*int(candidate.status.uploadCount) < int(s.current.status.uploadCount)
 }
 
 func (s *sourceSelector) selectSource(selected *source) {
@@ -286,7 +304,7 @@ func (s *sourceSelector) judgeTrial(chunkCount int) {
 // needsAlternatives reports whether the other sources should be polled too.
 func (s *sourceSelector) needsAlternatives() bool {
 	isCurrentQuiet := s.current.validUntil-s.pollCount <= silencePolls-probePolls
-	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0
+	return isCurrentQuiet || s.pollCount-s.suppliedPoll >= probePolls || s.slowPeriodCount > 0 || s.isQueued() && s.pollCount%backlogPolls == 0
 }
 
 // checkAvailability returns an error if a fetch that began at firstPoll has timed out.

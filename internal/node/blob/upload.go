@@ -12,7 +12,7 @@ const (
 	// maxUploadCount bounds the subscriptions that a device tracks.
 	maxUploadCount = 1024
 	// maxSendingLarge bounds the uploads of large blobs that send at once, and
-	// maxSendingSmall those of small blobs. The others wait in order of arrival.
+	// maxSendingSmall those of small blobs. The others wait in the order of enqueueUpload.
 	maxSendingLarge = 4
 	maxSendingSmall = 64
 	// While a size class has a foreground upload, its background uploads occupy at most
@@ -57,6 +57,8 @@ type upload struct {
 	ref          model.BlobRef
 	expiresAt    time.Duration
 	isBackground bool
+	// deferredUntil is the time until which enqueueUpload lets other uploads overtake this one.
+	deferredUntil time.Duration
 
 	source   *sharedStream // nil until the upload has had a slot and there is a stream
 	streamID streamID      // the stream that acked and covered refer to
@@ -143,7 +145,8 @@ func (e *Exchange) updateUpload(from *model.Peer, message *request) {
 		}
 		u = &upload{key: key, path: e.obtainReceiverPath(from.Device), ref: message.ref, controller: delayController{window: e.chooseInitialWindow(message.ref)}}
 		e.uploads[key] = u
-		e.uploadQueue = append(e.uploadQueue, u)
+		u.isBackground = message.flags&flagBackground != 0
+		e.enqueueUpload(u)
 	}
 	if u.ref != message.ref {
 		return
