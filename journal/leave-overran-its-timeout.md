@@ -5,4 +5,4 @@ Found by an independent test of departures: `leave --timeout=25s` took 40 s. The
 The same test gave two more leads:
 
 - A stalled upload to the outbox does not delay a departure, because the body is read before the lock is taken. `TestStalledOutboxUploadDoesNotDelayLeave` keeps it so.
-- A device with a small disk could not leave, although three large ones held everything. In the simulator it leaves in 2.5 s if up to three disks are small, and never if four or five are, because no majority of the others can store its outputs. Accepting fewer copies would weaken what a successful `leave` means. The cause is that placement ignores disk space, which is open: `TestDeviceLeavesAGroupOfMostlySmallDisks`.
+- A device with a small disk could not leave, although three large ones held everything, because no majority of the six others could store its outputs. P1 needs only that a minority cannot destroy all copies, which three of six ensure. So if no further device has space, `leave` settles for copies on half as many devices as the group has other members, and at least two. [Overflow copies](outputs-on-former-holders.md) count. `TestDeviceLeavesAGroupOfMostlySmallDisks` shows it.

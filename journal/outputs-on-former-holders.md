@@ -12,8 +12,18 @@
 
 **Cost.** Such a read takes 3 s longer.
 
-## Still open: placement ignores disk space
+## No failed copy was replaced
 
-A group may consist of members that cannot store its outputs. The former holders then keep them, and cannot leave, but nothing replaces a copy that fails. `TestGroupsAvoidMembersThatCannotStoreTheirOutputs` is expected to fail.
+If a group's members could not store its outputs, the former holders kept them, and could not leave, but nothing replaced a copy that failed.
 
-I tried ranking a low disk behind all others, with the flag of slow members. That flag is limited to a third of the view, so the test still failed. And where all nine disks of a mesh became low together, the shards moved to members without space for their records: 8 to 17 of 64 lost their majority of voters, against none before. A fix needs each member's free space in the view, which is a new rule of placement.
+**Tried.** Ranking a low disk behind all others, with the flag of slow members. That flag is limited to a third of the view, so groups still consisted of small disks. And where all nine disks of a mesh became low together, the shards moved to members without space for their records: 8 to 17 of 64 lost their majority of voters, against none before.
+
+**Fix.** Rule C9 leaves placement alone. A member that has no space for an output counts its copies, and has the next devices in the shard's ranking fetch it until they are as many as a majority of the group. Those keep the blob under a key of its own, without the record, so no vote, coverage or verification depends on them. `ceres leave` counts these copies too.
+
+In a first version a holder never left: its substitutes counted its copy as the group's, and deleted theirs again.
+
+**Tests.** `TestFailedCopiesAreReplacedIfMembersCannotStoreThem` replaces an expected failure that required a copy inside the group, which only placement can give. It has the same mesh, adds three large disks, destroys every former holder in turn, and requires enough copies after each, and readable outputs. `overflow_test.go` also covers a power cut, the deletion of the copies, and departures.
+
+**Cost.** Two messages and a key prefix, which 0.2.0 ignores. Overflow copies use space that new jobs could have had, up to the limit for repair.
+
+**Limits.** Only 32 devices behind the group are asked. A member that has no space even for the records starts no audit, and reports `disk_low`. `leave` still refuses if most members lack over 256 outputs of one shard.

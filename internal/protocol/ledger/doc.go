@@ -9,6 +9,7 @@
 //	c SHARD SEQUENCE KEY  committed record
 //	i KEY                 sequence of a committed record
 //	b KEY                 blob output of a committed record
+//	x KEY DIGEST          overflow copy of an output (C9), which needs no record
 //	q KEY EXECUTION       record from before a recovery or from a lost fork, which is proposed again
 //	s SHARD               summary of the committed records below a sequence
 //	h SHARD               coverage

@@ -29,7 +29,8 @@ type departure struct {
 
 type departingShard struct {
 	intervalStart model.Epoch
-	approvals     model.GroupMask
+	// voters holds the members that have replied as voters, whatever blobs they lack.
+	approvals, voters model.GroupMask
 }
 
 // PrepareDeparture returns the number of shards for which the other members have yet to confirm that they hold
@@ -51,13 +52,18 @@ func (r *Repair) CompleteDeparture() { r.startDeparture(true) }
 func (r *Repair) startDeparture(hasLeft bool) {
 	r.stopDeparture()
 	d := &departure{hasLeft: hasLeft, unapproved: make(map[model.Shard]*departingShard)}
-	for _, s := range r.shards {
-		if s != nil && (s.isHeld() || s.handover != nil) {
-			d.unapproved[s.id], d.queue = &departingShard{}, append(d.queue, s.id)
+	for id := range model.Shard(len(r.shards)) {
+		if r.hasShardCopy(id) || r.restorer.HasOverflowCopies(id) {
+			d.unapproved[id], d.queue = &departingShard{}, append(d.queue, id)
 		}
 	}
 	r.departure = d
 	r.env.StartTimer(&d.queryTimer, 0, r.sendDepartureQueries)
+}
+
+func (r *Repair) hasShardCopy(id model.Shard) bool {
+	s := r.shards[id]
+	return s != nil && (s.isHeld() || s.handover != nil)
 }
 
 func (r *Repair) stopDeparture() {
@@ -65,6 +71,7 @@ func (r *Repair) stopDeparture() {
 		d.queryTimer.Stop()
 		d.expiryTimer.Stop()
 		r.departure = nil
+		r.restorer.ResetDeparture()
 	}
 }
 
@@ -91,7 +98,7 @@ func (r *Repair) sendDepartureQueries() {
 		needsCheck, destination := r.restorer.HasShardBlobs(id), &queried
 		for position, member := range view.GetGroup(id).Members {
 			switch {
-			case member.Device == r.env.Self.Device || state.approvals.Contains(position):
+			case member.Device == r.env.Self.Device || !r.hasShardCopy(id) || state.approvals.Contains(position):
 			case len(queries.list) < queryBatchSize || queries.byTarget[queryTarget{member.Device, needsCheck}] != nil:
 				queries.addShard(member, id, needsCheck)
 			default:
@@ -114,14 +121,23 @@ func (r *Repair) sendDepartureQueries() {
 	r.env.StartTimer(&d.queryTimer, r.env.StretchTimeout(departureQueryInterval), r.sendDepartureQueries)
 }
 
-func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch, approved []model.Shard, isChecked bool) {
-	for _, id := range approved {
+// addDepartureApprovals counts the sender of reply as a voter in all of its shards, and as a holder in the approved ones,
+// which begin with reply.CompleteShards.
+func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch, reply *wire.HandoverReply, approved []model.Shard, isChecked bool) {
+	shards := slices.Clone(reply.CompleteShards)
+	for _, held := range reply.IncompleteShards {
+		shards = append(shards, held.Shard)
+	}
+	for index, id := range shards {
 		state := r.findDepartingShard(id)
 		if state == nil || senderEpoch < state.intervalStart || !isChecked && r.restorer.HasShardBlobs(id) {
 			continue
 		}
 		if position := r.env.View.GetGroup(id).FindProcess(from); position >= 0 {
-			state.approvals |= 1 << position
+			state.voters |= 1 << position
+			if completeCount := len(reply.CompleteShards); index < completeCount || slices.Contains(approved[completeCount:], id) {
+				state.approvals |= 1 << position
+			}
 			r.settleDepartingShard(id)
 		}
 	}
@@ -130,7 +146,11 @@ func (r *Repair) addDepartureApprovals(from *model.Peer, senderEpoch model.Epoch
 // settleDepartingShard removes a shard from the unapproved ones if no group depends on this device's copy.
 func (r *Repair) settleDepartingShard(id model.Shard) {
 	state := r.findDepartingShard(id)
-	if state == nil {
+	if state == nil || r.restorer.HasOverflowCopies(id) && !r.restorer.IsSafeToLeave(id) {
+		return
+	}
+	if !r.hasShardCopy(id) {
+		delete(r.departure.unapproved, id)
 		return
 	}
 	s, group := r.shards[id], r.env.View.GetGroup(id)
@@ -138,7 +158,9 @@ func (r *Repair) settleDepartingShard(id model.Shard) {
 	if group.FindDevice(r.env.Self.Device) >= 0 {
 		otherCount--
 	}
-	if otherCount > 0 && 2*state.approvals.Count() <= otherCount {
+	isMajority := func(positions model.GroupMask) bool { return otherCount == 0 || 2*positions.Count() > otherCount }
+	// Devices outside the group can stand in for voters without space, but only for committed outputs (C9).
+	if !isMajority(state.approvals) && (!isMajority(state.voters) || r.restorer.HasPendingBlobs(id) || !r.restorer.IsSafeToLeave(id)) {
 		return
 	}
 	// Only a member can commit again what a recovery has left on this device alone (C7).

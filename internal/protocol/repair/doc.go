@@ -11,6 +11,7 @@
 //	C6      records without their blobs              merge.go, locate.go, package restore
 //	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
 //	C8      handover of a device that leaves         departure.go
+//	C9      overflow copies of outputs               package restore
 //	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go
 //
 // # States

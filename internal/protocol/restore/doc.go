@@ -2,6 +2,15 @@
 // The records are its durable work list: a new process finds the missing blobs by scanning them.
 // It also reads a shard's blobs for a device that is about to give up its copy (check.go).
 //
+// # Overflow copies
+//
+// Outputs that members have no space for go to other devices (C9). An audit (audit.go) asks the group, the
+// former holders and then the next devices in the shard's ranking until it has counted enough copies, and
+// has those with space add one (overflow.go). Three kinds of device audit a shard: a member for the outputs
+// that it lacks, once one has not fitted; the holder of overflow copies for these; and a departing device
+// for all that it has. An audit is repeated when the group changes or a holder leaves the view, and every
+// 10 minutes.
+//
 // # Normal path
 //
 //	Restorer.RestoreShardBlobs -> a pass scans the shard's records -> Host.FetchBlobsInBackground -> finishPass
@@ -15,5 +24,6 @@
 //
 //   - A shard has at most one pass at a time. A request during a pass causes another one.
 //   - Without disk space, or outside the group, files are only verified.
+//   - An overflow copy is reported only once it is synced, and deleted only after a majority of the group has read the output.
 //   - It changes no record, and no vote waits for it.
 package restore

@@ -1,6 +1,8 @@
 package restore
 
 import (
+	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sort"
@@ -9,6 +11,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/ledger"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const (
@@ -25,6 +28,8 @@ const (
 	maxRestoreDelay = 10 * time.Minute
 	// retryRank puts a pass that is likely to fail behind all others.
 	retryRank = model.MaxGroupSize
+	// hashMultiplier is 2⁶⁴ divided by the golden ratio.
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // Records is the register, as the restorer sees it.
@@ -50,6 +55,11 @@ type Restorer struct {
 
 	checks     map[checkKey]*blobCheck
 	checkQueue []*blobCheck // the unfinished checks; a batch of the first is being read
+
+	audits                   map[model.Shard]*shardAudit
+	auditQueue, activeAudits []*shardAudit
+	overflow                 overflowFetches
+	checkingQueries          []queryKey
 }
 
 // restoreQueue paces the passes that begin with the same source.
@@ -104,11 +114,15 @@ func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
 	return &Restorer{
 		env: env, ledger: store, records: records,
 		shards: make(map[model.Shard]*shardRestore), formerHolders: make(map[model.Shard][]model.Peer), checks: make(map[checkKey]*blobCheck),
+		audits: make(map[model.Shard]*shardAudit), overflow: overflowFetches{outputs: make(map[wire.JobOutput]struct{})},
 	}
 }
 
-// Start resumes the fetches of the blobs that have no file.
-func (r *Restorer) Start() { r.restoreAllShards(r.env.Host.HasBlobFile) }
+// Start resumes the fetches of the blobs that have no file, and the audits of the overflow copies.
+func (r *Restorer) Start() {
+	r.restoreAllShards(r.env.Host.HasBlobFile)
+	r.ledger.VisitOverflowCopies(func(output wire.JobOutput) { r.requestAudit(output.Key.GetShard()) })
+}
 
 // IsIdle reports whether no shard is known to lack a blob.
 func (r *Restorer) IsIdle() bool { return len(r.shards) == 0 }
@@ -143,6 +157,15 @@ func (r *Restorer) HasShardBlobs(shard model.Shard) (hasBlobs bool) {
 			return false
 		})
 	}
+	return hasBlobs
+}
+
+// HasPendingBlobs reports whether an uncommitted record of shard needs a blob.
+func (r *Restorer) HasPendingBlobs(shard model.Shard) (hasBlobs bool) {
+	r.ledger.ScanPending(shard, model.JobKey{}, func(entry ledger.Entry) bool {
+		hasBlobs = len(entry.DecodeRecord().ListBlobs()) > 0
+		return !hasBlobs
+	})
 	return hasBlobs
 }
 
@@ -259,6 +282,7 @@ func (r *Restorer) obtainRestore(shard model.Shard) *shardRestore {
 
 // OnViewInstalled repeats the passes of the shards whose group has changed.
 func (r *Restorer) OnViewInstalled() {
+	r.repeatOutdatedAudits()
 	for _, shard := range slices.Sorted(maps.Keys(r.shards)) {
 		if s := r.shards[shard]; s.intervalStart != r.env.View.GetGroup(shard).IntervalStart {
 			s.hasUntriedBlobs = s.hasUntriedBlobs || !s.wasMember
@@ -362,7 +386,8 @@ func (r *Restorer) findNextRestore(s *shardRestore) (refs []model.BlobRef) {
 }
 
 // getActiveSize returns the size of the fetches in progress, which no measurement of the disk shows yet.
-func (r *Restorer) getActiveSize() (size int) {
+func (r *Restorer) getActiveSize() int {
+	size := r.overflow.size
 	for index := range r.queues {
 		size += r.queues[index].activeSize
 	}
@@ -376,18 +401,42 @@ func sumBlobSizes(refs []model.BlobRef) (size int) {
 	return size
 }
 
-func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
-	size := sumBlobSizes(refs)
-	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
-	s.pass.activeCount++
-	sources := slices.Clone(s.sources)
-	for _, peer := range slices.Concat(r.records.ListSources(s.pass.cursor.lastKey, nil), r.formerHolders[s.shard]) {
+// listSources orders the sources of the record at the cursor of s, which needs ref. The preceding members come first, so that the
+// group forms a chain. All members order the senders of the shard alike, so that the same one gets all other requests for ref.
+func (r *Restorer) listSources(s *shardRestore, ref model.BlobRef) (sources []model.Peer) {
+	key := s.pass.cursor.lastKey
+	var origin *model.Peer
+	if len(s.sources) > 0 {
+		origin = new(slices.MinFunc(s.sources, func(left, right model.Peer) int {
+			return cmp.Compare(r.computeDistance(left.Device, ref), r.computeDistance(right.Device, ref))
+		}))
+	}
+	for _, peer := range slices.Concat(r.records.ListSources(key, origin), s.sources, r.formerHolders[s.shard]) {
 		if !slices.ContainsFunc(sources, func(known model.Peer) bool { return known.Device == peer.Device }) {
 			sources = append(sources, peer)
 		}
 	}
+	return sources
+}
+
+// computeDistance is a rendezvous hash that is lower for the present members of this site, and highest for other devices than members.
+func (r *Restorer) computeDistance(device model.DeviceID, ref model.BlobRef) uint64 {
+	distance := (binary.LittleEndian.Uint64(device[:]) ^ binary.LittleEndian.Uint64(ref.Digest[:])) * hashMultiplier >> 2
+	switch member := r.env.View.FindPresentMember(device); {
+	case member == nil:
+		return distance | 1<<63
+	case member.GetSiteID() != r.env.Self.GetSiteID():
+		return distance | 1<<62
+	}
+	return distance
+}
+
+func (r *Restorer) fetchForRestore(q *restoreQueue, s *shardRestore, refs []model.BlobRef) {
+	size := sumBlobSizes(refs)
+	q.activeCount, q.activeSize = q.activeCount+1, q.activeSize+size
+	s.pass.activeCount++
 	isCommitted := s.pass.cursor.isPastPending
-	r.env.Host.FetchBlobsInBackground(refs, sources, func(err error) {
+	r.env.Host.FetchBlobsInBackground(refs, r.listSources(s, refs[0]), func(err error) {
 		q.activeCount, q.activeSize = q.activeCount-1, q.activeSize-size
 		s.pass.activeCount--
 		s.pass.hasFailed = s.pass.hasFailed || err != nil
@@ -407,6 +456,9 @@ func (r *Restorer) finishPass(s *shardRestore) {
 	}
 	if !s.isFailing {
 		s.firstFailureAt = now
+	}
+	if count := pass.missing.AwaitingSpaceCount; count > 0 && (count != s.missing.AwaitingSpaceCount || r.audits[s.shard] == nil) {
+		r.requestAudit(s.shard)
 	}
 	s.pass, s.isFailing, s.missing = nil, pass.hasFailed, pass.missing
 	switch {

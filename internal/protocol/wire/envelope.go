@@ -47,6 +47,7 @@ var messagePrototypes = []Message{
 	&SitePoll{}, &SiteCount{}, &SiteMarks{},
 	&RelayRequest{},
 	&CheckedHandoverQuery{}, &CheckedHandoverReply{}, &HolderQuery{}, &HolderReply{},
+	&CopyQuery{}, &CopyReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // growAfterCommits commits jobCount outputs of 512 KiB on three founders at 4 Mbit/s, and then adds joinerCount devices.
@@ -46,39 +44,29 @@ func (s *simulation) growWithSmallDisks() (joiners []*device, refs []model.BlobR
 	return joiners, refs
 }
 
+// requireReadableOutputs looks for each output where a node does: in its group, and on the holders that the group names.
+func (s *simulation) requireReadableOutputs(reader *process, refs []model.BlobRef) {
+	for index, ref := range refs {
+		shard := s.jobs[index].key.GetShard()
+		var sources []model.Peer
+		s.callCore(reader, func(done func()) {
+			reader.core.FindFormerHolders(shard, func(holders []model.Peer) {
+				sources = holders
+				done()
+			})
+		})
+		for _, member := range s.latestView.GetGroup(shard).Members {
+			sources = append(sources, member.Peer)
+		}
+		if reader.findBlobSource(ref, sources) == nil {
+			s.fail("no-progress", "none of %d sources has the output of %s", len(sources), s.jobs[index].id)
+		}
+	}
+}
+
 func TestReaderFindsOutputsThatOnlyFormerHoldersHave(t *testing.T) {
 	runOnSeedCount(t, 3, func(s *simulation) {
 		joiners, refs := s.growWithSmallDisks()
-		reader := joiners[0].process
-		for index, ref := range refs {
-			shard := s.jobs[index].key.GetShard()
-			var sources []model.Peer
-			s.callCore(reader, func(done func()) {
-				reader.core.FindFormerHolders(shard, func(holders []model.Peer) {
-					sources = holders
-					done()
-				})
-			})
-			for _, member := range s.latestView.GetGroup(shard).Members {
-				sources = append(sources, member.Peer)
-			}
-			if reader.findBlobSource(ref, sources) == nil {
-				s.fail("no-progress", "none of %d sources has the output of %s", len(sources), s.jobs[index].id)
-			}
-		}
+		s.requireReadableOutputs(joiners[0].process, refs)
 	})
-}
-
-func TestGroupsAvoidMembersThatCannotStoreTheirOutputs(t *testing.T) {
-	var violation error
-	requireNoFailure(t, func(s *simulation) {
-		_, refs := s.growWithSmallDisks()
-		for index, ref := range refs {
-			group := s.listGroupDevices(s.latestView.GetGroup(s.jobs[index].key.GetShard()))
-			if !slices.ContainsFunc(group, func(d *device) bool { return d.hasBlob(ref) }) {
-				violation = fmt.Errorf("no member of its group has the output of %s, although three devices have space", s.jobs[index].id)
-			}
-		}
-	})
-	knownbug.Expect(t, violation)
 }

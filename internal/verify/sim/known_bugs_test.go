@@ -131,18 +131,3 @@ func TestSiteDeathDuringAViewChangeDelaysFewJobs(t *testing.T) {
 		knownbug.Expect(t, violation)
 	})
 }
-
-// The three founders hold every output, but are no majority of the group that remains.
-func TestDeviceLeavesAGroupOfMostlySmallDisks(t *testing.T) {
-	t.Parallel()
-	requireNoFailure(t, func(s *simulation) {
-		s.tuning.ShardCount, s.groupSize = 64, 7
-		joiners, _ := s.growAfterCommits(60, 4, 4<<20)
-		s.runFor(5 * time.Minute)
-		var violation error
-		if len(s.runDepartures(2*time.Minute, joiners[0])) > 0 {
-			violation = fmt.Errorf("%s has not left, although three other members hold all of its outputs", joiners[0].name)
-		}
-		knownbug.Expect(t, violation)
-	})
-}

@@ -1,0 +1,308 @@
+package restore
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+const (
+	maxActiveAudits = 16
+	// An audit that finds too few copies is repeated after minAuditDelay plus a quarter of the time since the latest
+	// change, and within maxPendingAuditDelay while one is being fetched. Any other is repeated after maxRestoreDelay.
+	minAuditDelay        = 2 * time.Second
+	maxPendingAuditDelay = 30 * time.Second
+	// maxOverflowCandidates bounds the devices behind the group in a shard's ranking that an audit asks.
+	maxOverflowCandidates = 32
+	// A query has up to maxQueriedOutputs outputs, and a further one only below maxQueriedSize bytes, which its receiver may have to read.
+	maxQueriedOutputs = 16
+	maxQueriedSize    = 4 << 20
+	maxQueriedHolders = 8
+	queryTimeout      = time.Second
+	maxQueryAttempts  = 3
+	// minDepartureCopies is the number of copies that a departure leaves at least, if the group has that many other members.
+	minDepartureCopies = 2
+)
+
+// shardAudit counts the copies of those outputs of a shard that its group may be unable to hold, and adds overflow copies (C9).
+type shardAudit struct {
+	shard model.Shard
+	// isDeparting means that the audit covers all outputs of this device, and does not count it. isSafeToLeave is its result.
+	isDeparting, isSafeToLeave bool
+	// holders and intervalStart are what the latest pass has relied on.
+	holders       []model.DeviceID
+	intervalStart model.Epoch
+	changedAt     time.Duration
+	isQueued      bool
+	// needsCheck means that the latest pass has found enough copies to give up one, so the next has their holders read them.
+	needsCheck bool
+	timer      machine.Timer // until the next pass, or the timeout of a query
+	pass       *auditPass
+}
+
+// auditPass asks one candidate after another about each batch of outputs.
+type auditPass struct {
+	remaining []wire.JobOutput
+	// candidates holds the group's other memberCount members, the former holders, and then the next devices in the ranking.
+	candidates               []model.Peer
+	memberCount, targetCount int
+	needsCheck               bool
+
+	batch          []auditedOutput
+	batchHolders   []model.DeviceID
+	candidateIndex int
+	query          *wire.CopyQuery
+	attemptCount   int
+
+	isIncomplete, hasPendingCopy, isUnsafeToLeave, isOutdated bool
+}
+
+type auditedOutput struct {
+	wire.JobOutput
+	// recordedCount counts the members that keep the output with its record.
+	copyCount, pendingCount, recordedCount int
+	hasSource                              bool
+}
+
+// requestAudit starts a pass over shard soon, because its outputs or their holders have changed.
+func (r *Restorer) requestAudit(shard model.Shard) {
+	if r.audits[shard] == nil {
+		r.audits[shard] = &shardAudit{shard: shard}
+	}
+	a := r.audits[shard]
+	a.changedAt, a.isSafeToLeave = r.env.Now(), false
+	if a.pass != nil {
+		a.pass.isOutdated = true
+	} else if !a.isQueued {
+		r.scheduleAudit(a, minAuditDelay)
+	}
+}
+
+func (r *Restorer) scheduleAudit(a *shardAudit, delay time.Duration) {
+	r.env.AdvanceTimer(&a.timer, delay, func() {
+		a.isQueued, r.auditQueue = true, append(r.auditQueue, a)
+		r.startAudits()
+	})
+}
+
+// IsSafeToLeave reports whether other devices have read enough copies of this device's committed outputs of shard,
+// and otherwise works toward that until ResetDeparture.
+func (r *Restorer) IsSafeToLeave(shard model.Shard) bool {
+	if a := r.audits[shard]; a == nil || !a.isDeparting {
+		r.requestAudit(shard)
+		r.audits[shard].isDeparting = true
+	}
+	return r.audits[shard].isSafeToLeave
+}
+
+// ResetDeparture discards the results of IsSafeToLeave.
+func (r *Restorer) ResetDeparture() {
+	for _, shard := range slices.Sorted(maps.Keys(r.audits)) {
+		if a := r.audits[shard]; a.isDeparting {
+			a.isDeparting = false
+			r.requestAudit(shard)
+		}
+	}
+}
+
+// repeatOutdatedAudits follows a view change.
+func (r *Restorer) repeatOutdatedAudits() {
+	isGone := func(device model.DeviceID) bool { return r.env.View.FindPresentMember(device) == nil }
+	for _, shard := range slices.Sorted(maps.Keys(r.audits)) {
+		if a := r.audits[shard]; a.intervalStart != r.env.View.GetGroup(shard).IntervalStart || slices.ContainsFunc(a.holders, isGone) {
+			r.requestAudit(shard)
+		}
+	}
+}
+
+func (r *Restorer) startAudits() {
+	for len(r.auditQueue) > 0 && len(r.activeAudits) < maxActiveAudits {
+		a := r.auditQueue[0]
+		r.auditQueue, a.isQueued = r.auditQueue[1:], false
+		if r.env.IsMember || a.isDeparting {
+			r.startAudit(a)
+		} else {
+			r.scheduleAudit(a, maxPendingAuditDelay)
+		}
+	}
+}
+
+// listAuditedOutputs returns the overflow copies, and the outputs that a member lacks or a departing device has.
+func (r *Restorer) listAuditedOutputs(a *shardAudit) []wire.JobOutput {
+	outputs := r.ledger.ListOverflowCopies(a.shard)
+	if a.isDeparting || r.env.IsInGroup(a.shard) {
+		r.ledger.ScanOutputBlobs(a.shard, model.JobKey{}, func(key model.JobKey, ref model.BlobRef) bool {
+			if a.isDeparting || r.lacksBlobFile(ref) {
+				outputs = append(outputs, wire.JobOutput{Key: key, Ref: ref})
+			}
+			return true
+		})
+	}
+	return slices.DeleteFunc(outputs, func(output wire.JobOutput) bool { return a.isDeparting && r.lacksBlobFile(output.Ref) })
+}
+
+func (r *Restorer) startAudit(a *shardAudit) {
+	view, pass := r.env.View, &auditPass{remaining: r.listAuditedOutputs(a), needsCheck: a.needsCheck}
+	if len(pass.remaining) == 0 && !a.isDeparting {
+		delete(r.audits, a.shard)
+		return
+	}
+	addCandidate := func(device model.DeviceID) {
+		member := view.FindPresentMember(device)
+		if member != nil && device != r.env.Self.Device && !slices.Contains(pass.candidates, member.Peer) {
+			pass.candidates = append(pass.candidates, member.Peer)
+		}
+	}
+	group := view.GetGroup(a.shard)
+	for _, member := range group.Members {
+		addCandidate(member.Device)
+	}
+	pass.memberCount, pass.targetCount = len(pass.candidates), len(group.Members)/2+1
+	if a.isDeparting {
+		pass.targetCount = pass.memberCount/2 + 1
+	}
+	for _, holder := range r.formerHolders[a.shard] {
+		addCandidate(holder.Device)
+	}
+	for _, member := range view.ListRankedMembers(a.shard, view.GroupSize+maxOverflowCandidates) {
+		addCandidate(member.Device)
+	}
+	a.pass, a.holders, a.intervalStart, a.needsCheck = pass, nil, group.IntervalStart, false
+	r.activeAudits = append(r.activeAudits, a)
+	r.env.StartTimer(&a.timer, 0, func() { r.continueAudit(a) })
+}
+
+// continueAudit sends the next query, or ends the pass. Every member is asked, so that each learns of the holders outside the group.
+func (r *Restorer) continueAudit(a *shardAudit) {
+	pass := a.pass
+	needsCopy := func(output auditedOutput) bool { return output.copyCount+output.pendingCount < pass.targetCount }
+	for len(pass.batch) == 0 || pass.candidateIndex == len(pass.candidates) || pass.candidateIndex >= pass.memberCount && !slices.ContainsFunc(pass.batch, needsCopy) {
+		r.finishBatch(a)
+		if len(pass.remaining) == 0 {
+			r.finishAudit(a)
+			return
+		}
+		r.startBatch(a)
+	}
+	pass.query = &wire.CopyQuery{ID: r.env.AllocateID(), Holders: slices.Clone(pass.batchHolders), NeedsCheck: pass.needsCheck}
+	for _, output := range pass.batch {
+		pass.query.Outputs = append(pass.query.Outputs, wire.QueriedOutput{JobOutput: output.JobOutput, NeedsCopy: output.hasSource && needsCopy(output)})
+	}
+	pass.attemptCount = 0
+	r.sendCopyQuery(a)
+}
+
+func (r *Restorer) startBatch(a *shardAudit) {
+	pass := a.pass
+	pass.batchHolders, pass.candidateIndex = nil, 0
+	for size := 0; len(pass.remaining) > 0 && len(pass.batch) < maxQueriedOutputs && size < maxQueriedSize; pass.remaining = pass.remaining[1:] {
+		output := auditedOutput{JobOutput: pass.remaining[0]}
+		if state := r.getCopyState(output.JobOutput); state != wire.CopyAbsent {
+			output.hasSource, pass.batchHolders = true, []model.DeviceID{r.env.Self.Device}
+			if !a.isDeparting {
+				output.copyCount++
+			}
+		}
+		pass.batch, size = append(pass.batch, output), size+int(output.Ref.Size)
+	}
+}
+
+func (r *Restorer) sendCopyQuery(a *shardAudit) {
+	pass := a.pass
+	candidate := &pass.candidates[pass.candidateIndex]
+	if pass.attemptCount == maxQueryAttempts || r.env.View.FindPresentMember(candidate.Device) == nil {
+		pass.candidateIndex++
+		r.continueAudit(a)
+		return
+	}
+	r.env.Send(candidate, pass.query)
+	r.env.StartTimer(&a.timer, r.env.StretchTimeout(queryTimeout<<pass.attemptCount), func() { r.sendCopyQuery(a) })
+	pass.attemptCount++
+}
+
+// HandleCopyReply counts the copies of the candidate that was asked.
+func (r *Restorer) HandleCopyReply(from *model.Peer, reply *wire.CopyReply) {
+	index := slices.IndexFunc(r.activeAudits, func(a *shardAudit) bool { return a.pass.query != nil && a.pass.query.ID == reply.ID })
+	if index < 0 {
+		return
+	}
+	a := r.activeAudits[index]
+	pass := a.pass
+	if from.Device != pass.candidates[pass.candidateIndex].Device || len(reply.States) != len(pass.batch) {
+		return
+	}
+	isHolder := false
+	for index, state := range reply.States {
+		switch output := &pass.batch[index]; state {
+		case wire.CopyAbsent:
+		case wire.CopyPending:
+			output.pendingCount++
+		case wire.CopyOverflow, wire.CopyRecorded:
+			output.copyCount, output.hasSource, isHolder = output.copyCount+1, true, true
+			if state == wire.CopyRecorded && pass.candidateIndex < pass.memberCount {
+				output.recordedCount++
+			}
+		}
+	}
+	if isHolder {
+		r.addOutsideHolders(a.shard, []model.Peer{*from})
+		if !slices.Contains(a.holders, from.Device) {
+			a.holders = append(a.holders, from.Device)
+		}
+		// The latest holders come first, which spares the uplink of the first.
+		pass.batchHolders = slices.Insert(pass.batchHolders[:min(len(pass.batchHolders), maxQueriedHolders-1)], 0, from.Device)
+	}
+	a.timer.Stop()
+	pass.candidateIndex++
+	r.continueAudit(a)
+}
+
+// finishBatch deletes the overflow copies that the group has taken over, and notes what is missing.
+func (r *Restorer) finishBatch(a *shardAudit) {
+	pass := a.pass
+	// If no further device has space, a departure leaves one copy more than the failures of a minority can destroy.
+	minDepartureCount := min(pass.targetCount, max(minDepartureCopies, (pass.memberCount+1)/2))
+	for _, output := range pass.batch {
+		isInGroup := output.recordedCount >= pass.targetCount
+		pass.isIncomplete = pass.isIncomplete || output.copyCount < pass.targetCount
+		pass.hasPendingCopy = pass.hasPendingCopy || output.pendingCount > 0 && !isInGroup
+		pass.isUnsafeToLeave = pass.isUnsafeToLeave || output.copyCount < minDepartureCount
+		if !a.isDeparting && !pass.isOutdated && r.ledger.HasOverflowCopy(output.JobOutput) {
+			r.releaseOverflowCopy(a, output.JobOutput, isInGroup)
+		}
+	}
+	pass.batch = nil
+}
+
+// releaseOverflowCopy deletes the copy of output if this member's record keeps it, or if a majority of the group has it and has read it.
+func (r *Restorer) releaseOverflowCopy(a *shardAudit, output wire.JobOutput, isInGroup bool) {
+	switch {
+	case r.env.IsInGroup(a.shard) && r.ledger.HasOutputBlob(output), isInGroup && a.pass.needsCheck:
+		r.ledger.DeleteOverflowCopy(output)
+	case isInGroup:
+		a.needsCheck = true
+	}
+}
+
+func (r *Restorer) finishAudit(a *shardAudit) {
+	pass, delay := a.pass, maxRestoreDelay
+	hasEnoughCopies := a.isDeparting && !pass.isOutdated && !pass.isUnsafeToLeave && !pass.hasPendingCopy
+	a.pass, a.isSafeToLeave = nil, hasEnoughCopies && pass.needsCheck
+	a.needsCheck = a.needsCheck || hasEnoughCopies
+	backoff := minAuditDelay + (r.env.Now()-a.changedAt)/4
+	switch {
+	case pass.isOutdated || a.needsCheck && !pass.needsCheck:
+		delay = minAuditDelay
+	case pass.hasPendingCopy || a.isDeparting:
+		delay = min(backoff, maxPendingAuditDelay)
+	case pass.isIncomplete:
+		delay = min(backoff, maxRestoreDelay)
+	}
+	r.scheduleAudit(a, delay)
+	r.activeAudits = slices.DeleteFunc(r.activeAudits, func(other *shardAudit) bool { return other == a })
+	r.startAudits()
+}

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+func (s *simulation) countIntactCopies(ref model.BlobRef) int {
+	return len(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return !d.hasIntactBlob(ref) }))
+}
+
+func (s *simulation) requireMajorityOfCopies(refs []model.BlobRef) {
+	for index, ref := range refs {
+		if count := s.countIntactCopies(ref); 2*count <= s.groupSize {
+			s.fail("lost-output", "the output of %s has %d copies; expected a majority of %d", s.jobs[index].id, count, s.groupSize)
+		}
+	}
+}
+
+func (s *simulation) countOverflowCopies() (count int) {
+	for _, d := range s.listDevices() {
+		d.disk.Scan([]byte{'x'}, []byte{'x' + 1}, func(_, _ []byte) bool {
+			count++
+			return true
+		})
+	}
+	return count
+}
+
+// replaceFounders adds three large disks to six small ones, and then destroys the founders one at a time.
+func (s *simulation) replaceFounders() (smallDevices, largeDevices []*device, refs []model.BlobRef) {
+	s.blobGracePeriod = 30 * time.Second
+	smallDevices, refs = s.growWithSmallDisks()
+	founders := removeDevices(s.listDevices(), smallDevices...)
+	s.addMembers(3, 0)
+	for _, d := range founders {
+		s.destroyDevice(d)
+		s.runFor(2 * time.Minute)
+		s.requireMajorityOfCopies(refs)
+	}
+	if s.countOverflowCopies() == 0 {
+		s.fail("set-up", "no device has an overflow copy")
+	}
+	return smallDevices, removeDevices(s.listDevices(), smallDevices...), refs
+}
+
+func TestFailedCopiesAreReplacedIfMembersCannotStoreThem(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		smallDevices, _, refs := s.replaceFounders()
+		s.requireReadableOutputs(smallDevices[0].process, refs)
+	})
+}
+
+func TestOverflowCopiesOutlastAPowerCutAndAreReplaced(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		smallDevices, largeDevices, refs := s.replaceFounders()
+		s.crashDevices(s.listDevices())
+		s.startDevices(s.listDevices())
+		s.runFor(2 * time.Minute)
+		s.requireMajorityOfCopies(refs)
+		s.requireReadableOutputs(smallDevices[0].process, refs)
+		s.destroyDevice(largeDevices[0])
+		s.runFor(2 * time.Minute)
+		s.requireMajorityOfCopies(refs)
+	})
+}
+
+func TestOverflowCopiesMoveToMembersThatGainSpace(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		smallDevices, _, refs := s.replaceFounders()
+		for _, d := range smallDevices {
+			d.diskCapacity = 0
+		}
+		s.runFor(25 * time.Minute)
+		s.requireOutputsOnMajority(refs)
+		if count := s.countOverflowCopies(); count > 0 {
+			s.fail("no-progress", "%d overflow copies remain; expected 0", count)
+		}
+	})
+}
+
+func TestHoldersOfOverflowCopiesLeaveOnlyWhileOthersHaveSpace(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		smallDevices, largeDevices, refs := s.replaceFounders()
+		if len(s.runDepartures(5*time.Minute, largeDevices[0])) > 0 {
+			s.fail("no-progress", "%s has not left, although two other devices have space", largeDevices[0].name)
+		}
+		s.requireMajorityOfCopies(refs)
+		if remaining := s.runDepartures(5*time.Minute, largeDevices[1:]...); len(remaining) < 2 {
+			s.fail("lost-output", "%d of the last 2 devices with space remain", len(remaining))
+		}
+		s.requireReadableOutputs(smallDevices[0].process, refs)
+	})
+}
+
+// The three founders hold every output, but are no majority of the group that remains.
+func TestDeviceLeavesAGroupOfMostlySmallDisks(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 64, 7
+		joiners, _ := s.growAfterCommits(60, 4, 4<<20)
+		s.runFor(5 * time.Minute)
+		if len(s.runDepartures(2*time.Minute, joiners[0])) > 0 {
+			s.fail("no-progress", "%s has not left, although three other members hold all of its outputs", joiners[0].name)
+		}
+	})
+}
