@@ -100,6 +100,22 @@ func TestHoldersOfOverflowCopiesLeaveOnlyWhileOthersHaveSpace(t *testing.T) {
 	})
 }
 
+// A power cut starts a branch, after which a former holder must verify its records (C7) although its group lacks outputs.
+func TestFormerHolderLeavesSmallDisksAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		smallDevices, refs := s.growWithSmallDisks()
+		s.crashDevices(s.listDevices())
+		s.startDevices(s.listDevices())
+		s.runFor(time.Minute)
+		founder := removeDevices(s.listDevices(), smallDevices...)[0]
+		if len(s.runDepartures(2*time.Minute, founder)) > 0 {
+			s.fail("no-progress", "%s has not left, although two other devices hold all of its outputs", founder.name)
+		}
+		s.requireMajorityOfCopies(refs)
+	})
+}
+
 // The three founders hold every output, but are no majority of the group that remains.
 func TestDeviceLeavesAGroupOfMostlySmallDisks(t *testing.T) {
 	t.Parallel()
