@@ -12,4 +12,4 @@
 
 **Test.** `TestChainLatencyDoesNotCountAsSaturation`.
 
-**Left.** Latency still counts toward the backlog that limits saving, so a job that outlasts its request gets a 429 instead of a 202. That is the likely cause of the one refusal, which was not traced. `TestChainLatencyDoesNotPreventSaving` is expected to fail. The simulator refuses nothing under this load.
+**Second fix.** The backlog that limits saving still multiplied the latency by the number of workers, so a job that outlasted its request got a 429 instead of a 202. While no upload is late or waiting, the chain's latency now counts once. Of 200 such jobs on real nodes, 154 were saved instead of 6, and the median answer took 1.3 s instead of 5.5 s. Neither run refused one. `TestChainLatencyDoesNotPreventSaving` and `TestChainLatencyDoesNotLiftTheLimitOfASaturatedUplink` show both sides.

@@ -10,7 +10,6 @@
 
 **Test.** `TestPausedWorkerDoesNotCountAsSurvivingCapacity`.
 
-**Left.** Both tests are expected to fail.
+**Second fix.** A device with a free worker asked nobody, and so missed the pause. A worker that is paused, suspended or out of disk space now sends its load to 48 workers at once, and then to 8 every 2 s. A report expires after five such cycles, so a lost resume lowers no limit for long. The message is the `LoadReply` of 0.2.0. On real nodes with 8, 8 and 1 workers, the last commit came after 25 s instead of 65 s. `TestUnreportedPauseDoesNotCountAsSurvivingCapacity` shows it.
 
-- A device learns of a pause only when it looks for a remote worker: `TestUnreportedPauseDoesNotCountAsSurvivingCapacity`.
-- A paused device starts no queued job, so its saved jobs move to the unpaused workers, however few. Nine endless jobs took 79 s on one worker: `TestQueuedSavedJobsCommitInTimeAfterMostWorkersPause`. Either `ceres pause` would have to wait until they have started, or no queued job could be saved.
+**Left.** A device of 0.2.0 announces nothing. If one device pauses just after another has saved jobs, and that one then stops, the jobs can still miss 60 s: `TestKnownBugSavedJobsMissTheirDeadlineAfterAPauseAndACrash`. The pausing device holds none of them. Every pause would have to last 20 s, or each device could save only what the smallest worker can run.

@@ -78,13 +78,17 @@ func (f *clientFlags) newClient(token string) (*client.Client, error) {
 
 // callNode makes one request that the node answers without the mesh.
 func callNode[T any](ctx context.Context, flags *clientFlags, request func(*client.Client, context.Context) (T, error)) (T, error) {
+	return callNodeWithTimeout(ctx, flags, localRequestTimeout, request)
+}
+
+func callNodeWithTimeout[T any](ctx context.Context, flags *clientFlags, timeout time.Duration, request func(*client.Client, context.Context) (T, error)) (T, error) {
 	nodeClient, err := flags.openClient()
 	if err != nil {
 		var zero T
 		return zero, err
 	}
 	defer nodeClient.Close()
-	ctx, cancel := context.WithTimeout(ctx, localRequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	value, err := request(nodeClient, ctx)
 	if _, isUnreachable := errors.AsType[*client.ConnectionError](err); isUnreachable {

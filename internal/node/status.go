@@ -176,18 +176,28 @@ func (n *Node) SetHasQueuedSheets(hasQueuedSheets bool) {
 }
 
 // SetAcceptingJobs sets whether this device runs jobs, also after a restart.
+// A pause returns once the saved jobs that wait here have started or moved, within 20 s.
 // After an error the setting holds for this process only.
 func (n *Node) SetAcceptingJobs(isAccepting bool) error {
 	n.pauseMutex.Lock()
 	defer n.pauseMutex.Unlock()
 	n.isRejectingJobs.Store(!isAccepting)
+	err := n.storePause(!isAccepting)
 	d := n.driver.Load()
 	// An error means that the driver has stopped. Its successor reads isRejectingJobs.
 	_, _ = call(context.Background(), d, func(done func(struct{})) {
-		d.core.SetAcceptingJobs(isAccepting)
+		if !isAccepting {
+			d.core.Pause(func() { done(struct{}{}) })
+			return
+		}
+		d.core.SetAcceptingJobs(true)
 		done(struct{}{})
 	})
-	if !isAccepting {
+	return err
+}
+
+func (n *Node) storePause(isPaused bool) error {
+	if isPaused {
 		return atomicfile.Write(n.directory.getPath(pausedName), nil)
 	}
 	return errors.Join(os.RemoveAll(n.directory.getPath(pausedName)), atomicfile.SyncDirectory(n.directory.path))

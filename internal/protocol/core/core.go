@@ -90,6 +90,7 @@ func (l viewListener) OnViewInstalled(membership.Transition) {
 
 func (l viewListener) ObserveRound(origin *model.Member, call *wire.Call) {
 	l.congestion.ObserveRound(origin, call)
+	l.scheduler.CheckAvailability()
 }
 
 func (l viewListener) ListBlockedShards(limit int) []model.Shard {

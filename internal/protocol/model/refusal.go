@@ -14,6 +14,7 @@ const (
 	RefusalUploadBacklog
 	RefusalConcurrencyLimit
 	RefusalRateLimit
+	RefusalJobInProgress
 	RefusalReasonCount // the number of reasons
 )
 
@@ -27,6 +28,7 @@ var refusalTexts = [RefusalReasonCount]struct{ name, description string }{
 	RefusalUploadBacklog:    {"upload_backlog", "too many inputs or outputs wait for its uplink"},
 	RefusalConcurrencyLimit: {"concurrency_limit", "its round trips show congestion, so it limits its requests in progress"},
 	RefusalRateLimit:        {"rate_limit", "the network is congested, so the mesh limits each device's request rate"},
+	RefusalJobInProgress:    {"job_in_progress", "another device has the job, and has not finished running it or sending its output"},
 }
 
 // String returns the reason's name in error messages and metrics.

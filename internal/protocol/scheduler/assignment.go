@@ -90,6 +90,9 @@ func (s *Scheduler) compareWorkers(job *model.Job, excluded []model.DeviceID, ca
 }
 
 func (t *task) canRunHere() bool {
+	if t.isDraining() {
+		return true
+	}
 	if t.role == roleRemoteWorker {
 		return t.scheduler.isAbleToRun(t.job, t.excluded) // An origin chooses a slow worker only if it finds no fast one.
 	}
@@ -106,5 +109,9 @@ func (s *Scheduler) canRunJob(job *model.Job, excluded []model.DeviceID, otherSl
 }
 
 func (s *Scheduler) isAbleToRun(job *model.Job, excluded []model.DeviceID) bool {
-	return s.executor.isAccepting() && !slices.Contains(excluded, s.env.Self.Device) && s.executor.failures.canRetry(job)
+	return s.executor.isAccepting() && s.canRetryHere(job, excluded)
+}
+
+func (s *Scheduler) canRetryHere(job *model.Job, excluded []model.DeviceID) bool {
+	return !slices.Contains(excluded, s.env.Self.Device) && s.executor.failures.canRetry(job)
 }

@@ -1,6 +1,10 @@
 package scheduler
 
-import "slices"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // survivorLoadFactor is how many times its own permits a worker may have to run after other devices have gone.
 // That takes twice maxSavedWorkTime, and leaves 20 s of P4 for their eviction and the takeovers.
@@ -8,7 +12,8 @@ const survivorLoadFactor = 2
 
 // meshCapacity holds the limits on saving jobs that follow from one view and the pauses that workers have reported.
 type meshCapacity struct {
-	isCurrent bool
+	// validUntil is when the first of those reports expires, or 0 after a change.
+	validUntil time.Duration
 	// maxSavedCount is this device's share, at least 1, of the saved jobs that the weakest majority of the members can run in time.
 	maxSavedCount int
 	workerCount   int
@@ -19,35 +24,27 @@ type meshCapacity struct {
 // countWorkersPerLink returns the number of devices whose outputs may share a link with this device's: the members of
 // a group, which forward each other's, or all behind its backhaul. Those that last reported a pause do not count.
 func (w *workerTable) countWorkersPerLink() int64 {
-	capacity := *w.getCapacity()
-	for _, c := range w.candidates {
-		if c.isKnownPaused {
-			capacity.workerCount--
-			if c.member.GetSiteID() == w.env.Self.GetSiteID() {
-				capacity.siteWorkerCount--
-			}
-		}
-	}
+	capacity := w.getCapacity()
 	return int64(max(1, min(w.env.View.GroupSize, capacity.workerCount), capacity.siteWorkerCount))
 }
 
 func (w *workerTable) getCapacity() *meshCapacity {
-	if w.capacity.isCurrent {
+	if w.env.Now() < w.capacity.validUntil {
 		return &w.capacity
 	}
 	view, self := w.env.View, w.env.Self
 	hasSites := len(view.ListSites()) > 1
 	permitCounts := make([]int, 0, len(view.Members))
-	workerCount, siteWorkerCount := 0, 0
+	workerCount, siteWorkerCount, validUntil := 0, 0, time.Duration(math.MaxInt64)
 	for _, member := range view.Members {
 		if member.IsAbsent() {
 			continue
 		}
-		permitCount := getSavePermitsPerWorker(member) * int(member.Workers)
-		if c := w.findCandidate(member.Device); c != nil && c.isKnownPaused {
-			permitCount = 0
+		if w.isKnownPaused(member.Device) {
+			permitCounts, validUntil = append(permitCounts, 0), min(validUntil, w.pausedUntil[member.Device])
+			continue
 		}
-		permitCounts = append(permitCounts, permitCount)
+		permitCounts = append(permitCounts, getSavePermitsPerWorker(member)*int(member.Workers))
 		if isWorker(member) {
 			workerCount++
 			if hasSites && member.GetSiteID() == self.GetSiteID() {
@@ -56,7 +53,7 @@ func (w *workerTable) getCapacity() *meshCapacity {
 		}
 	}
 	w.capacity = meshCapacity{
-		isCurrent:       true,
+		validUntil:      validUntil,
 		maxSavedCount:   computeMaxSavedCount(getSavePermitsPerWorker(self)*int(self.Workers), permitCounts),
 		workerCount:     workerCount,
 		siteWorkerCount: siteWorkerCount,

@@ -26,6 +26,7 @@
 // A job goes back only if an attempt fails or a better worker appears: to step 3 after a decline or a
 // foreign lease, and to step 4 from a long queue. progress.go ends stalled attempts, handoff.go passes on
 // starved runs, failures.go classifies failed runs, and takeover.go starts at step 7 when a lease has lapsed.
+// pause.go starts a pausing device's saved jobs, and announces the pause.
 //
 // The other files hold the estimates that the steps read:
 //

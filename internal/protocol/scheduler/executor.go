@@ -11,7 +11,7 @@ import (
 // executor is the queue in front of this device's sandbox.
 type executor struct {
 	env              *machine.Env
-	isPaused         bool
+	pause            pauseState
 	failures         failureTable
 	runTimes         map[model.Digest]time.Duration
 	compiledPrograms programList
@@ -39,7 +39,7 @@ type executor struct {
 }
 
 func (e *executor) isAccepting() bool {
-	return e.env.Self.Workers > 0 && !e.isPaused && !e.failures.isSuspended() && e.getBusyTime() < maxBusyTime
+	return e.isAvailable() && e.getBusyTime() < maxBusyTime
 }
 
 func (e *executor) hasFreeSlot() bool { return e.slotCount < int(e.env.Self.Workers) }

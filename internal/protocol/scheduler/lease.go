@@ -36,7 +36,7 @@ func (t *task) OnLease(job *model.Job) {
 	if t.outcome != nil && !t.outcome.OutputRef.IsInline() && !t.env.Host.HasBlobFile(t.outcome.OutputRef) {
 		t.outcome = nil
 	}
-	t.leaseSeenAt = t.env.Now()
+	t.leaseSeenAt, t.foreignLeaseUntil = t.env.Now(), 0
 	if job.Spec != t.job.Spec {
 		// The submitter may learn of the mismatch only once the other spec is confirmed.
 		t.saving.isRequested = true
@@ -76,7 +76,15 @@ func (t *task) awaitsMerge() bool {
 }
 
 // OnRefused implements register.Driver.
-func (t *task) OnRefused(retryAfter time.Duration, _ []model.DeviceID) {
+func (t *task) OnRefused(retryAfter time.Duration, awaited []model.DeviceID) {
+	if len(awaited) == 0 {
+		t.foreignLeaseUntil = t.env.Now() + retryAfter + t.env.Tuning.LeaseDuration
+	}
+	t.retryLater(retryAfter)
+}
+
+// retryLater ends the attempt, and begins another after retryAfter if a client waits.
+func (t *task) retryLater(retryAfter time.Duration) {
 	t.setPhase(phaseWaiting)
 	t.releaseUploads()
 	t.predecessor = model.Ballot{}
@@ -94,7 +102,7 @@ func (t *task) OnGroupFull(full []model.DeviceID) {
 		waiters.refuseSubmitters(model.Answer{Cause: model.CauseGroupFull, AwaitedDevices: full})
 	}
 	if t.role != roleRemoteWorker || t.saving.isConfirmed {
-		t.OnRefused(t.env.Tuning.LeaseDuration, nil)
+		t.retryLater(t.env.Tuning.LeaseDuration)
 		return
 	}
 	t.end()

@@ -90,7 +90,7 @@ func (t *task) releaseLease() {
 		return
 	}
 	retryAfter := t.env.Tuning.LeaseDuration * 3 / 2
-	t.OnRefused(retryAfter, nil)
+	t.retryLater(retryAfter)
 	t.becomeSubmitter()
 	t.placedAt = t.env.Now() + retryAfter
 }

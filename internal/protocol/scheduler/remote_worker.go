@@ -55,6 +55,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 		t.deadline = s.getDeadline(message)
 		if message.Predecessor.Epoch != 0 && !isSlow(s.env.Self) {
 			s.executor.grantSavePermit(t)
+			t.saving.isReserved = true
 		}
 		t.proposeOrPostpone()
 		if missing := s.register.ListMissingBlobs(t.job.ListBlobs()); len(missing) > 0 {

@@ -32,7 +32,7 @@ type batch struct {
 }
 
 func (e *executor) startRuns() {
-	for !e.isPaused && len(e.running) < int(e.env.Self.Workers) {
+	for (!e.pause.isRequested || e.pause.isDraining()) && len(e.running) < int(e.env.Self.Workers) {
 		var next *runQueue
 		for index := range e.queues {
 			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.precedes(next, e.env.Now())) {
@@ -55,7 +55,7 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 	var expectedTime time.Duration
 	for len(*queue) > 0 {
 		t := (*queue)[0]
-		if len(tasks) > 0 && t.slot.state == slotQueued && (expectedTime+t.slot.expectedTime > maxBatchTime || !canShareBatch(tasks[0].job, t.job)) {
+		if len(tasks) > 0 && t.slot.state == slotQueued && (e.pause.isRequested || expectedTime+t.slot.expectedTime > maxBatchTime || !canShareBatch(tasks[0].job, t.job)) {
 			break
 		}
 		(*queue)[0], *queue = nil, (*queue)[1:]
@@ -64,8 +64,8 @@ func (e *executor) takeBatch(queue *[]*task) (tasks []*task) {
 		case t.proposal.IsWritingOutcome():
 			e.freeSlot(t)
 		case t.dropUnneededJob():
-		case !t.saving.hasPermit() && t.scheduler.isUplinkBacklogged(t.job):
-			// Another output would only wait. task.checkAssignment queues it again, or moves it.
+		case !t.saving.hasPermit() && (e.pause.isRequested || t.scheduler.isUplinkBacklogged(t.job)):
+			// The device is pausing, or another output would only wait. task.checkAssignment queues it again, or moves it.
 			t.slot.state = slotReserved
 		case t.proposal.HoldsLease():
 			e.leaveOwnBacklog(t)

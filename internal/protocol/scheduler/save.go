@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
@@ -33,7 +34,9 @@ type saveState struct {
 	permit permitState
 	// isRequested means that each new lease writes Saved, and isConfirmed that there is a receipt.
 	isRequested, isConfirmed bool
-	timer                    machine.Timer
+	// isReserved means that the permit came with a dispatch, and has not been used for a save.
+	isReserved bool
+	timer      machine.Timer
 }
 
 func (s *saveState) hasPermit() bool { return s.permit == permitHeld }
@@ -153,7 +156,7 @@ func (t *task) reviewPendingTask() {
 		return
 	}
 	if waiters := t.scheduler.waiters[t.key]; waiters != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
-		waiters.refuseSubmitters(model.Answer{Cause: model.CauseNoWorker})
+		waiters.refuseSubmitters(t.explainMissingSlot())
 	}
 	switch {
 	case t.dropUnneededJob():
@@ -166,6 +169,16 @@ func (t *task) reviewPendingTask() {
 		t.excluded = nil
 		t.findSlot(true)
 	}
+}
+
+// explainMissingSlot returns the answer for a job that no worker has taken. `ceres resume` is a remedy only if none is merely busy.
+func (t *task) explainMissingSlot() model.Answer {
+	e := &t.scheduler.executor
+	isOccupied := func(c *candidate) bool { return c.isOccupied && !isSlow(c.member) }
+	if e.isAvailable() && !e.isAccepting() || slices.ContainsFunc(t.scheduler.workers.candidates, isOccupied) {
+		return model.MakeRefusal(model.RefusalQueueWait)
+	}
+	return model.Answer{Cause: model.CauseNoWorker}
 }
 
 // dropUnneededJob ends a task whose job is neither saved nor started, if its client has gone or it is too late. It reports whether it did.

@@ -49,7 +49,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	}
 	s.uploads.uploadQueue = uploadQueue{env: env, limiter: &s.uploads}
 	s.smallUploads.uploadQueue = uploadQueue{env: env, limiter: &s.smallUploads}
-	s.workers = workerTable{env: env, executor: &s.executor}
+	s.workers = workerTable{env: env, executor: &s.executor, pausedUntil: make(map[model.DeviceID]time.Duration)}
 	return s
 }
 
@@ -73,7 +73,11 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 		if message.SentAt != 0 {
 			roundTrip = s.env.Now() - time.Duration(message.SentAt)
 		}
-		s.workers.recordLoad(from.Device, message.Load, roundTrip)
+		s.workers.recordAvailability(from.Device, message.Load.IsAccepting)
+		// An announcement names any worker of the mesh, so it must not displace a nearby one.
+		if message.SentAt != 0 || len(s.workers.candidates) < maxCandidates || s.workers.findCandidate(from.Device) != nil {
+			s.workers.recordLoad(from.Device, message.Load, roundTrip)
+		}
 		s.notifyUploaders(message.Load.CompiledPrograms)
 	case *wire.CompileRequest:
 		s.handleCompileRequest(from, message)
@@ -84,12 +88,7 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 func (s *Scheduler) OnViewInstalled() {
 	s.workers.onViewInstalled()
 	s.recordMembership()
-}
-
-// SetAcceptingJobs stops or resumes starting jobs on this device.
-func (s *Scheduler) SetAcceptingJobs(isAccepting bool) {
-	s.executor.isPaused = !isAccepting
-	s.executor.startRuns()
+	s.CheckAvailability()
 }
 
 // GetTaskCount returns the number of jobs that this device drives.

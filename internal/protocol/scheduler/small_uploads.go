@@ -80,6 +80,9 @@ func (q *smallUploads) recordUpload(u *upload) {
 	q.saturatedUntil = q.env.Now() + uplinkTestLifetime
 }
 
+// isSaturated reports whether an upload is overdue or has lately exceeded getTargetTime.
+func (q *smallUploads) isSaturated() bool { return q.env.Now() < q.saturatedUntil || q.overdueSize > 0 }
+
 // estimateWait returns the time until a payload of size bytes would start, if precedingCount like it are queued first.
 // Until an upload has been late, the uplink counts as at least a field link, so that a first burst is not refused.
 func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Duration {
@@ -90,7 +93,7 @@ func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Durati
 	if sentSize == 0 {
 		return 0
 	}
-	if q.env.Now() >= q.saturatedUntil && q.overdueSize == 0 && byteTime <= maxByteTime {
+	if !q.isSaturated() && byteTime <= maxByteTime {
 		byteTime = min(byteTime, machine.ByteTransferTime)
 	}
 	return max(0, time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize)*byteTime-q.getChainDelay())
@@ -99,7 +102,7 @@ func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Durati
 // estimateDeliveryTime returns how long a message with a payload of size bytes queues behind the active uploads, up to
 // maxSmallOutputWait, or 0 unless one has been late. An earlier retransmission would only lengthen that queue.
 func (q *smallUploads) estimateDeliveryTime(size int) time.Duration {
-	if size < minCountedPayloadSize || q.env.Now() >= q.saturatedUntil && q.overdueSize == 0 {
+	if size < minCountedPayloadSize || !q.isSaturated() {
 		return 0
 	}
 	return min(maxSmallOutputWait, time.Duration(q.activeSize+q.overdueSize+int64(size))*q.byteTime)
@@ -109,8 +112,11 @@ func (q *smallUploads) estimateDeliveryTime(size int) time.Duration {
 func (s *Scheduler) canUploadSmallOutputs(size uint32, outputCount int64) bool {
 	q := &s.smallUploads
 	backlog := q.getBacklogSize() + outputCount*int64(q.computeSentSize(size))
-	return backlog <= minSmallWindowSize ||
-		time.Duration(backlog*s.workers.countWorkersPerLink())*q.byteTime <= maxSmallOutputBacklog
+	backlogTime, latency := time.Duration(backlog)*q.byteTime, time.Duration(0)
+	if !q.isSaturated() && len(q.waiting) == 0 {
+		latency = min(backlogTime, q.getChainDelay()) // Other workers share the links, but do not multiply their latency.
+	}
+	return backlog <= minSmallWindowSize || latency+(backlogTime-latency)*time.Duration(s.workers.countWorkersPerLink()) <= maxSmallOutputBacklog
 }
 
 // acquireSmallInputUpload reports whether the job's Saved record may be written now. Otherwise the task saves it once it may.

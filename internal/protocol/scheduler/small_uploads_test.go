@@ -1,12 +1,10 @@
 package scheduler
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestInlineOutputsTakeTurnsOnAnUntestedUplink(t *testing.T) {
@@ -95,6 +93,16 @@ func TestSmallOutputsOfAProgramDoNotLiftItsUplinkLimit(t *testing.T) {
 	}
 }
 
+func TestChainLatencyDoesNotLiftTheLimitOfASaturatedUplink(t *testing.T) {
+	s := makeScript(t, 1)
+	s.scheduler.env.IdleRoundTrip = 800 * time.Millisecond
+	s.scheduler.env.RoundTrip.AddSample(s.scheduler.env.IdleRoundTrip)
+	s.scheduler.smallUploads.saturatedUntil = s.now + uplinkTestLifetime
+	if s.scheduler.canUploadSmallOutputs(40_000, 17) {
+		t.Error("canUploadSmallOutputs(40000, 17) = true; expected false")
+	}
+}
+
 // Five outputs of 40 KB a second need 8% of a field link. Each is confirmed after 6 s, which is all latency.
 func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
 	s := makeScript(t, 1)
@@ -109,9 +117,7 @@ func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
 		s.scheduler.smallUploads.acquire(&outputs[index], 40_000, priorityUnsavedOutput, func() {})
 		s.advanceTime(200 * time.Millisecond)
 	}
-	var violation error
 	if !s.scheduler.canUploadSmallOutputs(40_000, 1) {
-		violation = errors.New("canUploadSmallOutputs(40000, 1) = false; expected true")
+		t.Error("canUploadSmallOutputs(40000, 1) = false; expected true")
 	}
-	knownbug.Expect(t, violation)
 }

@@ -73,6 +73,8 @@ type task struct {
 	claimTimer  machine.Timer
 	predecessor model.Ballot
 	leaseSeenAt time.Duration
+	// foreignLeaseUntil is until when the group's last refusal shows that another device drives the job.
+	foreignLeaseUntil time.Duration
 
 	// Queue and run.
 	cancelFetch func() // nil unless blobs are being fetched

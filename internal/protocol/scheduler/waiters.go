@@ -188,6 +188,8 @@ func (t *task) explainTimeout() model.Answer {
 		return model.MakeRefusal(model.RefusalSavePermits)
 	case t.phase == phaseDispatched && t.remote.isAccepted && t.isAdmitted:
 		return model.MakeRefusal(model.RefusalQueueWait) // The worker would have returned a job whose group does not answer.
+	case t.phase == phaseDispatched && t.remote.isAccepted, t.env.Now() < t.foreignLeaseUntil:
+		return model.MakeRefusal(model.RefusalJobInProgress)
 	}
 	return model.Answer{Cause: model.CauseTimeout}
 }

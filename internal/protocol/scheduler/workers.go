@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,8 +35,8 @@ type candidate struct {
 	freeAt       time.Duration
 	skippedUntil time.Duration
 	isAccepting  bool // as last reported
-	// isKnownPaused means that a reply, and not a timeout, has cleared isAccepting.
-	isKnownPaused    bool
+	// isOccupied means that by its last report, only its load can keep the worker from taking a job.
+	isOccupied       bool
 	compiledPrograms programList
 	// pendingProgram is expected to be compiled there at compiledAt.
 	pendingProgram model.Digest
@@ -53,12 +54,15 @@ type workerTable struct {
 	nextProbeAt time.Duration
 	speeds      speedIndex
 	capacity    meshCapacity
+	// pausedUntil holds the workers that have reported that they accept no jobs, and when each report expires.
+	pausedUntil map[model.DeviceID]time.Duration
 	// credits counts, on a slow device, the short jobs of each program since its last long one.
 	credits map[model.Digest]int
 }
 
 func (w *workerTable) onViewInstalled() {
-	w.speeds.isCurrent, w.capacity.isCurrent = false, false
+	w.speeds.isCurrent, w.capacity.validUntil = false, 0
+	maps.DeleteFunc(w.pausedUntil, func(_ model.DeviceID, until time.Duration) bool { return until <= w.env.Now() })
 	for _, c := range w.candidates {
 		_, c.member = w.env.View.FindMember(c.member.Device)
 	}
@@ -91,15 +95,8 @@ func (w *workerTable) findOrAddCandidate(member *model.Member) *candidate {
 		return c.roundTrip + min(max(0, c.freeAt-now), unknownWorkerPenalty/2)
 	}
 	worst := slices.MaxFunc(w.candidates, func(left, right *candidate) int { return cmp.Compare(getCost(left), getCost(right)) })
-	w.setKnownPaused(worst, false)
 	*worst = *added
 	return worst
-}
-
-func (w *workerTable) setKnownPaused(c *candidate, isKnownPaused bool) {
-	if c.isKnownPaused != isKnownPaused {
-		c.isKnownPaused, w.capacity.isCurrent = isKnownPaused, false
-	}
 }
 
 // recordLoad stores a worker's report. A roundTrip of 0 means that it was not measured.
@@ -111,7 +108,10 @@ func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTri
 	c, now := w.findOrAddCandidate(member), w.env.Now()
 	c.freeAt, c.skippedUntil = now+time.Duration(load.WaitMillis)*time.Millisecond, 0
 	c.isAccepting, c.compiledPrograms = load.IsAccepting, load.CompiledPrograms
-	w.setKnownPaused(c, !load.IsAccepting && (roundTrip > 0 || c.isKnownPaused))
+	c.isOccupied = load.IsAccepting || time.Duration(load.WaitMillis)*time.Millisecond >= maxBusyTime
+	if load.IsAccepting || roundTrip > 0 { // A timeout is no report.
+		w.recordAvailability(device, load.IsAccepting)
+	}
 	if !load.IsAccepting {
 		c.skippedUntil = now + refusalPeriod
 	}

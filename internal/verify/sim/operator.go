@@ -26,7 +26,7 @@ func (s *simulation) pauseWorkers(d *device, duration time.Duration) {
 	p.scheduleCallback(0, func() {
 		// Repeated pauses of the process can put this callback after resumeWorkers.
 		if p.workersPausedUntil > p.now {
-			p.core.SetAcceptingJobs(false)
+			p.core.Pause(func() {})
 		}
 	})
 	p.scheduleCallback(duration, p.resumeWorkers)

@@ -221,10 +221,10 @@ func TestPausedWorkerDoesNotCountAsSurvivingCapacity(t *testing.T) {
 	})
 }
 
-// The queued saved jobs of three paused devices all move to one worker.
+// One worker could not run the queued saved jobs of the three pausing devices in time.
 func TestQueuedSavedJobsCommitInTimeAfterMostWorkersPause(t *testing.T) {
 	t.Parallel()
-	expectLateCommit(t, func(s *simulation) {
+	runOnSeeds(t, func(s *simulation) {
 		largest := s.formMeshForEndlessJobs(4, 4, 4, 1)[:3]
 		saved := s.saveJobs(largest, 8, 0)
 		for _, d := range largest {
@@ -234,14 +234,26 @@ func TestQueuedSavedJobsCommitInTimeAfterMostWorkersPause(t *testing.T) {
 	})
 }
 
-// A device with a free worker asks no other for its load, so it does not learn of the pause.
+// A device with a free worker asks no other for its load, so it learns of the pause only from the announcement.
 func TestUnreportedPauseDoesNotCountAsSurvivingCapacity(t *testing.T) {
 	t.Parallel()
-	expectLateCommit(t, func(s *simulation) {
+	runOnSeeds(t, func(s *simulation) {
 		devices := s.formMeshForEndlessJobs(16, 16, 1)
 		s.pauseWorkers(devices[1], time.Hour)
 		s.runFor(5 * time.Second)
 		saved := s.saveJobs(devices[:1], 12, 200*time.Millisecond)
+		s.crashDevices(devices[:1])
+		s.requireCommits("the unpaused worker", history.CommitTimeout, saved...)
+	})
+}
+
+// The jobs are saved against the capacity of a device that has none of them when it pauses.
+func TestKnownBugSavedJobsMissTheirDeadlineAfterAPauseAndACrash(t *testing.T) {
+	t.Parallel()
+	expectLateCommit(t, func(s *simulation) {
+		devices := s.formMeshForEndlessJobs(16, 16, 1)
+		saved := s.saveJobs(devices[:1], 12, 200*time.Millisecond)
+		s.pauseWorkers(devices[1], time.Hour)
 		s.crashDevices(devices[:1])
 		s.requireCommits("the unpaused worker", history.CommitTimeout, saved...)
 	})

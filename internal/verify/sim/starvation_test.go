@@ -2,12 +2,10 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestStarvedRunsCommitInTime(t *testing.T) {
@@ -25,6 +23,13 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 				if job.ID == first.ID && starvedCount < 2 {
 					worker.executorPausedUntil, starvedCount = s.now+time.Hour, starvedCount+1
 				}
+			}
+		},
+		"one device, just before a slow run ends": func(s *simulation) {
+			s.executor.minRunTime, s.executor.maxRunTime = 30*time.Second, 30*time.Second
+			s.onExecution = func(worker *process, _ *model.Job) {
+				s.executor.minRunTime, s.executor.maxRunTime, s.onExecution = model.MaxCPUTime, model.MaxCPUTime, nil
+				s.schedule(29*time.Second, func() { worker.executorPausedUntil = s.now + time.Hour })
 			}
 		},
 		"every device, for twice the run timeout": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 50*time.Second, 50*time.Second },
@@ -56,9 +61,8 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 	}
 }
 
-// Three endless jobs on one core take 30 s, which exceeds the run timeout. Two starved workers with such a timeout would exceed the 60 s of P4.
+// Three endless jobs on one core take 30 s, which exceeds the run timeout.
 func TestEndlessJobsOnSharedCoresRunOnce(t *testing.T) {
-	var violation error
 	scenario := &Scenario{JobRate: 2, run: func(s *simulation) {
 		s.tuning.ShardCount, s.executor.workerCount = 16, 3
 		s.formMesh(7)
@@ -67,9 +71,8 @@ func TestEndlessJobsOnSharedCoresRunOnce(t *testing.T) {
 		s.startLoad(s.getMixedLoad(), 5*time.Second)
 		s.runFor(2 * time.Minute)
 		if int(s.history.ExecutionCount) > len(s.jobs) {
-			violation = fmt.Errorf("%d jobs had %d executions; expected one each", len(s.jobs), s.history.ExecutionCount)
+			s.fail("no-progress", "%d jobs had %d executions; expected one each", len(s.jobs), s.history.ExecutionCount)
 		}
 	}}
 	runScenarioOnSeeds(t, scenario, Options{}, 1)
-	knownbug.Expect(t, violation)
 }

@@ -156,7 +156,8 @@ func (w *swarm) drawTuning() {
 	tuning.PromiseRetention = w.tick * drawChoice[time.Duration](random, 2, 30)
 	tuning.RequestTimeout = w.tick * drawChoice[time.Duration](random, 10, 20)
 	tuning.SaveDelay = drawChoice(random, 0, w.tick/20, w.tick)
-	tuning.FirstRunSaveDelay = tuning.SaveDelay
+	// The seed selects it without a draw, which would change every later value of each recorded seed.
+	tuning.FirstRunSaveDelay = [...]time.Duration{tuning.SaveDelay, tuning.SaveDelay, tuning.SaveDelay + w.tick}[w.options.Seed%3]
 	tuning.RepairPageSize = drawChoice(random, 1, 512, 48<<10)
 	tuning.MinUploadSize, tuning.MaxActiveUploadSize = 2*model.MaxInlineSize, 4*model.MaxInlineSize
 	tuning.RepairKeyCount = drawChoice(random, 1, 4, 1024)
