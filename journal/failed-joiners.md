@@ -19,6 +19,8 @@ The first two fixes ended the stops, but left 68 of 200 seeds with too large a f
 
 **Cost.** Growth may wait for one more request, at most a second.
 
-**Left.** A dead joiner's last request counts if the network delays it past its replacement's first. And a third independent test found that running devices which come into range in turn still count together: requests on both sides of an instant prove that a device ran, not that it was connected. No fix was tried; `TestDevicesThatConnectInTurnCountOnce` is expected to fail.
+**Left.** A dead joiner's last request counts if the network delays it past its replacement's first. And a third independent test found that running devices which come into range in turn still count together: requests on both sides of an instant prove that a device ran, not that it was connected. `TestDevicesThatConnectInTurnCountOnce` is expected to fail.
+
+**Tried for that.** The leader of a small view pinged its joiners at each heartbeat, counted only those that answered, and restarted a joiner's wait for an eviction at each missed pong. That left 19 of 200 seeds with too large a field, all through that wait: devices alternate between two pings, or a joiner has not answered one yet. Without the wait the test's 20 seeds pass, but one member that always answers late would then keep every joiner out. Neither was kept.
 
 **Tests.** `TestFailedJoinerAndItsReplacementCountOnce` failed 86 of 100 seeds before, and `TestJoinersInACrashLoopCountOnce` 153 of 200. Both pass all now.

@@ -14,8 +14,6 @@ It also reads the policy's abandoned IDs.
 
 An abandoned device returns under a new ID. To revoke it later, the command must name the former ID too; the refusal lists it.
 
-A clone that first starts on the other side of a fork is unknown to the revoking side, and is still shut out. Admitting it would let a thief undo a revocation by copying the card.
-
 ## Test
 
 `TestRevocationShutsOutNoUnnamedAbandonedClone` in `test/`.

@@ -12,8 +12,10 @@ The proposer refuses a revocation that removes a listed member which it does not
 
 The audit again selects among all keys. It requires the refusal for one clone of several, and revokes all holders of a key together.
 
-A copy that no view lists, because it is off, is unknown to the mesh and is still shut out. Its records have been copied by then, or their shards report it as awaited.
+A second independent test lost a queued sheet, because the view had removed a clone that was out of range for 15 s. The check therefore also reads the view's missing devices. A former ID of the lost device is among those, so the command must name it too; the refusal lists it.
+
+A copy that the mesh has given up by `ceres resize`, or never seen, is still shut out.
 
 ## Test
 
-`TestRevocationRemovesNoUnnamedClone` in `test/`.
+`TestRevocationRemovesNoUnnamedClone` and `TestRevocationShutsOutNoUnnamedMissingClone` in `test/`.

@@ -1,9 +1,12 @@
 package test
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/internal/verify/harness"
 )
@@ -94,4 +97,53 @@ func TestRevocationShutsOutNoUnnamedAbandonedClone(t *testing.T) {
 	runOnNode(t, nodes[0], "", 2, []string{"revoke", originalID}, clone.GetDeviceID())
 	runOnNode(t, nodes[0], "", 0, []string{"revoke", originalID, clone.GetDeviceID()})
 	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"}) // The revoked clone blocks no later amendment.
+}
+
+// The view removes the clone, whose outbox may hold sheets.
+func TestRevocationShutsOutNoUnnamedMissingClone(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 7, 3)
+	original := nodes[6]
+	originalID := original.GetDeviceID()
+	original.Kill()
+	clone := createClones(t, cluster, original, 1)[0]
+	requireNoError(t, cluster.StartNode(t.Context(), clone))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	cloneID := clone.GetDeviceID()
+	clone.Kill()
+	waitForMemberCount(t, nodes[0], 6)
+	runOnNode(t, nodes[0], "", 2, []string{"revoke", originalID}, cloneID)
+	runOnNode(t, nodes[0], "", 0, []string{"revoke", originalID, cloneID})
+}
+
+// Headquarters cannot know the clones, which are the whole group of some of the camp's jobs.
+func TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 7, 3)
+	headquarters, camp, original := nodes[:4], nodes[4:6], nodes[6]
+	originalID := original.GetDeviceID()
+	original.Kill()
+	waitForMemberCount(t, headquarters[0], 6)
+	clones := createClones(t, cluster, original, 4)
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(headquarters, harness.DropBothWays, 0)))
+	// The first step finds that some shards still await the original.
+	runCeres(t, "", "recover", "--abandon-missing", "--yes", "--force", "--data-dir", camp[0].DataDirectory)
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	requireNoError(t, cluster.StartNodes(t.Context(), clones))
+	waitForMemberCount(t, camp[0], 6)
+	expected := commitJobs(t, camp[0].GetEndpoint().Client, "camp/", 100)
+	runOnNode(t, headquarters[0], "", 0, []string{"revoke", originalID})
+
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "the camp waits for its clones to leave", func() bool {
+		return strings.Contains(runCeres(t, "", "status", "--data-dir", camp[0].DataDirectory).stdout, "run `ceres leave` on each")
+	})
+	time.Sleep(5 * time.Second)
+	for _, clone := range clones {
+		runOnNode(t, clone, "", 0, []string{"leave"})
+	}
+	waitUntil(t, "headquarters lists the camp's jobs", func() bool {
+		result := runCeres(t, "", "list", "--json", "--data-dir", headquarters[0].DataDirectory)
+		return result.exitCode == 0 && maps.Equal(decodeListing(t, result.stdout), expected)
+	})
 }

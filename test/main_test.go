@@ -32,10 +32,13 @@ func TestMain(m *testing.M) {
 		"TestRecoveryOfBlockedShards",
 		"TestRemnantCannotDisableTheMajority",
 		"TestReplacedInviteRetainsDirectoriesAndNotKeys",
+		"TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone",
 		"TestRevokedDeviceCannotReturn",
+		"TestRevokedSideOfAForkStops",
 		"TestRollingRestartWithSitesAndStableNodesKeepsEveryOutcome",
 		"TestRollingUpgrade",
 		"TestSevereRecoveryAfterLostMajority",
+		"TestSidesThatShutEachOtherOutCommitOneOutcome",
 	)
 	os.Exit(buildAndRun(m))
 }

@@ -15,6 +15,9 @@ const forkCause = "some devices have had another history of this mesh, after a b
 const remedyRefusedFork = "if the devices that are shut out are yours, restart them with --invite-file and the other side's invite, and the sides merge; " +
 	"if they are revoked, stop them, keep their directories for `ceres export`, and send their files again"
 
+const remedyRevokedClones = ". If only some members of this side report a revoked key, they are copies of a device that the other side has revoked: " +
+	"run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
+
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	problems = diagnoseFork(status)
@@ -73,6 +76,7 @@ func diagnoseFork(status *node.Status) (problems []client.Problem) {
 	switch {
 	case status.HasMajority && status.MergeStage == machine.MergeRefused:
 		refusal.Cause = "another history of this mesh has shut out devices of this side, which therefore saves and commits nothing"
+		refusal.Remedy += remedyRevokedClones
 		if status.IsExclusionRecent {
 			refusal.Cause += fmt.Sprintf(": %v", status.Exclusion)
 		}

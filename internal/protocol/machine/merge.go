@@ -14,7 +14,7 @@ const (
 	MergingOutcomes
 	// MergeOutranked means that this history must move to the other.
 	MergeOutranked
-	// MergeRefused means that the other history has a majority, and that its admission policy refuses a member of this one.
+	// MergeRefused means that the admission policy of the other history refuses a member of this one, which prevents the merge.
 	MergeRefused
 )
 

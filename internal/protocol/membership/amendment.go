@@ -140,20 +140,23 @@ func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 	return makeTooFewMembersError(presentCount, fieldSize)
 }
 
-// checkSharedKeys refuses a revocation whose policy shuts out a member or an abandoned device that Revoked does not name.
-// An abandoned device may be only cut off, with the sole copies of committed jobs.
+// checkSharedKeys refuses a revocation whose policy shuts out a member, a missing or an abandoned device that Revoked does
+// not name. The last two may be only cut off, with queued sheets or the sole copies of committed jobs.
 func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.Policy) error {
 	if len(a.Revoked) == 0 {
 		return nil
 	}
 	_, members := listIdentities(view.Members)
-	unnamed := slices.DeleteFunc(slices.Concat(members, view.Policy.AbandonedDevices), func(device model.DeviceID) bool {
+	for _, missing := range view.Missing.Devices {
+		members = append(members, missing.Device)
+	}
+	unnamed := slices.DeleteFunc(mergeSorted(members, view.Policy.AbandonedDevices, model.DeviceID.Compare), func(device model.DeviceID) bool {
 		return !policy.IsRevoked(device) || view.Policy.IsRevoked(device) || slices.Contains(a.Revoked, device)
 	})
 	if len(unnamed) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: it would also shut out %d other members or abandoned devices with the same key: %v. "+
+	return fmt.Errorf("%w: it would also shut out %d other members, missing or abandoned devices with the same key: %v. "+
 		"`ceres invite --replace` shuts out a lost device and keeps its running copies. To revoke the key, first run `ceres leave` on each of them, "+
 		"or name those that are lost too or are earlier IDs of the lost device", ErrAmendmentRefused, len(unnamed), unnamed)
 }
@@ -261,6 +264,9 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
 	}
 	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
+	if len(a.Revoked) > 0 {
+		policy.SetRevokedDevices(mergeSorted(policy.ListRevokedDevices(), a.Revoked, model.DeviceID.Compare))
+	}
 	policy.AbandonedDevices = mergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
 	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
 	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {

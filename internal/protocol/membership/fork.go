@@ -141,12 +141,13 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
 	}
-	var extensions model.Extensions
+	var shared model.Policy
+	shared.SetRevokedDevices(policy.ListRevokedDevices())
 	if other := f.findOtherHistory(received); other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
 		notice.NeedsFixedRank = f.needsFixedRank(other)
 		if other.InviteGeneration < policy.InviteGeneration {
-			notice.RetainedKeys, extensions = policy.RetainedKeys, policy.Extensions
+			notice.RetainedKeys, shared.Extensions = policy.RetainedKeys, policy.Extensions
 		}
 	}
 	if received != nil && received.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, received.History.Epoch) {
@@ -155,7 +156,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
 		to = &model.Peer{Address: to.Address} // The device ID may have a process in each history.
 	}
-	f.env.SendExtended(to, notice, extensions)
+	f.env.SendExtended(to, notice, shared.Extensions)
 }
 
 func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {

@@ -71,7 +71,9 @@ func (f *forkGuard) observeContact(from *model.Peer, other *otherHistory) {
 		f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
 	}
 	f.extendMerge(machine.MergeStalled, moveHeartbeats)
-	if f.isOutrankedBy(other) {
+	if f.revokesUnnamedMember(other) {
+		f.extendMerge(machine.MergeRefused, moveHeartbeats)
+	} else if f.isOutrankedBy(other) {
 		f.extendMerge(machine.MergeOutranked, moveHeartbeats)
 	}
 	if now := f.env.Now(); now >= f.nextForwardAt {
@@ -83,7 +85,7 @@ func (f *forkGuard) observeContact(from *model.Peer, other *otherHistory) {
 // observeRefusal makes this device report MergeRefused for reportHeartbeats.
 func (f *forkGuard) observeRefusal() {
 	f.extendMerge(machine.MergeRefused, reportHeartbeats)
-	f.refusedUntil = f.env.Merge.Deadlines[machine.MergeRefused]
+	f.refusedUntil = f.env.Now() + reportHeartbeats*f.env.Tuning.HeartbeatInterval
 }
 
 // exchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.

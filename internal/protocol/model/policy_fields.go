@@ -18,21 +18,48 @@ func (e Extensions) WithField(tag ExtensionTag, value string) Extensions {
 
 // SetRetainedDevices restricts RetainedKeys to devices, which are sorted. Copies of a data directory share a key, but no ID.
 func (p *Policy) SetRetainedDevices(devices []DeviceID) {
-	value := binary.AppendUvarint(nil, uint64(p.InviteGeneration))
-	for _, device := range devices {
-		value = append(value, device[:]...)
-	}
+	value := appendDeviceIDs(binary.AppendUvarint(nil, uint64(p.InviteGeneration)), devices)
 	p.Extensions = p.Extensions.WithField(retainedDevicesTag, string(value))
 }
 
 // ListRetainedDevices returns the argument of SetRetainedDevices, or nil if an earlier release has replaced the invite.
-func (p *Policy) ListRetainedDevices() (devices []DeviceID) {
+func (p *Policy) ListRetainedDevices() []DeviceID {
 	value := []byte(p.Extensions.Decode()[retainedDevicesTag])
 	generation, size := binary.Uvarint(value)
-	if size <= 0 || generation != uint64(p.InviteGeneration) || len(value[size:])%len(DeviceID{}) != 0 {
+	if size <= 0 || generation != uint64(p.InviteGeneration) {
 		return nil
 	}
-	for id := range slices.Chunk(value[size:], len(DeviceID{})) {
+	return decodeDeviceIDs(value[size:])
+}
+
+// revokedDevicesTag is the extension of a Policy that holds the IDs of SetRevokedDevices.
+const revokedDevicesTag ExtensionTag = 3
+
+// SetRevokedDevices records the sorted IDs that the revocations of RevokedKeys have named.
+func (p *Policy) SetRevokedDevices(devices []DeviceID) {
+	if len(devices) > 0 {
+		p.Extensions = p.Extensions.WithField(revokedDevicesTag, string(appendDeviceIDs(nil, devices)))
+	}
+}
+
+// ListRevokedDevices returns the argument of SetRevokedDevices. It lacks the revocations of earlier releases.
+func (p *Policy) ListRevokedDevices() []DeviceID {
+	return decodeDeviceIDs([]byte(p.Extensions.Decode()[revokedDevicesTag]))
+}
+
+func appendDeviceIDs(value []byte, devices []DeviceID) []byte {
+	for _, device := range devices {
+		value = append(value, device[:]...)
+	}
+	return value
+}
+
+// decodeDeviceIDs returns nil if value is malformed.
+func decodeDeviceIDs(value []byte) (devices []DeviceID) {
+	if len(value)%len(DeviceID{}) != 0 {
+		return nil
+	}
+	for id := range slices.Chunk(value, len(DeviceID{})) {
 		devices = append(devices, DeviceID(id))
 	}
 	return devices

@@ -1,0 +1,21 @@
+# A revocation across a fork lost the jobs of unknown clones
+
+Found by an independent test of the fork fixes. One side of a fork revoked a lost device, and the other had meanwhile started clones of its card. The merge removed the clones. With groups of three and four clones among six devices, a complete listing then had 74 of that side's 100 jobs.
+
+## Cause
+
+The revoking side cannot [check](revoking-clones.md) for clones that it has never seen. The other side adopted the revoked key without any check.
+
+## Fix
+
+The policy keeps the IDs that revocations have named, and notices carry them. A side does not record the fork while the other's revocation would remove a present member that it does not name. It stops as a [refused side](refused-forks.md) does, and its status offers both ways on: `ceres leave` on each clone, which hands its jobs over, or `ceres revoke` on that side.
+
+Admitting the clones to the revoking side would let a thief undo a revocation by copying the card.
+
+## Cost
+
+16 bytes of policy for each revoked ID. Until the operator acts, or the contact ends, the revoking side refuses listings and reads of unknown IDs, and pauses new jobs for 40 s in every 5 minutes. A revocation by 0.2.0 names no ID, and is adopted as before. So is any revocation by a side whose leader runs 0.2.0, and a device without a quorum moves without the clones.
+
+## Test
+
+`TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone` in `test/`.
