@@ -16,6 +16,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/api"
+	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/node/sandbox"
 	"cepheid.example/ceres/internal/outbox"
@@ -138,6 +139,8 @@ func Start(config Config) (*Node, error) {
 	outboxContext, cancelOutbox := context.WithCancel(context.Background())
 	var outboxGroup sync.WaitGroup
 	outboxGroup.Go(func() { jobOutbox.Run(outboxContext) })
+	outboxGroup.Go(func() { jobOutbox.GetSheetService().RunClockChecks(outboxContext) })
+	outboxGroup.Go(func() { shared.NewService(device).RunMerges(outboxContext) })
 
 	return &Node{device: device, client: apiClient, close: sync.OnceValue(func() error {
 		apiClient.Close()

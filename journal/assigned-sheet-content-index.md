@@ -20,4 +20,4 @@ These and the sheets of the first two releases have no fingerprint, and the mesh
 
 **Cost.** One more small job for each sheet.
 
-**Limits.** The comparison is by bytes, as among jobs with their own IDs, and covers what this release has sent or assigned. Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.
+**Limits.** The comparison is by bytes, as among jobs with their own IDs, and covers what this release has sent or assigned (`TestKnownBugAssignedJobCountsAgainWithOtherLineEndings`). Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.

@@ -22,4 +22,6 @@ A record that arrived after the merge was found only by the next list of names. 
 
 **Cost.** One listing for each device of the losing side, and for each process that looks up a name in a mesh that has had a fork. That lookup needs every shard.
 
-**Limit.** Until the device has stored the conflict, a few seconds after the merge, lookups return the winner's version, as they did before it returned.
+**Disk images.** A mesh that restarts from images records neither a fork nor a recovery, and its lookups read only the last entry. A returning original so replaced a confirmed publication. Its superseded version now starts the same check (`TestOriginalThatReturnsToImagesReplacesNoPublication`, and seven real nodes). Reading every version in every mesh was rejected on paper: any blocked shard would stop a name with a long log.
+
+**Open.** Until the device has stored the conflict, about a second after it is ready, other devices still read one side's version (`TestKnownBugLookupPrecedesTheConflictOfAReturningDevice`).

@@ -3,6 +3,7 @@ package shared
 import (
 	"context"
 	"errors"
+	"os"
 	"path"
 	"strconv"
 	"strings"
@@ -19,16 +20,21 @@ const (
 )
 
 // RunMerges stores the conflicts that this device brings from the losing side of a fork, until ctx ends.
+// A mesh that restarted from disk images records no fork, and a superseded version is then the only evidence.
 // The device may return at any time after the merge, and no lookup on another one would find its records.
 func (s *Service) RunMerges(ctx context.Context) {
-	needsListing, recordedCount, device := false, 0, s.device.GetStatus().Device
+	initialStatus := s.device.GetStatus()
+	needsListing, recordedCount, device := false, 0, initialStatus.Device
 	for interval := mergeCheckInterval; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(interval):
 		}
-		if len(s.device.GetView().Policy.Forks) == 0 {
+		policy := s.device.GetView().Policy
+		hasFork := len(policy.Forks) > 0
+		// After a recovery the generations order the versions. The directory is cheaper to read than the status.
+		if _, err := os.Stat(initialStatus.Superseded.Directory); !hasFork && (err != nil || !hasSingleHistory(&policy)) {
 			continue
 		}
 		status := s.device.GetStatus()
@@ -39,7 +45,9 @@ func (s *Service) RunMerges(ctx context.Context) {
 				needsListing, recordedCount = needsListing || hasVersions, count
 			}
 		}
-		needsListing, device = needsListing || status.HasDisputes || status.Device != device, status.Device // the losing side takes new IDs
+		if hasFork {
+			needsListing, device = needsListing || status.HasDisputes || status.Device != device, status.Device // the losing side takes new IDs
+		}
 		// A dispute in a blocked shard may never end, so a ready device does not wait for it.
 		if err == nil && needsListing && status.IsReady {
 			err = s.mergeListing(ctx, s.listLogs)
@@ -55,12 +63,12 @@ func (s *Service) RunMerges(ctx context.Context) {
 	}
 }
 
-// recordSupersededVersions calls recordPublication for the versions of earlier releases whose indexes the winner has used too.
+// recordSupersededVersions calls recordPublication, which an earlier release omits, for the versions whose indexes the winner has used too.
 func (s *Service) recordSupersededVersions(ctx context.Context, superseded node.SupersededOutcomes) (hasVersions bool, err error) {
 	for id, arguments := range superseded.ReadArguments(versionLogPrefix) {
 		name, suffix := path.Split(strings.TrimPrefix(id, versionLogPrefix))
 		index, err := strconv.Atoi(suffix)
-		if version := (entry{index: index, values: arguments}); err == nil && !version.hasParent() && !version.isLost() {
+		if version := (entry{index: index, values: arguments}); err == nil && !version.isLost() {
 			if err := s.recordPublication(ctx, path.Clean(name), version); err != nil {
 				return false, err
 			}

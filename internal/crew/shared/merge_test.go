@@ -2,6 +2,7 @@ package shared
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // returnedDevice is a device of the losing side that has joined the winner.
@@ -27,6 +29,16 @@ func (d *returnedDevice) GetStatus() node.Status {
 	status := d.SharedMesh.GetStatus()
 	status.Superseded, status.HasDisputes, status.IsReady = d.superseded, d.hasDisputes.Load(), !d.hasDisputes.Load()
 	return status
+}
+
+// newSupersededDevice returns a device whose second version the winner has replaced.
+func newSupersededDevice(t *testing.T, winner *sheettest.SharedMesh, version entry) *returnedDevice {
+	t.Helper()
+	device := &returnedDevice{SharedMesh: winner, superseded: node.SupersededOutcomes{Directory: t.TempDir(), Count: 1}}
+	description, err := json.Marshal(map[string]any{"id": formatVersionLog(testName) + "2", "arguments": version.values})
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(device.superseded.Directory, "job.json"), description, 0o600))
+	return device
 }
 
 func waitForMergeCheck() {
@@ -68,10 +80,7 @@ func TestMergeFindsConflictOfEarlierRelease(t *testing.T) {
 		version, err := NewService(loser).writeEntry(t.Context(), formatVersionLog(testName), 2, "", string(client.SharedInput), digest, "1")
 		requireNoError(t, err)
 		copyJobs(t, loser, winner)
-		device := &returnedDevice{SharedMesh: winner, superseded: node.SupersededOutcomes{Directory: t.TempDir(), Count: 1}}
-		description, err := json.Marshal(map[string]any{"id": formatVersionLog(testName) + "2", "arguments": version.values})
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(device.superseded.Directory, "job.json"), description, 0o600))
+		device := newSupersededDevice(t, winner, version)
 		go NewService(device).RunMerges(t.Context())
 		waitForMergeCheck()
 		if err := checkLookupIsRefused(t, winner); err != nil {
@@ -103,4 +112,31 @@ func TestConflictOfManyVersionsNamesTheLatestOfEachSide(t *testing.T) {
 	if !strings.HasPrefix(file.conflict, model.MakeBlobRef([]byte("a")).Digest.String()) || !strings.HasSuffix(file.conflict, digest) {
 		t.Errorf("the conflict is %q; expected it to start with the winner's digest and end with %s", file.conflict, digest)
 	}
+}
+
+func TestOriginalThatReturnsToImagesReplacesNoPublication(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		images, original := forkMesh(t, []string{"new"}, []string{"old 2", "old 3"})
+		images.Policy.Forks = nil
+		version, err := NewService(original).readEntry(t.Context(), formatVersionLog(testName), 2)
+		requireNoError(t, err)
+		copyJobs(t, original, images)
+		go NewService(newSupersededDevice(t, images, version)).RunMerges(t.Context())
+		waitForMergeCheck()
+		requireNoError(t, checkLookupIsRefused(t, images))
+		publishVersions(t, NewService(images), "new")
+		requireContent(t, "new", NewService(images))
+	})
+}
+
+func TestKnownBugLookupPrecedesTheConflictOfAReturningDevice(t *testing.T) {
+	winner, loser := forkMesh(t, []string{"a"}, []string{"b"})
+	running := NewService(winner)
+	requireContent(t, "a", running)
+	copyJobs(t, loser, winner)
+	var violation error
+	if file, err := running.findFile(t.Context(), testName); err == nil {
+		violation = fmt.Errorf("a lookup before the next check of RunMerges returns version %d; expected a conflict", file.Version)
+	}
+	knownbug.Expect(t, violation)
 }

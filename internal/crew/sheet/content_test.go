@@ -50,3 +50,7 @@ func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
 		t.Run(name, func(t *testing.T) { newScript(t).runLines(lines) })
 	}
 }
+
+func TestKnownBugAssignedJobCountsAgainWithOtherLineEndings(t *testing.T) {
+	expectWrongSum(t, "own: job waybill-1 A=500\nassign own day0\nsend A=500 add crlf\nsites excuse day1 A", "0")
+}
