@@ -4,7 +4,7 @@
 
 **Cause.** Only the first date column and the first expiry column were compared. A date without separators was one word.
 
-**Fix.** Each expiry, including `Best before`, is compared with each date of the row that is not titled as a future one, and with a date in a title row. Letters are separated from digits.
+**Fix.** Each expiry, including `Best before`, is compared with each date of the row that is not titled as a future one, and with a date in a title row. That date has its earlier reading, because refusing `09/01/2027` above the expiry `06/2027` would refuse many ordinary counts. Letters are separated from digits.
 
 **Test.** `TestEveryDateIsComparedWithEveryExpiry`, `TestCorrectReportsAreCounted`
 

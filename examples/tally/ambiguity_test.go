@@ -231,6 +231,7 @@ func TestCellsUnderAnUnknownTitleMustBeUnderstood(t *testing.T) {
 	}
 	for _, cells := range []string{
 		"Category\nA,x,1,Grains", "Driver\nA,x,1,Juma Ali", "Programme areas\nA,x,1,Livelihoods", "Marque\nA,x,1,Soleil", "ASIN\nA,x,1,B08XKA2", "Tarehe\nA,x,1,9 Jan 2027", "Hali\nA,x,1,OK",
+		"Sekta\n#loc,#item,#item+quantity,#sector\nA,x,1,Chakula", "start\nA,x,1,Sat Jan 09 2027 08:00:00 GMT+0200",
 	} {
 		expectTotals(t, map[string]string{header + cells: "A,x,1,\n"})
 	}
@@ -251,7 +252,7 @@ func TestAnyDocumentNumberIdentifiesADelivery(t *testing.T) {
 	for _, title := range []string{"Transfer reference", "Our ref", "Receipt no", "Dispatch ID", "Voucher number", "Tracking code"} {
 		expectRefusals(t, map[string]string{title + rows: "row 3: it may repeat row 2"})
 	}
-	for _, title := range []string{"Project ref", "Truck no", "Site ref", "Purchase order reference"} {
+	for _, title := range []string{"Project ref", "Truck no", "Site ref", "Purchase order reference", "Vehicle ref", "Document type ID"} {
 		expectTotals(t, map[string]string{title + rows: "A,x,10,\n"})
 	}
 }
@@ -262,6 +263,7 @@ func TestEveryDateIsComparedWithEveryExpiry(t *testing.T) {
 		header + "Date received,Expiry\nA,x,5,2027-01-09,2026-12-31":                        "is earlier",
 		header + "Expiry notes,Date,Expiry date\nA,x,5,,2027-01-09,2026-12-31":              "is earlier",
 		header + "Date,Best before\nA,x,5,2027-01-09,2026-12-31":                            "is earlier",
+		header + "Date,Expiry,Use by\nA,x,5,2027-01-09,,2026-12-31":                         "is earlier",
 		header + "Date,Year,Expiry\nA,x,5,9-Jan,2027,2026-12-31":                            "is earlier",
 		header + "Date made,Date,Expiry\nA,x,5,2025-01-01,9 января 2027,2026-12-31":         "not understood",
 		"Stock count 9 January 2027\n" + header + "Expiry\nA,x,5,2026-12-31":                "is earlier",
@@ -271,6 +273,8 @@ func TestEveryDateIsComparedWithEveryExpiry(t *testing.T) {
 		header + "Date,Next count date,Expiry\nA,x,5,2027-01-09,2027-07-01,2027-06-30",
 		header + "Date,Lead time,Expiry\nA,x,5,2027-01-09,45.5,2027-06-30",
 		header + "Week,Date,Expiry\nA,x,5,W2-2027,2027-01-09,2027-06-30",
+		"Stock count 09/01/2027\n" + header + "Expiry\nA,x,5,06/2027",
+		header + "Date,Expiry date,Days to expiry\nA,x,5,2027-01-09,2030-06-30,1268",
 		"Next count: 1 July 2027\n" + header + "Expiry\nA,x,5,2027-06-30",
 		"Stock count 9 January 2027\n" + header + "Expiry\nA,x,5,Q3 2028",
 		"Deliveries 9 January 2027\nsite,item,Qty received,Date,Expiry\nA,x,5,2026-03-01,2026-12-31",

@@ -19,7 +19,7 @@ const attributeWords = " category subcategory cat type kind class classification
 	"medicine medication drug vaccine therapeutic therapy indication disease route prescription schedule formula salt molecule nutrient calorie diet meal ration menu recipe cuisine " +
 	"crop seed fruit vegetable meat fuel fabric metal finish shape pattern feature attribute property component part accessory asset resource tool machine appliance collection catalog catalogue " +
 	"book publisher genre subject topic theme keyword application industry market platform system software network license licence " +
-	"urgency risk stockout documento referencia shift period quarter weekday cycle frequency interval duration term contract agreement tender ownership tier tax billing bank " +
+	"who whom whose audit crisis geo meta urgency risk stockout documento referencia shift period quarter weekday cycle frequency interval duration term contract agreement tender ownership tier tax billing bank " +
 	"entity institution ministry authority council committee association cooperative enterprise firm farm farmer factory plant mill importer exporter retailer merchant outlet buyer purchaser requester " +
 	"patient doctor nurse pharmacist teacher student member guest resident technician engineer inspector auditor approver checker counter creator editor assignee holder handler dispatcher witness " +
 	"destination nation nationality continent borough sub municipal locale landmark coordinate venue premise campus compound yard dock shed hall lane locker cage " +
@@ -33,17 +33,18 @@ const attributeWords = " category subcategory cat type kind class classification
 // hasUnknownTitle reports whether nothing in the title of c says what its cells are, so that they may be a status.
 func (c *column) hasUnknownTitle() bool {
 	const explainingWord = ignoredWord | statusWord | anySiteWord | areaWord | categoryWord | propertyWord | submissionWord | lineNumberWord | signatureWord | byWord
-	if c.role != noRole || c.isArea || c.words.has(explainingWord) || strings.HasPrefix(c.title, "_") {
-		return false
-	}
 	_, name := cutGroup(c.title)
-	for _, word := range splitTokens(name) {
+	return c.role == noRole && !c.isArea && !c.words.has(explainingWord) && !strings.HasPrefix(c.title, "_") && !c.hasAttributeHashtag && !hasAttributeWord(name)
+}
+
+func hasAttributeWord(text string) bool {
+	for _, word := range splitTokens(text) {
 		singular := strings.TrimSuffix(strings.ToLower(word), "s")
 		if isListed(word, attributeWords) || isListed(singular, attributeWords) || isListed(strings.TrimSuffix(singular, "ie")+"y", attributeWords) {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // isCodeOrAddress matches a code such as "B08XK2" or "AB-000017", or an address such as "a@b.org".

@@ -129,7 +129,7 @@ const monthNames = " january february march april may june july august september
 // isDateText reports whether text has only numbers and months. Unlike parseDate, it does not take "decayed" for December.
 func isDateText(text string) bool {
 	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
-		if !startsWithNumber(word) && !isListed(word, " t z am pm utc de of ") && !isMonthName(word) {
+		if !startsWithNumber(word) && !isListed(word, " t z am pm utc gmt de of mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday ") && !isMonthName(word) {
 			return false
 		}
 	}

@@ -50,7 +50,7 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 	return nil
 }
 
-// addTitle records the first date with a day and a year that a title has. label is the cell before text.
+// addTitle records the first date with a day and a year that a title has, in its earlier dateOrder. label is the cell before text.
 func (c *expiryChecker) addTitle(label, text string) {
 	if len(text) > maxCellSize || c.titleDate != (writtenDate{}) || hasListedWord(label+" "+text, futureWords) {
 		return
@@ -58,7 +58,9 @@ func (c *expiryChecker) addTitle(label, text string) {
 	words := splitTokens(trimTime(text, false))
 	for end := len(words); end >= 3 && c.titleDate == (writtenDate{}); end-- {
 		if candidate := strings.Join(words[end-3:end], " "); isDateText(candidate) && (isYear(words[end-3]) || isYear(words[end-1])) {
-			c.titleDate = parseDate(candidate)
+			date := parseDate(candidate)
+			earliest := min(cmp.Or(date[dayFirst], date[monthFirst]), cmp.Or(date[monthFirst], date[dayFirst]))
+			c.titleDate = writtenDate{earliest, earliest}
 		}
 	}
 }
@@ -131,7 +133,7 @@ func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (latest writtenDa
 }
 
 // futureWords mark a date that may follow the count.
-const futureWords = " next due expected planned scheduled forecast projected estimated eta reorder stockout until till before expiring review retest disposal warranty " +
+const futureWords = " next due expected planned scheduled forecast projected estimated eta reorder stockout until till before expiring review retest disposal warranty contract lease " +
 	"prochain prochaine prevu prevue proximo proxima previsto prevista "
 
 // findDateColumns lists the expiry dates, and the dates that cannot follow the count. A period such as "Week" follows all others.
@@ -141,7 +143,8 @@ func (h *header) findDateColumns() {
 	for index := range h.columns {
 		switch c := &h.columns[index]; {
 		case c.words.has(expiryWord):
-			if len(h.expiryIndexes) == 0 || !c.words.has(periodWord) { // unlike "Expiry year" or "Days to expiry"
+			isDate := !c.words.has(periodWord|remarkWord|statusWord) && (c.words.has(dateWord) || !c.words.has(unknownWord)) // unlike "Days to expiry"
+			if len(h.expiryIndexes) == 0 || isDate {
 				h.expiryIndexes = append(h.expiryIndexes, index)
 			}
 		case !c.words.has(dateWord) || c.words.has(ignoredWord) || c.role < metadataRole || hasListedWord(c.title, futureWords):

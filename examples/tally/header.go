@@ -99,6 +99,7 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 		}
 		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
 		result.columns[index].isWaybill = titled.isWaybill || newTitleWords(splitWords(hashtag)).isWaybill()
+		result.columns[index].hasAttributeHashtag = hasAttributeWord(hashtag)
 		result.columns[index].words = titled.words | tagged.words
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
 	}

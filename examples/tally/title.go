@@ -64,6 +64,8 @@ type column struct {
 	// isFlag marks a title such as "Expired?" or "Arrived", whose cells can say yes or no.
 	isFlag       bool
 	isLineNumber bool
+	// hasAttributeHashtag means that the hashtag has one of attributeWords.
+	hasAttributeHashtag bool
 	// isWaybill marks the number of a document that belongs to one delivery.
 	isWaybill bool
 
@@ -85,6 +87,8 @@ type titleWords struct {
 	union wordKind
 }
 
+const expiryPhrases = " best_before use_by use_before valid_until "
+
 func newTitleWords(words []string) titleWords {
 	t := titleWords{words: words, kinds: make([]wordKind, len(words))}
 	for index, word := range words {
@@ -95,7 +99,8 @@ func newTitleWords(words []string) titleWords {
 		if index > 0 && strings.EqualFold(word, "store") && strings.EqualFold(words[index-1], "in") {
 			t.kinds[index] = stockWord
 		}
-		if index > 0 && t.kinds[index].has(unknownWord|byWord) && isListed(words[index-1]+"_"+word, " best_before use_by use_before valid_until ") {
+		if index+1 < len(words) && t.kinds[index] == unknownWord && isListed(word+"_"+words[index+1], expiryPhrases) ||
+			index > 0 && t.kinds[index-1] == expiryWord && isListed(words[index-1]+"_"+word, expiryPhrases) {
 			t.kinds[index] = expiryWord
 		}
 		t.union |= t.kinds[index]
@@ -157,9 +162,10 @@ func classifyTitle(title string) column {
 
 const (
 	// documentWords title the number of one delivery, beside a codeWord.
-	documentWords = " dispatch despatch delivery receipt document doc voucher transaction movement transfer tracking ticket manifest slip challan docket awb cmr bol grv guia remision albaran bordereau "
-	// agreementWords title a reference that several deliveries share.
-	agreementWords = " po order purchase contract agreement project programme program grant fund appeal donor request requisition catalogue catalog part stock "
+	documentWords = " dispatch despatch delivery receipt document doc voucher transfer tracking ticket manifest slip challan docket awb cmr bol grv guia remision albaran bordereau "
+	// sharedReferenceWords title a reference that several deliveries share.
+	sharedReferenceWords = " po order purchase contract agreement project programme program grant fund appeal donor request requisition catalogue catalog part stock " +
+		"type truck vehicle driver customer client shelf bin budget account "
 )
 
 // isWaybill matches "Waybill", "WB no", "Delivery note", "Receipt no" and most references, but not "Item ref" or
@@ -179,7 +185,7 @@ func (t titleWords) isWaybill() bool {
 			return true
 		}
 	}
-	if t.union.has(anyItemWord|anySiteWord|areaWord|unrelatedWord|personWord) || hasListedWord(title, agreementWords) {
+	if t.union.has(anyItemWord|anySiteWord|areaWord|unrelatedWord|personWord) || hasListedWord(title, sharedReferenceWords) {
 		return false
 	}
 	return t.union.has(codeWord) && hasListedWord(title, documentWords) || t.union.has(identifierWord) && !strings.Contains(title, " réf")
