@@ -99,11 +99,8 @@ func (b *blocker) hasSegmentNear(from, to position, radius float64) (isFound boo
 
 // retainBuffers releases the floods that checkBuffers does not need.
 func (r *request) retainBuffers() {
-	floods := r.floods
-	r.floods = nil
-	for _, next := range floods {
-		if next.kind != shapePoint && next.radius > 0 {
-			r.floods = append(r.floods, next)
-		}
+	r.floods = slices.DeleteFunc(r.floods, func(next flood) bool { return next.kind == shapePoint || next.radius == 0 })
+	if len(r.floods) < cap(r.floods)/4 {
+		r.floods = append([]flood(nil), r.floods...)
 	}
 }
