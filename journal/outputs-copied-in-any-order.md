@@ -20,7 +20,7 @@ The test that found it still lost 53 of 100 outputs, where the nominal rate allo
 | --- | --- | --- |
 | Lost by the kills | 53, 53 | 51, 52, 51 |
 | Second copies sent before the kills | 4.1 MB | 0.9 to 2.0 MB |
-| Without kills, until every output has a new copy (17.5 s at best; one run each) | 29 s | 21 s |
+| Without kills, until every output has a new copy (17.5 s at best; one run each) | 29 s | 22 s |
 
 **Tests.** `TestOriginSendsEachBackgroundBlobOnceFirst`, `TestQueuedBackgroundFetchMovesToAShorterQueue`.
 

@@ -24,6 +24,8 @@ In a first version a holder never left: its substitutes counted its copy as the 
 
 **Tests.** `TestFailedCopiesAreReplacedIfMembersCannotStoreThem` replaces an expected failure that required a copy inside the group, which only placement can give. It has the same mesh, adds three large disks, destroys every former holder in turn, and requires enough copies after each, and readable outputs. `overflow_test.go` also covers a power cut, the deletion of the copies, and departures.
 
+On twelve real nodes in groups of three, six of them without space, three founders were killed 25 s apart. Before, 24 of 60 outputs were lost, and now none.
+
 **Cost.** Two messages and a key prefix, which 0.2.0 ignores. Overflow copies use space that new jobs could have had, up to the limit for repair.
 
 **Limits.** Only 32 devices behind the group are asked. A member that has no space even for the records starts no audit, and reports `disk_low`. `leave` still refuses if most members lack over 256 outputs of one shard.
