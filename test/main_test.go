@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 		"TestRevokedSideOfAForkStops",
 		"TestRollingRestartWithSitesAndStableNodesKeepsEveryOutcome",
 		"TestRollingUpgrade",
+		"TestRollingUpgradeOfTheLeaderLast",
 		"TestSevereRecoveryAfterLostMajority",
 		"TestSidesThatShutEachOtherOutCommitOneOutcome",
 	)

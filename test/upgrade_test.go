@@ -90,7 +90,12 @@ func countUpgradedMembers(t *testing.T, node *harness.Node) (count int) {
 	return count
 }
 
-func TestRollingUpgrade(t *testing.T) {
+func TestRollingUpgrade(t *testing.T) { runRollingUpgrade(t, true) }
+
+func TestRollingUpgradeOfTheLeaderLast(t *testing.T) { runRollingUpgrade(t, false) }
+
+func runRollingUpgrade(t *testing.T, isLeaderFirst bool) {
+	t.Helper()
 	requireLinux(t)
 	const nodeCount, clientTimeout = 18, 30 * time.Second // Rounds have relays above 16 members.
 	nextRelease, installed, observationDirectory := buildNextRelease(t), filepath.Join(t.TempDir(), "ceres"), t.TempDir()
@@ -108,11 +113,10 @@ func TestRollingUpgrade(t *testing.T) {
 	requireNoError(t, os.Remove(installed))
 	requireNoError(t, os.Symlink(nextRelease, installed))
 	for oldNodes := cluster.ListNodes(); len(oldNodes) > 0; {
-		// The leader goes first, because old members forward an added field in a round only under an upgraded one.
 		index := max(0, slices.IndexFunc(oldNodes, func(node *harness.Node) bool {
 			status, err := node.GetStatus(t.Context())
 			requireNoError(t, err)
-			return status.Leader
+			return status.Leader == isLeaderFirst
 		}))
 		node := oldNodes[index]
 		oldNodes = slices.Concat(oldNodes[:index], oldNodes[index+1:])
@@ -141,10 +145,11 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Errorf("malformed_messages is %v (reported: %v); expected 0", count, isCounted)
 	}
 	// The old build creates no value with the field, so one that it sends has passed through it.
-	for _, observation := range []string{
-		"Envelope from new", "AddedMessage from new",
-		"Member from old", "ViewChange from old", "Call from old", "Findings from old", "Job from old", "Outcome from old", "Record from old",
-	} {
+	observations := []string{"Envelope from new", "AddedMessage from new", "Member from old", "Job from old", "Outcome from old", "Record from old"}
+	if isLeaderFirst { // Only an upgraded leader starts rounds and view changes with the field.
+		observations = append(observations, "ViewChange from old", "Call from old", "Findings from old")
+	}
+	for _, observation := range observations {
 		_, err := os.Stat(filepath.Join(observationDirectory, observation))
 		if err != nil {
 			t.Errorf("no upgraded device has observed %q: %v", observation, err)

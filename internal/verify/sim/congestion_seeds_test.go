@@ -46,3 +46,16 @@ func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 		})
 	}
 }
+
+// About one seed in eight fails, and each change of the protocol selects others.
+func TestSaturatedProcessorsKeepTheGoodputOnEverySeed(t *testing.T) {
+	t.Parallel()
+	const firstSeed, maxSeedCount = 13, 100
+	var violation error
+	for seed := uint64(firstSeed); violation == nil && seed < firstSeed+maxSeedCount; seed++ {
+		if before, burst, _ := runOnStarvedProcessors(t, seed, 10_000); burst.Goodput < before.Goodput {
+			violation = fmt.Errorf("seed %d: the burst commits %.1f jobs/s; expected at least %.1f", seed, burst.Goodput, before.Goodput)
+		}
+	}
+	knownbug.Expect(t, violation)
+}

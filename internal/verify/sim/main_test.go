@@ -23,6 +23,7 @@ func TestMain(m *testing.M) {
 		"TestOverloadEndsCleanlyOnEverySeed",
 		"TestOverloadedBackhaulsKeepTheirGoodputAndRecover",
 		"TestRefusalNamesTheExceededLimit",
+		"TestSaturatedProcessorsKeepTheGoodputOnEverySeed",
 		"TestSaturatedProcessorsRecover",
 		"TestSitesJoinThroughOneContact",
 		"TestSlowProcessorServesItsOwnClients",
