@@ -8,7 +8,9 @@ The revoking side cannot [check](revoking-clones.md) for clones that it has neve
 
 ## Fix
 
-The policy keeps the IDs that revocations have named, and notices carry them. A side does not record the fork while the other's revocation would remove a present member that it does not name. It stops as a [refused side](refused-forks.md) does, and its status offers both ways on: `ceres leave` on each clone, which hands its jobs over, or `ceres revoke` on that side.
+The policy keeps the IDs that revocations have named, and notices carry them. A side does not record the fork while the other's revocation would shut out a member or missing device that it does not name. It stops as a [refused side](refused-forks.md) does, and its status offers both ways on: `ceres leave` on each clone, which hands its jobs over, or `ceres revoke` on that side.
+
+The first version merged as soon as the last clone had left the view, which cut off its handover and failed its `ceres leave`. The side now waits 15 s longer. The others confirm their copies before a device leaves, so a slower handover loses nothing.
 
 Admitting the clones to the revoking side would let a thief undo a revocation by copying the card.
 
@@ -18,4 +20,4 @@ Admitting the clones to the revoking side would let a thief undo a revocation by
 
 ## Test
 
-`TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone` in `test/`.
+`TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone` in `test/`, and `fork_clones_test.go` in `internal/protocol/membership`.

@@ -15,8 +15,8 @@ const forkCause = "some devices have had another history of this mesh, after a b
 const remedyRefusedFork = "if the devices that are shut out are yours, restart them with --invite-file and the other side's invite, and the sides merge; " +
 	"if they are revoked, stop them, keep their directories for `ceres export`, and send their files again"
 
-const remedyRevokedClones = ". If only some members of this side report a revoked key, they are copies of a device that the other side has revoked: " +
-	"run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
+const remedyRevokedClones = ". If only some devices of this side are copies of a device that the other side has revoked, " +
+	"start those and run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
 
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {

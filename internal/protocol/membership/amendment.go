@@ -146,11 +146,7 @@ func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.P
 	if len(a.Revoked) == 0 {
 		return nil
 	}
-	_, members := listIdentities(view.Members)
-	for _, missing := range view.Missing.Devices {
-		members = append(members, missing.Device)
-	}
-	unnamed := slices.DeleteFunc(mergeSorted(members, view.Policy.AbandonedDevices, model.DeviceID.Compare), func(device model.DeviceID) bool {
+	unnamed := slices.DeleteFunc(mergeSorted(listExpectedDevices(view), view.Policy.AbandonedDevices, model.DeviceID.Compare), func(device model.DeviceID) bool {
 		return !policy.IsRevoked(device) || view.Policy.IsRevoked(device) || slices.Contains(a.Revoked, device)
 	})
 	if len(unnamed) == 0 {

@@ -45,6 +45,8 @@ type forkGuard struct {
 	queryTimer machine.Timer
 	// refusedUntil is the end of this device's own report of machine.MergeRefused.
 	refusedUntil time.Duration
+	// handoverUntil is the time before which no revocation is adopted, because a clone may be leaving.
+	handoverUntil time.Duration
 	forkEvidence
 }
 
@@ -69,6 +71,7 @@ func (f *forkGuard) start(origin Origin) {
 
 func (f *forkGuard) onViewInstalled(previous *placement.View) {
 	f.forkEvidence = forkEvidence{}
+	f.observeDeparture(previous)
 	f.observeFixedRanks(previous)
 }
 

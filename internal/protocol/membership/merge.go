@@ -71,7 +71,7 @@ func (f *forkGuard) observeContact(from *model.Peer, other *otherHistory) {
 		f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
 	}
 	f.extendMerge(machine.MergeStalled, moveHeartbeats)
-	if f.revokesUnnamedMember(other) {
+	if f.revokesUnnamedDevice(other) {
 		f.extendMerge(machine.MergeRefused, moveHeartbeats)
 	} else if f.isOutrankedBy(other) {
 		f.extendMerge(machine.MergeOutranked, moveHeartbeats)

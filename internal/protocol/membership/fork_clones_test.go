@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine/machinetest"
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// makeRevokingHistory returns a history that has revoked the key of clone by naming the IDs in named.
+func makeRevokingHistory(clone *model.Member, named ...model.DeviceID) *otherHistory {
+	var policy model.Policy
+	policy.SetRevokedDevices(named)
+	notice := &wire.HistoryNotice{RevokedKeys: []model.KeyFingerprint{clone.Device.GetKeyFingerprint()}}
+	return &otherHistory{extendedNotice: &extendedNotice{notice, policy.Extensions}, forkID: 1}
+}
+
+func (s *script) adoptsRevocations(other *otherHistory) bool {
+	return s.membership.forks.mergePolicy(&s.Env.View.Policy, other) != nil
+}
+
+func (s *script) removeMember(member *model.Member, fieldSizeLimit uint32) {
+	change := &model.ViewChange{Removed: []model.DeviceID{member.Device}, FieldSizeLimit: fieldSizeLimit}
+	s.membership.installer.applyDecision(&model.Decision{ParentHash: s.Env.View.GetShortHash(), Change: change})
+}
+
+func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	clone := s.Env.View.Members[6]
+	original := model.DeriveDeviceID(clone.Key, 1)
+	for _, state := range []string{"member", "missing"} {
+		for _, test := range []struct {
+			named    []model.DeviceID
+			expected bool
+		}{{nil, true}, {[]model.DeviceID{original}, false}, {[]model.DeviceID{original, clone.Device}, true}} {
+			if actual := s.adoptsRevocations(makeRevokingHistory(clone, test.named...)); actual != test.expected {
+				t.Errorf("%s clone, named IDs %v: the revocation is adopted: %t; expected %t", state, test.named, actual, test.expected)
+			}
+		}
+		if state == "member" {
+			s.removeMember(clone, 7)
+		}
+	}
+}
+
+func TestV7MergeAwaitsTheHandoverOfTheLastClone(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	clone := s.Env.View.Members[6]
+	other := makeRevokingHistory(clone, model.DeriveDeviceID(clone.Key, 1))
+	s.membership.ObserveRefusal()
+	s.removeMember(clone, 6)
+	s.RunFor(10 * time.Second)
+	if s.adoptsRevocations(other) {
+		t.Error("the revocation is adopted 10 s after the clone has left; expected a wait")
+	}
+	s.RunFor(10 * time.Second)
+	if !s.adoptsRevocations(other) {
+		t.Error("the revocation is not adopted 20 s after the clone has left")
+	}
+}
