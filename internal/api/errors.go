@@ -78,6 +78,7 @@ var errorMappings = []struct {
 	{membership.ErrAmendmentTimeout, client.CodeTimeout, ""},
 	{outbox.ErrFull, client.CodeOutboxFull, "it drains when the mesh is available"},
 	{outbox.ErrSpecMismatch, client.CodeInvalidRequest, ""},
+	{outbox.ErrRemoved, client.CodeInvalidRequest, "ask the node's operator before you send it again"},
 	{outbox.ErrNotFound, client.CodeNotFound, ""},
 	{io.ErrUnexpectedEOF, client.CodeInvalidRequest, "the request body is incomplete"},
 	{os.ErrDeadlineExceeded, client.CodeTimeout, "the request body did not arrive in time"},

@@ -26,6 +26,10 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 	if err != nil {
 		return err
 	}
+	isDelayed, err := parseBoolean(request.query, "delayed")
+	if err != nil {
+		return err
+	}
 	program, err := s.shared.ResolveProgram(request.Context(), request.query.Get("program"))
 	if err != nil {
 		return err
@@ -35,7 +39,7 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 		return err
 	}
 	defer release()
-	job := outbox.Job{ID: request.jobID, Program: program, Input: input, Parameters: parameters, FileName: node.TrimFileName(request.query.Get("file"))}
+	job := outbox.Job{ID: request.jobID, Program: program, Input: input, Parameters: parameters, FileName: node.TrimFileName(request.query.Get("file")), IsDelayed: isDelayed}
 	if job.ID == "" {
 		job.ID = parameters.DeriveJobID(program.String(), input)
 	}

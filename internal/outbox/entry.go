@@ -28,7 +28,8 @@ type Entry struct {
 	fileName  string
 	sequence  uint64
 	queueTime time.Time
-	dayDoubt  string // see sheet.Queued
+	dayDoubt  string      // see sheet.Queued
+	epoch     model.Epoch // see sheet.Queued
 }
 
 // progress is what the attempts to submit an entry have decided. The entry's file holds it.
@@ -42,6 +43,8 @@ type progress struct {
 	IsCorrupt bool `json:",omitempty"`
 	// IsSaved means that Rejection is the state of a sheet that the mesh has saved.
 	IsSaved bool `json:",omitempty"`
+	// SavedID is the ID of that sheet.
+	SavedID string `json:",omitempty"`
 }
 
 // IsUnsentSheet reports whether a day's sum may depend on the entry, and cannot learn of it from the mesh.

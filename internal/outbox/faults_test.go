@@ -55,7 +55,7 @@ func (f *faultFixture) restartOutbox() {
 }
 
 func (f *faultFixture) flushAll() {
-	f.flushEntries(f.t.Context())
+	f.flushEntries(f.t.Context(), selectAll)
 	f.flushSheets(f.t.Context(), true)
 	f.reportQueuedSheets()
 }

@@ -49,8 +49,9 @@ type queuedSheet struct {
 	client.SheetOptions
 	// Sequence orders the sheets of one outbox, because a correction must follow the sheet that it replaces.
 	Sequence uint64
-	DayDoubt string    `json:",omitempty"`
-	Time     time.Time `json:",omitzero"`
+	DayDoubt string      `json:",omitempty"`
+	Time     time.Time   `json:",omitzero"`
+	Epoch    model.Epoch `json:",omitempty"`
 }
 
 func formatJobFileName(id string) string {
@@ -68,7 +69,7 @@ func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 		fields.Version = parametersFormatVersion
 	}
 	if entry.Sheet != nil {
-		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.dayDoubt, entry.queueTime}
+		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.dayDoubt, entry.queueTime, entry.epoch}
 	}
 	if entry.Rejection != "" || entry.SharedDigests != nil {
 		fields.Version, fields.Progress = progressFormatVersion, entry.progress
@@ -124,7 +125,7 @@ func readEntry(directory, fileName string) Entry {
 	}
 	if decoded.Sheet != nil {
 		entry.Sheet, entry.sequence, entry.queueTime = &decoded.Sheet.SheetOptions, decoded.Sheet.Sequence, decoded.Sheet.Time
-		entry.dayDoubt = decoded.Sheet.DayDoubt
+		entry.dayDoubt, entry.epoch = decoded.Sheet.DayDoubt, decoded.Sheet.Epoch
 	}
 	return entry
 }

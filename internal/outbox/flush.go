@@ -19,6 +19,9 @@ import (
 // maxConcurrentSubmissions also bounds the memory of a flush, at 8 MiB each.
 const maxConcurrentSubmissions = 4
 
+// maxPassDuration is how long other jobs may delay a sheet.
+const maxPassDuration = 10 * time.Second
+
 // errMeshUnavailable ends a flush early: the remaining entries would fail too.
 var errMeshUnavailable = errors.New("mesh is unavailable")
 
@@ -32,8 +35,10 @@ func (o *Outbox) Run(ctx context.Context) {
 			if includesUnsettled {
 				nextUnsettledTime = time.Now().Add(unsettledRetryInterval)
 			}
-			o.flushEntries(ctx)
+			// Sums wait for sheets, so other jobs go last. A correction may name a job with its own ID.
+			o.flushEntries(ctx, (*Entry).IsUnsentSheet)
 			o.flushSheets(ctx, includesUnsettled)
+			o.flushEntries(ctx, func(entry *Entry) bool { return !entry.IsUnsentSheet() })
 		}
 		o.reportQueuedSheets()
 		var retry <-chan time.Time
@@ -66,22 +71,30 @@ func (o *Outbox) reportQueuedSheets() {
 	o.device.SetHasQueuedSheets(false)
 }
 
-func (o *Outbox) listQueuedEntries() []*Entry {
+func (o *Outbox) listQueuedEntries(isSelected func(*Entry) bool) []*Entry {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	var queued []*Entry
 	for _, entry := range o.entries {
-		if entry.Rejection == "" && entry.Sheet == nil {
+		if entry.Rejection == "" && entry.Sheet == nil && isSelected(entry) {
 			queued = append(queued, entry)
 		}
 	}
 	return queued
 }
 
-func (o *Outbox) flushEntries(ctx context.Context) {
+// flushEntries submits the selected jobs. It returns after maxPassDuration if an entry that it has not selected is a waiting sheet.
+func (o *Outbox) flushEntries(ctx context.Context, isSelected func(*Entry) bool) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSubmissions)
-	for _, entry := range o.listQueuedEntries() {
+	checkTime := time.Now().Add(maxPassDuration)
+	for _, entry := range o.listQueuedEntries(isSelected) {
+		if time.Now().After(checkTime) {
+			if slices.ContainsFunc(o.List(), func(other Entry) bool { return other.Rejection == "" && other.IsUnsentSheet() && !isSelected(&other) }) {
+				break
+			}
+			checkTime = time.Now().Add(maxPassDuration)
+		}
 		group.Go(func() error { return o.recordAttempt(ctx, entry, o.flushEntry(ctx, entry)) })
 	}
 	if err := group.Wait(); err != nil {

@@ -40,6 +40,7 @@ const fileOverhead = 4 << 10
 var (
 	ErrFull         = errors.New("outbox is full")
 	ErrSpecMismatch = errors.New("job ID is already queued with another program, input or parameters")
+	ErrRemoved      = errors.New("an earlier request for this job was removed from the node's outbox")
 	ErrNotFound     = errors.New("job ID is not in the outbox")
 )
 
@@ -94,7 +95,7 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 	o.reportQueuedSheets()
 	// A crash can leave a temporary file, or a program without its job file.
 	for _, file := range files {
-		if suffix := filepath.Ext(file.Name()); suffix == atomicfile.TemporarySuffix || (suffix == programSuffix && len(o.entries) == 0) {
+		if suffix := filepath.Ext(file.Name()); suffix == atomicfile.TemporarySuffix || isExpiredTombstone(file) || (suffix == programSuffix && len(o.entries) == 0) {
 			if err := os.Remove(filepath.Join(directory, file.Name())); err != nil {
 				logger.Warn("cannot delete an unused outbox file", "error", err)
 			}
@@ -144,6 +145,7 @@ type Job struct {
 	Input      []byte
 	Parameters client.Parameters
 	FileName   string
+	IsDelayed  bool // see client.SheetOptions
 }
 
 // Add returns once the job is durable on this device. A repetition only repairs its files. With
@@ -171,6 +173,9 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 	existing := o.entries[id]
 	switch {
 	case existing == nil:
+		if err := o.checkRemoval(id, job.IsDelayed); err != nil {
+			return Entry{}, err
+		}
 		return o.storeEntry(entry, module, input)
 	case existing.Spec != spec || !existing.hasSameParameters(entry):
 		return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
@@ -326,6 +331,7 @@ func (o *Outbox) Remove(id string) error {
 		return fmt.Errorf("%w: %q", ErrNotFound, id)
 	}
 	defer o.reportQueuedSheets()
+	o.writeTombstone(entry.getQueuedID())
 	return o.deleteEntry(entry)
 }
 

@@ -111,7 +111,7 @@ func TestEntriesSurviveRestartAndLossOfProgram(t *testing.T) {
 	device.module = nil
 	reopened := openOutbox(t, directory, device)
 	requireCounts(t, reopened, len(inputs), 0)
-	reopened.flushEntries(t.Context())
+	reopened.flushEntries(t.Context(), selectAll)
 	if !maps.Equal(device.savedInputs, inputs) {
 		t.Errorf("saved %q; expected %q", device.savedInputs, inputs)
 	}
@@ -174,7 +174,7 @@ func TestMismatchWithMeshStaysUntilRemoved(t *testing.T) {
 	var outbox *Outbox
 	for range 2 {
 		outbox = openOutbox(t, directory, device)
-		outbox.flushEntries(t.Context())
+		outbox.flushEntries(t.Context(), selectAll)
 		requireCounts(t, outbox, 0, 1)
 	}
 	if err := outbox.Remove("a"); err != nil {
@@ -193,7 +193,7 @@ func TestEntryReplacedDuringSubmissionIsKept(t *testing.T) {
 			t.Error(err, removeErr)
 		}
 	}
-	outbox.flushEntries(t.Context())
+	outbox.flushEntries(t.Context(), selectAll)
 	requireCounts(t, openOutbox(t, directory, device), 1, 0)
 }
 
@@ -214,7 +214,7 @@ func TestCorruptJobIsNeverSubmittedOrDropped(t *testing.T) {
 			}
 			device := newFakeDevice()
 			outbox := openOutbox(t, directory, device)
-			outbox.flushEntries(t.Context())
+			outbox.flushEntries(t.Context(), selectAll)
 			if _, rejectedCount := outbox.CountEntries(); len(device.savedInputs) > 0 || rejectedCount != 1 {
 				t.Fatalf("file %q: saved %q and kept %+v; expected one rejected entry", damaged, device.savedInputs, outbox.List())
 			}
@@ -236,3 +236,21 @@ func FuzzDecodeHeader(f *testing.F) {
 }
 
 func (d *fakeDevice) IsGroupMember(model.Shard) bool { return false }
+
+func selectAll(*Entry) bool { return true }
+
+func TestDelayedRequestQueuesNoRemovedJob(t *testing.T) {
+	directory, device := t.TempDir(), newFakeDevice()
+	outbox, job := openOutbox(t, directory, device), Job{ID: "job", Program: testProgram.Digest}
+	for _, isDelayed := range []bool{true, false} {
+		job.IsDelayed = isDelayed
+		_, err := outbox.Add(job)
+		if err = errors.Join(err, outbox.Remove(job.ID)); err != nil {
+			t.Fatal(err)
+		}
+		outbox, job.IsDelayed = openOutbox(t, directory, device), true
+		if _, err := outbox.Add(job); !errors.Is(err, ErrRemoved) {
+			t.Fatalf("Add returned %v; expected %v", err, ErrRemoved)
+		}
+	}
+}

@@ -18,10 +18,21 @@ const (
 	listingBypassDelay = 10 * time.Second
 )
 
-type flushKey struct{}
+// maxSheetAttempts bounds the attempts at one request of a sheet that a limit without a bypass refuses, such as that of busy workers.
+const maxSheetAttempts = 20
+
+type (
+	flushKey      struct{}
+	sheetFlushKey struct{}
+)
 
 // markFlush returns a context whose requests a priorityDevice repeats.
 func markFlush(ctx context.Context) context.Context { return context.WithValue(ctx, flushKey{}, true) }
+
+// markSheetFlush returns a context whose submissions a priorityDevice repeats after any refusal, because an error restarts the whole sequence.
+func markSheetFlush(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sheetFlushKey{}, true)
+}
 
 // priorityDevice gives a flush a minimum rate of requests. A sheet needs several in sequence,
 // so it would starve if each had to compete with other clients for a low rate limit.
@@ -33,7 +44,8 @@ type priorityDevice struct {
 
 // waitForBypass reports whether a request that was refused for reason may now be repeated without the load limits.
 func (d *priorityDevice) waitForBypass(ctx context.Context, reason model.RefusalReason, meanDelay time.Duration) bool {
-	if ctx.Value(flushKey{}) == nil || reason != model.RefusalRateLimit && reason != model.RefusalConcurrencyLimit {
+	isRepeatable := reason == model.RefusalRateLimit || reason == model.RefusalConcurrencyLimit || reason != model.RefusalNone && ctx.Value(sheetFlushKey{}) != nil
+	if ctx.Value(flushKey{}) == nil || !isRepeatable {
 		return false
 	}
 	d.mutex.Lock()
@@ -51,13 +63,13 @@ func (d *priorityDevice) waitForBypass(ctx context.Context, reason model.Refusal
 func (d *priorityDevice) Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error) {
 	answer, spec, err := d.Device.Submit(ctx, submission)
 	input, canRewind := submission.Input.(io.Seeker)
-	if err != nil || !canRewind || !d.waitForBypass(ctx, answer.RefusalReason, requestBypassDelay) {
-		return answer, spec, err
+	for attempt := 1; attempt < maxSheetAttempts && err == nil && canRewind && d.waitForBypass(ctx, answer.RefusalReason, requestBypassDelay); attempt++ {
+		if _, err := input.Seek(0, io.SeekStart); err != nil {
+			return answer, spec, err
+		}
+		answer, spec, err = d.Device.Submit(node.BypassLoadLimits(ctx), submission)
 	}
-	if _, err := input.Seek(0, io.SeekStart); err != nil {
-		return answer, spec, err
-	}
-	return d.Device.Submit(node.BypassLoadLimits(ctx), submission)
+	return answer, spec, err
 }
 
 func (d *priorityDevice) Get(ctx context.Context, id string, wait time.Duration) (model.Answer, error) {

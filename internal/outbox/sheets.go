@@ -30,7 +30,7 @@ const (
 func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
 // AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
-// or a question about the day that options name. A repetition with equal options only repairs its file.
+// or a question about the day that options name. A repetition with equal bytes and options only repairs its file.
 func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submittedOn string) (client.Sheet, error) {
 	day, dated := o.sheets.GuessDay(options), options
 	dated.Day = cmp.Or(options.Day, submittedOn, day.Day)
@@ -46,29 +46,56 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 	if err := o.repairSheets(sheetID, ref, content); err != nil {
 		return queued, err
 	}
-	id := sheetID
-	switch existing := o.entries[id]; {
-	case existing == nil:
-	case existing.Sheet == nil:
-		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
-	case options == client.SheetOptions{Name: options.Name}, options == *existing.Sheet && (options.Replaces == "" || existing.sequence == o.lastSequence):
+	if o.hasEqualEntry(sheetID, ref, options) {
 		return queued, nil
-	default:
-		// The content is queued again with an answer, or as a correction that restores it.
+	}
+	if err := o.checkRemoval(sheetID, options.IsDelayed); err != nil {
+		return queued, err
+	}
+	id := sheetID
+	if existing := o.entries[id]; existing != nil && existing.Sheet == nil {
+		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
+	} else if existing != nil { // The content is queued again with an answer, as a repair, or as a correction that restores it.
 		id = fmt.Sprintf("%s+%d", id, o.lastSequence)
 	}
 	o.lastSequence++
 	entry := &Entry{
-		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence, queueTime: time.Now(), dayDoubt: day.Doubt,
+		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence,
+		queueTime: time.Now(), dayDoubt: day.Doubt, epoch: o.device.GetView().Epoch,
 	}
 	_, err = o.storeEntry(entry, nil, content)
 	return queued, err
 }
 
+// hasEqualEntry reports whether an entry has the whole effect of queueing the input ref with options.
+// The ID does not prove that, because its fingerprint ignores empty lines, and tally does not. It needs diskMutex.
+func (o *Outbox) hasEqualEntry(sheetID string, ref model.BlobRef, options client.SheetOptions) bool {
+	for _, entry := range o.entries {
+		if entry.Sheet == nil || entry.Spec.Input != ref || entry.getQueuedID() != sheetID {
+			continue
+		}
+		queuedOptions := *entry.Sheet
+		queuedOptions.IsDelayed = queuedOptions.IsDelayed || options.IsDelayed // a request that is not delayed may override more
+		hasNoOptions := options == client.SheetOptions{Name: options.Name, IsDelayed: options.IsDelayed}
+		if hasNoOptions || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
+			return true
+		}
+	}
+	return false
+}
+
+// getQueuedID returns the ID that Add or AddSheet has returned for the entry.
+func (e *Entry) getQueuedID() string {
+	if index := strings.LastIndexAny(e.ID, "+@"); e.Sheet != nil && index >= 0 && e.ID[index] == '+' {
+		return e.ID[:index]
+	}
+	return e.ID
+}
+
 // repairSheets repairs the entries of a sheet, one for each time that it was queued with other options. It needs diskMutex.
 func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte) error {
 	for _, entry := range slices.Collect(maps.Values(o.entries)) {
-		if entry.Sheet != nil && entry.Spec.Input == ref && strings.HasPrefix(entry.ID, sheetID) {
+		if entry.Sheet != nil && entry.Spec.Input == ref && entry.getQueuedID() == sheetID {
 			if _, err := o.repairEntry(entry, nil, content); err != nil {
 				return err
 			}
@@ -79,7 +106,7 @@ func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte)
 
 // flushSheets sends the sheets with one name, and their corrections, in the order in which they were queued.
 func (o *Outbox) flushSheets(ctx context.Context, includesUnsettled bool) {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(markSheetFlush(ctx))
 	group.SetLimit(maxConcurrentSubmissions)
 	for _, entries := range o.groupSheets(includesUnsettled) {
 		group.Go(func() error {
@@ -117,7 +144,9 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	var result client.Sheet
 	err = cmp.Or(ctx.Err(), err)
 	if err == nil {
-		queued := sheet.Queued{ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime, Doubt: entry.dayDoubt}
+		queued := sheet.Queued{
+			ID: entry.ID, Token: fmt.Sprint(entry.ID, entry.queueTime.UnixMicro()), Time: entry.queueTime, Doubt: entry.dayDoubt, Epoch: entry.epoch, SavedID: entry.SavedID,
+		}
 		result, err = o.sheets.SendQueued(ctx, client.SheetSubmission{SheetOptions: *entry.Sheet, Content: content, Wait: sheetWait}, queued)
 	}
 	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
@@ -132,7 +161,7 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	case result.State.IsSettled(), result.Day == client.NoDay:
 		err = o.finishEntry(entry)
 	default:
-		err = o.rejectEntry(entry, progress{Rejection: result.ID + ": " + result.Reason, IsSaved: true})
+		err = o.rejectEntry(entry, progress{Rejection: result.ID + ": " + result.Reason, IsSaved: true, SavedID: result.ID})
 	}
 	return err == nil, err
 }

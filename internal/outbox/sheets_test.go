@@ -120,3 +120,34 @@ func TestQueuedAnswersApplyInOrder(t *testing.T) {
 	requireCounts(t, outbox, 0, 0)
 	requireCountedOutputs(t, device, "A,Rice,5,kg", "A,Rice,80,kg")
 }
+
+func TestQueuedRepairOfAnEmptyLineIsKept(t *testing.T) {
+	for _, isFlushedFirst := range []bool{false, true} {
+		device, options := newMeshDevice(), client.SheetOptions{Name: "truck.csv", IsDelivery: true}
+		outbox := openOutbox(t, t.TempDir(), device)
+		addSheet(t, outbox, options, "\nA,Rice,500,kg")
+		if isFlushedFirst {
+			outbox.flushSheets(t.Context(), true)
+		}
+		addSheet(t, outbox, options, "A,Rice,500,kg")
+		addSheet(t, outbox, options, "A,Rice,500,kg")
+		if count := len(outbox.List()); count != 2 {
+			t.Fatalf("the outbox has %d entries; expected the file and its repair", count)
+		}
+		outbox.flushSheets(t.Context(), true)
+		outbox.flushSheets(t.Context(), true)
+		requireCounts(t, outbox, 0, 0)
+		requireCountedOutputs(t, device, "A,Rice,500,kg")
+	}
+}
+
+func TestQueuedSheetKeepsItsEpochAndItsSavedID(t *testing.T) {
+	directory, device := t.TempDir(), newMeshDevice()
+	device.Epoch = 7
+	outbox := openOutbox(t, directory, device)
+	id := addSheet(t, outbox, client.SheetOptions{Name: "bad.csv"}, "A,Rice,many,kg")
+	outbox.flushSheets(t.Context(), true)
+	if entry := openOutbox(t, directory, device).entries[id]; entry.epoch != device.Epoch || entry.SavedID != id {
+		t.Errorf("the entry is %+v after a restart; expected epoch %d and SavedID %q", entry, device.Epoch, id)
+	}
+}

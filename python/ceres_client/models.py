@@ -223,6 +223,7 @@ class SheetOptions(TypedDict):
     again: NotRequired[bool]
     confirm_day: NotRequired[bool]
     day: NotRequired[str]
+    delayed: NotRequired[bool]
     name: NotRequired[str]
     other_sites: NotRequired[bool]
     replaces: NotRequired[str]

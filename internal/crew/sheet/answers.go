@@ -28,9 +28,9 @@ func (r *sending) needsDeliveryKind() bool {
 }
 
 // applyKind turns a stock count into a delivery only for a correction, which names its sheet. A batch has one kind for all files.
-// A queued correction may be older than an undo of that change.
+// A late correction may be older than an undo of that change.
 func (r *sending) applyKind() {
-	if r.isCorrection && r.needsDeliveryKind() && (r.queuedDay == "" || !r.getSheet().hasAction(actionDelivery)) {
+	if r.isCorrection && r.needsDeliveryKind() && (!r.isLate() || !r.getSheet().hasAction(actionDelivery)) {
 		r.appendToSheet(r.id, r.makeDecision(actionDelivery, ""))
 	}
 }
@@ -39,7 +39,7 @@ func (r *sending) applyAnswers() {
 	if r.Replaces != "" {
 		r.applyCorrection()
 	}
-	if own := r.getSheet(); r.CountsAgain && own.findRepetition() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
+	if own := r.getSheet(); r.CountsAgain && r.movedID == "" && own.findRepetition() != nil && !own.hasConfirmation(client.QuestionOtherDay) {
 		r.appendToSheet(r.id, r.makeDecision(actionConfirm, client.QuestionOtherDay))
 	}
 	if own := r.getSheet(); r.IsSeparate && own.isLive() && own.head == nil &&
@@ -53,16 +53,16 @@ func (r *sending) applyAnswers() {
 }
 
 func (r *sending) applyCorrection() {
-	own, isQueued := r.getSheet(), r.queuedDay != ""
+	own := r.getSheet()
 	isRepetition := r.Replaces == r.id || own.isDecidedSinceCorrecting(r.Replaces)
 	// A late repetition and the wish to restore this version look the same. So finishCommand refuses the sender, and for an outbox the sum asks.
 	isReverted := r.versions[r.Replaces].head == nil && own.head != nil && !own.isWithdrawn
-	if isRepetition && (!isQueued || !isReverted) {
+	if isRepetition && (!r.isQueued || !isReverted) {
 		return
 	}
-	// A queued correction may be older than what has since been decided about its content. Only one device's times compare.
-	isOutdated := isQueued && slices.ContainsFunc(own.entries, func(entry *record) bool {
-		isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
+	// A late correction may be older than what has since been decided about its content. Only one device's times compare, and a delayed request has none.
+	isOutdated := r.isLate() && slices.ContainsFunc(own.entries, func(entry *record) bool {
+		isEarlier := !r.IsDelayed && entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
 		return !isEarlier && entry.overridesCorrection()
 	})
 	intent := r.makeDecision(actionReplace, "", r.Replaces)
@@ -108,9 +108,9 @@ func (r *sending) listSeparateIDs() (ids []string) {
 
 // isCoveredBySeparate reports whether the sender can have meant other. isAsked means that the sheet's open question names other.
 func (r *sending) isCoveredBySeparate(other *version, isAsked bool) bool {
-	own, isQueued, answerTime := r.getSheet(), r.queuedDay != "", r.startTime
+	own, answerTime := r.getSheet(), r.startTime
 	switch {
-	case r.isNew && !isQueued:
+	case r.isNew && !r.isQueued:
 		return true
 	case !r.isNew && !isAsked && other.hasAction(actionUndo):
 		return false
@@ -120,7 +120,7 @@ func (r *sending) isCoveredBySeparate(other *version, isAsked bool) bool {
 		answerTime = own.sent.Time
 	case !isAsked:
 		return false
-	case !isQueued: // the sender answers the question by sending the file again
+	case !r.isLate(): // the sender answers the question by sending the file again
 		return true
 	}
 	return other.order < answerTime.UnixMicro()

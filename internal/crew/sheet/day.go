@@ -124,7 +124,8 @@ func (s *Service) openDay(ctx context.Context, options client.SheetOptions, queu
 			chosen.Day = cmp.Or(queuedDay, chosen.Day)
 			return chosen, ignoreBlockedShard(err)
 		}
-		appended, err := s.writeRecord(ctx, dayLog+strconv.Itoa(len(entries)), record{ID: chosen.Day, Action: actionOpen, Token: chosen.Day})
+		opening := record{ID: chosen.Day, Action: actionOpen, Token: chosen.Day, Device: s.getShortDeviceID(), Epoch: s.device.GetView().Epoch}
+		appended, err := s.writeRecord(ctx, dayLog+strconv.Itoa(len(entries)), opening)
 		if err != nil {
 			return chosen, ignoreBlockedShard(err)
 		}

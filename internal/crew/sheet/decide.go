@@ -2,7 +2,6 @@ package sheet
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -15,14 +14,7 @@ const anySheet = "*"
 
 // Get returns the state of the sheet that job id holds. The ID of a queued sheet also finds it if it was saved without a day.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
-	sheet, err := s.newRequest(ctx).openSheet(id).finish()
-	if stem, fingerprint := cutFingerprint(id); errors.Is(err, client.CodeNotFound) && fingerprint != "" && GetDay(id) != "" {
-		undated, undatedErr := s.Get(ctx, formatUndatedID(GetDay(id), stem, fingerprint))
-		if !errors.Is(undatedErr, client.CodeNotFound) {
-			return undated, undatedErr
-		}
-	}
-	return sheet, err
+	return s.newRequest(ctx).openSheet(id).finish()
 }
 
 // Answer names the question that Confirm answers. Without either field that is
@@ -74,7 +66,7 @@ func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (clien
 		switch v := r.getSheet(); {
 		case v.isWithdrawn:
 			r.checkRerun(r.id)
-		case v.head != nil || r.id != id:
+		case v.head != nil || r.id != id && r.id != deriveUndatedID(id):
 			r.err = newError(client.CodeInvalidRequest, "sheet %q is now %q; to withdraw that version, name it", id, v.getCurrent().id)
 		default:
 			r.appendToSheet(r.id, r.makeDecision(actionWithdraw, ""))

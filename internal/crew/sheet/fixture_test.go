@@ -142,6 +142,8 @@ func (s *script) callService(verb, first string, rest []string) (sheet client.Sh
 		s.service = newNode(s.mesh, start)
 	case "unreachable":
 		s.mesh.UnreachableCount, err = strconv.Atoi(first)
+	case "epoch":
+		_, err = fmt.Sscan(first, &s.mesh.Epoch)
 	case "device":
 		s.mesh.DeviceNumber = first[0] - '0'
 	case "foreign":
@@ -177,11 +179,12 @@ func (s *script) sendSheet(totals string, flags []string) (client.Sheet, error) 
 	}
 	submission := client.SheetSubmission{Content: []byte(content), SubmittedOn: values["submitted_on"], SheetOptions: client.SheetOptions{
 		Name: values["name"], Day: values["day"], Replaces: values["replaces"], IsDelivery: values["add"] != "", IsSeparate: values["separate"] != "",
-		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "",
+		CountsAgain: values["again"] != "", ChangesSites: values["other_sites"] != "", ConfirmsDay: values["confirm_day"] != "", IsDelayed: values["delayed"] != "",
 	}}
 	if values["queued"] != "" {
 		delay, _ := time.ParseDuration(values["after"])
-		queued := Queued{ID: "tally/" + values["queued"] + "/queued", Token: fmt.Sprint(totals, flags), Time: firstNoon.Add(delay), Doubt: values["doubt"]}
+		queued := Queued{ID: "tally/" + values["queued"] + "/queued", Token: fmt.Sprint(totals, flags), Time: firstNoon.Add(delay), Doubt: values["doubt"], SavedID: values["saved"]}
+		_, _ = fmt.Sscan(values["epoch"], &queued.Epoch) // 0 without the flag
 		return s.service.SendQueued(s.Context(), submission, queued)
 	}
 	return s.service.Send(s.Context(), submission)

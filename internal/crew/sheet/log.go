@@ -80,6 +80,8 @@ type record struct {
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.
 	RecoveryEpoch model.Epoch `json:"recovery,omitempty"`
+	// Epoch, for actionOpen, is that of the writer's view. It is 0 under earlier releases.
+	Epoch model.Epoch `json:"epoch,omitempty"`
 	// Generation orders the entries of a sheet's log and of siteDecisionLog; see order.go. It is 0 for actionSend and under earlier releases.
 	Generation model.Epoch `json:"generation,omitempty"`
 	// SeenTokens identifies the entries of its Generation that the writer has read, and that the entry contradicts.

@@ -112,12 +112,19 @@ func (r *request) loadSiteDecisions() error {
 	return ignoreBlockedShard(err)
 }
 
-// findSheet loads a sheet, and returns its ID, which differs if id is an alias or has the sheet's fingerprint under another name.
+// findSheet loads a sheet, and returns its ID, which differs if id is an alias, has the sheet's
+// fingerprint under another name, or is the ID under which a sheet without a day was queued.
 func (r *request) findSheet(id string) string {
 	r.loadSheets(id)
 	if entries := r.records.logs[formatSheetLog(id)]; r.records.jobs[id] == nil && len(entries) > 0 {
 		id = cmp.Or(entries[len(entries)-1].ID, id)
 		r.loadSheets(id)
+	}
+	if undatedID := deriveUndatedID(id); r.versions[id] == nil && undatedID != "" {
+		r.loadSheets(undatedID)
+		if r.versions[undatedID] != nil {
+			id = undatedID
+		}
 	}
 	for range len(r.versions) {
 		if v := r.versions[id]; v != nil {

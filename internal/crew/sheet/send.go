@@ -3,7 +3,6 @@ package sheet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -25,8 +24,10 @@ type sending struct {
 	*request
 	client.SheetSubmission
 	fingerprint string
-	queuedDay   string
-	queuedDoubt string
+	queued      Queued // zero unless isQueued
+	isQueued    bool
+	// movedID is the sheet that has the content, and has left the day; see sendAfterMove.
+	movedID string
 	// rerunOf is the sheet whose content runs again under a derived fingerprint, or nil.
 	rerunOf *version
 	// isCorrection means that the sender has set Replaces, and not rerunSheet.
@@ -37,53 +38,12 @@ func (s *Service) newSending(ctx context.Context, submission client.SheetSubmiss
 	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content), isCorrection: submission.Replaces != ""}
 }
 
+// isLate reports whether the request has waited in an outbox or a client, and so may be older than a decision.
+func (r *sending) isLate() bool { return r.isQueued || r.IsDelayed }
+
 // Send saves a sheet or a correction, unless its day has that content already, and returns its state.
 func (s *Service) Send(ctx context.Context, submission client.SheetSubmission) (client.Sheet, error) {
 	return s.newSending(ctx, submission).sendSheet()
-}
-
-// Queued identifies an entry of an outbox.
-type Queued struct {
-	ID    string // names the sheet's day
-	Token string // calls with one token decide nothing twice
-	Time  time.Time
-	Doubt string // about that day, when the sheet was queued
-}
-
-// SendQueued is Send for a sheet whose sender may have left. A file that Send
-// would not save is therefore saved without a day, which every sum reports.
-func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queued Queued) (client.Sheet, error) {
-	r := s.newSending(ctx, submission)
-	r.token, r.queuedDay, r.startTime = queued.Token, GetDay(queued.ID), cmp.Or(queued.Time, r.startTime)
-	undatedID := formatUndatedID(r.queuedDay, r.Name, r.fingerprint)
-	r.loadSheets(undatedID)
-	undated := r.versions[undatedID]
-	if undated != nil && undated.decision != nil {
-		return s.Get(ctx, undatedID)
-	}
-	r.queuedDoubt = queued.Doubt
-	if undated != nil && r.Replaces == "" { // a later attempt must not answer the question
-		r.queuedDoubt = cmp.Or(undated.sent.Reason, r.queuedDoubt)
-	} else if r.queuedDay == r.getTime().Format(time.DateOnly) { // openDay checks the same date
-		r.queuedDoubt = ""
-	}
-	sheet, err := r.sendSheet()
-	switch {
-	case errors.Is(err, client.CodeNotFound):
-		sheet.Reason = "it was queued as a correction of " + r.Replaces + ", which does not exist"
-	case err != nil || sheet.Question != client.QuestionUnknownDay:
-		if err == nil && undated != nil {
-			r.appendToSheet(undatedID, record{Action: actionMove, Others: []string{sheet.ID}})
-		}
-		return sheet, cmp.Or(err, r.err)
-	}
-	r.err, r.Replaces, r.isCorrection = nil, "", false
-	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
-	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
-}
-
-func formatUndatedID(queuedDay, name, fingerprint string) string {
-	return undatedPrefix + cleanName(queuedDay+" "+cmp.Or(cleanName(name), "unnamed")) + "@" + fingerprint[:idFingerprintSize]
 }
 
 func (r *sending) sendSheet() (client.Sheet, error) {
@@ -98,8 +58,11 @@ func (r *sending) sendSheet() (client.Sheet, error) {
 		return r.sendCorrection()
 	}
 	day, err := r.openDay(r.ctx, r.SheetOptions, r.getOriginalDay())
-	day.Doubt = cmp.Or(r.queuedDoubt, day.Doubt)
 	id, idErr := formatID(client.SheetOptions{Name: r.Name, Day: day.Day}, r.fingerprint)
+	if err == nil && idErr == nil {
+		day.Doubt = r.findQueuedDoubt(id, day.Doubt)
+		err = r.err
+	}
 	if err != nil || idErr != nil || day.Doubt != "" {
 		return client.Sheet{ID: id, State: client.SheetUndecided, Question: client.QuestionUnknownDay, Reason: day.Doubt}, cmp.Or(idErr, err)
 	}
@@ -110,9 +73,9 @@ func (r *sending) sendSheet() (client.Sheet, error) {
 // getOriginalDay returns the day on which the sheet was queued or first attempted, or "".
 func (r *sending) getOriginalDay() string {
 	if r.Day != "" {
-		return r.queuedDay
+		return GetDay(r.queued.ID)
 	}
-	return cmp.Or(r.queuedDay, r.SubmittedOn)
+	return cmp.Or(GetDay(r.queued.ID), r.SubmittedOn)
 }
 
 // sendCorrection gives the file the day and the kind of the sheet that it replaces.
@@ -149,6 +112,9 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
 		return r.rerunSheet(sent.ID, fingerprint)
 	}
+	if r.isSentAfterMove(r.getSheet(), sent.ID) {
+		return r.sendAfterMove(sent.ID)
+	}
 	if own := r.getSheet(); !r.isCorrection && (own.correctedID != r.Replaces || own.isDecidedSinceCorrecting(r.Replaces)) {
 		r.Replaces = "" // the rerun exists already, so this is a repetition
 	}
@@ -176,7 +142,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 
 // getEffect is empty for a new sheet, which only has to be saved, and for a queued one, whose sender cannot be refused.
 func (r *sending) getEffect() effect {
-	if !r.isCorrection || r.queuedDay != "" {
+	if !r.isCorrection || r.isQueued {
 		return effect{}
 	}
 	return effect{isCounted: true, replacedIDs: []string{r.Replaces}, isDelivery: r.IsDelivery && r.getSheet().kind != supply.KindStock}
@@ -228,6 +194,7 @@ func (r *sending) claimContent(sent record) {
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
 		if day != "" || sent.Day != "" {
 			sent.FirstID, err = r.indexContent(id)
+			sent.FirstID = cmp.Or(r.movedID, sent.FirstID)
 		} else {
 			sent.Fingerprint = r.fingerprint
 		}
@@ -291,7 +258,7 @@ func (r *sending) chooseRerunFingerprint(v *version) string {
 			return fingerprint
 		}
 	}
-	isNeeded := isCurrent && r.Replaces == v.id || isRejected && (isCurrent || hasOtherInput || r.isCorrection && r.queuedDay == "")
+	isNeeded := isCurrent && r.Replaces == v.id || isRejected && (isCurrent || hasOtherInput || r.isCorrection && !r.isLate())
 	switch {
 	case !isNeeded:
 		return ""

@@ -32,8 +32,8 @@ type Mesh struct {
 	// BlockedPrefix, if set, makes the reads of job IDs that start with it fail as in a blocked shard.
 	BlockedPrefix string
 
-	RecoveryEpoch, TrustedBefore   model.Epoch
-	UnreachableCount, ListingCount int
+	Epoch, RecoveryEpoch, TrustedBefore model.Epoch
+	UnreachableCount, ListingCount      int
 	// DeviceNumber is the device of the next requests. Those with lower numbers have left the view.
 	DeviceNumber byte
 
@@ -160,7 +160,7 @@ func (m *Mesh) GetStatus() node.Status {
 
 // GetView returns a view with one member.
 func (m *Mesh) GetView() node.View {
-	return node.View{Policy: model.Policy{AbandonedBefore: m.RecoveryEpoch, TrustedBefore: m.TrustedBefore}, Members: []*model.Member{{Peer: model.Peer{Device: model.DeviceID{m.DeviceNumber}}}}}
+	return node.View{Epoch: m.Epoch, Policy: model.Policy{AbandonedBefore: m.RecoveryEpoch, TrustedBefore: m.TrustedBefore}, Members: []*model.Member{{Peer: model.Peer{Device: model.DeviceID{m.DeviceNumber}}}}}
 }
 
 // maxPageLength is exceeded only in the tests of large sums.
