@@ -45,7 +45,7 @@ func (d *driver) measureSpeed() uint32 {
 	for range maxSpeedAttempts {
 		speed, err := d.sandbox.MeasureSpeed(d.context)
 		if err == nil {
-			return speed
+			return applyCPUQuota(speed, readCPUQuota())
 		}
 		d.node.logger.Warn("cannot measure the speed of the sandbox", "error", err)
 		d.executorFailures.addFailure(d.getTime(), err)

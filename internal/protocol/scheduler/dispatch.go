@@ -55,11 +55,17 @@ func (t *task) pollWorker() {
 		return
 	case d.unansweredCount == maxUnansweredSends:
 		t.scheduler.workers.recordLoad(d.worker.Device, wire.Load{}, 0)
+		t.scheduler.recordWastedDispatch(t.job)
 		t.replaceWorker()
 		return
 	case d.isAccepted:
 		t.env.Send(&d.worker.Peer, &wire.DispatchPoll{Key: t.key, ID: d.message.ID, IsHedging: t.isHedging()})
+	case d.unansweredCount > 0 && d.message.MaxWaitMillis != urgentWaitMillis && t.scheduler.getDispatchDelay(t.job) > 0:
+		// The first copy may still be queued. If it is lost, the job moves on after maxUnansweredSends timeouts.
 	default:
+		if d.unansweredCount > 0 {
+			t.scheduler.recordWastedDispatch(t.job)
+		}
 		t.env.Send(&d.worker.Peer, d.message)
 	}
 	sendTime := t.scheduler.executor.estimateSendTime(t.scheduler.executor.getProposalSize() + len(t.job.Input))
@@ -83,6 +89,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		return
 	}
 	if status.State == wire.DispatchDeclined {
+		t.scheduler.recordWastedDispatch(t.job)
 		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineWindow
 		if !status.ExceedsShare || !t.refuseExcessJob() {
 			t.replaceWorker()

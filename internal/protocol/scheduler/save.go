@@ -155,7 +155,8 @@ func (t *task) reviewPendingTask() {
 	if t.saving.hasPermit() {
 		return
 	}
-	if waiters := t.scheduler.waiters[t.key]; waiters != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime {
+	if waiters := t.scheduler.waiters[t.key]; waiters != nil && t.slot.state == slotNone && !t.scheduler.workers.hasBusyWorker() && t.env.Now()-t.placedAt >= workerSearchTime &&
+		t.scheduler.getDispatchDelay(t.job) == 0 {
 		waiters.refuseSubmitters(t.explainMissingSlot())
 	}
 	switch {

@@ -23,6 +23,9 @@ type Scheduler struct {
 	stableAt          time.Duration
 	memberIncarnation model.Incarnation
 
+	// dispatchDebtUntil is when the budget of dispatch_budget.go is full again.
+	dispatchDebtUntil time.Duration
+
 	compilations []*compilation
 	timings      []timing // oldest first
 

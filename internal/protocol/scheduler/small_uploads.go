@@ -84,19 +84,23 @@ func (q *smallUploads) recordUpload(u *upload) {
 func (q *smallUploads) isSaturated() bool { return q.env.Now() < q.saturatedUntil || q.overdueSize > 0 }
 
 // estimateWait returns the time until a payload of size bytes would start, if precedingCount like it are queued first.
-// Until an upload has been late, the uplink counts as at least a field link, so that a first burst is not refused.
 func (q *smallUploads) estimateWait(size uint32, precedingCount int) time.Duration {
 	if len(q.waiting) == 0 && q.overdueSize < minSmallWindowSize {
 		return 0
 	}
-	sentSize, byteTime := int64(q.computeSentSize(size)), q.byteTime
+	sentSize := int64(q.computeSentSize(size))
 	if sentSize == 0 {
 		return 0
 	}
-	if !q.isSaturated() && byteTime <= maxByteTime {
-		byteTime = min(byteTime, machine.ByteTransferTime)
+	return max(0, time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize)*q.estimateByteTime()-q.getChainDelay())
+}
+
+// estimateByteTime takes the uplink for at least a field link until an upload has been late, so that a first burst is not refused.
+func (q *smallUploads) estimateByteTime() time.Duration {
+	if !q.isSaturated() && q.byteTime <= maxByteTime {
+		return min(q.byteTime, machine.ByteTransferTime)
 	}
-	return max(0, time.Duration(q.getBacklogSize()+int64(precedingCount)*sentSize)*byteTime-q.getChainDelay())
+	return q.byteTime
 }
 
 // estimateDeliveryTime returns how long a message with a payload of size bytes queues behind the active uploads, up to

@@ -1,0 +1,60 @@
+package scheduler
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
+)
+
+// dispatchCounter sums the inline inputs of the Dispatch messages that a script's scheduler sends.
+type dispatchCounter struct {
+	*script
+	sentSize int
+}
+
+func (c *dispatchCounter) Send(to *model.Peer, envelope wire.Envelope) {
+	if message, isDispatch := envelope.Message.(*wire.Dispatch); isDispatch {
+		c.sentSize += len(message.Job.Input)
+	}
+	c.script.Send(to, envelope)
+}
+
+func TestWastedDispatchesUseAFractionOfASaturatedUplink(t *testing.T) {
+	const duration, inputSize, jobCount = 8 * time.Second, 20_000, 10
+	for name, isDeclined := range map[string]bool{"declined": true, "unanswered": false} {
+		t.Run(name, func(t *testing.T) {
+			s := makeScript(t, 0)
+			counter := &dispatchCounter{script: s}
+			s.scheduler.env.Host, s.scheduler.smallUploads.saturatedUntil = counter, s.now+duration
+			input := make([]byte, inputSize)
+			for index := range jobCount {
+				s.scheduler.Submit(&model.Job{ID: strconv.Itoa(index), Spec: model.Spec{Input: model.MakeBlobRef(input)}, Input: input}, time.Minute, func(model.Answer) {})
+			}
+			for end := s.now + duration; s.now < end; s.advanceTime(50 * time.Millisecond) {
+				for index := range jobCount {
+					if task := s.getTask(strconv.Itoa(index)); isDeclined && task != nil && task.remote != nil {
+						s.answerDispatch(strconv.Itoa(index), wire.DispatchDeclined)
+					}
+				}
+			}
+			maxSize := jobCount*inputSize + int(duration/maxByteTime)/4
+			if counter.sentSize > maxSize {
+				t.Errorf("the dispatches carried %d bytes; expected at most %d", counter.sentSize, maxSize)
+			}
+		})
+	}
+}
+
+func TestDispatchesResumeSoonAfterABurstOfDeclines(t *testing.T) {
+	s := makeScript(t, 0)
+	job := &model.Job{Input: make([]byte, model.MaxInlineSize)}
+	for range 1000 {
+		s.scheduler.recordWastedDispatch(job)
+	}
+	if delay := s.scheduler.getDispatchDelay(job); delay == 0 || delay > maxDispatchDelay {
+		t.Errorf("getDispatchDelay() = %v; expected above 0 and at most %v", delay, maxDispatchDelay)
+	}
+}
