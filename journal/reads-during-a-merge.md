@@ -21,7 +21,7 @@ New jobs and sums pause for at least 10 s per merge. Nine real nodes with 300 jo
 
 ## A side that cannot move
 
-The wait for such a side first ended after 40 s, and its jobs then read as not found. Now only new jobs of the winner go on after that time. Reads of unknown IDs and listings get a 503 for as long as the contact lasts, and the loser saves and commits nothing. `status` says so on both sides.
+The wait for such a side first ended after 40 s, and its jobs then read as not found. Now only new jobs of the winner go on after that time. Reads of unknown IDs and listings, and so sheets and sums, get a 503 for as long as the contact lasts, and the loser saves and commits nothing. `status` says so on both sides.
 
 New jobs cannot wait without a bound, or one device on a poor link would stop the mesh. So an ID of the loser that is submitted again after 40 s still commits anew; `TestNoJobCommitsAnewWhileTheLoserCannotMove` is expected to fail.
 

@@ -63,7 +63,7 @@ func diagnoseFork(status *node.Status) (problems []client.Problem) {
 	case status.MergeStage == machine.MergeStalled:
 		problems = append(problems, client.Problem{
 			Code: "fork", Severity: client.SeverityWarning,
-			Cause:  forkCause + "; some of them are in range and have not joined this side, so listings and reads of unknown IDs are refused",
+			Cause:  forkCause + "; some of them are in range and have not joined this side, so sheets, sums, listings and reads of unknown IDs are refused",
 			Remedy: "start the rest of their side, or follow `ceres status` on them; to go on without their jobs, stop them",
 		})
 	case status.HasFork && status.MergeStage != machine.MergeRefused:

@@ -132,7 +132,7 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	case model.CauseSlowWorker:
 		response = newError(client.CodeTimeout, "the job is still running on a slow device, which may take minutes and saves it only with its outcome")
 	case model.CauseMerging:
-		response = newError(client.CodeTimeout, "the mesh is merging the jobs of a fork, and cannot tell yet which IDs are in use; retry shortly")
+		response = newError(client.CodeTimeout, "the mesh is merging the jobs of a fork, and cannot tell yet which IDs are in use; retry shortly, and see `ceres status` if this lasts")
 	case model.CauseNotMember:
 		response = newError(client.CodeNotMember, "this device is not a member of the mesh yet; `ceres doctor` shows why")
 	case model.CauseNoMajority:
