@@ -65,10 +65,12 @@ class DeviceFaultInjector(SiteFaultInjector):
                     nodes += holders
             others = self.list_other_nodes(nodes)
             async with self.reserve_nodes("revoke", nodes):
-                # The view may still list former IDs of these nodes, and the command must name those too.
-                _, peers = await self.mesh.run_command(others[0], "peers", "--json")
-                device_ids = {ids[node] for node in nodes}.union(*(re.findall(f"[0-9a-f]{{{KEY_OFFSET}}}{ids[node][KEY_OFFSET:]}", peers) for node in nodes))
+                device_ids = {ids[node] for node in nodes}
                 exit_code, output = await self.mesh.run_command(others[0], "revoke", *sorted(device_ids), key_flag)
+                # The mesh may still know former IDs of these nodes. The refusal lists them, and the command must name them too.
+                former_ids = {found for node in nodes for found in re.findall(f"[0-9a-f]{{{KEY_OFFSET}}}{ids[node][KEY_OFFSET:]}", output)} - device_ids
+                if exit_code and former_ids:
+                    exit_code, output = await self.mesh.run_command(others[0], "revoke", *sorted(device_ids | former_ids), key_flag)
                 self.mesh.report_health("revoke", output if exit_code else "")
                 await self.send_jobs_through(nodes, 3)
                 start = get_time()
