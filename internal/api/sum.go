@@ -18,6 +18,7 @@ import (
 const maxSumTransferTime = 10 * time.Minute
 
 func (s *Server) getSum(writer http.ResponseWriter, request request) error {
+	startTime := time.Now()
 	day, filter, err := s.parseSumScope(request)
 	if err != nil {
 		return err
@@ -38,6 +39,8 @@ func (s *Server) getSum(writer http.ResponseWriter, request request) error {
 	sum.Sheets, sum.FailedShards = mergeUnsaved(unsaved, sum.Sheets), convertPage(&model.ListPage{Failures: failures}, false).FailedShards
 	sum.Complete = sum.Complete && len(failures) == 0 && !slices.ContainsFunc(sum.Sheets, func(listed client.Sheet) bool { return listed.State == client.SheetQueued })
 	_ = controller.SetWriteDeadline(time.Now().Add(maxSumTransferTime))
+	// The page tells a slow sum from a stalled link by this header.
+	writer.Header().Set("Server-Timing", fmt.Sprintf("sum;dur=%d", time.Since(startTime).Milliseconds()))
 	return writeSum(writer, sum)
 }
 

@@ -51,6 +51,15 @@ export async function sendRequest(path, options = {}, token = getToken()) {
 /** @template T @param {string} path @param {RequestInit} [options] @returns {Promise<T>} */
 export const requestJson = async (path, options) => (await sendRequest(path, options)).json().catch(throwConnectionError);
 
+/** The duration, in ms, is the node's own (Server-Timing) plus that of the body's transfer. It omits the time for which the link has held the request or the response.
+ * @template T @param {string} path @param {RequestInit} options @returns {Promise<{body: T, duration: number}>} */
+export async function requestTimedJson(path, options) {
+  const response = await sendRequest(path, options);
+  const headerTime = Date.now();
+  const body = await response.json().catch(throwConnectionError);
+  return { body, duration: Number(response.headers.get("Server-Timing")?.match(/dur=(\d+)/)?.[1] ?? 0) + Date.now() - headerTime };
+}
+
 /** Uses XMLHttpRequest, because fetch reports no upload progress. Only a stall times out, so a slow link loses no upload.
  * @template T @param {string} method @param {string} path @param {Blob} [blob] @param {(fraction: number) => void} [onProgress] @returns {Promise<T>} */
 export async function sendBlob(method, path, blob, onProgress) {

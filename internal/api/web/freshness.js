@@ -7,12 +7,12 @@ export const PAUSE_FACTOR = 20;
 const DURATION_COUNT = 3;
 
 /** The usual duration is the shortest of the last DURATION_COUNT, and 0 with fewer, so that a stall of the link or the node does not count.
- * @returns {(startTime: number) => number} a function that records a request that has just ended, and returns the usual duration in ms */
+ * @returns {(duration: number) => number} a function that records the duration of a request, and returns the usual duration in ms */
 export function createDurationRecorder() {
   const durations = Array(DURATION_COUNT).fill(0);
-  return (startTime) => {
+  return (duration) => {
     durations.shift();
-    durations.push(Math.max(0, Date.now() - startTime));
+    durations.push(Math.max(0, duration));
     return Math.min(...durations);
   };
 }

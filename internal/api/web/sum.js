@@ -1,5 +1,5 @@
 // The day's sum: what it lacks, its totals and its sheets.
-import { generateId, requestJson } from "./api.js";
+import { generateId, requestJson, requestTimedJson } from "./api.js";
 import { createButton, createContainer, createElement, createTable, getElement, getInput, showText } from "./dom.js";
 import { createDownload, formatCsv } from "./download.js";
 import { describeDevice } from "./format.js";
@@ -27,8 +27,11 @@ let pause = { startTime: 0, duration: 0 };
 const sheetsByCard = new Map();
 let loadCount = 0;
 
+/** @param {string} day empty for today @returns {Promise<{body: Sum, duration: number}>} */
+const getTimedSum = (day) => requestTimedJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+
 /** @param {string} day empty for today @returns {Promise<Sum>} */
-export const getSum = (day) => requestJson(`/v1/sum?day=${day}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export const getSum = async (day) => (await getTimedSum(day)).body;
 
 /** @param {(string | undefined)[]} texts @param {string} query @returns {boolean} */
 export const matchesQuery = (texts, query) => texts.some((text) => text?.toLowerCase().includes(query.trim().toLowerCase()));
@@ -154,18 +157,18 @@ function renderSum() {
 async function loadSum() {
   const [loadNumber, startTime] = [++loadCount, Date.now()];
   pause = { startTime, duration: REQUEST_TIMEOUT_MS };
-  /** @type {Sum | Error} */
-  const result = await getSum(getInput("sum-day").value).catch((error) => error);
+  /** @type {{body: Sum, duration: number} | Error} */
+  const result = await getTimedSum(getInput("sum-day").value).catch((error) => error);
   if (loadNumber !== loadCount) return;
   pause = { startTime: Date.now(), duration: MIN_PAUSE_MS };
   if (result instanceof Error) return clearSum(`The sum is unavailable: ${result.message}.`, "error");
-  const usualDuration = recordDuration(startTime);
+  const usualDuration = recordDuration(result.duration);
   // Any time beyond usualDuration counts as the age of the response.
   readTime = startTime + usualDuration;
   pause.duration = Math.max(MIN_PAUSE_MS, PAUSE_FACTOR * usualDuration);
   showText("sum-time", `As of ${new Date(startTime).toLocaleTimeString()}.`);
-  if (JSON.stringify(result) === JSON.stringify(shownSum)) return showSumState();
-  shownSum = result;
+  if (JSON.stringify(result.body) === JSON.stringify(shownSum)) return showSumState();
+  shownSum = result.body;
   renderSum();
 }
 

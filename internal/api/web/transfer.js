@@ -1,6 +1,7 @@
 // One attempt to bring an upload to its result. Every request may be repeated.
 import { ApiError, formatHex, formatIdQuery, requestJson, sendBlob } from "./api.js";
 import { resolveParameters } from "./shared.js";
+import { storeUpload } from "./storage.js";
 
 /** @typedef {import("./api.js").Job} Job */
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -9,6 +10,7 @@ import { resolveParameters } from "./shared.js";
 export const SHEET_PROGRAM = "tally";
 export const ROUTE_PROGRAM = "route";
 export const PHOTO_PROGRAM = "triage";
+const UNDATED_PREFIX = `${SHEET_PROGRAM}/undated/`;
 const SHEET_HEADER = "site,item,quantity,unit\n";
 // Short, so that the next file is sent while this one runs.
 const SUBMIT_WAIT = "300ms";
@@ -59,12 +61,14 @@ const isSheet = ({ program, id, answers }) => program === SHEET_PROGRAM && (!id 
 
 /** @param {Upload} upload @param {boolean} isQueued @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
 async function sendContent(upload, isQueued, onProgress) {
+  const delayed = String(Boolean(upload.isDelayed));
   if (isSheet(upload)) {
-    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), submitted_on: upload.submittedOn ?? "", ...upload.answers });
+    const query = new URLSearchParams({ name: upload.name, wait: SUBMIT_WAIT, queue: String(isQueued), delayed, submitted_on: upload.submittedOn ?? "", ...upload.answers });
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
   const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(await resolveParameters(upload))]);
+  if (isQueued) query.set("delayed", delayed);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
   /** @type {Job} */
@@ -100,14 +104,41 @@ async function enqueueContent(upload, onProgress) {
   return queued;
 }
 
-/** @param {Upload} upload @param {string} id @returns {Promise<Sheet | undefined>} */
-const findSaved = (upload, id) => (isSheet(upload) ? getSheet : readJob)(id).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+/** Stores first that the outbox may have the upload, because only the outbox knows whether an entry was removed after a lost response.
+ * @param {Upload} upload @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
+async function startEnqueueing(upload, onProgress) {
+  upload.mayBeQueued = true;
+  if (upload.name) await storeUpload(upload).catch(console.error);
+  return enqueueContent(upload, onProgress).catch((error) => {
+    upload.mayBeQueued = !QUEUED_STATUS_CODES.includes(error.status);
+    throw error;
+  });
+}
 
-/** A sheet with the content of a correction may have been sent without being one.
+/** @param {ApiError} error @returns {Promise<undefined> | undefined} */
+const ignoreNotFound = (error) => (error.status === 404 ? undefined : Promise.reject(error));
+
+/** @param {Upload} upload @param {string} id @returns {Promise<Sheet | undefined>} */
+const findSaved = (upload, id) => (isSheet(upload) ? getSheet : readJob)(id).catch(ignoreNotFound);
+
+/** A sheet with the content of a correction may have been sent without being one. Without its target, the outbox saves a correction on its own.
  * @param {Sheet} saved @param {string} targetId @returns {Promise<boolean>} */
 async function isCorrectionOf(saved, targetId) {
   const versionIds = [saved.id, ...(saved.version_ids ?? [])];
-  return versionIds.includes(targetId) || versionIds.includes((await getSheet(targetId)).id);
+  if (versionIds.includes(targetId)) return true;
+  const target = await getSheet(targetId).catch(ignoreNotFound);
+  return target ? versionIds.includes(target.id) : saved.id.startsWith(UNDATED_PREFIX);
+}
+
+/** The outbox has resolved each name once, and the name may have a later version by now.
+ * @param {Upload} upload @param {Job["spec"]} spec of the saved job @returns {Promise<Upload>} upload with the versions of spec */
+async function pinSharedInputs(upload, { shared = [] }) {
+  let index = 0;
+  const parameters = (await resolveParameters(upload)).map(([key, value]) => {
+    const savedInput = key === "shared" ? shared[index++] : undefined;
+    return [key, savedInput && !value.startsWith("sha256:") ? savedInput.digest : value];
+  });
+  return { ...upload, parameters, unclassifiedInputs: [] };
 }
 
 /** @param {Upload} upload @param {Sheet} queued its result @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
@@ -131,10 +162,10 @@ async function advanceQueuedUpload(upload, queued, onProgress) {
   }
   if (isSheet(upload) || !upload.id) return saved;
   // Another input may have taken the ID, which only a submission shows. The program's name may resolve to a later release by now.
-  return sendContent(upload, false, onProgress).catch(async (error) => {
+  /** @type {Job} */
+  const { spec } = await callNode("GET", `/v1/jobs/${formatIdQuery(id)}`);
+  return sendContent(entry ? upload : await pinSharedInputs(upload, spec), false, onProgress).catch((error) => {
     if (entry || !error.message.includes(PROGRAM_MISMATCH_REMEDY)) throw error;
-    /** @type {Job} */
-    const { spec } = await callNode("GET", `/v1/jobs/${formatIdQuery(id)}`);
     // Earlier releases stored no queuedProgram. Their outbox keeps an entry whose program differs.
     if (spec.program !== (queued.queuedProgram ?? spec.program)) throw error;
     return saved;
@@ -152,11 +183,12 @@ export async function advanceUpload(upload, onProgress) {
   if (isSheet(upload) && !answers.replaces && !answers.day && !upload.submittedOn) {
     return { id: "", state: "undecided", question: "unknown_day", reason: upload.dayDoubt ?? "this browser has not stored the day on which it was submitted" };
   }
+  if (upload.mayBeQueued && !result) return enqueueContent(upload, onProgress);
   try {
     const sent = await sendContent(upload, false, onProgress);
     return { ...sent, repeated: result ? result.repeated : sent.repeated };
   } catch (error) {
     if (!(error instanceof ApiError) || !QUEUED_STATUS_CODES.includes(error.status) || result) throw error;
-    return enqueueContent(upload, onProgress);
+    return startEnqueueing(upload, onProgress);
   }
 }

@@ -19,6 +19,8 @@ import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfe
  * @property {Record<string, string>} answers parameters of POST /v1/sheets
  * @property {string} [submittedOn] the node's day at Submit
  * @property {string} [dayDoubt] why a sheet lacks submittedOn
+ * @property {boolean} [isDelayed] its next request is not the first since a person asked for it
+ * @property {boolean} [mayBeQueued] the node's outbox may have received it
  * @property {string[][]} [parameters] "arg" and "shared" of POST /v1/jobs
  * @property {import("./shared.js").SharedFile[]} [unclassifiedInputs] those of parameters that a route uses only if they prove to be maps
  * @property {number} [sharedSize] of its shared inputs
@@ -121,9 +123,11 @@ async function driveUpload(upload) {
       });
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
+      const isResendable = previousState === "queued" || Boolean(upload.mayBeQueued && upload.isDelayed);
       if (error instanceof ApiError && RETRIED_STATUS_CODES.includes(error.status)) upload.problem = `${message}; trying again`;
-      else Object.assign(upload, { result: { id: upload.id, state: "refused", reason: message, isResendable: previousState === "queued" }, problem: "" });
+      else Object.assign(upload, { result: { id: upload.id, state: "refused", reason: message, isResendable }, problem: "" });
     }
+    upload.isDelayed = true;
     if (upload.result?.state === previousState) renderUploads();
     else await saveUpload(upload);
     if (!hasResult(upload)) await new Promise((resolve) => setTimeout(resolve, delay));
@@ -161,12 +165,12 @@ export async function refreshSheets() {
   sheets.reverse().sort((left, right) => (refreshTimes.get(left) ?? 0) - (refreshTimes.get(right) ?? 0)).splice(MAX_REFRESHED_COUNT);
   const startTime = Date.now();
   await Promise.all(sheets.map(refreshSheet));
-  if (sheets.some(needsListing)) listingPause = { startTime: Date.now(), duration: Math.max(MIN_LISTING_PAUSE_MS, PAUSE_FACTOR * recordListingDuration(startTime)) };
+  if (sheets.some(needsListing)) listingPause = { startTime: Date.now(), duration: Math.max(MIN_LISTING_PAUSE_MS, PAUSE_FACTOR * recordListingDuration(Date.now() - startTime)) };
 }
 
 /** @param {Upload} upload @param {Record<string, string>} answers @returns {Promise<void>} */
 async function resend(upload, answers) {
-  Object.assign(upload, { result: undefined, problem: "", answers: { ...upload.answers, ...answers } });
+  Object.assign(upload, { result: undefined, problem: "", isDelayed: false, mayBeQueued: false, answers: { ...upload.answers, ...answers } });
   await saveUpload(upload);
   await driveUpload(upload);
 }
@@ -218,6 +222,7 @@ export async function restoreUploads() {
     // Earlier releases stored an ArrayBuffer.
     upload.content &&= new Blob([upload.content]);
     upload.module &&= new Blob([upload.module]);
+    upload.isDelayed = true;
     uploads.add(upload);
   }
   stored.filter(isFinished).slice(0, -MAX_FINISHED_COUNT).forEach(removeUpload);
