@@ -8,6 +8,6 @@ An independent test gave nine endless jobs to three nodes, each with three worke
 
 **Fix.** The sandbox's watchdog reports a run's CPU time. A run stays while its rate reaches the time limit within 35 s of the job's arrival on the worker. A frozen run still moves after 20 s, and a takeover gets no extension. The real nodes ran the nine jobs 9 times instead of 12.
 
-**Cost.** A run that freezes just before its end moves up to 15 s later, which leaves time for one healthy worker but not for a second starved one. Four endless jobs on one core of score 500 still run twice, because they need 40 s.
+**Cost.** A run that freezes just before its end moves up to 15 s later, which leaves time for one healthy worker but not for a second starved one. Four endless jobs on one core of score 500 still run twice, because they need 40 s: `TestKnownBugFourEndlessJobsOnOneCoreRunTwice`.
 
 **Tests.** `TestEndlessJobsOnSharedCoresRunOnce`, `TestStarvedRunsCommitInTime`, `TestCPUTimeIsReportedOnlyWhileItsRequestRuns`.

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestStarvedRunsCommitInTime(t *testing.T) {
@@ -63,16 +65,30 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 
 // Three endless jobs on one core take 30 s, which exceeds the run timeout.
 func TestEndlessJobsOnSharedCoresRunOnce(t *testing.T) {
+	if violation := findRepeatedEndlessJobs(t, 3); violation != nil {
+		t.Error(violation)
+	}
+}
+
+// Four take 40 s. If such a run froze just before its end, the takeover could exceed the 60 s of P4.
+func TestKnownBugFourEndlessJobsOnOneCoreRunTwice(t *testing.T) {
+	knownbug.Expect(t, findRepeatedEndlessJobs(t, 4))
+}
+
+// findRepeatedEndlessJobs returns an error if a job runs twice while each run has 1/jobsPerCore of a core.
+func findRepeatedEndlessJobs(t *testing.T, jobsPerCore int) (violation error) {
+	t.Helper()
 	scenario := &Scenario{JobRate: 2, run: func(s *simulation) {
-		s.tuning.ShardCount, s.executor.workerCount = 16, 3
+		s.tuning.ShardCount, s.executor.workerCount = 16, jobsPerCore
 		s.formMesh(7)
-		runTime := 3 * model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+		runTime := time.Duration(jobsPerCore) * model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
 		s.executor.minRunTime, s.executor.maxRunTime = runTime, runTime
 		s.startLoad(s.getMixedLoad(), 5*time.Second)
 		s.runFor(2 * time.Minute)
 		if int(s.history.ExecutionCount) > len(s.jobs) {
-			s.fail("no-progress", "%d jobs had %d executions; expected one each", len(s.jobs), s.history.ExecutionCount)
+			violation = fmt.Errorf("%d jobs had %d executions; expected one each", len(s.jobs), s.history.ExecutionCount)
 		}
 	}}
 	runScenarioOnSeeds(t, scenario, Options{}, 1)
+	return violation
 }
