@@ -9,3 +9,5 @@
 **Test.** `TestRecoveryHidesNoVersion` loses each subset of six versions. `TestLosingSideOfForkReplacesNoVersionOfWinner` merges two logs.
 
 **Cost.** One listing of the mesh after a severe step, for which names wait. After a fork, each process reads a name's whole log once.
+
+**The mild step** leaves the same gaps if restored disks meet a surviving one, as an independent test of the operator's tools showed: 5 to 9 of 80 publications were ignored. Gaps are filled after either step, and `TestRecoveryHidesNoVersion` covers both.

@@ -75,6 +75,11 @@ func TestRepeatedRequestTakesEffectOnce(t *testing.T) {
 }
 
 func TestRecoveryHidesNoVersion(t *testing.T) {
+	t.Run("severe step", func(t *testing.T) { checkRecoveryHidesNoVersion(t, model.Policy{AbandonedBefore: 9}) })
+	t.Run("mild step", func(t *testing.T) { checkRecoveryHidesNoVersion(t, model.Policy{TrustedBefore: 9}) })
+}
+
+func checkRecoveryHidesNoVersion(t *testing.T, policy model.Policy) {
 	const versionCount = 7
 	for lostMask := range 1 << (versionCount - 1) {
 		mesh := newMesh()
@@ -88,7 +93,7 @@ func TestRecoveryHidesNoVersion(t *testing.T) {
 				mesh.DeleteJob(formatVersionLog(testName) + strconv.Itoa(index+1))
 			}
 		}
-		mesh.Policy.AbandonedBefore = 9
+		mesh.Policy = policy
 		requireContent(t, strconv.Itoa(versionCount), NewService(mesh))
 		publishVersions(t, NewService(mesh), "new")
 		requireContent(t, "new", append(readers, NewService(mesh))...)

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -35,6 +36,18 @@ func (r *sending) applyKind() {
 	}
 }
 
+// checkCorrection refuses a correction that would only put its file in question, if that counts beside the target. It is probably the wrong file.
+func (r *sending) checkCorrection() {
+	if r.err != nil || !r.isCorrection || r.isNew || r.isQueued || r.ChangesSites || r.keepsTotals(r.versions[r.Replaces]) {
+		return
+	}
+	r.loadNeighbors()
+	isCounted := func(id string) bool { return r.describeState(r.versions[id], 1).State == client.SheetCounted }
+	if r.err == nil && isCounted(r.id) && isCounted(r.Replaces) {
+		r.err = newError(client.CodeInvalidRequest, "the file already counts as sheet %q, and lacks totals of %q; nothing was changed: send the right file, or let the first sheet replace the second", r.id, r.Replaces)
+	}
+}
+
 func (r *sending) applyAnswers() {
 	if r.Replaces != "" {
 		r.applyCorrection()
@@ -55,6 +68,9 @@ func (r *sending) applyAnswers() {
 func (r *sending) applyCorrection() {
 	own := r.getSheet()
 	isRepetition := r.Replaces == r.id || own.isDecidedSinceCorrecting(r.Replaces)
+	if target := r.versions[r.Replaces]; target.head != nil || target.isWithdrawn { // a sender who restores a file names the current version
+		isRepetition = isRepetition || slices.ContainsFunc(r.listLaterIDs(target.id), own.isDecidedSinceCorrecting)
+	}
 	// A late repetition and the wish to restore this version look the same. So finishCommand refuses the sender, and for an outbox the sum asks.
 	isReverted := r.versions[r.Replaces].head == nil && own.head != nil && !own.isWithdrawn
 	if isRepetition && (!r.isQueued || !isReverted) {
@@ -68,6 +84,19 @@ func (r *sending) applyCorrection() {
 	intent := r.makeDecision(actionReplace, "", r.Replaces)
 	intent.IsImplicit = true
 	r.replaceSheets(intent, func(target *version) bool { return !isOutdated && (r.ChangesSites || r.keepsTotals(target)) })
+}
+
+// listLaterIDs returns id and the sheets that have replaced it, directly or not. A correction's first sending may have named any of them.
+func (r *Resolution) listLaterIDs(id string) []string {
+	ids := []string{id}
+	for index := 0; index < len(ids); index++ {
+		for _, successorID := range cmp.Or(r.versions[ids[index]], &version{}).successorIDs {
+			if !slices.Contains(ids, successorID) {
+				ids = append(ids, successorID)
+			}
+		}
+	}
+	return ids
 }
 
 // overridesCorrection reports whether the entry decides if its sheet counts, or beside which sheets.

@@ -43,12 +43,13 @@ type collector struct {
 	*Service
 	records    *Records
 	listedDays []string
+	policy     model.Policy         // when the sum began
 	failures   []model.ShardFailure // guarded by records.mutex
 }
 
 // Sum returns the sum of day or, if that is empty, of the jobs under prefix. It lacks the jobs of the failed shards.
 func (s *Service) Sum(ctx context.Context, day, prefix string) (sum *client.Sum, failures []model.ShardFailure, err error) {
-	c := &collector{Service: s, records: NewRecords()}
+	c := &collector{Service: s, records: NewRecords(), policy: s.device.GetView().Policy}
 	if day == "" {
 		sum, err = c.sumPrefix(ctx, prefix)
 	} else {
@@ -72,7 +73,7 @@ func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, 
 	return sum, resolution.addTotals(sum)
 }
 
-// sumDay lists day, and earlier days until one of them has sheets.
+// sumDay lists day, earlier days until one of them has sheets, and those that auditIndex has not finished.
 func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error) {
 	conditions, err := c.readConditions(ctx)
 	if err != nil {
@@ -95,6 +96,7 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 		for _, entry := range c.records.listEarlyEntries(day) {
 			days = append(days, entry.Day)
 		}
+		days = append(days, c.listUnauditedDays(day)...)
 		if unlistedDay := findDayBefore(slices.DeleteFunc(knownDays, c.isListed), day); unlistedDay > previousDay || !c.isListed(previousDay) {
 			days = append(days, unlistedDay)
 		}
@@ -109,6 +111,7 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 				err = c.storeDoubts(ctx, resolution, sum)
 			}
 			c.repairIndex(ctx, resolution, sum.Sheets)
+			c.auditIndex(ctx, resolution, day, conditions.ClockDay)
 			return sum, err
 		}
 	}
@@ -169,7 +172,10 @@ func (c *collector) addDays(ctx context.Context, days []string) error {
 			}
 		}
 	}
-	return c.rereadLogs(ctx)
+	if err := c.rereadLogs(ctx); err != nil {
+		return err
+	}
+	return c.addReplacements(ctx)
 }
 
 // MakeDayFilter selects the jobs of a day, which may be [client.NoDay], and the sheets and records whose IDs name no day.

@@ -18,7 +18,7 @@ func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
 }
 
 // Answer names the question that Confirm answers. Without either field that is
-// the open one, unless an earlier such answer is in effect: a repetition must not answer the next question.
+// the open one, unless an earlier answer is in effect: a repetition, or another person's answer, must not answer the next question.
 type Answer struct {
 	OtherIDs []string         // the sheets that it adds to
 	Question *client.Question // nothing changes if the open question is another one
@@ -34,8 +34,11 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 		entry.IsImplicit = len(answer.OtherIDs) == 0 && answer.Question == nil
 		switch {
 		case sheet.State.IsSettled() && sheet.State != client.SheetCounted,
+			r.findReplacedID(answer.OtherIDs) != "" && r.seenCount == sheet.DecisionCount, // with another count, the write fails
 			answer.Question != nil && *answer.Question != sheet.Question,
-			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool { return other.Action == actionConfirm && other.IsImplicit }):
+			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool {
+				return other.Action == actionConfirm && (other.IsImplicit || sheet.State == client.SheetUndecided)
+			}):
 			return
 		case len(entry.Others) > 0, sheet.Question == client.QuestionUnassigned:
 		case len(sheet.Others) > 0:
@@ -50,7 +53,7 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 		}
 		r.confirmAddition(entry)
 	})
-	return r.finishCommand(effect{isCounted: true})
+	return r.finishCommand(effect{isCounted: true, addedIDs: answer.OtherIDs})
 }
 
 func (r *request) confirmAddition(entry record) {
@@ -106,6 +109,7 @@ func (r *request) keepsTotals(target *version) bool {
 // replaceSheets records the intent first, so the sheet is undecided while a target still counts.
 // It leaves a target that another sheet has replaced meanwhile, or that isAllowed refuses.
 func (r *request) replaceSheets(intent record, isAllowed func(target *version) bool) {
+	r.loadOriginals(intent.Others)
 	if r.err != nil {
 		return
 	}
@@ -140,7 +144,7 @@ func (r *request) replaceSheets(intent record, isAllowed func(target *version) b
 	}
 }
 
-// expandTargets adds the sheet that a failed correction among ids was meant to replace, and the failed corrections of each.
+// expandTargets adds the original of a copy among ids, the sheet that a failed correction was meant to replace, and the failed corrections of each.
 func (r *request) expandTargets(ids []string) []string {
 	ids = slices.Clone(ids)
 	for index := 0; index < len(ids); index++ {
@@ -149,7 +153,7 @@ func (r *request) expandTargets(ids []string) []string {
 			other := r.versions[id]
 			isIntended := slices.Contains(target.targetIDs, id) && !slices.Contains(target.answeredIDs, id)
 			isCorrection := other.correctedID == target.id && !other.isWithdrawn || slices.Contains(target.successorIDs, id)
-			isRelated := !target.isLive() && isIntended || (isIntended || isCorrection) && other.state == client.SheetRejected && other.head == nil
+			isRelated := id == target.copiedID || !target.isLive() && isIntended || (isIntended || isCorrection) && other.state == client.SheetRejected && other.head == nil
 			if isRelated && id != r.id && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}

@@ -9,7 +9,7 @@ import (
 // effect is what must hold for a command's sheet if the command succeeds. A zero field requires nothing.
 type effect struct {
 	isCounted, isWithdrawn, isDelivery bool
-	replacedIDs                        []string
+	replacedIDs, addedIDs              []string
 	day, undoneToken                   string
 }
 
@@ -41,9 +41,22 @@ func (r *request) explainMissingEffect(sheet client.Sheet, expected effect) stri
 		hasToken(listEffective(r.getSheet().entries), expected.undoneToken):
 		return "was changed by another request; check its state, and decide again"
 	}
+	if id := r.findReplacedID(expected.addedIDs); id != "" {
+		return fmt.Sprintf("has replaced %q, and so cannot add to it; to count both, undo the replacement first", id)
+	}
 	for _, id := range expected.replacedIDs {
 		if current := r.versions[id].getCurrent(); current.id != sheet.ID {
 			return fmt.Sprintf("counts, but not instead of %q, because of another decision; to change that, let it replace that sheet", current.id)
+		}
+	}
+	return ""
+}
+
+// findReplacedID returns one of ids instead of which the request's sheet counts, or "".
+func (r *request) findReplacedID(ids []string) string {
+	for _, id := range ids {
+		if v := r.versions[id]; v != nil && v.head == r.getSheet() && v.isLive() {
+			return id
 		}
 	}
 	return ""

@@ -42,3 +42,13 @@ func TestSenderIsAskedAboutAnUnindexedSheet(t *testing.T) {
 	knownbug.Expect(t, violation)
 	s.runLines("sum day1 -> 100 undecided")
 }
+
+func TestKnownBugLateJobOfAnAuditedDayIsNotExpected(t *testing.T) {
+	s := newScript(t)
+	s.runLines("send A=1\nnode day2\nsend A=2\nsum day2 -> 2\nnode day3\nsend A=3\njob tally/2027-01-08/b.csv B=500")
+	var violation error
+	if sum := s.runCommand("sum day3"); sum != "3 silent:B" {
+		violation = fmt.Errorf("the sum is %q; expected the silent site B", sum)
+	}
+	knownbug.Expect(t, violation)
+}

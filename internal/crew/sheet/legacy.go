@@ -57,6 +57,18 @@ func (r *Records) hasAnswer(job *tallyJob) bool {
 	return r.isConfirmed(job) && (r.getLastEntry(job.id+confirmedSuffix).Question != "" || r.logs[job.id+undecidedSuffix] != nil)
 }
 
+// trimToLegacy returns c without the revisions that later releases have added, or nil if its last job then has no totals.
+func (c *chain) trimToLegacy() *chain {
+	part := *c
+	for len(part.jobs) > 0 && !part.getLatest().isLegacy() {
+		part.jobs = part.jobs[:len(part.jobs)-1]
+	}
+	if len(part.jobs) == 0 || part.getLatest().state != client.SheetCounted {
+		return nil
+	}
+	return &part
+}
+
 // compareWithEarlier adds the question that those releases asked about c. Without one, it enters c in m.earlier.
 func (m *importer) compareWithEarlier(c *chain) {
 	latest := c.getLatest()
@@ -72,13 +84,14 @@ func (m *importer) compareWithEarlier(c *chain) {
 	}
 	if slices.ContainsFunc(c.jobs, m.hasAnswer) {
 		keys = append(keys, outputKeys...)
-	} else if latest.state == client.SheetCounted && latest.isLegacy() && !slices.ContainsFunc(c.jobs, m.isConfirmed) {
-		similarityKeys := append(m.profileChain(c), outputKeys...)
-		if question := m.findLegacyQuestion(c, similarityKeys); question != nil {
-			m.addEntry(latest.id, question)
+	} else if part := c.trimToLegacy(); part != nil && latest.state == client.SheetCounted && !slices.ContainsFunc(c.jobs, m.isConfirmed) {
+		similarityKeys := append(m.profileChain(part), outputKeys...)
+		c.totalHashes = part.totalHashes
+		if question := m.findLegacyQuestion(part, similarityKeys); question != nil {
+			m.addEntry(part.getLatest().id, question)
 			return
 		}
-		keys = slices.Concat(keys, similarityKeys, listComparedSites(latest, true))
+		keys = slices.Concat(keys, similarityKeys, listComparedSites(part.getLatest(), true))
 	}
 	for _, key := range keys {
 		m.earlier[[2]string{c.scope, key}] = append(m.earlier[[2]string{c.scope, key}], c)

@@ -143,6 +143,22 @@ func (r *request) loadNeighbors() (needsIndexing bool) {
 		return false
 	}
 	v := r.getSheet()
+	needsIndexing = r.loadSiteSheets(v)
+	r.loadOriginals(v.targetIDs)
+	return needsIndexing && !v.isImported() && r.err == nil
+}
+
+// loadOriginals reads the sheets of which an imported job among ids may be a copy.
+func (r *request) loadOriginals(ids []string) {
+	for _, id := range ids {
+		if v := r.versions[id]; r.err == nil && v != nil && v.isImported() {
+			r.loadSiteSheets(v)
+		}
+	}
+}
+
+// loadSiteSheets reads the sheets that share a site with v, and reports whether the index lacks v.
+func (r *request) loadSiteSheets(v *version) (isUnindexed bool) {
 	keys, unindexed := v.listSiteKeys(), r.getUnindexedSheets(v.day)
 	ids := make([][]string, len(keys))
 	r.err = cmp.Or(r.err, runConcurrently(keys, func(index int, key siteKey) error {
@@ -156,9 +172,9 @@ func (r *request) loadNeighbors() (needsIndexing bool) {
 	r.isListingReused = true
 	r.loadSheets(slices.Concat(ids...)...)
 	for index, key := range keys {
-		needsIndexing = needsIndexing || key.isDelivery == v.isDelivery && !slices.Contains(ids[index], v.id)
+		isUnindexed = isUnindexed || key.isDelivery == v.isDelivery && !slices.Contains(ids[index], v.id)
 	}
-	return needsIndexing && !v.isImported() && r.err == nil
+	return isUnindexed
 }
 
 // openSheet loads all that the state of sheet id depends on. It indexes a sheet whose node has stopped before doing so.

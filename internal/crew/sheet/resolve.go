@@ -26,7 +26,9 @@ type version struct {
 	addsTo                           map[string]bool
 	confirmedQuestions               []client.Question
 	question, repetition, decision   *record
+	importedQuestion                 *record // the entry with actionAsk, even after a decision
 	duplicatedID, aliasedID          string
+	copiedID                         string // duplicatedID, also once it has a successor
 	correctedID                      string // the sheet that it was sent as a correction or revision of
 
 	// scope is shared by the sheets that are summed together.
@@ -59,7 +61,7 @@ func (v *version) applyEntry(entry *record) {
 		v.repetition = entry
 	case actionName:
 	case actionAsk:
-		v.question = entry
+		v.question, v.importedQuestion = entry, entry
 	case actionDuplicate:
 		v.duplicatedID = cmp.Or(entry.Others...)
 	case actionMove:
@@ -127,6 +129,7 @@ func compareOrder(left, right *version) int {
 // Resolution holds the state of every sheet in a set of [Records].
 type Resolution struct {
 	records  *Records
+	prefix   string // of Resolve
 	versions map[string]*version
 	// claims holds the live sheets that are not replaced, in the order of their arrival at the site.
 	claims    map[siteKey][]claim
@@ -180,7 +183,7 @@ func findScope(id, day, prefix string) string {
 
 func (r *Records) resolveWithImports(imported map[string][]*record, prefix string) *Resolution {
 	resolution := &Resolution{
-		records: r, versions: r.makeVersions(imported),
+		records: r, prefix: prefix, versions: r.makeVersions(imported),
 		claims: map[siteKey][]claim{}, families: map[*version][]*version{}, siteLists: map[string]*siteList{},
 	}
 	versions := slices.SortedFunc(maps.Values(resolution.versions), compareOrder)
@@ -237,11 +240,30 @@ func (r *Resolution) markDuplicates(versions []*version) {
 		}
 	}
 	for _, v := range versions {
-		if v.isImported() && cmp.Or(v.targetIDs...) == "" && v.successorIDs == nil {
-			v.duplicatedID = cmp.Or(v.duplicatedID, sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)])
+		v.copiedID = v.duplicatedID
+		if v.isImported() && cmp.Or(v.targetIDs...) == "" {
+			v.copiedID = cmp.Or(v.copiedID, sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)])
 		}
-		if original := r.versions[v.duplicatedID]; original == nil || original.scope != v.scope {
-			v.duplicatedID = ""
+		if original := r.versions[v.copiedID]; original == nil || original.scope != v.scope {
+			v.duplicatedID, v.copiedID = "", ""
+		} else if v.successorIDs == nil {
+			v.duplicatedID = v.copiedID
+		}
+	}
+	for _, v := range versions {
+		r.addCopiedTargets(v)
+	}
+}
+
+// addCopiedTargets makes a sheet that is meant to replace a copy answer for its original too, unless a person has said that they add.
+func (r *Resolution) addCopiedTargets(v *version) {
+	for _, id := range v.targetIDs {
+		target := r.versions[id]
+		if target == nil || target.copiedID == "" || slices.Contains(v.answeredIDs, id) {
+			continue
+		}
+		if original := r.versions[target.copiedID]; original != v && !original.addsTo[v.id] && !slices.Contains(v.targetIDs, original.id) {
+			v.targetIDs = append(slices.Clip(v.targetIDs), original.id)
 		}
 	}
 }

@@ -118,6 +118,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if own := r.getSheet(); !r.isCorrection && (own.correctedID != r.Replaces || own.isDecidedSinceCorrecting(r.Replaces)) {
 		r.Replaces = "" // the rerun exists already, so this is a repetition
 	}
+	r.checkCorrection()
 	r.repeatOnConflict(r.applyKind)
 	hasNeighbors := r.updateIndex(r.id)
 	if hasNeighbors || !r.isNew || len(r.getUnindexedSheets(r.getSheet().day).idsBySite) > 0 {

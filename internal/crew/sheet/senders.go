@@ -31,9 +31,25 @@ func (s *Service) readConditions(ctx context.Context) (Conditions, error) {
 // refusedForkAcceptance is among the senders of an acceptance that was made during a refused fork. An earlier one covers no such fork.
 const refusedForkAcceptance = "fork_refused"
 
-// formatAcceptance changes with the sender's next sheet, so that a device that returns and is lost again is reported again.
-func formatAcceptance(sender client.Sender) string {
+// formatAcceptance identifies the sender's sheets in sum, so that a device that returns, sends another and is lost again is reported again.
+func formatAcceptance(sum *client.Sum, sender client.Sender) string {
+	var ids []string
+	for _, sheet := range sum.Sheets {
+		if sheet.Device == sender.Device {
+			ids = append(ids, sheet.ID)
+		}
+	}
+	return sender.Device + "/" + hashKey(ids...)
+}
+
+// formatLegacyAcceptance is the form of 0.2.0. It is written for that release, and read only from its entries.
+func formatLegacyAcceptance(sender client.Sender) string {
 	return fmt.Sprint(sender.Device, "/", sender.SheetCount)
+}
+
+// acceptsSender reports whether an acceptance covers sender with its sheets in sum.
+func (l *siteList) acceptsSender(sum *client.Sum, sender client.Sender) bool {
+	return slices.Contains(l.acceptedSenders, formatAcceptance(sum, sender)) || slices.Contains(l.legacyAcceptedSenders, formatLegacyAcceptance(sender))
 }
 
 // listSenders returns the devices that have sent sheets of sum, by [FormatDevice].
@@ -69,7 +85,7 @@ func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Condition
 		}
 	}
 	for _, shortID := range slices.Sorted(maps.Keys(senders)) {
-		if sender := senders[shortID]; sender.HasUnsentSheets || !isSettled[shortID] && !slices.Contains(list.acceptedSenders, formatAcceptance(sender)) {
+		if sender := senders[shortID]; sender.HasUnsentSheets || !isSettled[shortID] && !list.acceptsSender(sum, sender) {
 			sender.Sites = slices.Compact(slices.Sorted(slices.Values(sender.Sites)))
 			sum.UnreachableSenders = append(sum.UnreachableSenders, sender)
 		}
@@ -97,7 +113,7 @@ func (s *Service) listAcceptances(ctx context.Context, day string) (acceptances 
 	}
 	for _, sender := range sum.UnreachableSenders {
 		if !sender.HasUnsentSheets {
-			acceptances = append(acceptances, formatAcceptance(sender))
+			acceptances = append(acceptances, formatAcceptance(sum, sender), formatLegacyAcceptance(sender))
 		}
 	}
 	if sum.HasRefusedFork {

@@ -20,6 +20,8 @@ type siteList struct {
 	acceptsAbsence     bool
 	acceptedSenders    []string // by formatAcceptance
 	acceptedRecoveries []model.Epoch
+	// legacyAcceptedSenders holds those of the entries without a Generation, by formatLegacyAcceptance.
+	legacyAcceptedSenders []string
 }
 
 func (r *Resolution) getSiteList(day string) *siteList {
@@ -43,6 +45,9 @@ func (r *Resolution) getSiteList(day string) *siteList {
 		list.decisions = append(list.decisions, client.SiteDecision{ID: entry.Token, Action: action, Day: entry.Day, Sites: entry.Sites})
 		list.acceptsAbsence = list.acceptsAbsence || action == client.SiteAccept
 		list.acceptedSenders = append(list.acceptedSenders, entry.Others...)
+		if entry.Generation == 0 {
+			list.legacyAcceptedSenders = append(list.legacyAcceptedSenders, entry.Others...)
+		}
 		list.acceptedRecoveries = append(list.acceptedRecoveries, entry.RecoveryEpoch)
 		for _, name := range entry.Sites {
 			switch site := supply.FoldSite(name); action {

@@ -122,10 +122,56 @@ func (v *version) getOrigin() client.SheetOrigin {
 	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, DeviceName: v.sent.DeviceName, IsDelivery: v.isDelivery}
 }
 
+// findMissingSuccessor returns the ID of a later version that may count instead of v, and of which the sum has no job and no pending sheet, or "".
+func (r *Resolution) findMissingSuccessor(v *version, visited map[*version]bool) string {
+	visited[v] = true
+	for _, id := range v.successorIDs {
+		successor := r.versions[id]
+		if successor == nil || r.records.jobs[id] == nil && !successor.isWithdrawn && !strings.HasPrefix(id, r.prefix) {
+			return id
+		}
+		if visited[successor] {
+			continue
+		}
+		if missingID := r.findMissingSuccessor(successor, visited); missingID != "" {
+			return missingID
+		}
+	}
+	return ""
+}
+
+// findImportedQuestion returns the unanswered question that importJobs has derived for one of the origins of v, or nil.
+// One that names a live sheet needs an answer about that sheet.
+func (r *Resolution) findImportedQuestion(v *version) *record {
+	isConfirmed := false
+	for _, member := range v.origins {
+		isConfirmed = isConfirmed || slices.Contains(member.confirmedQuestions, client.QuestionSameSite)
+		question := member.importedQuestion
+		if question == nil {
+			continue
+		}
+		isOpen := member.question == question && !isConfirmed
+		if other := r.versions[cmp.Or(question.Others...)]; other != nil && other.getCurrent().isLive() {
+			isOpen = other.getCurrent() != v && !isConfirmedBeside(v, other.getCurrent())
+		}
+		if isOpen {
+			return question
+		}
+	}
+	return nil
+}
+
+// isConfirmedBeside reports whether a stored confirmation lets an origin of v count beside a version of other.
+func isConfirmedBeside(v, other *version) bool {
+	return slices.ContainsFunc(v.origins, func(a *version) bool {
+		return a.addsTo[anySheet] || slices.ContainsFunc(other.lineage, func(b *version) bool { return a.addsTo[b.id] || b.addsTo[a.id] })
+	})
+}
+
 // findQuestion returns the first open question about a live sheet, and the sheets that it refers to. Without one, reason is empty.
 func (r *Resolution) findQuestion(v *version, conflicts []*version) (question client.Question, reason string, others []*version) {
-	if v.question != nil {
-		if other := r.versions[cmp.Or(v.question.Others...)]; other != nil {
+	if asked := cmp.Or(v.question, r.findImportedQuestion(v)); asked != nil {
+		if other := r.versions[cmp.Or(asked.Others...)]; other != nil {
 			other = other.getCurrent()
 			if other != v && other.isLive() && !slices.Contains(conflicts, other) {
 				conflicts = slices.Insert(conflicts, 0, other)
@@ -134,12 +180,10 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 		if len(conflicts) > 0 {
 			question = client.QuestionSameSite
 		}
-		return question, v.question.Reason, conflicts
+		return question, asked.Reason, conflicts
 	}
-	for _, id := range v.successorIDs {
-		if r.versions[id] == nil && !v.addsTo[anySheet] {
-			return "", "it was replaced by " + id + ", which is missing", nil
-		}
+	if id := r.findMissingSuccessor(v, map[*version]bool{}); id != "" && !v.addsTo[anySheet] {
+		return "", "it was replaced by " + id + ", which is missing", nil
 	}
 	if repeated := v.findRepetition(); repeated != nil {
 		subject := "the same file"

@@ -1,0 +1,18 @@
+package sheet
+
+import "testing"
+
+func TestSiteOfAnUnindexedStockCountStaysExpected(t *testing.T) {
+	const ownJob = "job tally/2027-01-08/b.csv B=500\n"
+	const secondDay, thirdDay = "node day2\nsend A=2\nsites excuse day2 B\n", "node day3\nsend A=3\n"
+	for name, lines := range map[string]string{
+		"own ID":                ownJob + secondDay + "sum day2 -> 2\n" + thirdDay,
+		"no earlier sum":        ownJob + secondDay + thirdDay,
+		"interrupted sender":    "send B=500\nlose " + formatSiteLog(siteKey{scope: formatDay(1), site: "b"}) + "0\n" + secondDay + thirdDay,
+		"job of an earlier day": secondDay + thirdDay + "sum day3 -> 3\n" + ownJob + "sum day1 -> 501\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			newScript(t).runLines("send A=1\n" + lines + "sum day3 -> 3 silent:B\nsum day3 -> 3 silent:B\nsites close day3 B\nsum day3 -> 3")
+		})
+	}
+}

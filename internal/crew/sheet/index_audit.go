@@ -1,0 +1,73 @@
+package sheet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// A sum finds the stock counts of unlisted days in the site index, which lacks the jobs with their own IDs and the sheets of
+// interrupted requests. So it lists each earlier day until a sum has added that day's missing entries, and has recorded that.
+
+// auditPrefix starts the ID of the record which says that the index had every stock count of a past day.
+const auditPrefix = indexPrefix + "audit/"
+
+// formatAuditID changes with each recovery and fork, which may remove entries of the index.
+func (c *collector) formatAuditID(day string) string {
+	return fmt.Sprintf("%s%s-%d-%d", auditPrefix, day, GetRecoveryEpoch(c.policy), len(c.policy.Forks))
+}
+
+func (c *collector) isAudited(day string) bool { return c.records.logs[c.formatAuditID(day)] != nil }
+
+// listUnauditedDays returns the days before day whose stock counts the index may lack.
+func (c *collector) listUnauditedDays(day string) []string {
+	return slices.DeleteFunc(c.records.ListDays(), func(other string) bool { return !isDay(day) || other >= day || c.isAudited(other) })
+}
+
+// auditIndex indexes the stock counts of the listed days before clockDay. It may fail, because the next sum repeats it.
+// The first listing omits the index of day, which is therefore read only if no later sum lists that day.
+func (c *collector) auditIndex(ctx context.Context, resolution *Resolution, day, clockDay string) {
+	ctx, cancel := context.WithTimeout(ctx, indexRepairTimeout)
+	defer cancel()
+	if len(c.failures) > 0 || len(c.records.pendingIDs) > 0 {
+		return
+	}
+	for _, listedDay := range c.listedDays {
+		index := c
+		if !isDay(listedDay) || listedDay >= clockDay || listedDay == day && !c.isAudited(day) {
+			continue
+		}
+		if listedDay == day {
+			index = &collector{Service: c.Service, records: NewRecords()}
+			_ = index.addListing(ctx, model.ListFilter{Prefix: stockIndexPrefix + hashKey(day)}) // indexSheet repeats no entry that it misses
+		}
+		sheets, isComplete := resolution.listUnindexedCounts(listedDay, index.records)
+		err := runConcurrently(sheets, func(_ int, v *version) error {
+			_, err := c.indexSheet(ctx, v, false)
+			return err
+		})
+		if err == nil && isComplete && !c.isAudited(listedDay) {
+			_, _, _ = c.submitRecord(ctx, c.formatAuditID(listedDay), record{}, indexRepairTimeout)
+		}
+	}
+}
+
+// listUnindexedCounts returns the stock counts of day that index lacks for some site. isComplete is false while a sheet of day is pending.
+func (r *Resolution) listUnindexedCounts(day string, index *Records) (sheets []*version, isComplete bool) {
+	isComplete = true
+	for _, v := range r.versions {
+		if v.day != day {
+			continue
+		}
+		isComplete = isComplete && (v.state != client.SheetPending || v.isWithdrawn)
+		if !v.isDelivery && v.aliasedID == "" && slices.ContainsFunc(v.sites, func(site string) bool {
+			return !slices.ContainsFunc(index.logs[formatSiteLog(siteKey{scope: day, site: site})], func(entry *record) bool { return entry.ID == v.id })
+		}) {
+			sheets = append(sheets, v)
+		}
+	}
+	return sheets, isComplete
+}
