@@ -67,7 +67,7 @@ type removalFlags struct {
 	meshFlags
 }
 
-// confirmRemoval shows the totals of the counted sheets among ids for which isRemoved is true, and asks on a terminal.
+// confirmRemoval shows the totals of the counted and undecided sheets among ids for which isRemoved is true, and asks on a terminal.
 func (f *removalFlags) confirmRemoval(ctx context.Context, console *Console, session *session, ids []string, isRemoved func(*client.Sheet) bool) error {
 	hasTotals := false
 	for _, id := range ids {
@@ -75,7 +75,7 @@ func (f *removalFlags) confirmRemoval(ctx context.Context, console *Console, ses
 		if err != nil {
 			return err
 		}
-		if sheet.State != client.SheetCounted || !isRemoved(sheet) {
+		if sheet.State != client.SheetCounted && sheet.State != client.SheetUndecided || !isRemoved(sheet) {
 			continue
 		}
 		hasTotals = true
@@ -113,6 +113,7 @@ func readLine(ctx context.Context, console *Console) string {
 type confirmCommand struct {
 	ID       jobID    `arg:"" help:"The sheet's job ID."`
 	OtherIDs []string `arg:"" optional:"" name:"other" sep:"none" help:"The sheets that it adds to. The default is all that it is asked about."`
+	Question *string  `placeholder:"NAME" help:"Change nothing unless this is the sheet's open question, such as other_day."`
 	seenStateFlags
 	meshFlags
 }
@@ -131,7 +132,9 @@ func (c *confirmCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	command := client.SheetCommand{Action: client.SheetConfirm, OtherIDs: c.OtherIDs}
-	if c.DecisionCount != nil && len(c.OtherIDs) == 0 {
+	if c.Question != nil {
+		command.Question = (*client.Question)(c.Question)
+	} else if c.DecisionCount != nil && len(c.OtherIDs) == 0 {
 		command.Question = &seen.Question
 	}
 	result, err := session.decideSheet(ctx, seen, command)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -157,15 +158,34 @@ func (r *listRun) listUnsavedJobs(ctx context.Context, prefix string) ([]client.
 func (r *listRun) resolveSheets(ctx context.Context, prefix string, readsLargeOutputs bool) (map[string]client.Sheet, error) {
 	records := sheet.NewRecords()
 	records.AcceptsAnyOutput = true
-	for _, inputPrefix := range sheet.ListInputPrefixes(prefix) {
-		err := r.visitJobs(ctx, client.ListOptions{Prefix: inputPrefix, IncludesOutputs: true, IncludesRecords: true}, func(job *client.ListedJob) error {
-			err := r.loadOutput(ctx, client.ListOptions{IncludesOutputs: readsLargeOutputs}, job)
-			records.Add(job)
-			return err
-		})
-		if err != nil {
-			return nil, err
+	addJobs := func(isSelected func(id string) bool) error {
+		for _, inputPrefix := range sheet.ListInputPrefixes(prefix) {
+			err := r.visitJobs(ctx, client.ListOptions{Prefix: inputPrefix, IncludesOutputs: true, IncludesRecords: true}, func(job *client.ListedJob) error {
+				if !isSelected(job.ID) {
+					return nil
+				}
+				err := r.loadOutput(ctx, client.ListOptions{IncludesOutputs: readsLargeOutputs}, job)
+				records.Add(job)
+				return err
+			})
+			if err != nil {
+				return err
+			}
 		}
+		return nil
+	}
+	err := addJobs(func(string) bool { return true })
+	if err == nil && len(r.failures) == 0 {
+		err = records.CompleteLogs(func(logs []string) error {
+			return addJobs(func(id string) bool {
+				log, _ := path.Split(id)
+				_, isFound := slices.BinarySearch(logs, log)
+				return isFound
+			})
+		})
+	}
+	if err != nil {
+		return nil, err
 	}
 	states := map[string]client.Sheet{}
 	for _, state := range records.Resolve(prefix).ListSheets(prefix) {

@@ -135,13 +135,11 @@ func formatSendTime(origin client.SheetOrigin) string {
 	return origin.SentAt.Format("2006-01-02 15:04")
 }
 
-// listRemedies returns the commands that settle a sheet, each on a new line.
+// listRemedies returns the commands that settle a sheet, each on a new line. They name its state, because they may be run at any later time.
 func listRemedies(result *client.Sheet, path string) string {
 	id := quoteArgument(result.ID)
-	confirmation := "ceres confirm " + id
-	if result.DecisionCount > 0 {
-		confirmation += fmt.Sprint(" --decision-count ", result.DecisionCount)
-	}
+	seenState := fmt.Sprint(" --decision-count ", result.DecisionCount)
+	confirmation := "ceres confirm " + id + " --question " + quoteArgument(string(result.Question)) + seenState
 	var remedies []string
 	switch {
 	case result.Question == client.QuestionUnknownDay:
@@ -157,7 +155,7 @@ func listRemedies(result *client.Sheet, path string) string {
 		for _, other := range result.Others {
 			otherIDs = append(otherIDs, quoteArgument(other.ID))
 		}
-		arguments := id + " " + strings.Join(otherIDs, " ")
+		arguments := id + " " + strings.Join(otherIDs, " ") + seenState
 		remedies = []string{"If it replaces that sheet: ceres replace " + arguments, "If it adds to it: ceres confirm " + arguments}
 		if len(otherIDs) > 1 {
 			remedies = []string{"If it replaces them (omit those that it does not): ceres replace " + arguments, "If it adds to them: ceres confirm " + arguments}
@@ -167,7 +165,7 @@ func listRemedies(result *client.Sheet, path string) string {
 	default:
 		remedies = []string{"To count it as it is: " + confirmation}
 	}
-	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id), "\n  ")
+	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id+seenState), "\n  ")
 }
 
 func formatCorrection(id, path string) string {

@@ -126,7 +126,9 @@ function describeTotals(sheet, effect) {
 async function confirmRemoval(id, restoredId) {
   const sheet = await getSheet(id);
   const restored = await Promise.all((restoredId ? [restoredId] : sheet.replaced_ids ?? []).map(getSheet));
-  const paragraphs = [...(sheet.state === "counted" ? [describeTotals(sheet, "leave the sum")] : []), ...restored.map((other) => describeTotals(other, "return to the sum"))];
+  // A sheet that a correction has put in question may have counted before.
+  const hasTotals = sheet.state === "counted" || (sheet.state === "undecided" && sheet.last_decision?.action === "replace");
+  const paragraphs = [...(hasTotals ? [describeTotals(sheet, "leave the sum")] : []), ...restored.map((other) => describeTotals(other, "return to the sum"))];
   return paragraphs.length === 0 || confirm(paragraphs.join("\n\n"));
 }
 
