@@ -103,3 +103,11 @@ func TestSheetsThatHaveWaited(t *testing.T) {
 		t.Run(name, func(t *testing.T) { newScript(t).runLines(lines) })
 	}
 }
+
+// The job of the ID has other bytes, so "pending" would promise the sender a run that never happens.
+func TestRepairOfAPendingFileIsNotReportedAsSaved(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=100 gap -> rejected")
+	s.mesh.SetJob(s.values["a"], tallyPrograms[len(tallyPrograms)-1], "other bytes", nil)
+	s.runLines("send A=100 -> timeout")
+}

@@ -227,13 +227,13 @@ func (r *sending) claimContent(sent record) {
 	}
 }
 
-// runTally waits for the outcome if an answer of the sender depends on it.
+// runTally waits for the outcome if an answer of the sender depends on it, or a rerun with other bytes does.
 func (r *sending) runTally() {
 	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
 		return
 	}
 	saved, _, err := r.submitJob(r.ctx, node.Submission{ID: r.id, Wait: r.Wait, FileName: r.Name, Time: r.startTime}, r.tally, r.Content)
-	if err == nil && (r.Replaces != "" || r.IsSeparate) {
+	if err == nil && (r.Replaces != "" || r.IsSeparate || saved.Spec.Input != model.MakeBlobRef(r.Content)) {
 		saved, err = r.requireOutcome(r.ctx, r.id, saved)
 	}
 	if err == nil {
