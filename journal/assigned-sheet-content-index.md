@@ -20,4 +20,14 @@ These and the sheets of the first two releases have no fingerprint, and the mesh
 
 **Cost.** One more small job for each sheet.
 
-**Limits.** The comparison is by bytes, as among jobs with their own IDs, and covers what this release has sent or assigned (`TestKnownBugAssignedJobCountsAgainWithOtherLineEndings`). Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.
+## Other line endings, and data of 0.2.0
+
+The index compares bytes, and has only what this release has sent or assigned.
+
+**Fix.** Every day's sum lists the jobs whose IDs name no day, so it compares the assigned ones with its sheets, and stores the question. A sheet records the digests of eight forms of its file: LF or CRLF, with or without a byte-order mark and a final line ending.
+
+**Test.** `TestAssignedJobCountsOnceWithOtherLineEndings`, `TestJobAssignedByEarlierReleaseCountsOnce`. Three real nodes asked, and counted twice without the fix.
+
+**Cost.** About 130 bytes and eight hashes of the file for each sheet. Only the sum asks, not the sender.
+
+**Limits.** Empty lines have no bounded list of forms (`TestKnownBugAssignedJobCountsAgainWithOtherEmptyLines`), a sheet of 0.2.0 has recorded none, and a job under another day's prefix is not always listed. Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.

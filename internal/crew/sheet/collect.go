@@ -103,6 +103,9 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 		days = slices.DeleteFunc(days, c.isListed)
 		if len(days) == 0 {
 			resolution, err = c.addAbsentSites(ctx, resolution, day)
+			if err == nil {
+				resolution, err = c.storeRepetitions(ctx, resolution, day)
+			}
 			if err != nil {
 				return nil, err
 			}

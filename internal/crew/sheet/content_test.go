@@ -1,6 +1,13 @@
 package sheet
 
-import "testing"
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+
+	"cepheid.example/ceres/internal/crew/sheet/sheettest"
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
 
 func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
 	for name, lines := range map[string]string{
@@ -51,6 +58,33 @@ func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
 	}
 }
 
-func TestKnownBugAssignedJobCountsAgainWithOtherLineEndings(t *testing.T) {
-	expectWrongSum(t, "own: job waybill-1 A=500\nassign own day0\nsend A=500 add crlf\nsites excuse day1 A", "0")
+func TestAssignedJobCountsOnceWithOtherLineEndings(t *testing.T) {
+	for name, lines := range map[string]string{
+		"assignment first": "own: job waybill-1 A=500\nassign own day0\na: send A=500 add crlf\n",
+		"sheet first":      "a: send A=500 crlf\nown: job waybill-1 A=500\nassign own day0\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			newScript(t).runLines(lines + "sites excuse day1 A\nsum day1 -> 0 undecided\nget a -> undecided other_day\nconfirm a\nsum day1 -> 500\nsum day0 -> 500")
+		})
+	}
+}
+
+// Release 0.2.0 wrote no index by input digest.
+func TestJobAssignedByEarlierReleaseCountsOnce(t *testing.T) {
+	s := newScript(t)
+	s.runLines("own: job waybill-1 A=500\nassign own day0")
+	s.mesh.DeleteJob(formatInputIndexID(fmt.Sprintf("%x", sha256.Sum256([]byte(formatSheet("A=500"))))))
+	s.runLines("a: send A=500\nsum day1 -> 0 undecided\nwithdraw a -> withdrawn\nsites excuse day1 A\nsum day1 -> 0")
+}
+
+func TestKnownBugAssignedJobCountsAgainWithOtherEmptyLines(t *testing.T) {
+	s := newScript(t)
+	content := formatSheet("A=500") + "\n\n"
+	s.mesh.SetJob("waybill-1", tallyPrograms[len(tallyPrograms)-1], content, sheettest.RunTally(content))
+	s.runLines("assign waybill-1 day0\nsend A=500 add\nsites excuse day1 A")
+	var violation error
+	if sum := s.runCommand("sum day1"); sum == "500" {
+		violation = fmt.Errorf("the complete sum is %s; expected a question", sum)
+	}
+	knownbug.Expect(t, violation)
 }

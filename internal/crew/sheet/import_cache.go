@@ -59,6 +59,9 @@ func (r *request) importJob(id, day string) {
 	})
 	entries := listing.entries[id]
 	r.err, r.imported[id], r.isListed[day] = err, entries, r.isListed[day] || !isReusable
+	if originalID, _ := splitRevisions(id); len(listing.entries[originalID]) > 0 { // a sent sheet is not imported itself
+		r.imported[originalID] = listing.entries[originalID]
+	}
 	if err == nil && len(entries) > 0 && isDay(entries[0].legacyGroup) && entries[0].legacyGroup != day {
 		r.importJob(id, entries[0].legacyGroup)
 	}

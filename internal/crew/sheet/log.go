@@ -76,6 +76,8 @@ type record struct {
 	FirstID string `json:"first,omitempty"`
 	// Fingerprint is set for a sheet that is sent without a day, and so enters the content index when it is assigned one.
 	Fingerprint string `json:"fingerprint,omitempty"`
+	// VariantDigests, for actionSend, are from computeVariantDigests.
+	VariantDigests []string `json:"variants,omitempty"`
 	// IsImplicit marks a replacement that came with the file, and a confirmation that named no question or sheet.
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.

@@ -89,3 +89,16 @@ func TestCorrectionWithAnotherCountedSheetChangesNothing(t *testing.T) {
 		send B=3000 replaces=a other_sites -> counted repeated
 		sum day1 -> 3000`)
 }
+
+func TestRequestFindsTheRevisionOfASentSheet(t *testing.T) {
+	newScript(t).runLines(`a: send A=500
+		b: job a+/revision-1 A=480
+		get a -> replaced
+		sum day1 -> 480
+		withdraw a -> invalid_request
+		assign a day0 -> replaced
+		sum day0 -> 480
+		withdraw b -> withdrawn
+		get a
+		sum day0 -> 500`)
+}

@@ -134,7 +134,20 @@ func (r *request) findSheet(id string) string {
 	if r.err == nil && r.versions[id] == nil {
 		r.err = newError(client.CodeNotFound, "no sheet has the job ID %q", id)
 	}
+	r.loadRevisions(id)
 	return id
+}
+
+// loadRevisions reads the jobs ID/revision-N of the sent sheet id, which its log does not name, if the first exists.
+func (r *request) loadRevisions(id string) {
+	firstID := id + revisionSeparator + "1"
+	if r.err != nil || r.records.jobs[id] == nil || r.versions[id].isImported() || model.ValidateJobID(firstID) != nil {
+		return
+	}
+	r.err = ignoreBlockedShard(r.loadJob(firstID, 0))
+	if r.err == nil && r.records.jobs[firstID] != nil {
+		r.loadSheets(firstID)
+	}
 }
 
 // loadNeighbors reads the other sheets of the sheet's sites. It reports whether the index lacks the sheet itself.

@@ -190,6 +190,7 @@ func (r *sending) claimContent(sent record) {
 	status := r.device.GetStatus()
 	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
+	sent.VariantDigests = computeVariantDigests(r.Content)
 	var claimed *record
 	id := sent.ID
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {

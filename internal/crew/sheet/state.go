@@ -109,10 +109,11 @@ func (v *version) findUnanswered(question client.Question, raisesQuestion func(*
 }
 
 // findRepetition returns the version of v whose content another day has too, if nobody has confirmed that. A stock
-// count is asked about only while it is current. One that was sent without FirstID and Fingerprint is from a release that needed no answer.
+// count is asked about only while it is current. One that was sent without FirstID and Fingerprint is from a release
+// that needed no answer, unless a sum has stored the question.
 func (v *version) findRepetition() *version {
 	return v.findUnanswered(client.QuestionOtherDay, func(member *version) bool {
-		return member.repetition != nil && (member.isDelivery || member.repetition.IsDelivery || member == v && (v.isImported() || cmp.Or(v.sent.FirstID, v.sent.Fingerprint) != ""))
+		return member.repetition != nil && (member.isDelivery || member.repetition.IsDelivery || member == v && (v.isImported() || v.repetition.Question != "" || cmp.Or(v.sent.FirstID, v.sent.Fingerprint) != ""))
 	})
 }
 
