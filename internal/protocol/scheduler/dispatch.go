@@ -26,6 +26,8 @@ type dispatch struct {
 	sentAt          time.Duration
 	isAccepted      bool
 	unansweredCount int
+	// unansweredSize is its share of dispatchTransfers.unansweredSize, and queuedSize that total when it was sent.
+	unansweredSize, queuedSize int
 }
 
 func (t *task) dispatchTo(choice workerChoice) {
@@ -42,6 +44,7 @@ func (t *task) dispatchTo(choice workerChoice) {
 	if choice.isUrgent {
 		t.remote.message.MaxWaitMillis = urgentWaitMillis
 	}
+	t.scheduler.dispatchTransfers.startTransfer(t.remote)
 	t.pollWorker()
 }
 
@@ -70,7 +73,7 @@ func (t *task) pollWorker() {
 	}
 	sendTime := t.scheduler.executor.estimateSendTime(t.scheduler.executor.getProposalSize() + len(t.job.Input))
 	if !d.isAccepted {
-		sendTime = max(sendTime, t.scheduler.smallUploads.estimateDeliveryTime(len(t.job.Input)))
+		sendTime = max(sendTime, t.scheduler.smallUploads.estimateDeliveryTime(len(t.job.Input)), t.scheduler.dispatchTransfers.estimateDeliveryTime(d))
 	}
 	t.env.StartTimer(&t.phaseTimer, sendTime+t.env.RoundTrip.GetBackoff(d.unansweredCount), t.pollWorker)
 	d.unansweredCount++
@@ -81,8 +84,10 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 	roundTrip := time.Duration(0)
 	if !d.isAccepted && d.unansweredCount == 1 {
 		roundTrip = t.env.Now() - d.sentAt
+		t.scheduler.dispatchTransfers.recordTransfer(d, roundTrip-t.env.GetBaseRoundTrip())
 		t.env.RoundTrip.AddSample(roundTrip)
 	}
+	t.scheduler.dispatchTransfers.endTransfer(d)
 	t.scheduler.workers.recordLoad(d.worker.Device, status.Load, roundTrip)
 	if status.IsGroupFull {
 		t.propose()

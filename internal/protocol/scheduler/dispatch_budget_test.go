@@ -58,3 +58,27 @@ func TestDispatchesResumeSoonAfterABurstOfDeclines(t *testing.T) {
 		t.Errorf("getDispatchDelay() = %v; expected above 0 and at most %v", delay, maxDispatchDelay)
 	}
 }
+
+func TestDispatchTimeoutFollowsTheMeasuredUplink(t *testing.T) {
+	const inputSize, jobCount = 30_000, 4
+	for byteTime, expectsRepetition := range map[time.Duration]bool{4 * time.Microsecond: false, 100 * time.Nanosecond: true} {
+		s := makeScript(t, 0)
+		counter := &dispatchCounter{script: s}
+		s.scheduler.env.Host = counter
+		s.scheduler.env.RoundTrip.AddSample(50 * time.Millisecond)
+		input := make([]byte, inputSize)
+		submitJob := func(id string) {
+			s.scheduler.Submit(&model.Job{ID: id, Spec: model.Spec{Input: model.MakeBlobRef(input)}, Input: input}, time.Minute, func(model.Answer) {})
+		}
+		submitJob("first")
+		s.advanceTime(50*time.Millisecond + inputSize*byteTime)
+		s.answerDispatch("first", wire.DispatchRunning)
+		for index := range jobCount {
+			submitJob(strconv.Itoa(index))
+		}
+		s.advanceTime(400 * time.Millisecond)
+		if isRepeated := counter.sentSize > (1+jobCount)*inputSize; isRepeated != expectsRepetition {
+			t.Errorf("at %v per byte, isRepeated is %t; expected %t", byteTime, isRepeated, expectsRepetition)
+		}
+	}
+}

@@ -35,6 +35,7 @@
 //	deadline.go, share.go, concurrency.go     the limits of admission
 //	upload.go, small_uploads.go               the uplink, with an upload_queue.go for each size of payloads
 //	dispatch_budget.go                        the share of the uplink that wasted dispatches may use
+//	dispatch_timeout.go                       the time that dispatched inputs queue on the uplink
 //	capacity.go                               the workers and links that saved jobs can rely on
 //	backhaul.go                               the backhauls, for large inputs
 //

@@ -25,6 +25,7 @@ type Scheduler struct {
 
 	// dispatchDebtUntil is when the budget of dispatch_budget.go is full again.
 	dispatchDebtUntil time.Duration
+	dispatchTransfers dispatchTransfers
 
 	compilations []*compilation
 	timings      []timing // oldest first
@@ -50,6 +51,7 @@ func New(env *machine.Env, jobs *register.Register) *Scheduler {
 		uploads:      largeUploads{byteTime: machine.ByteTransferTime, lastByteTime: maxByteTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
 		smallUploads: smallUploads{byteTime: maxByteTime},
 	}
+	s.dispatchTransfers.byteTime = maxByteTime
 	s.uploads.uploadQueue = uploadQueue{env: env, limiter: &s.uploads}
 	s.smallUploads.uploadQueue = uploadQueue{env: env, limiter: &s.smallUploads}
 	s.workers = workerTable{env: env, executor: &s.executor, pausedUntil: make(map[model.DeviceID]time.Duration)}

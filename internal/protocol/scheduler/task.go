@@ -122,6 +122,7 @@ func (t *task) setPhase(next phase) {
 	}
 	t.releaseClaim()
 	t.OnPhase([...]model.JobPhase{phaseWaiting: model.PhasePlacement, phaseProposing: model.PhaseLease, phaseDispatched: model.PhaseRemote, phaseEnded: model.PhaseAnswer}[next])
+	t.scheduler.dispatchTransfers.endTransfer(t.remote)
 	t.phase, t.remote = next, nil
 }
 
