@@ -9,3 +9,5 @@ Found by an independent test of the web page.
 **Fix.** Every request that opens a sheet indexes it if the index lacks it, and the page and the commands read a pending sheet until it has an outcome. If nobody reads it, only the sum asks. A log of pending sheets was rejected on paper: each sender of a batch would read all others. Checkpoints in that log would bound the reads, but every sheet of a day would compete for its end. `TestSenderIsAskedAboutAnUnindexedSheet` shows what remains.
 
 **Test.** `TestReadingASheetIndexesIt`.
+
+**Failed attempt.** Each sender also listed its day, and read the sheets of its sites. That test passed, but the cost is quadratic: on three real nodes, three batches of 400 sheets took 20, 40 and 57 s instead of about 4 s each (one run, on a shared machine). A listing also reads every job of the mesh, which `TestSendersNeedNoListing` forbids.

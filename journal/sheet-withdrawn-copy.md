@@ -11,3 +11,7 @@ Found by an independent test of the fixes to sheets.
 **Test.** `TestScenarios`: "a withdrawn copy does not hide the counted one", "an assignment leaves an equal job".
 
 **Cost.** Two such copies need one answer.
+
+## Assigning a withdrawn sheet
+
+A lead from an independent test of the clients. The assignment made an equal job of the new day a duplicate, which left that sum unasked, and let one of the old day count again. A withdrawal now covers the copies of the day in which it was made (`TestAssigningAWithdrawnSheetChangesNoSum`).

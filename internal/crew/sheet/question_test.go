@@ -102,3 +102,12 @@ func TestRequestFindsTheRevisionOfASentSheet(t *testing.T) {
 		get a
 		sum day0 -> 500`)
 }
+
+func TestAssigningAWithdrawnSheetChangesNoSum(t *testing.T) {
+	for name, lines := range map[string]string{
+		"copy in the new day": "a: send A=500 day=day0\nwithdraw a -> withdrawn\njob tally/2027-01-08/copy.csv A=500\nsum day1 -> 500\nassign a day1 -> withdrawn\nsum day1 -> 500\nundo a -> withdrawn\nsum day1 -> 500",
+		"copy in the old day": "a: send A=500\njob tally/2027-01-08/copy.csv A=500\nwithdraw a -> withdrawn\nsum day1 -> 0\nassign a day0 -> withdrawn\nsum day1 -> 0",
+	} {
+		t.Run(name, func(t *testing.T) { newScript(t).runLines(lines) })
+	}
+}

@@ -20,6 +20,7 @@ type version struct {
 	order                            int64
 	day, legacyGroup                 string
 	isDelivery, isWithdrawn, isDated bool
+	withdrawalDay                    string // its day when it was withdrawn
 	hasUnorderedAssignment           bool
 	targetIDs, successorIDs          []string
 	answeredIDs                      []string // the keys of addsTo since the last actionReplace
@@ -94,7 +95,7 @@ func (v *version) applyDecision(entry *record) {
 			v.addsTo[id] = true
 		}
 	case actionWithdraw:
-		v.isWithdrawn = true
+		v.isWithdrawn, v.withdrawalDay = true, v.day
 	case actionAssign:
 		v.order = entry.Time.UnixMicro()
 	case actionDelivery:
@@ -236,7 +237,7 @@ func (r *Resolution) markDuplicates(versions []*version) {
 	sentByContent, sentByLog := map[[2]string]string{}, map[string]string{}
 	for _, v := range slices.Backward(versions) {
 		if !v.isImported() && v.aliasedID == "" {
-			sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
+			sentByContent[[2]string{r.findCopyScope(v), v.contentKey}], sentByLog[formatSheetLog(v.id)] = v.id, v.id
 		}
 	}
 	for _, v := range versions {
@@ -244,7 +245,7 @@ func (r *Resolution) markDuplicates(versions []*version) {
 		if v.isImported() && cmp.Or(v.targetIDs...) == "" {
 			v.copiedID = cmp.Or(v.copiedID, sentByContent[[2]string{v.scope, v.contentKey}], sentByLog[formatSheetLog(v.id)])
 		}
-		if original := r.versions[v.copiedID]; original == nil || original.scope != v.scope {
+		if original := r.versions[v.copiedID]; original == nil || r.findCopyScope(original) != v.scope {
 			v.duplicatedID, v.copiedID = "", ""
 		} else if v.successorIDs == nil {
 			v.duplicatedID = v.copiedID
@@ -253,6 +254,14 @@ func (r *Resolution) markDuplicates(versions []*version) {
 	for _, v := range versions {
 		r.addCopiedTargets(v)
 	}
+}
+
+// findCopyScope returns the scope in which the copies of v are duplicates. A withdrawal covers only those of the day in which it was made.
+func (r *Resolution) findCopyScope(v *version) string {
+	if v.isWithdrawn {
+		return findScope(v.id, v.withdrawalDay, r.prefix)
+	}
+	return v.scope
 }
 
 // addCopiedTargets makes a sheet that is meant to replace a copy answer for its original too, unless a person has said that they add.
