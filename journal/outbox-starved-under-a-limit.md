@@ -8,6 +8,8 @@
 
 The audit's `sum outbox` no longer says that no time is promised. A run whose `--max-duration` omits a fault now fails `health`.
 
-**Cost.** Each device with a nonempty outbox adds up to two requests a second to a congested mesh.
+An independent test with recorded histories then found that sheets waited for all queued jobs, and that none left beside busy workers. Sheets now go first, and interrupt the other jobs within 10 s. Their requests are repeated after any refusal. That alone saved none in 120 s: jobs of 1 s kept the queue above the limit for a short record. So a bypassing request may also join a queue of up to 8 s. Four sheets then left within 20 s in both cases.
 
-**Tests.** `TestQueuedSheetIsSavedUnderALoadLimit`, `TestOnlyAMarkedRequestBypassesTheLoadLimits`. The audit with 1,000 processes was not repeated.
+**Cost.** Other queued jobs wait for the sheets. Each device with a nonempty outbox adds up to two requests a second to a congested mesh.
+
+**Tests.** `TestQueuedSheetIsSavedUnderALoadLimit`, `TestOnlyAMarkedRequestBypassesTheLoadLimits`, `TestQueuedJobsDoNotDelayASheetUnderALoadLimit`, `TestQueuedSheetIsSavedBesideBusyWorkers`, `TestMarkedShortJobJoinsAQueueOfLongJobs`. The audit with 1,000 processes was not repeated.

@@ -6,6 +6,8 @@
 
 **Fix.** Durations outlast a reload, and the usual duration is 0 until three are known. "As of" is the time of the request.
 
-**Test.** `TestWebPageShowsNoStalledFirstSumAsComplete`.
+Three stalls in a row still passed for a slow sum. So a duration is now the node's own, from `Server-Timing`, plus the transfer of the body.
 
-**Cost.** If a sum takes over 6 s, the first two of a visit read "may be out of date". Three stalls in a row still pass for a slow sum.
+**Tests.** `TestWebPageShowsNoStalledFirstSumAsComplete`, `TestWebPageShowsNoRepeatedlyStalledSumAsComplete`.
+
+**Cost.** If a sum takes over 6 s, the first two of a visit read "may be out of date". Three stalls in a row within the body or the node look like a slow link or a slow sum.

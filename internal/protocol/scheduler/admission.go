@@ -75,7 +75,7 @@ func (s *Scheduler) hasTaskCapacity() bool {
 }
 
 func (s *Scheduler) findWorkerForNewJob(job *model.Job, deadline time.Duration) (workerChoice, model.RefusalReason) {
-	ownWait, queueReason := s.executor.estimateOwnWait(), s.checkLocalQueue(job, deadline)
+	ownWait, queueReason := s.executor.estimateOwnWait(), s.checkLocalQueue(job, deadline, s.env.BypassesLoadLimits)
 	if queueReason != model.RefusalNone && (ownWait > maxAdmittedWait || s.env.Now() < s.admission.workersBusyUntil) {
 		return workerChoice{}, queueReason
 	}
@@ -96,10 +96,12 @@ func (s *Scheduler) findWorkerForNewJob(job *model.Job, deadline time.Duration) 
 	return choice, model.RefusalNone
 }
 
-// checkLocalQueue returns why a new job may not wait for this device's workers.
-func (s *Scheduler) checkLocalQueue(job *model.Job, deadline time.Duration) model.RefusalReason {
+// checkLocalQueue returns why a new job may not wait for this device's workers. bypassesLoadLimits is that of its request.
+func (s *Scheduler) checkLocalQueue(job *model.Job, deadline time.Duration, bypassesLoadLimits bool) model.RefusalReason {
 	e, maxWait := &s.executor, maxOverloadedWait
-	if s.env.Now() >= s.admission.meshOverloadedUntil {
+	if bypassesLoadLimits { // longer jobs may keep the queue above the limit for a short one
+		maxWait = maxAdmittedWait
+	} else if s.env.Now() >= s.admission.meshOverloadedUntil {
 		maxWait = max(maxWait, min(maxAdmittedWait, minOverloadedQueueLength*e.estimateRunTime(job)))
 	}
 	switch {
@@ -115,7 +117,7 @@ func (s *Scheduler) checkLocalQueue(job *model.Job, deadline time.Duration) mode
 // refuseDeclinedJob refuses a new job that other workers have declined, unless it may wait for this device's. It reports
 // whether that ended the task. workerReason, if known, replaces the local reason. The job has caused no quorum traffic yet.
 func (t *task) refuseDeclinedJob(workerReason model.RefusalReason) bool {
-	reason := t.scheduler.checkLocalQueue(t.job, t.deadline)
+	reason := t.scheduler.checkLocalQueue(t.job, t.deadline, t.bypassesLoadLimits)
 	if !t.isNew() || reason == model.RefusalNone {
 		return false
 	}

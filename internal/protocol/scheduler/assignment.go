@@ -56,7 +56,7 @@ func (t *task) retry() {
 }
 
 func (s *Scheduler) chooseWorker(job *model.Job, excluded []model.DeviceID, deadline time.Duration) workerChoice {
-	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && s.checkLocalQueue(job, deadline) == model.RefusalNone
+	canRunHere := s.canRunJob(job, excluded, s.executor.slotCount) && s.checkLocalQueue(job, deadline, s.env.BypassesLoadLimits) == model.RefusalNone
 	return s.compareWorkers(job, excluded, canRunHere, s.executor.estimateLocalWait(job), s.uploads.estimateWait(job.Spec.Input.Size))
 }
 

@@ -1,0 +1,11 @@
+# An equal delivery was dropped after the first had left its day
+
+**Found by** an independent test of the clients. Yesterday's waybill was sent today and assigned to yesterday. Today's equal one then counted nowhere, even with `--again`, and both sums were complete.
+
+**Cause.** A day has one log for each content, and an assigned sheet keeps it. An undated sheet with a decision likewise absorbed every later entry with its date, name and content.
+
+**Fix.** The content becomes another sheet of the day, under a derived fingerprint, if the request has `--again` or another file name, or was queued after the assignment. It is undecided even with `--again`, because a late repetition of an earlier request looks the same. An assigned undated sheet absorbs only the entry that saved it.
+
+**Limit.** A direct request with the same name and no `--again` is a repetition, and is told the sheet's day. So is an entry whose queue time precedes the assignment, by two clocks that may differ.
+
+**Test.** Four cases of `TestSheetsThatHaveWaited`.
