@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node/atomicfile"
@@ -43,19 +45,22 @@ func (c credential) isExpired() bool { return c.role == roleGuest && !time.Now()
 
 // loadOrCreateToken keeps the token across restarts. The file has no trailing
 // newline, so that a script can put its content into a header unchanged.
-func loadOrCreateToken(dataDirectory string) (string, error) {
+// It replaces a damaged token, which is too short or has a control character.
+func loadOrCreateToken(dataDirectory string, logger *slog.Logger) (string, error) {
 	path := filepath.Join(dataDirectory, client.TokenFileName)
 	token, err := client.ReadToken(dataDirectory)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		token = rand.Text()
-		return token, atomicfile.Write(path, []byte(token))
 	case err != nil:
 		return "", err
-	case len(token) < minTokenLength:
-		return "", fmt.Errorf("token in %s has %d characters; expected at least %d. Delete the file to generate a new token", path, len(token), minTokenLength)
+	case len(token) < minTokenLength || strings.ContainsFunc(token, unicode.IsControl):
+		logger.Warn("the API token is too short or has control characters, so it is replaced; earlier tokens and sign-in links no longer work",
+			"path", path, "length", len(token), "min_length", minTokenLength)
+	default:
+		return token, nil
 	}
-	return token, nil
+	token = rand.Text()
+	return token, atomicfile.Write(path, []byte(token))
 }
 
 // protectToken makes the token file private. FAT and exFAT take all modes from

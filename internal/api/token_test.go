@@ -33,10 +33,23 @@ func TestTokenFileIsPrivateAndSurvivesRestart(t *testing.T) {
 		t.Error("the token changed across a restart")
 	}
 	requireMode()
+}
 
-	requireNoError(t, os.WriteFile(path, nil, 0o600))
-	if _, err := loadOrCreateToken(directory); err == nil {
-		t.Error("an empty token file was accepted")
+func TestDamagedTokenIsReplaced(t *testing.T) {
+	for _, damaged := range []string{"", "\n", strings.Repeat("A", minTokenLength-1), strings.Repeat("\x00", 26)} {
+		directory := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte(damaged), 0o600))
+		f := newFixture(t, func(config *Config) { config.DataDirectory = directory })
+		stored, err := client.ReadToken(directory)
+		if err != nil || len(stored) < minTokenLength || stored == damaged {
+			t.Fatalf("token %q became %q, error %v; expected a new token", damaged, stored, err)
+		}
+		f.token = stored
+		f.sendRequest("GET", "/v1/status", "", 200)
+		if !strings.ContainsAny(damaged, "\n\x00") { // A header cannot carry those.
+			f.token = damaged
+			f.sendRequest("GET", "/v1/status", "", 401)
+		}
 	}
 }
 
