@@ -17,13 +17,17 @@ The first version let the other holders keep taking and releasing the lease. Tha
 
 ## Cost
 
-New jobs and sums pause for at least 10 s per merge. Nine real nodes with 300 jobs to merge paused for 11 s, and the audit's two forks of 14 nodes on field links for 17 and 24 s.
+New jobs and sums pause for at least 10 s per merge. Nine real nodes with 300 jobs to merge paused for 11 s, and the audit's two forks of 14 nodes on field links for 17 and 24 s. That figure varies widely on a busy machine. With three seeds run side by side, six merges paused for 17 to 38 s before the rules of the next section (median 24 s), and for 15 to 48 s with them (median 23 s).
 
 ## A side that cannot move
 
 The wait for such a side first ended after 40 s, and its jobs then read as not found. Now only new jobs of the winner go on after that time. Reads of unknown IDs and listings, and so sheets and sums, get a 503 for as long as the contact lasts, and the loser saves and commits nothing. `status` says so on both sides.
 
 New jobs cannot wait without a bound, or one device on a poor link would stop the mesh. So an ID of the loser that is submitted again after 40 s still commits anew; `TestNoJobCommitsAnewWhileTheLoserCannotMove` is expected to fail.
+
+No design avoids both. Take two runs that differ only in whether the loser has used an ID, on a link that carries the contact and delays every message that would tell them apart. The winner sees the same in both. If it accepts the ID, one run has two outcomes. If it waits, it accepts no ID for as long as the contact lasts, and a single device can be such a side after a forced severe step.
+
+Asking the loser about each new ID, in small messages, would help only where those pass and a snapshot does not. It was not built: each new job would wait for the worst link, a side without a quorum cannot prove an ID unused, and an unanswered query leaves the same choice.
 
 An abandoned device without a majority extends no wait unless it is moving, because the severe step has given up its jobs. One that outranked the survivors, and so never moved, had paused them for 41 s. The first 10 s remain.
 

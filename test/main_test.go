@@ -33,6 +33,7 @@ func TestMain(m *testing.M) {
 		"TestRemnantCannotDisableTheMajority",
 		"TestReplacedInviteRetainsDirectoriesAndNotKeys",
 		"TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone",
+		"TestRevocationOutlastsTheRestoreOfAllDevices",
 		"TestRevokedDeviceCannotReturn",
 		"TestRevokedSideOfAForkStops",
 		"TestRollingRestartWithSitesAndStableNodesKeepsEveryOutcome",
@@ -40,6 +41,7 @@ func TestMain(m *testing.M) {
 		"TestRollingUpgradeOfTheLeaderLast",
 		"TestSevereRecoveryAfterLostMajority",
 		"TestSidesThatShutEachOtherOutCommitOneOutcome",
+		"TestSurvivingDiskBringsItsJobsAndRevocationsToARestoredMesh",
 	)
 	os.Exit(buildAndRun(m))
 }

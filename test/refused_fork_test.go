@@ -89,6 +89,24 @@ func TestSidesThatShutEachOtherOutCommitOneOutcome(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
+// The refusing side must take the camp for stolen devices, which could claim every ID.
+func TestRefusingSideCommitsNoIDOfTheRefusedSide(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	headquarters, camp := nodes[:3], nodes[3:]
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	runChecksum(t, camp[0], "contested", "first")
+	runOnNode(t, headquarters[0], "", 0, []string{"invite", "--replace"})
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitForRefusedFork(t, headquarters[0], camp[0])
+	var violation error
+	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", headquarters[0].DataDirectory).exitCode == 0 {
+		violation = errors.New("the refusing side commits an ID that the refused side had committed before the meeting")
+	}
+	knownbug.Expect(t, violation)
+}
+
 func TestMajorityThatReplacedTheInviteReportsTheFork(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 5, 7)

@@ -105,7 +105,7 @@ func TestV7AbandonedDeviceMovesOnceRestartedVotesCannotSuffice(t *testing.T) {
 	for _, test := range []struct {
 		survivorCount                       int
 		hasRestarted, isAbandoned, expected bool
-	}{{2, true, true, true}, {1, true, true, false}, {2, false, true, false}, {2, true, false, false}} {
+	}{{2, true, true, true}, {1, true, true, false}, {2, false, true, false}, {2, true, false, false}, {2, false, false, false}, {3, true, false, true}} {
 		snapshot := machinetest.MakeSnapshot(5, 5, 3)
 		snapshot.Lineage = model.Lineage{{Epoch: branchEpoch, Hash: 1}}
 		s := newScript(t, snapshot)
