@@ -4,6 +4,8 @@
 
 **Cause.** "ref" named a document only beside a few other words.
 
-**Fix.** A reference is a waybill unless its title names an item, a site, a person or an agreement such as a purchase order. So is the number of a receipt, dispatch, voucher or the like.
+**Fix.** A title is a waybill if a word such as "no" or "ref" stands directly beside that of a document, such as a receipt, dispatch or voucher, and it names no item, site, person or agreement.
+
+**Regression.** The first fix took every unlisted reference for a waybill. A second independent test saw two deliveries with one `Funding ref` refused, and a repeated `Goods receipt no` added.
 
 **Test.** `TestAnyDocumentNumberIdentifiesADelivery`, `TestUnrecognizableRowsAreRefused`

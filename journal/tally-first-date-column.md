@@ -4,8 +4,10 @@
 
 **Cause.** Only the first date column and the first expiry column were compared. A date without separators was one word.
 
-**Fix.** Each expiry, including `Best before`, is compared with each date of the row that is not titled as a future one, and with a date in a title row. That date has its earlier reading, because refusing `09/01/2027` above the expiry `06/2027` would refuse many ordinary counts. Letters are separated from digits.
+**Fix.** Each expiry, including `Best before`, is compared with the first date of the row that is not titled as a future one, with each date of counting or receipt, and with [a date in a title row](tally-title-date.md). That date has its earlier reading, because refusing `09/01/2027` above the expiry `06/2027` would refuse many ordinary counts. Letters are separated from digits.
 
-**Test.** `TestEveryDateIsComparedWithEveryExpiry`, `TestCorrectReportsAreCounted`
+**Regression.** The first fix compared every date, except those with a word from a list. A second independent test saw valid stock refused beside a `Project end date` or an `Expiry alert date`, and an expired row counted because its only date was a `Review date`. A later date with an unknown title is now read only in a row that has no other.
+
+**Test.** `TestOnlyTheDateOfTheCountIsCompared`, `TestEveryDateIsComparedWithEveryExpiry`, `TestCorrectReportsAreCounted`
 
 **Cost.** A 4.15 MB sheet with both dates took 2.7 s instead of 2.0 s, in one run each on a loaded machine.

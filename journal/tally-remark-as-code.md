@@ -4,8 +4,8 @@
 
 **Cause.** Any word with a digit, and any three capitals before a number, was a code. Any word that started with "dec" was December.
 
-**Fix.** Letters are separated from digits. An unknown word beside a number is a code only if it has no vowel or two letters at most, or the number is a serial one such as 017, and never before a colon. In a remark, a month must start a month's name.
+**Fix.** Letters are separated from digits. A known word for goods that are not stock, such as "wet" or "expired", is no code, unless it has a serial number such as 017 and no colon. In a remark, a month must start a month's name.
 
 **Test.** `TestRemarkIsToldFromACode`, `TestUnrecognizableRowsAreRefused`
 
-**Cost.** The remark `ABC-17` needs the title `other` or `Delivery note`.
+**Tried and undone.** Refusing every unknown word beside a number refused `PO:4501`, `100tabs` and `IEHK2017` in a second independent test. So `HS:20` and `20mbovu` count: `TestKnownBugUnknownWordJoinedToANumberCounts`.

@@ -1,13 +1,9 @@
-# A status under an unknown title counted
+# A status under an unknown title counts
 
-**Found by** an independent test of the fixes to the built-in programs. A row with `imeharibika` (spoiled) under `Hali` (condition) counted.
+**Found by** an independent test of the fixes to the built-in programs. A row with `imeharibika` (spoiled) under `Hali` (condition) counts.
 
-**Cause.** Only columns of remarks and statuses had to be understood.
+**Cause.** Only columns of remarks and statuses must be understood.
 
-**Fix.** If no word of a title is known, its cells must be understood as remarks are, or be codes, dates or addresses. A list of descriptive titles, such as `Category` and `Driver`, keeps ordinary sheets accepted.
+**Tried and undone.** Cells under a title without a known word had to be understood, unless the title was on a list of about 450 descriptive words. A second independent test saw 64 of 102 ordinary titles refused, such as `From`, `Township` and `Organización`, and the metadata of forms. No list of titles is complete, and a name under one looks like an unknown status.
 
-**Test.** `TestCellsUnderAnUnknownTitleMustBeUnderstood`, `TestUnrecognizableRowsAreRefused`
-
-**Cost.** A descriptive column with an unlisted title must be titled `other`. In public inventories that the list had not been tuned on, that was 4 of 96 accepted columns, each put beside a site, an item and a quantity; their words were then added. None of 346 whole files changed its result, but only 10 of them are accepted.
-
-**Limit.** Under a descriptive title an unknown word is also a valid name, so refusing it refuses every such sheet: `TestKnownBugUnknownStatusInADescriptiveColumnCounts`.
+**Open.** `TestKnownBugUnknownStatusUnderAnUnknownTitleCounts`, `TestKnownBugUnknownStatusInADescriptiveColumnCounts`. `TestDescriptiveColumnsAreAccepted` has the sheets that a fix must accept.

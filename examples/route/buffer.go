@@ -37,10 +37,11 @@ func parseBuffer(tags tagList) (largest float64, key string, err error) {
 			continue
 		}
 		radius, err := strconv.ParseFloat(strings.TrimRight(candidate.value, " km"), 64)
-		if containsAny(candidate.key+candidate.value, []string{"km", "kilom"}) {
+		unit := findSeparateUnit(candidate, tags)
+		if containsAny(candidate.key+candidate.value+unit, kilometreStems) {
 			radius *= 1000
 		}
-		if err != nil || math.Abs(radius) > maxRadius || hasWord(candidate.key, largeUnitWords) {
+		if err != nil || math.Abs(radius) > maxRadius || hasWord(candidate.key+" "+unit, largeUnitWords) {
 			return 0, "", makeBufferError(candidate.key, fmt.Sprintf("is not 0 to %d metres", maxRadius))
 		}
 		if radius > largest {
@@ -52,6 +53,26 @@ func parseBuffer(tags tagList) (largest float64, key string, err error) {
 
 // largeUnitWords would make a radius too small if it were read as metres.
 var largeUnitWords = makeSet("mi mile miles nm nmi deg degree degrees")
+
+var (
+	kilometreStems = []string{"km", "kilom", "kilóm", "quilóm", "quilôm"}
+	// unitKeyWords are the words of a key such as "units" or "buffer_unit".
+	unitKeyWords = makeSet("buffer dist distance length measure of radius unidad unidade unit unite unité units uom")
+)
+
+// findSeparateUnit returns the unit above a metre that another of tags gives for radius, or "" if there is none or radius names metres.
+func findSeparateUnit(radius tag, tags tagList) string {
+	if strings.HasSuffix(radius.key, "_m") || strings.HasSuffix(radius.value, "m") {
+		return ""
+	}
+	for _, candidate := range tags {
+		isUnitKey := areAllIn(strings.Join(splitWords(candidate.key), ";"), unitKeyWords) || containsAny(candidate.key, []string{"radius", "buffer"})
+		if isUnitKey && !strings.ContainsAny(candidate.value, "0123456789") && (containsAny(candidate.value, kilometreStems) || hasWord(candidate.value, largeUnitWords)) {
+			return candidate.value
+		}
+	}
+	return ""
+}
 
 func makeBufferError(key, problem string) error {
 	return fmt.Errorf("the property %.40q %s, and only a Point can have a radius; draw the whole flooded area, and delete that property", key, problem)

@@ -59,6 +59,20 @@ func TestUnreadRadiusIsRefused(t *testing.T) {
 	}
 }
 
+func TestRadiusUnitInAnotherPropertyIsRead(t *testing.T) {
+	encodeArea := func(properties string) []byte {
+		return encodeRequest(west, east, directRoad, encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.013)+"]", `"flooded":true,`+properties))
+	}
+	for _, properties := range []string{`"radius":0.35,"units":"kilometers"`, `"buffer":0.35,"buffer_unit":"KM"`, `"radius":0.3,"radiusUnits":"miles"`} {
+		guesttest.ExpectFailure(t, encodeArea(properties), 1, "only a Point can have a radius")
+	}
+	for _, properties := range []string{`"radius":0.1,"units":"km"`, `"radius":35,"units":"meters"`, `"radius_m":35,"units":"km"`, `"radius":35,"area_unit":"km"`, `"radius":35,"units":"km2"`} {
+		expectSteps(t, properties, encodeArea(properties), directSteps)
+	}
+	point := encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"radius":0.35,"units":"km"`)
+	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, point), 1, "write it in metres")
+}
+
 func TestQualifiedTagsOfARoadApply(t *testing.T) {
 	for properties, expectedSteps := range map[string]float64{
 		`"route":"ferry"`: detourSteps, `"barrier":"jersey_barrier"`: detourSteps, `"barrier":"bollard"`: detourSteps, `"4wd_only:conditional":"yes @ wet"`: detourSteps,

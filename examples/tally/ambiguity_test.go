@@ -192,6 +192,20 @@ func TestKnownBugUnknownStatusInADescriptiveColumnCounts(t *testing.T) {
 	expectKnownBug(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n")
 }
 
+// "Hali" is "condition", and "imeharibika" is "spoiled".
+func TestKnownBugUnknownStatusUnderAnUnknownTitleCounts(t *testing.T) {
+	for _, cells := range []string{"Hali\nA,x,5,imeharibika", "Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20", "QC\nA,x,1,WET:20"} {
+		expectKnownBug(t, "site,item,Stock on hand,"+cells)
+	}
+}
+
+// "HS" is "hors service", and also the prefix of a customs code.
+func TestKnownBugUnknownWordJoinedToANumberCounts(t *testing.T) {
+	for _, remark := range []string{"HS:20", "20mbovu"} {
+		expectKnownBug(t, "site,item,Stock on hand,Remarks\nA,x,100,"+remark)
+	}
+}
+
 // The same bytes are a correct log with two equal deliveries.
 func TestKnownBugRowEnteredTwiceInUndatedLogCounts(t *testing.T) {
 	rows := generateDeliveries(0)
@@ -205,7 +219,6 @@ func TestKnownBugExpiredRowWithoutYearCounts(t *testing.T) {
 
 func TestUnrecognizableRowsAreRefused(t *testing.T) {
 	expectRefusals(t, map[string]string{
-		"site,item,Stock on hand,Hali\nA,x,5,imeharibika\n": "not understood", // "condition: spoiled"
 		"Date,Dispatch ref,Site,Item,Qty received,Unit\n2027-01-08,SH-17,A,Rice,500,kg\n2027-01-08,SH-18,A,Oil,20,L\n2027-01-09,SH-17,A,Rice,500,kg\n": "row 4: it may repeat row 2",
 		"Site,Item,Stock on hand,Unit,Remarks\nA,Rice,100,kg,WET:20\n":                                                                                 "not understood",
 		"Site,Item,Stock on hand,Unit,Expiry notes\nA,Rice,100,kg,20 decayed\n":                                                                        "not understood",
@@ -224,14 +237,25 @@ func TestCorrectReportsAreCounted(t *testing.T) {
 	expectRefusals(t, map[string]string{"site,item,Received,Closing balance,Requested\nA,x,100,900,1000\n": "can both be the quantity"})
 }
 
-func TestCellsUnderAnUnknownTitleMustBeUnderstood(t *testing.T) {
+func TestClosingBalanceBeforeATargetIsChecked(t *testing.T) {
+	const message = "may be a shortfall"
+	expectRefusals(t, map[string]string{
+		"site,item,Opening,Received,Issued,Closing balance,Target\nA,x,0,100,60,900,1000\n":       message,
+		"site,item,Opening,Received,Issued,Closing balance,Qty to order\nA,x,0,100,60,900,1000\n": message,
+		"site,item,Received,Issued,Closing balance,Qty ordered\nA,x,100,60,900,1000\n":            message,
+		"Site,Article,Reçu,Distribué,Solde final,Besoin\nA,x,100,60,900,1000\n":                   message,
+		"Sitio,Artículo,Recibido,Distribuido,Saldo final,Solicitado\nA,x,100,60,900,1000\n":       message,
+	})
+	expectTotals(t, map[string]string{"site,item,Opening,Received,Issued,Closing balance,Target\nA,x,0,100,60,40,1000\n": "A,x,40,\n"})
+}
+
+func TestDescriptiveColumnsAreAccepted(t *testing.T) {
 	const header = "site,item,Stock on hand,"
-	for _, cells := range []string{"Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20", "QC\nA,x,1,WET:20"} {
-		expectRefusals(t, map[string]string{header + cells: `title that column "other"`})
-	}
 	for _, cells := range []string{
 		"Category\nA,x,1,Grains", "Driver\nA,x,1,Juma Ali", "Programme areas\nA,x,1,Livelihoods", "Marque\nA,x,1,Soleil", "ASIN\nA,x,1,B08XKA2", "Tarehe\nA,x,1,9 Jan 2027", "Hali\nA,x,1,OK",
 		"Sekta\n#loc,#item,#item+quantity,#sector\nA,x,1,Chakula", "start\nA,x,1,Sat Jan 09 2027 08:00:00 GMT+0200",
+		"phonenumber\nA,x,1,phonenumber not found", "KEY\nA,x,1,uuid:0b9e4c6a-1111-4222-8333-abcdef012345", "From\nA,x,1,Mombasa", "In charge\nA,x,1,Amina",
+		"Township\nA,x,1,Sittwe", "Organización\nA,x,1,Cruz Roja", "Enquêteur\nA,x,1,Diallo",
 	} {
 		expectTotals(t, map[string]string{header + cells: "A,x,1,\n"})
 	}
@@ -239,20 +263,26 @@ func TestCellsUnderAnUnknownTitleMustBeUnderstood(t *testing.T) {
 
 func TestRemarkIsToldFromACode(t *testing.T) {
 	const header = "site,item,Stock on hand,Remarks\nA,x,100,"
-	for _, remark := range []string{"WET-20", "WET20", "20wet", "wet=20", "HS:20", "DMG-20", "20mbovu"} {
+	for _, remark := range []string{"WET-20", "WET20", "20wet", "wet=20", "DMG-20", "20expired"} {
 		expectRefusals(t, map[string]string{header + remark: "row 2: column 4"})
 	}
-	for _, remark := range []string{"DN-17", "GRN:17", "INV-17", "TRK-204", "ABC-017", "ABC/2027/17", "25kg bags", "checked 09Jan2027", "B12"} {
+	for _, remark := range []string{"DN-17", "GRN:17", "INV-17", "TRK-204", "ABC-017", "ABC/2027/17", "25kg bags", "checked 09Jan2027", "B12", "PO:4501", "DN:17", "UAX-123B", "100tabs", "IEHK2017"} {
 		expectTotals(t, map[string]string{header + remark: "A,x,100,\n"})
 	}
 }
 
 func TestAnyDocumentNumberIdentifiesADelivery(t *testing.T) {
 	const rows = ",Date,site,item,Qty received\nS-17,8 Jan,A,x,5\nS-17,9 Jan,A,x,5\n"
-	for _, title := range []string{"Transfer reference", "Our ref", "Receipt no", "Dispatch ID", "Voucher number", "Tracking code"} {
+	for _, title := range []string{
+		"Transfer reference", "Our ref", "Receipt no", "Dispatch ID", "Voucher number", "Tracking code",
+		"Goods receipt no", "Warehouse receipt no", "Stock transfer ref", "Delivery order no", "Número de guía",
+	} {
 		expectRefusals(t, map[string]string{title + rows: "row 3: it may repeat row 2"})
 	}
-	for _, title := range []string{"Project ref", "Truck no", "Site ref", "Purchase order reference", "Vehicle ref", "Document type ID"} {
+	for _, title := range []string{
+		"Project ref", "Truck no", "Site ref", "Purchase order reference", "Vehicle ref", "Document type ID",
+		"Funding ref", "Supplier ref", "Grid ref", "Ref projet", "Delivery team no", "Order no", "Stock ref",
+	} {
 		expectTotals(t, map[string]string{title + rows: "A,x,10,\n"})
 	}
 }

@@ -56,8 +56,9 @@ func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
 		if err := checkHeading(h, text); err != nil {
 			return fmt.Errorf("the title %w", err)
 		}
-		if !row.GetProperties(index).IsNumber {
-			c.expiries.addTitle(row.GetText(index-1), text)
+		if text != "" && c.expiries.titleDate == (writtenDate{}) {
+			date := readTitleDate(row, index)
+			c.expiries.titleDate = writtenDate{date, date}
 		}
 		words := splitWords(text)
 		c.addTitleWords(words, row.Number, isUnitExpected || len(words) == 1 && index == h.getIndex(quantityRole))

@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -29,9 +31,8 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 		}
 		isDated := r.date != writtenDate{}
 		err := c.compareDates(h, row, expiryIndex, r.date)
-		for _, index := range h.dateIndexes {
-			// "Week" is less exact than "Date", and "Usage per month" is no date.
-			if err != nil || isDated && h.columns[index].words.has(periodWord) {
+		for position, index := range h.dateIndexes {
+			if err != nil || isDated && position >= h.primaryDateCount {
 				break
 			}
 			if date := c.readDate(row, index); date != (writtenDate{}) {
@@ -40,7 +41,8 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 				err = checkUnreadDate(h, row, index, expiryIndex, c.readDate(row, expiryIndex))
 			}
 		}
-		if err == nil && (!isDated || h.getQuantityKind() != deliveryKind) { // a log of deliveries can span years
+		// A log of deliveries can span years.
+		if err == nil && c.titleDate != (writtenDate{}) && (!isDated || h.getQuantityKind() != deliveryKind) && c.mayPrecedeTitle(row, expiryIndex) {
 			err = c.compareDates(h, row, expiryIndex, c.titleDate)
 		}
 		if err != nil {
@@ -50,19 +52,14 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 	return nil
 }
 
-// addTitle records the first date with a day and a year that a title has, in its earlier dateOrder. label is the cell before text.
-func (c *expiryChecker) addTitle(label, text string) {
-	if len(text) > maxCellSize || c.titleDate != (writtenDate{}) || hasListedWord(label+" "+text, futureWords) {
-		return
+// mayPrecedeTitle is false for an unread expiry that has no year or a later one than c.titleDate, such as "1 year" or "JUN 28".
+func (c *expiryChecker) mayPrecedeTitle(row *sheet.Row, expiryIndex int) bool {
+	text := row.GetText(expiryIndex)
+	if c.readDate(row, expiryIndex) != (writtenDate{}) || findYear(text) != 0 || !strings.ContainsFunc(text, unicode.IsLetter) {
+		return true
 	}
-	words := splitTokens(trimTime(text, false))
-	for end := len(words); end >= 3 && c.titleDate == (writtenDate{}); end-- {
-		if candidate := strings.Join(words[end-3:end], " "); isDateText(candidate) && (isYear(words[end-3]) || isYear(words[end-1])) {
-			date := parseDate(candidate)
-			earliest := min(cmp.Or(date[dayFirst], date[monthFirst]), cmp.Or(date[monthFirst], date[dayFirst]))
-			c.titleDate = writtenDate{earliest, earliest}
-		}
-	}
+	year, err := strconv.Atoi(text[max(0, len(text)-len("28")):])
+	return err == nil && year <= c.titleDate[dayFirst]/10000%100
 }
 
 // compareDates does nothing if date is the zero value.
@@ -122,8 +119,8 @@ func makeUnreadDateError(h *header, row *sheet.Row, index int) error {
 
 // readRowDate returns the latest date of row under each dateOrder.
 func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (latest writtenDate) {
-	for _, index := range h.dateIndexes {
-		if latest != (writtenDate{}) && h.columns[index].words.has(periodWord) {
+	for position, index := range h.dateIndexes {
+		if latest != (writtenDate{}) && position >= h.primaryDateCount {
 			break
 		}
 		date := c.readDate(row, index)
@@ -132,32 +129,31 @@ func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (latest writtenDa
 	return latest
 }
 
-// futureWords mark a date that may follow the count.
-const futureWords = " next due expected planned scheduled forecast projected estimated eta reorder stockout until till before expiring review retest disposal warranty contract lease " +
-	"prochain prochaine prevu prevue proximo proxima previsto prevista "
-
-// findDateColumns lists the expiry dates, and the dates that cannot follow the count. A period such as "Week" follows all others.
+// findDateColumns lists the expiry dates, and the dates that cannot follow the count. Of the dates whose titles do not say
+// that, only the first is primary. A period such as "Week" follows all others.
 func (h *header) findDateColumns() {
-	h.dateIndexes, h.expiryIndexes = nil, nil
-	exactCount := 0
+	h.expiryIndexes = nil
+	var primaryIndexes, otherIndexes, periodIndexes []int
+	hasExpiryDate, hasRowDate := false, false
 	for index := range h.columns {
 		switch c := &h.columns[index]; {
 		case c.words.has(expiryWord):
 			isDate := !c.words.has(periodWord|remarkWord|statusWord) && (c.words.has(dateWord) || !c.words.has(unknownWord)) // unlike "Days to expiry"
-			if len(h.expiryIndexes) == 0 || isDate {
-				h.expiryIndexes = append(h.expiryIndexes, index)
+			// A second date may be an "Expiry alert date".
+			if len(h.expiryIndexes) == 0 || isDate && (!hasExpiryDate || newTitleWords(splitWords(c.title)).hasOnly(expiryWord|dateWord)) {
+				h.expiryIndexes, hasExpiryDate = append(h.expiryIndexes, index), hasExpiryDate || isDate
 			}
 		case !c.words.has(dateWord) || c.words.has(ignoredWord) || c.role < metadataRole || hasListedWord(c.title, futureWords):
 		case strings.HasSuffix(strings.ToLower(c.title), "to date"):
 		case c.words.has(periodWord):
-			h.dateIndexes = append(h.dateIndexes, index)
-		default:
-			h.dateIndexes = append(h.dateIndexes, 0)
-			copy(h.dateIndexes[exactCount+1:], h.dateIndexes[exactCount:])
-			h.dateIndexes[exactCount] = index
-			exactCount++
+			periodIndexes = append(periodIndexes, index)
+		case !hasRowDate && c.distinction == occasionDistinction, isCountDateLabel(c.title):
+			primaryIndexes, hasRowDate = append(primaryIndexes, index), hasRowDate || c.distinction == occasionDistinction
+		case c.distinction == occasionDistinction:
+			otherIndexes = append(otherIndexes, index)
 		}
 	}
+	h.dateIndexes, h.primaryDateCount = slices.Concat(primaryIndexes, otherIndexes, periodIndexes), len(primaryIndexes)
 }
 
 // checkOrder returns the error of an order that the file's dates allow. If they mix both, each is possible.

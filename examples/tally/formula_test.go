@@ -60,6 +60,23 @@ func TestTextResultOfANameIsChecked(t *testing.T) {
 	}
 }
 
+func TestConditionsFollowASpreadsheet(t *testing.T) {
+	for _, formula := range []string{
+		`IFERROR(IF(D2/H2<1,"oil","oil"),"rice")`, `IFERROR(IF(D2/H2,"oil","oil"),"rice")`, `IF(MIN(D2,H2)<10,"oil","rice")`,
+		`IF(MAX(D2,E2)>99,"oil","rice")`, `IF(MAX(H2,E2)=0,"rice","oil")`, `IF(D4-0.2,"oil","rice")`,
+	} {
+		const laterRows = "B,x,1,0.1\nC,x,2,0.2"
+		expectTotals(t, map[string]string{encodeFormulaRow(t, encodeFormula(formula, "rice"), "5", laterRows): "A,rice,5,\nB,x,1,\nC,x,2,\n"})
+		expectRefusals(t, map[string]string{encodeFormulaRow(t, encodeFormula(formula, "oil"), "5", laterRows): staleMessage})
+	}
+}
+
+func TestLookupDoesNotIgnoreSpaces(t *testing.T) {
+	rows := "site,Item code,item,qty\nA,R1," + encodeFormula("VLOOKUP(B2,Sheet2!A:B,2,0)", "rice") + ",5"
+	workbook := newWorkbook(makeWorksheet(rows), makeWorksheet("Code,Name\nR1 ,oil\nR1,rice"))
+	expectTotals(t, map[string]string{string(workbook.encodeFile(t)): "A,rice,5,\n"})
+}
+
 // encodeLookup returns a workbook whose item is a formula, and whose second worksheet is a catalogue with a price that cannot be checked.
 func encodeLookup(t *testing.T, formula, item string) string {
 	t.Helper()

@@ -35,6 +35,8 @@ type header struct {
 	// hasTarget means that a column has a target or an order, of which a balance may be the shortfall.
 	hasTarget                  bool
 	dateIndexes, expiryIndexes []int
+	// The dateIndexes from primaryDateCount on are read only in a row that has no date yet.
+	primaryDateCount int
 	// submissionIndex is -1 if there is no such column.
 	submissionIndex int
 	// sectionIndex counts the earlier headers that have rows below them.
@@ -99,7 +101,6 @@ func (h *header) addHashtags(row *sheet.Row) *header {
 		}
 		result.columns[index].isArea, result.columns[index].isCurrency = titled.isArea || tagged.isArea, titled.isCurrency || tagged.isCurrency
 		result.columns[index].isWaybill = titled.isWaybill || newTitleWords(splitWords(hashtag)).isWaybill()
-		result.columns[index].hasAttributeHashtag = hasAttributeWord(hashtag)
 		result.columns[index].words = titled.words | tagged.words
 		result.columns[index].title = cmp.Or(result.columns[index].title, strings.Clone(hashtag))
 	}
@@ -176,7 +177,7 @@ func (h *header) selectCandidates() {
 		if index < h.getIndex(siteRole) && strings.EqualFold(c.title, "store") {
 			h.refuseLocationColumn()
 		}
-		c.titleHash, c.mayBeStatus = extendHash(0, c.title), c.hasUnknownTitle()
+		c.titleHash = extendHash(0, c.title)
 		c.distinction, c.isArea = c.getDistinction(), c.isArea || c.role == siteRole && c.words.has(settlementWord)
 	}
 	h.findDateColumns()

@@ -56,21 +56,26 @@ func (h *header) getQuantityKind() quantityKind {
 }
 
 // classifyBalances sets h.hasTarget, and takes "Final balance" for a remainder if it follows a target or a target has deliveries.
-// A target that follows the "Closing balance" of a card with issues is not what that balance remains of.
+// "Qty to order" after the "Closing balance" of a card with issues is derived from that balance, and is not its target.
 func (h *header) classifyBalances() {
-	targetIndex, hasDelivery, hasOutflow := -1, false, false
+	targetIndex, hasOnlyReorders := -1, true
+	var hasKind [plannedKind + 1]bool
 	for index := len(h.columns) - 1; index >= 0; index-- {
 		c := &h.columns[index]
 		if c.words.has(targetWord) || c.kind == plannedKind {
-			targetIndex = index
+			targetIndex, hasOnlyReorders = index, hasOnlyReorders && strings.HasSuffix(strings.ToLower(c.title), "to order")
 		}
-		hasDelivery, hasOutflow = hasDelivery || c.kind == deliveryKind, hasOutflow || c.kind == outflowKind
+		hasKind[c.kind] = true
 	}
 	h.hasTarget = targetIndex >= 0
 	for index := range h.columns {
 		c := &h.columns[index]
-		isClosing := hasOutflow && !strings.HasPrefix(strings.ToLower(c.title), "final")
-		if h.hasTarget && c.kind == stockKind && !c.words.has(stockWord) && (hasDelivery && !isClosing || targetIndex < index) {
+		if !h.hasTarget || c.kind != stockKind || c.words.has(stockWord) {
+			continue
+		}
+		// With an opening balance, checkBalance decides.
+		isClosing := hasOnlyReorders && hasKind[outflowKind] && !hasKind[openingKind] && hasListedWord(c.title, " closing ending ")
+		if hasKind[deliveryKind] && !isClosing || targetIndex < index {
 			c.kind = remainderKind
 		}
 	}

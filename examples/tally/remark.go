@@ -15,8 +15,8 @@ const (
 		"high small medium large big adult adults child children baby babies infant infants men women girls boys mixed assorted various sizes " +
 		"white brown red blue green yellow black plastic clean fresh unopened opened open loose packed boxed bagged bottled drinking " +
 		"days weeks months morning afternoon evening am pm unchanged change best before wfp unicef unhcr who iom ifrc icrc msf ngo government "
-	// codePrefixes are abbreviations with a vowel that precede a number.
-	codePrefixes        = " inv awb bol lpo sto iss rec req ord don doc del dis asn covid "
+	// defectWords mean a loss beside a number, as in "WET:20".
+	defectWords         = " wet damp rot rotted old mold mould torn leak leaking decayed "
 	minSerialDigitCount = 5
 	// sourceWords precede a name.
 	sourceWords = " from by de par por "
@@ -36,22 +36,21 @@ func isDocumentNumber(text string) (endsWithNumber bool) {
 	return endsWithNumber
 }
 
-// mayBeLabelledCount reports whether a text with digits may be a word and a part of the quantity, as "WET:20" and "20wet" are.
-// A code has only abbreviations, or a serial number such as 017 or 2027-17.
+// mayBeLabelledCount reports whether a text with digits has a word for goods that are not stock, as "WET:20" and "20wet" do.
+// A serial number such as 017 or 2027-17 makes it a code, unless it has a colon or an equals sign.
 func mayBeLabelledCount(text string) bool {
-	digitCount, hasWord, hasSeparator := 0, false, strings.ContainsAny(text, ":=")
+	digitCount, hasWord := 0, false
 	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
 		if supply.AreDigits(word) {
 			digitCount += len(word)
 			if word[0] == '0' && len(word) > 1 {
 				digitCount += minSerialDigitCount
 			}
-		} else if size := utf8.RuneCountInString(word); size > 2 || size == 2 && hasSeparator {
-			hasWord = hasWord || (hasSeparator || strings.ContainsAny(word, "aeiouyAEIOUY") || !supply.IsASCII(word)) &&
-				!getWordKind(word).has(harmlessKinds) && !isListed(word, codePrefixes) && !isListed(word, harmlessWords) && !isMonthName(word)
+		} else if kind := getWordKind(word); kind.has(notStockWord) && !kind.has(harmlessKinds) || isListed(word, defectWords) {
+			hasWord = true
 		}
 	}
-	return hasWord && (hasSeparator || digitCount < minSerialDigitCount)
+	return hasWord && (digitCount < minSerialDigitCount || strings.ContainsAny(text, ":="))
 }
 
 // hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
@@ -63,7 +62,7 @@ func (c *column) hasExpectedValue(text string) bool {
 		words := splitWords(text) // "9 Januari 2027"
 		return len(words) == 3 && isYear(words[2]) && startsWithNumber(text) && findMonth(words[1]) != 0
 	}
-	return c.isWaybill && isDocumentNumber(text) && (!mayBeLabelledCount(text) || !strings.ContainsAny(text, ":=") && !hasListedWord(text, " wet rot old "))
+	return c.isWaybill && isDocumentNumber(text) && !mayBeLabelledCount(text)
 }
 
 // isHarmlessRemark reports whether each word of a remark is understood. It requires that findDoubtfulWord has accepted text.

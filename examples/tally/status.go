@@ -120,23 +120,15 @@ func (s *statusChecker) checkText(h *header, index int, text string, r *record) 
 	if !isCounted {
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise clear that cell", h.describeColumn(index), text)
 	}
+	if text != "" && (c.words.has(remarkWord) || c.title == "") && !c.hasExpectedValue(text) && !isHarmlessRemark(text) {
+		return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title that column \"other\"", h.describeColumn(index), text)
+	}
 	opposite := state.addValue(c, kind, cellReference{text, r.rowNumber})
 	if opposite.rowNumber != 0 {
 		return fmt.Errorf("%s says %.60q, and %.60q in row %d; send one kind of row, or title that column \"other\" if both count",
 			h.describeColumn(index), text, opposite.text, opposite.rowNumber)
 	}
-	if text != "" && !c.isUnderstood(text) {
-		return fmt.Errorf("%s says %.60q, which is not understood; delete each row that is not on hand, and then title that column \"other\"", h.describeColumn(index), text)
-	}
 	return nil
-}
-
-// isUnderstood is false for a remark, or a cell under an unknown title, that has an unknown word.
-func (c *column) isUnderstood(text string) bool {
-	if c.words.has(remarkWord) || c.title == "" {
-		return c.hasExpectedValue(text) || isHarmlessRemark(text)
-	}
-	return !c.mayBeStatus || isCodeOrAddress(text) || c.hasExpectedValue(text) || isHarmlessRemark(text) || isDateText(text)
 }
 
 func (c *column) getDoubtfulKinds(h *header, text string) wordKind {

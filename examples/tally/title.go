@@ -64,16 +64,12 @@ type column struct {
 	// isFlag marks a title such as "Expired?" or "Arrived", whose cells can say yes or no.
 	isFlag       bool
 	isLineNumber bool
-	// hasAttributeHashtag means that the hashtag has one of attributeWords.
-	hasAttributeHashtag bool
 	// isWaybill marks the number of a document that belongs to one delivery.
 	isWaybill bool
 
 	// The fields below depend on the rest of the sheet.
 	distinction distinction
 	titleHash   uint64
-	// mayBeStatus marks a column whose cells must be understood because its title is not.
-	mayBeStatus bool
 	// isSuperseded marks a quantity that is known not to be the stock, such as "Issued" on a stock card.
 	isSuperseded bool
 	// isListed means that omissionList has seen the column.
@@ -161,14 +157,14 @@ func classifyTitle(title string) column {
 }
 
 const (
-	// documentWords title the number of one delivery, beside a codeWord.
+	// documentWords title the number of one delivery, directly beside a codeWord.
 	documentWords = " dispatch despatch delivery receipt document doc voucher transfer tracking ticket manifest slip challan docket awb cmr bol grv guia remision albaran bordereau "
 	// sharedReferenceWords title a reference that several deliveries share.
-	sharedReferenceWords = " po order purchase contract agreement project programme program grant fund appeal donor request requisition catalogue catalog part stock " +
+	sharedReferenceWords = " po purchase contract agreement project programme program grant fund appeal donor request requisition catalogue catalog part funding " +
 		"type truck vehicle driver customer client shelf bin budget account "
 )
 
-// isWaybill matches "Waybill", "WB no", "Delivery note", "Receipt no" and most references, but not "Item ref" or
+// isWaybill matches "Waybill", "WB no", "Delivery note", "Goods receipt no" and "Ref", but not "Supplier ref" or
 // the French "Référence", which is an item's code.
 func (t titleWords) isWaybill() bool {
 	if t.union.has(batchWord | dateWord | anyQuantityWord) {
@@ -185,10 +181,25 @@ func (t titleWords) isWaybill() bool {
 			return true
 		}
 	}
-	if t.union.has(anyItemWord|anySiteWord|areaWord|unrelatedWord|personWord) || hasListedWord(title, sharedReferenceWords) {
-		return false
+	if t.union.has(identifierWord) && !strings.Contains(title, " réf") && (t.hasOnly(identifierWord|codeWord|inflowWord) || strings.HasPrefix(title, " our ref")) {
+		return true
 	}
-	return t.union.has(codeWord) && hasListedWord(title, documentWords) || t.union.has(identifierWord) && !strings.Contains(title, " réf")
+	return t.hasDocumentNumber() && !t.union.has(itemWord|siteWord|areaWord|unrelatedWord|personWord) && !hasListedWord(title, sharedReferenceWords)
+}
+
+// hasDocumentNumber matches "Receipt no", "Delivery order no" and "Número de guía", but not "Delivery team no".
+func (t titleWords) hasDocumentNumber() bool {
+	isAfterDocument, isAfterCode := false, false
+	for index, word := range t.words {
+		isDocument, isCode := isListed(word, documentWords), t.kinds[index].has(codeWord|identifierWord)
+		if isDocument && isAfterCode || isCode && isAfterDocument {
+			return true
+		}
+		if isDocument || !isListed(word, " note order form de du da do of ") {
+			isAfterDocument, isAfterCode = isDocument, isCode
+		}
+	}
+	return false
 }
 
 // isArea ignores numbers, as in "Admin 2".

@@ -6,12 +6,17 @@ import (
 	"strings"
 )
 
+// sumTolerance allows for a cell's value being the difference of two running sums.
+const sumTolerance = 1e-7
+
 // argument is an evaluated argument of a function.
 type argument struct {
 	value float64
 	// isRange means that value is the sum of several cells.
 	isRange bool
-	text    textHash
+	// isIgnored marks a reference to text or an empty cell in MIN or MAX.
+	isIgnored bool
+	text      textHash
 }
 
 // readCall reads the arguments of the function name, and its closing parenthesis.
@@ -31,6 +36,9 @@ func (e *evaluator) readCall(name string) float64 {
 		if name == "SUM" && math.IsInf(next.value, 0) && e.hasReadOnlyReference(&start) {
 			next.value = 0 // SUM ignores text
 		}
+		if (name == "MIN" || name == "MAX") && !next.isRange && e.hasReadOnlyReference(&start) {
+			next.isIgnored = e.isRangeEmpty || math.IsInf(next.value, 0) && next.text != errorText
+		}
 		arguments = append(arguments, next)
 	}
 	result := argument{value: math.NaN()}
@@ -48,10 +56,12 @@ func (e *evaluator) readCall(name string) float64 {
 func (e *evaluator) selectResult(name string, arguments []argument) argument {
 	switch first := arguments[0]; {
 	case name != "SUM" && slices.ContainsFunc(arguments, func(a argument) bool { return a.isRange }):
+	case name == "IF" && math.IsInf(first.value, 0):
+		return argument{value: first.value}
 	case name == "IF" && len(arguments) == 3:
 		// Empty text cannot be the source of a saved number.
 		isKnown := !math.IsNaN(first.value)
-		if first.value == 0 || !isKnown && !e.isTextSaved && arguments[1].text == emptyText {
+		if math.Abs(first.value) <= sumTolerance || !isKnown && !e.isTextSaved && arguments[1].text == emptyText {
 			return arguments[2]
 		} else if isKnown || !e.isTextSaved && arguments[2].text == emptyText {
 			return arguments[1]
@@ -71,11 +81,18 @@ func (e *evaluator) selectResult(name string, arguments []argument) argument {
 
 // hasReadOnlyReference reports whether e has read one reference and no operator since it equalled start.
 func (e *evaluator) hasReadOnlyReference(start *evaluator) bool {
-	return e.rangeCount == start.rangeCount+1 && !strings.ContainsAny(start.remainingText[:len(start.remainingText)-len(e.remainingText)], "+-*/(%")
+	text := strings.TrimLeft(start.remainingText[:len(start.remainingText)-len(e.remainingText)], " ")
+	if strings.HasPrefix(text, "'") {
+		_, text, _ = strings.Cut(text, "'!") // a worksheet's name may have an operator
+	}
+	return e.rangeCount == start.rangeCount+1 && !strings.ContainsAny(text, "+-*/(%<>=")
 }
 
-// applyFunction returns NaN for an unknown function. It requires one argument at least.
+// applyFunction returns NaN for an unknown function.
 func applyFunction(name string, arguments []argument) float64 {
+	if arguments = slices.DeleteFunc(arguments, func(a argument) bool { return a.isIgnored }); len(arguments) == 0 {
+		return 0
+	}
 	result, count := arguments[0].value, len(arguments)
 	switch {
 	case name == "SUM" || name == "MAX" || name == "MIN":
@@ -106,11 +123,17 @@ func (e *evaluator) readComparison() float64 {
 	if !allowsLess && !allowsGreater && !allowsEqual {
 		return left
 	}
-	const tolerance = 1e-7 // a cell's value is the difference of two running sums
 	difference := 1.0
 	if !isReference || allowsLess != allowsGreater || !e.skipPrefix(`""`) {
-		difference = left - e.readSum()
-		if allowsLess == allowsGreater && leftText > emptyText && e.text > emptyText && leftText != e.text {
+		right := e.readSum()
+		if math.IsInf(left, 0) && leftText == noText || math.IsInf(right, 0) && e.text == noText {
+			e.text = noText
+			return math.Inf(1) // an error propagates
+		}
+		difference = left - right
+		if leftText == errorText || e.text == errorText {
+			difference = math.NaN() // "#1" is no error
+		} else if allowsLess == allowsGreater && leftText > emptyText && e.text > emptyText && !leftText.isSimilar(e.text) {
 			difference = 1 // equal hashes can still differ in spaces
 		}
 	} else if e.isRangeEmpty {
@@ -120,7 +143,7 @@ func (e *evaluator) readComparison() float64 {
 	switch {
 	case math.IsNaN(difference):
 		return difference
-	case allowsLess && difference < -tolerance, allowsGreater && difference > tolerance, allowsEqual && math.Abs(difference) <= tolerance:
+	case allowsLess && difference < -sumTolerance, allowsGreater && difference > sumTolerance, allowsEqual && math.Abs(difference) <= sumTolerance:
 		return 1
 	}
 	return 0

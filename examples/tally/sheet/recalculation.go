@@ -241,7 +241,7 @@ func isFinite(number float64) bool { return !math.IsNaN(number) && !math.IsInf(n
 func (c *formulaCell) contradicts(number float64, text textHash) bool {
 	switch {
 	case !isFinite(number) || text > unknownText && c.savedText != noText:
-		return text > unknownText && text != c.savedText
+		return text > unknownText && !text.isSimilar(c.savedText)
 	case c.savedText != noText:
 		return number != 0 || c.savedText != emptyText
 	}

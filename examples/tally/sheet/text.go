@@ -28,7 +28,20 @@ func hashText(text string) textHash {
 	if text == "" {
 		return emptyText
 	}
-	return max(emptyText+1, textHash(crc32.ChecksumIEEE([]byte(strings.ToLower(strings.TrimSpace(text))))))
+	trimmedText := strings.TrimSpace(text)
+	hash := max(emptyText+1, textHash(crc32.ChecksumIEEE([]byte(strings.ToLower(trimmedText))))) &^ paddingBit
+	if trimmedText != text {
+		hash |= paddingBit
+	}
+	return hash
+}
+
+// paddingBit is set in the hash of text with leading or trailing spaces, which a lookup does not ignore.
+const paddingBit textHash = 1
+
+// isSimilar reports whether two texts are equal apart from leading and trailing spaces.
+func (h textHash) isSimilar(other textHash) bool {
+	return h == other || h > emptyText && h^other == paddingBit
 }
 
 // textRun is consecutive cells of a column with one textHash.
