@@ -17,4 +17,4 @@ Sending statuses at control priority was suggested, but a router's queue has no 
 
 **Tests.** `TestConcurrentFetchesUseASlowLink`, from 128 kbit/s to 2 Mbit/s, takes 1.3 to 2.2 times the payload's time on the link. `TestRepeatedFetchResumesAfterAnOutage`.
 
-**Cost.** One probe every 2 s to a source with several downloads, and up to 16 MiB of temporary files. Behind a long queue, a dead source is left up to 30 times later.
+**Cost.** One probe every 2 s to a source with several downloads, and up to 16 MiB of temporary files. Behind a long queue, a dead source is left up to 30 times later. That also [held receivers at a slow member](slow-member-delays-transfers.md).

@@ -76,6 +76,8 @@
 //
 //   - The source is silent, or is not fetching the blob: After 0.4 s, resume from the first usable
 //     source in the list.
+//   - The source's replies take over 200 ms: Move at once to a source that has or is receiving the blob,
+//     and answers a third and 150 ms sooner. That delay counts against the former source for 10 s.
 //   - The source is itself looking for a source: Wait up to 1.5 s, so that only the device directly
 //     behind a failure changes its source.
 //   - Less than 4 Mbit/s arrives for 1 s: Try a complete or fast source that serves at most one
@@ -109,7 +111,8 @@
 // bottleneck pause briefly, so that a new one can measure the empty path.
 //
 // Small blobs end before that control converges. Those to one receiver share a window, which shrinks
-// while the round trip is 250 ms above its minimum, and an estimate of the round trip.
+// while the round trip is 250 ms above its minimum, and an estimate of the round trip. For foreground
+// ones, that window and the pace allow at least 4 chunks per round trip.
 //
 // Like any delay-based controller, it gives way to loss-based traffic such as a TCP download that fills
 // the same queue. journal/bulk-congestion-control.md compares the alternatives.

@@ -227,20 +227,14 @@ func (e *Exchange) pollSources(d *download) {
 	case d.selector.shouldPollCurrent() && !path.isSilent():
 		e.sendAck(d, flagPoll)
 	}
-	if d.selector.needsAlternatives() {
-		probe := request{id: d.id, flags: flagPoll, ref: d.ref}
-		for _, candidate := range d.selector.sources {
-			if candidate.peer != d.subscribedTo {
-				e.send(candidate.peer, probe.appendTo(e.sendBuffer))
-			}
-		}
-	}
+	e.pollAlternatives(d)
 }
 
 func (e *Exchange) handleStatus(from *model.Peer, message status) {
 	e.recordReply(from.Device, message.id)
 	if d := e.subscriptions[message.id]; d != nil {
 		d.selector.recordStatus(from.Device, message)
+		e.bypassCongestedSource(d, from.Device)
 	}
 }
 

@@ -68,8 +68,20 @@ func (e *Exchange) updateReceiverPaths() (smallInFlight int) {
 // getSmallLimit returns the number of chunks that u may have in flight, given smallInFlight of all receivers.
 func (u *upload) getSmallLimit(smallInFlight int) int {
 	window := int(u.path.smallWindow)
-	if u.isBackground && u.path.hasSmallForeground {
+	if !u.isBackground {
+		window = max(window, minFlightSize)
+	} else if u.path.hasSmallForeground {
 		window = max(1, window/backgroundSlotDivisor)
 	}
 	return len(u.inFlight) + min(window-u.path.smallInFlight, maxSmallInFlight-smallInFlight)
+}
+
+// getChunkInterval gives a small foreground blob at least minFlightSize chunks per round trip. Its controller alone would
+// yield to the acknowledgements that this device sends as a receiver, and smallWindow still bounds the queue.
+func (u *upload) getChunkInterval() time.Duration {
+	interval := u.controller.getChunkInterval()
+	if getSizeClass(u.ref) == 0 && !u.isBackground {
+		return min(interval, u.path.roundTrip.smoothed/minFlightSize)
+	}
+	return interval
 }

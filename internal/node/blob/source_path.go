@@ -14,7 +14,7 @@ const (
 	toleratedReplyDelay = 200 * time.Millisecond
 	maxPollInterval     = 3 * time.Second
 	// probeStride polls separate the probes of a source that has answered all.
-	probeStride   = 20
+	probeStride   = 5
 	maxProbeCount = 64
 )
 
@@ -24,8 +24,11 @@ type sourcePath struct {
 	probes            []delayProbe // unanswered, oldest first
 	replyDelay        time.Duration
 	heardAt, probedAt time.Duration
-	downloadCount     int // as of probedAt
-	silentProbeCount  int // sent since heardAt
+	comparedAt        time.Duration // of the last probe by a download that has another source
+	downloadCount     int           // as of probedAt
+	silentProbeCount  int           // sent since heardAt
+	// bypassedDelay is the reply delay for which a download left this source, and counts until bypassedUntil.
+	bypassedDelay, bypassedUntil time.Duration
 }
 
 // delayProbe is a poll with an ID of its own.
@@ -34,26 +37,35 @@ type delayProbe struct {
 	sentAt time.Duration
 }
 
-// getPollInterval counts an unanswered probe only while other datagrams arrive, so that a dead source times out soon.
-func (p *sourcePath) getPollInterval() time.Duration {
-	delay := p.replyDelay
+// getReplyDelay counts an unanswered probe only while other datagrams arrive, so that a dead source times out soon.
+func (p *sourcePath) getReplyDelay() time.Duration {
 	if len(p.probes) > 1 { // The first may be lost.
-		delay = max(delay, p.heardAt-p.probes[1].sentAt)
+		return max(p.replyDelay, p.heardAt-p.probes[1].sentAt)
 	}
-	return min(max((delay-toleratedReplyDelay)*time.Duration(1+p.downloadCount/2), pollInterval), maxPollInterval)
+	return p.replyDelay
+}
+
+func (p *sourcePath) getPollInterval() time.Duration {
+	return min(max((p.getReplyDelay()-toleratedReplyDelay)*time.Duration(1+p.downloadCount/2), pollInterval), maxPollInterval)
 }
 
 // isSilent reports whether only probes go to the source. Replies to further polls would lengthen the queue that may be the cause.
 func (p *sourcePath) isSilent() bool { return p.silentProbeCount > silencePolls }
 
+func (e *Exchange) obtainSourcePath(device model.DeviceID) *sourcePath {
+	isExpired := func(_ model.DeviceID, path *sourcePath) bool {
+		return e.now-max(path.probedAt, path.comparedAt) > pathLifetime
+	}
+	if path := e.sourcePaths[device]; path == nil || isExpired(device, path) {
+		maps.DeleteFunc(e.sourcePaths, isExpired)
+		e.sourcePaths[device] = &sourcePath{heardAt: e.now, probedAt: e.now - pathLifetime, comparedAt: e.now - pathLifetime}
+	}
+	return e.sourcePaths[device]
+}
+
 // probeSource sends a probe to the source of d if one is due, and returns the path.
 func (e *Exchange) probeSource(d *download) *sourcePath {
-	path := e.sourcePaths[d.subscribedTo.Device]
-	if path == nil || e.now-path.probedAt > pathLifetime {
-		maps.DeleteFunc(e.sourcePaths, func(_ model.DeviceID, path *sourcePath) bool { return e.now-path.probedAt > pathLifetime })
-		path = &sourcePath{heardAt: e.now, probedAt: e.now - pathLifetime}
-		e.sourcePaths[d.subscribedTo.Device] = path
-	}
+	path := e.obtainSourcePath(d.subscribedTo.Device)
 	interval := path.getPollInterval()
 	isAnswering := len(path.probes) == 0 && e.now-path.heardAt < silencePolls*interval
 	if isAnswering {
@@ -73,11 +85,15 @@ func (e *Exchange) probeSource(d *download) *sourcePath {
 	if isAnswering && path.downloadCount == 1 && path.replyDelay <= toleratedReplyDelay {
 		return path // The polls of one download fill no link.
 	}
-	probe := request{id: transferID(rand.Uint32()), flags: flagPoll, ref: d.ref} //nolint:gosec // the ID is not a secret
+	e.sendProbe(d.subscribedTo, path, d.ref)
+	return path
+}
+
+func (e *Exchange) sendProbe(to *model.Peer, path *sourcePath, ref model.BlobRef) {
+	probe := request{id: transferID(rand.Uint32()), flags: flagPoll, ref: ref} //nolint:gosec // the ID is not a secret
 	path.probes = append(path.probes[max(0, len(path.probes)-maxProbeCount+1):], delayProbe{probe.id, e.now})
 	path.silentProbeCount++
-	e.send(d.subscribedTo, probe.appendTo(e.sendBuffer))
-	return path
+	e.send(to, probe.appendTo(e.sendBuffer))
 }
 
 // recordReply follows each status or chunk of source.

@@ -366,7 +366,7 @@ func (e *Exchange) sendChunks(u *upload, limit int) error {
 			u.controller.isWindowLimited = u.controller.isWindowLimited || len(u.inFlight) >= int(u.controller.window/2)
 			return nil
 		}
-		interval := u.controller.getChunkInterval()
+		interval := u.getChunkInterval()
 		room = min(room, 1+int(pacingQuantum/max(interval, 1)))
 		count := 1
 		for count < room && source.present.has(first+count) && !u.covered.has(first+count) {
