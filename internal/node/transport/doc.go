@@ -6,7 +6,7 @@
 //
 // # Channels
 //
-//   - control carries quorum traffic. Priority: highest; single datagrams before fragments.
+//   - control carries quorum traffic. Priority: highest; up to 8 single datagrams pass each fragment.
 //   - repair carries repair pages and view snapshots. Priority: lowest, alternating with blob.
 //   - blob carries chunks of programs, inputs and outputs, under their own congestion control.
 //     Priority: lowest, alternating with repair.

@@ -10,6 +10,8 @@ import (
 const (
 	maxRateQueueLength = 1024 // packets of each class
 	maxDelayedPackets  = 32768
+	// maxOvertakeCount single datagrams may pass a control fragment. A real queue does not tell them apart, so it starves none.
+	maxOvertakeCount = 8
 	// timerSlack is how late a packet may be in order to share a wake-up with others.
 	timerSlack = time.Millisecond
 
@@ -25,11 +27,12 @@ type shaper struct {
 	random   *rand.Rand
 	counters *counters
 
-	queues      [classCount]packetList
-	queuedCount int
-	isBlobTurn  bool
-	freeAt      time.Duration // when the packet in service has been serialized
-	delayed     packetHeap
+	queues        [classCount]packetList
+	queuedCount   int
+	isBlobTurn    bool
+	overtakeCount int           // of the first queued control fragment
+	freeAt        time.Duration // when the packet in service has been serialized
+	delayed       packetHeap
 }
 
 func (s *shaper) enqueue(p *packet, now time.Duration) {
@@ -55,8 +58,15 @@ func (s *shaper) serveQueues(now time.Duration) {
 		if s.isBlobTurn {
 			order[2], order[3] = classBlob, classRepair
 		}
+		if s.overtakeCount >= maxOvertakeCount {
+			order[0], order[1] = classControlFragment, classControl
+		}
 		for _, class := range order {
 			if p := s.queues[class].pop(); p != nil {
+				s.overtakeCount++
+				if class != classControl || s.queues[classControlFragment].length == 0 {
+					s.overtakeCount = 0
+				}
 				if class.isBulk() {
 					s.isBlobTurn = class == classRepair
 				}

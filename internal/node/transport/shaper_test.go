@@ -138,3 +138,13 @@ func FuzzParseLinkProfile(f *testing.F) {
 		}
 	})
 }
+
+func TestShaperDoesNotStarveControlFragments(t *testing.T) {
+	s := newTestShaper(t, "rate=5mbit")
+	enqueuePackets(s, 100, classControl, "127.0.0.1:1", 0)
+	enqueuePackets(s, 1, classControlFragment, "127.0.0.1:1", 0)
+	departures, _ := drainShaper(s, 0)
+	if index := slices.IndexFunc(departures, func(d departure) bool { return d.class == classControlFragment }); index != 1+maxOvertakeCount {
+		t.Errorf("the fragment has index %d among the departures, expected %d", index, 1+maxOvertakeCount)
+	}
+}

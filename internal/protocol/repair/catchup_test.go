@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/machine"
 )
 
 func TestBlockedShardStateStaysBoundedUnderChurn(t *testing.T) {
@@ -59,5 +61,27 @@ func TestNewcomersOfAGroupHaveDescendingUrgency(t *testing.T) {
 			t.Errorf("the %s newcomers have urgencies %v; expected %v", condition, urgencies, expected)
 		}
 		m.changeView(nil, nil, newcomers)
+	}
+}
+
+func TestCatchUpFinishesWhileQuorumTrafficFillsTheUplinks(t *testing.T) {
+	for _, isLimited := range []bool{true, false} {
+		m := newTestMesh(t, 5, 7, func(tuning *machine.Tuning) { tuning.ShardCount = 16 })
+		ids := m.fillShards(4, testOutputSize)
+		newcomer := m.addDevice()
+		m.isSaturated = true
+		if isLimited {
+			newcomer.env.Congestion.RateLimit = 1
+		}
+		m.changeView([]*testDevice{newcomer}, nil, nil)
+		for m.now < 30*time.Second {
+			m.runFor(100 * time.Millisecond)
+			if blocked := newcomer.getStatus().BlockedShards; len(blocked) > 0 {
+				t.Fatalf("with isLimited %t, shards %v are blocked at %v; expected none", isLimited, blocked, m.now)
+			}
+		}
+		if count := newcomer.getStatus().UnsyncedShards; count > 0 || slices.ContainsFunc(ids, func(id string) bool { return !newcomer.hasCommitted(id) }) {
+			t.Errorf("with isLimited %t, %d shards are unsynced or a record is missing; expected a complete copy", isLimited, count)
+		}
 	}
 }

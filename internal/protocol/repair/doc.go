@@ -12,7 +12,7 @@
 //	C7      verification and disputes                verify.go, holders.go, disputes.go, former.go
 //	C8      handover of a device that leaves         departure.go
 //	C9      overflow copies of outputs               package restore
-//	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go
+//	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go, starvation.go
 //
 // # States
 //
@@ -39,5 +39,6 @@
 // Catch-up: One request per source compares all shards; only those that differ are transferred, first
 // the ones that a job or a read waits for, and then those with the fewest copies, counting the newcomers
 // that rank higher. Pages follow the link's speed, but start at 3 Mbit/s per busy site after a mass
-// eviction. A new group member copies from the previous group, in its own site if possible.
+// eviction. A new group member copies from the previous group, in its own site if possible. A request
+// that times out under a load limit, or twice without one, travels as quorum traffic, for pages of 4 to 16 KiB.
 package repair

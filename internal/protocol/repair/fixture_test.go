@@ -36,11 +36,13 @@ type testMesh struct {
 	tuning   machine.Tuning
 	random   *rand.Rand
 	lossRate float64
-	now      time.Duration
-	view     *placement.View
-	devices  []*testDevice // running ones
-	inFlight []testMessage
-	onSend   func(from *testDevice, message wire.Message, size int)
+	// isSaturated drops what has a lower priority than quorum traffic.
+	isSaturated bool
+	now         time.Duration
+	view        *placement.View
+	devices     []*testDevice // running ones
+	inFlight    []testMessage
+	onSend      func(from *testDevice, message wire.Message, size int)
 }
 
 type testMessage struct {
@@ -277,7 +279,7 @@ func (d *testDevice) Send(to *model.Peer, envelope wire.Envelope) {
 	if m.onSend != nil {
 		m.onSend(d, envelope.Message, len(encoded))
 	}
-	if m.random.Float64() >= m.lossRate {
+	if m.random.Float64() >= m.lossRate && (!m.isSaturated || !envelope.HasLowPriority()) {
 		m.inFlight = append(m.inFlight, testMessage{&d.env.Self.Peer, to.Device, encoded})
 	}
 }

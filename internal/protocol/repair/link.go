@@ -47,6 +47,7 @@ type link struct {
 	answeredCount int // pages in the last reply
 	windowUsage   int
 	isWaiting     bool
+	isStarved     bool // see starvation.go
 	silentUntil   time.Duration
 	timer         machine.Timer
 }
@@ -141,7 +142,7 @@ func (r *Repair) sendRequests() {
 
 // makeRequest moves transfers from the queue of l into a request. It also returns those for which the disk has no space.
 func (r *Repair) makeRequest(l *link) (request *wire.SyncRequest, skipped []*transfer) {
-	request = &wire.SyncRequest{PageSize: uint32(l.pageSize)}
+	request = &wire.SyncRequest{}
 	queue, keyCount, needsComparison := l.queue, 0, false
 	l.queue = queue[:0]
 	for _, t := range queue {
@@ -174,9 +175,10 @@ func (r *Repair) transmitRequest(l *link) {
 	if len(l.attempts) == 1 {
 		r.hedgeTransfers(l)
 	}
+	r.detectStarvation(l)
 	request := *l.request
-	request.ID = r.env.AllocateID()
-	r.env.Send(l.peer, &request)
+	request.ID, request.PageSize = r.env.AllocateID(), l.getRequestedPageSize()
+	r.env.SendBulk(l.peer, &request, l.isStarved)
 	l.attempts = append(l.attempts, attempt{request.ID, r.env.Now()})
 	r.env.StartTimer(&l.timer, r.computeReplyTimeout(len(l.attempts), l.pageSize), func() { r.transmitRequest(l) })
 }
@@ -246,6 +248,8 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 
 func (r *Repair) resizePages(l *link, isFull bool, pageDelay time.Duration) {
 	switch {
+	case l.isStarved:
+		r.resizeStarvedPages(l, isFull, pageDelay)
 	case !isFull || r.getPageInterval() > 0:
 		l.pageSize = r.getMinPageSize()
 	case pageDelay < fastPageDelay:

@@ -51,7 +51,7 @@ func (r *Repair) serveRequest(to *model.Peer, request *wire.SyncRequest) {
 		budget -= pageOverhead + gapSize*len(page.State.Gaps)
 		reply.Pages = append(reply.Pages, page)
 	}
-	r.env.Send(to, reply)
+	r.env.SendBulk(to, reply, needsExpeditedReply(request))
 }
 
 // fillPage adds records until the budget is spent, and advances the page's cursor.

@@ -26,7 +26,12 @@ type Envelope struct {
 	Extensions model.Extensions
 	// IsRedundant asks the host to transmit the datagram twice, unless the message is fragmented. It is not encoded.
 	IsRedundant bool
+	// IsExpedited asks the host to send a bulk message as quorum traffic. It is not encoded.
+	IsExpedited bool
 }
+
+// HasLowPriority reports whether the host sends the envelope below quorum traffic.
+func (e Envelope) HasLowPriority() bool { return !e.IsExpedited && IsBulk(e.Message) }
 
 // messagePrototypes lists the message types. An index is a type's number on the
 // wire, so new types go at the end.

@@ -169,7 +169,7 @@ func (p *process) transmit(to *model.Peer, envelope wire.Envelope) {
 func (p *process) transmitCopy(to *model.Peer, arrival event, class messageClass, datagramCount int) {
 	s, sender, receiver, envelope, size := p.simulation, p.device.slot, arrival.receiver, arrival.envelope, arrival.size
 	countTraffic(p.traffic, reflect.TypeOf(envelope.Message), size)
-	departureTime, hasRoom := sender.reserveEgress(size, wire.IsBulk(envelope.Message))
+	departureTime, hasRoom := sender.reserveEgress(size, envelope.HasLowPriority())
 	if hasRoom && s.link.sharedMessageTime > 0 {
 		departureTime, hasRoom = s.reserveSharedQueue(departureTime)
 	}
