@@ -41,10 +41,13 @@
 // on a Raspberry Pi, and the host name on Windows. A machine ID that is a mount point, or lies in
 // memory or on an overlay as on a read-only root, does not count as another machine. It also records a
 // stamp: an empty file, replaced at each start and stop and once a minute, with its birth time (the
-// inode number on macOS and Android). Each kind of backup is recognized by the following:
+// inode number on macOS, Android and Btrfs). Each kind of backup is recognized by the following:
 //
 //   - Copied files: The stamp's other birth time or, without birth times, its other inode generation.
 //     Without both, as on exFAT through FUSE, status and doctor warn with restore_undetectable.
+//   - Files of a running node, copied over its directory after a crash: The stamp's commit marker, a file
+//     that holds its own birth time and is replaced within 0.5 s of each commit. Not on Windows, which
+//     gives a replaced file's birth time to its successor; there the backup must be a minute old.
 //   - Hard links, as from cp -al: The byte that a stamp gains when it is replaced. Not if an earlier
 //     release replaced it.
 //   - A Btrfs snapshot: Its subvolume, in store format 3.

@@ -21,7 +21,7 @@ const (
 	truncatedStoreName = replicaName + "/" + stampPrefix + "truncated"
 	// knownCopyName marks any restored or relocated directory until the same admission. An export reads it, from a copy of the files too.
 	knownCopyName = replicaName + "/" + stampPrefix + "known-copy"
-	// stampInterval bounds the age of a running node's backup that a restore in place after a power cut hides.
+	// stampInterval bounds the age of a running node's backup that only the commit marker reveals.
 	stampInterval = time.Minute
 	// fatTimeUnit is the resolution of birth times on FAT and exFAT.
 	fatTimeUnit = 10 * time.Millisecond
@@ -42,12 +42,43 @@ const (
 // A replaced stamp is extended before its deletion, which invalidates its hard links.
 type stamp struct {
 	Name string
+	fileIdentity
+	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
+	Subvolume uint64
+}
+
+// fileIdentity tells a file from its copy.
+type fileIdentity struct {
 	// FileIdentity is 0 if the file system has no such property.
 	FileIdentity uint64
 	// InodeGeneration takes the place of a FileIdentity of 0. It is 0 if the file system lacks both, and in earlier releases.
 	InodeGeneration uint32 `json:",omitempty"`
-	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
-	Subvolume uint64
+	// InodeNumber is set on Btrfs, where it takes the place of FileIdentity together with InodeGeneration:
+	// before Linux 6.17, the replay of the log after a power cut loses the birth time of a new file.
+	InodeNumber uint64 `json:",omitempty"`
+}
+
+func identifyFile(path string) (identity fileIdentity, err error) {
+	identity.FileIdentity, err = readFileIdentity(path)
+	if err == nil && readSubvolumeID(path) != 0 {
+		identity.InodeNumber, err = readInodeNumber(path)
+	}
+	if identity.FileIdentity == 0 || identity.InodeNumber != 0 {
+		identity.InodeGeneration = readInodeGeneration(path)
+	}
+	return identity, err
+}
+
+// matchesFile takes the result of readFileIdentity for path.
+func (f fileIdentity) matchesFile(path string, identity uint64) bool {
+	if f.InodeNumber != 0 {
+		number, err := readInodeNumber(path)
+		return err == nil && number == f.InodeNumber && f.InodeGeneration == readInodeGeneration(path)
+	}
+	if f.InodeGeneration != 0 {
+		return f.InodeGeneration == readInodeGeneration(path)
+	}
+	return isSameFileIdentity(identity, f.FileIdentity)
 }
 
 func (d *dataDirectory) getStampPath(name string) string {
@@ -59,15 +90,16 @@ func (d *dataDirectory) createStamp() (*stamp, error) {
 	path := d.getStampPath(created.Name)
 	err := atomicfile.Write(path, nil)
 	if err == nil {
-		created.FileIdentity, err = readFileIdentity(path)
+		created.fileIdentity, err = identifyFile(path)
+	}
+	if err == nil {
+		// An empty stamp needs no block of a full disk, so only the marker may fail. The next commit repeats this.
+		_ = d.replaceCommitMarker(created)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create the stamp of the data directory: %w", err)
 	}
 	created.Subvolume = readSubvolumeID(path)
-	if created.FileIdentity == 0 {
-		created.InodeGeneration = readInodeGeneration(path)
-	}
 	return created, nil
 }
 
@@ -86,7 +118,7 @@ func inspectFile(path string) (info fs.FileInfo, identity uint64, err error) {
 	return info, identity, err
 }
 
-// isRestored reports whether the file of recorded is missing, replaced or a copy. Disk format 1 has no stamp, so recorded may be nil.
+// isRestored reports whether the file of recorded is missing, replaced or a copy, or its commit marker restored. Disk format 1 has no stamp, so recorded may be nil.
 func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 	if recorded == nil {
 		return d.hasEntry(copiedStoreName), nil
@@ -99,11 +131,10 @@ func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 		return false, err
 	}
 	isSnapshot := recorded.Subvolume != 0 && recorded.Subvolume != readSubvolumeID(path)
-	isSameFile := isSameFileIdentity(identity, recorded.FileIdentity)
-	if recorded.InodeGeneration != 0 {
-		isSameFile = recorded.InodeGeneration == readInodeGeneration(path)
+	if isSnapshot || info.Size() > 0 || !recorded.matchesFile(path, identity) {
+		return true, nil
 	}
-	return isSnapshot || info.Size() > 0 || !isSameFile, nil
+	return d.isCommitMarkerRestored(recorded)
 }
 
 // markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:
@@ -135,7 +166,7 @@ func isSameFileIdentity(first, second uint64) bool {
 func (d *dataDirectory) deleteOtherStamps(current *stamp) error {
 	entries, err := os.ReadDir(d.getPath(replicaName))
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name {
+		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name && entry.Name() != current.Name+commitMarkerSuffix {
 			path := d.getStampPath(entry.Name())
 			err = errors.Join(err, invalidateStamp(path), os.Remove(path))
 		}
@@ -151,17 +182,30 @@ func invalidateStamp(path string) error {
 	return errors.Join(file.Truncate(1), file.Sync(), file.Close())
 }
 
+// runStampRotation also replaces the commit marker. It logs only the first of consecutive failures.
 func (d *driver) runStampRotation() {
+	rotations := time.NewTicker(stampInterval)
+	defer rotations.Stop()
+	commits, hasFailed := d.storeCommitted, false
+	var pause <-chan time.Time
 	for {
+		var err error
 		select {
 		case <-d.context.Done():
 			return
-		case <-time.After(stampInterval):
+		case <-pause:
+			commits = d.storeCommitted
+			continue
+		case <-commits:
+			commits, pause = nil, time.After(commitMarkerInterval)
+			err = d.advanceCommitMarker()
+		case <-rotations.C:
+			err = d.rotateStamp()
 		}
-		err := d.rotateStamp()
-		if err != nil && d.context.Err() == nil {
+		if err != nil && !hasFailed && d.context.Err() == nil {
 			d.node.logger.Warn("the stamp of the data directory was not replaced", "error", err)
 		}
+		hasFailed = err != nil
 	}
 }
 

@@ -16,6 +16,8 @@ func readFileIdentity(path string) (uint64, error) {
 	return uint64(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()), nil
 }
 
+func readInodeNumber(string) (uint64, error) { return 0, nil }
+
 func readInodeGeneration(string) uint32 { return 0 }
 
 func readSubvolumeID(string) uint64 { return 0 }

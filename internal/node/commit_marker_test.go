@@ -1,0 +1,77 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+)
+
+// A restore in place keeps the stamp of a running device, and overwrites or replaces its commit marker.
+func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	d := mesh.nodes[0].driver.Load()
+	directory := d.node.directory
+	record, err := call(t.Context(), d, func(done func(*deviceRecord)) {
+		record, _ := loadDeviceRecord(d.storage)
+		done(record)
+	})
+	requireNoError(t, err)
+	if !isIdentityBirthTime() || record.Stamp.FileIdentity == 0 {
+		t.Skip("the file identity is no birth time")
+	}
+	path := directory.getStampPath(record.Stamp.Name + commitMarkerSuffix)
+	waitForOtherContent := func(previous []byte) []byte {
+		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if content, _ := os.ReadFile(path); len(content) > 0 && !bytes.Equal(content, previous) {
+				return content
+			}
+		}
+		t.Fatalf("the commit marker still holds %q; expected a new one", previous)
+		return nil
+	}
+	backup := waitForOtherContent(nil)
+	_, err = call(t.Context(), d, func(done func(struct{})) {
+		record.save(d.storage)
+		d.storage.Sync(func() { done(struct{}{}) })
+	})
+	requireNoError(t, err)
+	waitForOtherContent(backup)
+	_, err = call(t.Context(), d, func(done func(struct{})) {
+		d.isStepAborted = true // The store closes as in a crash.
+		done(struct{}{})
+	})
+	requireNoError(t, err)
+	config := mesh.stopNode(0)
+	if isRestored, err := directory.isRestored(record.Stamp); err != nil || isRestored {
+		t.Fatalf("before the restore, isRestored is %t with error %v; expected false", isRestored, err)
+	}
+	requireNoError(t, os.WriteFile(path, backup, 0o600))
+	for startIndex := range 2 {
+		mesh.nodes[0] = mesh.startNode(config)
+		if !mesh.nodes[0].GetStatus().IsCopy {
+			t.Errorf("IsCopy at start %d is false; expected true", startIndex)
+		}
+		mesh.stopNode(0)
+	}
+}
+
+func TestIncompleteCommitMarkerIsNoRestore(t *testing.T) {
+	t.Parallel()
+	directory := &dataDirectory{path: t.TempDir()}
+	requireNoError(t, os.Mkdir(directory.getPath(replicaName), 0o700))
+	recorded, err := directory.createStamp()
+	requireNoError(t, err)
+	path := directory.getStampPath(recorded.Name + commitMarkerSuffix)
+	for _, size := range []int64{5, 0, 40, -1} {
+		if size < 0 {
+			requireNoError(t, os.Remove(path))
+		} else {
+			requireNoError(t, os.Truncate(path, size))
+		}
+		if isRestored, err := directory.isRestored(recorded); err != nil || isRestored {
+			t.Errorf("with size %d, isRestored is %t with error %v; expected false", size, isRestored, err)
+		}
+	}
+}
