@@ -10,4 +10,4 @@
 
 **Open.** A name, a status or empty text from another function counts as saved, as does text after the first 30,000 cells: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks with `INDEX` or a named range.
 
-**Cost.** A workbook with formulas for names is read twice. The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most.
+**Cost.** A workbook with formulas for names is read twice: 36,000 rows with a status formula took 5.1 to 6.5 s of CPU time, against 2.1 s without, in one run each on an overloaded machine. The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most.

@@ -71,6 +71,13 @@ func TestConditionsFollowASpreadsheet(t *testing.T) {
 	}
 }
 
+func TestTextResultOfAnErrorCellIsAccepted(t *testing.T) {
+	for _, condition := range []string{"MIN(D2,G2)>10", `G2<>""`, "SUM(D2,G2)>0"} {
+		item := encodeFormula("IFERROR(IF("+condition+`,"oil","oil"),"rice")`, "rice")
+		expectTotals(t, map[string]string{encodeFormulaRow(t, item, "5", ""): "A,rice,5,\n"})
+	}
+}
+
 func TestLookupDoesNotIgnoreSpaces(t *testing.T) {
 	rows := "site,Item code,item,qty\nA,R1," + encodeFormula("VLOOKUP(B2,Sheet2!A:B,2,0)", "rice") + ",5"
 	workbook := newWorkbook(makeWorksheet(rows), makeWorksheet("Code,Name\nR1 ,oil\nR1,rice"))
@@ -97,6 +104,7 @@ func TestLookupOfANameIsChecked(t *testing.T) {
 
 func TestKnownBugStaleNameOfAnUnknownFunctionCounts(t *testing.T) {
 	expectKnownBug(t, encodeLookup(t, "INDEX(Sheet2!B2:B9,MATCH(B2,Sheet2!A2:A9,0))", "oil"))
+	expectKnownBug(t, encodeFormulaRow(t, encodeFormula(`IFERROR(G2,"rice")`, "oil"), "5", ""))
 }
 
 func TestLargeWorksheetOfNameFormulasIsCounted(t *testing.T) {

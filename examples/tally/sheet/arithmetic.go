@@ -32,6 +32,8 @@ type evaluator struct {
 	isOperand bool
 	// Excel takes the result "" for an error in arithmetic, and other spreadsheets for 0.
 	isEmptyTextAnError, hasReadEmptyText bool
+	// hasReadError means that a cell starts with #, as both an error and text such as "#1" do.
+	hasReadError bool
 	// column and rowNumber locate the formula's cell.
 	rowNumber int
 	column    *numberColumn
@@ -172,6 +174,7 @@ func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstR
 			sum += value
 		}
 		e.isRangeEmpty, e.text = e.isRangeEmpty && isEmpty, source.getText(firstRowNumber)
+		e.hasReadError = e.hasReadError || e.text == errorText
 		e.addSource(source)
 	}
 	if e.text == emptyText && firstIndex == lastIndex && firstRowNumber == lastRowNumber {

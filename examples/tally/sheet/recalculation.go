@@ -215,7 +215,7 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 	if e.isDeferred {
 		return e.isOperand || r.cellCount < maxRecalculatedCellCount/4, nil
 	}
-	isStale := cell.contradicts(result, e.text)
+	isStale := cell.contradicts(result, e.text) && (e.isOperand || !e.hasReadError)
 	// A name needs no check of the numbers beside it.
 	if isStale && !e.isTextSaved && isFinite(result) && len(r.counted.Indexes) > 0 {
 		return false, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
