@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestInlineOutputsTakeTurnsOnAnUntestedUplink(t *testing.T) {
@@ -120,4 +122,26 @@ func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
 	if !s.scheduler.canUploadSmallOutputs(40_000, 1) {
 		t.Error("canUploadSmallOutputs(40000, 1) = false; expected true")
 	}
+}
+
+// Five outputs of 40 KB a second need 8% of a field link. Each is confirmed after 1.4 s,
+// however many are active, because its chain waits 0.4 s for each of three stalled members.
+func TestKnownBugStalledMembersShrinkTheUploadWindow(t *testing.T) {
+	s := makeScript(t, 1)
+	uploads := &s.scheduler.smallUploads
+	var outputs [150]upload
+	for index := range outputs {
+		uploads.acquire(&outputs[index], 40_000, priorityUnsavedOutput, func() {})
+		s.advanceTime(200 * time.Millisecond)
+		for earlier := range outputs[:index] {
+			if output := &outputs[earlier]; output.isActive && s.now-output.startedAt >= 1400*time.Millisecond {
+				output.finish()
+			}
+		}
+	}
+	var violation error
+	if wait := uploads.estimateWait(40_000, 0); wait > maxSmallOutputWait {
+		violation = fmt.Errorf("%d outputs wait after 30 s, and a new one would wait %v; expected at most %v", len(uploads.waiting), wait, maxSmallOutputWait)
+	}
+	knownbug.Expect(t, violation)
 }
