@@ -29,7 +29,7 @@ No design avoids both. Take two runs that differ only in whether the loser has u
 
 Asking the loser about each new ID, in small messages, would help only where those pass and a snapshot does not. It was not built: each new job would wait for the worst link, a side without a quorum cannot prove an ID unused, and an unanswered query leaves the same choice.
 
-An abandoned device without a majority extends no wait unless it is moving, because the severe step has given up its jobs. One that outranked the survivors, and so never moved, had paused them for 41 s. The first 10 s remain.
+An abandoned device without a majority extends no wait unless it is moving, because the severe step has given up its jobs. One that outranked the survivors, and so never moved, had paused them for 41 s. The first 10 s remain. The rule first went by the list of abandoned IDs, and an independent test stopped all sheets and listings with one device that had joined the abandoned side after the cut. It now covers each device of a history that forked before the severe step (`TestV7SevereStepGivesUpUnknownDevicesWithoutAMajority`).
 
 ## Tests
 

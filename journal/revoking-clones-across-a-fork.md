@@ -8,9 +8,11 @@ The revoking side cannot [check](revoking-clones.md) for clones that it has neve
 
 ## Fix
 
-The policy keeps the IDs that revocations have named, and notices carry them. A side does not record the fork while the other's revocation would shut out a member or missing device that it does not name. It stops as a [refused side](refused-forks.md) does, and its status offers both ways on: `ceres leave` on each clone, which hands its jobs over, or `ceres revoke` on that side.
+The policy keeps the IDs that revocations have named, and notices carry them. A side does not record the fork while the other's revocation would remove a present member that it does not name. It stops as a [refused side](refused-forks.md) does, and its status offers both ways on: `ceres leave` on each clone, which hands its jobs over, or `ceres revoke` on that side.
 
 The first version merged as soon as the last clone had left the view, which cut off its handover and failed its `ceres leave`. The side now waits 15 s longer. The others confirm their copies before a device leaves, so a slower handover loses nothing.
+
+Waiting for missing IDs too was tried and undone. An independent test of that change damaged one store, so that its former ID was missing, and revoked the device on the other side. The majority then stopped without a bound, although no clone existed. The view does not link a former ID to its successor, so a clone that is off at the meeting is shut out, and what only it holds must be exported. `TestKnownBugMergeShutsOutACloneThatIsOff` is expected to fail.
 
 Admitting the clones to the revoking side would let a thief undo a revocation by copying the card.
 

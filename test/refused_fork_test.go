@@ -21,6 +21,9 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 	runOnNode(t, headquarters[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
 	invite := runOnNode(t, headquarters[0], "", 0, []string{"invite", "--replace"}).stdout
 	uncontested := runChecksum(t, headquarters[0], "uncontested", "")
+	campJob := runChecksum(t, camp[0], "before the meeting", "")
+	campConflict := runChecksum(t, camp[0], "used on both sides", "first")
+	runChecksum(t, headquarters[0], "used on both sides", "second")
 	runOnNode(t, headquarters[0], "", 0, []string{"sites", "accept"})
 
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
@@ -32,6 +35,7 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 	for _, node := range camp {
 		requireStopped(t, node)
 	}
+	runOnNode(t, camp[0], "", 6, []string{"sum", "--timeout", "2s"}, "fork")
 	contested := runChecksum(t, headquarters[0], "contested", "second")
 
 	harness.KillNodes(camp)
@@ -39,6 +43,9 @@ func TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite(t *testing.T)
 	requireNoError(t, cluster.StartNodes(t.Context(), camp))
 	requireOutcomeOnAll(t, cluster, uncontested)
 	requireOutcomeOnAll(t, cluster, contested)
+	requireOutcomeOnAll(t, cluster, campJob)
+	requireOutcomeOnAll(t, cluster, campConflict)
+	waitUntil(t, "headquarters reports its replaced outcome", func() bool { return hasProblem(t, headquarters[0], "superseded") })
 }
 
 // requireStopped waits until node reports that its side has stopped, and checks that it then accepts no job and omits none.

@@ -16,7 +16,7 @@ const remedyRefusedFork = "if the devices that are shut out are yours, restart t
 	"if they are revoked, stop them, keep their directories for `ceres export`, and send their files again"
 
 const remedyRevokedClones = ". If only some devices of this side are copies of a device that the other side has revoked, " +
-	"start those and run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
+	"run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
 
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {

@@ -157,6 +157,17 @@ func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.P
 		"or name those that are lost too or are earlier IDs of the lost device", ErrAmendmentRefused, len(unnamed), unnamed)
 }
 
+// listExpectedDevices returns the IDs of the members and of the missing devices.
+func listExpectedDevices(view *placement.View) (devices []model.DeviceID) {
+	for _, member := range view.Members {
+		devices = append(devices, member.Device)
+	}
+	for _, missing := range view.Missing.Devices {
+		devices = append(devices, missing.Device)
+	}
+	return devices
+}
+
 // checkSilentMembers refuses a new invite if V2 forbids evicting the Silent members, because a present member needs no invite.
 func (a *pendingAmendment) checkSilentMembers(view *placement.View) error {
 	if a.InviteGeneration <= view.Policy.InviteGeneration {

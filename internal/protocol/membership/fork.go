@@ -165,7 +165,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
-		f.observeContact(from, other)
+		f.observeContact(other)
 		f.postponeNextRank(other)
 		f.requestRecord(other)
 	}

@@ -18,25 +18,15 @@ func (n *extendedNotice) listRevokedDevices() []model.DeviceID {
 	return (&model.Policy{Extensions: n.extensions}).ListRevokedDevices()
 }
 
-// listExpectedDevices returns the IDs of the members and of the missing devices.
-func listExpectedDevices(view *placement.View) (devices []model.DeviceID) {
-	for _, member := range view.Members {
-		devices = append(devices, member.Device)
-	}
-	for _, missing := range view.Missing.Devices {
-		devices = append(devices, missing.Device)
-	}
-	return devices
-}
-
-// revokesUnnamedDevice reports whether other has revoked a member or missing device by naming only other IDs with its key.
+// revokesUnnamedDevice reports whether other has revoked a present member by naming only other IDs with its key.
+// An ID that is not present may be a former one of a named device, and is in no group.
 func (f *forkGuard) revokesUnnamedDevice(other *otherHistory) bool {
 	isNamed, hasNamedID := map[model.DeviceID]bool{}, map[model.KeyFingerprint]bool{}
 	for _, device := range other.listRevokedDevices() {
 		isNamed[device], hasNamedID[device.GetKeyFingerprint()] = true, true
 	}
-	return len(isNamed) > 0 && slices.ContainsFunc(listExpectedDevices(f.env.View), func(device model.DeviceID) bool {
-		return hasNamedID[device.GetKeyFingerprint()] && !isNamed[device]
+	return len(isNamed) > 0 && slices.ContainsFunc(f.env.View.ListPresentMembers(), func(member *model.Member) bool {
+		return hasNamedID[member.Device.GetKeyFingerprint()] && !isNamed[member.Device]
 	})
 }
 

@@ -1,12 +1,14 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine/machinetest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // makeRevokingHistory returns a history that has revoked the key of clone by naming the IDs in named.
@@ -26,6 +28,7 @@ func (s *script) removeMember(member *model.Member, fieldSizeLimit uint32) {
 	s.membership.installer.applyDecision(&model.Decision{ParentHash: s.Env.View.GetShortHash(), Change: change})
 }
 
+// A missing ID with the revoked key is usually a former ID of the named device, which can never leave.
 func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
 	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
 	clone := s.Env.View.Members[6]
@@ -34,7 +37,7 @@ func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
 		for _, test := range []struct {
 			named    []model.DeviceID
 			expected bool
-		}{{nil, true}, {[]model.DeviceID{original}, false}, {[]model.DeviceID{original, clone.Device}, true}} {
+		}{{nil, true}, {[]model.DeviceID{original}, state == "missing"}, {[]model.DeviceID{original, clone.Device}, true}} {
 			if actual := s.adoptsRevocations(makeRevokingHistory(clone, test.named...)); actual != test.expected {
 				t.Errorf("%s clone, named IDs %v: the revocation is adopted: %t; expected %t", state, test.named, actual, test.expected)
 			}
@@ -43,6 +46,18 @@ func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
 			s.removeMember(clone, 7)
 		}
 	}
+}
+
+// The view does not record whether a missing ID is a clone that is off, or a former ID of the named device.
+func TestKnownBugMergeShutsOutACloneThatIsOff(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	clone := s.Env.View.Members[6]
+	s.removeMember(clone, 7)
+	var violation error
+	if s.adoptsRevocations(makeRevokingHistory(clone, model.DeriveDeviceID(clone.Key, 1))) {
+		violation = errors.New("the revocation is adopted although it does not name a missing clone")
+	}
+	knownbug.Expect(t, violation)
 }
 
 func TestV7MergeAwaitsTheHandoverOfTheLastClone(t *testing.T) {

@@ -59,10 +59,10 @@ func (f *forkGuard) startMerge() {
 }
 
 // observeContact starts or extends the merge after a notice of other, and passes the notice to the leader.
-func (f *forkGuard) observeContact(from *model.Peer, other *otherHistory) {
+func (f *forkGuard) observeContact(other *otherHistory) {
 	isRecorded := f.env.View.Policy.FindFork(other.forkID) >= 0
-	if isRecorded && f.env.View.Policy.IsAbandoned(from.Device) && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest {
-		return // The severe step has given up this device's jobs, and it may never move.
+	if isRecorded && f.env.View.Policy.AbandonedBefore > other.sharedEpoch && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest {
+		return // A severe step since the fork has given up the jobs of other, also on its later joiners, and the sender may never move.
 	}
 	switch {
 	case !isRecorded, other.HasMajority && !f.isMergeRecent(maxMergeHeartbeats):
