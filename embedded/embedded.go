@@ -60,7 +60,7 @@ type Config struct {
 	DisableDiscovery bool
 	// Workers is the number of jobs that run at once. With 0 the device only stores and submits.
 	Workers int
-	// DiskBudget bounds the bytes of the stored jobs and programs, with the outbox and damaged stores; 0 means the whole disk.
+	// DiskBudget bounds the bytes of the stored jobs and programs, with the outbox but without damaged stores; 0 means the whole disk.
 	DiskBudget int64
 	// IsMoved keeps the device ID of a data directory that was moved. The
 	// original must never run again.

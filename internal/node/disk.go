@@ -43,7 +43,6 @@ type diskMonitor struct {
 	unwrittenSize int64
 	// executionCount is the number of executions that may be writing an output.
 	executionCount int64
-	setAside       setAsideSize
 }
 
 // getFreeSize measures only when asked, so an idle device makes no system call.
@@ -197,7 +196,8 @@ func (m *diskMonitor) refresh() {
 	}
 	if m.budget > 0 {
 		m.reserve = min(m.reserve, m.budget/4)
-		usedSize := m.blobs.GetTotalSize() + m.setAside.getSize(m.directory)
+		usedSize := m.blobs.GetTotalSize()
+		// A damaged store does not count, because its replacement would then have no space to rejoin.
 		for _, name := range []string{storeName, compiledName, OutboxPath} {
 			usedSize += sumFileSizes(m.directory.getPath(name))
 		}

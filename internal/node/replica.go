@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -27,10 +28,14 @@ func ListReplicas(path string) []ReplicaPaths {
 	replicas[0].IsKnownCopy = directory.hasEntry(knownCopyName) || directory.hasEntry(truncatedStoreName)
 	abandonedID, _ := os.ReadFile(directory.getPath(abandonedName)) // Most directories have no such file.
 	replicas[0].AbandonedID = string(abandonedID)
-	for _, aside := range directory.listSetAsidePaths() {
-		replicas = append(replicas, ReplicaPaths{
-			Store: filepath.Join(aside, filepath.Base(storeName)), Blobs: filepath.Join(aside, filepath.Base(blobsName)), IsSetAside: true,
-		})
+	for _, prefix := range []string{forkedPrefix, damagedPrefix} {
+		names, _ := fs.Glob(os.DirFS(path), prefix+"*") // fails only on a bad pattern
+		for _, name := range names {
+			aside := directory.getPath(name)
+			replicas = append(replicas, ReplicaPaths{
+				Store: filepath.Join(aside, filepath.Base(storeName)), Blobs: filepath.Join(aside, filepath.Base(blobsName)), IsSetAside: true,
+			})
+		}
 	}
 	return replicas
 }
