@@ -76,11 +76,11 @@ func requireRejection(t *testing.T, pool *Pool, test invalidModule) {
 
 // scripts/compare-engines.sh also runs this as a 32-bit program, in which wazero's check overflows.
 func TestHugeAlignmentIsRefused(t *testing.T) {
-	pool := newTestPool(t, Config{})
 	for _, load := range []opcode{0x28, 0x35, 0xfd00, 0xfd5d} {
 		var body codeWriter
 		body.writeOpcodes(opcodeUnreachable, load).writeBytes(31, 0, opcodeDrop)
-		requireRejection(t, pool, invalidModule{name: "load", reason: "alignment", module: moduleParts{memories: []byte{1, 0, 1}, code: body.code}.encode()})
+		_, err := translateModule(moduleParts{memories: []byte{1, 0, 1}, code: body.code}.encode(), "amd64")
+		checkRejection(t, err, invalidModule{name: "load", reason: "alignment"})
 	}
 }
 
