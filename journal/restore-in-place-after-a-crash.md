@@ -20,4 +20,4 @@ Btrfs lost a new file's birth time in the replay of its log until the kernel's c
 
 **Cost.** Up to four more syncs a second while the store commits, outside a job's path.
 
-**Limits.** A backup that lacks only the last 0.5 s before the crash is an image, as a truncated log is. For `rsync`, which compares whole seconds, that can be 1.5 s. Windows gives a replaced file's creation time to its successor, so the minute should remain there; that was not tested.
+**Limits.** A backup that lacks only the last 0.5 s before the crash is an image, as a truncated log is. `TestKnownBugCommitIsAcknowledgedBeforeItsMarker` shows that. Replacing the marker before each acknowledgement would put two more syncs into every commit, and was not tried. For `rsync`, which compares whole seconds, that can be 1.5 s. Windows gives a replaced file's creation time to its successor, so the minute should remain there; that was not tested.

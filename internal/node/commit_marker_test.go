@@ -2,17 +2,16 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
+
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// A restore in place keeps the stamp of a running device, and overwrites or replaces its commit marker.
-func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
-	t.Parallel()
-	mesh := startMesh(t, 1)
-	d := mesh.nodes[0].driver.Load()
-	directory := d.node.directory
+func findCommitMarker(t *testing.T, d *driver) (record *deviceRecord, path string) {
+	t.Helper()
 	record, err := call(t.Context(), d, func(done func(*deviceRecord)) {
 		record, _ := loadDeviceRecord(d.storage)
 		done(record)
@@ -21,7 +20,40 @@ func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
 	if !isIdentityBirthTime() || record.Stamp.FileIdentity == 0 {
 		t.Skip("the file identity is no birth time")
 	}
-	path := directory.getStampPath(record.Stamp.Name + commitMarkerSuffix)
+	return record, d.node.directory.getStampPath(record.Stamp.Name + commitMarkerSuffix)
+}
+
+// A backup from before a commit is recognized only if the marker has changed by the time of the crash.
+func TestKnownBugCommitIsAcknowledgedBeforeItsMarker(t *testing.T) {
+	t.Parallel()
+	d := startMesh(t, 1).nodes[0].driver.Load()
+	record, path := findCommitMarker(t, d)
+	var violation error
+	// The replacement for an earlier commit may coincide with one attempt.
+	for attempt := 0; attempt < 1000 && violation == nil; attempt++ {
+		isUnchanged, err := call(t.Context(), d, func(done func(bool)) {
+			backup, _ := os.ReadFile(path)
+			record.save(d.storage)
+			d.storage.Sync(func() {
+				current, _ := os.ReadFile(path)
+				done(len(backup) > 0 && bytes.Equal(current, backup))
+			})
+		})
+		requireNoError(t, err)
+		if isUnchanged {
+			violation = errors.New("a commit was acknowledged while the marker equalled that of an earlier backup")
+		}
+	}
+	knownbug.Expect(t, violation)
+}
+
+// A restore in place keeps the stamp of a running device, and overwrites or replaces its commit marker.
+func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	d := mesh.nodes[0].driver.Load()
+	directory := d.node.directory
+	record, path := findCommitMarker(t, d)
 	waitForOtherContent := func(previous []byte) []byte {
 		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 			if content, _ := os.ReadFile(path); len(content) > 0 && !bytes.Equal(content, previous) {
@@ -32,7 +64,7 @@ func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
 		return nil
 	}
 	backup := waitForOtherContent(nil)
-	_, err = call(t.Context(), d, func(done func(struct{})) {
+	_, err := call(t.Context(), d, func(done func(struct{})) {
 		record.save(d.storage)
 		d.storage.Sync(func() { done(struct{}{}) })
 	})
