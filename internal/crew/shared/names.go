@@ -170,6 +170,9 @@ func (s *Service) findNames(ctx context.Context, listLogs func(context.Context) 
 		return names, err
 	}
 	listing, err := listLogs(ctx)
+	if listing != nil && len(policy.Forks) == 0 && endsWithMildStep(&policy) {
+		err = nil // at most a blocked shard; see fillGapsOnce
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,10 @@
 package shared
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strconv"
@@ -18,17 +21,71 @@ func (e *entry) isLost() bool { return e.joinValues() == lostValue }
 
 // repairLogs returns once no log has a gap from the latest recovery, and the conflicts of the latest fork are in the logs.
 // Each process looks for those itself, because a device that returned late may have stopped before RunMerges had stored them.
+// A repair that ends with errPartialRepair has done what the blocked shards allow, and a later call repeats it.
 func (s *Service) repairLogs(ctx context.Context, policy *model.Policy) error {
 	if epoch := sheet.GetRecoveryEpoch(*policy); epoch > 0 {
-		prefix := repairPrefix + strconv.FormatUint(uint64(epoch), 10) + "/"
-		if err := s.runRepairOnce(ctx, prefix, func(ctx context.Context) error { return s.fillGapsOnce(ctx, prefix) }); err != nil {
+		prefix := formatRecoveryPrefix(epoch)
+		if err := s.runRepairOnce(ctx, prefix, func(ctx context.Context) error { return s.fillGapsOnce(ctx, prefix, policy) }); err != nil {
 			return err
 		}
 	}
 	if len(policy.Forks) == 0 {
 		return nil
 	}
-	return s.runRepairOnce(ctx, formatHistoryKey(policy), func(ctx context.Context) error { return s.mergeListing(ctx, s.listLogsCached) })
+	return s.runRepairOnce(ctx, formatHistoryKey(policy), func(ctx context.Context) error { return s.mergeFork(ctx, policy) })
+}
+
+func formatRecoveryPrefix(epoch model.Epoch) string {
+	return repairPrefix + strconv.FormatUint(uint64(epoch), 10) + "/"
+}
+
+// maxProbedGap is the longest gap beyond which checkLogEnd finds a blocked shard.
+const maxProbedGap = 4
+
+// checkLogEnd fails if the log may continue in a blocked shard, beyond a gap that a partial repair could not see.
+func (s *Service) checkLogEnd(ctx context.Context, prefix string, length int, policy *model.Policy) error {
+	if _, isFinished := s.finishedRepairs.Load(formatRecoveryPrefix(sheet.GetRecoveryEpoch(*policy))); isFinished || !endsWithMildStep(policy) {
+		return nil
+	}
+	_, err := s.readEntries(ctx, prefix, length+1, length+1+maxProbedGap)
+	return err
+}
+
+// errPartialRepair fails no lookup.
+var errPartialRepair = errors.New("a blocked shard has left the repair incomplete")
+
+func isBlockedShard(err error) bool {
+	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
+	return isUnavailable && unavailable.Answer.Cause == model.CauseShardBlocked
+}
+
+// endsWithMildStep reports whether the latest recovery was the mild step, whose bare majority usually leaves blocked shards.
+func endsWithMildStep(policy *model.Policy) bool {
+	return sheet.GetRecoveryEpoch(*policy) > policy.AbandonedBefore
+}
+
+// mergeFork needs every shard until one device has recorded a complete listing after the latest fork.
+func (s *Service) mergeFork(ctx context.Context, policy *model.Policy) error {
+	fork := policy.Forks[len(policy.Forks)-1] // Its rank differs between the sides.
+	prefix := repairPrefix + "fork-" + hashTexts(fmt.Sprint(fork.ID, fork.Epoch, fork.Rank)) + "/"
+	listing, err := s.listLogsCached(ctx)
+	isPartial := listing != nil && err != nil
+	if isPartial {
+		if record, _ := s.readEntry(ctx, prefix, 1); record.index > 0 { // otherwise err remains
+			err = nil
+		}
+	}
+	if err == nil {
+		err = s.mergePublications(ctx, listing.publications)
+	}
+	if err != nil {
+		return err
+	}
+	if isPartial {
+		return errPartialRepair
+	}
+	_, err = s.writeEntry(ctx, prefix, 1, "")
+	return err
 }
 
 // runRepairOnce calls repairMesh unless this process has finished the repair with key.
@@ -40,6 +97,8 @@ func (s *Service) runRepairOnce(ctx context.Context, key string, repairMesh func
 		err := repairMesh(context.WithoutCancel(ctx)) // In a large mesh the listing outlasts a request.
 		if err == nil {
 			s.finishedRepairs.Store(key, true)
+		} else if errors.Is(err, errPartialRepair) {
+			err = nil
 		}
 		return nil, err
 	})
@@ -52,34 +111,41 @@ func (s *Service) runRepairOnce(ctx context.Context, key string, repairMesh func
 }
 
 // fillGapsOnce calls fillGaps unless a device has recorded that in the log with prefix, and records it for the others.
-func (s *Service) fillGapsOnce(ctx context.Context, prefix string) error {
+func (s *Service) fillGapsOnce(ctx context.Context, prefix string, policy *model.Policy) error {
 	record, err := s.readEntry(ctx, prefix, 1)
-	if err == nil && record.index == 0 {
-		if err = s.fillGaps(ctx); err == nil {
-			_, err = s.writeEntry(ctx, prefix, 1, "")
-		}
+	if record.index > 0 || err != nil && !isBlockedShard(err) {
+		return err
+	}
+	listing, err := s.listLogsCached(ctx)
+	if listing != nil {
+		err = cmp.Or(s.fillGaps(ctx, listing), err)
+	}
+	if err == nil {
+		_, err = s.writeEntry(ctx, prefix, 1, "")
+	}
+	if listing != nil && isBlockedShard(err) && endsWithMildStep(policy) {
+		return errPartialRepair
 	}
 	return err
 }
 
 // fillGaps writes from the end of each log, so that no reader takes a written entry for the last.
-func (s *Service) fillGaps(ctx context.Context) error {
-	listing, err := s.listLogs(ctx)
-	if err != nil {
-		return err
-	}
+// It skips an index in a blocked shard, at which a lookup fails, and then returns that error.
+func (s *Service) fillGaps(ctx context.Context, listing *logListing) (blockedErr error) {
 	for prefix, indexes := range listing.indexes {
-		slices.Sort(indexes)
+		indexes = slices.Sorted(slices.Values(indexes)) // the listing is shared
 		for index := indexes[len(indexes)-1]; index > 0; index-- {
 			if _, exists := slices.BinarySearch(indexes, index); exists {
 				continue
 			}
-			if _, err := s.writeEntry(ctx, prefix, index, "", lostValue); err != nil {
+			if _, err := s.writeEntry(ctx, prefix, index, "", lostValue); isBlockedShard(err) {
+				blockedErr = err
+			} else if err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return blockedErr
 }
 
 type logListing struct {
@@ -87,8 +153,8 @@ type logListing struct {
 	publications map[string][]entry // the recorded versions, by name
 }
 
-// listLogs needs every shard, and fails during a merge.
-func (s *Service) listLogs(ctx context.Context) (*logListing, error) {
+// listLogs needs every shard, and fails during a merge. If only blocked shards have failed, it returns the listing of the others with the error.
+func (s *Service) listLogs(ctx context.Context) (_ *logListing, shardErr error) {
 	listing := &logListing{indexes: map[string][]int{}, publications: map[string][]entry{}}
 	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
 		page, err := s.device.ListPage(ctx, model.ListFilter{Prefix: sheet.SharedFilePrefix}, from)
@@ -97,8 +163,12 @@ func (s *Service) listLogs(ctx context.Context) (*logListing, error) {
 			return nil, err
 		case page.Cause != model.CauseNone:
 			return nil, &sheet.UnavailableError{Answer: model.Answer{Cause: page.Cause}}
-		case len(page.Failures) > 0:
-			return nil, &sheet.UnavailableError{Answer: model.Answer{Cause: page.Failures[0].Cause, AwaitedDevices: page.Failures[0].AwaitedDevices}}
+		}
+		for _, failure := range page.Failures {
+			shardErr = &sheet.UnavailableError{Answer: model.Answer{Cause: failure.Cause, AwaitedDevices: failure.AwaitedDevices}}
+			if !isBlockedShard(shardErr) {
+				return nil, shardErr
+			}
 		}
 		for _, job := range page.Jobs {
 			prefix, suffix := path.Split(job.ID)
@@ -114,5 +184,5 @@ func (s *Service) listLogs(ctx context.Context) (*logListing, error) {
 		}
 		from = page.Next
 	}
-	return listing, nil
+	return listing, shardErr
 }

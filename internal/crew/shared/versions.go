@@ -110,6 +110,9 @@ func (s *Service) readVersions(ctx context.Context, name string) (versionCursor,
 			return versionCursor{}, err
 		}
 		cursor, err := s.readVersionLog(ctx, formatVersionLog(name), &policy)
+		if err == nil {
+			err = s.checkLogEnd(ctx, formatVersionLog(name), cursor.length, &policy)
+		}
 		if err != nil || s.getHistoryKey() == formatHistoryKey(&policy) {
 			return cursor, err
 		}

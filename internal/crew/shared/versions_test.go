@@ -10,6 +10,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 const testName = "floods"
@@ -217,4 +218,16 @@ func TestReturnedVersionAfterTheMildStepReplacesNoPublication(t *testing.T) {
 	publishVersions(t, s, "new")
 	copyJobs(t, current, restored)
 	requireContent(t, "new", s, NewService(restored))
+}
+
+func TestKnownBugEarlierReleaseCannotPublishAfterARecovery(t *testing.T) {
+	mesh := newMesh()
+	mesh.Policy.TrustedBefore = 9
+	s := NewService(mesh)
+	publishVersions(t, s, "first")
+	content := model.MakeBlobRef([]byte("second"))
+	_, err := s.writeEntry(t.Context(), formatVersionLog(testName), 2, "", string(ClassifyContent(nil)), content.Digest.String(), fmt.Sprint(content.Size))
+	requireNoError(t, err)
+	_, err = s.findFile(t.Context(), testName)
+	knownbug.Expect(t, err)
 }
