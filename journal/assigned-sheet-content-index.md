@@ -31,3 +31,5 @@ The index compares bytes, and has only what this release has sent or assigned.
 **Cost.** About 130 bytes and eight hashes of the file for each sheet. Only the sum asks, not the sender.
 
 **Limits.** Empty lines have no bounded list of forms (`TestKnownBugAssignedJobCountsAgainWithOtherEmptyLines`), a sheet of 0.2.0 has recorded none, and a job under another day's prefix is not always listed. Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.
+
+**The job's own day** did not compare line endings, as an independent test of this fix showed. Its sum now compares the job with the sheets of all days that it lists (`TestSumOfAnAssignedJobFindsThePreviousDaysSheet`). A sheet of an unlisted day is found only by that day's sum (`TestKnownBugAssignedJobCountsBeforeTheOtherDayIsSummed`).

@@ -11,3 +11,5 @@ Three stalls in a row still passed for a slow sum. So a duration is now the node
 **Tests.** `TestWebPageShowsNoStalledFirstSumAsComplete`, `TestWebPageShowsNoRepeatedlyStalledSumAsComplete`.
 
 **Cost.** If a sum takes over 6 s, the first two of a visit read "may be out of date". Three stalls in a row within the body or the node look like a slow link or a slow sum.
+
+**Left open.** Without the allowance for the usual duration, a sum of over 6 s would never read "complete". `TestKnownBugWebPageTakesStallsWithinASumForItsDuration` shows the gap.

@@ -11,3 +11,5 @@ Found by an independent test of the clients.
 **Test.** `TestPrintedCommandAnswersOnlyItsQuestion`, `TestConfirmationAfterAnotherAnswerLeavesTheNextQuestion`.
 
 **Cost.** A command that was printed before an answer and its `undo` is refused. `undo` prints the current ones, which `TestSheets` now uses.
+
+**Two remainders**, found by an independent test of this fix. The printed `assign` lacked the count (`TestPrintedAssignmentsNameTheDecisionCount`). And the answer that `--again` sends with a file blocked the first `confirm ID`; an entry of the sheet's first request now does not (`TestFirstConfirmationFollowsAnAnswerInAdvance`).

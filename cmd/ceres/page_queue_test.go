@@ -3,8 +3,11 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -12,6 +15,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func refuseRequest(_ http.Handler, writer http.ResponseWriter, _ *http.Request) {
@@ -137,4 +141,33 @@ func TestWebPageShowsNoRepeatedlyStalledSumAsComplete(t *testing.T) {
 		window.states = states;
 	})`)
 	page.waitForCondition(`states.every((state) => state.includes("may be out of date"))`)
+}
+
+func TestKnownBugWebPageTakesStallsWithinASumForItsDuration(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
+	page := openPage(t, u)
+	// The clock of the page advances by a minute while the body of each response arrives.
+	page.runScript(`const [now, readBody] = [Date.now, Response.prototype.json];
+		let offset = 0;
+		Date.now = () => now() + offset;
+		Response.prototype.json = async function () {
+			const body = await readBody.call(this);
+			if (this.url.includes("/v1/sum")) offset += 60_000;
+			return body;
+		}`)
+	page.runScript(`import("/sum.js").then(async ({reloadSum}) => {
+		const states = [];
+		for (let count = 0; count < 8; count++) states.push(await reloadSum().then(() => document.querySelector("#sum-state").textContent));
+		window.states = states;
+	})`)
+	page.waitForCondition(`states.length > 0`)
+	states, err := chromedp.Run(page.ctx, chromedp.Evaluate[[]string]("states"))
+	requireNoError(t, err)
+	var violation error
+	if slices.ContainsFunc(states, func(state string) bool { return strings.Contains(state, "is complete") }) {
+		violation = fmt.Errorf("the states of sums that are a minute old are %q; expected that none is complete", states)
+	}
+	knownbug.Expect(t, violation)
 }

@@ -72,9 +72,9 @@ func describeState(result *client.Sheet) string {
 	case result.State == client.SheetDuplicate:
 		return "found twice: " + result.Reason
 	case result.Repeated && result.State == client.SheetReplaced:
-		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres replace %s %s`", result.Reason, quoteArgument(result.ID), quoteArgument(result.OtherID))
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres replace %s %s --decision-count %d`", result.Reason, quoteArgument(result.ID), quoteArgument(result.OtherID), result.DecisionCount)
 	case result.Repeated && result.State == client.SheetWithdrawn:
-		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres undo %s`", result.Reason, quoteArgument(result.ID))
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres undo %s --decision-count %d`", result.Reason, quoteArgument(result.ID), result.DecisionCount)
 	}
 	return notCountedPrefix + result.Reason
 }
@@ -145,7 +145,7 @@ func listRemedies(result *client.Sheet, path string) string {
 	case result.Question == client.QuestionUnknownDay:
 		return "\n  Nothing was saved. Repeat the command with --day YYYY-MM-DD --confirm-day, and set the clock if it is wrong."
 	case result.Question == client.QuestionUnassigned:
-		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + "\n  To keep it out of every day: ceres assign none " + id
+		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + seenState + "\n  To keep it out of every day: ceres assign none " + id + seenState
 	case result.State == client.SheetRejected:
 		remedies = []string{"To send a repaired file: " + formatCorrection(result.ID, path)}
 	case result.State != client.SheetUndecided:

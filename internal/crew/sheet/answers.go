@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/supply"
@@ -17,6 +18,11 @@ var separateEntry = record{Action: actionName, Token: "separate"}
 
 func (v *version) hasAction(action string) bool {
 	return slices.ContainsFunc(v.entries, func(entry *record) bool { return entry.Action == action })
+}
+
+// wasSentWith reports whether the request that first sent v has stored entry, which therefore answers no question that a person saw.
+func (v *version) wasSentWith(entry *record) bool {
+	return entry.Device == v.sent.Device && entry.Time.Truncate(time.Microsecond).Equal(v.sent.Time)
 }
 
 // hasConfirmation includes one that is undone.

@@ -85,6 +85,9 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 	}
 
 	days := []string{day, findDayBefore(listDays(entries), day)}
+	if date, err := time.Parse(time.DateOnly, day); err == nil { // no record names a day that has only jobs with their own IDs
+		days = append(days, date.AddDate(0, 0, -1).Format(time.DateOnly))
+	}
 	for {
 		err = c.addDays(ctx, days)
 		if err != nil {
@@ -114,6 +117,7 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 				err = c.storeDoubts(ctx, resolution, sum)
 			}
 			c.repairIndex(ctx, resolution, sum.Sheets)
+			c.announceListedDays(ctx, resolution)
 			c.auditIndex(ctx, resolution, day, conditions.ClockDay)
 			return sum, err
 		}

@@ -69,6 +69,18 @@ func TestAssignedJobCountsOnceWithOtherLineEndings(t *testing.T) {
 	}
 }
 
+func TestSumOfAnAssignedJobFindsThePreviousDaysSheet(t *testing.T) {
+	newScript(t).runLines(`
+		send A=500 add day=day0 crlf
+		own: job waybill-1 A=500
+		assign own day1
+		sum day1 -> 0 undecided
+		sum day0 -> 500
+		confirm own
+		sum day1 -> 500
+		sum day0 -> 500`)
+}
+
 // Release 0.2.0 wrote no index by input digest.
 func TestJobAssignedByEarlierReleaseCountsOnce(t *testing.T) {
 	s := newScript(t)

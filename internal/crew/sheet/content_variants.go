@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -39,22 +40,29 @@ func (j *tallyJob) getShortInputDigest() string {
 	return j.spec.InputSHA256[:min(len(j.spec.InputSHA256), variantDigestSize)]
 }
 
-// listMissedRepetitions returns an entry for each sent sheet of day that has the file of a job in another day, if neither is asked about that.
+// listMissedRepetitions returns an entry for each pair of a sent sheet and a job that have one file in day and in
+// another listed day, if neither is asked about that. The entry is for the one in day.
 func (r *Resolution) listMissedRepetitions(day string) (entries []*record) {
-	jobsByDigest := map[string]*version{}
+	jobsByDigest, isAsked := map[string][]*version{}, map[*version]bool{}
 	for _, v := range r.versions {
-		if v.isImported() && v.isLive() && v.repetition == nil && isDay(v.day) && v.day != day && v.day != GetDay(v.id) {
-			jobsByDigest[v.getShortInputDigest()] = v
+		if v.isImported() && v.isLive() && v.repetition == nil && isDay(v.day) && v.day != GetDay(v.id) {
+			jobsByDigest[v.getShortInputDigest()] = append(jobsByDigest[v.getShortInputDigest()], v)
 		}
 	}
 	for _, v := range r.versions {
-		if v.day != day || v.isImported() || !v.isLive() || v.repetition != nil {
+		if !isDay(v.day) || v.isImported() || !v.isLive() || v.repetition != nil {
 			continue
 		}
 		for _, digest := range append([]string{v.getShortInputDigest()}, v.sent.VariantDigests...) {
-			if job := jobsByDigest[digest]; job != nil && job.findFamily() != v.findFamily() {
-				entries = append(entries, &record{ID: v.id, Action: actionRepeat, Question: client.QuestionOtherDay, Others: []string{job.id}})
-				break
+			for _, job := range jobsByDigest[digest] {
+				own, other := v, job
+				if job.day == day {
+					own, other = job, v
+				}
+				if own.day == day && other.day != day && !isAsked[own] && job.findFamily() != v.findFamily() {
+					isAsked[own] = true
+					entries = append(entries, &record{ID: own.id, Action: actionRepeat, Question: client.QuestionOtherDay, Others: []string{other.id}})
+				}
 			}
 		}
 	}
@@ -69,7 +77,7 @@ func (c *collector) storeRepetitions(ctx context.Context, resolution *Resolution
 	}
 	for _, entry := range entries {
 		log := formatSheetLog(entry.ID)
-		entry.index = c.records.getLastEntry(log).index + 1
+		entry.index = cmp.Or(c.records.getLastEntry(log), &record{index: -1}).index + 1 // a job that 0.2.0 has assigned may have no log
 		c.setOrder(entry, c.records.logs[log])
 		if err := c.appendEntry(ctx, log, entry, outcomeTimeout); err != nil {
 			return nil, err

@@ -124,11 +124,28 @@ func (s *Service) openDay(ctx context.Context, options client.SheetOptions, queu
 			chosen.Day = cmp.Or(queuedDay, chosen.Day)
 			return chosen, ignoreBlockedShard(err)
 		}
-		opening := record{ID: chosen.Day, Action: actionOpen, Token: chosen.Day, Device: s.getShortDeviceID(), Epoch: s.device.GetView().Epoch}
+		opening, err := s.makeOpening(ctx, chosen.Day)
+		if err != nil {
+			return chosen, err
+		}
 		appended, err := s.writeRecord(ctx, dayLog+strconv.Itoa(len(entries)), opening)
 		if err != nil {
 			return chosen, ignoreBlockedShard(err)
 		}
 		s.days.setEntries(append(entries, appended))
 	}
+}
+
+// makeOpening returns the entry of the day log that begins day. Its Others are the devices that may have queued a sheet
+// before it. Epochs cannot show that, because no view changes during an outage that leaves no majority.
+func (s *Service) makeOpening(ctx context.Context, day string) (record, error) {
+	outboxes, err := s.device.SurveyOutboxes(ctx)
+	opening := record{ID: day, Action: actionOpen, Token: day, Device: s.getShortDeviceID(), Epoch: s.device.GetView().Epoch}
+	for device, state := range outboxes.States {
+		if state != model.OutboxHasNoSheets {
+			opening.Others = append(opening.Others, FormatDevice(device))
+		}
+	}
+	slices.Sort(opening.Others)
+	return opening, err
 }

@@ -37,7 +37,7 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 			r.findReplacedID(answer.OtherIDs) != "" && r.seenCount == sheet.DecisionCount, // with another count, the write fails
 			answer.Question != nil && *answer.Question != sheet.Question,
 			entry.IsImplicit && slices.ContainsFunc(listEffective(v.entries), func(other *record) bool {
-				return other.Action == actionConfirm && (other.IsImplicit || sheet.State == client.SheetUndecided)
+				return other.Action == actionConfirm && (other.IsImplicit || sheet.State == client.SheetUndecided && !v.wasSentWith(other))
 			}):
 			return
 		case len(entry.Others) > 0, sheet.Question == client.QuestionUnassigned:
@@ -65,6 +65,7 @@ func (r *request) confirmAddition(entry record) {
 // Withdraw removes a sheet from the sum. A sheet that it has replaced counts again.
 func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
+	r.checkQueuedCopy(r.id)
 	r.runCommand(seenCount, func() {
 		switch v := r.getSheet(); {
 		case v.isWithdrawn:
@@ -178,6 +179,7 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 	r.isListingReused = true // a sum reports a revision that is added later
 	r.id = r.findSheet(id)
 	r.checkRerun(r.id)
+	r.checkQueuedCopy(r.id)
 	r.runCommand(seenCount, func() {
 		versions, entry := r.listVersions(r.getSheet()), r.makeDecision(actionAssign, "")
 		entry.Day = day

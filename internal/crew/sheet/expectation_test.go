@@ -16,3 +16,15 @@ func TestSiteOfAnUnindexedStockCountStaysExpected(t *testing.T) {
 		})
 	}
 }
+
+func TestSitesOfADayWithOnlyOwnIDsAreExpected(t *testing.T) {
+	for name, lines := range map[string]string{
+		"the next day":           "node day2\nsend A=2\nsum day2 -> 2 silent:B",
+		"a sum of that day":      "sum day1 -> 501\nnode day3\nsend A=3\nsum day3 -> 3 silent:B",
+		"a sum of the day after": "node day2\nsum day2 -> 0 silent:A silent:B\nnode day3\nsend A=3\nsum day3 -> 3 silent:B",
+	} {
+		t.Run(name, func(t *testing.T) {
+			newScript(t).runLines("job tally/2027-01-08/a.csv A=1\njob tally/2027-01-08/b.csv B=500\n" + lines)
+		})
+	}
+}

@@ -184,6 +184,9 @@ func (s *script) sendSheet(totals string, flags []string) (client.Sheet, error) 
 	if values["queued"] != "" {
 		delay, _ := time.ParseDuration(values["after"])
 		queued := Queued{ID: "tally/" + values["queued"] + "/queued", Token: fmt.Sprint(totals, flags), Time: firstNoon.Add(delay), Doubt: values["doubt"], SavedID: values["saved"]}
+		if values["untimed"] != "" {
+			queued.Time = time.Time{}
+		}
 		_, _ = fmt.Sscan(values["epoch"], &queued.Epoch) // 0 without the flag
 		return s.service.SendQueued(s.Context(), submission, queued)
 	}

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -70,4 +71,20 @@ func (r *Resolution) listUnindexedCounts(day string, index *Records) (sheets []*
 		}
 	}
 	return sheets, isComplete
+}
+
+// announceListedDays lets later sums find the listed days that have only jobs with their own IDs. It may fail, because the next sum repeats it.
+func (c *collector) announceListedDays(ctx context.Context, resolution *Resolution) {
+	ctx, cancel := context.WithTimeout(ctx, indexRepairTimeout)
+	defer cancel()
+	isKnown := map[string]bool{}
+	for _, entry := range slices.Concat(c.records.logs[dayLog], c.records.listAssignments()) {
+		isKnown[cmp.Or(entry.Day, entry.ID)] = true
+	}
+	for _, v := range resolution.versions {
+		if len(c.failures) == 0 && isDay(v.day) && v.day == GetDay(v.id) && !isKnown[v.day] {
+			isKnown[v.day] = true
+			_ = c.announceDay(ctx, v.id, v.day)
+		}
+	}
 }

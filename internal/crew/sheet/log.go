@@ -82,7 +82,7 @@ type record struct {
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.
 	RecoveryEpoch model.Epoch `json:"recovery,omitempty"`
-	// Epoch, for actionOpen, is that of the writer's view. It is 0 under earlier releases.
+	// Epoch, for actionOpen, is that of the writer's view; see makeOpening. It is 0 under earlier releases.
 	Epoch model.Epoch `json:"epoch,omitempty"`
 	// Generation orders the entries of a sheet's log and of siteDecisionLog; see order.go. It is 0 for actionSend and under earlier releases.
 	Generation model.Epoch `json:"generation,omitempty"`

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"slices"
 
 	"cepheid.example/ceres/client"
@@ -9,22 +10,52 @@ import (
 // A day has one log for each content, which a sheet keeps when it is assigned to another day. The same content
 // may then arrive for the first day again: as a late repetition, or as an equal delivery that only a person can tell from one.
 
-// isSentAfterMove reports whether v has left the day of id, and the request is more than a repetition of the one that sent v.
+// isSentAfterMove reports whether v has left the day of id, and the request may be more than a repetition of the one that sent v.
 func (r *sending) isSentAfterMove(v *version, id string) bool {
 	day := GetDay(id)
 	if r.Replaces != "" || day == "" || !isDay(v.day) || v.day == day || v.state != client.SheetCounted || r.hasSaved(v) {
 		return false
 	}
 	hasOtherName := id != v.id && cleanName(r.Name) != cleanName(v.sent.Name)
-	isQueuedLater := r.isQueued && !slices.ContainsFunc(listEffective(v.entries), func(entry *record) bool {
-		return entry.Action == actionAssign && !entry.Time.Before(r.startTime)
+	// Only one device's times compare. A lost stock count leaves its site silent, but nothing would report a lost delivery.
+	isQueuedEarlier := r.isQueued && slices.ContainsFunc(listEffective(v.entries), func(entry *record) bool {
+		return entry.Action == actionAssign && !entry.Time.Before(r.startTime) && (!v.isDelivery || entry.Device == r.getShortDeviceID())
 	})
-	return r.CountsAgain || hasOtherName || isQueuedLater
+	return r.CountsAgain || hasOtherName || r.isQueued && !isQueuedEarlier
 }
 
 // sendAfterMove saves the content as another sheet of the day of id, which is undecided until it is confirmed.
 func (r *sending) sendAfterMove(id string) (client.Sheet, error) {
 	r.movedID, r.fingerprint = r.id, hashKey(r.fingerprint, actionAssign)
 	stem, _ := cutFingerprint(id)
-	return r.saveSheet(record{ID: stem + "@" + r.fingerprint[:idFingerprintSize]})
+	copyID := stem + "@" + r.fingerprint[:idFingerprintSize]
+	if r.isQueued {
+		r.linkQueuedCopy(r.movedID, id, copyID)
+	}
+	return r.saveSheet(record{ID: copyID})
+}
+
+func formatCopyToken(queuedID string) string { return hashKey("copy", queuedID) }
+
+// linkQueuedCopy records that the sender knows the sheet copyID as queuedID, which would otherwise name the sheet firstID.
+func (r *request) linkQueuedCopy(firstID, queuedID, copyID string) {
+	r.appendToSheet(firstID, record{Action: actionName, Token: formatCopyToken(queuedID), Others: []string{copyID}})
+}
+
+// findQueuedCopy returns the sheet that linkQueuedCopy has linked to queuedID, or "". The log of queuedID must be loaded.
+func (r *request) findQueuedCopy(queuedID string) string {
+	for _, entry := range r.records.logs[formatSheetLog(queuedID)] {
+		if entry.Action == actionName && entry.Token == formatCopyToken(queuedID) {
+			return cmp.Or(entry.Others...)
+		}
+	}
+	return ""
+}
+
+// checkQueuedCopy refuses a command for the sheet id while a copy that was queued under the same ID has no decision.
+// Whoever decides about the copy has learned its own ID.
+func (r *request) checkQueuedCopy(id string) {
+	if v := r.versions[r.findQueuedCopy(id)]; r.err == nil && v != nil && v.listDecisions() == nil {
+		r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q; confirm, correct or withdraw that sheet first", id, v.id)
+	}
 }

@@ -29,6 +29,7 @@ type Queued struct {
 func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmission, queued Queued) (client.Sheet, error) {
 	r := s.newSending(ctx, submission)
 	r.queued, r.isQueued, r.token, r.startTime = queued, true, queued.Token, cmp.Or(queued.Time, r.startTime)
+	r.IsDelayed = r.IsDelayed || queued.Time.IsZero() // an entry from before 0.2.0 has no time to compare with that of a decision
 	undatedID := r.chooseUndatedID()
 	undated := r.versions[undatedID]
 	if undated != nil && undated.correctedID != "" { // it corrects an undated sheet, and has no other ID
@@ -56,6 +57,9 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 		return sheet, cmp.Or(err, r.err)
 	}
 	r.err, r.Replaces, r.isCorrection = nil, "", false
+	if firstID := formatUndatedID(GetDay(queued.ID), r.Name, computeFingerprint(r.Content)); firstID != undatedID && r.versions[firstID] != nil && submission.Replaces == "" {
+		r.linkQueuedCopy(firstID, firstID, undatedID)
+	}
 	_, err = r.saveSheet(record{ID: undatedID, Reason: sheet.Reason})
 	return client.Sheet{ID: undatedID, State: client.SheetUndecided, Question: client.QuestionUnassigned, Reason: sheet.Reason}, err
 }
@@ -102,7 +106,12 @@ func (r *sending) hasSaved(v *version) bool {
 // explainAmbiguousTarget returns a reason if Replaces is both the ID of a sheet and the ID under which this device has queued another.
 func (r *sending) explainAmbiguousTarget() string {
 	undatedID := deriveUndatedID(r.Replaces)
-	r.loadSheets(undatedID)
+	r.loadSheets(undatedID, r.Replaces)
+	for _, id := range []string{r.Replaces, undatedID} {
+		if copyID := r.findQueuedCopy(id); copyID != "" && r.versions[id] != nil {
+			return fmt.Sprintf("it was queued as a correction of %s, which may mean %s", id, copyID)
+		}
+	}
 	undated := r.versions[undatedID]
 	if undated == nil || undated.sent.Device != r.getShortDeviceID() || undated.isWithdrawn || undated.aliasedID != "" {
 		return ""
@@ -129,11 +138,12 @@ func (r *sending) findQueuedDoubt(id, doubt string) string {
 }
 
 // explainLateClock returns a reason if the mesh had begun a later day than the clock showed when the sheet was queued. Epochs order
-// the two events, so the device need not have read that day. A day that it has begun itself may have followed in the same epoch.
+// the two events, so the device need not have read that day. Within one epoch, the day may have followed if the device has begun it or is among its Others.
 func (r *sending) explainLateClock() string {
 	entries, _ := r.days.getEntries()
 	for _, entry := range slices.Backward(entries) {
-		if r.Day != "" || entry.Epoch == 0 || entry.Epoch > r.queued.Epoch || entry.Device == r.getShortDeviceID() {
+		mayFollow := entry.Epoch > r.queued.Epoch || entry.Epoch == r.queued.Epoch && slices.Contains(entry.Others, r.getShortDeviceID())
+		if r.Day != "" || entry.Epoch == 0 || mayFollow || entry.Device == r.getShortDeviceID() {
 			continue
 		}
 		if clockDay := r.startTime.Format(time.DateOnly); clockDay < entry.ID && GetDay(r.queued.ID) < entry.ID {

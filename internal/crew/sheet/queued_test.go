@@ -1,6 +1,10 @@
 package sheet
 
-import "testing"
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
 
 func TestSheetsThatHaveWaited(t *testing.T) {
 	for name, lines := range map[string]string{
@@ -85,6 +89,44 @@ func TestSheetsThatHaveWaited(t *testing.T) {
 			get a
 			c: send B=5
 			send B=6 replaces=c delayed`,
+		"an entry without a time restores no withdrawn sheet": `
+			a: send A=500
+			b: send A=48000 -> undecided same_site
+			withdraw b -> withdrawn
+			send A=48000 replaces=a queued=day1 untimed -> undecided repeated same_site
+			sum day1 -> 500 undecided`,
+		"the clock of another device does not make a delivery a repetition": `
+			a: send A=500 add
+			assign a day0
+			device 1
+			send A=500 add queued=day1 after=-1h -> undecided other_day`,
+		"the queued ID names the copy of a delivery that has left the day": `
+			a: send A=500 add name=late.csv
+			assign a day0
+			send A=500 add name=today.csv again queued=day1 after=1h -> undecided other_day
+			b: send A=450 queued=day1 after=2h replaces=tally/2027-01-08/today.csv@8168b222399a -> undecided other_day
+			confirm b
+			sum day0 -> 500
+			sum day1 -> 450`,
+		"the queued ID is also that of the delivery that has left the day": `
+			a: send A=500 add
+			assign a day0
+			b: send A=500 add again queued=day1 after=1h -> undecided other_day
+			withdraw a -> invalid_request
+			assign a day2 -> invalid_request
+			send A=450 replaces=a -> invalid_request
+			c: send A=450 replaces=a queued=day1 after=2h -> undecided unassigned
+			withdraw c -> withdrawn
+			confirm b
+			sum day0 -> 500
+			send A=490 replaces=a`,
+		"the queued ID is also that of an undated sheet that was assigned": `
+			a: send A=100 add queued=1970-01-01 -> undecided unassigned
+			assign a day1
+			send A=100 add queued=1970-01-01 after=1h -> undecided unassigned
+			withdraw tally/1970-01-01/stock.csv@dfb95f77a170 -> invalid_request
+			send A=80 queued=1970-01-01 after=2h replaces=tally/1970-01-01/stock.csv@dfb95f77a170 -> undecided unassigned
+			get a`,
 		"the mesh has begun a later day before a sheet is queued": `
 			epoch 5
 			send A=7
@@ -110,4 +152,28 @@ func TestRepairOfAPendingFileIsNotReportedAsSaved(t *testing.T) {
 	s.runLines("a: send A=100 gap -> rejected")
 	s.mesh.SetJob(s.values["a"], tallyPrograms[len(tallyPrograms)-1], "other bytes", nil)
 	s.runLines("send A=100 -> timeout")
+}
+
+func TestOutageOverMidnightKeepsTheDayOfQueuedSheets(t *testing.T) {
+	for _, state := range []model.OutboxState{model.OutboxHasSheets, model.OutboxUnknown} {
+		s := newScript(t)
+		s.runLines("epoch 5\nsend A=7\nnode day2")
+		s.mesh.OtherOutboxes = map[model.DeviceID]model.OutboxState{{1}: state}
+		s.runLines(`
+			send B=1 queued=day1 epoch=5
+			device 1
+			send C=1 queued=day1 epoch=5
+			send D=1 queued=day1 epoch=6 -> undecided unassigned
+			device 2
+			send E=1 queued=day1 epoch=5 -> undecided unassigned`)
+	}
+}
+
+func TestFirstConfirmationFollowsAnAnswerInAdvance(t *testing.T) {
+	newScript(t).runLines(`
+		send A=40 day=day0
+		send A=100
+		b: send A=40 name=annex.csv again -> undecided same_site
+		confirm b
+		sum day1 -> 140`)
 }

@@ -113,9 +113,12 @@ func (r *request) loadSiteDecisions() error {
 }
 
 // findSheet loads a sheet, and returns its ID, which differs if id is an alias, has the sheet's
-// fingerprint under another name, or is the ID under which a sheet without a day was queued.
+// fingerprint under another name, or is the ID under which a sheet with another ID was queued.
 func (r *request) findSheet(id string) string {
 	r.loadSheets(id)
+	if copyID := r.findQueuedCopy(id); copyID != "" && r.records.jobs[id] == nil {
+		return r.findSheet(copyID)
+	}
 	if entries := r.records.logs[formatSheetLog(id)]; r.records.jobs[id] == nil && len(entries) > 0 {
 		id = cmp.Or(entries[len(entries)-1].ID, id)
 		r.loadSheets(id)

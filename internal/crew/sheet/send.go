@@ -82,6 +82,9 @@ func (r *sending) getOriginalDay() string {
 func (r *sending) sendCorrection() (client.Sheet, error) {
 	_, r.err = formatID(r.SheetOptions, r.fingerprint)
 	r.Replaces = r.findSheet(r.Replaces)
+	if r.isCorrection && !r.isQueued {
+		r.checkQueuedCopy(r.Replaces)
+	}
 	if r.err != nil {
 		return r.finish()
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type Mesh struct {
 
 	Epoch, RecoveryEpoch, TrustedBefore model.Epoch
 	UnreachableCount, ListingCount      int
+	// OtherOutboxes adds devices to the result of SurveyOutboxes.
+	OtherOutboxes map[model.DeviceID]model.OutboxState
 	// DeviceNumber is the device of the next requests. Those with lower numbers have left the view.
 	DeviceNumber byte
 
@@ -148,9 +151,11 @@ func (*Mesh) OpenOutput(_ context.Context, answer *model.Answer) (io.ReadCloser,
 	return io.NopCloser(bytes.NewReader(answer.Outcome.Output)), nil
 }
 
-// SurveyOutboxes reports this device, and UnreachableCount missing ones.
+// SurveyOutboxes reports this device, OtherOutboxes, and UnreachableCount missing ones.
 func (m *Mesh) SurveyOutboxes(context.Context) (model.OutboxSurvey, error) {
-	return model.OutboxSurvey{States: map[model.DeviceID]model.OutboxState{{m.DeviceNumber}: model.OutboxHasNoSheets}, UnnamedCount: m.UnreachableCount}, nil
+	states := map[model.DeviceID]model.OutboxState{{m.DeviceNumber}: model.OutboxHasNoSheets}
+	maps.Copy(states, m.OtherOutboxes)
+	return model.OutboxSurvey{States: states, UnnamedCount: m.UnreachableCount}, nil
 }
 
 // GetStatus returns the status of the device with DeviceNumber.

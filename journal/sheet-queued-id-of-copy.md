@@ -1,0 +1,11 @@
+# The ID of a queued delivery named another day's delivery
+
+**Found by** an independent test of the fix for [equal deliveries](sheet-equal-after-assignment.md). A correction with the printed ID changed yesterday's complete sum.
+
+**Cause.** The sheet was saved under a derived fingerprint, which a device that is cut off cannot predict. The printed one found the assigned sheet.
+
+**Fix.** The log of the assigned sheet links the printed ID to the copy, which it then names. If both sheets have that ID, a queued correction is saved without a day, and `correct`, `withdraw` and `assign` are refused until the copy has a decision. The same holds for equal sheets without a day.
+
+**Test.** Three cases of `TestSheetsThatHaveWaited`.
+
+**Cost.** One record per such copy. If both have one ID, a read and the page's card show the assigned sheet, while the sum asks about the copy. Only the first copy of an ID is linked.
