@@ -6,6 +6,7 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	maxPendingRecords = 8192
 	// Disputes keep a device from being ready until none has ended for disputeStallTimeout, as in a blocked shard.
 	disputeStallTimeout = 3 * machine.DisputeDelay
+	// For minSearchDuration after its admission, a device expects the holders of overflow copies to be still joining.
+	minSearchDuration = 2 * machine.DisputeDelay
 )
 
 // makeUncommitted returns a committed record as the Done that it was. Any later ballot overrides that.
@@ -35,19 +38,44 @@ func (r *Repair) disputeRecord(key model.JobKey) {
 	r.ledger.DisputeCommitted(key, record)
 	r.obtainShard(key.GetShard()).disputeCount++
 	r.records.MergeRecord(key, makeUncommitted(record))
+	r.searchMissingOutput(record)
 	r.scheduleDisputeCheck()
+}
+
+// searchMissingOutput looks for overflow copies (C9) if this device needs the output of a disputed record, and reports whether it does.
+func (r *Repair) searchMissingOutput(record *model.Record) bool {
+	needsSearch := record.IsDone() && r.lacksPayload(record)
+	if needsSearch {
+		r.restorer.StartOutputSearch(makeJobOutput(record))
+	}
+	return needsSearch
 }
 
 func (r *Repair) scheduleDisputeCheck() {
 	r.env.AdvanceTimer(&r.disputeTimer, disputeCheckInterval, r.checkDisputes)
 }
 
-// isPayloadLost reports whether this device has passed a disputed record to its register, and can neither supply nor compute the output.
+// isPayloadLost reports whether this device has passed a disputed record to its register, and can neither supply, find nor compute the output.
 // The record stays disputed, so that a later outcome is compared with it, but waiting for this device ends nothing.
 func (r *Repair) isPayloadLost(key model.JobKey, record *model.Record) bool {
+	if !r.lacksPayload(record) || r.ledger.HasCommitted(key) || r.records.NeedsRecord(key, makeUncommitted(record)) {
+		return false
+	}
+	return !record.IsDone() || r.hasSearchFailed(record)
+}
+
+func (r *Repair) hasSearchFailed(record *model.Record) bool {
+	return !r.restorer.MayHaveRemoteCopy(makeJobOutput(record)) && r.env.Now() >= r.admittedAt+minSearchDuration
+}
+
+// lacksPayload reports whether this device has neither the output of record nor the blobs to compute it.
+func (r *Repair) lacksPayload(record *model.Record) bool {
 	lacksFile := func(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
-	return slices.ContainsFunc(record.ListRequiredBlobs(), lacksFile) && (!record.IsDone() || record.HasBlobOutput() && lacksFile(record.Outcome.OutputRef)) &&
-		!r.ledger.HasCommitted(key) && !r.records.NeedsRecord(key, makeUncommitted(record))
+	return slices.ContainsFunc(record.ListRequiredBlobs(), lacksFile) && (!record.IsDone() || record.HasBlobOutput() && lacksFile(record.Outcome.OutputRef))
+}
+
+func makeJobOutput(record *model.Record) wire.JobOutput {
+	return wire.JobOutput{Key: model.HashJobID(record.ID), Ref: record.Outcome.OutputRef}
 }
 
 // FillDisputeStatus sets the fields of status that depend on disputed records.
@@ -92,6 +120,7 @@ func (r *Repair) checkDisputes() {
 	var superseded []*model.Record
 	for _, record := range records {
 		key := model.HashJobID(record.ID)
+		needsSearch := r.searchMissingOutput(record)
 		switch committed := r.ledger.GetCommitted(key); {
 		case committed == nil && r.isTakeoverDue(record):
 			r.records.MergeRecord(key, makeUncommitted(record))
@@ -99,7 +128,7 @@ func (r *Repair) checkDisputes() {
 			r.hasWithheldRecord = r.hasWithheldRecord || r.records.NeedsRecord(key, makeUncommitted(record))
 		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID):
 			r.endDispute(record)
-		default:
+		case !needsSearch || r.restorer.HasRemoteCopy(makeJobOutput(record)) || r.hasSearchFailed(record):
 			superseded = append(superseded, record)
 		}
 	}
@@ -140,6 +169,9 @@ func (r *Repair) findMergeStage() (stage machine.MergeStage) {
 
 func (r *Repair) endDispute(record *model.Record) {
 	r.ledger.DeleteDisputed(record)
+	if record.IsDone() {
+		r.restorer.StopOutputSearch(makeJobOutput(record))
+	}
 	r.disputeEndedAt = r.env.Now()
 }
 
@@ -150,6 +182,20 @@ func (r *Repair) keepSuperseded(records []*model.Record) {
 		return
 	}
 	record := records[0]
+	if !record.IsDone() || !r.lacksPayload(record) || !r.restorer.HasRemoteCopy(makeJobOutput(record)) {
+		r.saveSuperseded(record, records[1:])
+		return
+	}
+	r.restorer.FetchRemoteCopy(makeJobOutput(record), func(isFetched bool) {
+		if isFetched {
+			r.saveSuperseded(record, records[1:])
+		} else {
+			r.keepSuperseded(records[1:]) // A later checkDisputes repeats the fetch.
+		}
+	})
+}
+
+func (r *Repair) saveSuperseded(record *model.Record, remaining []*model.Record) {
 	r.env.Host.KeepSuperseded(record, func(err error) {
 		if err != nil {
 			r.env.Logger.Error("an outcome that the mesh has replaced could not be saved", "job_id", record.ID, "error", err)
@@ -158,6 +204,6 @@ func (r *Repair) keepSuperseded(records []*model.Record) {
 		}
 		r.env.Logger.Error("after a recovery or a fork the mesh has committed another outcome of a job; this device's own is set aside", "job_id", record.ID)
 		r.endDispute(record)
-		r.keepSuperseded(records[1:])
+		r.keepSuperseded(remaining)
 	})
 }

@@ -24,6 +24,8 @@ const (
 	maxQueriedHolders = 8
 	queryTimeout      = time.Second
 	maxQueryAttempts  = 3
+	// silentQueryTimeout limits the single attempt for a device that has ignored a query and sent no reply since, such as one of release 0.2.0.
+	silentQueryTimeout = 50 * time.Millisecond
 	// minDepartureCopies is the number of copies that a departure leaves at least, if the group has that many other members.
 	minDepartureCopies = 2
 )
@@ -42,13 +44,15 @@ type shardAudit struct {
 	needsCheck bool
 	timer      machine.Timer // until the next pass, or the timeout of a query
 	pass       *auditPass
+	searches   []*outputSearch
 }
 
 // auditPass asks one candidate after another about each batch of outputs.
 type auditPass struct {
 	remaining []wire.JobOutput
 	// candidates holds the group's other memberCount members, the former holders, and then the next devices in the ranking.
-	candidates               []model.Peer
+	candidates               []*model.Member
+	quota                    siteQuota
 	memberCount, targetCount int
 	needsCheck               bool
 
@@ -59,13 +63,6 @@ type auditPass struct {
 	attemptCount   int
 
 	isIncomplete, hasPendingCopy, isUnsafeToLeave, isOutdated bool
-}
-
-type auditedOutput struct {
-	wire.JobOutput
-	// recordedCount counts the members that keep the output with its record.
-	copyCount, pendingCount, recordedCount int
-	hasSource                              bool
 }
 
 // requestAudit starts a pass over shard soon, because its outputs or their holders have changed.
@@ -112,6 +109,7 @@ func (r *Restorer) ResetDeparture() {
 // repeatOutdatedAudits follows a view change.
 func (r *Restorer) repeatOutdatedAudits() {
 	isGone := func(device model.DeviceID) bool { return r.env.View.FindPresentMember(device) == nil }
+	maps.DeleteFunc(r.silentDevices, func(device model.DeviceID, _ bool) bool { return isGone(device) })
 	for _, shard := range slices.Sorted(maps.Keys(r.audits)) {
 		if a := r.audits[shard]; a.intervalStart != r.env.View.GetGroup(shard).IntervalStart || slices.ContainsFunc(a.holders, isGone) {
 			r.requestAudit(shard)
@@ -131,9 +129,12 @@ func (r *Restorer) startAudits() {
 	}
 }
 
-// listAuditedOutputs returns the overflow copies, and the outputs that a member lacks or a departing device has.
+// listAuditedOutputs returns the overflow copies, the outputs of searches, and those that a member lacks or a departing device has.
 func (r *Restorer) listAuditedOutputs(a *shardAudit) []wire.JobOutput {
 	outputs := r.ledger.ListOverflowCopies(a.shard)
+	for _, search := range a.searches {
+		outputs = append(outputs, search.output)
+	}
 	if a.isDeparting || r.env.IsInGroup(a.shard) {
 		r.ledger.ScanOutputBlobs(a.shard, model.JobKey{}, func(key model.JobKey, ref model.BlobRef) bool {
 			if a.isDeparting || r.lacksBlobFile(ref) {
@@ -142,7 +143,9 @@ func (r *Restorer) listAuditedOutputs(a *shardAudit) []wire.JobOutput {
 			return true
 		})
 	}
-	return slices.DeleteFunc(outputs, func(output wire.JobOutput) bool { return a.isDeparting && r.lacksBlobFile(output.Ref) })
+	return slices.DeleteFunc(outputs, func(output wire.JobOutput) bool {
+		return a.isDeparting && r.lacksBlobFile(output.Ref) && r.findOutputSearch(output) == nil
+	})
 }
 
 func (r *Restorer) startAudit(a *shardAudit) {
@@ -153,15 +156,15 @@ func (r *Restorer) startAudit(a *shardAudit) {
 	}
 	addCandidate := func(device model.DeviceID) {
 		member := view.FindPresentMember(device)
-		if member != nil && device != r.env.Self.Device && !slices.Contains(pass.candidates, member.Peer) {
-			pass.candidates = append(pass.candidates, member.Peer)
+		if member != nil && device != r.env.Self.Device && !slices.Contains(pass.candidates, member) {
+			pass.candidates = append(pass.candidates, member)
 		}
 	}
 	group := view.GetGroup(a.shard)
 	for _, member := range group.Members {
 		addCandidate(member.Device)
 	}
-	pass.memberCount, pass.targetCount = len(pass.candidates), len(group.Members)/2+1
+	pass.memberCount, pass.targetCount, pass.quota = len(pass.candidates), len(group.Members)/2+1, makeSiteQuota(view, group)
 	if a.isDeparting {
 		pass.targetCount = pass.memberCount/2 + 1
 	}
@@ -179,8 +182,7 @@ func (r *Restorer) startAudit(a *shardAudit) {
 // continueAudit sends the next query, or ends the pass. Every member is asked, so that each learns of the holders outside the group.
 func (r *Restorer) continueAudit(a *shardAudit) {
 	pass := a.pass
-	needsCopy := func(output auditedOutput) bool { return output.copyCount+output.pendingCount < pass.targetCount }
-	for len(pass.batch) == 0 || pass.candidateIndex == len(pass.candidates) || pass.candidateIndex >= pass.memberCount && !slices.ContainsFunc(pass.batch, needsCopy) {
+	for len(pass.batch) == 0 || pass.candidateIndex == len(pass.candidates) || pass.candidateIndex >= pass.memberCount && !slices.ContainsFunc(pass.batch, pass.lacksCopies) {
 		r.finishBatch(a)
 		if len(pass.remaining) == 0 {
 			r.finishAudit(a)
@@ -189,8 +191,10 @@ func (r *Restorer) continueAudit(a *shardAudit) {
 		r.startBatch(a)
 	}
 	pass.query = &wire.CopyQuery{ID: r.env.AllocateID(), Holders: slices.Clone(pass.batchHolders), NeedsCheck: pass.needsCheck}
+	candidate := pass.candidates[pass.candidateIndex]
 	for _, output := range pass.batch {
-		pass.query.Outputs = append(pass.query.Outputs, wire.QueriedOutput{JobOutput: output.JobOutput, NeedsCopy: output.hasSource && needsCopy(output)})
+		needsCopy := !r.silentDevices[candidate.Device] && pass.needsCopyAt(output, candidate.GetSiteID())
+		pass.query.Outputs = append(pass.query.Outputs, wire.QueriedOutput{JobOutput: output.JobOutput, NeedsCopy: needsCopy})
 	}
 	pass.attemptCount = 0
 	r.sendCopyQuery(a)
@@ -202,30 +206,51 @@ func (r *Restorer) startBatch(a *shardAudit) {
 	for size := 0; len(pass.remaining) > 0 && len(pass.batch) < maxQueriedOutputs && size < maxQueriedSize; pass.remaining = pass.remaining[1:] {
 		output := auditedOutput{JobOutput: pass.remaining[0]}
 		if state := r.getCopyState(output.JobOutput); state != wire.CopyAbsent {
-			output.hasSource, pass.batchHolders = true, []model.DeviceID{r.env.Self.Device}
+			output.hasSource = true
+			pass.addBatchHolder(r.env.Self.Device)
 			if !a.isDeparting {
-				output.copyCount++
+				output.copySites = append(output.copySites, r.env.Self.GetSiteID())
+			}
+		} else if search := r.findOutputSearch(output.JobOutput); search != nil {
+			// The members learn from the query where to fetch the output when its job commits again.
+			for _, holder := range search.holders {
+				pass.addBatchHolder(holder)
 			}
 		}
 		pass.batch, size = append(pass.batch, output), size+int(output.Ref.Size)
 	}
 }
 
+// addBatchHolder puts the latest holder first, which spares the uplink of the first.
+func (p *auditPass) addBatchHolder(device model.DeviceID) {
+	others := slices.DeleteFunc(p.batchHolders, func(other model.DeviceID) bool { return other == device })
+	p.batchHolders = slices.Insert(others[:min(len(others), maxQueriedHolders-1)], 0, device)
+}
+
 func (r *Restorer) sendCopyQuery(a *shardAudit) {
 	pass := a.pass
-	candidate := &pass.candidates[pass.candidateIndex]
-	if pass.attemptCount == maxQueryAttempts || r.env.View.FindPresentMember(candidate.Device) == nil {
+	candidate := &pass.candidates[pass.candidateIndex].Peer
+	if pass.attemptCount == maxQueryAttempts {
+		r.silentDevices[candidate.Device] = true
+	}
+	isSilent := r.silentDevices[candidate.Device]
+	if isSilent && pass.attemptCount > 0 || r.env.View.FindPresentMember(candidate.Device) == nil {
 		pass.candidateIndex++
 		r.continueAudit(a)
 		return
 	}
 	r.env.Send(candidate, pass.query)
-	r.env.StartTimer(&a.timer, r.env.StretchTimeout(queryTimeout<<pass.attemptCount), func() { r.sendCopyQuery(a) })
+	timeout := r.env.StretchTimeout(queryTimeout << pass.attemptCount)
+	if isSilent {
+		timeout = silentQueryTimeout
+	}
+	r.env.StartTimer(&a.timer, timeout, func() { r.sendCopyQuery(a) })
 	pass.attemptCount++
 }
 
 // HandleCopyReply counts the copies of the candidate that was asked.
 func (r *Restorer) HandleCopyReply(from *model.Peer, reply *wire.CopyReply) {
+	delete(r.silentDevices, from.Device)
 	index := slices.IndexFunc(r.activeAudits, func(a *shardAudit) bool { return a.pass.query != nil && a.pass.query.ID == reply.ID })
 	if index < 0 {
 		return
@@ -235,14 +260,14 @@ func (r *Restorer) HandleCopyReply(from *model.Peer, reply *wire.CopyReply) {
 	if from.Device != pass.candidates[pass.candidateIndex].Device || len(reply.States) != len(pass.batch) {
 		return
 	}
-	isHolder := false
+	isHolder, site := false, pass.candidates[pass.candidateIndex].GetSiteID()
 	for index, state := range reply.States {
 		switch output := &pass.batch[index]; state {
 		case wire.CopyAbsent:
 		case wire.CopyPending:
-			output.pendingCount++
+			output.pendingSites = append(output.pendingSites, site)
 		case wire.CopyOverflow, wire.CopyRecorded:
-			output.copyCount, output.hasSource, isHolder = output.copyCount+1, true, true
+			output.copySites, output.hasSource, isHolder = append(output.copySites, site), true, true
 			if state == wire.CopyRecorded && pass.candidateIndex < pass.memberCount {
 				output.recordedCount++
 			}
@@ -253,26 +278,30 @@ func (r *Restorer) HandleCopyReply(from *model.Peer, reply *wire.CopyReply) {
 		if !slices.Contains(a.holders, from.Device) {
 			a.holders = append(a.holders, from.Device)
 		}
-		// The latest holders come first, which spares the uplink of the first.
-		pass.batchHolders = slices.Insert(pass.batchHolders[:min(len(pass.batchHolders), maxQueriedHolders-1)], 0, from.Device)
+		pass.addBatchHolder(from.Device)
 	}
 	a.timer.Stop()
 	pass.candidateIndex++
 	r.continueAudit(a)
 }
 
-// finishBatch deletes the overflow copies that the group has taken over, and notes what is missing.
+// finishBatch deletes the overflow copies that the group has taken over, replaces the lost ones, and notes what is missing.
 func (r *Restorer) finishBatch(a *shardAudit) {
 	pass := a.pass
 	// If no further device has space, a departure leaves one copy more than the failures of a minority can destroy.
 	minDepartureCount := min(pass.targetCount, max(minDepartureCopies, (pass.memberCount+1)/2))
 	for _, output := range pass.batch {
-		isInGroup := output.recordedCount >= pass.targetCount
-		pass.isIncomplete = pass.isIncomplete || output.copyCount < pass.targetCount
-		pass.hasPendingCopy = pass.hasPendingCopy || output.pendingCount > 0 && !isInGroup
-		pass.isUnsafeToLeave = pass.isUnsafeToLeave || output.copyCount < minDepartureCount
+		isInGroup, copyCount := output.recordedCount >= pass.targetCount, pass.quota.countCopies(output.copySites)
+		pass.isIncomplete = pass.isIncomplete || copyCount < pass.targetCount
+		pass.hasPendingCopy = pass.hasPendingCopy || len(output.pendingSites) > 0 && !isInGroup
+		pass.isUnsafeToLeave = pass.isUnsafeToLeave || copyCount < minDepartureCount && !r.lacksBlobFile(output.Ref)
+		r.recordSearchResult(output, pass.batchHolders)
 		if !a.isDeparting && !pass.isOutdated && r.ledger.HasOverflowCopy(output.JobOutput) {
 			r.releaseOverflowCopy(a, output.JobOutput, isInGroup)
+		}
+		if !a.isDeparting && !isInGroup && output.hasSource && r.canReplaceOverflowCopy(output.JobOutput) {
+			pass.hasPendingCopy = true
+			r.fetchOverflowCopy(output.JobOutput, r.listPresentPeers(pass.batchHolders))
 		}
 	}
 	pass.batch = nil
@@ -297,7 +326,7 @@ func (r *Restorer) finishAudit(a *shardAudit) {
 	switch {
 	case pass.isOutdated || a.needsCheck && !pass.needsCheck:
 		delay = minAuditDelay
-	case pass.hasPendingCopy || a.isDeparting:
+	case pass.hasPendingCopy || a.isDeparting || len(a.searches) > 0:
 		delay = min(backoff, maxPendingAuditDelay)
 	case pass.isIncomplete:
 		delay = min(backoff, maxRestoreDelay)

@@ -9,7 +9,8 @@
 // has those with space add one (overflow.go). Three kinds of device audit a shard: a member for the outputs
 // that it lacks, once one has not fitted; the holder of overflow copies for these; and a departing device
 // for all that it has. An audit is repeated when the group changes or a holder leaves the view, and every
-// 10 minutes.
+// 10 minutes. Copies count only within the site limit of the group (copy_count.go). A device whose disputed
+// record lacks its output audits that too (search.go), and proposes the record once it has found a copy.
 //
 // # Normal path
 //

@@ -50,13 +50,9 @@ func (r *Restorer) HandleCopyQuery(from *model.Peer, query *wire.CopyQuery) {
 }
 
 func (r *Restorer) answerCopyQuery(from *model.Peer, query *wire.CopyQuery) *wire.CopyReply {
-	var holders []model.Peer
-	for _, device := range query.Holders {
-		if device == from.Device {
-			holders = append(holders, *from)
-		} else if member := r.env.View.FindPresentMember(device); member != nil && device != r.env.Self.Device {
-			holders = append(holders, member.Peer)
-		}
+	holders := r.listPresentPeers(query.Holders)
+	if slices.Contains(query.Holders, from.Device) && !slices.Contains(holders, *from) {
+		holders = append(holders, *from) // It has left the view, or has a newer process.
 	}
 	reply := &wire.CopyReply{ID: query.ID, States: make([]wire.CopyState, len(query.Outputs))}
 	for index, output := range query.Outputs {
@@ -79,6 +75,16 @@ func (r *Restorer) answerCopyQuery(from *model.Peer, query *wire.CopyQuery) *wir
 		}
 	}
 	return reply
+}
+
+// listPresentPeers omits this device.
+func (r *Restorer) listPresentPeers(devices []model.DeviceID) (peers []model.Peer) {
+	for _, device := range devices {
+		if member := r.env.View.FindPresentMember(device); member != nil && device != r.env.Self.Device {
+			peers = append(peers, member.Peer)
+		}
+	}
+	return peers
 }
 
 // addOutsideHolders lets a member's reads and fetches find the holders outside its group.
@@ -107,6 +113,41 @@ func (r *Restorer) getCopyState(output wire.JobOutput) wire.CopyState {
 func (r *Restorer) isFetchingOverflow(output wire.JobOutput) bool {
 	_, isFetching := r.overflow.outputs[output]
 	return isFetching
+}
+
+// canReplaceOverflowCopy reports whether the file of an overflow copy is lost, and the disk has space for another.
+func (r *Restorer) canReplaceOverflowCopy(output wire.JobOutput) bool {
+	return r.lacksBlobFile(output.Ref) && r.ledger.HasOverflowCopy(output) && !r.isFetchingOverflow(output) &&
+		!r.env.Host.IsDiskLow(r.getActiveSize()+int(output.Ref.Size))
+}
+
+// restoreOverflowCopies has audits replace the overflow copies that have no file, and reads those that this process has not verified.
+func (r *Restorer) restoreOverflowCopies() {
+	var unverified []wire.JobOutput
+	r.ledger.VisitOverflowCopies(func(output wire.JobOutput) {
+		if r.lacksBlobFile(output.Ref) {
+			r.requestAudit(output.Key.GetShard())
+		} else if !r.env.Host.HasBlob(output.Ref) {
+			unverified = append(unverified, output)
+		}
+	})
+	if !r.isVerifyingOverflow {
+		r.verifyOverflowCopies(unverified)
+	}
+}
+
+// verifyOverflowCopies reads one file at a time.
+func (r *Restorer) verifyOverflowCopies(outputs []wire.JobOutput) {
+	r.isVerifyingOverflow = len(outputs) > 0
+	if len(outputs) == 0 {
+		return
+	}
+	r.env.Host.VerifyBlobs([]model.BlobRef{outputs[0].Ref}, func() {
+		if r.lacksBlobFile(outputs[0].Ref) {
+			r.requestAudit(outputs[0].Key.GetShard())
+		}
+		r.verifyOverflowCopies(outputs[1:])
+	})
 }
 
 // fetchOverflowCopy does nothing while the window is full. The audit repeats its query.

@@ -60,6 +60,9 @@ type Restorer struct {
 	auditQueue, activeAudits []*shardAudit
 	overflow                 overflowFetches
 	checkingQueries          []queryKey
+	isVerifyingOverflow      bool
+	// silentDevices holds those that have ignored every attempt of a query, and sent no reply since.
+	silentDevices map[model.DeviceID]bool
 }
 
 // restoreQueue paces the passes that begin with the same source.
@@ -115,6 +118,7 @@ func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
 		env: env, ledger: store, records: records,
 		shards: make(map[model.Shard]*shardRestore), formerHolders: make(map[model.Shard][]model.Peer), checks: make(map[checkKey]*blobCheck),
 		audits: make(map[model.Shard]*shardAudit), overflow: overflowFetches{outputs: make(map[wire.JobOutput]struct{})},
+		silentDevices: make(map[model.DeviceID]bool),
 	}
 }
 
@@ -225,9 +229,12 @@ func (r *Restorer) CountMissingOutputs() (total MissingOutputs) {
 
 func (r *Restorer) lacksBlobFile(ref model.BlobRef) bool { return !r.env.Host.HasBlobFile(ref) }
 
-// RestoreBlobs fetches from their groups the blobs of stored records for which HasBlob is false.
+// RestoreBlobs fetches from their groups the blobs of stored records and the overflow copies for which HasBlob is false.
 // That also verifies the files of earlier processes.
-func (r *Restorer) RestoreBlobs() { r.restoreAllShards(r.env.Host.HasBlob) }
+func (r *Restorer) RestoreBlobs() {
+	r.restoreAllShards(r.env.Host.HasBlob)
+	r.restoreOverflowCopies()
+}
 
 // restoreAllShards starts a pass in each shard with a blob for which isPresent is false.
 func (r *Restorer) restoreAllShards(isPresent func(model.BlobRef) bool) {
@@ -403,7 +410,7 @@ func sumBlobSizes(refs []model.BlobRef) (size int) {
 
 // listSources orders the sources of the record at the cursor of s, which needs ref. The preceding members come first, so that the
 // group forms a chain. All members order the senders of the shard alike, so that the same one gets all other requests for ref.
-func (r *Restorer) listSources(s *shardRestore, ref model.BlobRef) (sources []model.Peer) {
+func (r *Restorer) listSources(s *shardRestore, ref model.BlobRef) []model.Peer {
 	key := s.pass.cursor.lastKey
 	var origin *model.Peer
 	if len(s.sources) > 0 {
@@ -411,7 +418,16 @@ func (r *Restorer) listSources(s *shardRestore, ref model.BlobRef) (sources []mo
 			return cmp.Compare(r.computeDistance(left.Device, ref), r.computeDistance(right.Device, ref))
 		}))
 	}
-	for _, peer := range slices.Concat(r.records.ListSources(key, origin), s.sources, r.formerHolders[s.shard]) {
+	return r.AppendFormerHolders(appendNewSources(r.records.ListSources(key, origin), s.sources), s.shard)
+}
+
+// AppendFormerHolders appends the former holders of shard that sources lacks.
+func (r *Restorer) AppendFormerHolders(sources []model.Peer, shard model.Shard) []model.Peer {
+	return appendNewSources(sources, r.formerHolders[shard])
+}
+
+func appendNewSources(sources, peers []model.Peer) []model.Peer {
+	for _, peer := range peers {
 		if !slices.ContainsFunc(sources, func(known model.Peer) bool { return known.Device == peer.Device }) {
 			sources = append(sources, peer)
 		}

@@ -26,11 +26,13 @@ type fork struct {
 	// stoppedHolders holds, by job ID, the devices with a record at healFork, if none of them was running.
 	stoppedHolders map[string][]*device
 
-	superseded      []*model.Record       // the arguments of KeepSuperseded
-	statesAtHealing map[bool]sideState    // by device.isForked
-	blobsAtHealing  map[model.Digest]bool // those of which a record's holder had an intact copy
-	movedDevices    []*device             // the arguments of leaveHistory
-	winnerAnswers   []history.Operation   // the second history's answers, if that goes on
+	superseded []*model.Record // the arguments of KeepSuperseded
+	// supersededOutputs holds the blob outputs that were saved with those records.
+	supersededOutputs []model.BlobRef
+	statesAtHealing   map[bool]sideState    // by device.isForked
+	blobsAtHealing    map[model.Digest]bool // those of which a record's holder had an intact copy
+	movedDevices      []*device             // the arguments of leaveHistory
+	winnerAnswers     []history.Operation   // the second history's answers, if that goes on
 	// savedIn holds, by job ID, the view in which the second history has reported the job as saved or committed.
 	savedIn         map[string]*placement.View
 	hasWinner       bool
@@ -87,7 +89,7 @@ func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 	content := d.image
 	s.destroyDevice(d)
 	renewed := s.createDeviceInstance(d.slot, content, d.key, s.random.Uint64())
-	renewed.isRevoked = d.isRevoked
+	renewed.isRevoked, renewed.diskCapacity = d.isRevoked, d.diskCapacity
 	s.tracef("%s has lost a fork after epoch %d, and becomes %s", d.name, lost.SharedEpoch, renewed.name)
 	_ = ledger.New(content.disk).LeaveHistory(lost, func() error { // Only this function could fail.
 		content.disk.finishStep()

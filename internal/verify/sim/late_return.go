@@ -77,6 +77,9 @@ func (p *process) KeepSuperseded(record *model.Record, done func(error)) {
 	p.device.supersededIDs = append(p.device.supersededIDs, record.ID)
 	if f := p.simulation.fork; f != nil {
 		f.superseded = append(f.superseded, record)
+		if record.HasBlobOutput() && p.HasBlobFile(record.Outcome.OutputRef) {
+			f.supersededOutputs = append(f.supersededOutputs, record.Outcome.OutputRef)
+		}
 	}
 	p.scheduleCallback(p.simulation.syncTime, func() { done(nil) })
 }

@@ -1,21 +1,28 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-func (s *simulation) countIntactCopies(ref model.BlobRef) int {
-	return len(slices.DeleteFunc(s.listDevices(), func(d *device) bool { return !d.hasIntactBlob(ref) }))
+// countIntactCopies counts no more copies at one site than a group may have members there.
+func (s *simulation) countIntactCopies(ref model.BlobRef) (count int) {
+	siteCounts, limit := map[int]int{}, int(s.latestView.Parameters.MaxSiteMembers)
+	for _, d := range s.listDevices() {
+		if d.hasIntactBlob(ref) && (limit == 0 || siteCounts[d.slot.site] < limit) {
+			siteCounts[d.slot.site]++
+			count++
+		}
+	}
+	return count
 }
 
 func (s *simulation) requireMajorityOfCopies(refs []model.BlobRef) {
 	for index, ref := range refs {
 		if count := s.countIntactCopies(ref); 2*count <= s.groupSize {
-			s.fail("lost-output", "the output of %s has %d copies; expected a majority of %d", s.jobs[index].id, count, s.groupSize)
+			s.fail("lost-output", "the output of %s has %d copies within the site limit; expected a majority of %d", s.jobs[index].id, count, s.groupSize)
 		}
 	}
 }
@@ -47,11 +54,83 @@ func (s *simulation) replaceFounders() (smallDevices, largeDevices []*device, re
 	return smallDevices, removeDevices(s.listDevices(), smallDevices...), refs
 }
 
+// growAtThreeSites adds two small and two large disks to the founder of each site.
+func (s *simulation) growAtThreeSites() (founders, smallDevices []*device, refs []model.BlobRef) {
+	s.link.siteCount, s.blobGracePeriod = 3, 30*time.Second
+	smallDevices, refs = s.growWithSmallDisks()
+	founders = removeDevices(s.listDevices(), smallDevices...)
+	s.addMembers(6, 0)
+	if limit := s.latestView.Parameters.MaxSiteMembers; limit != 1 {
+		s.fail("set-up", "MaxSiteMembers is %d; expected 1", limit)
+	}
+	return founders, smallDevices, refs
+}
+
 func TestFailedCopiesAreReplacedIfMembersCannotStoreThem(t *testing.T) {
 	t.Parallel()
+	t.Run("default link", func(t *testing.T) {
+		runOnSeedCount(t, 3, func(s *simulation) {
+			smallDevices, _, refs := s.replaceFounders()
+			s.requireReadableOutputs(smallDevices[0].process, refs)
+		})
+	})
+	t.Run("three sites", func(t *testing.T) {
+		runOnSeedCount(t, 3, func(s *simulation) {
+			founders, smallDevices, refs := s.growAtThreeSites()
+			for _, d := range founders {
+				s.destroyDevice(d)
+				s.runFor(2 * time.Minute)
+				s.requireMajorityOfCopies(refs)
+			}
+			s.requireReadableOutputs(smallDevices[0].process, refs)
+		})
+	})
+}
+
+func TestDepartureLeavesOverflowCopiesAtSeveralSites(t *testing.T) {
+	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
-		smallDevices, _, refs := s.replaceFounders()
-		s.requireReadableOutputs(smallDevices[0].process, refs)
+		founders, _, refs := s.growAtThreeSites()
+		if remaining := s.runDepartures(5*time.Minute, founders...); len(remaining) > 0 {
+			s.fail("no-progress", "%d founders have not left", len(remaining))
+		}
+		s.requireMajorityOfCopies(refs)
+	})
+}
+
+// Two devices have space, so only the restarted one can replace its copies.
+func TestDamagedOverflowCopiesAreReplacedAfterAStart(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		_, largeDevices, refs := s.replaceFounders()
+		s.destroyDevice(largeDevices[2])
+		s.runFor(2 * time.Minute)
+		s.requireMajorityOfCopies(refs)
+		s.crashDevice(largeDevices[0])
+		for _, ref := range refs {
+			if largeDevices[0].hasBlob(ref) {
+				s.damageBlob(largeDevices[0], ref.Digest, damage{isCorrupt: true, endTime: never})
+			}
+		}
+		s.startDevice(largeDevices[0])
+		s.runFor(3 * time.Minute)
+		s.requireMajorityOfCopies(refs)
+	})
+}
+
+// Release 0.2.0 ignores CopyQuery.
+func TestDepartureDoesNotWaitRepeatedlyForSilentCandidates(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 256, 7
+		joiners, _ := s.growAfterCommits(150, 5, 4<<20)
+		founders := removeDevices(s.listDevices(), joiners...)
+		s.addMembers(4, 0)
+		s.runFor(10 * time.Minute)
+		s.dropMessages(allSlots, s.selectDevices(s.listDevices()[10:]...), classOther)
+		if len(s.runDepartures(90*time.Second, founders[0])) > 0 {
+			s.fail("no-progress", "%s has not left beside two devices that ignore CopyQuery", founders[0].name)
+		}
 	})
 }
 
