@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/node/sandbox"
@@ -95,8 +94,6 @@ func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(i
 	})
 }
 
-func (h host) GetRunCPUTime(id string) time.Duration { return h.sandbox.GetCPUTime(id) }
-
 func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 	programPath, err := d.programPaths.getPath(d.blobs, jobs[0].Spec.Program)
 	if err != nil {
@@ -104,7 +101,7 @@ func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 	}
 	requests := make([]sandbox.Request, len(jobs))
 	for index, job := range jobs {
-		requests[index] = sandbox.Request{ID: job.ID, Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input, Parameters: job.Spec.Parameters}
+		requests[index] = sandbox.Request{Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input, Parameters: job.Spec.Parameters}
 		for _, ref := range job.Spec.Parameters.Decode().SharedInputs {
 			path, err := d.blobs.GetPath(ref)
 			if err != nil {

@@ -99,19 +99,3 @@ func TestSlowJobReleasesTheRestOfItsBatchWhileItRuns(t *testing.T) {
 		t.Errorf("results are %+v, then %+v; expected ErrDeferred for index 1, then the cancellation", first, second)
 	}
 }
-
-func TestCPUTimeIsReportedOnlyWhileItsRequestRuns(t *testing.T) {
-	t.Parallel()
-	pool := newTestPool(t, Config{})
-	pool.runBudget.cpuTime = time.Hour
-	request := makeBehaviorRequest(t, behaviorLoop, 0)
-	request.ID = "endless"
-	ctx, cancel := context.WithCancel(t.Context())
-	results := startBatch(ctx, pool, request)
-	waitUntil(t, "a report of CPU time", func() bool { return pool.GetCPUTime(request.ID) > 0 })
-	cancel()
-	<-results
-	if cpuTime := pool.GetCPUTime(request.ID); cpuTime != 0 {
-		t.Errorf("GetCPUTime() = %v after the result; expected 0", cpuTime)
-	}
-}

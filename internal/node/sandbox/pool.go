@@ -68,8 +68,6 @@ type Pool struct {
 	ctx            context.Context // ends, with mutex held, when the pool closes
 	cancel         context.CancelCauseFunc
 	calls          sync.WaitGroup
-	// cpuTimes maps the Request.ID of each execution that its watchdog has polled to the time.Duration that it has used.
-	cpuTimes sync.Map
 
 	// measureSpeed is runSpeedExecutor, except in tests.
 	measureSpeed func(context.Context) (uint32, error)

@@ -54,8 +54,6 @@ type batchListener struct {
 	onEarlierResponse func(*executorResponse)
 	// onSlowRequest reports, on another goroutine, that the executor will start no further request.
 	onSlowRequest func()
-	// onProgress receives the CPU time of the call at each poll of the watchdog, and never after the call has returned. It must not block.
-	onProgress func(cpuTime time.Duration)
 }
 
 // executorProcess is the parent's handle on an executor. One goroutine at a time
@@ -77,7 +75,6 @@ type executorProcess struct {
 	killReason    error
 	isBusy        bool
 	onSlowRequest func() // nil once called
-	onProgress    func(time.Duration)
 	budget        budget
 	callCount     int
 	allowedTime   time.Duration // budget.cpuTime, or its latest conversion
@@ -157,7 +154,7 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	stopWatchingContext := context.AfterFunc(ctx, func() { p.kill(context.Cause(ctx)) })
 	p.mutex.Lock()
 	p.isBusy, p.budget, p.polledTime, p.stalledTime = true, limits, p.startTime, 0
-	p.onSlowRequest, p.onProgress, p.allowedTime = listener.onSlowRequest, listener.onProgress, limits.cpuTime
+	p.onSlowRequest, p.allowedTime = listener.onSlowRequest, limits.cpuTime
 	p.callCount++
 	sampleInterval := p.config.memory.getSampleInterval()
 	if p.startTime-p.sampledTime >= sampleInterval/2 {
@@ -183,7 +180,7 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 	}
 
 	p.mutex.Lock()
-	p.isBusy, p.startTime, p.onSlowRequest, p.onProgress = false, response.ProcessTime, nil, nil
+	p.isBusy, p.startTime, p.onSlowRequest = false, response.ProcessTime, nil
 	p.watchdog.Stop()
 	killReason, allowedTime := p.killReason, p.allowedTime
 	p.mutex.Unlock()
@@ -237,9 +234,6 @@ func (p *executorProcess) checkProgress() {
 	if p.onSlowRequest != nil && p.polledTime-p.startTime > maxBatchCPUTime {
 		go p.onSlowRequest()
 		p.onSlowRequest = nil
-	}
-	if p.onProgress != nil {
-		p.onProgress(p.polledTime - p.startTime)
 	}
 	remainingTime := p.getRemainingTimeLocked()
 	switch {

@@ -39,8 +39,6 @@ func (e *InvalidModuleError) Error() string { return "invalid module: " + e.Reas
 
 // Request is one execution of a program.
 type Request struct {
-	// ID names the execution in Pool.GetCPUTime.
-	ID      string
 	Program model.BlobRef
 	// ProgramPath is read, and checked against Program, only if the program must be compiled.
 	ProgramPath string

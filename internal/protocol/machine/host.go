@@ -86,9 +86,6 @@ type Host interface {
 	// cancel may make the remaining jobs fail early.
 	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) (cancel func())
 
-	// GetRunCPUTime returns the CPU time that the run of the job with this ID has used so far, or 0 if it is unknown.
-	GetRunCPUTime(id string) time.Duration
-
 	// PreloadProgram announces an Execute on a free worker, which may load program meanwhile.
 	PreloadProgram(program model.BlobRef)
 	// GetRunQueueLength returns the number of threads per core, of all processes, that are runnable now, or 0 if it is unknown.

@@ -94,7 +94,7 @@ func (t *task) handleDispatchStatus(status *wire.DispatchStatus) {
 		return
 	}
 	if status.State == wire.DispatchDeclined {
-		t.scheduler.recordWastedDispatch(t.job)
+		t.scheduler.recordDeclinedDispatch(t.job)
 		t.scheduler.admission.workersBusyUntil = t.env.Now() + declineWindow
 		if !status.ExceedsShare || !t.refuseExcessJob() {
 			t.replaceWorker()

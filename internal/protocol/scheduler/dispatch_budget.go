@@ -18,6 +18,14 @@ const (
 	maxDispatchDelay = 2 * time.Second
 )
 
+// recordDeclinedDispatch charges the budget only if this device can run job instead. Otherwise job would wait
+// for the budget under a lease, after which busy workers decline it more often, and the debt would renew itself.
+func (s *Scheduler) recordDeclinedDispatch(job *model.Job) {
+	if s.executor.isAvailable() && !isSlow(s.env.Self) {
+		s.recordWastedDispatch(job)
+	}
+}
+
 // recordWastedDispatch charges the budget with one Dispatch of job that was declined or has had no answer.
 func (s *Scheduler) recordWastedDispatch(job *model.Job) {
 	if q := &s.smallUploads; len(job.Input) >= minCountedPayloadSize && (q.isSaturated() || !s.executor.isNetworkWired()) {

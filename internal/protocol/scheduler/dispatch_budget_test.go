@@ -27,6 +27,12 @@ func TestWastedDispatchesUseAFractionOfASaturatedUplink(t *testing.T) {
 	for name, isDeclined := range map[string]bool{"declined": true, "unanswered": false} {
 		t.Run(name, func(t *testing.T) {
 			s := makeScript(t, 0)
+			if isDeclined { // Declines count only on a device with a worker. This one is in a long run.
+				s = makeScript(t, 1)
+				s.submitJob("first", time.Minute)
+				s.grantLease("first")
+				s.advanceTime(maxBusyTime)
+			}
 			counter := &dispatchCounter{script: s}
 			s.scheduler.env.Host, s.scheduler.smallUploads.saturatedUntil = counter, s.now+duration
 			input := make([]byte, inputSize)
@@ -43,6 +49,31 @@ func TestWastedDispatchesUseAFractionOfASaturatedUplink(t *testing.T) {
 			maxSize := jobCount*inputSize + int(duration/maxByteTime)/4
 			if counter.sentSize > maxSize {
 				t.Errorf("the dispatches carried %d bytes; expected at most %d", counter.sentSize, maxSize)
+			}
+		})
+	}
+}
+
+func TestDeclinesDoNotHoldJobsOnADeviceThatCannotRunThem(t *testing.T) {
+	const jobCount = 50
+	for name, disableWorker := range map[string]func(*Scheduler){
+		"no worker": func(s *Scheduler) { s.env.Self.Workers = 0 },
+		"paused":    func(s *Scheduler) { s.SetAcceptingJobs(false) },
+		"slow":      func(s *Scheduler) { s.env.Self.Speed = 10 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := makeScript(t, 1)
+			disableWorker(s.scheduler)
+			input := make([]byte, 30_000)
+			for index := range jobCount {
+				id := strconv.Itoa(index)
+				s.scheduler.Submit(&model.Job{ID: id, Spec: model.Spec{Input: model.MakeBlobRef(input)}, Input: input}, time.Minute, func(model.Answer) {})
+				for _, state := range []wire.DispatchState{wire.DispatchDeclined, wire.DispatchRunning} {
+					if task := s.getTask(id); task == nil || task.remote == nil {
+						t.Fatalf("job %s is not dispatched; expected a dispatch to another worker", id)
+					}
+					s.answerDispatch(id, state)
+				}
 			}
 		})
 	}

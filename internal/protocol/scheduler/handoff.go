@@ -11,10 +11,6 @@ import (
 // It allows for compiling, and two starved workers in a row still leave time for a third within P4.
 const maxRunDelay = 15 * time.Second
 
-// maxAdvancingAge is the age of a task up to which its run is not starved if it advances fast enough to reach its time limit by then.
-// If it then stops, the rest of P4 covers the longest run on another fast worker.
-const maxAdvancingAge = 35 * time.Second
-
 // getRunTimeout returns the elapsed time after which a run on worker is offered to another device.
 func getRunTimeout(worker *model.Member) time.Duration {
 	if isSlow(worker) {
@@ -31,7 +27,7 @@ func (t *task) isHedging() bool { return t.slot.state == slotRunning && !isSlow(
 // handOffLongRun passes the lease of a run that takes too long to a fast worker, and reports whether it did.
 func (t *task) handOffLongRun() bool {
 	now := t.env.Now()
-	if t.slot.state != slotRunning || now-t.slot.startsAt < getRunTimeout(t.env.Self) || t.isRunEndingInTime() || !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() ||
+	if t.slot.state != slotRunning || now-t.slot.startsAt < getRunTimeout(t.env.Self) || !t.proposal.HoldsLease() || t.proposal.IsWritingOutcome() ||
 		slices.ContainsFunc(t.dispatchers, func(d dispatcher) bool { return d.isHedging && now-d.polledAt < dispatcherTimeout }) {
 		return false
 	}
@@ -43,18 +39,6 @@ func (t *task) handOffLongRun() bool {
 	delete(t.scheduler.workers.credits, t.job.Spec.Program.Digest)
 	t.handOff(choice)
 	return true
-}
-
-// isRunEndingInTime reports whether a run on this fast device, at its rate so far, reaches its time limit within maxAdvancingAge.
-// A job that is taken over has used an unknown part of its 60 s.
-func (t *task) isRunEndingInTime() bool {
-	self, now := t.env.Self, t.env.Now()
-	remainingTime := t.startedAt + maxAdvancingAge - t.slot.startsAt
-	if isSlow(self) || t.role == roleTakeover || now-t.slot.startsAt >= remainingTime {
-		return false
-	}
-	usedShare := float64(t.env.Host.GetRunCPUTime(t.job.ID)) / float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, self.Speed, self.Speed))
-	return usedShare >= float64(now-t.slot.startsAt)/float64(remainingTime)
 }
 
 // handOff passes the lease to another worker.

@@ -85,20 +85,6 @@ func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model
 	return func() { cancelRun() }
 }
 
-// runInterval is the time that an execution takes unless its executor is paused.
-type runInterval struct{ startTime, duration time.Duration }
-
-// GetRunCPUTime treats a run that outlasts the time limit as an endless job with a constant share of a core.
-func (p *process) GetRunCPUTime(id string) time.Duration {
-	interval, isKnown := p.runs[id]
-	if !isKnown || p.executorPausedUntil > p.now || p.now <= interval.startTime {
-		return 0
-	}
-	_, speed := p.simulation.executor.getCapacity(p.device.slot)
-	share := min(1, float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, speed, speed))/float64(max(1, interval.duration)))
-	return time.Duration(share * float64(min(p.now-interval.startTime, interval.duration)))
-}
-
 // PreloadProgram has no effect, because a simulated executor loads a program at once.
 func (*process) PreloadProgram(model.BlobRef) {}
 
@@ -126,19 +112,13 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (canc
 			p.scheduleCallback(remaining, finish)
 		} else if !isFinished {
 			isFinished = true
-			delete(p.runs, job.ID)
 			done(p.finishRun(job, &r, isCancelled))
 		}
 	}
 	if cores := s.executor.sharedCores; cores != nil {
 		cores.startRun(r.duration, func() { p.scheduleCallback(0, finish) })
 	} else {
-		compilationTime := p.startCompilation(job.Spec.Program)
-		if p.runs == nil {
-			p.runs = map[string]runInterval{}
-		}
-		p.runs[job.ID] = runInterval{startTime: p.now + compilationTime, duration: r.duration}
-		p.scheduleCallback(compilationTime+r.duration, finish)
+		p.scheduleCallback(p.startCompilation(job.Spec.Program)+r.duration, finish)
 	}
 	if s.onExecution != nil {
 		s.onExecution(p, job)

@@ -55,9 +55,6 @@ type process struct {
 	backlog             []event
 	backlogMessageCount int
 
-	// runs holds the executions in progress, by job ID.
-	runs map[string]runInterval
-
 	syncWaiters []func()
 	isSyncing   bool
 

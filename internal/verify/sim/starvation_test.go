@@ -34,6 +34,19 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 				s.schedule(29*time.Second, func() { worker.executorPausedUntil = s.now + time.Hour })
 			}
 		},
+		"one device, just before a slow run ends, and then another": func(s *simulation) {
+			s.executor.minRunTime, s.executor.maxRunTime = 34*time.Second, 34*time.Second
+			s.onExecution = func(worker *process, first *model.Job) {
+				runTime := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+				s.executor.minRunTime, s.executor.maxRunTime = runTime, runTime
+				s.schedule(33*time.Second, func() { worker.executorPausedUntil = s.now + time.Hour })
+				s.onExecution = func(successor *process, job *model.Job) {
+					if job.ID == first.ID {
+						successor.executorPausedUntil, s.onExecution = s.now+time.Hour, nil
+					}
+				}
+			}
+		},
 		"every device, for twice the run timeout": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 50*time.Second, 50*time.Second },
 		"every device": func(s *simulation) { s.executor.minRunTime, s.executor.maxRunTime = 28*time.Second, 28*time.Second },
 	} {
@@ -63,14 +76,11 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 	}
 }
 
-// Three endless jobs on one core take 30 s, which exceeds the run timeout.
-func TestEndlessJobsOnSharedCoresRunOnce(t *testing.T) {
-	if violation := findRepeatedEndlessJobs(t, 3); violation != nil {
-		t.Error(violation)
-	}
+// Three endless jobs on one core take 30 s, which exceeds the run timeout. Two starved workers with such a timeout would exceed the 60 s of P4.
+func TestKnownBugThreeEndlessJobsOnOneCoreRunTwice(t *testing.T) {
+	knownbug.Expect(t, findRepeatedEndlessJobs(t, 3))
 }
 
-// Four take 40 s. If such a run froze just before its end, the takeover could exceed the 60 s of P4.
 func TestKnownBugFourEndlessJobsOnOneCoreRunTwice(t *testing.T) {
 	knownbug.Expect(t, findRepeatedEndlessJobs(t, 4))
 }
