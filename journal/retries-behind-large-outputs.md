@@ -8,6 +8,8 @@ Separately, a repeated request found the job leased by its worker, and timed out
 
 **Fix.** A reserved permit is reviewed again when it is used. A request that times out while another device drives its job gets a 429 with the reason `job_in_progress`. With clients that retry, three real nodes gave one 503 instead of 82, and ran 15 executions instead of 16.
 
-**Tests.** `TestPermitOfADispatchIsReviewedOnceTheOutputSizeIsKnown`, `TestJobsBehindLargeOutputsAreRefusedAndRunOnce`.
+**Wrong guess.** A reading of the change found that the outbox took the new 429 for an overload, and ended its pass. It now goes on with the other entries, as after the 503.
+
+**Tests.** `TestJobInProgressDoesNotDelayOtherEntries`, `TestPermitOfADispatchIsReviewedOnceTheOutputSizeIsKnown`, `TestJobsBehindLargeOutputsAreRefusedAndRunOnce`.
 
 **Left.** A read of a job whose output is on its way still gets a 503 `timeout`. The remaining repeated run was not traced.

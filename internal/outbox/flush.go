@@ -120,13 +120,13 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrInvalidModule), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeSharedMissing):
 		reason = err.Error()
 	case isUnavailable:
-		return checkCause(unavailable.Answer.Cause)
+		return checkCause(unavailable.Answer)
 	case errors.Is(err, node.ErrOutputUnavailable): // a shared input of this entry
 		return nil
 	case err != nil:
 		return err
 	case answer.State != model.StateSaved && answer.State != model.StateCommitted:
-		return checkCause(answer.Cause)
+		return checkCause(answer)
 	case answer.Spec.Input != entry.Spec.Input:
 		reason = "the job ID is saved with another input"
 	case answer.Spec.Parameters != submission.Parameters.Encode():
@@ -180,8 +180,9 @@ func (o *Outbox) recordAttempt(ctx context.Context, entry *Entry, err error) err
 }
 
 // checkCause returns nil for a failure of one shard or job, which must not delay the other entries.
-func checkCause(cause model.Cause) error {
-	if slices.Contains([]model.Cause{model.CauseShardBlocked, model.CauseTimeout, model.CauseGroupFull, model.CausePayloadLost}, cause) {
+func checkCause(answer model.Answer) error {
+	if slices.Contains([]model.Cause{model.CauseShardBlocked, model.CauseTimeout, model.CauseGroupFull, model.CausePayloadLost}, answer.Cause) ||
+		answer.RefusalReason == model.RefusalJobInProgress {
 		return nil
 	}
 	return errMeshUnavailable

@@ -152,7 +152,7 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
 	switch {
 	case isUnavailable:
-		return false, checkCause(unavailable.Answer.Cause)
+		return false, checkCause(unavailable.Answer)
 	case errors.Is(err, client.CodeTimeout), errors.Is(err, node.ErrOutputUnavailable), result.State == client.SheetPending:
 		return false, nil
 	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeNotFound), errors.Is(err, client.CodeInvalidRequest):

@@ -39,6 +39,18 @@ func TestPauseCompletesBehindARunThatHangs(t *testing.T) {
 	}
 }
 
+func TestSavedJobDoesNotStartAfterThePauseTimesOut(t *testing.T) {
+	s := makeScript(t, 1)
+	s.startPauseBehindLongRun()
+	s.scheduler.executor.pause.drainDeadline = s.now + drainPollInterval // The leases of the script would not last for maxSavedWorkTime.
+	s.advanceTime(drainPollInterval)
+	s.expect("saved", "submitter proposing queued held", "paused")
+	s.finishRuns["first"](&model.Outcome{}, nil)
+	s.expect("saved", "submitter proposing queued held", "Done")
+	s.scheduler.SetAcceptingJobs(true)
+	s.expect("unsaved", "submitter proposing running postponed", "run unsaved")
+}
+
 func TestReportedPauseExpires(t *testing.T) {
 	s := makeScript(t, 4)
 	workers := &s.scheduler.workers
