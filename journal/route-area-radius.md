@@ -8,4 +8,4 @@
 
 **Test.** `TestRadiusOfADiagonalPolygonIsRefused`, `TestRadiusAppliesToEveryEdgeOfAnArea`, `TestCircleIncludesItsRadius`, `TestUnreadRadiusIsRefused`
 
-**Cost.** A buffered line that keeps `buffer_m` must lose that property if the route is near. A narrow area far from the route is no longer refused.
+**Cost.** A buffered line that keeps `buffer_m` must lose that property if the route is near. A narrow area far from the route is no longer refused, unless [its unit is in doubt](route-radius-unit.md).

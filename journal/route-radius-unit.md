@@ -4,6 +4,10 @@
 
 **Cause.** The unit was sought only in the radius's own key and value.
 
-**Fix.** A property such as `units` or `buffer_unit` gives the unit of a radius that has none. An area's kilometres are converted; any other unit above a metre is an error.
+**Fix.** A property named after the radius, such as `buffer_unit`, gives its unit, and so does `units` in a feature without another number. An area's kilometres are converted; any other unit above a metre is an error. If any property names such a unit, an area too narrow for its radius is an error too.
 
-**Test.** `TestRadiusUnitInAnotherPropertyIsRead`
+**Tried and undone.** Any key such as `length_unit` gave the unit at first. An independent test saw 50 m read as 50 km, even beside `"buffer_unit": "m"`.
+
+**Test.** `TestRadiusUnitInAnotherPropertyIsRead`, `TestUnitOfAnotherPropertyIsNotThatOfTheRadius`
+
+**Open.** A unit that may belong to another property is not applied: `TestKnownBugRadiusWithASharedUnitIsReadAsMetres`.

@@ -10,4 +10,6 @@
 
 **Open.** A name, a status or empty text from another function counts as saved, as does text after the first 30,000 cells: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks with `INDEX` or a named range.
 
-**Cost.** A workbook with formulas for names is read twice: 36,000 rows with a status formula took 5.1 to 6.5 s of CPU time, against 2.1 s without, in one run each on an overloaded machine. The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most.
+**Regression.** The check reads a worksheet twice. An independent test saw the CPU time double, and a workbook near the XML limit refused. In a workbook of over 1 MiB of XML, every text result now counts as saved again, also that of a quantity: `TestTextFormulasNearTheXMLLimitAreCounted`, `TestKnownBugStaleTextOfALargeWorkbookCounts`.
+
+**Cost.** The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most.

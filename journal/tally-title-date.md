@@ -1,9 +1,9 @@
-# The date of a title was missed or misread
+# The date of a title is not compared with an expiry
 
-**Found by** an independent test of the third set of fixes to the built-in programs. Expired stock counted below `Count date: 2027-01-09` or a date cell. Valid stock was refused below `1 January 2027 to 31 December 2027`, or with the expiry `JUN 28`.
+**Found by** an independent test of the third set of fixes to the built-in programs. Expired stock counts below `Count date: 2027-01-09`.
 
-**Cause.** The text before a colon was taken to end in a time of day, stored numbers were skipped, and the search began at the end.
+**Cause.** Title rows are not searched for a date.
 
-**Fix.** The first date is read, also from a date cell. A labelled date, a month or a year of two digits counts only if its label names the count. An unread expiry is refused only if it may have a year up to the title's.
+**Tried and undone.** Reading a title's last date refused valid stock below `1 January 2027 to 31 December 2027`. Reading its first date, unless a label named another event, refused it below `Stock count Jan 9-10 2027`, `01/01 - 31/12/2027` and `Project ends on 31 December 2027`. Independent tests found both.
 
-**Test.** `TestDateOfATitleIsRead`
+**Open.** `TestKnownBugExpiredRowWithOtherDatesCounts`. `TestOtherDatesDoNotExpireARow` has the titles that a fix must accept.

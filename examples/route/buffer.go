@@ -56,22 +56,50 @@ var largeUnitWords = makeSet("mi mile miles nm nmi deg degree degrees")
 
 var (
 	kilometreStems = []string{"km", "kilom", "kilóm", "quilóm", "quilôm"}
-	// unitKeyWords are the words of a key such as "units" or "buffer_unit".
-	unitKeyWords = makeSet("buffer dist distance length measure of radius unidad unidade unit unite unité units uom")
+	unitWords      = makeSet("unidad unidade unit unite unité units uom")
 )
 
-// findSeparateUnit returns the unit above a metre that another of tags gives for radius, or "" if there is none or radius names metres.
+func isLargeUnit(value string) bool {
+	return !strings.ContainsAny(value, "0123456789") && (containsAny(value, kilometreStems) || hasWord(value, largeUnitWords))
+}
+
+// findSeparateUnit returns the unit above a metre that another of tags gives for radius, or "". That tag is named
+// after radius, as "radius_unit" is, or is "units" in a feature that has no other number.
 func findSeparateUnit(radius tag, tags tagList) string {
 	if strings.HasSuffix(radius.key, "_m") || strings.HasSuffix(radius.value, "m") {
 		return ""
 	}
+	unit, hasOtherNumber := "", false
 	for _, candidate := range tags {
-		isUnitKey := areAllIn(strings.Join(splitWords(candidate.key), ";"), unitKeyWords) || containsAny(candidate.key, []string{"radius", "buffer"})
-		if isUnitKey && !strings.ContainsAny(candidate.value, "0123456789") && (containsAny(candidate.value, kilometreStems) || hasWord(candidate.value, largeUnitWords)) {
-			return candidate.value
+		suffix, hasPrefix := strings.CutPrefix(candidate.key, radius.key)
+		if hasPrefix && unitWords[strings.ToLower(strings.TrimLeft(suffix, "_-: "))] {
+			unit, hasOtherNumber = candidate.value, false
+			break
+		}
+		if unitWords[candidate.key] {
+			unit = candidate.value
+		} else if _, err := strconv.ParseFloat(candidate.value, 64); err == nil && candidate.key != radius.key {
+			hasOtherNumber = true
 		}
 	}
-	return ""
+	if hasOtherNumber || !isLargeUnit(unit) {
+		return ""
+	}
+	return unit
+}
+
+// checkBufferWidth refuses a radius that ring is too narrow to include, if any of tags names a unit above a metre that may apply to it.
+func checkBufferWidth(tags tagList, ring []position) error {
+	if !slices.ContainsFunc(tags, func(candidate tag) bool { return isLargeUnit(candidate.value) }) {
+		return nil
+	}
+	const minWidthInRadii = 1.5 // of an equilateral triangle in its circumcircle
+	radius, key, err := parseBuffer(tags)
+	box := computeBounds(ring)
+	if width, height := newLocalPlane(box.low).projectPosition(box.high); err == nil && radius*minWidthInRadii > min(width, height) {
+		return makeBufferError(key, "exceeds the width of the area")
+	}
+	return err
 }
 
 func makeBufferError(key, problem string) error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/examples/internal/guesttest"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestLineBlocksEveryRoadThatItCrosses(t *testing.T) {
@@ -71,6 +72,31 @@ func TestRadiusUnitInAnotherPropertyIsRead(t *testing.T) {
 	}
 	point := encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"radius":0.35,"units":"km"`)
 	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, point), 1, "write it in metres")
+}
+
+func TestUnitOfAnotherPropertyIsNotThatOfTheRadius(t *testing.T) {
+	area := "[" + encodeBox(0, 0.0018, 0.008, 0.013) + "]"
+	for _, flood := range []string{
+		encodeFeature("Polygon", area, `"flooded":true,"buffer":50,"buffer_unit":"m","length":2,"length_unit":"km"`),
+		encodeFeature("Polygon", area, `"flooded":true,"buffer":50,"length":2,"units":"km"`),
+		encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"radius":50,"radius_unit":"m","distance":3,"distance_unit":"km"`),
+		encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"units":"km","radius":50,"radius_unit":"m"`),
+	} {
+		expectSteps(t, flood, encodeRequest(west, east, directRoad, flood), directSteps)
+	}
+	narrowArea := encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.00181)+"]", `"flooded":true,"buffer":5,"length":2,"units":"km"`)
+	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, narrowArea), 1, "exceeds the width")
+}
+
+func TestKnownBugRadiusWithASharedUnitIsReadAsMetres(t *testing.T) {
+	for _, properties := range []string{`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`} {
+		flood := encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.013)+"]", `"flooded":true,`+properties)
+		var violation error
+		if result := guesttest.RunJob(t, encodeRequest(west, east, directRoad, flood)); result.ExitCode == 0 {
+			violation = fmt.Errorf("%s gave %q; expected a refusal", properties, result.Output)
+		}
+		knownbug.Expect(t, violation)
+	}
 }
 
 func TestQualifiedTagsOfARoadApply(t *testing.T) {

@@ -212,6 +212,12 @@ func (r *request) addFloods(f *feature) error {
 		}
 		r.addWay(f, next)
 		isOutline := isRing(r.network.getPositions(next.vertices)) && f.tags.getRoadClass() == ""
+		if next.kind == shapePolygon && !next.hasSibling || next.kind == shapeLine && isOutline {
+			err = checkBufferWidth(f.tags, r.network.getPositions(next.vertices))
+			if err != nil {
+				return err
+			}
+		}
 		switch {
 		case next.kind == shapePoint:
 			added.radius, err = parseRadius(f.tags, sizeWords)

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
+	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/crew/supply"
 )
 
@@ -40,24 +44,128 @@ func getPeriodStart(date int) int {
 // monthPrefixes starts the English, French, Spanish and Portuguese names of each month.
 var monthPrefixes = [...]string{"jan ene", "feb fev fév", "mar", "apr avr abr", "may mai", "jun juin", "jul juil", "aug ao ago", "sep set", "oct out", "nov", "dec déc dic dez"}
 
-func isYear(word string) bool { return len(word) == len("2027") && strings.HasPrefix(word, "20") }
+// expiryChecker refuses a row whose expiry date precedes its own date. The dateOrder of a file may be known only at its last row.
+type expiryChecker struct {
+	isExcluded [dateOrderCount]bool
+	// firstErrors has the first row that has expired under only that order.
+	firstErrors [dateOrderCount]error
+	// mayHaveTitleDate means that a title row has a digit.
+	mayHaveTitleDate bool
+	// parsedDates has recent cells.
+	parsedDates map[string]writtenDate
+}
 
-// findYear returns the largest number of text from 2000 to 2099, or 0.
-func findYear(text string) (year int) {
-	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
-		if isYear(word) {
-			number, _ := strconv.Atoi(word) // 0 if it has other digits
-			year = max(year, number)
+// checkRow compares the expiry date of row with its date, or else with r.date.
+func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
+	text := row.GetText(h.expiryIndex)
+	if text == "" {
+		return nil
+	}
+	date, expiry := c.readRowDate(h, row), c.readDate(row, h.expiryIndex)
+	if date == (writtenDate{}) {
+		date = r.date
+	}
+	if (date == writtenDate{} || expiry == writtenDate{}) && h.hasSingleDate && !c.mayHaveTitleDate {
+		date, expiry = cmp.Or(date, parseCompactDate(row.GetText(h.dateIndex))), cmp.Or(expiry, parseCompactDate(text))
+	}
+	if date == (writtenDate{}) {
+		return checkUnreadDate(h, row, expiry)
+	}
+	if expiry == (writtenDate{}) {
+		if mayBeExpiryDate(text) {
+			return makeUnreadDateError(h, row, h.expiryIndex)
+		}
+		return nil
+	}
+	var isExpired [dateOrderCount]bool
+	for order := range dateOrderCount {
+		c.isExcluded[order] = c.isExcluded[order] || date[order] == 0 || expiry[order] == 0
+		isExpired[order] = cmp.Or(expiry[order], expiry[1-order]) < getPeriodStart(cmp.Or(date[order], date[1-order]))
+	}
+	if isExpired[dayFirst] && isExpired[monthFirst] {
+		return fmt.Errorf("%s is earlier than the row's date; delete the row if it has expired, and otherwise clear that cell", h.describeColumn(h.expiryIndex))
+	}
+	for order := range dateOrderCount {
+		if isExpired[order] && c.firstErrors[order] == nil {
+			c.firstErrors[order] = fmt.Errorf("row %d: %s may be earlier than the row's date, depending on the order of day and month; write both as YYYY-MM-DD", row.Number, h.describeColumn(h.expiryIndex))
 		}
 	}
-	return year
+	return nil
+}
+
+// mayBeExpiryDate is false for "N/A", "90" and "6 months".
+func mayBeExpiryDate(text string) bool {
+	return strings.ContainsFunc(text, unicode.IsDigit) && (len(text) > len("365") || !supply.AreDigits(text)) && !strings.HasSuffix(text, "s")
+}
+
+// checkUnreadDate refuses a row's date that parseDate cannot read, unless it is too short to have a year or its year precedes expiry.
+func checkUnreadDate(h *header, row *sheet.Row, expiry writtenDate) error {
+	text, _, _ := strings.Cut(trimTime(row.GetText(h.dateIndex), false), ":")
+	digitCount, number, year := 0, 0, 0
+	for _, character := range text + " " {
+		if unicode.IsDigit(character) {
+			digitCount, number = digitCount+1, 10*number+int(character-'0')
+			continue
+		}
+		if number/100 == 20 {
+			year = max(year, number)
+		}
+		number = 0
+	}
+	isTimeOfDay := strings.HasPrefix(text, "0.") // as a spreadsheet stores it
+	hasYear := year != 0 || digitCount > len("2801") || digitCount > len("28") && len(splitWords(text)) != 2
+	if !hasYear || isTimeOfDay || !mayBeExpiryDate(row.GetText(h.expiryIndex)) || year != 0 && year < max(expiry[dayFirst], expiry[monthFirst])/10000 {
+		return nil
+	}
+	return makeUnreadDateError(h, row, h.dateIndex)
+}
+
+func makeUnreadDateError(h *header, row *sheet.Row, index int) error {
+	return fmt.Errorf("%s says %.40q, which is not understood; write the date as YYYY-MM-DD", h.describeColumn(index), row.GetText(index))
+}
+
+// readRowDate returns the first readable date of row, because a column "Time" or "Week" can precede "Date".
+func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (date writtenDate) {
+	for index := h.dateIndex; index >= 0 && index < len(h.columns) && date == (writtenDate{}); index++ {
+		if h.columns[index].isRowDate() {
+			date = c.readDate(row, index)
+		}
+	}
+	return date
+}
+
+func (c *column) isRowDate() bool {
+	return c.words.has(dateWord) && c.distinction == occasionDistinction
+}
+
+// checkOrder returns the error of an order that the file's dates allow. If they mix both, each is possible.
+func (c *expiryChecker) checkOrder() error {
+	for order, err := range c.firstErrors {
+		if err != nil && (!c.isExcluded[order] || c.isExcluded[1-order]) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *expiryChecker) readDate(row *sheet.Row, index int) writtenDate {
+	text := trimTime(row.GetText(index), row.GetProperties(index).IsNumber)
+	date, isCached := c.parsedDates[text]
+	if !isCached && len(text) <= maxCellSize {
+		if len(c.parsedDates)%maxCachedWordCount == 0 {
+			c.parsedDates = map[string]writtenDate{}
+		}
+		date = parseDate(text)
+		c.parsedDates[strings.Clone(text)] = date
+	}
+	return date
 }
 
 // parseDate reads a date that has a year. A month or a year stands for its end.
 func parseDate(text string) writtenDate {
 	numbers, month, hasOtherWord := make([]int, 0, 4), 0, false
-	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
-		if number, err := strconv.Atoi(word); err == nil {
+	for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+		if number, err := strconv.Atoi(strings.TrimRight(word, "stndrh")); err == nil { // "3rd"
 			numbers = append(numbers, number)
 		} else if named := findMonth(word); named != 0 {
 			month = named
@@ -97,47 +205,12 @@ func parseDate(text string) writtenDate {
 	return writtenDate{date, date}
 }
 
-// cutToken is cutWord that also separates digits from letters, as in "09Jan2027". It omits the suffix of an ordinal such as "3rd".
-func cutToken(text string) (token, remainingText string) {
-	token, remainingText = cutWord(text)
-	for size := 1; size < len(token); size++ {
-		if isNumber := token[0]-'0' < 10; isNumber != (token[size]-'0' < 10) {
-			if isNumber && len(token) == size+len("rd") && isListed(token[size:], " st nd rd th er ") {
-				return token[:size], remainingText
-			}
-			return token[:size], text[len(text)-len(remainingText)-len(token)+size:]
-		}
+// parseCompactDate reads only the format "09Jan2027".
+func parseCompactDate(text string) writtenDate {
+	if len(text) != len("09Jan2027") || !supply.AreDigits(text[:2]) || !isMonthName(text[2:5]) || !isYear(text[5:]) || !supply.AreDigits(text[5:]) {
+		return writtenDate{}
 	}
-	return token, remainingText
-}
-
-func splitTokens(text string) (tokens []string) {
-	for token, remainingText := cutToken(text); token != ""; token, remainingText = cutToken(remainingText) {
-		tokens = append(tokens, token)
-	}
-	return tokens
-}
-
-// monthNames has the names that monthPrefixes start.
-//
-//nolint:misspell // These are not all English.
-const monthNames = " january february march april may june july august september october november december" +
-	" janvier fevrier février mars avril mai juin juillet aout août septembre octobre novembre decembre décembre" +
-	" enero febrero marzo abril mayo junio julio agosto septiembre setiembre octubre noviembre diciembre" +
-	" janeiro fevereiro março marco maio junho julho setembro outubro novembro dezembro"
-
-// isDateText reports whether text has only numbers and months. Unlike parseDate, it does not take "decayed" for December.
-func isDateText(text string) bool {
-	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
-		if !startsWithNumber(word) && !isListed(word, " t z am pm utc gmt de of mon tue wed thu fri sat sun monday tuesday wednesday thursday friday saturday sunday ") && !isMonthName(word) {
-			return false
-		}
-	}
-	return strings.ContainsAny(text, "0123456789")
-}
-
-func isMonthName(word string) bool {
-	return len(word) >= len("Jan") && strings.Contains(monthNames, " "+strings.ToLower(word))
+	return parseDate(text[:2] + " " + text[2:5] + " " + text[5:])
 }
 
 func findMonth(word string) int {

@@ -123,3 +123,35 @@ func TestLargeWorksheetOfNameFormulasIsCounted(t *testing.T) {
 		t.Errorf("exit code is %d, stderr %q; expected 0", result.ExitCode, result.Stderr)
 	}
 }
+
+// encodeUnitFormulas returns a workbook of rowCount rows whose unit is a formula that gives "kg", with the result savedUnit.
+func encodeUnitFormulas(t *testing.T, rowCount int, savedUnit string) string {
+	t.Helper()
+	var rows strings.Builder
+	for index := range rowCount {
+		unit := encodeFormula(fmt.Sprintf(`IF(C%d="oil","L","kg")`, index+2), savedUnit)
+		fmt.Fprintf(&rows, "WB%d,A,rice,1,%s\n", index, unit)
+	}
+	return string(makeWorkbook("Waybill,site,item,Qty received,unit\n" + rows.String()).encodeFile(t))
+}
+
+func TestKnownBugStaleTextOfALargeWorkbookCounts(t *testing.T) {
+	expectRefusals(t, map[string]string{encodeUnitFormulas(t, 2_000, "L"): staleMessage})
+	expectKnownBug(t, encodeUnitFormulas(t, 8_000, "L"))
+}
+
+// The worksheet and the shared strings fit the work limit once, but not with a second pass for the text formulas.
+func TestTextFormulasNearTheXMLLimitAreCounted(t *testing.T) {
+	const rowCount, rowSize, stringsSize = 20_000, 417, 800_000
+	var rows strings.Builder
+	for index := range rowCount {
+		formula := fmt.Sprintf(`IF(C%d="oil","L","kg")`, index+2)
+		formatRow := func() string { return fmt.Sprintf("WB%d,A,rice,1,%s\n", index, encodeFormula(formula, "kg")) }
+		formula += strings.Repeat(" ", rowSize-len(makeWorksheet(formatRow()))+len(makeWorksheet("")))
+		rows.WriteString(formatRow())
+	}
+	const unusedString = "<si><t>an unused shared string</t></si>"
+	workbook := makeWorkbook("Waybill,site,item,Qty received,unit\n"+rows.String()).
+		replaceText("xl/strings.xml", "</sst>", strings.Repeat(unusedString, stringsSize/len(unusedString))+"</sst>")
+	expectTotals(t, map[string]string{string(workbook.encodeFile(t)): "A,rice,20000,kg\n"})
+}

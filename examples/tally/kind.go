@@ -56,26 +56,18 @@ func (h *header) getQuantityKind() quantityKind {
 }
 
 // classifyBalances sets h.hasTarget, and takes "Final balance" for a remainder if it follows a target or a target has deliveries.
-// "Qty to order" after the "Closing balance" of a card with issues is derived from that balance, and is not its target.
 func (h *header) classifyBalances() {
-	targetIndex, hasOnlyReorders := -1, true
-	var hasKind [plannedKind + 1]bool
+	targetIndex, hasDelivery := -1, false
 	for index := len(h.columns) - 1; index >= 0; index-- {
 		c := &h.columns[index]
 		if c.words.has(targetWord) || c.kind == plannedKind {
-			targetIndex, hasOnlyReorders = index, hasOnlyReorders && strings.HasSuffix(strings.ToLower(c.title), "to order")
+			targetIndex = index
 		}
-		hasKind[c.kind] = true
+		hasDelivery = hasDelivery || c.kind == deliveryKind
 	}
 	h.hasTarget = targetIndex >= 0
 	for index := range h.columns {
-		c := &h.columns[index]
-		if !h.hasTarget || c.kind != stockKind || c.words.has(stockWord) {
-			continue
-		}
-		// With an opening balance, checkBalance decides.
-		isClosing := hasOnlyReorders && hasKind[outflowKind] && !hasKind[openingKind] && hasListedWord(c.title, " closing ending ")
-		if hasKind[deliveryKind] && !isClosing || targetIndex < index {
+		if c := &h.columns[index]; h.hasTarget && c.kind == stockKind && !c.words.has(stockWord) && (hasDelivery || targetIndex < index) {
 			c.kind = remainderKind
 		}
 	}
@@ -121,26 +113,21 @@ func (h *header) checkBalance(row *sheet.Row, r *record) error {
 	if !h.isStockCard || h.getQuantityKind() != remainderKind {
 		return nil
 	}
-	// A negative issue or loss is a return, or is written with the sign of its effect.
-	excesses := [...]quantities{r.quantity.values, r.quantity.values}
+	excess := r.quantity.values
 	for index := range h.columns {
 		if c := &h.columns[index]; c.isSuperseded && (c.kind <= outflowKind || c.kind == lossKind && h.hasTarget) {
 			for mark, value := range readQuantity(row, index, row.GetText(index)).values {
-				effect, signedEffect := value, value
 				if c.kind >= outflowKind {
-					effect, signedEffect = -value, min(value, -value)
+					value = -value
 				}
-				excesses[0][mark] -= effect
-				excesses[1][mark] -= signedEffect
+				excess[mark] -= value
 			}
 		}
 	}
 	const maxRoundingError = 2 // in the last decimal
-	for _, excess := range excesses {
-		for mark, value := range excess {
-			if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
-				return nil
-			}
+	for mark, value := range excess {
+		if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
+			return nil
 		}
 	}
 	return fmt.Errorf("%s says %q, which is not what the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)

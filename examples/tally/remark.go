@@ -56,6 +56,11 @@ func mayBeLabelledCount(text string) bool {
 // hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
 func (c *column) hasExpectedValue(text string) bool {
 	if c.words.has(dateWord | expiryWord) {
+		for word, remainingText := cutWord(text); word != ""; word, remainingText = cutWord(remainingText) {
+			if findMonth(word) == 0 && !strings.ContainsAny(word, "0123456789") {
+				return false
+			}
+		}
 		if isDateText(text) {
 			return true
 		}

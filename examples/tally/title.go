@@ -83,8 +83,6 @@ type titleWords struct {
 	union wordKind
 }
 
-const expiryPhrases = " best_before use_by use_before valid_until "
-
 func newTitleWords(words []string) titleWords {
 	t := titleWords{words: words, kinds: make([]wordKind, len(words))}
 	for index, word := range words {
@@ -94,10 +92,6 @@ func newTitleWords(words []string) titleWords {
 		}
 		if index > 0 && strings.EqualFold(word, "store") && strings.EqualFold(words[index-1], "in") {
 			t.kinds[index] = stockWord
-		}
-		if index+1 < len(words) && t.kinds[index] == unknownWord && isListed(word+"_"+words[index+1], expiryPhrases) ||
-			index > 0 && t.kinds[index-1] == expiryWord && isListed(words[index-1]+"_"+word, expiryPhrases) {
-			t.kinds[index] = expiryWord
 		}
 		t.union |= t.kinds[index]
 	}
@@ -142,9 +136,6 @@ func classifyTitle(title string) column {
 	result.isArea, result.words = t.isArea(), t.union
 	result.isLineNumber = t.union.has(codeWord|lineNumberWord) && t.hasOnly(codeWord|lineNumberWord) && !t.union.has(identifierWord) && !strings.EqualFold(title, "number")
 	result.isFlag = t.hasDefinite(stateWord|cancelledWord) && t.hasOnly(stateWord|cancelledWord|yesWord|noWord) && result.role != metadataRole
-	if hasListedWord(title, " date fecha timestamp ") { // "Date and time"
-		result.words &^= periodWord
-	}
 	if !strings.EqualFold(strings.TrimRight(title, " 0123456789"), "other") {
 		result.words &^= ignoredWord
 	}

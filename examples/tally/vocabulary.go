@@ -63,7 +63,6 @@ const (
 	propertyWord // titles a column of yes and no that excludes no row
 	ignoredWord
 	dateWord
-	periodWord // a dateWord that can also be a duration
 	expiryWord
 	personWord
 	submissionWord
@@ -156,7 +155,6 @@ var wordLists = [...]struct {
 	{propertyWord, "urgent priority cold fragile perishable"},
 	{ignoredWord, "other"},
 	{dateWord, "date day week month year time timestamp today jour fecha dia التاريخ дата"},
-	{periodWord, "day week month year time jour dia"},
 	{expiryWord, "expiry expiration expires exp bbd peremption vencimiento caducidad validade"},
 	{personWord, "by manager enumerator storekeeper username reporting"},
 	{submissionWord, "uuid submission version round"},

@@ -102,6 +102,12 @@ type recalculation struct {
 // CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to,
 // or if counted depends on a formula that cannot be evaluated.
 func (w *Worksheet) CheckFormulas(counted CountedCells) error {
+	if w.workbook.archive.trustsSavedText {
+		if len(counted.Indexes) == 0 {
+			return nil
+		}
+		counted.NameIndexes, counted.HasTextResults = nil, false
+	}
 	w.workbook.archive.remainingWorkSize += maxPartSize // for the second pass
 	r := recalculation{tables: map[*Worksheet]*numberTable{}, worksheet: w, counted: counted}
 	err := r.checkWorksheet(w)

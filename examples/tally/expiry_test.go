@@ -1,0 +1,78 @@
+package main
+
+import "testing"
+
+const stockHeader = "site,item,Stock on hand,"
+
+func TestExpiredRowIsRefused(t *testing.T) {
+	for _, cells := range []string{
+		"_submission_time,Date received,Expiry\nA,x,5,2027-01-09T08:00:00,2026-01-09,2026-06-30",
+		"Reporting month,Date received,Expiry\nA,x,5,2027-01,2026-01-09,2026-06-30",
+		"Week ending,Date received,Expiry\nA,x,5,2027-01-09,2026-01-09,2026-06-30",
+		"Day,Date received,Expiry\nA,x,5,2027-01-09,2026-01-09,2026-06-30",
+		"Date,Year,Expiry\nA,x,5,9-Jan,2027,2026-12-31",
+		"Time,Date received,Expiry\nA,x,5,2027-01-09 08:00,2026-01-09,2026-06-30",
+		"Date,Best before,Batch expiry\nA,x,5,2027-01-09,,2026-06-30",
+		"Date,Use by,Expiry date of batch\nA,x,5,2027-01-09,2027-06-30,2026-06-30",
+		"Date,Price valid until,Batch expiry\nA,x,5,2027-01-09,2027-12-31,2026-06-30",
+	} {
+		expectRefusals(t, map[string]string{stockHeader + cells: "is earlier"})
+	}
+	for _, title := range []string{"Scheduled count date", "Review date", "Stock review date", "Date of review", "Reorder date", "Weighing date"} {
+		expectRefusals(t, map[string]string{stockHeader + "Expiry," + title + "\nA,x,5,2026-06-30,2027-01-09": "is earlier"})
+	}
+}
+
+//nolint:misspell // These are not all English.
+func TestOtherDatesDoNotExpireARow(t *testing.T) {
+	for _, title := range []string{
+		"Stock count Jan 9-10 2027", "Stock count 01/01 - 31/12/2027", "Inventario del 1 de enero al 31 de diciembre de 2027", "Stock count\nProject ends on 31 December 2027",
+		"Stock report 1 January 2027 to 31 December 2027", "Stock report January - December 2027", "Project end date: 2027-12-31", "Project end,2027-12-31",
+		"Valid until 31 December 2027", "Tel 20/12/34", "Next count: 1 July 2027", "Stock count 09/01/2027", "Count date: 2027-01-09",
+	} {
+		expectTotals(t, map[string]string{title + "\n" + stockHeader + "Expiry\nA,x,5,2027-06-30": "A,x,5,\n"})
+	}
+	for _, title := range []string{"Stock depletion date", "Target delivery date", "Project end date", "Review date", "Closure date", "Stock out date", "Next count date"} {
+		expectTotals(t, map[string]string{stockHeader + "Date,Expiry," + title + "\nA,x,5,2027-01-09,2027-06-30,2027-12-31": "A,x,5,\n"})
+	}
+	for _, expiry := range []string{"JUN 28", "1 year", "24M", "Q3 2028", "06/2027"} {
+		expectTotals(t, map[string]string{"Stock count 9 January 2027\n" + stockHeader + "Expiry\nA,x,5," + expiry: "A,x,5,\n"})
+	}
+	for _, cells := range []string{
+		"Date,Price valid until\nA,x,5,2027-01-09,2026-12-31",
+		"Date,Expiry,Expiry alert date\nA,x,5,2027-01-09,2027-03-30,2026-12-30",
+		"Date,Lead time,Expiry\nA,x,5,2027-01-09,45.5,2027-06-30",
+		"Week,Date,Expiry\nA,x,5,W2-2027,2027-01-09,2027-06-30",
+		"Date,Expiry date,Days to expiry\nA,x,5,2027-01-09,2030-06-30,1268",
+	} {
+		expectTotals(t, map[string]string{stockHeader + cells: "A,x,5,\n"})
+	}
+}
+
+func TestCompactDateIsRead(t *testing.T) {
+	for _, dates := range []string{"09Jan2027,2027-12-31", "09JAN2027,30JUN2027", "2027-01-09,30Jun2027"} {
+		expectTotals(t, map[string]string{stockHeader + "Date,Expiry date\nA,x,5," + dates: "A,x,5,\n"})
+	}
+	expectRefusals(t, map[string]string{
+		"Stock count 9 January 2027\n" + stockHeader + "Date,Expiry\nA,x,5,09Jan2026,30Jun2026":   "not understood",
+		stockHeader + "Date,Best before,Expiry\nA,x,5,09Jan2027,2026-06-30,2027-12-31":            "not understood",
+		stockHeader + "Count date,Expiry\nA,x,5,09Jan2027,08Jan2027":                              "is earlier",
+		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2025,2027-01-09,2026-06-30": "is earlier",
+		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2026,09Jan2027,2026-06-30":  "not understood",
+	})
+}
+
+func TestKnownBugExpiredRowWithOtherDatesCounts(t *testing.T) {
+	for _, input := range []string{
+		stockHeader + "Manufacture date,Expiry date,Count date\nA,x,5,2025-01-01,2026-06-30,2027-01-09",
+		stockHeader + "Date made,Date,Expiry\nA,x,5,2025-01-01,9 января 2027,2026-12-31",
+		stockHeader + "Date received,Expiry\nA,x,5,2027-01-09,2026-12-31",
+		stockHeader + "Expiry notes,Date,Expiry date\nA,x,5,,2027-01-09,2026-12-31",
+		stockHeader + "Date,Best before\nA,x,5,2027-01-09,2026-12-31",
+		stockHeader + "Date,Expiry,Use by\nA,x,5,2027-01-09,,2026-12-31",
+		"Stock count 9 January 2027\n" + stockHeader + "Expiry\nA,x,5,2026-12-31",
+		"Count date: 2027-01-09\n" + stockHeader + "Expiry\nA,x,5,2026-06-30",
+	} {
+		expectKnownBug(t, input)
+	}
+}
