@@ -4,8 +4,8 @@ Found by an independent test of the operator's tools. With an empty or truncated
 
 **Cause.** The node generated a token only if the file was missing.
 
-**Fix.** It also replaces one of under 16 characters or with a control character, and logs a warning.
+**Fix.** It also replaces one of under 16 characters or with a control character, and logs a warning. A second independent test found that this kept a token of 0xFF bytes, as erased flash reads, and still exited on a bad sector. Both are replaced too.
 
-**Test.** `TestDamagedTokenIsReplaced`. It replaces a check that an empty file is an error.
+**Test.** `TestUnreadableTokenIsReplaced`, and `TestDamagedTokenIsReplaced`, which replaces a check that an empty file is an error.
 
 **Cost.** Guest links and copies of the former token stop working, as after deleting the file.

@@ -15,8 +15,10 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node/atomicfile"
@@ -45,16 +47,16 @@ func (c credential) isExpired() bool { return c.role == roleGuest && !time.Now()
 
 // loadOrCreateToken keeps the token across restarts. The file has no trailing
 // newline, so that a script can put its content into a header unchanged.
-// It replaces a damaged token, which is too short or has a control character.
+// It replaces a damaged token, which is unreadable, too short, not UTF-8, or has a control character.
 func loadOrCreateToken(dataDirectory string, logger *slog.Logger) (string, error) {
 	path := filepath.Join(dataDirectory, client.TokenFileName)
 	token, err := client.ReadToken(dataDirectory)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-	case err != nil:
+	case err != nil && !errors.Is(err, syscall.EIO):
 		return "", err
-	case len(token) < minTokenLength || strings.ContainsFunc(token, unicode.IsControl):
-		logger.Warn("the API token is too short or has control characters, so it is replaced; earlier tokens and sign-in links no longer work",
+	case len(token) < minTokenLength || !utf8.ValidString(token) || strings.ContainsFunc(token, unicode.IsControl):
+		logger.Warn("the API token is unreadable, too short or not text, so it is replaced; earlier tokens and sign-in links no longer work",
 			"path", path, "length", len(token), "min_length", minTokenLength)
 	default:
 		return token, nil

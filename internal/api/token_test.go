@@ -2,10 +2,12 @@ package api
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -36,7 +38,7 @@ func TestTokenFileIsPrivateAndSurvivesRestart(t *testing.T) {
 }
 
 func TestDamagedTokenIsReplaced(t *testing.T) {
-	for _, damaged := range []string{"", "\n", strings.Repeat("A", minTokenLength-1), strings.Repeat("\x00", 26)} {
+	for _, damaged := range []string{"", "\n", strings.Repeat("A", minTokenLength-1), strings.Repeat("\x00", 26), strings.Repeat("\xff", 26)} {
 		directory := t.TempDir()
 		requireNoError(t, os.WriteFile(filepath.Join(directory, client.TokenFileName), []byte(damaged), 0o600))
 		f := newFixture(t, func(config *Config) { config.DataDirectory = directory })
@@ -102,5 +104,18 @@ func TestSignInUsesMeshHostForWildcardListener(t *testing.T) {
 		if host := server.choosePageHost(net.ParseIP(listenIP)); host != expectedHost {
 			t.Errorf("listener on %s: page host is %s; expected %s", listenIP, host, expectedHost)
 		}
+	}
+}
+
+func TestUnreadableTokenIsReplaced(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the read error comes from /proc")
+	}
+	directory := t.TempDir()
+	requireNoError(t, os.Symlink("/proc/self/mem", filepath.Join(directory, client.TokenFileName))) // Reading address 0 gives EIO.
+	token, err := loadOrCreateToken(directory, slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	if stored, err := client.ReadToken(directory); err != nil || stored != token {
+		t.Errorf("the stored token is %q with error %v; expected %q", stored, err, token)
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
 	"time"
 
@@ -20,8 +19,15 @@ const (
 // has a commit marker: a file that holds its own fileIdentity, and is replaced after commits. A restore puts the content of
 // an earlier file into it. The name stays the same, so that a program that copies the directory misses no file that it has listed.
 
+// commitMarker is the content of that file.
+type commitMarker struct {
+	fileIdentity
+	// CommitCount reveals a backup that has read the store before a commit, and the marker after it.
+	CommitCount uint64
+}
+
 // replaceCommitMarker renames an empty file first, because that may change its identity, and keeps the temporary name short-lived.
-func (d *dataDirectory) replaceCommitMarker(owner *stamp) error {
+func (d *dataDirectory) replaceCommitMarker(owner *stamp, durableCommitCount uint64) error {
 	path := d.getStampPath(owner.Name + commitMarkerSuffix)
 	temporaryPath := path + atomicfile.TemporarySuffix
 	if err := os.WriteFile(temporaryPath, nil, 0o600); err != nil {
@@ -34,7 +40,7 @@ func (d *dataDirectory) replaceCommitMarker(owner *stamp) error {
 	if err != nil {
 		return err
 	}
-	content, _ := json.Marshal(identity) // cannot fail for these field types
+	content, _ := json.Marshal(commitMarker{identity, durableCommitCount}) // cannot fail for these field types
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
@@ -43,19 +49,16 @@ func (d *dataDirectory) replaceCommitMarker(owner *stamp) error {
 	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(d.getPath(replicaName)))
 }
 
-// isCommitMarkerRestored reports false for a marker that an earlier release has not written, or a crash has left incomplete.
-func (d *dataDirectory) isCommitMarkerRestored(owner *stamp) (bool, error) {
+// isCommitMarkerRestored reports false for a marker that an earlier release has not written, a crash has left incomplete, or the disk cannot read.
+func (d *dataDirectory) isCommitMarkerRestored(owner *stamp, commitCount uint64) (bool, error) {
 	path := d.getStampPath(owner.Name + commitMarkerSuffix)
 	content, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	var recorded fileIdentity
-	if isComplete := json.Unmarshal(content, &recorded) == nil; !isComplete {
+	var recorded commitMarker
+	if isComplete := err == nil && json.Unmarshal(content, &recorded) == nil; !isComplete {
 		return false, nil
 	}
 	identity, err := readFileIdentity(path)
-	return !recorded.matchesFile(path, identity), err
+	return commitCount < recorded.CommitCount || !recorded.matchesFile(path, identity), err
 }
 
 // advanceCommitMarker follows a commit. A copy keeps its marker until a view admits it.
@@ -74,5 +77,5 @@ func (d *driver) advanceCommitMarker() error {
 	if record == nil {
 		return loadErr
 	}
-	return d.node.directory.replaceCommitMarker(record.Stamp)
+	return d.node.directory.replaceCommitMarker(record.Stamp, d.storage.GetDurableCommitCount())
 }

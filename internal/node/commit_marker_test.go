@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"testing"
 	"time"
@@ -76,7 +77,7 @@ func TestRestoreInPlaceAfterACommitIsRecognized(t *testing.T) {
 	})
 	requireNoError(t, err)
 	config := mesh.stopNode(0)
-	if isRestored, err := directory.isRestored(record.Stamp); err != nil || isRestored {
+	if isRestored, err := directory.isRestored(record.Stamp, math.MaxUint64); err != nil || isRestored {
 		t.Fatalf("before the restore, isRestored is %t with error %v; expected false", isRestored, err)
 	}
 	requireNoError(t, os.WriteFile(path, backup, 0o600))
@@ -102,8 +103,43 @@ func TestIncompleteCommitMarkerIsNoRestore(t *testing.T) {
 		} else {
 			requireNoError(t, os.Truncate(path, size))
 		}
-		if isRestored, err := directory.isRestored(recorded); err != nil || isRestored {
+		if isRestored, err := directory.isRestored(recorded, math.MaxUint64); err != nil || isRestored {
 			t.Errorf("with size %d, isRestored is %t with error %v; expected false", size, isRestored, err)
 		}
 	}
+}
+
+func TestUnreadableCommitMarkerIsNoRestore(t *testing.T) {
+	t.Parallel()
+	directory := &dataDirectory{path: t.TempDir()}
+	requireNoError(t, os.Mkdir(directory.getPath(replicaName), 0o700))
+	recorded, err := directory.createStamp()
+	requireNoError(t, err)
+	path := directory.getStampPath(recorded.Name + commitMarkerSuffix)
+	requireNoError(t, errors.Join(os.Remove(path), os.Mkdir(path, 0o700)))
+	if isRestored, err := directory.isRestored(recorded, 0); err != nil || isRestored {
+		t.Errorf("isRestored is %t with error %v; expected false", isRestored, err)
+	}
+}
+
+// A slow backup has the marker of a later commit beside the store that it had read before.
+func TestStoreBehindItsCommitMarkerIsRestored(t *testing.T) {
+	t.Parallel()
+	d := startMesh(t, 1).nodes[0].driver.Load()
+	record, _ := findCommitMarker(t, d)
+	backupCommitCount := d.storage.GetDurableCommitCount()
+	_, err := call(t.Context(), d, func(done func(struct{})) {
+		record.save(d.storage)
+		d.storage.Sync(func() { done(struct{}{}) })
+	})
+	requireNoError(t, err)
+	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		// A replacement of the marker during one call can make that call true.
+		first, _ := d.node.directory.isRestored(record.Stamp, backupCommitCount)
+		second, _ := d.node.directory.isRestored(record.Stamp, backupCommitCount)
+		if first && second {
+			return
+		}
+	}
+	t.Errorf("a store with %d commits counts as current; expected it to count as restored", backupCommitCount)
 }

@@ -133,7 +133,7 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 				return loaded, err
 			}
 		}
-		loaded.isRestored, err = l.directory.isRestored(previous.Stamp)
+		loaded.isRestored, err = l.directory.isRestored(previous.Stamp, l.storage.GetDurableCommitCount())
 		if err != nil {
 			return loaded, err
 		}

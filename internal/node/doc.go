@@ -46,7 +46,7 @@
 //   - Copied files: The stamp's other birth time or, without birth times, its other inode generation.
 //     Without both, as on exFAT through FUSE, status and doctor warn with restore_undetectable.
 //   - Files of a running node, copied over its directory after a crash: The stamp's commit marker, a file
-//     that holds its own birth time and is replaced within 0.5 s of each commit. Not on Windows, which
+//     that holds its own birth time and the store's commit count, and is replaced within 0.5 s of each commit. Not on Windows, which
 //     gives a replaced file's birth time to its successor; there the backup must be a minute old.
 //   - Hard links, as from cp -al: The byte that a stamp gains when it is replaced. Not if an earlier
 //     release replaced it.

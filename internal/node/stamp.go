@@ -94,7 +94,7 @@ func (d *dataDirectory) createStamp() (*stamp, error) {
 	}
 	if err == nil {
 		// An empty stamp needs no block of a full disk, so only the marker may fail. The next commit repeats this.
-		_ = d.replaceCommitMarker(created)
+		_ = d.replaceCommitMarker(created, 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create the stamp of the data directory: %w", err)
@@ -119,7 +119,7 @@ func inspectFile(path string) (info fs.FileInfo, identity uint64, err error) {
 }
 
 // isRestored reports whether the file of recorded is missing, replaced or a copy, or its commit marker restored. Disk format 1 has no stamp, so recorded may be nil.
-func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
+func (d *dataDirectory) isRestored(recorded *stamp, commitCount uint64) (bool, error) {
 	if recorded == nil {
 		return d.hasEntry(copiedStoreName), nil
 	}
@@ -134,7 +134,7 @@ func (d *dataDirectory) isRestored(recorded *stamp) (bool, error) {
 	if isSnapshot || info.Size() > 0 || !recorded.matchesFile(path, identity) {
 		return true, nil
 	}
-	return d.isCommitMarkerRestored(recorded)
+	return d.isCommitMarkerRestored(recorded, commitCount)
 }
 
 // markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,7 +29,7 @@ func TestBackupOfARunningDeviceExpires(t *testing.T) {
 	inOtherSubvolume := readStamp()
 	inOtherSubvolume.Subvolume++
 	for recorded, expected := range map[*stamp]bool{backedUp: true, inOtherSubvolume: true, readStamp(): false} {
-		isRestored, err := d.node.directory.isRestored(recorded)
+		isRestored, err := d.node.directory.isRestored(recorded, math.MaxUint64)
 		if err != nil || isRestored != expected {
 			t.Errorf("isRestored(%s) is %t with error %v; expected %t", recorded.Name, isRestored, err, expected)
 		}
@@ -48,7 +49,7 @@ func TestInodeGenerationRecognizesACopy(t *testing.T) {
 		t.Skip("the file system has no inode generations")
 	}
 	for _, expected := range []bool{false, true} {
-		isRestored, err := directory.isRestored(recorded)
+		isRestored, err := directory.isRestored(recorded, math.MaxUint64)
 		if err != nil || isRestored != expected {
 			t.Errorf("isRestored is %t with error %v; expected %t", isRestored, err, expected)
 		}

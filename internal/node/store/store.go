@@ -131,6 +131,9 @@ func (s *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	}
 }
 
+// GetDurableCommitCount returns the number of synced commits in the store's lifetime. Any goroutine may call it.
+func (s *Store) GetDurableCommitCount() uint64 { return s.watermark.commitCount.Load() }
+
 // GetSyncCount returns the number of synced commits since Open.
 func (s *Store) GetSyncCount() uint64 { return s.syncCount }
 
