@@ -45,20 +45,26 @@ func (r *Register) ListSources(key model.JobKey, origin *model.Peer) []model.Pee
 	return r.listChainSources(key, origin, 0)
 }
 
-// listChainSources leaves the uploaders, whose uplinks are in use for the same blobs, out of the chain.
-func (r *Register) listChainSources(key model.JobKey, origin *model.Peer, uploaders model.GroupMask) []model.Peer {
+// listChainSources moves the members of tail to the end of the chain, so that no other member waits for them.
+func (r *Register) listChainSources(key model.JobKey, origin *model.Peer, tail model.GroupMask) []model.Peer {
 	group := r.env.View.GetGroup(key.GetShard())
-	ownPosition := max(0, group.FindDevice(r.env.Self.Device))
+	chain := make([]*model.Member, 0, len(group.Members))
+	for _, isTail := range [...]bool{false, true} {
+		for position, member := range group.Members {
+			if tail.Contains(position) == isTail {
+				chain = append(chain, member)
+			}
+		}
+	}
+	ownIndex := max(0, slices.IndexFunc(chain, func(member *model.Member) bool { return member.Device == r.env.Self.Device }))
 	var sources []model.Peer
 	addMember := func(member *model.Member) {
 		if member.Device != r.env.Self.Device && (origin == nil || member.Device != origin.Device) {
 			sources = append(sources, member.Peer)
 		}
 	}
-	for position, member := range slices.Backward(group.Members[:ownPosition]) {
-		if !uploaders.Contains(position) {
-			addMember(member)
-		}
+	for _, member := range slices.Backward(chain[:ownIndex]) {
+		addMember(member)
 	}
 	if origin != nil && origin.Device != r.env.Self.Device {
 		sources = append(sources, *origin)
@@ -71,10 +77,8 @@ func (r *Register) listChainSources(key model.JobKey, origin *model.Peer, upload
 		return 1
 	}
 	slices.SortStableFunc(sources, func(left, right model.Peer) int { return computeDistance(left) - computeDistance(right) })
-	for position, member := range group.Members {
-		if position >= ownPosition || uploaders.Contains(position) {
-			addMember(member)
-		}
+	for _, member := range chain[ownIndex:] {
+		addMember(member)
 	}
 	return sources
 }

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -66,7 +67,9 @@ type Register struct {
 	// acceptLatencies estimates the response time to small and to large records.
 	acceptLatencies [2]machine.Estimator
 	// suspects holds the members that missed a write and have not replied since.
-	suspects        map[model.DeviceID]struct{}
+	suspects map[model.DeviceID]struct{}
+	// missedBlobAt holds when each member last missed a blob write of this device.
+	missedBlobAt    map[model.DeviceID]time.Duration
 	viewInstalledAt time.Duration
 	// takeovers holds the latest changes of lease holder, oldest first.
 	takeovers []takeover
@@ -78,6 +81,7 @@ func New(env *machine.Env, store *ledger.Ledger, barriers *barrier.Client, polls
 		env: env, ledger: store, barrier: barriers, presence: polls, Congestion: monitor,
 		entries: make(map[model.JobKey]*entry), promiseFloors: make(map[model.Shard]model.Ballot),
 		proposals: make(map[model.JobKey]*Proposal), reads: make(map[model.JobKey]*Read), suspects: make(map[model.DeviceID]struct{}),
+		missedBlobAt: make(map[model.DeviceID]time.Duration),
 	}
 	r.Restorer = restore.New(env, store, r)
 	return r
@@ -160,6 +164,7 @@ func (r *Register) OnViewInstalled() {
 			delete(r.suspects, device)
 		}
 	}
+	maps.DeleteFunc(r.missedBlobAt, func(_ model.DeviceID, missedAt time.Duration) bool { return r.env.Now()-missedAt >= missedBlobLifetime })
 	for _, p := range r.proposals {
 		p.outdated = nil
 	}

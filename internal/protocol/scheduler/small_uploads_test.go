@@ -125,7 +125,7 @@ func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
 }
 
 // Five outputs of 40 KB a second need 8% of a field link. Each is confirmed after 1.4 s,
-// however many are active, because its chain waits 0.4 s for each of three stalled members.
+// however many are active, because its chain waits for stalled members that have not yet missed a write.
 func TestKnownBugStalledMembersShrinkTheUploadWindow(t *testing.T) {
 	s := makeScript(t, 1)
 	uploads := &s.scheduler.smallUploads
