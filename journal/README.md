@@ -127,29 +127,40 @@ One file for each design decision: the problem, every option that was tried with
 One file for each bug since 0.2.0: who found it, how it showed, its cause, its fix and its test.
 
 - [All abandoned devices returned, and none rejoined](abandoned-majority-without-quorum.md)
+- [An acceptance hid a refused fork from the sum](acceptance-hid-refused-fork.md)
 - [memory.init copied from an active segment](active-data-segment.md)
 - [An output was discarded while its transfer advanced](advancing-output-was-discarded.md)
+- [A slow run delayed its handoff past 60 s](advancing-run-delayed-the-handoff.md)
 - [A float select took the wrong operand on amd64](amd64-float-select.md)
 - [i64x2.bitmask lost a lane on arm64](arm64-bitmask.md)
 - [A population count was 32 too large on arm64](arm64-population-count.md)
 - [A remainder was arbitrary on arm64](arm64-remainder.md)
 - [An unsigned (a & b) > 0 was false on arm64](arm64-unsigned-mask.md)
 - [An assigned delivery counted again on another day](assigned-sheet-content-index.md)
+- [Audits waited 7 s for each device of 0.2.0](audits-waited-for-old-devices.md)
 - [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
 - [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
 - [Members that reached only the leader stalled their groups](bridged-members.md)
+- [Busy workers were reported as paused](busy-workers-reported-as-paused.md)
+- [An overload starved catch-up, and `status` blamed connected members](catch-up-starved-by-overload.md)
 - [A Go client never reached its restarted node](client-after-node-restart.md)
 - [A running command never reached its node after a token revocation](client-after-token-rotation.md)
 - [The congestion tests fail on a few other seeds](congestion-tests-on-other-seeds.md)
+- [A CPU quota below one core made saved jobs late](cpu-quota-below-one-core.md)
+- [A damaged API token stopped the node](damaged-api-token.md)
+- [Declines held jobs on a device without workers](declines-held-jobs-without-a-worker.md)
 - [A digest in upper case gave a job a second ID](digest-letter-case.md)
+- [The discovery storm's misses are refusals](discovery-storm-refusals.md)
 - [The disk budget omitted the outbox](disk-budget-omitted-files.md)
 - [Two statements about disk space contradicted others](disk-promises-contradicted.md)
+- [A device without workers refused most jobs on a slow uplink](dispatch-timeout-assumed-a-field-link.md)
 - [Repeated dispatches filled a slow uplink, and outcomes were discarded](dispatches-repeated-on-a-full-uplink.md)
 - [The last intact copy of an output was dropped, or never offered again](dropped-last-intact-copy.md)
 - [A module ran although an element segment exceeded its table](element-segment-bounds.md)
 - [Endless jobs on a shared core run twice](endless-job-handoff.md)
 - [An export trusted a restored store that had been started](export-known-copy.md)
 - [An export from abandoned directories claimed to be complete](export-of-abandoned-directories.md)
+- [A live export knew only its own device's superseded jobs](export-other-devices-superseded.md)
 - [An export applied a decision that a recovery had given up](export-replaced-decision.md)
 - [A live export omitted a day's sum](export-unlogged-day.md)
 - [An export called a day complete without a member's outbox](export-unread-outboxes.md)
@@ -160,14 +171,17 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A job within the time limit committed as over it](false-time-limit.md)
 - [Restarts under 0.1.0 lowered the field size after the upgrade](field-size-after-restarts.md)
 - [Two of seven devices committed alone after an upgrade](field-size-after-upgrade.md)
+- [First jobs are saved before their output size is known](first-outputs-of-a-long-program.md)
 - [One unavailable output stopped `follow_jobs`](follow-jobs-unavailable-output.md)
 - [Fork checks that had become weaker](fork-checks-restored.md)
 - [A minority could win a fork and replace the majority's outcomes](fork-ranking.md)
 - [A shard stayed blocked although two of its three members ran](former-member-range.md)
+- [After a power cut, a former holder beside small disks could not leave](former-shard-never-verified.md)
 - [ref.func exhausted the executor's memory](function-reference-leak.md)
 - [A guest could use up all shared names](guest-shared-names.md)
 - [i64x2.bitmask read the wrong bit on 32-bit devices](interpreter-bitmask.md)
 - [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
+- [32-bit workers ran a module with an invalid alignment](invalid-alignment.md)
 - [An invalid chunk length got status 500](invalid-chunk-status.md)
 - [A job's argument `--json` changed its output](job-argument-json.md)
 - [Long round trips shrank the upload window](latency-counted-as-saturation.md)
@@ -179,27 +193,35 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [`ceres leave` overran its timeout](leave-overran-its-timeout.md)
 - [A large failed batch broke every listing](listing-response-bound.md)
 - [Listings kept a slow device from catching up](listings-during-catch-up.md)
+- [After the mild step, a returning device reverted a publication or a decision](logs-after-the-mild-step.md)
 - [A lost device stayed admitted after the invite was replaced](lost-device-admission.md)
 - [0 < (a & b) was evaluated with swapped operands](masked-comparison.md)
 - [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
+- [A merge lost jobs whose outputs were overflow copies](merge-lost-overflow-outputs.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)
 - [One small output lifted the limits on saving](mixed-output-sizes.md)
+- [Two limits of a mesh that still has devices of 0.2.0](mixed-release-limits.md)
 - [More workers than cores delayed saved jobs to 98 s](more-workers-than-cores.md)
 - [A start without `--moved` ended a directory's admission](moved-directory-admission.md)
 - [A damaged queued sheet vanished from complete sums](outbox-damaged-sheet.md)
+- [The outbox dropped a repair that it reported as queued](outbox-dropped-repair.md)
 - [A restart revived rejected outbox entries](outbox-durable-rejection.md)
 - [The outbox rejected jobs that it had saved](outbox-fixed-spec.md)
 - [An outbox that filled the disk was never submitted](outbox-full-disk.md)
 - [One unreadable outbox file blocked the others](outbox-read-error.md)
 - [Queueing a job over its damaged file stored nothing](outbox-repair-on-repetition.md)
+- [An outbox saved a settled sheet again, without a day](outbox-saved-sheet-saved-again.md)
 - [Queued sheets starved under a load limit](outbox-starved-under-a-limit.md)
 - [A sum trusted old and partial evidence about outboxes](outbox-survey.md)
 - [One outbox file kept the node from starting](outbox-unopenable-file.md)
 - [Queued sheets with their own IDs were not reported](outbox-unsent-job-sheets.md)
+- [A restored outbox of format 2 revived a withdrawn sheet](outbox-untimed-correction.md)
 - [After growth, outputs got a seventh copy before others had a fourth](outputs-copied-in-any-order.md)
 - [Outputs were unreadable beside three intact copies](outputs-on-former-holders.md)
 - [Large outputs used up the reserve and exceeded the budget](outputs-used-up-the-reserve.md)
+- [All overflow copies of an output were at one site](overflow-copies-at-one-site.md)
+- [Damaged overflow copies counted as copies](overflow-copies-never-verified.md)
 - [The page discarded the only intact copy of a queued sheet](page-damaged-outbox-entry.md)
 - [A sheet that waited in the browser counted for the next day](page-day-of-submit.md)
 - [The form dropped the delivery tick beside a job ID](page-delivery-with-job-id.md)
@@ -210,6 +232,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A route omitted a layer without a file name](page-layer-without-file-name.md)
 - [The card of a sheet with its own job ID was read only once](page-own-id-card.md)
 - [A queued job was shown as a mismatch after an upgrade](page-queued-job-after-upgrade.md)
+- [A queued job was shown as a mismatch after its shared input changed](page-queued-job-shared-version.md)
 - [A removed correction was shown as counted](page-removed-correction.md)
 - [Opening the page sent a removed outbox entry again](page-removed-outbox-entry.md)
 - [The page's retries were new requests](page-repeated-requests.md)
@@ -220,6 +243,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Submit sent the next file with the previous delivery tick](page-submit-read-form-late.md)
 - [A waiting route took a price list for a map](page-unclassified-route-input.md)
 - [A counted sheet was shown as removed from the outbox](page-undated-sheet-shown-as-removed.md)
+- [A correction that had waited in the browser restored a withdrawn sheet](page-waiting-correction.md)
 - [The wrong result in the 60/40 partition](partition-wrong-result.md)
 - [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
 - [Paused workers counted as surviving capacity](paused-workers-counted-as-capacity.md)
@@ -243,18 +267,25 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [770 jobs that could not be read back](refused-read-back.md)
 - [A majority that replaced the invite reported no fork](refusing-majority.md)
 - [A repaired sheet was announced under the withdrawn sheet's ID](repaired-sheet-announced-id.md)
+- [A fresh backup that was copied over its directory went unrecognized](restore-in-place-after-a-crash.md)
 - [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
 - [A returning device reverted a later decision](restored-decisions.md)
+- [Retries behind large outputs got a 503, and some jobs ran twice](retries-behind-large-outputs.md)
 - [One call of a client committed two jobs](retry-resolves-names-once.md)
 - [An abandoned device's intact jobs were refused](returning-abandoned-devices.md)
+- [A restore of all devices undid a revocation silently](revocations-after-a-restore.md)
 - [Adopted revocations stalled a merge](revocations-in-a-merge.md)
 - [A revocation after the severe step shut out running clones](revoking-abandoned-clones.md)
+- [A revocation across a fork lost the jobs of unknown clones](revoking-clones-across-a-fork.md)
 - [Revoking one device removed its running clones](revoking-clones.md)
 - [The published risk of losing a shard omitted the pacing of repair](risk-omitted-pacing.md)
+- [The radius of a flooded area was ignored](route-area-radius.md)
 - [A closed ward and a radius in kilometres were ignored](route-closed-areas.md)
 - [Fenced parks, "state" and buffers were ignored](route-fenced-areas-and-buffers.md)
 - [A route crossed a blocked line](route-line-across-carriageways.md)
+- [A marker with a second key was taken for a part of the map](route-marker-with-other-keys.md)
 - [Trucks took ferries, barriers and conditionally rough roads](route-qualified-road-tags.md)
+- [A radius in kilometres was read as metres](route-radius-unit.md)
 - [A guard rail or a muddy sidewalk closed a road](route-roadside-tags.md)
 - [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
 - [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
@@ -269,30 +300,46 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [After a merge, the list of shared files omitted a name](shared-name-hidden-by-merge.md)
 - [An open route listed the mesh every 2 s after a fork](shared-poll-listings.md)
 - [A merge chose silently between two confirmed publications](shared-publications-without-order.md)
-- [`TestManySendersKeepASharedQueueShort` fails rarely](shared-queue-margins.md)
+- [`TestManySendersKeepASharedQueueShort` failed rarely](shared-queue-margins.md)
+- [One blocked shard stopped all shared files](shared-repair-blocked-shard.md)
 - [An abandoned version after a gap replaced a confirmed publication](shared-version-after-gap.md)
+- [An old `sites accept` covered a sender again](sheet-acceptance-by-count.md)
+- [`confirm ID OTHER` succeeded although OTHER stayed replaced](sheet-addition-after-replacement.md)
 - [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)
 - [`assign` moved an equal sheet of an earlier release](sheet-assignment-of-copies.md)
 - [Commands succeeded without an effect](sheet-command-without-effect.md)
 - [An assignment was lost to a concurrent correction](sheet-concurrent-assignment.md)
 - [Two concurrent senders both read "counted"](sheet-concurrent-senders.md)
 - [A correction dropped the question about another day](sheet-corrected-repetition.md)
+- [The correction of a duplicate counted beside the original](sheet-correction-of-duplicate.md)
 - [A queued correction restored a withdrawn delivery](sheet-correction-of-withdrawn.md)
 - [A correction counted on another day](sheet-correction-on-other-day.md)
+- [Dropping a mistaken correction removed another site's sheet](sheet-correction-with-counted-file.md)
 - [The doubt about a device's clock had no answer](sheet-early-day-answer.md)
 - [The question about an early clock expired at midnight](sheet-early-day.md)
 - [Deleting an empty line did not repair a sheet](sheet-empty-line-repair.md)
+- [An equal delivery was dropped after the first had left its day](sheet-equal-after-assignment.md)
 - [`sites expect` did not cancel a planned closure](sheet-expect-after-close.md)
 - [One answer closed two questions](sheet-inherited-answer.md)
 - [`undo` cancelled a part of a repeated `replace`](sheet-interrupted-decision.md)
+- [A clock that was behind went unnoticed on a device that had read no day](sheet-late-clock-unread-day.md)
+- [A late copy restored a withdrawn correction](sheet-late-correction-of-earlier-version.md)
+- [A correction closed a question of the first two releases](sheet-legacy-question-lost.md)
 - [A decision after a recovery had no effect](sheet-log-gaps.md)
 - [An assigned sheet was in no sum after a recovery](sheet-lost-announcement.md)
 - [The severe step lost a withdrawal, and the sum was complete](sheet-lost-withdrawal.md)
+- [An outage over midnight put queued sheets in doubt](sheet-outage-over-midnight.md)
+- [A merged listing that overlapped a correction had both versions](sheet-overlapping-merged-listing.md)
 - [A sum that overlapped a correction counted both versions](sheet-overlapping-sum.md)
 - [An old answer hid a later withdrawal](sheet-own-withdrawal.md)
 - [Jobs with different parameters were taken for copies](sheet-parameters-of-copies.md)
+- [A printed `confirm` answered the next question](sheet-printed-command-state.md)
+- [A late correction of a job with its own ID stayed in the outbox](sheet-queued-correction-without-day.md)
 - [Setting the clock put a queued sheet on the wrong day](sheet-queued-day-doubt.md)
+- [The ID of a queued delivery named another day's delivery](sheet-queued-id-of-copy.md)
+- [A queued correction lost its undated target](sheet-queued-id-of-undated.md)
 - [A recount read "Counted" after a crash](sheet-read-repairs-index.md)
+- [A request ignored the revision of a sent sheet](sheet-read-without-revision.md)
 - [A repaired correction erased the other totals](sheet-repaired-correction.md)
 - [A repeated `confirm` or `undo` decided twice](sheet-repeated-decisions.md)
 - [A repeated `--separate` answered a later question](sheet-repeated-options.md)
@@ -308,30 +355,45 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Accents and leading zeros counted a site twice](sheet-site-spellings.md)
 - [An alias outlived its assignment](sheet-stale-alias.md)
 - [Yesterday's stock count stood in for today's](sheet-unchanged-count.md)
+- [A site without an index entry was forgotten after one excused day](sheet-unindexed-site-forgotten.md)
+- [A sum counted a sheet whose replacement it had not listed](sheet-unlisted-replacement.md)
 - [A withdrawn copy hid the counted one](sheet-withdrawn-copy.md)
 - [A withdrawn rejection blocked its repair](sheet-withdrawn-rejection.md)
 - [One broken path is reported late](single-broken-path.md)
+- [A slow backup had the current marker beside an old store](slow-backup-read-the-marker-last.md)
+- [One slow uplink delayed the transfers of the fast members](slow-member-delays-transfers.md)
 - [Two lost datagrams evicted a slow member, or delayed a return](slow-member-evicted.md)
 - [Members with slow uplinks delayed a fast majority](slow-uplink-in-a-chain.md)
+- [Stalled members make healthy nodes refuse jobs with blob outputs](stalled-members-and-blob-outputs.md)
 - [Members that received only heartbeats stalled their group](stalled-verification.md)
 - [A survey reported dead members as running](survey-across-views.md)
+- [A surviving disk never joined a restored mesh](survivor-of-a-restored-mesh.md)
 - [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)
 - [Five ambiguous cells were guessed](tally-ambiguous-cells.md)
 - [Deliveries with two area columns exceeded the memory](tally-area-memory.md)
 - [A balance beside a target was judged by its title](tally-balance-and-target.md)
 - [Deliveries that were equal by chance were refused](tally-chance-repeats.md)
+- [A closing balance beside `Qty to order` is refused](tally-closing-balance-and-order.md)
+- [A repeated `Dispatch ref` added](tally-document-numbers.md)
 - [The earlier sample is refused](tally-earlier-sample.md)
 - [Expired rows counted unless their dates were ISO](tally-expiry-formats.md)
+- [An expired row counts if its first date is that of manufacture](tally-first-date-column.md)
+- [A fresh workbook was refused as stale](tally-formula-conditions.md)
 - [Usual formulas could not be checked](tally-formula-text-cells.md)
+- [A formula's text result counted as saved](tally-formula-text-results.md)
+- [Wrong sheets that equal correct ones](tally-indistinguishable-sheets.md)
 - [The item "Aggregate" was skipped as a total](tally-item-as-total.md)
 - [A repeat group ignored its submission's waybill, district and unit](tally-kobo-submissions.md)
 - [Shelves in "Location" were still sites](tally-location-in-store.md)
 - ["Observation date" was no date](tally-observation-date.md)
 - [A workbook with a photo exceeded the memory limit](tally-photo-memory.md)
+- [Remarks that resembled a code or a date counted](tally-remark-as-code.md)
 - [Pasted blocks and repeated waybills added up](tally-repeated-rows.md)
 - [A shortfall counted as stock](tally-shortfall.md)
+- [The date of a title is not compared with an expiry](tally-title-date.md)
 - ["All bags" counted as an item](tally-total-as-item.md)
 - [Unknown remarks and functions counted](tally-unchecked-content.md)
+- [A status under an unknown title counts](tally-unknown-title.md)
 - [An unread date disabled the expiry check](tally-unread-dates.md)
 - [Expired rows counted under `State` or `Storekeeper remarks`](tally-unread-status.md)
 - [Waybills were missed, and item codes taken for them](tally-waybill-columns.md)
@@ -340,6 +402,8 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A translated module exceeded the compiler's memory](translated-module-size.md)
 - [Working around wazero's miscompilations](translation.md)
 - [A faster source was rejected for one slow period](trial-judged-by-one-period.md)
+- [A bad sector in the commit marker stopped the node](unreadable-commit-marker.md)
 - [The translation made a SIMD job exceed its time limit](vector-calls.md)
 - [Verification never finished under short intervals](verification-in-short-intervals.md)
+- [Wasted dispatches filled the uplink](wasted-dispatches-filled-the-uplink.md)
 - [`doctor` and `recover` named wrong remedies](wrong-remedies.md)

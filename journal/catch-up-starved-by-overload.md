@@ -15,3 +15,5 @@ Fixed pages of 2 KiB copied only 3 shards a second behind a long queue, so they 
 **Tests.** `TestCatchUpFinishesWhileQuorumTrafficFillsTheUplinks`, `TestShaperDoesNotStarveControlFragments`, `TestDiagnosisNamesRootCausesOnly`. In three real runs under the same load the member caught up within about 20 s, and no shard was reported blocked. The overload keeps marking up to 300 shards on any member, which catch up again.
 
 **Cost.** One page of up to 16 KiB per round trip and source competes with jobs. A source of 0.2.0 still replies at low priority. Verification, handover and listings keep theirs.
+
+**Open.** In 2 of 4 runs of an independent test, on a busy machine, the member copied only 6 to 9 shards a second, and had over 2,100 left after 90 s. None was reported as blocked. By reading, a starved link gets one small page per round trip; that was not traced, and no test shows it.

@@ -8,4 +8,4 @@
 
 **Test.** Three cases of `TestSheetsThatHaveWaited`.
 
-**Cost.** One record per such copy. If both have one ID, a read and the page's card show the assigned sheet, while the sum asks about the copy. Only the first copy of an ID is linked.
+**Cost.** One record per such copy. If both have one ID, a read and the page's card show the assigned sheet, while the sum asks about the copy (`TestKnownBugQueuedIDReadsAsTheAssignedSheet`). Only the first copy of an ID is linked.

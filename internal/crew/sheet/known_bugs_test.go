@@ -96,3 +96,14 @@ func TestKnownBugEarlierReleaseOmitsAnAssignedJobOfThisTally(t *testing.T) {
 	}
 	knownbug.Expect(t, violation)
 }
+
+// The queued copy has the ID of the sheet that has left the day.
+func TestKnownBugQueuedIDReadsAsTheAssignedSheet(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=500 add\nassign a day0\nsend A=500 add again queued=day1 after=1h -> undecided other_day")
+	var violation error
+	if state := s.runCommand("get a"); strings.HasPrefix(state, "counted") {
+		violation = fmt.Errorf("the queued ID reads %q; expected the question of the copy, or an error", state)
+	}
+	knownbug.Expect(t, violation)
+}
