@@ -366,6 +366,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Members with slow uplinks delayed a fast majority](slow-uplink-in-a-chain.md)
 - [Stalled members make healthy nodes refuse jobs with blob outputs](stalled-members-and-blob-outputs.md)
 - [Members that received only heartbeats stalled their group](stalled-verification.md)
+- [A sum waited for its own record while all workers were paused](sum-waited-for-its-own-record.md)
 - [A survey reported dead members as running](survey-across-views.md)
 - [A surviving disk never joined a restored mesh](survivor-of-a-restored-mesh.md)
 - [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)

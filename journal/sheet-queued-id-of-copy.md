@@ -4,7 +4,9 @@
 
 **Cause.** The sheet was saved under a derived fingerprint, which a device that is cut off cannot predict. The printed one found the assigned sheet.
 
-**Fix.** The log of the assigned sheet links the printed ID to the copy, which it then names. If both sheets have that ID, a queued correction is saved without a day, and `correct`, `withdraw` and `assign` are refused until the copy has a decision. The same holds for equal sheets without a day.
+**Fix.** The log of the assigned sheet links the printed ID to the copy, which it then names. If both sheets have that ID, a queued correction is saved without a day, and `correct`, `confirm`, `withdraw` and `assign` are refused, except through a device that has withdrawn the copy. The same holds for equal sheets without a day.
+
+The refusal first ended with any decision about the copy. Another independent test had headquarters confirm it, and the sender's correction then changed yesterday's sum again.
 
 **Test.** Three cases of `TestSheetsThatHaveWaited`.
 

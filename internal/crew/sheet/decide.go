@@ -27,6 +27,7 @@ type Answer struct {
 // Confirm says that a sheet counts despite a question.
 func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer Answer) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
+	r.checkQueuedCopy(r.id)
 	r.runCommand(seenCount, func() {
 		v := r.getSheet()
 		sheet := r.describeState(v, math.MaxInt)

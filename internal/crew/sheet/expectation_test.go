@@ -28,3 +28,17 @@ func TestSitesOfADayWithOnlyOwnIDsAreExpected(t *testing.T) {
 		})
 	}
 }
+
+// While all workers are paused, the records that a sum adds for later sums stay uncommitted.
+func TestPendingRecordsOfASumKeepNoSumIncomplete(t *testing.T) {
+	s := newScript(t)
+	s.runLines("job tally/2027-01-08/a.csv A=1")
+	setPending := func(id string) { s.mesh.SetJob(id, recordProgram, "{}", nil) }
+	setPending(auditPrefix + formatDay(0) + "-0-0")
+	setPending(formatAnnouncementLog("tally/2027-01-08/a.csv", formatDay(1)) + "0")
+	s.runLines("sum day1 -> 1")
+	setPending(formatAnnouncementLog("tally/2027-01-07/b.csv", formatDay(1)) + "0")
+	if sum, _, err := s.service.Sum(t.Context(), formatDay(1), ""); err != nil || sum.Complete {
+		t.Errorf("beside the pending announcement of another day's sheet, the sum is %+v with error %v; expected an incomplete one", sum, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -87,4 +88,23 @@ func (c *collector) announceListedDays(ctx context.Context, resolution *Resoluti
 			_ = c.announceDay(ctx, v.id, v.day)
 		}
 	}
+}
+
+// listPendingRecords returns the sorted IDs of the uncommitted records that may change a state. Those of auditIndex and
+// announceListedDays only spare later sums a listing, and cannot commit while all workers are paused.
+func (r *Resolution) listPendingRecords() []string {
+	ids := slices.Compact(slices.Sorted(slices.Values(r.records.pendingIDs)))
+	if len(ids) == 0 {
+		return nil
+	}
+	isListedDayLog := map[string]bool{}
+	for _, v := range r.versions {
+		if isDay(v.day) && v.day == GetDay(v.id) {
+			isListedDayLog[formatAnnouncementLog(v.id, v.day)] = true
+		}
+	}
+	return slices.DeleteFunc(ids, func(id string) bool {
+		log, _ := cutLogIndex(id)
+		return isListedDayLog[log] || strings.HasPrefix(id, auditPrefix)
+	})
 }

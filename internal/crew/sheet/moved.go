@@ -52,10 +52,15 @@ func (r *request) findQueuedCopy(queuedID string) string {
 	return ""
 }
 
-// checkQueuedCopy refuses a command for the sheet id while a copy that was queued under the same ID has no decision.
-// Whoever decides about the copy has learned its own ID.
+// checkQueuedCopy refuses a command for the sheet id if a copy was queued under the same ID, which its sender may mean.
+// Only a device that has withdrawn the copy is known to mean the other sheet.
 func (r *request) checkQueuedCopy(id string) {
-	if v := r.versions[r.findQueuedCopy(id)]; r.err == nil && v != nil && v.listDecisions() == nil {
-		r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q; confirm, correct or withdraw that sheet first", id, v.id)
+	v := r.versions[r.findQueuedCopy(id)]
+	if r.err != nil || v == nil || v.isWithdrawn && slices.ContainsFunc(listEffective(v.entries), func(entry *record) bool {
+		return entry.Action == actionWithdraw && entry.Device == r.getShortDeviceID()
+	}) {
+		return
 	}
+	r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q; name that sheet or, "+
+		"to change the earlier one, withdraw it through this device first and undo that afterwards", id, v.id)
 }

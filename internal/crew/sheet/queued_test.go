@@ -113,13 +113,20 @@ func TestSheetsThatHaveWaited(t *testing.T) {
 			assign a day0
 			b: send A=500 add again queued=day1 after=1h -> undecided other_day
 			withdraw a -> invalid_request
+			confirm a -> invalid_request
 			assign a day2 -> invalid_request
 			send A=450 replaces=a -> invalid_request
 			c: send A=450 replaces=a queued=day1 after=2h -> undecided unassigned
 			withdraw c -> withdrawn
 			confirm b
 			sum day0 -> 500
-			send A=490 replaces=a`,
+			send A=490 replaces=a -> invalid_request
+			withdraw b -> withdrawn
+			device 1
+			send A=490 replaces=a -> invalid_request
+			device 0
+			send A=490 replaces=a
+			sum day0 -> 490`,
 		"the queued ID is also that of an undated sheet that was assigned": `
 			a: send A=100 add queued=1970-01-01 -> undecided unassigned
 			assign a day1
