@@ -4,10 +4,12 @@
 
 **Cause.** The unit was sought only in the radius's own key and value.
 
-**Fix.** A property named after the radius, such as `buffer_unit`, gives its unit, and so does `units` in a feature without another number. An area's kilometres are converted; any other unit above a metre is an error. If any property names such a unit, an area too narrow for its radius is an error too.
+**Fix.** A property named after the radius, such as `buffer_unit`, gives its unit, and so does `units` in a feature without another number. An area's kilometres are converted; any other unit above a metre is an error. An area too narrow for its radius is an error in any unit.
 
 **Tried and undone.** Any key such as `length_unit` gave the unit at first. An independent test saw 50 m read as 50 km, even beside `"buffer_unit": "m"`.
 
-**Test.** `TestRadiusUnitInAnotherPropertyIsRead`, `TestUnitOfAnotherPropertyIsNotThatOfTheRadius`
+The width was then checked only beside a known large unit. An independent test saw a narrow area's radius in `км` or `millas` read as metres, which had been refused before. The width is always checked again.
 
-**Open.** A unit that may belong to another property is not applied: `TestKnownBugRadiusWithASharedUnitIsReadAsMetres`.
+**Test.** `TestNarrowAreaWithAnUnknownRadiusUnitIsRefused`, `TestRadiusUnitInAnotherPropertyIsRead`, `TestUnitOfAnotherPropertyIsNotThatOfTheRadius`
+
+**Open.** A unit that is unknown or may belong to another property is not applied to a Point or a wide area: `TestKnownBugRadiusWithASharedUnitIsReadAsMetres`.

@@ -88,11 +88,8 @@ func findSeparateUnit(radius tag, tags tagList) string {
 	return unit
 }
 
-// checkBufferWidth refuses a radius that ring is too narrow to include, if any of tags names a unit above a metre that may apply to it.
+// checkBufferWidth refuses a radius that ring is too narrow to include, at any distance from the route, because its unit may not be metres.
 func checkBufferWidth(tags tagList, ring []position) error {
-	if !slices.ContainsFunc(tags, func(candidate tag) bool { return isLargeUnit(candidate.value) }) {
-		return nil
-	}
 	const minWidthInRadii = 1.5 // of an equilateral triangle in its circumcircle
 	radius, key, err := parseBuffer(tags)
 	box := computeBounds(ring)

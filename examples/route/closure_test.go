@@ -55,7 +55,9 @@ func TestUnreadRadiusIsRefused(t *testing.T) {
 		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, narrowArea), 1, key)
 		wideArea := encodeFeature("Polygon", "["+encodeBox(0, 0.001, 0.009, 0.0073)+"]", properties)
 		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, wideArea), 1, key)
-		distantArea := encodeFeature("Polygon", "["+encodeBox(0, 0.0032, 0.009, 0.0033)+"]", properties)
+		distantStrip := encodeFeature("Polygon", "["+encodeBox(0, 0.0032, 0.009, 0.0033)+"]", properties)
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, distantStrip), 1, "exceeds the width")
+		distantArea := encodeFeature("Polygon", "["+encodeBox(0, 0.0032, 0.009, 0.0095)+"]", properties)
 		expectSteps(t, key+" ends before the road", encodeRequest(west, east, directRoad, distantArea), directSteps)
 	}
 }
@@ -88,8 +90,15 @@ func TestUnitOfAnotherPropertyIsNotThatOfTheRadius(t *testing.T) {
 	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, narrowArea), 1, "exceeds the width")
 }
 
+func TestNarrowAreaWithAnUnknownRadiusUnitIsRefused(t *testing.T) {
+	for _, unit := range []string{"км", "millas", "k.m."} {
+		flood := encodeFeature("Polygon", "["+encodeBox(0.004, 0.0018, 0.00405, 0.00185)+"]", fmt.Sprintf(`"flooded":true,"radius":5,"radius_unit":%q`, unit))
+		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, flood), 1, "exceeds the width")
+	}
+}
+
 func TestKnownBugRadiusWithASharedUnitIsReadAsMetres(t *testing.T) {
-	for _, properties := range []string{`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`} {
+	for _, properties := range []string{`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`, `"radius":5,"radius_unit":"millas"`} {
 		flood := encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.013)+"]", `"flooded":true,`+properties)
 		var violation error
 		if result := guesttest.RunJob(t, encodeRequest(west, east, directRoad, flood)); result.ExitCode == 0 {

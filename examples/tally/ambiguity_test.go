@@ -231,6 +231,9 @@ func TestKnownBugCorrectReportsAreRefused(t *testing.T) {
 		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n",
 		"site,item,Target,Opening,Received,Issued,Losses,Balance\nA,x,200,100,50,-30,-5,115\n",
 		"site,item,Stock on hand,Date,Expiry,Next count date\nA,x,5,09Jan2027,2027-12-31,09Feb2027\n",
+		"site,item,Stock on hand,Date,Expiry date\nA,x,5,09Jan2027,2027-12-31\n",
+		"site,item,Stock on hand,Date,Expiry date\nA,x,5,09JAN2027,30JUN2027\n",
+		"site,item,Stock on hand,Date,Expiry date\nA,x,5,2027-01-09,30Jun2027\n",
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode != 0 {

@@ -56,7 +56,6 @@ func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
 		if err := checkHeading(h, text); err != nil {
 			return fmt.Errorf("the title %w", err)
 		}
-		c.expiries.mayHaveTitleDate = c.expiries.mayHaveTitleDate || strings.ContainsAny(text, "0123456789")
 		words := splitWords(text)
 		c.addTitleWords(words, row.Number, isUnitExpected || len(words) == 1 && index == h.getIndex(quantityRole))
 		isUnitExpected = len(words) > 0 && getWordKind(words[len(words)-1]).has(unitWord)

@@ -49,8 +49,6 @@ type expiryChecker struct {
 	isExcluded [dateOrderCount]bool
 	// firstErrors has the first row that has expired under only that order.
 	firstErrors [dateOrderCount]error
-	// mayHaveTitleDate means that a title row has a digit.
-	mayHaveTitleDate bool
 	// parsedDates has recent cells.
 	parsedDates map[string]writtenDate
 }
@@ -64,9 +62,6 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 	date, expiry := c.readRowDate(h, row), c.readDate(row, h.expiryIndex)
 	if date == (writtenDate{}) {
 		date = r.date
-	}
-	if (date == writtenDate{} || expiry == writtenDate{}) && h.hasSingleDate && !c.mayHaveTitleDate {
-		date, expiry = cmp.Or(date, parseCompactDate(row.GetText(h.dateIndex))), cmp.Or(expiry, parseCompactDate(text))
 	}
 	if date == (writtenDate{}) {
 		return checkUnreadDate(h, row, expiry)
@@ -203,14 +198,6 @@ func parseDate(text string) writtenDate {
 		date = encodeDate(year, int(month), day)
 	}
 	return writtenDate{date, date}
-}
-
-// parseCompactDate reads only the format "09Jan2027".
-func parseCompactDate(text string) writtenDate {
-	if len(text) != len("09Jan2027") || !supply.AreDigits(text[:2]) || !isMonthName(text[2:5]) || !isYear(text[5:]) || !supply.AreDigits(text[5:]) {
-		return writtenDate{}
-	}
-	return parseDate(text[:2] + " " + text[2:5] + " " + text[5:])
 }
 
 func findMonth(word string) int {

@@ -29,10 +29,16 @@ func TestOtherDatesDoNotExpireARow(t *testing.T) {
 		"Stock count Jan 9-10 2027", "Stock count 01/01 - 31/12/2027", "Inventario del 1 de enero al 31 de diciembre de 2027", "Stock count\nProject ends on 31 December 2027",
 		"Stock report 1 January 2027 to 31 December 2027", "Stock report January - December 2027", "Project end date: 2027-12-31", "Project end,2027-12-31",
 		"Valid until 31 December 2027", "Tel 20/12/34", "Next count: 1 July 2027", "Stock count 09/01/2027", "Count date: 2027-01-09",
+		"Report date: 9 January 2027", "Stock count: 9 January 2027 08:30", "Stock count 09/01/27", "Stock count January 2027",
+		"9 January 2027 (next count 9 February)", "Camp Riverside: 9 January 2027", "Stock report 2027 09/01/2027", "Date:,,2027-01-09",
+		"Stock report 1 January to 31 December 2027", "Stock report December to January 2027", "Closure: 31 December 2027",
+		"Valid to 2027-12-31", "Grant to December 2027",
 	} {
 		expectTotals(t, map[string]string{title + "\n" + stockHeader + "Expiry\nA,x,5,2027-06-30": "A,x,5,\n"})
 	}
-	for _, title := range []string{"Stock depletion date", "Target delivery date", "Project end date", "Review date", "Closure date", "Stock out date", "Next count date"} {
+	for _, title := range []string{
+		"Stock depletion date", "Target delivery date", "Project end date", "Review date", "Closure date", "Stock out date", "Next count date", "Date of distribution",
+	} {
 		expectTotals(t, map[string]string{stockHeader + "Date,Expiry," + title + "\nA,x,5,2027-01-09,2027-06-30,2027-12-31": "A,x,5,\n"})
 	}
 	for _, expiry := range []string{"JUN 28", "1 year", "24M", "Q3 2028", "06/2027"} {
@@ -44,19 +50,29 @@ func TestOtherDatesDoNotExpireARow(t *testing.T) {
 		"Date,Lead time,Expiry\nA,x,5,2027-01-09,45.5,2027-06-30",
 		"Week,Date,Expiry\nA,x,5,W2-2027,2027-01-09,2027-06-30",
 		"Date,Expiry date,Days to expiry\nA,x,5,2027-01-09,2030-06-30,1268",
+		"Date,Next count date,Expiry\nA,x,5,2027-01-09,2027-07-01,2027-06-30",
 	} {
 		expectTotals(t, map[string]string{stockHeader + cells: "A,x,5,\n"})
 	}
+	expectTotals(t, map[string]string{
+		"Stock count 09/01/2027\n" + stockHeader + "Expiry\nA,x,5,06/2027":                           "A,x,5,\n",
+		"Deliveries 9 January 2027\nsite,item,Qty received,Date,Expiry\nA,x,5,2026-03-01,2026-12-31": "A,x,5,\n",
+	})
 }
 
-func TestCompactDateIsRead(t *testing.T) {
-	for _, dates := range []string{"09Jan2027,2027-12-31", "09JAN2027,30JUN2027", "2027-01-09,30Jun2027"} {
-		expectTotals(t, map[string]string{stockHeader + "Date,Expiry date\nA,x,5," + dates: "A,x,5,\n"})
+func TestExpiredRowWithCompactDatesIsRefused(t *testing.T) {
+	for _, cells := range []string{
+		"Date,Expiry\nA,y,5,09Jan2027,30Jun2028\nA,x,5,,30Jun2026",
+		"Date,Expiry\nA,y,5,09Jan2027,30Jun2028\nA,x,5,\"\"\"\",30Jun2026",
+		"Date,Expiry,Last updated\nA,x,5,09Jan2026,30Jun2026,2027-01-09",
+		"Date,Expiry,Best by\nA,x,5,09Jan2027,30Jun2027,30Jun2026",
+	} {
+		expectRefusals(t, map[string]string{stockHeader + cells: "not understood"})
 	}
 	expectRefusals(t, map[string]string{
 		"Stock count 9 January 2027\n" + stockHeader + "Date,Expiry\nA,x,5,09Jan2026,30Jun2026":   "not understood",
 		stockHeader + "Date,Best before,Expiry\nA,x,5,09Jan2027,2026-06-30,2027-12-31":            "not understood",
-		stockHeader + "Count date,Expiry\nA,x,5,09Jan2027,08Jan2027":                              "is earlier",
+		stockHeader + "Count date,Expiry\nA,x,5,09Jan2027,08Jan2027":                              "not understood",
 		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2025,2027-01-09,2026-06-30": "is earlier",
 		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2026,09Jan2027,2026-06-30":  "not understood",
 	})
@@ -74,5 +90,11 @@ func TestKnownBugExpiredRowWithOtherDatesCounts(t *testing.T) {
 		"Count date: 2027-01-09\n" + stockHeader + "Expiry\nA,x,5,2026-06-30",
 	} {
 		expectKnownBug(t, input)
+	}
+}
+
+func TestKnownBugExpiredRowWithEmptyOrDittoDateCounts(t *testing.T) {
+	for _, date := range []string{"", `""""`} {
+		expectKnownBug(t, stockHeader+"Date,Expiry\nA,y,5,2027-01-09,2028-06-30\nA,x,5,"+date+",2026-06-30")
 	}
 }

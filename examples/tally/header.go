@@ -36,8 +36,6 @@ type header struct {
 	hasTarget bool
 	// These indexes are -1 if there is no such column.
 	dateIndex, expiryIndex, submissionIndex int
-	// hasSingleDate means that the only dates are an expiry and a column titled like "Date" or "Count date".
-	hasSingleDate bool
 	// sectionIndex counts the earlier headers that have rows below them.
 	sectionIndex uint32
 	// titleSite is the site of all rows, if a title names it and no column does.
@@ -181,13 +179,6 @@ func (h *header) selectCandidates() {
 	}
 	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.isRowDate() })
 	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
-	dateCount := 0
-	for index := range h.columns {
-		if c := &h.columns[index]; c.words.has(dateWord|expiryWord) || hasListedWord(c.title, " before until use ") {
-			dateCount++
-		}
-	}
-	h.hasSingleDate = dateCount == 2 && h.dateIndex >= 0 && isListed(strings.ReplaceAll(h.columns[h.dateIndex].title, " ", "_"), " date count_date report_date stock_date ")
 	h.submissionIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.title == "_uuid" || strings.HasSuffix(c.title, "instanceID") })
 }
 
