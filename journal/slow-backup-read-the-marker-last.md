@@ -6,4 +6,6 @@
 
 **Fix.** The marker also holds the number of synced commits. A store with fewer counts as restored.
 
-**Test.** `TestStoreBehindItsCommitMarkerIsRestored`.
+A second independent test restarted such a copy twice. It had committed to its store while it waited, so its count reached the marker's, and it passed for the original. A start that finds a restored directory now deletes the stamp.
+
+**Tests.** `TestStoreBehindItsCommitMarkerIsRestored`, `TestStoreBehindItsCommitMarkerStaysRestored`.

@@ -143,3 +143,25 @@ func TestStoreBehindItsCommitMarkerIsRestored(t *testing.T) {
 	}
 	t.Errorf("a store with %d commits counts as current; expected it to count as restored", backupCommitCount)
 }
+
+// A waiting copy still commits to its store, whose count thereby reaches the marker's.
+func TestStoreBehindItsCommitMarkerStaysRestored(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 1)
+	d := mesh.nodes[0].driver.Load()
+	record, _ := findCommitMarker(t, d)
+	_, err := call(t.Context(), d, func(done func(struct{})) {
+		d.isStepAborted = true // The store closes as in a crash.
+		done(struct{}{})
+	})
+	requireNoError(t, err)
+	config := mesh.stopNode(0)
+	requireNoError(t, d.node.directory.replaceCommitMarker(record.Stamp, d.storage.GetDurableCommitCount()+2))
+	for startIndex := range 5 {
+		mesh.nodes[0] = mesh.startNode(config)
+		if !mesh.nodes[0].GetStatus().IsCopy {
+			t.Fatalf("IsCopy at start %d is false; expected true", startIndex)
+		}
+		mesh.stopNode(0)
+	}
+}

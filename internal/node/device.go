@@ -150,6 +150,12 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
 	case loaded.isRestored:
 		l.logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
+		// Later starts must agree, also once the store's commit count has reached that of the marker.
+		if previous.Stamp != nil {
+			if err := os.RemoveAll(l.directory.getStampPath(previous.Stamp.Name)); err != nil {
+				return loaded, err
+			}
+		}
 	case previous != nil && !isCloned && l.directory.hasEntry(truncatedStoreName):
 		loaded.isRestored = true
 		l.logger.Warn("the store has lost synced writes, so this device counts as a restored copy and waits for the running mesh")
