@@ -9,8 +9,9 @@ import (
 	"cepheid.example/ceres/internal/verify/history"
 )
 
-// forkWithOverflowCopies commits jobs on the losing side of a fork. It then replaces their holders by five small and two large disks.
-func (s *simulation) forkWithOverflowCopies() (winners []*device, jobs []*trackedJob, refs []model.BlobRef) {
+// forkWithOverflowCopies commits jobCount jobs on the losing side of a fork. It then replaces their holders by five small and two large disks.
+// The large ones start largeDiskDelay after the small ones.
+func (s *simulation) forkWithOverflowCopies(jobCount int, largeDiskDelay time.Duration) (winners []*device, jobs []*trackedJob, refs []model.BlobRef) {
 	s.tuning.ShardCount, s.groupSize, s.blobGracePeriod = 64, 3, 30*time.Second
 	s.executor.blobOutputThreshold, s.executor.blobSize = 255, 512<<10
 	s.formMesh(21)
@@ -22,12 +23,16 @@ func (s *simulation) forkWithOverflowCopies() (winners []*device, jobs []*tracke
 	}
 	s.splitHistory(losers, winners, replaced...)
 	s.runFor(time.Minute)
-	jobs = s.submitJobsToSecondHistory(founders[0], 40, 8, clientWait, history.StatusCommitted)
+	jobs = s.submitJobsToSecondHistory(founders[0], jobCount, 8, clientWait, history.StatusCommitted)
 	for _, job := range jobs {
 		refs = append(refs, founders[0].readRecord(job.key).Outcome.OutputRef)
 	}
 	s.onlyContact = founders[0].address
 	for index, d := range replaced {
+		if index < 2 && largeDiskDelay > 0 {
+			s.schedule(largeDiskDelay, func() { s.startNewDevice(d.slot).isForked = true })
+			continue
+		}
 		joiner := s.startNewDevice(d.slot)
 		joiner.isForked = true
 		if index >= 2 {
@@ -46,6 +51,14 @@ func (s *simulation) forkWithOverflowCopies() (winners []*device, jobs []*tracke
 	return winners, jobs, refs
 }
 
+// commitCompetingJobs submits another input under the ID of each job through d.
+func (s *simulation) commitCompetingJobs(d *device, jobs []*trackedJob) {
+	for _, job := range jobs {
+		s.submitToSecondHistory(d.process, s.createPayload(job, sharedProgram, 9), clientWait)
+	}
+	s.runFor(time.Minute)
+}
+
 // awaitEndOfDisputes requires that after two minutes all devices are in one view, and have no disputed record.
 func (s *simulation) awaitEndOfDisputes() {
 	s.runFor(2 * time.Minute)
@@ -60,7 +73,7 @@ func (s *simulation) awaitEndOfDisputes() {
 func TestMergeKeepsJobsWhoseOutputsAreOverflowCopies(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 5, func(s *simulation) {
-		_, jobs, refs := s.forkWithOverflowCopies()
+		_, jobs, refs := s.forkWithOverflowCopies(40, 0)
 		s.linkFaults = nil
 		s.scheduleRepeatedly(120, time.Second/2, func() {
 			for _, d := range s.listDevices() {
@@ -95,11 +108,8 @@ func TestMergeKeepsJobsWhoseOutputsAreOverflowCopies(t *testing.T) {
 func TestSupersededOutputIsFetchedFromOverflowCopies(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 5, func(s *simulation) {
-		winners, jobs, refs := s.forkWithOverflowCopies()
-		for _, job := range jobs {
-			s.submitToSecondHistory(winners[0].process, s.createPayload(job, sharedProgram, 9), clientWait)
-		}
-		s.runFor(time.Minute)
+		winners, jobs, refs := s.forkWithOverflowCopies(40, 0)
+		s.commitCompetingJobs(winners[0], jobs)
 		s.linkFaults = nil
 		s.runFor(10 * time.Minute) // A small disk takes a few outputs in each blobGracePeriod.
 		s.awaitEndOfDisputes()

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
+
+// The six small disks have space for 30 copies, and the 40 outputs need 80. The three large disks are a majority of few groups.
+func TestKnownBugMergeOntoSmallDisksHidesConfirmedJobs(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 64, 3
+		s.executor.blobOutputThreshold, s.executor.blobSize = 255, 512<<10
+		s.formMesh(9)
+		s.releaseAllHistories()
+		losers, winners := s.listDevices()[:3], s.listDevices()[3:]
+		s.splitHistory(losers, winners)
+		s.runFor(time.Minute)
+		jobs := s.submitJobsToSecondHistory(losers[0], 40, 8, clientWait, history.StatusCommitted)
+		for _, d := range winners {
+			d.diskCapacity = 4 << 20
+		}
+		s.linkFaults = nil
+		s.runFor(6 * time.Minute) // A merge pauses reads of unknown IDs for at most 5 minutes.
+		s.requireSingleView()
+		// These requests bypass the history checker, which has no submission of the second history's jobs.
+		reader, notFoundCount, omittedCount := winners[0].process, 0, 0
+		for _, job := range jobs {
+			s.callCore(reader, func(done func()) {
+				reader.core.Read(job.id, 0, func(answer model.Answer) {
+					if answer.State == model.StateNotFound {
+						notFoundCount++
+					}
+					done()
+				})
+			})
+		}
+		s.callCore(reader, func(done func()) {
+			reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+				if page.Cause == model.CauseNone && len(page.Failures) == 0 && page.Next == (model.JobKey{}) {
+					omittedCount = len(jobs) - len(page.Jobs)
+				}
+				done()
+			})
+		})
+		var violation error
+		if notFoundCount > 0 || omittedCount > 0 {
+			violation = fmt.Errorf("of %d confirmed jobs whose holders are members, %d read as not found and a complete listing omits %d",
+				len(jobs), notFoundCount, omittedCount)
+		}
+		knownbug.Expect(t, violation)
+		for _, d := range s.listDevices() {
+			d.diskCapacity = 0
+		}
+		s.requireMergedJobs()
+	})
+}
+
+// About 34 of the 120 jobs have a group of small disks alone, and those disks have space for 20 copies in all.
+// The large disks join last, so they have never been in those groups and hold none of their records.
+func TestKnownBugSupersededOutputOfALateHolderIsNotSaved(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		winners, jobs, refs := s.forkWithOverflowCopies(120, 30*time.Second)
+		s.commitCompetingJobs(winners[0], jobs)
+		holders := slices.DeleteFunc(removeDevices(s.listDevices(), winners...), func(d *device) bool { return d.diskCapacity > 0 })
+		s.crashDevices(holders)
+		s.linkFaults = nil
+		s.runFor(2 * time.Minute)
+		s.startDevices(holders)
+		s.runFor(time.Minute)
+		// No fetch of a superseded output has to wait for space.
+		for _, d := range s.listDevices() {
+			d.diskCapacity = 0
+		}
+		s.runFor(5 * time.Minute)
+		s.requireSingleView()
+		var violation error
+		if unsaved := s.listUnsavedOutputs(refs); len(unsaved) > 0 {
+			if slices.ContainsFunc(unsaved, func(ref model.BlobRef) bool { return s.countIntactCopies(ref) == 0 }) {
+				s.fail("lost-output", "a superseded output is neither saved nor on any device")
+			}
+			violation = fmt.Errorf("no device has saved %d of %d superseded outputs, although members have their files", len(unsaved), len(refs))
+		}
+		knownbug.Expect(t, violation)
+	})
+}
+
+func TestKnownBugOverflowCopiesOfSupersededOutputsRemain(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		winners, jobs, refs := s.forkWithOverflowCopies(40, 0)
+		s.commitCompetingJobs(winners[0], jobs)
+		s.linkFaults = nil
+		s.runFor(10 * time.Minute)
+		s.awaitEndOfDisputes()
+		if unsaved := s.listUnsavedOutputs(refs); len(unsaved) > 0 {
+			s.fail("set-up", "no device has saved %d of %d superseded outputs", len(unsaved), len(refs))
+		}
+		// With unlimited disks, no output of the winning side needs an overflow copy.
+		for _, d := range s.listDevices() {
+			d.diskCapacity = 0
+		}
+		s.runFor(25 * time.Minute)
+		var violation error
+		if count := s.countOverflowCopies(); count > 0 {
+			violation = fmt.Errorf("%d overflow copies remain after every superseded output was saved; expected 0", count)
+		}
+		knownbug.Expect(t, violation)
+	})
+}
+
+// listUnsavedOutputs returns the refs that no device has passed to KeepSuperseded with their files.
+func (s *simulation) listUnsavedOutputs(refs []model.BlobRef) []model.BlobRef {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref model.BlobRef) bool { return slices.Contains(s.fork.supersededOutputs, ref) })
+}
+
+func (s *simulation) requireSingleView() {
+	for _, d := range s.listDevices() {
+		if count := d.process.core.GetView().PresentCount; count != len(s.listDevices()) {
+			s.fail("no-progress", "%s has a view of %d members; expected %d", d.name, count, len(s.listDevices()))
+		}
+	}
+}
