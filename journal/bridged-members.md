@@ -13,3 +13,5 @@ The interval between surveys grew with the view, to 100 s at 4,000 devices even 
 **Cost.** An isolated device holds no shard, and a shard that only isolated devices know is blocked, as in a full partition.
 
 **Test.** `TestIsolatedMembersLeaveTheirGroups` failed 10 of 10 seeds before.
+
+**Open.** On a busy machine the original case still left 1 to 4 of 8 saved jobs in blocked shards, in 11 of 17 runs of two builds; a full cut did so in none of 4. Until they notice, the isolated members can commit in a group where they are the majority, because the leader's barrier marks the others. They then leave with the only coverage. `TestKnownBugIsolatedMembersBlockTheShardsThatTheyWrote` shows that sequence in the simulator. An isolated member would have to hand its shards to the leader before it leaves, which was not tried.

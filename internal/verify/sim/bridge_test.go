@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The test sets the flag that the driver's probes set on a real node.
@@ -62,4 +66,43 @@ func TestMembersThatCannotVerifyLeaveTheirGroups(t *testing.T) {
 			s.fail("no-progress", "job %s has state %d and cause %d", job.id, answer.State, answer.Cause)
 		}
 	})
+}
+
+// The leader's barriers let the isolated majority of a group mark its other members, before it leaves.
+func TestKnownBugIsolatedMembersBlockTheShardsThatTheyWrote(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 20
+	var violation error
+	scenario := Scenario{run: func(s *simulation) {
+		s.tuning.ShardCount, s.groupSize = 1, 5
+		s.formMesh(15)
+		s.runFor(5 * time.Second)
+		isLeader := func(d *device) bool { return d.process.core.GetStatus().IsLeader }
+		group := s.listGroupDevices(s.latestView.GetGroup(0))
+		if slices.ContainsFunc(group, isLeader) {
+			return
+		}
+		isolated := group[:3]
+		others := slices.DeleteFunc(removeDevices(s.listDevices(), isolated...), isLeader)
+		s.dropMessages(s.selectDevices(isolated...), s.selectDevices(others...), classAll)
+		s.dropMessages(s.selectDevices(others...), s.selectDevices(isolated...), classAll)
+		job := s.createJob()
+		payload := s.createPayload(job, sharedProgram, 8)
+		if s.requestAnswer(isolated[0].process, job, payload, clientWait).State != model.StateCommitted {
+			return
+		}
+		for _, d := range isolated {
+			d.process.scheduleCallback(0, func() { d.process.core.SetIsolated(true) })
+		}
+		s.runFor(history.CommitTimeout)
+		if answer := s.requestAnswer(others[0].process, job, payload, clientWait); answer.Cause == model.CauseShardBlocked {
+			violation = fmt.Errorf("the shard is blocked although the leader reaches the %d devices that know it", len(isolated))
+		}
+	}}
+	for seed := uint64(1); violation == nil && seed <= maxSeed; seed++ {
+		if result := scenario.simulate(Options{Seed: seed}); result.Failure != nil {
+			t.Fatal(result.Failure)
+		}
+	}
+	knownbug.Expect(t, violation)
 }
