@@ -179,6 +179,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [After a power cut, a former holder beside small disks could not leave](former-shard-never-verified.md)
 - [ref.func exhausted the executor's memory](function-reference-leak.md)
 - [A guest could use up all shared names](guest-shared-names.md)
+- [One run of the headline load refused 9% of its jobs](headline-refusals-on-a-busy-host.md)
 - [i64x2.bitmask read the wrong bit on 32-bit devices](interpreter-bitmask.md)
 - [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
 - [32-bit workers ran a module with an invalid alignment](invalid-alignment.md)
@@ -197,6 +198,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A lost device stayed admitted after the invite was replaced](lost-device-admission.md)
 - [0 < (a & b) was evaluated with swapped operands](masked-comparison.md)
 - [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
+- [A merge that fills small disks hides confirmed jobs (open)](merge-fills-small-disks.md)
 - [A merge lost jobs whose outputs were overflow copies](merge-lost-overflow-outputs.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)
@@ -367,6 +369,8 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Stalled members make healthy nodes refuse jobs with blob outputs](stalled-members-and-blob-outputs.md)
 - [Members that received only heartbeats stalled their group](stalled-verification.md)
 - [A sum waited for its own record while all workers were paused](sum-waited-for-its-own-record.md)
+- [A superseded output is not saved if its holders start late (open)](superseded-output-of-late-holder.md)
+- [Overflow copies of a superseded output are never deleted (open)](superseded-overflow-copies-remain.md)
 - [A survey reported dead members as running](survey-across-views.md)
 - [A surviving disk never joined a restored mesh](survivor-of-a-restored-mesh.md)
 - [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)
