@@ -137,6 +137,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A remainder was arbitrary on arm64](arm64-remainder.md)
 - [An unsigned (a & b) > 0 was false on arm64](arm64-unsigned-mask.md)
 - [An assigned delivery counted again on another day](assigned-sheet-content-index.md)
+- [The audit at 40 nodes failed three checks](audit-on-a-starved-machine.md)
 - [Audits waited 7 s for each device of 0.2.0](audits-waited-for-old-devices.md)
 - [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
 - [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
