@@ -9,7 +9,7 @@
 //	B1, B2            barrier and tree; membership answers the rounds
 //	B3                presence
 //	B4, B5            membership issues and stores the marks; register uses them
-//	C1 to C9          repair; coverage decides C3, and restore fetches the blobs of C6 and C9
+//	C1 to C10         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
 //	O1 to O3          scheduler
 //
 // # Normal path
@@ -32,6 +32,7 @@
 //     shard and one ballot per uncommitted record for each of the last 16 branches.
 //   - Sources of a catch-up: 32 offers and 64 merged copies per shard, or the members of its uncovered
 //     groups if they are more.
+//   - Isolated devices, and routes to them: 4,096 each.
 //   - Silent members, suspects, worker candidates: Members of the installed view.
 //   - Waiting joins, deferred messages, contacts: 8,192, 256 and 64.
 //   - Transport sessions: One per member, plus 2,048.

@@ -190,7 +190,7 @@ func (r *Repair) advanceCatchUp(s *shard) {
 }
 
 // chooseSource returns the most promising source that this pass has not tried, or nil: members of the latest
-// uncovered intervals, those of this site first, then former holders that offered the shard, then the current group, then successors.
+// uncovered intervals, those of this site first, then former holders that offered the shard, then the current group, then successors and isolated devices.
 func (r *Repair) chooseSource(s *shard) *model.Peer {
 	c, view, site := s.catchUp, r.env.View, r.env.Self.GetSiteID()
 	isUsable := func(device model.DeviceID) bool {
@@ -225,7 +225,10 @@ func (r *Repair) chooseSource(s *shard) *model.Peer {
 			return &member.Peer
 		}
 	}
-	return r.chooseSuccessor(s, isUsable)
+	if successor := r.chooseSuccessor(s, isUsable); successor != nil {
+		return successor
+	}
+	return r.chooseIsolatedSource(s, isUsable)
 }
 
 // completeTransfer applies C2 after all records of source have been merged. State was read first.

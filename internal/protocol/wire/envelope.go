@@ -53,6 +53,7 @@ var messagePrototypes = []Message{
 	&RelayRequest{},
 	&CheckedHandoverQuery{}, &CheckedHandoverReply{}, &HolderQuery{}, &HolderReply{},
 	&CopyQuery{}, &CopyReply{},
+	&ForwardingOffer{}, &ForwardedMessage{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {
@@ -115,7 +116,7 @@ func IsBulk(message Message) bool {
 	case *HistoryNotice:
 		return message.Snapshot != nil || len(message.RetainedKeys) > 0
 	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *VerifyRequest, *VerifyReply, *ListRequest, *ListReply,
-		*CheckedHandoverQuery, *CheckedHandoverReply:
+		*CheckedHandoverQuery, *CheckedHandoverReply, *ForwardedMessage:
 		return true
 	}
 	return false

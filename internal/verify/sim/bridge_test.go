@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The test sets the flag that the driver's probes set on a real node.
@@ -69,40 +67,92 @@ func TestMembersThatCannotVerifyLeaveTheirGroups(t *testing.T) {
 }
 
 // The leader's barriers let the isolated majority of a group mark its other members, before it leaves.
-func TestKnownBugIsolatedMembersBlockTheShardsThatTheyWrote(t *testing.T) {
+func TestIsolatedMembersSupplyTheShardsThatTheyWrote(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 20
-	var violation error
-	scenario := Scenario{run: func(s *simulation) {
-		s.tuning.ShardCount, s.groupSize = 1, 5
-		s.formMesh(15)
-		s.runFor(5 * time.Second)
-		isLeader := func(d *device) bool { return d.process.core.GetStatus().IsLeader }
-		group := s.listGroupDevices(s.latestView.GetGroup(0))
-		if slices.ContainsFunc(group, isLeader) {
-			return
-		}
-		isolated := group[:3]
-		others := slices.DeleteFunc(removeDevices(s.listDevices(), isolated...), isLeader)
-		s.dropMessages(s.selectDevices(isolated...), s.selectDevices(others...), classAll)
-		s.dropMessages(s.selectDevices(others...), s.selectDevices(isolated...), classAll)
-		job := s.createJob()
-		payload := s.createPayload(job, sharedProgram, 8)
-		if s.requestAnswer(isolated[0].process, job, payload, clientWait).State != model.StateCommitted {
-			return
-		}
-		for _, d := range isolated {
-			d.process.scheduleCallback(0, func() { d.process.core.SetIsolated(true) })
-		}
-		s.runFor(history.CommitTimeout)
-		if answer := s.requestAnswer(others[0].process, job, payload, clientWait); answer.Cause == model.CauseShardBlocked {
-			violation = fmt.Errorf("the shard is blocked although the leader reaches the %d devices that know it", len(isolated))
-		}
-	}}
-	for seed := uint64(1); violation == nil && seed <= maxSeed; seed++ {
-		if result := scenario.simulate(Options{Seed: seed}); result.Failure != nil {
-			t.Fatal(result.Failure)
+	for name, test := range map[string]isolationCase{
+		"majority of the group":   {isolatedCount: 3, inputSize: 8},
+		"whole group":             {isolatedCount: 5, inputSize: 8},
+		"whole group of a branch": {isolatedCount: 5, inputSize: 8, hasBranch: true},
+		"blobs":                   {isolatedCount: 3, inputSize: 100_000},
+		"blobs of a saved job":    {isolatedCount: 3, inputSize: 100_000, staysUncommitted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkedCount := 0
+			scenario := Scenario{run: func(s *simulation) {
+				if test.checkShard(s) {
+					checkedCount++
+				}
+			}}
+			for seed := uint64(1); seed <= 20; seed++ {
+				if result := scenario.simulate(Options{Seed: seed}); result.Failure != nil {
+					t.Fatalf("seed %d: %v", seed, result.Failure)
+				}
+			}
+			if checkedCount < 5 {
+				t.Errorf("the isolated members confirmed a write on %d seeds; expected at least 5", checkedCount)
+			}
+		})
+	}
+}
+
+type isolationCase struct {
+	isolatedCount, inputSize    int
+	hasBranch, staysUncommitted bool
+}
+
+// checkShard reports whether the isolated members have confirmed a write, which is the premise of its checks.
+func (c isolationCase) checkShard(s *simulation) (isChecked bool) {
+	s.tuning.ShardCount, s.groupSize = 1, 5
+	s.formMesh(15)
+	if c.hasBranch {
+		s.commitNewJob(clientWait)
+		s.syncDisks()
+		devices := s.listDevices()
+		s.crashDevices(devices)
+		s.startDevices(devices)
+		s.runFor(time.Minute)
+	}
+	s.runFor(5 * time.Second)
+	isLeader := func(d *device) bool { return d.process.core.GetStatus().IsLeader }
+	group := s.listGroupDevices(s.latestView.GetGroup(0))
+	if slices.ContainsFunc(group, isLeader) {
+		return false
+	}
+	isolated := group[:c.isolatedCount]
+	others := slices.DeleteFunc(removeDevices(s.listDevices(), isolated...), isLeader)
+	s.dropMessages(s.selectDevices(isolated...), s.selectDevices(others...), classAll)
+	s.dropMessages(s.selectDevices(others...), s.selectDevices(isolated...), classAll)
+	job := s.createJob()
+	payload := s.createPayload(job, sharedProgram, c.inputSize)
+	if !payload.Spec.Input.IsInline() {
+		s.executor.blobOutputThreshold, s.executor.blobSize = 255, 100_000
+	}
+	wait := clientWait
+	if c.staysUncommitted {
+		wait = 0
+		s.dropMessages(allSlots, s.selectDevices(isolated...), classAcceptDone)
+	}
+	if state := s.requestAnswer(isolated[0].process, job, payload, wait).State; state != model.StateCommitted && state != model.StateSaved {
+		return false
+	}
+	for _, d := range isolated {
+		d.process.scheduleCallback(0, func() { d.process.core.SetIsolated(true) })
+	}
+	s.runFor(history.CommitTimeout)
+	answer := s.requestAnswer(others[0].process, job, nil, 0)
+	if answer.State != model.StateCommitted {
+		s.fail("no-progress", "job %s has state %d and cause %d, although the leader reaches the %d devices that know it", job.id, answer.State, answer.Cause, len(isolated))
+		return true
+	}
+	for _, d := range s.listGroupDevices(s.latestView.GetGroup(0)) {
+		if output := answer.Outcome.OutputRef; !output.IsInline() && !d.process.HasBlob(output) {
+			s.fail("no-progress", "%s lacks the output of job %s", d.name, job.id)
 		}
 	}
-	knownbug.Expect(t, violation)
+	job = s.createJob()
+	if answer = s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.State != model.StateCommitted {
+		s.fail("no-progress", "new job %s has state %d and cause %d", job.id, answer.State, answer.Cause)
+	}
+	return true
 }
