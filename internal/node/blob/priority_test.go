@@ -1,11 +1,13 @@
 package blob
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // startBackgroundFetches makes receiver fetch count new blobs of 1 MiB from origin.
@@ -74,6 +76,33 @@ func TestOriginSendsEachBackgroundBlobOnceFirst(t *testing.T) {
 		time.Sleep(7 * time.Second)
 		requireStoredBlobs(t, receivers, func(int) model.BlobRef { return common })
 	})
+}
+
+// An origin that is destroyed loses its unfinished uploads. With one at a time, that is under two blobs, retransmissions included.
+func TestKnownBugParallelCopiesLeaveSeveralOutputsUnfinished(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		const maxUnfinishedSize = 2 << 20
+		devices := newTestNetwork(t, 9, fieldLink, 1)
+		origin, refs := devices[0], map[*testDevice]model.BlobRef{}
+		for _, receiver := range devices[1:] {
+			refs[receiver] = startBackgroundFetches(receiver, origin, 1)[0]
+		}
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			synctest.Wait()
+			unfinishedSize := origin.exchange.sentBytes.Load()
+			for receiver, ref := range refs {
+				if receiver.store.Has(ref) {
+					unfinishedSize -= uint64(ref.Size)
+				}
+			}
+			if unfinishedSize > maxUnfinishedSize {
+				violation = fmt.Errorf("%d sent bytes belong to no stored blob; expected at most %d", unfinishedSize, maxUnfinishedSize)
+			}
+		}
+	})
+	knownbug.Expect(t, violation)
 }
 
 func TestQueuedBackgroundFetchMovesToAShorterQueue(t *testing.T) {
