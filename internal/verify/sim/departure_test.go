@@ -75,6 +75,26 @@ func TestConcurrentDeparturesLoseNoOutput(t *testing.T) {
 	})
 }
 
+// The founders count each other's copies while they are members, so all may leave the view. None may finish before others have space.
+func TestConcurrentDeparturesOfAllHoldersWaitForOtherCopies(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.blobGracePeriod = 30 * time.Second
+		smallDevices, refs := s.growWithSmallDisks()
+		founders := removeDevices(s.listDevices(), smallDevices...)
+		if remaining := s.runDepartures(3*time.Minute, founders...); len(remaining) < 2 {
+			s.fail("lost-output", "%d holders remain; expected at least 2", len(remaining))
+		} else {
+			s.addMembers(2, 0)
+			if remaining = s.runDepartures(5*time.Minute, remaining...); len(remaining) > 0 {
+				s.fail("no-progress", "%d founders have not left", len(remaining))
+			}
+		}
+		s.requireMajorityOfCopies(refs)
+		s.requireReadableOutputs(smallDevices[0].process, refs)
+	})
+}
+
 func TestDepartureHandsOverGroupsOfOne(t *testing.T) {
 	runOnSeeds(t, func(s *simulation) {
 		s.tuning.ShardCount, s.groupSize = 16, 1
