@@ -61,6 +61,7 @@ func saveDeviceRecord(directory *dataDirectory, storage *store.Store, device *id
 	if err != nil {
 		return err
 	}
+	record.Stamp.HasCommitMarker = false // A marker may remain from a deleted store.
 	return record.commit(directory, storage)
 }
 
@@ -98,10 +99,11 @@ func hasJoined(directory *dataDirectory, storage *store.Store) bool {
 
 // deviceLoader decides which device a data directory is.
 type deviceLoader struct {
-	directory *dataDirectory
-	storage   *store.Store
-	config    *Config
-	logger    *slog.Logger
+	directory    *dataDirectory
+	storage      *store.Store
+	config       *Config
+	logger       *slog.Logger
+	commitMarker *commitMarker
 }
 
 // loadedDevice is the identity under which a data directory runs.
@@ -137,6 +139,12 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 		if err != nil {
 			return loaded, err
 		}
+		// Later starts must agree, also once the commit marker has been replaced.
+		if loaded.isRestored && previous.Stamp != nil {
+			if err := errors.Join(os.RemoveAll(l.directory.getStampPath(previous.Stamp.Name)), atomicfile.SyncDirectory(l.directory.getPath(replicaName))); err != nil {
+				return loaded, err
+			}
+		}
 		loaded.isRelocated = previous.isRelocated(readLocation(l.directory.path), loaded.isRestored)
 	}
 	if previous != nil && !loaded.isRelocated && !isCloned {
@@ -150,16 +158,11 @@ func (l deviceLoader) loadDevice(isCloned bool) (loaded loadedDevice, err error)
 			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
 	case loaded.isRestored:
 		l.logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
-		// Later starts must agree, also once the store's commit count has reached that of the marker.
-		if previous.Stamp != nil {
-			if err := os.RemoveAll(l.directory.getStampPath(previous.Stamp.Name)); err != nil {
-				return loaded, err
-			}
-		}
 	case previous != nil && !isCloned && l.directory.hasEntry(truncatedStoreName):
 		loaded.isRestored = true
 		l.logger.Warn("the store has lost synced writes, so this device counts as a restored copy and waits for the running mesh")
 	}
+	l.commitMarker.start(l.storage.GetDurableCommitCount())
 	record, err := makeDeviceRecord(l.directory, device)
 	if err != nil {
 		return loaded, err

@@ -45,9 +45,11 @@
 //
 //   - Copied files: The stamp's other birth time or, without birth times, its other inode generation.
 //     Without both, as on exFAT through FUSE, status and doctor warn with restore_undetectable.
-//   - Files of a running node, copied over its directory after a crash: The stamp's commit marker, a file
-//     that holds its own birth time and the store's commit count, and is replaced within 0.5 s of each commit. Not on Windows, which
-//     gives a replaced file's birth time to its successor; there the backup must be a minute old.
+//   - Files of a running node, copied over its directory after a crash: The commit marker,
+//     replica/marker/commits, which holds its own birth time and the store's commit count. If a program has
+//     opened it, it is replaced before the next commit is acknowledged, and otherwise within 0.5 s. On Btrfs,
+//     and without inotify as on macOS, each commit replaces it. Not on Windows, which gives a replaced file's
+//     birth time to its successor; there the backup must be a minute old.
 //   - Hard links, as from cp -al: The byte that a stamp gains when it is replaced. Not if an earlier
 //     release replaced it.
 //   - A Btrfs snapshot: Its subvolume, in store format 3.

@@ -45,6 +45,8 @@ type stamp struct {
 	fileIdentity
 	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
 	Subvolume uint64
+	// HasCommitMarker is false if Init or an earlier release wrote the record, and so left the marker as it found it.
+	HasCommitMarker bool `json:",omitempty"`
 }
 
 // fileIdentity tells a file from its copy.
@@ -86,15 +88,11 @@ func (d *dataDirectory) getStampPath(name string) string {
 }
 
 func (d *dataDirectory) createStamp() (*stamp, error) {
-	created := &stamp{Name: stampPrefix + strings.ToLower(rand.Text())}
+	created := &stamp{Name: stampPrefix + strings.ToLower(rand.Text()), HasCommitMarker: true}
 	path := d.getStampPath(created.Name)
 	err := atomicfile.Write(path, nil)
 	if err == nil {
 		created.fileIdentity, err = identifyFile(path)
-	}
-	if err == nil {
-		// An empty stamp needs no block of a full disk, so only the marker may fail. The next commit repeats this.
-		_ = d.replaceCommitMarker(created, 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create the stamp of the data directory: %w", err)
@@ -134,7 +132,10 @@ func (d *dataDirectory) isRestored(recorded *stamp, commitCount uint64) (bool, e
 	if isSnapshot || info.Size() > 0 || !recorded.matchesFile(path, identity) {
 		return true, nil
 	}
-	return d.isCommitMarkerRestored(recorded, commitCount)
+	if !recorded.HasCommitMarker {
+		return false, nil
+	}
+	return d.isCommitMarkerRestored(commitCount)
 }
 
 // markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:
@@ -166,7 +167,7 @@ func isSameFileIdentity(first, second uint64) bool {
 func (d *dataDirectory) deleteOtherStamps(current *stamp) error {
 	entries, err := os.ReadDir(d.getPath(replicaName))
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name && entry.Name() != current.Name+commitMarkerSuffix {
+		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name {
 			path := d.getStampPath(entry.Name())
 			err = errors.Join(err, invalidateStamp(path), os.Remove(path))
 		}
@@ -182,26 +183,17 @@ func invalidateStamp(path string) error {
 	return errors.Join(file.Truncate(1), file.Sync(), file.Close())
 }
 
-// runStampRotation also replaces the commit marker. It logs only the first of consecutive failures.
+// runStampRotation logs only the first of consecutive failures.
 func (d *driver) runStampRotation() {
 	rotations := time.NewTicker(stampInterval)
 	defer rotations.Stop()
-	commits, hasFailed := d.storeCommitted, false
-	var pause <-chan time.Time
-	for {
-		var err error
+	for hasFailed := false; ; {
 		select {
 		case <-d.context.Done():
 			return
-		case <-pause:
-			commits = d.storeCommitted
-			continue
-		case <-commits:
-			commits, pause = nil, time.After(commitMarkerInterval)
-			err = d.advanceCommitMarker()
 		case <-rotations.C:
-			err = d.rotateStamp()
 		}
+		err := d.rotateStamp()
 		if err != nil && !hasFailed && d.context.Err() == nil {
 			d.node.logger.Warn("the stamp of the data directory was not replaced", "error", err)
 		}

@@ -144,6 +144,9 @@ func (s *Store) commitBuffer() (err error) {
 		return s.failure.report(err)
 	}
 	s.watermark.advance(s.commitCount)
+	if s.options.AfterSync != nil {
+		s.options.AfterSync(s.commitCount)
+	}
 	_ = batch.Close() // only returns it to a pool
 	return nil
 }
