@@ -8,8 +8,14 @@
 
 **Test.** `TestTextResultOfAQuantityIsChecked`, `TestTextResultOfANameIsChecked`, `TestLookupOfANameIsChecked`, `TestErrorPropagatesToIFERROR`
 
-**Open.** A name, a status or empty text from another function counts as saved, as does text after the first 30,000 cells: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks with `INDEX` or a named range.
+**Regression.** The check read a worksheet twice. An independent test saw the CPU time double, and a workbook near the XML limit refused, so text was no longer checked above 1 MiB of XML.
 
-**Regression.** The check reads a worksheet twice. An independent test saw the CPU time double, and a workbook near the XML limit refused. In a workbook of over 1 MiB of XML, every text result now counts as saved again, also that of a quantity: `TestTextFormulasNearTheXMLLimitAreCounted`, `TestKnownBugStaleTextOfALargeWorkbookCounts`.
+**Second fix.** Formulas are checked while the rows are counted. A large workbook keeps only 4,000 recent cells, and 12,000 hashes for catalogues; keeping 150,000 beside 20,000 totals exceeded the memory. A second pass follows only if a quantity is a formula and a number needs a discarded row. `XLOOKUP`, `INDEX` with `MATCH`, and `IFERROR` of an error cell are evaluated. Two workbooks with quantity formulas that had exceeded 16 MiB now take 13.
 
-**Cost.** The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most.
+**Test.** `TestStaleTextOfALargeWorkbookIsRefused`, `TestLastRowOfALargeWorkbookIsChecked`, `TestNameFromINDEXOrAnErrorCellIsChecked`, `TestTextFormulasNearTheXMLLimitAreCounted`, `TestQuantityFormulasWithMostTotalsFitInMemory`
+
+**Open.** A name, a status or empty text from another function counts as saved: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks, and the module has no room for a whole spreadsheet engine.
+
+**Time.** In single runs at a load of 38 on 32 cores, 17,000 lookups took 2.7 s instead of 2.3, and with quantity formulas 2.7 instead of 3.6. A worksheet of 7.6 MB with three text formulas a row took 6.4 s instead of 4.1, and was not stopped.
+
+**Cost.** The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most. The second fix and those of dates and balances needed 80 KB more. Compiling the Go runtime package, and only that, without bounds checks saved 60 KB.

@@ -10,4 +10,13 @@ A job is a function of its bytes, and has no clock. Each of these files is also 
 | A row entered twice in an undated log in which equal rows are usual | Two equal deliveries. Refusing them [failed 6 logs in 10](tally-chance-repeats.md). | `TestKnownBugRowEnteredTwiceInUndatedLogCounts` |
 | A count of `9-Jan`, made in 2027, with the expiry 2026-12-31 | The same count, made in 2026 | `TestKnownBugExpiredRowWithoutYearCounts` |
 
-**Open.** The last two, and [an unknown word under `Category`](tally-unknown-title.md), are trade-offs and not limits: `tally` could refuse each, at the price of many ordinary sheets. A missing year can change the answer in every row with an expiry date, so a rule for it would refuse `28-Jan` beside 2027-06-30, which 0.2.0 sums. A `Year` column dates the rows.
+These pairs differ only in words that no list has. A list can grow, but the pair then exists in the next language.
+
+| Wrong sheet | Correct sheet | Test |
+| --- | --- | --- |
+| `imeharibika` (spoiled) under `Hali` (condition) | `Morogoro` under `Mkoa` (region) | `TestKnownBugUnknownStatusUnderAnUnknownTitleCounts` |
+| `mbovu` (rotten) under `Category` | `nafaka` (grain) under `Category` | `TestKnownBugUnknownStatusInADescriptiveColumnCounts` |
+| The remarks `20mbovu` and `HS:20` (hors service) | `20vidonge` (tablets), and the customs chapter `HS:20` | `TestKnownBugUnknownWordJoinedToANumberCounts` |
+| 2026-06-30 under `Mwisho wa matumizi` (end of use), in a count of 2027 | The same under `Siku ya kufika` (day of arrival) | `TestKnownBugExpiredRowUnderAnUnknownTitleCounts` |
+
+`tally` could refuse both files of a pair, but each correct one is ordinary: that [refused 64 of 102 usual titles](tally-unknown-title.md), and would refuse `28-Jan` beside 2027-06-30. No rule is right for both, so these are limits, which the manual states. A `Year` column or a dated title dates the rows.

@@ -1,9 +1,11 @@
-# The date of a title is not compared with an expiry
+# The date of a title was not compared with an expiry
 
 **Found by** an independent test of the third set of fixes to the built-in programs. Expired stock counts below `Count date: 2027-01-09`.
 
-**Cause.** Title rows are not searched for a date.
+**Cause.** Title rows were not searched for a date.
 
 **Tried and undone.** Reading a title's last date refused valid stock below `1 January 2027 to 31 December 2027`. Reading its first date, unless a label named another event, refused it below `Stock count Jan 9-10 2027`, `01/01 - 31/12/2027` and `Project ends on 31 December 2027`. Independent tests found both.
 
-**Open.** `TestKnownBugExpiredRowWithOtherDatesCounts`. `TestOtherDatesDoNotExpireARow` has the titles that a fix must accept.
+**Fix.** A title dates the count only if it is one whole date after known words, such as `Stock count` or `Date:`. A range, another label, or a year of the Nepali or Thai calendar does not. It refuses only a row that has expired in each possible order of day and month.
+
+**Test.** `TestExpiredRowWithOtherDatesIsRefused`, `TestOtherDatesDoNotExpireARow`

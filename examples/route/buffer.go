@@ -30,18 +30,22 @@ func (r *request) addBuffers(tags tagList, firstIndex int) error {
 	return nil
 }
 
-// parseBuffer returns the largest radius or buffer of tags in metres, and its key.
+// parseBuffer returns the largest radius or buffer of tags in metres, and its key. A radius that may be in
+// kilometres is converted, because a route outside it is right under both readings. One in an unknown unit comes with an error.
 func parseBuffer(tags tagList) (largest float64, key string, err error) {
 	for _, candidate := range tags {
 		if !containsAny(candidate.key, []string{"radius", "buffer"}) || !strings.ContainsAny(candidate.value, "123456789") {
 			continue
 		}
 		radius, err := strconv.ParseFloat(strings.TrimRight(candidate.value, " km"), 64)
-		unit := findSeparateUnit(candidate, tags)
-		if containsAny(candidate.key+candidate.value+unit, kilometreStems) {
+		unit, source := findSeparateUnit(candidate, radius, tags)
+		if unit == unitOther && err == nil {
+			return radius, candidate.key, makeBufferError(candidate.key, fmt.Sprintf("may be in %.40q", source.value))
+		}
+		if unit == unitKilometre || containsAny(candidate.key+candidate.value, kilometreStems) {
 			radius *= 1000
 		}
-		if err != nil || math.Abs(radius) > maxRadius || hasWord(candidate.key+" "+unit, largeUnitWords) {
+		if err != nil || math.Abs(radius) > maxRadius || hasWord(candidate.key, largeUnitWords) {
 			return 0, "", makeBufferError(candidate.key, fmt.Sprintf("is not 0 to %d metres", maxRadius))
 		}
 		if radius > largest {
@@ -51,49 +55,12 @@ func parseBuffer(tags tagList) (largest float64, key string, err error) {
 	return largest, key, nil
 }
 
-// largeUnitWords would make a radius too small if it were read as metres.
-var largeUnitWords = makeSet("mi mile miles nm nmi deg degree degrees")
-
-var (
-	kilometreStems = []string{"km", "kilom", "kilóm", "quilóm", "quilôm"}
-	unitWords      = makeSet("unidad unidade unit unite unité units uom")
-)
-
-func isLargeUnit(value string) bool {
-	return !strings.ContainsAny(value, "0123456789") && (containsAny(value, kilometreStems) || hasWord(value, largeUnitWords))
-}
-
-// findSeparateUnit returns the unit above a metre that another of tags gives for radius, or "". That tag is named
-// after radius, as "radius_unit" is, or is "units" in a feature that has no other number.
-func findSeparateUnit(radius tag, tags tagList) string {
-	if strings.HasSuffix(radius.key, "_m") || strings.HasSuffix(radius.value, "m") {
-		return ""
-	}
-	unit, hasOtherNumber := "", false
-	for _, candidate := range tags {
-		suffix, hasPrefix := strings.CutPrefix(candidate.key, radius.key)
-		if hasPrefix && unitWords[strings.ToLower(strings.TrimLeft(suffix, "_-: "))] {
-			unit, hasOtherNumber = candidate.value, false
-			break
-		}
-		if unitWords[candidate.key] {
-			unit = candidate.value
-		} else if _, err := strconv.ParseFloat(candidate.value, 64); err == nil && candidate.key != radius.key {
-			hasOtherNumber = true
-		}
-	}
-	if hasOtherNumber || !isLargeUnit(unit) {
-		return ""
-	}
-	return unit
-}
-
 // checkBufferWidth refuses a radius that ring is too narrow to include, at any distance from the route, because its unit may not be metres.
 func checkBufferWidth(tags tagList, ring []position) error {
 	const minWidthInRadii = 1.5 // of an equilateral triangle in its circumcircle
 	radius, key, err := parseBuffer(tags)
 	box := computeBounds(ring)
-	if width, height := newLocalPlane(box.low).projectPosition(box.high); err == nil && radius*minWidthInRadii > min(width, height) {
+	if width, height := newLocalPlane(box.low).projectPosition(box.high); radius*minWidthInRadii > min(width, height) {
 		return makeBufferError(key, "exceeds the width of the area")
 	}
 	return err

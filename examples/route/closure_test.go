@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/examples/internal/guesttest"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestLineBlocksEveryRoadThatItCrosses(t *testing.T) {
@@ -80,7 +79,7 @@ func TestUnitOfAnotherPropertyIsNotThatOfTheRadius(t *testing.T) {
 	area := "[" + encodeBox(0, 0.0018, 0.008, 0.013) + "]"
 	for _, flood := range []string{
 		encodeFeature("Polygon", area, `"flooded":true,"buffer":50,"buffer_unit":"m","length":2,"length_unit":"km"`),
-		encodeFeature("Polygon", area, `"flooded":true,"buffer":50,"length":2,"units":"km"`),
+		encodeFeature("Polygon", area, `"flooded":true,"buffer":150,"length":2,"units":"km"`),
 		encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"radius":50,"radius_unit":"m","distance":3,"distance_unit":"km"`),
 		encodeFeature("Point", "[0.002,0.002]", `"flooded":true,"units":"km","radius":50,"radius_unit":"m"`),
 	} {
@@ -97,14 +96,27 @@ func TestNarrowAreaWithAnUnknownRadiusUnitIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugRadiusWithASharedUnitIsReadAsMetres(t *testing.T) {
-	for _, properties := range []string{`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`, `"radius":5,"radius_unit":"millas"`} {
-		flood := encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.013)+"]", `"flooded":true,`+properties)
-		var violation error
-		if result := guesttest.RunJob(t, encodeRequest(west, east, directRoad, flood)); result.ExitCode == 0 {
-			violation = fmt.Errorf("%s gave %q; expected a refusal", properties, result.Output)
+func TestRadiusWithASharedOrUnknownUnitIsRefused(t *testing.T) {
+	encodeInputs := func(properties string) [][]byte {
+		return [][]byte{
+			encodeRequest(west, east, directRoad, encodeFeature("Polygon", "["+encodeBox(0, 0.0018, 0.008, 0.013)+"]", `"flooded":true,`+properties)),
+			encodeRequest(west, east, directRoad, encodeFeature("Point", "[0.002,0.002]", `"flooded":true,`+properties)),
 		}
-		knownbug.Expect(t, violation)
+	}
+	for _, properties := range []string{
+		`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`, `"radius":5,"radius_unit":"millas"`, `"buffer":50,"length":2,"units":"km"`,
+		`"radius":5,"uom":"leguas"`, `"radius":5,"id":7,"unit_of_measure":"nautical miles"`, `"radius":5,"radius_unit":"км"`,
+	} {
+		for _, input := range encodeInputs(properties) {
+			guesttest.ExpectFailure(t, input, 1, "the property")
+		}
+	}
+	for _, properties := range []string{
+		`"radius_unit":"Metros"`, `"depth":30,"units":"cm"`, `"length":2,"length_unit":"km"`, `"area":2,"units":"ha"`, `"units":12`, `"unit":"Civil protection"`, `"community":"Buzi"`,
+	} {
+		for _, input := range encodeInputs(`"radius":5,` + properties) {
+			expectSteps(t, properties, input, directSteps)
+		}
 	}
 }
 

@@ -191,8 +191,8 @@ func parseRadius(tags tagList, otherWords map[string]bool) (largest float32, err
 		if isInRange := radius >= 0 && radius <= maxRadius; err != nil || !isInRange || !isKnown {
 			return 0, fmt.Errorf(`the property %.40q is %.40q; expected 0 to 100000 metres under the key "radius"`, key, value)
 		}
-		if unit := findSeparateUnit(candidate, tags); unit != "" && radius > 0 {
-			return 0, fmt.Errorf(`the property %q may be in %.40q; write it in metres under the key "radius_m"`, key, unit)
+		if unit, source := findSeparateUnit(candidate, radius, tags); unit != unitMetre && radius > 0 {
+			return 0, fmt.Errorf(`the property %q may be in %.40q; write it in metres under the key "radius_m"`, key, source.value)
 		}
 		largest = max(largest, float32(radius))
 	}

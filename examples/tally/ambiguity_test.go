@@ -192,9 +192,9 @@ func TestKnownBugUnknownStatusInADescriptiveColumnCounts(t *testing.T) {
 	expectKnownBug(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n")
 }
 
-// "Hali" is "condition", and "imeharibika" is "spoiled".
+// "Hali" is "condition", and "imeharibika" is "spoiled". Only a dictionary tells them from "Mkoa" (region) and "Morogoro".
 func TestKnownBugUnknownStatusUnderAnUnknownTitleCounts(t *testing.T) {
-	for _, cells := range []string{"Hali\nA,x,5,imeharibika", "Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20", "QC\nA,x,1,WET:20"} {
+	for _, cells := range []string{"Hali\nA,x,5,imeharibika", "Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20"} {
 		expectKnownBug(t, "site,item,Stock on hand,"+cells)
 	}
 }
@@ -225,21 +225,40 @@ func TestUnrecognizableRowsAreRefused(t *testing.T) {
 	})
 }
 
-func TestKnownBugCorrectReportsAreRefused(t *testing.T) {
-	for _, input := range []string{
-		"Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n",
-		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n",
-		"site,item,Target,Opening,Received,Issued,Losses,Balance\nA,x,200,100,50,-30,-5,115\n",
-		"site,item,Stock on hand,Date,Expiry,Next count date\nA,x,5,09Jan2027,2027-12-31,09Feb2027\n",
-		"site,item,Stock on hand,Date,Expiry date\nA,x,5,09Jan2027,2027-12-31\n",
-		"site,item,Stock on hand,Date,Expiry date\nA,x,5,09JAN2027,30JUN2027\n",
-		"site,item,Stock on hand,Date,Expiry date\nA,x,5,2027-01-09,30Jun2027\n",
-	} {
-		var violation error
-		if result := guesttest.RunJob(t, []byte(input)); result.ExitCode != 0 {
-			violation = fmt.Errorf("%q gave exit code %d; expected its total", input, result.ExitCode)
-		}
-		knownbug.Expect(t, violation)
+func TestCorrectReportsAreCounted(t *testing.T) {
+	const dateHeader = "site,item,Stock on hand,Date,Expiry date"
+	expectTotals(t, map[string]string{
+		"Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n":                                       "A,Rice,120,kg\n",
+		"Site,Item,Unit,Opening balance,Qty received,Qty issued,Losses,Closing balance,Qty to order\nA,Rice,kg,100,50,30,-5,115,200\n": "A,Rice,115,kg\n",
+		"site,item,Target,Opening,Received,Issued,Losses,Balance\nA,x,200,100,50,-30,-5,115\n":                                         "A,x,115,\n",
+		"site,item,Stock on hand,Date,Expiry,Next count date\nA,x,5,09Jan2027,2027-12-31,09Feb2027\n":                                  "A,x,5,\n",
+		dateHeader + "\nA,x,5,09Jan2027,2027-12-31\n":                                                                                  "A,x,5,\n",
+		dateHeader + "\nA,x,5,09JAN2027,30JUN2027\n":                                                                                   "A,x,5,\n",
+		dateHeader + "\nA,x,5,2027-01-09,30Jun2027\n":                                                                                  "A,x,5,\n",
+	})
+}
+
+func TestClosingBalanceWithoutAnOpeningIsComparedWithShortfalls(t *testing.T) {
+	const header = "site,item,Target,Received,Issued,Final balance\n"
+	for _, balance := range []string{"900", "940", "960", "840", "901"} {
+		expectRefusals(t, map[string]string{header + "A,x,1000,100,60," + balance: "row 2: column 6"})
+	}
+	const shortfall = "A,x,1000,100,60,900\n"
+	expectRefusals(t, map[string]string{
+		header + shortfall + "A,y,500,100,60,70\n":                             "may be a shortfall",
+		header + shortfall + header + "B,y,500,100,60,70\nB,z,500,100,60,90\n": "may be a shortfall",
+		"site,item,Received,Issued,Balance,Target\nA,x,100,60,700,1000\n":      "may be a shortfall",
+	})
+	expectTotals(t, map[string]string{header + shortfall + "A,y,500,100,60,70\nA,z,,0,5,12\n": "A,x,900,\nA,y,70,\nA,z,12,\n"})
+}
+
+func TestDefectCountUnderAnUnknownTitleIsRefused(t *testing.T) {
+	const row = "site,item,Stock on hand,QC\nA,x,100,"
+	for _, text := range []string{"WET:20", "wet = 20", "20 wet", "20wet", "DRY:80 WET:20", "20expired"} {
+		expectRefusals(t, map[string]string{row + text: "row 2: column 4"})
+	}
+	for _, text := range []string{"12 Old Road", "WET-2", "2026 wet", "WET:0", "20 wet wipes", "Wet wipes: 20", "Old: 17", "Wet:", ":"} {
+		expectTotals(t, map[string]string{row + text: "A,x,100,\n"})
 	}
 }
 

@@ -44,6 +44,7 @@ type areaReference struct {
 
 // checkTitleRow checks a row above the header.
 func (c *contextChecker) checkTitleRow(h *header, row *sheet.Row) error {
+	c.expiries.title.addRow(row)
 	numberCount, nameCount := 0, 0
 	isUnitExpected := false
 	for index := range row.Cells {
@@ -128,9 +129,6 @@ func (c *contextChecker) checkDataRow(h *header, row *sheet.Row, r *record) erro
 		if err != nil {
 			return err
 		}
-	}
-	if r.quantity.isZero() {
-		return nil
 	}
 	return c.expiries.checkRow(h, row, r)
 }

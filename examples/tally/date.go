@@ -1,14 +1,10 @@
 package main
 
 import (
-	"cmp"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
-	"cepheid.example/ceres/examples/tally/sheet"
 	"cepheid.example/ceres/internal/crew/supply"
 )
 
@@ -44,116 +40,29 @@ func getPeriodStart(date int) int {
 // monthPrefixes starts the English, French, Spanish and Portuguese names of each month.
 var monthPrefixes = [...]string{"jan ene", "feb fev fév", "mar", "apr avr abr", "may mai", "jun juin", "jul juil", "aug ao ago", "sep set", "oct out", "nov", "dec déc dic dez"}
 
-// expiryChecker refuses a row whose expiry date precedes its own date. The dateOrder of a file may be known only at its last row.
-type expiryChecker struct {
-	isExcluded [dateOrderCount]bool
-	// firstErrors has the first row that has expired under only that order.
-	firstErrors [dateOrderCount]error
-	// parsedDates has recent cells.
-	parsedDates map[string]writtenDate
-}
-
-// checkRow compares the expiry date of row with its date, or else with r.date.
-func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
-	text := row.GetText(h.expiryIndex)
-	if text == "" {
-		return nil
-	}
-	date, expiry := c.readRowDate(h, row), c.readDate(row, h.expiryIndex)
-	if date == (writtenDate{}) {
-		date = r.date
-	}
-	if date == (writtenDate{}) {
-		return checkUnreadDate(h, row, expiry)
-	}
-	if expiry == (writtenDate{}) {
-		if mayBeExpiryDate(text) {
-			return makeUnreadDateError(h, row, h.expiryIndex)
-		}
-		return nil
-	}
-	var isExpired [dateOrderCount]bool
+// precedes reports whether d ends before date starts, in each dateOrder under which both are valid.
+func (d writtenDate) precedes(date writtenDate) (isEarlier bool) {
 	for order := range dateOrderCount {
-		c.isExcluded[order] = c.isExcluded[order] || date[order] == 0 || expiry[order] == 0
-		isExpired[order] = cmp.Or(expiry[order], expiry[1-order]) < getPeriodStart(cmp.Or(date[order], date[1-order]))
-	}
-	if isExpired[dayFirst] && isExpired[monthFirst] {
-		return fmt.Errorf("%s is earlier than the row's date; delete the row if it has expired, and otherwise clear that cell", h.describeColumn(h.expiryIndex))
-	}
-	for order := range dateOrderCount {
-		if isExpired[order] && c.firstErrors[order] == nil {
-			c.firstErrors[order] = fmt.Errorf("row %d: %s may be earlier than the row's date, depending on the order of day and month; write both as YYYY-MM-DD", row.Number, h.describeColumn(h.expiryIndex))
+		if d[order] != 0 && date[order] != 0 {
+			if isEarlier = d[order] < getPeriodStart(date[order]); !isEarlier {
+				return false
+			}
 		}
 	}
-	return nil
+	return isEarlier
 }
 
-// mayBeExpiryDate is false for "N/A", "90" and "6 months".
-func mayBeExpiryDate(text string) bool {
-	return strings.ContainsFunc(text, unicode.IsDigit) && (len(text) > len("365") || !supply.AreDigits(text)) && !strings.HasSuffix(text, "s")
-}
+func (d writtenDate) isValid() bool { return d[dayFirst]|d[monthFirst] != 0 }
 
-// checkUnreadDate refuses a row's date that parseDate cannot read, unless it is too short to have a year or its year precedes expiry.
-func checkUnreadDate(h *header, row *sheet.Row, expiry writtenDate) error {
-	text, _, _ := strings.Cut(trimTime(row.GetText(h.dateIndex), false), ":")
-	digitCount, number, year := 0, 0, 0
-	for _, character := range text + " " {
-		if unicode.IsDigit(character) {
-			digitCount, number = digitCount+1, 10*number+int(character-'0')
-			continue
-		}
-		if number/100 == 20 {
-			year = max(year, number)
-		}
-		number = 0
+// parseCompactDate reads a date such as 09Jan2027 or 09JAN27.
+func parseCompactDate(text string) writtenDate {
+	day, text := cutToken(text)
+	month, text := cutToken(text)
+	year, text := cutToken(text)
+	if text != "" || len(day) > len("09") || !isMonthName(month) || len(year) != len("27") && !isYear(year) || !supply.AreDigits(day+year) {
+		return writtenDate{}
 	}
-	isTimeOfDay := strings.HasPrefix(text, "0.") // as a spreadsheet stores it
-	hasYear := year != 0 || digitCount > len("2801") || digitCount > len("28") && len(splitWords(text)) != 2
-	if !hasYear || isTimeOfDay || !mayBeExpiryDate(row.GetText(h.expiryIndex)) || year != 0 && year < max(expiry[dayFirst], expiry[monthFirst])/10000 {
-		return nil
-	}
-	return makeUnreadDateError(h, row, h.dateIndex)
-}
-
-func makeUnreadDateError(h *header, row *sheet.Row, index int) error {
-	return fmt.Errorf("%s says %.40q, which is not understood; write the date as YYYY-MM-DD", h.describeColumn(index), row.GetText(index))
-}
-
-// readRowDate returns the first readable date of row, because a column "Time" or "Week" can precede "Date".
-func (c *expiryChecker) readRowDate(h *header, row *sheet.Row) (date writtenDate) {
-	for index := h.dateIndex; index >= 0 && index < len(h.columns) && date == (writtenDate{}); index++ {
-		if h.columns[index].isRowDate() {
-			date = c.readDate(row, index)
-		}
-	}
-	return date
-}
-
-func (c *column) isRowDate() bool {
-	return c.words.has(dateWord) && c.distinction == occasionDistinction
-}
-
-// checkOrder returns the error of an order that the file's dates allow. If they mix both, each is possible.
-func (c *expiryChecker) checkOrder() error {
-	for order, err := range c.firstErrors {
-		if err != nil && (!c.isExcluded[order] || c.isExcluded[1-order]) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *expiryChecker) readDate(row *sheet.Row, index int) writtenDate {
-	text := trimTime(row.GetText(index), row.GetProperties(index).IsNumber)
-	date, isCached := c.parsedDates[text]
-	if !isCached && len(text) <= maxCellSize {
-		if len(c.parsedDates)%maxCachedWordCount == 0 {
-			c.parsedDates = map[string]writtenDate{}
-		}
-		date = parseDate(text)
-		c.parsedDates[strings.Clone(text)] = date
-	}
-	return date
+	return parseDate(day + " " + month + " " + year)
 }
 
 // parseDate reads a date that has a year. A month or a year stands for its end.

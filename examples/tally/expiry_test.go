@@ -1,6 +1,12 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"cepheid.example/ceres/examples/internal/guesttest"
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
 
 const stockHeader = "site,item,Stock on hand,"
 
@@ -67,18 +73,18 @@ func TestExpiredRowWithCompactDatesIsRefused(t *testing.T) {
 		"Date,Expiry,Last updated\nA,x,5,09Jan2026,30Jun2026,2027-01-09",
 		"Date,Expiry,Best by\nA,x,5,09Jan2027,30Jun2027,30Jun2026",
 	} {
-		expectRefusals(t, map[string]string{stockHeader + cells: "not understood"})
+		expectRefusals(t, map[string]string{stockHeader + cells: "is earlier"})
 	}
 	expectRefusals(t, map[string]string{
-		"Stock count 9 January 2027\n" + stockHeader + "Date,Expiry\nA,x,5,09Jan2026,30Jun2026":   "not understood",
-		stockHeader + "Date,Best before,Expiry\nA,x,5,09Jan2027,2026-06-30,2027-12-31":            "not understood",
-		stockHeader + "Count date,Expiry\nA,x,5,09Jan2027,08Jan2027":                              "not understood",
+		"Stock count 9 January 2027\n" + stockHeader + "Date,Expiry\nA,x,5,09Jan2026,30Jun2026":   "is earlier",
+		stockHeader + "Date,Best before,Expiry\nA,x,5,09Jan2027,2026-06-30,2027-12-31":            "is earlier",
+		stockHeader + "Count date,Expiry\nA,x,5,09Jan2027,08Jan2027":                              "is earlier",
 		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2025,2027-01-09,2026-06-30": "is earlier",
-		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2026,09Jan2027,2026-06-30":  "not understood",
+		stockHeader + "Manufacture date,Count date,Expiry\nA,x,5,01Jan2026,09Jan2027,2026-06-30":  "is earlier",
 	})
 }
 
-func TestKnownBugExpiredRowWithOtherDatesCounts(t *testing.T) {
+func TestExpiredRowWithOtherDatesIsRefused(t *testing.T) {
 	for _, input := range []string{
 		stockHeader + "Manufacture date,Expiry date,Count date\nA,x,5,2025-01-01,2026-06-30,2027-01-09",
 		stockHeader + "Date made,Date,Expiry\nA,x,5,2025-01-01,9 января 2027,2026-12-31",
@@ -89,12 +95,59 @@ func TestKnownBugExpiredRowWithOtherDatesCounts(t *testing.T) {
 		"Stock count 9 January 2027\n" + stockHeader + "Expiry\nA,x,5,2026-12-31",
 		"Count date: 2027-01-09\n" + stockHeader + "Expiry\nA,x,5,2026-06-30",
 	} {
-		expectKnownBug(t, input)
+		expectRefusals(t, map[string]string{input: "is earlier"})
 	}
 }
 
-func TestKnownBugExpiredRowWithEmptyOrDittoDateCounts(t *testing.T) {
+func TestExpiredRowWithEmptyOrDittoDateIsRefused(t *testing.T) {
+	const datedRow = "\nA,y,5,2027-01-09,2028-06-30"
 	for _, date := range []string{"", `""""`} {
-		expectKnownBug(t, stockHeader+"Date,Expiry\nA,y,5,2027-01-09,2028-06-30\nA,x,5,"+date+",2026-06-30")
+		expectRefusals(t, map[string]string{stockHeader + "Date,Expiry" + datedRow + "\nA,x,5," + date + ",2026-06-30": "is earlier"})
+		expectTotals(t, map[string]string{stockHeader + "Date,Expiry" + datedRow + "\nA,x,5," + date + ",2027-06-30": "A,x,5,\nA,y,5,\n"})
+	}
+	expectRefusals(t, map[string]string{
+		stockHeader + "Date,Expiry\nA,x,5,,2026-06-30" + datedRow:                    "row 2 has no date",
+		stockHeader + "Date,Expiry\nA,y,0,2027-01-09,\nA,x,5,,2026-06-30":            "is earlier",
+		stockHeader + "Weighing date,Expiry" + datedRow + "\nA,x,5,ditto,2026-06-30": "is earlier",
+	})
+}
+
+func TestCompactDateBesideAnUnclearDateIsRefused(t *testing.T) {
+	for _, input := range []string{
+		stockHeader + "Date,Expiry,Good until\nA,x,5,09Jan2027,30Jun2027,30Jun2026",
+		stockHeader + "Date,Expiry,Tarehe\nA,x,5,09Jan2026,30Jun2026,09Jan2027",
+		stockHeader + "Weighing date,Expiry\nA,y,5,09Jan2027,30Jun2028\nA,x,5,,30Jun2026",
+		"Stock at Riverside 09Jan27\n" + stockHeader + "Manufacture date,Expiry\nA,x,5,20Jan25,30Jun26",
+	} {
+		expectRefusals(t, map[string]string{input: "not understood; write the date"})
+	}
+}
+
+func TestDateOfAnotherEventDoesNotExpireARow(t *testing.T) {
+	for _, input := range []string{
+		stockHeader + "Next count date,Date,Expiry\nA,x,5,2027-07-01,2027-01-09,2027-06-30",
+		stockHeader + "Date,Contract expiry,Expiry\nA,x,5,2027-01-09,2026-12-31,2027-06-30",
+		stockHeader + "Date,Expiry,Last date\nA,x,5,2027-01-09,2027-06-30,2027-12-31",
+		"site,item,Qty received,Date,Expiry,Report date\nA,x,5,2026-03-01,2026-12-31,2027-01-09",
+		"Date: 2083-09-25\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
+		"Stock count 12/28\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
+		"Project end\n2027-12-31\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
+	} {
+		expectTotals(t, map[string]string{input: "A,x,5,\n"})
+	}
+}
+
+// "Mwisho wa matumizi" is "end of use". Under "Siku ya kufika" (day of arrival), the same cells are a correct sheet.
+func TestKnownBugExpiredRowUnderAnUnknownTitleCounts(t *testing.T) {
+	expectKnownBug(t, stockHeader+"Date,Mwisho wa matumizi\nA,x,5,2027-01-09,2026-06-30")
+}
+
+func TestKnownBugOnlyDateOfALaterEventExpiresARow(t *testing.T) {
+	for _, cells := range []string{"Next count date,Expiry\nA,x,5,2027-07-01,2027-06-30", "Date,Expiry,Project end date\nA,x,5,09Jan2027,30Jun2027,31Dec2027"} {
+		var violation error
+		if result := guesttest.RunJob(t, []byte(stockHeader+cells)); result.ExitCode != 0 {
+			violation = fmt.Errorf("%q gave exit code %d; expected its total", cells, result.ExitCode)
+		}
+		knownbug.Expect(t, violation)
 	}
 }

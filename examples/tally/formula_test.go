@@ -102,9 +102,26 @@ func TestLookupOfANameIsChecked(t *testing.T) {
 	}
 }
 
+func TestNameFromINDEXOrAnErrorCellIsChecked(t *testing.T) {
+	for _, formula := range []string{
+		"INDEX(Sheet2!B2:B9,MATCH(B2,Sheet2!A2:A9,0))", "INDEX(Sheet2!$A:$C, MATCH(B2,Sheet2!$A:$A,0), 2)", "INDEX(Sheet2!B3:B9,MATCH(B2,Sheet2!A3:A9,0))",
+		"_xlfn.XLOOKUP(B2,Sheet2!A:A,Sheet2!B:B)", `_xlfn.XLOOKUP(B2,Sheet2!A2:A9,Sheet2!B2:B9,"")`,
+	} {
+		expectTotals(t, map[string]string{encodeLookup(t, formula, "rice"): "A,rice,5,\n"})
+		expectRefusals(t, map[string]string{encodeLookup(t, formula, "oil"): staleMessage})
+	}
+	for _, formula := range []string{
+		"INDEX(Sheet2!B3:B9,MATCH(B2,Sheet2!A2:A8,0))", "INDEX(Sheet2!B:B,MATCH(B2,Sheet2!A:A,0)+1)", "INDEX(Sheet2!B:B,MATCH(B2,Sheet2!A:A))",
+		`_xlfn.XLOOKUP(B2,Sheet2!A:A,Sheet2!B:B,"",0,-1)`,
+	} {
+		expectTotals(t, map[string]string{encodeLookup(t, formula, "salt"): "A,salt,5,\n"})
+	}
+	expectTotals(t, map[string]string{encodeFormulaRow(t, encodeFormula(`IFERROR(G2,"rice")`, "rice"), "5", ""): "A,rice,5,\n"})
+	expectRefusals(t, map[string]string{encodeFormulaRow(t, encodeFormula(`IFERROR(G2,"rice")`, "oil"), "5", ""): staleMessage})
+}
+
 func TestKnownBugStaleNameOfAnUnknownFunctionCounts(t *testing.T) {
-	expectKnownBug(t, encodeLookup(t, "INDEX(Sheet2!B2:B9,MATCH(B2,Sheet2!A2:A9,0))", "oil"))
-	expectKnownBug(t, encodeFormulaRow(t, encodeFormula(`IFERROR(G2,"rice")`, "oil"), "5", ""))
+	expectKnownBug(t, encodeFormulaRow(t, encodeFormula("LEFT(F2,4)", "oil"), "5", ""))
 }
 
 func TestLargeWorksheetOfNameFormulasIsCounted(t *testing.T) {
@@ -135,9 +152,38 @@ func encodeUnitFormulas(t *testing.T, rowCount int, savedUnit string) string {
 	return string(makeWorkbook("Waybill,site,item,Qty received,unit\n" + rows.String()).encodeFile(t))
 }
 
-func TestKnownBugStaleTextOfALargeWorkbookCounts(t *testing.T) {
-	expectRefusals(t, map[string]string{encodeUnitFormulas(t, 2_000, "L"): staleMessage})
-	expectKnownBug(t, encodeUnitFormulas(t, 8_000, "L"))
+func TestStaleTextOfALargeWorkbookIsRefused(t *testing.T) {
+	expectRefusals(t, map[string]string{encodeUnitFormulas(t, 2_000, "L"): staleMessage, encodeUnitFormulas(t, 8_000, "L"): staleMessage})
+}
+
+// The rows exceed maxConcurrentCellCount and maxLargeTextRunCount of package sheet.
+func TestLastRowOfALargeWorkbookIsChecked(t *testing.T) {
+	const rowCount = 8_000
+	var rows strings.Builder
+	for index := range rowCount {
+		fmt.Fprintf(&rows, "WB%d,A,rice,%s,1,text %[1]d\n", index, encodeFormula(fmt.Sprint("E", index+2), 1))
+	}
+	encodeLastRow := func(item, quantity string) string {
+		return string(makeWorkbook("Waybill,site,item,Qty received,other,other 2\n" + rows.String() + "X1,A," + item + "," + quantity + ",1,rice").encodeFile(t))
+	}
+	expectTotals(t, map[string]string{encodeLastRow(encodeFormula("F8002", "rice"), encodeFormula("E2*7", 7)): "A,rice,8007,\n"})
+	expectRefusals(t, map[string]string{
+		encodeLastRow(encodeFormula("F8002", "oil"), "1"):                  staleMessage,
+		encodeLastRow("rice", encodeFormula("E2*7", 9)):                    staleMessage,
+		encodeLastRow("rice", encodeFormula(`IF(E8002=0,"nil",1)`, "nil")): staleMessage,
+	})
+}
+
+// A second pass over these rows exceeded a job's memory.
+func TestQuantityFormulasWithMostTotalsFitInMemory(t *testing.T) {
+	var rows, sharedStrings strings.Builder
+	for index := range 36_000 {
+		fmt.Fprintf(&sharedStrings, "<si><t>W%d</t></si>", index)
+		fmt.Fprintf(&rows, `<c t="s"><v>%d</v></c>,%d,%d,1,%s`+"\n", index, index%maxGroupCount/100, index%100, encodeFormula(fmt.Sprint("D", index+2), 1))
+	}
+	workbook := makeWorkbook("Batch,site,item,other,Qty received\n" + rows.String())
+	workbook["xl/strings.xml"] = "<sst>" + sharedStrings.String() + "</sst>"
+	guesttest.RequireOutput(t, workbook.encodeFile(t))
 }
 
 // The worksheet and the shared strings fit the work limit once, but not with a second pass for the text formulas.

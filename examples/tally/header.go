@@ -36,6 +36,9 @@ type header struct {
 	hasTarget bool
 	// These indexes are -1 if there is no such column.
 	dateIndex, expiryIndex, submissionIndex int
+	// countDates and certainExpiryIndexes list the columns whose titles can mean nothing else.
+	countDates           []countDate
+	certainExpiryIndexes []int
 	// sectionIndex counts the earlier headers that have rows below them.
 	sectionIndex uint32
 	// titleSite is the site of all rows, if a title names it and no column does.
@@ -180,6 +183,7 @@ func (h *header) selectCandidates() {
 	h.dateIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.isRowDate() })
 	h.expiryIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.words.has(expiryWord) })
 	h.submissionIndex = slices.IndexFunc(h.columns, func(c column) bool { return c.title == "_uuid" || strings.HasSuffix(c.title, "instanceID") })
+	h.listDateColumns()
 }
 
 // refuseLocationColumn is called if a store or a title may be the site, so that "Location" may be its shelves.

@@ -1,11 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"strings"
-
-	"cepheid.example/ceres/examples/tally/sheet"
-)
+import "strings"
 
 // quantityKind is what the title of a quantity column says that it measures.
 type quantityKind uint8
@@ -55,12 +50,14 @@ func (h *header) getQuantityKind() quantityKind {
 	return h.getQuantityColumn().kind
 }
 
+func (c *column) isTarget() bool { return c.words.has(targetWord) || c.kind == plannedKind }
+
 // classifyBalances sets h.hasTarget, and takes "Final balance" for a remainder if it follows a target or a target has deliveries.
 func (h *header) classifyBalances() {
 	targetIndex, hasDelivery := -1, false
 	for index := len(h.columns) - 1; index >= 0; index-- {
 		c := &h.columns[index]
-		if c.words.has(targetWord) || c.kind == plannedKind {
+		if c.isTarget() {
 			targetIndex = index
 		}
 		hasDelivery = hasDelivery || c.kind == deliveryKind
@@ -94,7 +91,7 @@ func (h *header) findStockColumn() int {
 			lastMovementIndex = index
 		}
 	}
-	// checkBalance tells the balance of a complete stock card from a shortfall.
+	// balanceChecker tells the balance of a complete stock card from a shortfall.
 	mayBeShortfall := hasDispatch || h.hasTarget && counts[openingKind]+counts[outflowKind] == 0
 	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || mayBeShortfall && counts[remainderKind] > 0 ||
 		counts[plannedKind] > 0 && h.columns[stockIndex].words.has(totalWord) {
@@ -106,31 +103,6 @@ func (h *header) findStockColumn() int {
 		return -1
 	}
 	return stockIndex
-}
-
-// checkBalance refuses a remainder on a stock card that exceeds what the row's movements leave, or differs from it if h.hasTarget.
-func (h *header) checkBalance(row *sheet.Row, r *record) error {
-	if !h.isStockCard || h.getQuantityKind() != remainderKind {
-		return nil
-	}
-	excess := r.quantity.values
-	for index := range h.columns {
-		if c := &h.columns[index]; c.isSuperseded && (c.kind <= outflowKind || c.kind == lossKind && h.hasTarget) {
-			for mark, value := range readQuantity(row, index, row.GetText(index)).values {
-				if c.kind >= outflowKind {
-					value = -value
-				}
-				excess[mark] -= value
-			}
-		}
-	}
-	const maxRoundingError = 2 // in the last decimal
-	for mark, value := range excess {
-		if r.quantity.isValid[mark] && value <= maxRoundingError && (value >= -maxRoundingError || !h.hasTarget) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s says %q, which is not what the row's movements leave, so it may be a shortfall; correct it, or title it \"stock on hand\"", h.describeColumn(h.getIndex(quantityRole)), r.quantityText)
 }
 
 // inheritQuantityKind applies an upper header row, in which "Needed" can span "Quantity" and "Unit".

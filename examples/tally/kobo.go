@@ -97,7 +97,7 @@ func (s *submissionSites) readSites(parent worksheet, counted *header) error {
 	for _, omission := range context.omissions.listOmissions() {
 		s.omissions = append(s.omissions, omission+" of the submissions")
 	}
-	return cmp.Or(err, context.expiries.checkOrder())
+	return cmp.Or(err, context.expiries.checkFile())
 }
 
 // readRow applies the checks of a counted row to a submission. hasUnits means that the repeat group has its own.

@@ -113,7 +113,7 @@ func checkCell(target role, text string, properties sheet.CellProperties) error 
 		return checkQuantityCell(text, properties)
 	case properties.IsNumber && properties.Format.GetDisplay(text) != sheet.Display{}:
 		return fmt.Errorf("is stored as the number %s, and displayed as something else; format the cell as text and type it again", text)
-	case isSpreadsheetError(text), isDittoMark(text),
+	case sheet.IsError(text), isDittoMark(text),
 		target != unitRole && !strings.ContainsFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) }):
 		return fmt.Errorf("%q is not a name; write it out", text)
 	case target == unitRole && startsWithNumber(text) && !strings.ContainsFunc(text, unicode.IsLetter):
@@ -145,10 +145,6 @@ func checkQuantityCell(text string, properties sheet.CellProperties) error {
 		return fmt.Errorf("%s is displayed with %.40q, which is no known unit; set the number format to General, and put units in a column \"unit\"", text, display.Label)
 	}
 	return nil
-}
-
-func isSpreadsheetError(text string) bool {
-	return text[0] == '#' && (text == "#N/A" || text == "#NAME?" || strings.HasSuffix(text, "!"))
 }
 
 // resolveUnit sets the unit from the unit column, the quantity cell or the quantity title, which must agree.

@@ -53,6 +53,28 @@ func mayBeLabelledCount(text string) bool {
 	return hasWord && (digitCount < minSerialDigitCount || strings.ContainsAny(text, ":="))
 }
 
+// hasDefectCount matches "WET:20" anywhere in text, and "20 wet" as all of it. Unlike mayBeLabelledCount, it
+// suits a column that may have names or codes, such as "12 Old Road" and "WET-2".
+func hasDefectCount(text string) bool {
+	if !strings.ContainsAny(text, ":=") && (text[0]-'1' > 8 || text[len(text)-1]-'0' < 10) {
+		return false
+	}
+	for word, remainingText := cutToken(text); word != ""; word, remainingText = cutToken(remainingText) {
+		before, after := strings.TrimSpace(text[:len(text)-len(remainingText)-len(word)]), strings.TrimLeft(remainingText, " ")
+		count := before
+		if strings.IndexAny(after, ":=") == 0 {
+			count, _ = cutToken(after)
+		} else if after != "" {
+			continue
+		}
+		if count != "" && supply.AreDigits(count) && count[0] != '0' && !isYear(count) &&
+			(getWordKind(word).has(lossWord) || isListed(word, defectWords) && !strings.EqualFold(word, "old")) {
+			return true
+		}
+	}
+	return false
+}
+
 // hasExpectedValue reports whether text is what a title such as "Delivery note" or "Observation date" asks for, and so no remark.
 func (c *column) hasExpectedValue(text string) bool {
 	if c.words.has(dateWord | expiryWord) {

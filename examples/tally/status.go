@@ -116,6 +116,7 @@ func (s *statusChecker) checkText(h *header, index int, text string, r *record) 
 		isCounted = false
 	default:
 		isCounted = findDoubtfulWord(text, notStockWord|scaleWord) == "" || findDoubtfulWord(text, c.getDoubtfulKinds(h, text)) == ""
+		isCounted = isCounted && (c.role != noRole || c.words.has(ignoredWord|remarkWord) || !hasDefectCount(text))
 	}
 	if !isCounted {
 		return fmt.Errorf("%s says %.60q; delete the row if it is not on hand, and otherwise clear that cell", h.describeColumn(index), text)

@@ -72,6 +72,8 @@ type column struct {
 	titleHash   uint64
 	// isSuperseded marks a quantity that is known not to be the stock, such as "Issued" on a stock card.
 	isSuperseded bool
+	// isPastEvent marks a title such as "Manufacture date", in a sheet with expiry dates.
+	isPastEvent bool
 	// isListed means that omissionList has seen the column.
 	isListed bool
 }

@@ -79,11 +79,12 @@ func TestLocationInAStoreIsRefused(t *testing.T) {
 func TestUnreadDateDoesNotHideAnExpiry(t *testing.T) {
 	const header = "site,item,qty,Date,Expiry\nA,x,5,"
 	for _, dates := range []string{
-		"09/01/2027 08.30,31/12/2026", "09Jan27,2026-12-31", "09Jan2027,2026-12-31", "9 января 2027,2026-12-31", "٠٩/٠١/٢٠٢٧,2026-12-31",
+		"09/01/2027 08.30,31/12/2026", "9 января 2027,2026-12-31", "٠٩/٠١/٢٠٢٧,2026-12-31",
 		"2027-01-09,31122026", "2027-01-09,202612", "2027-01-09,2612", "2027-01-09,٣١/١٢/٢٠٢٦", "2027-01-09,15-Mar", "2027-01-09,31-Dec",
 	} {
 		expectRefusals(t, map[string]string{header + dates: "not understood; write the date"})
 	}
+	expectRefusals(t, map[string]string{header + "09Jan27,2026-12-31": "is earlier", header + "09Jan2027,2026-12-31": "is earlier"})
 	for _, dates := range []string{"28-Jan,2027-06-30", "28/01,2027-06-30", "9 января 2027,2028-01-31", "09Jan2027,N/A", "08:30:00,2027-06-30", "2027-01-09,90"} {
 		expectTotals(t, map[string]string{header + dates: "A,x,5,\n"})
 	}

@@ -108,6 +108,8 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 	if err := checkHeading(w.header, w.Name); err != nil && w.header.isComplete() {
 		return tableResult{}, fmt.Errorf("its name %w", err)
 	}
+	t.formulas.SkippedRowNumbers = &t.omissions.allRowNumbers
+	w.WatchFormulas(&t.formulas)
 	rows, err := w.openDisplayedRows()
 	if err != nil {
 		return tableResult{}, err
@@ -116,13 +118,8 @@ func countWorksheet(w worksheet, t *table) (tableResult, error) {
 		t.headings.addHeading("its name", w.Name)
 	}
 	result, err := t.countRows(rows)
-	if err == nil && len(t.formulas.Indexes)+len(t.formulas.NameIndexes) > 0 {
-		counted := t.formulas
-		counted.SkippedRowNumbers = t.omissions.allRowNumbers
-		for index := range t.header.columns {
-			counted.Titles = append(counted.Titles, t.header.columns[index].title)
-		}
-		err = w.CheckFormulas(counted)
+	if err == nil {
+		err = w.CheckFormulas()
 	}
 	return result, err
 }

@@ -15,8 +15,8 @@ const (
 	// the bytes parsed of all parts together.
 	maxPartSize = 8 << 20
 	maxWorkSize = maxPartSize + 1<<20
-	// maxTextCheckSize limits the XML of a workbook whose text formulas are checked, because that doubles its CPU time.
-	maxTextCheckSize = 1 << 20
+	// maxSmallWorkbookSize limits the XML of a workbook whose totals leave memory for all its cells.
+	maxSmallWorkbookSize = 1 << 20
 )
 
 var errLargeWorkbook = fmt.Errorf("the workbook has more than %d MiB of XML; save the worksheet as \"CSV UTF-8\"", maxPartSize>>20)
@@ -76,8 +76,8 @@ func (f *chunkedFile) releasePart(p part) {
 type archive struct {
 	file  *chunkedFile
 	parts []part
-	// trustsSavedText means that the XML parts together exceed maxTextCheckSize.
-	trustsSavedText bool
+	// isLarge means that the XML parts together exceed maxSmallWorkbookSize.
+	isLarge bool
 	// remainingWorkSize is what is left of maxWorkSize.
 	remainingWorkSize int
 	buffer            [16 << 10]byte
@@ -108,7 +108,7 @@ func openArchive(input io.Reader) (*archive, error) {
 	if file.size > 1<<20 {
 		runtime.GC() // a job's memory never shrinks, so the rows must reuse the released chunks
 	}
-	return &archive{file: file, parts: parts, trustsSavedText: xmlSize > maxTextCheckSize, remainingWorkSize: maxWorkSize}, nil
+	return &archive{file: file, parts: parts, isLarge: xmlSize > maxSmallWorkbookSize, remainingWorkSize: maxWorkSize}, nil
 }
 
 // openPart refuses a part by its declared size, which partReader enforces.

@@ -12,6 +12,14 @@ const maxEvaluatedSize = 256
 
 const delimiters = `+-*/(),: <>=%"[`
 
+// isDelimiter spares each token the set that strings.IndexAny builds.
+var isDelimiter = func() (set [256]bool) {
+	for _, character := range []byte(delimiters) {
+		set[character] = true
+	}
+	return set
+}()
+
 // evaluator computes +, -, *, /, comparisons and the functions of applyFunction from numbers and the saved values
 // of cells. Anything else gives NaN.
 type evaluator struct {
@@ -32,8 +40,8 @@ type evaluator struct {
 	isOperand bool
 	// Excel takes the result "" for an error in arithmetic, and other spreadsheets for 0.
 	isEmptyTextAnError, hasReadEmptyText bool
-	// hasReadError means that a cell starts with #, as both an error and text such as "#1" do.
-	hasReadError bool
+	// hasReadError means that an error cell was read where its propagation is not modelled.
+	hasReadError, hasReadDiscardedRow bool
 	// column and rowNumber locate the formula's cell.
 	rowNumber int
 	column    *numberColumn
@@ -66,7 +74,13 @@ func (e *evaluator) applyOperator(left float64, operator byte, right float64) fl
 
 //go:noinline
 func (e *evaluator) skipPrefix(prefix string) (isFound bool) {
-	e.remainingText, isFound = strings.CutPrefix(strings.TrimLeft(e.remainingText, " "), prefix)
+	for e.remainingText != "" && e.remainingText[0] == ' ' {
+		e.remainingText = e.remainingText[1:]
+	}
+	if prefix != "" && (e.remainingText == "" || e.remainingText[0] != prefix[0]) {
+		return false
+	}
+	e.remainingText, isFound = strings.CutPrefix(e.remainingText, prefix)
 	return isFound
 }
 
@@ -167,6 +181,14 @@ func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstR
 		return math.NaN()
 	}
 	e.rangeCount, e.isRangeEmpty = e.rangeCount+1, true
+	if firstRowNumber <= table.discardedRowNumber {
+		if firstIndex == lastIndex && firstIndex < len(table.columns) {
+			e.text, e.isRangeEmpty = table.columns[firstIndex].getText(firstRowNumber), false
+			e.addSource(table.columns[firstIndex])
+		}
+		e.hasReadDiscardedRow = e.hasReadDiscardedRow || e.isOperand || e.text <= emptyText || firstIndex != lastIndex || firstRowNumber != lastRowNumber
+		return math.NaN()
+	}
 	for index := firstIndex; index <= min(lastIndex, len(table.columns)-1); index++ {
 		source := table.columns[index]
 		value, isEmpty := source.sumCells(firstRowNumber, lastRowNumber)
@@ -213,9 +235,9 @@ func (e *evaluator) readWorksheet() *Worksheet {
 }
 
 func (e *evaluator) readToken() (token string) {
-	size := strings.IndexAny(e.remainingText, delimiters)
-	if size < 0 {
-		size = len(e.remainingText)
+	size := 0
+	for size < len(e.remainingText) && !isDelimiter[e.remainingText[size]] {
+		size++
 	}
 	token, e.remainingText = e.remainingText[:size], e.remainingText[size:]
 	return token

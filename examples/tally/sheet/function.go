@@ -21,8 +21,8 @@ type argument struct {
 
 // readCall reads the arguments of the function name, and its closing parenthesis.
 func (e *evaluator) readCall(name string) float64 {
-	if name == "VLOOKUP" && e.isTextSaved {
-		return e.readLookup()
+	if e.isTextSaved && e.readLookup(name) {
+		return math.NaN()
 	}
 	arguments := make([]argument, 0, 4)
 	for len(arguments) == 0 || e.skipPrefix(",") {
@@ -32,6 +32,9 @@ func (e *evaluator) readCall(name string) float64 {
 		} else {
 			next.value = e.readComparison()
 			next.text = e.text
+		}
+		if name == "IFERROR" && len(arguments) == 0 && next.text == errorText && e.hasReadOnlyReference(&start) {
+			e.hasReadError = start.hasReadError
 		}
 		if name == "SUM" && math.IsInf(next.value, 0) && e.hasReadOnlyReference(&start) {
 			next.value = 0 // SUM ignores text
@@ -132,7 +135,7 @@ func (e *evaluator) readComparison() float64 {
 		}
 		difference = left - right
 		if leftText == errorText || e.text == errorText {
-			difference = math.NaN() // "#1" is no error
+			difference = math.NaN()
 		} else if allowsLess == allowsGreater && leftText > emptyText && e.text > emptyText && !leftText.isSimilar(e.text) {
 			difference = 1 // equal hashes can still differ in spaces
 		}

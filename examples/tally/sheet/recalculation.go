@@ -1,14 +1,21 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 )
 
-// maxRecalculatedCellCount keeps the numbers and deferred formulas of a recalculation inside a job's memory.
-const maxRecalculatedCellCount = 150_000
+const (
+	// maxRecalculatedCellCount keeps the numbers and deferred formulas of a recalculation inside a job's memory.
+	maxRecalculatedCellCount = 150_000
+	// maxConcurrentCellCount replaces it while the rows of a large workbook are counted, which needs most of that memory.
+	maxConcurrentCellCount = 4_000
+)
 
 // numberCell is a number of a column. sum covers the column up to this cell, so a range needs two searches.
 type numberCell struct {
@@ -21,9 +28,13 @@ type numberCell struct {
 type numberColumn struct {
 	cells    []numberCell
 	textRuns []textRun
+	// recentTexts has the text of the last two rows, by row number modulo 2, which textRuns may lack.
+	recentTexts [2]textRun
 	// firstRowNumbers indexes the first indexedRunCount of textRuns for lookups.
 	firstRowNumbers map[textHash]int32
 	indexedRunCount int
+	// keptRunCount is the length of textRuns after discardUnhashedText.
+	keptRunCount int
 	// sources are the columns that its formulas refer to, and textSources those of the formulas that are no operands.
 	sources, textSources []*numberColumn
 	// isVisited and isVisitedAsOperand end findError on a cycle.
@@ -54,18 +65,22 @@ func (c *numberColumn) findError(isOperand bool) error {
 type CountedCells struct {
 	// Indexes are those of the columns of quantities. NameIndexes are those of other columns, whose formulas may be unknown.
 	Indexes, NameIndexes []int
-	// HasTextResults means that a formula of these columns gives text.
-	HasTextResults bool
 	// Titles are those of all columns.
 	Titles []string
 	// SkippedRowNumbers lists, in ascending order, the rows that are not counted.
-	SkippedRowNumbers []int
+	SkippedRowNumbers *[]int
 }
 
 // numberTable has the numbers of a worksheet by column index, up to lastRowNumber.
 type numberTable struct {
 	columns       []*numberColumn
 	lastRowNumber int
+	// discardedRowNumber is the last row that was discarded to save memory.
+	discardedRowNumber int
+	// deferredCells refer to rows that had not been read.
+	deferredCells []formulaCell
+	// cellCount is this table's part of recalculation.cellCount.
+	cellCount int
 }
 
 // sumCells returns the sum of a column from firstRowNumber to lastRowNumber. Text is 0 in a range. By itself
@@ -88,82 +103,180 @@ func (c *numberColumn) sumCells(firstRowNumber, lastRowNumber int) (sum float64,
 	return cells[end-1].sum - cells[start-1].sum, false
 }
 
-// recalculation compares saved results with their formulas.
+// recalculation compares saved results with their formulas, while the rows are counted. A second pass doubles a
+// job's time, and so follows only if a quantity is a formula and a number depends on a discarded row.
 type recalculation struct {
-	tables                  map[*Worksheet]*numberTable
-	cellCount, textRunCount int
+	// tables is empty until a counted cell has a formula.
+	tables                                    map[*Worksheet]*numberTable
+	cellCount, maxCellCount, deferredTextSize int
+	remainingTextRunCount                     int
+	// isIncomplete means that an operand could not be checked, because of discarded rows.
+	isIncomplete bool
+	// remainingWorkSize is the XML that it may read besides the rows that it receives.
+	remainingWorkSize int
 	// counted is a column of worksheet.
 	worksheet *Worksheet
-	counted   CountedCells
-	// err is the first error of a worksheet that a formula refers to.
-	err error
+	counted   *CountedCells
+	// err is the first error in reading a worksheet. numberError applies only if a quantity is a formula.
+	err, numberError error
+}
+
+// WatchFormulas makes the next OpenDisplayedRows recalculate w. The caller updates counted after each row, and then calls CheckFormulas.
+func (w *Worksheet) WatchFormulas(counted *CountedCells) {
+	w.recalculation = newRecalculation(w, counted)
+	if w.workbook.archive.isLarge {
+		w.recalculation.maxCellCount = maxConcurrentCellCount
+	}
+}
+
+//go:noinline
+func newRecalculation(w *Worksheet, counted *CountedCells) *recalculation {
+	r := &recalculation{
+		tables: map[*Worksheet]*numberTable{}, maxCellCount: maxRecalculatedCellCount, remainingTextRunCount: maxTextRunCount,
+		remainingWorkSize: maxWorkSize, worksheet: w, counted: counted,
+	}
+	if w.workbook.archive.isLarge {
+		r.remainingTextRunCount = maxLargeTextRunCount
+	}
+	return r
+}
+
+// needsSecondPass reports whether the rest of this pass is useless.
+func (r *recalculation) needsSecondPass() bool {
+	return r.isIncomplete && r.maxCellCount < maxRecalculatedCellCount && len(r.counted.Indexes) > 0
 }
 
 // CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to,
-// or if counted depends on a formula that cannot be evaluated.
-func (w *Worksheet) CheckFormulas(counted CountedCells) error {
-	if w.workbook.archive.trustsSavedText {
-		if len(counted.Indexes) == 0 {
-			return nil
-		}
-		counted.NameIndexes, counted.HasTextResults = nil, false
+// or if the counted cells depend on a formula that cannot be evaluated.
+func (w *Worksheet) CheckFormulas() error {
+	r := w.recalculation
+	w.recalculation = nil
+	if r.tables[w] == nil {
+		return nil
 	}
-	w.workbook.archive.remainingWorkSize += maxPartSize // for the second pass
-	r := recalculation{tables: map[*Worksheet]*numberTable{}, worksheet: w, counted: counted}
-	err := r.checkWorksheet(w)
-	if r.err != nil {
-		return r.err
+	r.checkDeferredCells(w)
+	if r.needsSecondPass() {
+		r = newRecalculation(w, r.counted)
+		runtime.GC()
+		r.loadTable(w)
 	}
-	for position, index := range slices.Concat(counted.Indexes, counted.NameIndexes) {
+	err := r.err
+	if err == nil && len(r.counted.Indexes) > 0 {
+		err = r.numberError
+	}
+	for position, index := range slices.Concat(r.counted.Indexes, r.counted.NameIndexes) {
 		if columns := r.tables[w].columns; err == nil && index < len(columns) {
-			err = columns[index].findError(position < len(counted.Indexes))
+			err = columns[index].findError(position < len(r.counted.Indexes))
 		}
 	}
 	return err
+}
+
+// startRow takes a row of r.worksheet as it is stored.
+func (r *recalculation) startRow(row *Row) {
+	if table := r.tables[r.worksheet]; table != nil && !r.needsSecondPass() {
+		r.addNumbers(table, row)
+	}
+}
+
+// finishRow takes that row again once it is counted or skipped. At the first counted formula, it reads the rows so far.
+func (r *recalculation) finishRow(row *Row) {
+	if r.needsSecondPass() {
+		return
+	}
+	if r.tables[r.worksheet] != nil {
+		r.checkRow(r.worksheet, row)
+	} else if len(r.counted.Indexes)+len(r.counted.NameIndexes) > 0 {
+		r.readTable(r.worksheet, row.Number)
+	}
 }
 
 // loadTable returns the numbers of w, and checks w at the first call.
 func (r *recalculation) loadTable(w *Worksheet) *numberTable {
 	if r.tables[w] == nil {
-		err := r.checkWorksheet(w)
-		if err != nil && r.err == nil {
-			r.err = fmt.Errorf("it refers to the worksheet %.40q: %w", w.Name, err)
-		}
+		r.readTable(w, math.MaxInt32)
+		r.checkDeferredCells(w)
 	}
 	return r.tables[w]
 }
 
-func (r *recalculation) checkWorksheet(w *Worksheet) error {
-	table := &numberTable{}
+// readTable reads and checks w up to lastRowNumber.
+func (r *recalculation) readTable(w *Worksheet, lastRowNumber int) {
+	table, archive := &numberTable{}, w.workbook.archive
 	r.tables[w] = table
 	rows, err := w.openReader(nil, true)
-	if err != nil {
-		return err
+	for err == nil && table.lastRowNumber < lastRowNumber && !r.needsSecondPass() {
+		var row *Row
+		archive.remainingWorkSize, r.remainingWorkSize = r.remainingWorkSize, archive.remainingWorkSize
+		row, err = rows.ReadRow()
+		archive.remainingWorkSize, r.remainingWorkSize = r.remainingWorkSize, archive.remainingWorkSize
+		if err == nil {
+			r.addNumbers(table, row)
+			r.checkRow(w, row)
+		}
 	}
-	var deferredCells []formulaCell
-	err = VisitRows(rows, func(row *Row) error {
-		r.addNumbers(table, row)
-		for _, cell := range row.formulaCells {
-			isDeferred, err := r.checkCell(w, cell)
-			if err != nil {
-				return err
-			}
-			if isDeferred {
-				cell.formula.text = strings.Clone(cell.formula.text)
-				deferredCells = append(deferredCells, cell)
-				r.cellCount += 8 + len(cell.formula.text)/16 // its size, in numberCells
-			}
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.recordError(&r.err, w, err)
+	}
+}
+
+//go:noinline
+func (r *recalculation) recordError(first *error, w *Worksheet, err error) {
+	if *first == nil && w != r.worksheet {
+		*first = fmt.Errorf("it refers to the worksheet %.40q: %w", w.Name, err)
+	} else if *first == nil {
+		*first = err
+	}
+}
+
+func (r *recalculation) checkRow(w *Worksheet, row *Row) {
+	table := r.tables[w]
+	for _, cell := range row.formulaCells {
+		if !r.checkCell(w, cell) {
+			continue
 		}
-		if r.cellCount > maxRecalculatedCellCount {
-			return fmt.Errorf("row %d: too many numbers and formulas to recalculate; paste the quantities as values", row.Number)
+		size := 8 + len(cell.formula.text)/16 // in numberCells
+		if r.isOperand(w, &cell) {
+			r.addCellCount(table, size)
+		} else if r.deferredTextSize += size; r.deferredTextSize > r.maxCellCount/4 {
+			continue
 		}
-		return nil
-	})
+		cell.formula.text = strings.Clone(cell.formula.text)
+		table.deferredCells = append(table.deferredCells, cell)
+	}
+	if r.cellCount <= r.maxCellCount {
+		return
+	}
+	if r.numberError == nil && r.maxCellCount == maxRecalculatedCellCount {
+		r.recordError(&r.numberError, w, fmt.Errorf("row %d: too many numbers and formulas to recalculate; paste the quantities as values", row.Number))
+	}
+	// Most formulas refer to their own row, or to the text of a catalogue.
+	for _, column := range table.columns {
+		column.cells = column.cells[:0]
+		column.discardUnhashedText()
+	}
+	r.cellCount -= table.cellCount
+	r.isIncomplete = r.isIncomplete || len(table.deferredCells) > 0
+	table.cellCount, table.deferredCells, table.discardedRowNumber = 0, nil, row.Number
+}
+
+func (r *recalculation) addCellCount(table *numberTable, count int) {
+	r.cellCount += count
+	table.cellCount += count
+}
+
+func (r *recalculation) checkDeferredCells(w *Worksheet) {
+	table := r.tables[w]
 	table.lastRowNumber = math.MaxInt32
-	for index := 0; index < len(deferredCells) && err == nil; index++ {
-		_, err = r.checkCell(w, deferredCells[index])
+	for _, cell := range table.deferredCells {
+		r.checkCell(w, cell)
 	}
-	return err
+	table.deferredCells = nil
+}
+
+// isOperand reports whether cell is a number or a counted quantity, and not other text such as a name.
+func (r *recalculation) isOperand(w *Worksheet, cell *formulaCell) bool {
+	return cell.savedText == noText || cell.savedText != emptyText && w == r.worksheet && slices.Contains(r.counted.Indexes, cell.columnIndex)
 }
 
 func (t *numberTable) getColumn(index int) *numberColumn {
@@ -177,7 +290,7 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 	table.lastRowNumber = row.Number
 	for _, cell := range row.formulaCells {
 		if cell.savedText == emptyText {
-			r.addText(table.getColumn(cell.columnIndex), int32(row.Number), "")
+			r.addText(table, table.getColumn(cell.columnIndex), int32(row.Number), "")
 		}
 	}
 	for index, text := range row.Cells {
@@ -188,9 +301,9 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 			continue
 		}
 		column := table.getColumn(index)
-		mayBeNumber := text == "true" || text == "false" || strings.IndexAny(text, " +-.0123456789") == 0 && strings.ContainsAny(text, "0123456789")
 		if cell.isText {
-			r.addText(column, cell.rowNumber, text)
+			mayBeNumber := text == "true" || text == "false" || strings.IndexByte(" +-.0123456789", text[0]) >= 0 && strings.ContainsAny(text, "0123456789")
+			r.addText(table, column, cell.rowNumber, text)
 			if !mayBeNumber {
 				continue
 			}
@@ -199,17 +312,17 @@ func (r *recalculation) addNumbers(table *numberTable, row *Row) {
 			cell.sum += column.cells[len(column.cells)-1].sum
 		}
 		column.cells = append(column.cells, cell)
-		r.cellCount++
+		r.addCellCount(table, 1)
 	}
 }
 
 // checkCell reports isDeferred if the formula refers to a row that has not been read.
-func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bool, err error) {
+func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bool) {
 	e := evaluator{
 		remainingText: cell.formula.text, recalculation: r, worksheet: w, column: r.tables[w].getColumn(cell.columnIndex), rowNumber: cell.rowNumber,
 		rowOffset: cell.rowNumber - cell.formula.rowNumber, columnOffset: cell.columnIndex - cell.formula.columnIndex, isTextSaved: cell.savedText != noText,
 	}
-	e.isOperand = !e.isTextSaved || cell.savedText != emptyText && w == r.worksheet && slices.Contains(r.counted.Indexes, cell.columnIndex)
+	e.isOperand = r.isOperand(w, &cell)
 	retry := e
 	result := e.evaluateFormula()
 	if e.hasReadEmptyText && cell.contradicts(result, e.text) {
@@ -219,16 +332,20 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 		}
 	}
 	if e.isDeferred {
-		return e.isOperand || r.cellCount < maxRecalculatedCellCount/4, nil
+		return true
+	}
+	if e.hasReadDiscardedRow {
+		r.isIncomplete = r.isIncomplete || e.isOperand
+		return false
 	}
 	isStale := cell.contradicts(result, e.text) && (e.isOperand || !e.hasReadError)
 	// A name needs no check of the numbers beside it.
-	if isStale && !e.isTextSaved && isFinite(result) && len(r.counted.Indexes) > 0 {
-		return false, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
-			cell.rowNumber, cell.savedResult, cell.columnIndex+1, result)
+	if isStale && !e.isTextSaved && isFinite(result) && r.numberError == nil {
+		r.recordError(&r.numberError, w, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
+			cell.rowNumber, cell.savedResult, cell.columnIndex+1, result))
 	}
-	if _, isSkipped := slices.BinarySearch(r.counted.SkippedRowNumbers, cell.rowNumber); isSkipped && w == r.worksheet {
-		return false, nil
+	if _, isSkipped := slices.BinarySearch(*r.counted.SkippedRowNumbers, cell.rowNumber); isSkipped && w == r.worksheet {
+		return false
 	}
 	if isStale && e.column.staleError == nil {
 		e.column.staleError = fmt.Errorf("the saved value in row %d, column %d of %.40q is not the result of its formula; recalculate the workbook and save it, or type the value",
@@ -238,7 +355,7 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 		e.column.err = fmt.Errorf("the quantities depend on a formula that cannot be checked, in row %d, column %d of %.40q; recalculate the workbook, and paste the quantities as values",
 			cell.rowNumber, cell.columnIndex+1, w.Name)
 	}
-	return false, nil
+	return false
 }
 
 func isFinite(number float64) bool { return !math.IsNaN(number) && !math.IsInf(number, 0) }

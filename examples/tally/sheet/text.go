@@ -1,11 +1,9 @@
 package sheet
 
 import (
-	"hash/crc32"
-	"math"
 	"sort"
-	"strconv"
 	"strings"
+	"unicode"
 )
 
 // textHash identifies the text of a cell or a formula without regard to letter case.
@@ -21,16 +19,24 @@ const (
 	emptyText
 )
 
-// maxTextRunCount bounds the memory of the hashes of a recalculation. Later text is unknownText.
-const maxTextRunCount = 30_000
+// These bound the memory of the hashes of a recalculation, in a small and a large workbook. Later text is unknownText, except in the last two rows.
+const (
+	maxTextRunCount      = 30_000
+	maxLargeTextRunCount = 12_000
+)
 
+// hashText uses FNV-1a, which needs no lower-case copy.
 func hashText(text string) textHash {
 	if text == "" {
 		return emptyText
 	}
-	trimmedText := strings.TrimSpace(text)
-	hash := max(emptyText+1, textHash(crc32.ChecksumIEEE([]byte(strings.ToLower(trimmedText))))) &^ paddingBit
-	if trimmedText != text {
+	const offsetBasis, prime = 2166136261, 16777619
+	trimmedText, hash := strings.TrimSpace(text), textHash(offsetBasis)
+	for _, character := range trimmedText {
+		hash = (hash ^ textHash(unicode.ToLower(character))) * prime
+	}
+	hash = max(emptyText+1, hash) &^ paddingBit
+	if len(trimmedText) != len(text) {
 		hash |= paddingBit
 	}
 	return hash
@@ -51,6 +57,9 @@ type textRun struct {
 }
 
 func (c *numberColumn) getText(rowNumber int) textHash {
+	if recent := c.recentTexts[rowNumber&1]; int(recent.firstRowNumber) == rowNumber {
+		return recent.hash
+	}
 	index := sort.Search(len(c.textRuns), func(index int) bool { return int(c.textRuns[index].lastRowNumber) >= rowNumber })
 	if index == len(c.textRuns) || int(c.textRuns[index].firstRowNumber) > rowNumber {
 		return noText
@@ -58,12 +67,19 @@ func (c *numberColumn) getText(rowNumber int) textHash {
 	return c.textRuns[index].hash
 }
 
-func (r *recalculation) addText(column *numberColumn, rowNumber int32, text string) {
-	hash := unknownText
-	if strings.HasPrefix(text, "#") {
-		hash = errorText
-	} else if text == "" || r.counted.HasTextResults && r.textRunCount < maxTextRunCount {
+// IsError reports whether text is an error value such as #N/A.
+func IsError(text string) bool {
+	return strings.HasPrefix(text, "#") && (text == "#N/A" || text == "#NAME?" || strings.HasSuffix(text, "!"))
+}
+
+func (r *recalculation) addText(table *numberTable, column *numberColumn, rowNumber int32, text string) {
+	hash := errorText
+	if !IsError(text) {
 		hash = hashText(text)
+	}
+	column.recentTexts[rowNumber&1] = textRun{rowNumber, rowNumber, hash}
+	if hash > emptyText && r.remainingTextRunCount == 0 {
+		hash = unknownText
 	}
 	if last := len(column.textRuns) - 1; last >= 0 && column.textRuns[last].lastRowNumber == rowNumber-1 && column.textRuns[last].hash == hash {
 		column.textRuns[last].lastRowNumber++
@@ -71,10 +87,21 @@ func (r *recalculation) addText(column *numberColumn, rowNumber int32, text stri
 	}
 	column.textRuns = append(column.textRuns, textRun{rowNumber, rowNumber, hash})
 	if hash > emptyText {
-		r.textRunCount++
+		r.remainingTextRunCount--
 	} else {
-		r.cellCount++
+		r.addCellCount(table, 1)
 	}
+}
+
+// discardUnhashedText keeps the runs that a lookup can use, of which there is a bounded number.
+func (c *numberColumn) discardUnhashedText() {
+	keptRuns := c.textRuns[:c.keptRunCount]
+	for _, run := range c.textRuns[c.keptRunCount:] {
+		if run.hash > emptyText {
+			keptRuns = append(keptRuns, run)
+		}
+	}
+	c.textRuns, c.indexedRunCount, c.keptRunCount = keptRuns, min(c.indexedRunCount, c.keptRunCount), len(keptRuns)
 }
 
 // findText returns the first row that has key, or 0 if that is not known.
@@ -88,44 +115,4 @@ func (c *numberColumn) findText(key textHash) int {
 		}
 	}
 	return int(c.firstRowNumbers[key])
-}
-
-// readLookup reads the arguments of an exact VLOOKUP from text to text, and its closing parenthesis. Any other lookup is unknown.
-func (e *evaluator) readLookup() float64 {
-	e.readComparison()
-	key := e.text
-	e.skipPrefix(",")
-	e.remainingText = strings.TrimLeft(e.remainingText, " ")
-	worksheet := e.readWorksheet()
-	keyIndex, firstRowNumber := e.readBound(1)
-	e.skipPrefix(":")
-	_, lastRowNumber := e.readBound(math.MaxInt32)
-	e.skipPrefix(",")
-	position, _ := strconv.Atoi(e.readToken()) // 0 if it is no literal
-	resultIndex := keyIndex + position - 1
-	isExact := e.skipPrefix(",") && (e.skipPrefix("0") || e.skipPrefix("FALSE()") || e.skipPrefix("FALSE")) && e.skipPrefix(")")
-	e.text = noText
-	if !isExact {
-		e.remainingText = "(" // the rest cannot be read
-	}
-	if !isExact || key <= emptyText || worksheet == nil || keyIndex < 0 || resultIndex < keyIndex {
-		return math.NaN()
-	}
-	if columns := e.recalculation.loadTable(worksheet).columns; resultIndex < len(columns) {
-		if rowNumber := columns[keyIndex].findText(key); rowNumber >= firstRowNumber && rowNumber <= lastRowNumber {
-			e.addSource(columns[resultIndex])
-			e.text = columns[resultIndex].getText(rowNumber)
-		}
-	}
-	return math.NaN()
-}
-
-// readBound reads a corner of a range. A whole column, such as $A, has defaultRowNumber.
-func (e *evaluator) readBound(defaultRowNumber int) (columnIndex, rowNumber int) {
-	token := e.readToken()
-	if strings.ContainsAny(token, "0123456789") {
-		return e.resolveReference(token)
-	}
-	columnIndex, _ = e.resolveReference(token + "$1")
-	return columnIndex, defaultRowNumber
 }

@@ -19,6 +19,8 @@ type Worksheet struct {
 
 	workbook *Workbook
 	partName string
+	// recalculation is set by WatchFormulas.
+	recalculation *recalculation
 }
 
 type worksheetReader struct {
@@ -32,6 +34,8 @@ type worksheetReader struct {
 	sharedFormulas map[string]formula
 	// keepsFormulaRows includes the blank rows whose formulas give empty text.
 	keepsFormulaRows bool
+	// recalculation, unless nil, receives each row.
+	recalculation *recalculation
 }
 
 // OpenRows returns a Reader that disregards merged cells, hidden columns and conditional formats.
@@ -48,10 +52,14 @@ func (w *Worksheet) OpenDisplayedRows(visitAnnotation func(location, text string
 	if err != nil {
 		return nil, err
 	}
-	return w.openReader(layout.ranges, false)
+	rows, err := w.openReader(layout.ranges, false)
+	if err == nil {
+		rows.recalculation = w.recalculation
+	}
+	return rows, err
 }
 
-func (w *Worksheet) openReader(ranges []cellRange, keepsFormulaRows bool) (Reader, error) {
+func (w *Worksheet) openReader(ranges []cellRange, keepsFormulaRows bool) (*worksheetReader, error) {
 	scanner, err := w.workbook.archive.openPart(w.partName)
 	if err != nil {
 		return nil, err
@@ -60,6 +68,9 @@ func (w *Worksheet) openReader(ranges []cellRange, keepsFormulaRows bool) (Reade
 }
 
 func (r *worksheetReader) ReadRow() (*Row, error) {
+	if r.recalculation != nil {
+		r.recalculation.finishRow(&r.row)
+	}
 	for {
 		element, _, err := r.scanner.readTag()
 		switch {
@@ -77,6 +88,9 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 			return nil, fmt.Errorf("row %d: %w", r.row.Number, err)
 		}
 		isBlank := AreBlank(r.row.Cells)
+		if r.recalculation != nil {
+			r.recalculation.startRow(&r.row)
+		}
 		if !isBlank && len(r.activeRanges)+len(r.laterRanges) > 0 {
 			r.applyRanges()
 			isBlank = AreBlank(r.row.Cells)
@@ -89,6 +103,9 @@ func (r *worksheetReader) ReadRow() (*Row, error) {
 		err = r.workbook.archive.chargeXMLSize(size)
 		if err != nil || !isBlank || r.keepsFormulaRows && len(r.row.formulaCells) > 0 {
 			return &r.row, err
+		}
+		if r.recalculation != nil {
+			r.recalculation.finishRow(&r.row)
 		}
 	}
 }
@@ -150,7 +167,7 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 	}
 	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), HasFormula: hasFormula, IsColumnSum: cellFormula.isColumnSum}
 	kind := cell.getAttribute("t")
-	if hasFormula && kind == "str" && hasValue && !r.workbook.archive.trustsSavedText {
+	if hasFormula && kind == "str" && hasValue {
 		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, 0, hashText(decodeEscapes(text)), cellFormula})
 	}
 	switch {

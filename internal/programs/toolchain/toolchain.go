@@ -40,8 +40,10 @@ func makeCompileCommand(sourceDirectory, modulePath, goVersion string) *exec.Cmd
 		return exec.Command("clang", append(sources, "--target=wasm32", "-O2", "-ffreestanding", "-nostdlib",
 			"-Wall", "-Werror", "-Wl,--strip-all,-z,stack-size=4096", "-o", modulePath)...)
 	}
-	// Inlined calls of fmt.Errorf would take 40 KB from the largest input of tally.
-	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-gcflags=fmt=-l", "-ldflags=-s -w -buildid=", "-o", modulePath, sourceDirectory)
+	// Inlined calls of fmt.Errorf would take 40 KB from the largest input of tally, and the bounds checks
+	// inside the runtime package 60 KB. All other packages keep theirs.
+	command := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-gcflags=fmt=-l", "-gcflags=runtime=-B",
+		"-ldflags=-s -w -buildid=", "-o", modulePath, sourceDirectory)
 	// Each of these variables changes the module's bytes. An empty GOFLAGS would leave `go env -w` in effect.
 	command.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOTOOLCHAIN="+goVersion,
 		"CGO_ENABLED=0", "GOFLAGS=-mod=readonly", "GOEXPERIMENT=", "GOWASM=")
