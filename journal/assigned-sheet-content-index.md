@@ -30,6 +30,16 @@ The index compares bytes, and has only what this release has sent or assigned.
 
 **Cost.** About 130 bytes and eight hashes of the file for each sheet. Only the sum asks, not the sender.
 
-**Limits.** Empty lines have no bounded list of forms (`TestKnownBugAssignedJobCountsAgainWithOtherEmptyLines`), a sheet of 0.2.0 has recorded none, and a job under another day's prefix is not always listed. Comparing totals was rejected on paper: one assigned job would question every day of a regular delivery.
+**Limits.** Empty lines have no bounded list of forms, a sheet of 0.2.0 has recorded none, and a job under another day's prefix was not always listed.
 
-**The job's own day** did not compare line endings, as an independent test of this fix showed. Its sum now compares the job with the sheets of all days that it lists (`TestSumOfAnAssignedJobFindsThePreviousDaysSheet`). A sheet of an unlisted day is found only by that day's sum (`TestKnownBugAssignedJobCountsBeforeTheOtherDayIsSummed`).
+**The job's own day** did not compare line endings, as an independent test of this fix showed. Its sum now compares the job with the sheets of all days that it lists (`TestSumOfAnAssignedJobFindsThePreviousDaysSheet`).
+
+## Empty lines, UTF-16 and unlisted days
+
+**Fix.** One file has one output, so an assigned job and a sheet of another day are also asked about if the digests of their totals are equal. Each sum first lists the jobs of all days without outputs, and then lists in full the days that have such a digest.
+
+**Test.** `TestAssignedJobCountsOnceWithOtherEmptyLines`, `TestSumOfAnAssignedJobFindsTheSheetOfAnAuditedDay`, `TestSumOfASheetFindsTheAssignedJobOfAnAuditedDay`. Three real nodes asked in each case, and 31a1dc3 counted twice.
+
+**Cost.** One assigned job questions every day of a regular delivery with exactly its totals. `--again` answers in advance, and correcting the job with its own file ends the comparison. With 3,000 sheets of 30 days on three nodes, a sum took 0.88 to 1.06 s instead of 0.57 to 0.73 s (five sums each, on a shared machine).
+
+**Rejected on paper.** Equal sizes with other digests do not prove another file, because empty lines can take the place of carriage returns.

@@ -12,4 +12,4 @@ Three stalls in a row still passed for a slow sum. So a duration is now the node
 
 **Cost.** If a sum takes over 6 s, the first two of a visit read "may be out of date". Three stalls in a row within the body or the node look like a slow link or a slow sum.
 
-**Left open.** Without the allowance for the usual duration, a sum of over 6 s would never read "complete". `TestKnownBugWebPageTakesStallsWithinASumForItsDuration` shows the gap.
+**Limit.** A page cannot tell three responses that each stall for a minute from a link on which each takes a minute: it sees the same bytes at the same times. A second request that confirms the sum can stall too. So any bound that rejects the stalls lets no sum read "complete" on that link. The page shows the time of the request. `TestKnownBugWebPageTakesStallsWithinASumForItsDuration` shows the limit.

@@ -8,4 +8,8 @@
 
 **Tests.** `TestBlockedShardStopsNoLookupAfterTheMildStep`, `TestBlockedShardStopsLookupsOnlyUntilAForkIsChecked`.
 
-**Cost.** Lookups list the mesh again while shards are blocked, within the limits of the listing cache. Each also reads four indexes beyond the end of its log, and fails if one is blocked (`TestBlockedVersionAfterAGapStopsItsLookup`). A blocked version beyond a longer gap is found only when its shard returns (`TestKnownBugBlockedVersionAfterALongGapIsMissed`).
+**Cost.** Lookups list the mesh again while shards are blocked, within the limits of the listing cache. Each also reads four indexes beyond the end of its log, and fails if one is blocked (`TestBlockedVersionAfterAGapStopsItsLookup`).
+
+**Longer gaps.** Each publication has a record in another shard, so a lookup now reads up to four indexes beyond the highest recorded one (`TestBlockedVersionAfterALongGapStopsItsLookup`). This has no run on real nodes, which would have to lose five chosen entries and block a sixth.
+
+**Limit.** If those records are missing too, the readable shards equal those of a mesh in which the version was never published. A lookup that fails in the one mesh fails in the other, for every name, which is the bug above (`TestUnrecordedVersionAfterALongGapStopsItsLookup`).

@@ -6,6 +6,8 @@
 
 **Fix.** The content becomes another sheet of the day, under a derived fingerprint, if the request has `--again` or another file name, or was queued after the assignment. It is undecided even with `--again`, because a late repetition of an earlier request looks the same. An assigned undated sheet absorbs only the entry that saved it.
 
-**Limit.** A direct request with the same name and no `--again` is a repetition, and is told the sheet's day. Asking about every such delivery was tried: a repeated request then changes the sums, which the random histories forbid, and the two requests are equal. `TestKnownBugEqualDeliveryAfterAnAssignmentIsARepetition` shows it. A queued delivery is a repetition only if its own device has made the assignment since.
+**The same name without `--again`.** Such a direct request equals a repetition. Asking about it was tried: a repeated request then changes the sums, which the random histories forbid. It is now refused, with the sheet's day and both ways to send another delivery. So a repetition after an assignment gets exit code 2, and changes nothing. A queued delivery is a repetition only if its own device has made the assignment since.
 
-**Test.** Five cases of `TestSheetsThatHaveWaited`.
+**Failed attempt.** Refusing at once skipped the repair of a [lost announcement](sheet-lost-announcement.md) (`TestRefusedDeliveryRestoresItsAnnouncement`).
+
+**Test.** Five cases of `TestSheetsThatHaveWaited`, and `TestEqualDeliveryAfterAnAssignmentIsNotDropped`. On three real nodes, 31a1dc3 exited with 0 and dropped the delivery.

@@ -6,8 +6,8 @@
 
 **Fix.** The record that begins a day has its writer's epoch, and an entry has that of its device. The flush saves the sheet without a day if another device had begun a later day by that epoch. Polling and storing the day log was not chosen: it leaves the time since the last poll open, and loads an idle mesh.
 
-**Cost.** Two optional fields; a day that 0.2.0 has begun has no epoch, and gives no evidence.
+**Cost.** Two optional fields.
 
 **Tests.** A case of `TestSheetsThatHaveWaited`; `TestQueuedSheetKeepsItsEpochAndItsSavedID`.
 
-**Left open.** Asking whenever the day has no epoch would put every sheet that waits past midnight in doubt during an upgrade, as in [the outage over midnight](sheet-outage-over-midnight.md). `TestKnownBugLateClockIsUnnoticedOnADayOfEarlierRelease` shows the gap.
+**A day that 0.2.0 has begun** has no epoch. A sheet that an upgraded device has queued under an earlier date is now saved without a day (`TestLateClockIsNoticedOnADayOfEarlierRelease`). On three real nodes both releases' sums were then incomplete, and with 31a1dc3 both had the delivery on the wrong day. The cost is an `assign` for each sheet that waits past midnight, if a device of 0.2.0 sends the next day's first sheet.

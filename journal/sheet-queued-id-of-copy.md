@@ -10,4 +10,6 @@ The refusal first ended with any decision about the copy. Another independent te
 
 **Test.** Three cases of `TestSheetsThatHaveWaited`.
 
-**Cost.** One record per such copy. If both have one ID, a read and the page's card show the assigned sheet, while the sum asks about the copy (`TestKnownBugQueuedIDReadsAsTheAssignedSheet`). Only the first copy of an ID is linked.
+**Cost.** One record per such copy. Only the first copy of an ID is linked.
+
+**Reads** of the shared ID showed the assigned sheet as counted. They now fail, and name the copy, until that is settled. The page takes the copy's ID from the outbox (`TestQueuedIDDoesNotReadAsTheAssignedSheet`, `TestWebPageShowsTheQuestionOfAQueuedCopy`, and three real nodes). Returning the copy was rejected on paper: the card of the assigned sheet would offer to withdraw another one.

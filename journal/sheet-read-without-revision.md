@@ -11,3 +11,5 @@ A lead from an independent test of the clients, confirmed on three real nodes.
 **Test.** `TestRequestFindsTheRevisionOfASentSheet`.
 
 **Cost.** One more read for each command. If the revisions skip number 1, a read of the original still misses them.
+
+**Other sheets.** Random commands on three real nodes showed the same for the revision of a sheet's target, or of another sheet of its site. A request now makes that read for each sheet that it loads (`TestRequestReadsTheRevisionsOfOtherSheets`), and the same commands find no difference.

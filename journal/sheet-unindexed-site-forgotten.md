@@ -12,6 +12,6 @@ Found by an independent test of the clients.
 
 **Cost.** One record a day. The first sum after an upgrade, a recovery or a fork lists every earlier day, and may then expect sites of the first two releases.
 
-**Limit.** A count that misses the index after that record is found only once its own day or the next is summed (`TestKnownBugLateJobOfAnAuditedDayIsNotExpected`). The alternative is that every sum lists every day.
+**A late count** that missed the index after that record was found only once its own day or the next was summed. The record's ID now has a hash of the IDs of the day's jobs, from the [listing without outputs](assigned-sheet-content-index.md), so each new job voids it (`TestLateJobOfAnAuditedDayIsExpected`). Three real nodes reported the silent site, and 31a1dc3 was complete.
 
-**A day with only own IDs** was in no record, so no later sum listed it, as an independent test of this fix showed. A sum now also lists the previous date, and announces each listed day that has such jobs (`TestSitesOfADayWithOnlyOwnIDsAreExpected`). That costs one more listing after a date without sheets.
+**A day with only own IDs** was in no record, so no later sum listed it, as an independent test of this fix showed. A sum now finds such a day in that listing, and announces it (`TestSitesOfADayWithOnlyOwnIDsAreExpected`).

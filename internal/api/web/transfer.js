@@ -151,7 +151,9 @@ async function advanceQueuedUpload(upload, queued, onProgress) {
     if (isSheet(upload) && !targetId) upload.submittedOn ??= id.split("/")[1];
     return enqueueContent(upload, onProgress);
   }
-  const saved = await findSaved(upload, id);
+  // A delivery that equals an assigned one is saved under another ID, with which the reason of its entry starts.
+  const savedId = isSheet(upload) && !targetId ? entry?.reason?.match(/^(tally\/\S+@[0-9a-f]{12}): /)?.[1] : undefined;
+  const saved = await findSaved(upload, savedId ?? id);
   if (!saved) {
     const reason = entry?.reason ?? "it was removed from the node's outbox or lost there, and no job has its ID. Ask the node's operator before you send it again.";
     return { id, state: "refused", isResendable: true, reason };

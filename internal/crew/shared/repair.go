@@ -39,7 +39,7 @@ func formatRecoveryPrefix(epoch model.Epoch) string {
 	return repairPrefix + strconv.FormatUint(uint64(epoch), 10) + "/"
 }
 
-// maxProbedGap is the longest gap beyond which checkLogEnd finds a blocked shard.
+// maxProbedGap is how many indexes checkLogEnd skips after the last version of which an entry or a record is known.
 const maxProbedGap = 4
 
 // checkLogEnd fails if the log may continue in a blocked shard, beyond a gap that a partial repair could not see.
@@ -47,7 +47,15 @@ func (s *Service) checkLogEnd(ctx context.Context, prefix string, length int, po
 	if _, isFinished := s.finishedRepairs.Load(formatRecoveryPrefix(sheet.GetRecoveryEpoch(*policy))); isFinished || !endsWithMildStep(policy) {
 		return nil
 	}
-	_, err := s.readEntries(ctx, prefix, length+1, length+1+maxProbedGap)
+	listing, err := s.listLogsCached(ctx)
+	if listing == nil {
+		return err
+	}
+	lastIndex := length
+	for _, version := range listing.publications[path.Base(prefix)] {
+		lastIndex = max(lastIndex, version.index)
+	}
+	_, err = s.readEntries(ctx, prefix, length+1, lastIndex+1+maxProbedGap)
 	return err
 }
 

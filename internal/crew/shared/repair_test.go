@@ -59,12 +59,20 @@ func TestBlockedShardStopsLookupsOnlyUntilAForkIsChecked(t *testing.T) {
 }
 
 // checkBlockedVersion looks up a name whose latest version is in a blocked shard, after gapLength lost ones.
-func checkBlockedVersion(t *testing.T, gapLength int) error {
+// Unless hasRecords is set, no version has the record of its publication, as under an earlier release.
+func checkBlockedVersion(t *testing.T, gapLength int, hasRecords bool) error {
 	t.Helper()
 	prefix := formatVersionLog(testName)
 	mesh := &blockedMesh{SharedMesh: newMesh(), hiddenID: prefix + strconv.Itoa(gapLength+2)}
 	for index := range gapLength + 2 {
 		publishVersions(t, NewService(mesh), strconv.Itoa(index+1))
+	}
+	listing, err := NewService(mesh).listLogs(t.Context())
+	requireNoError(t, err)
+	for _, version := range listing.publications[testName] {
+		if !hasRecords {
+			mesh.DeleteJob(fmt.Sprintf("%s%s/%s/%d", publicationPrefix, testName, version.computeHash(), version.index))
+		}
 	}
 	for index := range gapLength {
 		mesh.DeleteJob(prefix + strconv.Itoa(index+2))
@@ -78,10 +86,16 @@ func checkBlockedVersion(t *testing.T, gapLength int) error {
 
 func TestBlockedVersionAfterAGapStopsItsLookup(t *testing.T) {
 	for gapLength := range maxProbedGap + 1 {
-		requireNoError(t, checkBlockedVersion(t, gapLength))
+		requireNoError(t, checkBlockedVersion(t, gapLength, false))
+		requireNoError(t, checkBlockedVersion(t, gapLength, true))
 	}
 }
 
-func TestKnownBugBlockedVersionAfterALongGapIsMissed(t *testing.T) {
-	knownbug.Expect(t, checkBlockedVersion(t, maxProbedGap+2))
+func TestBlockedVersionAfterALongGapStopsItsLookup(t *testing.T) {
+	requireNoError(t, checkBlockedVersion(t, maxProbedGap+2, true))
+	requireNoError(t, checkBlockedVersion(t, 10*maxProbedGap, true))
+}
+
+func TestUnrecordedVersionAfterALongGapStopsItsLookup(t *testing.T) {
+	knownbug.Expect(t, checkBlockedVersion(t, maxProbedGap+2, false))
 }

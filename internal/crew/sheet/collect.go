@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -43,6 +44,7 @@ type collector struct {
 	*Service
 	records    *Records
 	listedDays []string
+	inventory  inventory            // only for the sum of a day
 	policy     model.Policy         // when the sum began
 	failures   []model.ShardFailure // guarded by records.mutex
 }
@@ -73,7 +75,7 @@ func (c *collector) sumPrefix(ctx context.Context, prefix string) (*client.Sum, 
 	return sum, resolution.addTotals(sum)
 }
 
-// sumDay lists day, earlier days until one of them has sheets, and those that auditIndex has not finished.
+// sumDay lists day, earlier days until one of them has sheets, those that auditIndex has not finished, and those that may have a file of day.
 func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error) {
 	conditions, err := c.readConditions(ctx)
 	if err != nil {
@@ -83,11 +85,13 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 	if ignoreBlockedShard(err) != nil {
 		return nil, err
 	}
-
-	days := []string{day, findDayBefore(listDays(entries), day)}
-	if date, err := time.Parse(time.DateOnly, day); err == nil { // no record names a day that has only jobs with their own IDs
-		days = append(days, date.AddDate(0, 0, -1).Format(time.DateOnly))
+	if isDay(day) {
+		if err = c.loadInventory(ctx); err != nil {
+			return nil, err
+		}
 	}
+
+	days := []string{day, findDayBefore(listDays(entries), day), findDayBefore(slices.Collect(maps.Keys(c.inventory)), day)}
 	for {
 		err = c.addDays(ctx, days)
 		if err != nil {
@@ -99,7 +103,7 @@ func (c *collector) sumDay(ctx context.Context, day string) (*client.Sum, error)
 		for _, entry := range c.records.listEarlyEntries(day) {
 			days = append(days, entry.Day)
 		}
-		days = append(days, c.listUnauditedDays(day)...)
+		days = slices.Concat(days, c.listUnauditedDays(day), c.inventory.listDaysWithSameFile(resolution, day))
 		if unlistedDay := findDayBefore(slices.DeleteFunc(knownDays, c.isListed), day); unlistedDay > previousDay || !c.isListed(previousDay) {
 			days = append(days, unlistedDay)
 		}
@@ -200,38 +204,44 @@ func (s *Service) MakeDayFilter(day string) model.ListFilter {
 	return filter
 }
 
-// addListing reads a listing of several pages in concurrent ranges of keys. Pages that overlap add nothing twice.
 func (c *collector) addListing(ctx context.Context, filter model.ListFilter) error {
 	filter.IncludesOutputs = true
-	next, err := c.listPage(ctx, filter, model.JobKey{})
+	return c.visitPages(ctx, filter, c.addPage)
+}
+
+type pageVisitor func(context.Context, model.ListPage) error
+
+// visitPages reads a listing of several pages in concurrent ranges of keys. The pages may overlap.
+func (c *collector) visitPages(ctx context.Context, filter model.ListFilter, visitPage pageVisitor) error {
+	next, err := c.listPage(ctx, filter, model.JobKey{}, visitPage)
 	if err != nil || next == (model.JobKey{}) {
 		return err
 	}
 	starts := slices.DeleteFunc([]model.JobKey{next, {0x55}, {0xaa}}, func(start model.JobKey) bool { return start.Compare(next) < 0 })
 	return runConcurrently(starts, func(index int, from model.JobKey) (err error) {
 		for err == nil && from != (model.JobKey{}) && (index+1 == len(starts) || from.Compare(starts[index+1]) < 0) {
-			from, err = c.listPage(ctx, filter, from)
+			from, err = c.listPage(ctx, filter, from, visitPage)
 		}
 		return err
 	})
 }
 
 // listPage returns the start of the next page.
-func (c *collector) listPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.JobKey, error) {
+func (c *collector) listPage(ctx context.Context, filter model.ListFilter, from model.JobKey, visitPage pageVisitor) (model.JobKey, error) {
 	c.pageSlots <- struct{}{}
 	page, err := c.device.ListPage(ctx, filter, from)
 	<-c.pageSlots
 	if err != nil || page.Cause != model.CauseNone {
 		return from, cmp.Or[error](err, &UnavailableError{model.Answer{Cause: page.Cause}})
 	}
-	return page.Next, c.addPage(ctx, page)
+	c.records.mutex.Lock()
+	c.failures = append(c.failures, page.Failures...)
+	c.records.mutex.Unlock()
+	return page.Next, visitPage(ctx, page)
 }
 
 // addPage reads what a listing omits: the message of a failure, a large output, and the value of a record that is about to commit.
 func (c *collector) addPage(ctx context.Context, page model.ListPage) error {
-	c.records.mutex.Lock()
-	c.failures = append(c.failures, page.Failures...)
-	c.records.mutex.Unlock()
 	var partialJobs []model.ListedJob
 	for _, listed := range page.Jobs {
 		switch outcome := listed.Outcome; {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestAssignedJobWithOwnIDCountsOnOneDay(t *testing.T) {
@@ -89,14 +88,69 @@ func TestJobAssignedByEarlierReleaseCountsOnce(t *testing.T) {
 	s.runLines("a: send A=500\nsum day1 -> 0 undecided\nwithdraw a -> withdrawn\nsites excuse day1 A\nsum day1 -> 0")
 }
 
-func TestKnownBugAssignedJobCountsAgainWithOtherEmptyLines(t *testing.T) {
-	s := newScript(t)
-	content := formatSheet("A=500") + "\n\n"
-	s.mesh.SetJob("waybill-1", tallyPrograms[len(tallyPrograms)-1], content, sheettest.RunTally(content))
-	s.runLines("assign waybill-1 day0\nsend A=500 add\nsites excuse day1 A")
-	var violation error
-	if sum := s.runCommand("sum day1"); sum == "500" {
-		violation = fmt.Errorf("the complete sum is %s; expected a question", sum)
+func TestAssignedJobCountsOnceWithOtherEmptyLines(t *testing.T) {
+	for _, id := range []string{"waybill-1", "tally/2027-01-02/waybill-1"} {
+		s := newScript(t)
+		content := formatSheet("A=500") + "\n\n"
+		s.mesh.SetJob(id, tallyPrograms[len(tallyPrograms)-1], content, sheettest.RunTally(content))
+		s.runLines("assign " + id + ` day0
+			a: send A=500 add
+			sites excuse day1 A
+			sum day1 -> 0 undecided
+			sum day0 -> 500
+			confirm a
+			sum day1 -> 500
+			sum day0 -> 500`)
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestSumOfAnAssignedJobFindsTheSheetOfAnAuditedDay(t *testing.T) {
+	s := newScript(t)
+	s.runLines("send A=500 add day=2027-01-06 confirm_day crlf\nsend A=7 add day=day0 name=other.csv\njob waybill A=500")
+	s.runCommand("sum day1") // so that the next sum lists only the previous day
+	s.runLines("assign waybill day1\nsum day1 -> 0 undecided\nsum 2027-01-06 -> 500\nconfirm waybill\nsum day1 -> 500")
+}
+
+func TestSumOfASheetFindsTheAssignedJobOfAnAuditedDay(t *testing.T) {
+	newScript(t).runLines(`
+		own: job tally/2027-01-02/waybill A=500
+		assign own 2027-01-03
+		sites close 2027-01-04 A
+		send B=7 add day=day0
+		send B=8 add
+		sum day1 -> 8
+		send A=500 add crlf
+		sum day1 -> 8 undecided`)
+}
+
+func TestAgainAnswersTheQuestionAboutAnAssignedJobInAdvance(t *testing.T) {
+	newScript(t).runLines(`
+		own: job waybill A=500
+		assign own day0
+		send A=500 again crlf
+		sum day1 -> 500
+		sum day0 -> 500`)
+}
+
+func TestCorrectionWithTheSameFileEndsTheComparisonOfTotals(t *testing.T) {
+	newScript(t).runLines(`
+		own: job waybill A=500
+		assign own day0
+		send A=500 replaces=own
+		send A=500 title=stock
+		sum day1 -> 500
+		sum day0 -> 500`)
+}
+
+func TestConfirmedJobIsStillComparedWithLaterSheets(t *testing.T) {
+	newScript(t).runLines(`
+		send A=500 title=stock day=2027-01-06 confirm_day
+		own: job waybill A=500
+		assign own day0
+		sum day0 -> 0 undecided
+		confirm own
+		sum 2027-01-06 -> 500
+		send A=500 add crlf
+		sites excuse day1 A
+		sum day1 -> 0 undecided`)
 }

@@ -6,13 +6,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"maps"
 	"slices"
 
 	"cepheid.example/ceres/client"
 )
 
-// The content index misses an assigned job if a sheet has its file with other line endings, or if 0.2.0 handled the
-// first of the two. But every day's sum lists the jobs whose IDs name no day, so it compares them with its sheets.
+// The content index misses an assigned job if a sheet has its file with other bytes, or if 0.2.0 handled the first of the two.
+// The mesh keeps no input, so a day's sum takes a job and a sheet for one file if a digest of the input or of the totals is equal.
 
 // variantDigestSize is the number of hexadecimal digits of an entry of record.VariantDigests.
 const variantDigestSize = 12
@@ -36,33 +37,92 @@ func computeVariantDigests(content []byte) (digests []string) {
 	return digests
 }
 
-func (j *tallyJob) getShortInputDigest() string {
-	return j.spec.InputSHA256[:min(len(j.spec.InputSHA256), variantDigestSize)]
+func shortenDigest(digest string) string { return digest[:min(len(digest), variantDigestSize)] }
+
+// isAssignedJob reports whether v has its own ID, totals, and a day that the ID does not name.
+func (v *version) isAssignedJob() bool {
+	return v.isImported() && v.isLive() && isDay(v.day) && v.day != GetDay(v.id)
 }
 
-// listMissedRepetitions returns an entry for each pair of a sent sheet and a job that have one file in day and in
+// listFileDigests returns the digests of which v shares at least one with each job that has its file. That of its totals is last.
+// It is omitted for a job that a sheet with the same bytes has corrected, because the content index has the fingerprint of that sheet.
+func (v *version) listFileDigests() []string {
+	digests := append([]string{shortenDigest(v.spec.InputSHA256)}, v.sent.VariantDigests...)
+	hasFingerprint := v.isImported() && slices.ContainsFunc(v.getCurrent().lineage, func(member *version) bool {
+		return !member.isImported() && member.contentKey == v.contentKey
+	})
+	if len(v.rows) == 0 || hasFingerprint {
+		return digests
+	}
+	return append(digests, v.outputDigest)
+}
+
+// listDaysWithSameFile returns the days under whose prefixes listMissedRepetitions may find the file of a sheet or an assigned job of day.
+func (i inventory) listDaysWithSameFile(resolution *Resolution, day string) (days []string) {
+	isOfSheet, isOfJob := map[string]bool{}, map[string]bool{}
+	for _, v := range resolution.versions {
+		if v.day != day || !v.isLive() || v.repetition != nil {
+			continue
+		}
+		for _, digest := range v.listFileDigests() {
+			isOfSheet[digest], isOfJob[digest] = isOfSheet[digest] || !v.isImported(), isOfJob[digest] || v.isAssignedJob()
+		}
+	}
+	hasAssignments := map[string]bool{}
+	for _, assignment := range resolution.records.listAssignments() {
+		hasAssignments[GetDay(assignment.ID)] = true
+	}
+	for other, jobs := range i {
+		for _, job := range jobs {
+			hasDigest := func(digests map[string]bool) bool {
+				return digests[shortenDigest(job.inputDigest)] || digests[job.outputDigest]
+			}
+			if hasDigest(isOfJob) || !job.isSent && hasAssignments[other] && hasDigest(isOfSheet) {
+				days = append(days, other)
+				break
+			}
+		}
+	}
+	return days
+}
+
+// needsQuestion reports whether own, which is job or sheet, must be asked whether both count. A question about
+// job covers the sheet that it names and those before the assignment, and the answer in advance of sheet an earlier job.
+func needsQuestion(own, job, sheet *version) bool {
+	isSheetLater := compareOrder(job, sheet) < 0
+	if job.findFamily() == sheet.findFamily() || sheet.sent.CountsAgain && isSheetLater {
+		return false
+	}
+	return job.repetition == nil || own == sheet && isSheetLater && !slices.Contains(job.repetition.Others, sheet.id)
+}
+
+// listMissedRepetitions returns an entry for each pair of a sent sheet and a job that may have one file in day and in
 // another listed day, if neither is asked about that. The entry is for the one in day.
 func (r *Resolution) listMissedRepetitions(day string) (entries []*record) {
 	jobsByDigest, isAsked := map[string][]*version{}, map[*version]bool{}
-	for _, v := range r.versions {
-		if v.isImported() && v.isLive() && v.repetition == nil && isDay(v.day) && v.day != GetDay(v.id) {
-			jobsByDigest[v.getShortInputDigest()] = append(jobsByDigest[v.getShortInputDigest()], v)
+	versions := slices.SortedFunc(maps.Values(r.versions), compareOrder)
+	for _, v := range versions {
+		if v.isAssignedJob() {
+			for _, digest := range v.listFileDigests() {
+				jobsByDigest[digest] = append(jobsByDigest[digest], v)
+			}
 		}
 	}
-	for _, v := range r.versions {
-		if !isDay(v.day) || v.isImported() || !v.isLive() || v.repetition != nil {
+	for _, v := range versions {
+		if len(jobsByDigest) == 0 || !isDay(v.day) || v.isImported() || !v.isLive() || v.repetition != nil {
 			continue
 		}
-		for _, digest := range append([]string{v.getShortInputDigest()}, v.sent.VariantDigests...) {
+		for _, digest := range v.listFileDigests() {
 			for _, job := range jobsByDigest[digest] {
 				own, other := v, job
 				if job.day == day {
 					own, other = job, v
 				}
-				if own.day == day && other.day != day && !isAsked[own] && job.findFamily() != v.findFamily() {
-					isAsked[own] = true
-					entries = append(entries, &record{ID: own.id, Action: actionRepeat, Question: client.QuestionOtherDay, Others: []string{other.id}})
+				if own.day != day || other.day == day || isAsked[own] || !needsQuestion(own, job, v) {
+					continue
 				}
+				entry := &record{ID: own.id, Action: actionRepeat, Question: client.QuestionOtherDay, Others: []string{other.id}, HasOnlySameTotals: digest == v.outputDigest}
+				entries, isAsked[own] = append(entries, entry), true
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"cepheid.example/ceres/client"
 )
@@ -14,7 +15,11 @@ const anySheet = "*"
 
 // Get returns the state of the sheet that job id holds. The ID of a queued sheet also finds it if it was saved without a day.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
-	return s.newRequest(ctx).openSheet(id).finish()
+	r := s.newRequest(ctx).openSheet(id)
+	if !strings.HasPrefix(id, undatedPrefix) { // no outbox prints such an ID for a new sheet
+		r.checkCopyIsSettled()
+	}
+	return r.finish()
 }
 
 // Answer names the question that Confirm answers. Without either field that is

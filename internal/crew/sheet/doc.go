@@ -14,7 +14,7 @@
 //   - tally/DAY/@FINGERPRINT/ceres/N, ID/ceres/N: How a sheet was sent, and its decisions.
 //   - ceres/day/N, ceres/site-decision/N: The mesh's days; the decisions about sites.
 //   - ceres/early/N: The sheets whose day a sum has found to be ahead of its clock.
-//   - ceres/audit/DAY-RECOVERY-FORKS: The site index had all stock counts of that past day.
+//   - ceres/audit/DAY-RECOVERY-FORKS-JOBS: The site index had all stock counts among those jobs of a past day.
 //   - Others under ceres/: Indexes by content, and by day and site.
 //   - tally/assignment/, tally/undated/: Which days have sheets from which; queued sheets without a
 //     day.

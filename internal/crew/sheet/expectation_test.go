@@ -42,3 +42,10 @@ func TestPendingRecordsOfASumKeepNoSumIncomplete(t *testing.T) {
 		t.Errorf("beside the pending announcement of another day's sheet, the sum is %+v with error %v; expected an incomplete one", sum, err)
 	}
 }
+
+func TestLateJobOfAnAuditedDayIsExpected(t *testing.T) {
+	for _, day := range []string{formatDay(1), formatDay(-5)} {
+		newScript(t).runLines("send A=1\nnode day2\nsend A=2\nsum day2 -> 2\nnode day3\nsend A=3\njob tally/" + day + "/b.csv B=500\n" +
+			"sum day3 -> 3 silent:B\nsum day3 -> 3 silent:B")
+	}
+}

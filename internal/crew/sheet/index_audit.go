@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,16 +18,18 @@ import (
 // auditPrefix starts the ID of the record which says that the index had every stock count of a past day.
 const auditPrefix = indexPrefix + "audit/"
 
-// formatAuditID changes with each recovery and fork, which may remove entries of the index.
+// formatAuditID changes with each recovery and fork, which may remove entries of the index, and with each job that day gets.
+// The inventory precedes the listings, so an audit covers at least the jobs that its ID stands for.
 func (c *collector) formatAuditID(day string) string {
-	return fmt.Sprintf("%s%s-%d-%d", auditPrefix, day, GetRecoveryEpoch(c.policy), len(c.policy.Forks))
+	return fmt.Sprintf("%s%s-%d-%d-%s", auditPrefix, day, GetRecoveryEpoch(c.policy), len(c.policy.Forks), c.inventory.hashDay(day))
 }
 
 func (c *collector) isAudited(day string) bool { return c.records.logs[c.formatAuditID(day)] != nil }
 
 // listUnauditedDays returns the days before day whose stock counts the index may lack.
 func (c *collector) listUnauditedDays(day string) []string {
-	return slices.DeleteFunc(c.records.ListDays(), func(other string) bool { return !isDay(day) || other >= day || c.isAudited(other) })
+	days := slices.AppendSeq(c.records.ListDays(), maps.Keys(c.inventory))
+	return slices.DeleteFunc(days, func(other string) bool { return !isDay(day) || other >= day || c.isAudited(other) })
 }
 
 // auditIndex indexes the stock counts of the listed days before clockDay. It may fail, because the next sum repeats it.

@@ -16,16 +16,11 @@ func expectWrongSum(t *testing.T, lines, expectedTotal string) {
 	t.Helper()
 	s := newScript(t)
 	s.runLines(lines)
-	expectWrongSumOfScript(s, expectedTotal)
-}
-
-func expectWrongSumOfScript(s *script, expectedTotal string) {
-	s.Helper()
 	var violation error
 	if sum := s.runCommand("sum day1"); sum != expectedTotal && !strings.Contains(sum, " ") {
 		violation = fmt.Errorf("the complete sum is %s; expected %s or an incomplete one", sum, expectedTotal)
 	}
-	knownbug.Expect(s.TB, violation)
+	knownbug.Expect(t, violation)
 }
 
 func TestRenamedAndRewrittenDeliveryCountsOnce(t *testing.T) {
@@ -51,40 +46,6 @@ func TestSenderIsAskedAboutAnUnindexedSheet(t *testing.T) {
 	s.runLines("sum day1 -> 100 undecided")
 }
 
-func TestKnownBugLateJobOfAnAuditedDayIsNotExpected(t *testing.T) {
-	s := newScript(t)
-	s.runLines("send A=1\nnode day2\nsend A=2\nsum day2 -> 2\nnode day3\nsend A=3\njob tally/2027-01-08/b.csv B=500")
-	var violation error
-	if sum := s.runCommand("sum day3"); sum != "3 silent:B" {
-		violation = fmt.Errorf("the sum is %q; expected the silent site B", sum)
-	}
-	knownbug.Expect(t, violation)
-}
-
-func TestKnownBugEqualDeliveryAfterAnAssignmentIsARepetition(t *testing.T) {
-	s := newScript(t)
-	s.runLines("send A=7 add name=morning.csv\na: send A=500 add\nassign a day0")
-	s.runCommand("send A=500 add") // the next delivery, which equals a repetition of the first request
-	expectWrongSumOfScript(s, "507")
-}
-
-// The mesh's day has no epoch if 0.2.0 has begun it.
-func TestKnownBugLateClockIsUnnoticedOnADayOfEarlierRelease(t *testing.T) {
-	s := newScript(t)
-	s.runLines("send A=7\nnode day2\nsend A=5\nepoch 6\ndevice 1")
-	s.runCommand("send B=1000 add queued=day1 epoch=6")
-	s.runCommand("sites accept day1") // the first device has left
-	expectWrongSumOfScript(s, "7")
-}
-
-func TestKnownBugAssignedJobCountsBeforeTheOtherDayIsSummed(t *testing.T) {
-	s := newScript(t)
-	s.runLines("send A=500 add day=2027-01-06 confirm_day crlf\nsend A=7 add day=day0 name=other.csv\njob waybill A=500")
-	s.runCommand("sum day1") // so that the next sum lists only the previous day
-	s.runCommand("assign waybill day1")
-	expectWrongSumOfScript(s, "0")
-}
-
 // Release 0.2.0 selects the jobs whose IDs name no day by the digests of tally that it knows.
 func TestKnownBugEarlierReleaseOmitsAnAssignedJobOfThisTally(t *testing.T) {
 	filter := NewService(sheettest.NewMesh()).MakeDayFilter(formatDay(1))
@@ -93,17 +54,6 @@ func TestKnownBugEarlierReleaseOmitsAnAssignedJobOfThisTally(t *testing.T) {
 	var violation error
 	if !filter.SelectsJob("waybill-1", current) {
 		violation = fmt.Errorf("a sum that does not know the program %s omits its job waybill-1", current)
-	}
-	knownbug.Expect(t, violation)
-}
-
-// The queued copy has the ID of the sheet that has left the day.
-func TestKnownBugQueuedIDReadsAsTheAssignedSheet(t *testing.T) {
-	s := newScript(t)
-	s.runLines("a: send A=500 add\nassign a day0\nsend A=500 add again queued=day1 after=1h -> undecided other_day")
-	var violation error
-	if state := s.runCommand("get a"); strings.HasPrefix(state, "counted") {
-		violation = fmt.Errorf("the queued ID reads %q; expected the question of the copy, or an error", state)
 	}
 	knownbug.Expect(t, violation)
 }

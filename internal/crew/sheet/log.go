@@ -78,6 +78,10 @@ type record struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// VariantDigests, for actionSend, are from computeVariantDigests.
 	VariantDigests []string `json:"variants,omitempty"`
+	// CountsAgain, for actionSend, answers the question that a sum would store about an earlier job.
+	CountsAgain bool `json:"again,omitempty"`
+	// HasOnlySameTotals, for actionRepeat, means that it is unknown whether Others has the same file.
+	HasOnlySameTotals bool `json:"same_totals,omitempty"`
 	// IsImplicit marks a replacement that came with the file, and a confirmation that named no question or sheet.
 	IsImplicit bool `json:"implicit,omitempty"`
 	// RecoveryEpoch, for actionSend and an acceptance, is the writer's model.Policy.AbandonedBefore.

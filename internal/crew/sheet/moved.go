@@ -5,15 +5,32 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/supply"
 )
 
 // A day has one log for each content, which a sheet keeps when it is assigned to another day. The same content
 // may then arrive for the first day again: as a late repetition, or as an equal delivery that only a person can tell from one.
 
+// hasLeftDay reports whether v, which has the content of the request, was assigned to another day than that of id.
+func (r *sending) hasLeftDay(v *version, id string) bool {
+	day := GetDay(id)
+	return r.Replaces == "" && day != "" && isDay(v.day) && v.day != day && v.state == client.SheetCounted
+}
+
+// checkMovedDelivery refuses a request that equals both a repetition of the one that sent the sheet and another delivery of the day of id.
+// Success would drop the latter, and saving it would let the former change a sum.
+func (r *sending) checkMovedDelivery(id string) {
+	v := r.getSheet()
+	if r.err != nil || r.isQueued || v.isWithdrawn || !r.hasLeftDay(v, id) || !v.isDelivery && !r.IsDelivery && v.kind != supply.KindReceived {
+		return
+	}
+	r.err = newError(client.CodeInvalidRequest, "the same file is saved as the delivery %q, which was assigned to %s; nothing is needed if this is that delivery, "+
+		"but if it is another one of %s, send it with --again or under another file name", v.id, v.day, GetDay(id))
+}
+
 // isSentAfterMove reports whether v has left the day of id, and the request may be more than a repetition of the one that sent v.
 func (r *sending) isSentAfterMove(v *version, id string) bool {
-	day := GetDay(id)
-	if r.Replaces != "" || day == "" || !isDay(v.day) || v.day == day || v.state != client.SheetCounted || r.hasSaved(v) {
+	if !r.hasLeftDay(v, id) || r.hasSaved(v) {
 		return false
 	}
 	hasOtherName := id != v.id && cleanName(r.Name) != cleanName(v.sent.Name)
@@ -63,4 +80,17 @@ func (r *request) checkQueuedCopy(id string) {
 	}
 	r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q; name that sheet or, "+
 		"to change the earlier one, withdraw it through this device first and undo that afterwards", id, v.id)
+}
+
+// checkCopyIsSettled fails a read of the sheet while a copy that was queued under the same ID is unsettled, which its sender would take for counted.
+func (r *request) checkCopyIsSettled() {
+	copyID := r.findQueuedCopy(r.id)
+	if r.err != nil || r.versions[copyID] == nil {
+		return
+	}
+	queued, err := r.newRequest(r.ctx).openSheet(copyID).finish()
+	if err == nil && (!queued.State.IsSettled() || queued.Day == "" && queued.State == client.SheetCounted) {
+		err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q, which is not counted yet; settle that sheet first, as `ceres sum` shows", r.id, queued.ID)
+	}
+	r.err = err
 }

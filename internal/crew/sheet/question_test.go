@@ -111,3 +111,19 @@ func TestAssigningAWithdrawnSheetChangesNoSum(t *testing.T) {
 		t.Run(name, func(t *testing.T) { newScript(t).runLines(lines) })
 	}
 }
+
+// Each sum also checks that Get returns its states.
+func TestRequestReadsTheRevisionsOfOtherSheets(t *testing.T) {
+	for name, lines := range map[string]string{
+		"target": `a: send A=1 add
+			send A=3 replaces=a
+			job a+/revision-1 B=1
+			sum day1 -> 0 undecided undecided`,
+		"neighbor": `a: send A=1
+			send A=3 add -> undecided same_site
+			job a+/revision-1 B=1
+			sum day1 -> 3 undecided`,
+	} {
+		t.Run(name, func(t *testing.T) { newScript(t).runLines(lines) })
+	}
+}

@@ -36,7 +36,7 @@ func (s *Service) SendQueued(ctx context.Context, submission client.SheetSubmiss
 		undated = nil
 	}
 	if undated != nil && undated.decision != nil {
-		return s.Get(ctx, undatedID)
+		return s.newRequest(ctx).openSheet(undatedID).finish()
 	}
 	if undated != nil && r.Replaces == "" { // a later attempt must not answer the question
 		r.queued.Doubt = cmp.Or(undated.sent.Reason, queued.Doubt)
@@ -139,15 +139,20 @@ func (r *sending) findQueuedDoubt(id, doubt string) string {
 
 // explainLateClock returns a reason if the mesh had begun a later day than the clock showed when the sheet was queued. Epochs order
 // the two events, so the device need not have read that day. Within one epoch, the day may have followed if the device has begun it or is among its Others.
+// A day that 0.2.0 has begun has no epoch, and so may precede any entry that has one.
 func (r *sending) explainLateClock() string {
 	entries, _ := r.days.getEntries()
 	for _, entry := range slices.Backward(entries) {
 		mayFollow := entry.Epoch > r.queued.Epoch || entry.Epoch == r.queued.Epoch && slices.Contains(entry.Others, r.getShortDeviceID())
-		if r.Day != "" || entry.Epoch == 0 || mayFollow || entry.Device == r.getShortDeviceID() {
+		if r.Day != "" || r.queued.Epoch == 0 || mayFollow || entry.Device == r.getShortDeviceID() {
 			continue
 		}
 		if clockDay := r.startTime.Format(time.DateOnly); clockDay < entry.ID && GetDay(r.queued.ID) < entry.ID {
-			return fmt.Sprintf("it was queued when the node's clock said %s, but the mesh had begun %s", clockDay, entry.ID)
+			verb := "had"
+			if entry.Epoch == 0 {
+				verb = "may have"
+			}
+			return fmt.Sprintf("it was queued when the node's clock said %s, but the mesh %s begun %s", clockDay, verb, entry.ID)
 		}
 		break
 	}

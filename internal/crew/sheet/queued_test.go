@@ -11,7 +11,7 @@ func TestSheetsThatHaveWaited(t *testing.T) {
 		"an equal delivery follows one that has left the day": `
 			a: send A=500 add name=late.csv
 			assign a day0
-			send A=500 add name=late.csv -> counted repeated
+			send A=500 add name=late.csv -> invalid_request
 			b: send A=500 add name=late.csv again -> undecided other_day
 			send A=500 add name=today.csv -> undecided repeated other_day
 			sum day1 -> 0 undecided
@@ -183,4 +183,56 @@ func TestFirstConfirmationFollowsAnAnswerInAdvance(t *testing.T) {
 		b: send A=40 name=annex.csv again -> undecided same_site
 		confirm b
 		sum day1 -> 140`)
+}
+
+func TestEqualDeliveryAfterAnAssignmentIsNotDropped(t *testing.T) {
+	newScript(t).runLines(`
+		send A=7 add name=morning.csv
+		a: send A=500 add
+		assign a day0
+		send A=500 add -> invalid_request
+		sum day1 -> 7
+		b: send A=500 add again -> undecided other_day
+		confirm b
+		sum day1 -> 507
+		sum day0 -> 500`)
+}
+
+// The queued copy has the ID of the sheet that has left the day.
+func TestQueuedIDDoesNotReadAsTheAssignedSheet(t *testing.T) {
+	newScript(t).runLines(`
+		a: send A=500 add
+		assign a day0
+		b: send A=500 add again queued=day1 after=1h -> undecided other_day
+		get a -> invalid_request
+		confirm b
+		get a
+		c: send B=100 add queued=1970-01-01 -> undecided unassigned
+		assign c day1
+		d: send B=100 add queued=1970-01-01 after=1h -> undecided unassigned
+		get tally/1970-01-01/stock.csv@` + computeFingerprint([]byte(formatSheet("B=100")))[:idFingerprintSize] + ` -> invalid_request
+		withdraw d -> withdrawn
+		get c`)
+}
+
+// The mesh's day has no epoch if 0.2.0 has begun it.
+func TestLateClockIsNoticedOnADayOfEarlierRelease(t *testing.T) {
+	s := newScript(t)
+	s.runLines(`
+		send A=7
+		node day2
+		send A=5
+		epoch 6
+		device 1
+		b: send B=1000 add queued=day1 epoch=6 -> undecided unassigned
+		send C=1 add queued=day2 epoch=6 after=24h`)
+	s.runCommand("sites accept day1") // the first device has left
+	s.runLines("sum day1 -> 7 undecided\nassign b day1\nget b")
+}
+
+func TestRefusedDeliveryRestoresItsAnnouncement(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=500 add\nassign a 2027-01-02")
+	id := formatAnnouncementLog(s.values["a"], "2027-01-02") + "0"
+	s.runLines("lose " + id + "\nsend A=500 add -> invalid_request\nsum 2027-01-02 -> 500")
 }

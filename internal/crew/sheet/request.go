@@ -70,15 +70,22 @@ func (r *request) loadSheets(ids ...string) {
 				r.isLoaded[id], newIDs = true, append(newIDs, id)
 			}
 		}
-		r.err = runConcurrently(newIDs, func(_ int, id string) error {
-			err := runSteps(func() error { return r.loadJob(id, 0) }, func() error { return r.loadLog(id) })
+		revisionIDs := make([]string, len(newIDs))
+		r.err = runConcurrently(newIDs, func(index int, id string) error {
+			err := runSteps(func() error { return r.loadJob(id, 0) }, func() error { return r.loadLog(id) }, func() (err error) {
+				revisionIDs[index], err = r.findFirstRevision(id)
+				return err
+			})
 			if err == nil && r.records.needsImport(id) {
 				err = r.loadLog(id) // its sender may have written both between the two reads
 			}
 			return err
 		})
 		ids = nil
-		for _, id := range newIDs {
+		for index, id := range newIDs {
+			if revisionIDs[index] != "" && r.records.jobs[id] != nil && !r.records.needsImport(id) {
+				ids = append(ids, revisionIDs[index])
+			}
 			if r.err == nil && r.records.needsImport(id) && IsResolverInput(id, r.records.jobs[id].spec.Program) {
 				r.importJob(id, cmp.Or(GetDay(id), client.NoDay))
 			}
@@ -137,20 +144,20 @@ func (r *request) findSheet(id string) string {
 	if r.err == nil && r.versions[id] == nil {
 		r.err = newError(client.CodeNotFound, "no sheet has the job ID %q", id)
 	}
-	r.loadRevisions(id)
 	return id
 }
 
-// loadRevisions reads the jobs ID/revision-N of the sent sheet id, which its log does not name, if the first exists.
-func (r *request) loadRevisions(id string) {
+// findFirstRevision returns the ID of the job ID/revision-1, which the log of the sent sheet id does not name, or "".
+func (r *request) findFirstRevision(id string) (string, error) {
 	firstID := id + revisionSeparator + "1"
-	if r.err != nil || r.records.jobs[id] == nil || r.versions[id].isImported() || model.ValidateJobID(firstID) != nil {
-		return
+	if len(firstID) > model.MaxJobIDSize {
+		return "", nil
 	}
-	r.err = ignoreBlockedShard(r.loadJob(firstID, 0))
-	if r.err == nil && r.records.jobs[firstID] != nil {
-		r.loadSheets(firstID)
+	saved, err := r.readJob(r.ctx, firstID, 0)
+	if saved == nil {
+		return "", ignoreBlockedShard(err)
 	}
+	return firstID, nil
 }
 
 // loadNeighbors reads the other sheets of the sheet's sites. It reports whether the index lacks the sheet itself.

@@ -131,6 +131,7 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if r.err == nil {
 		r.err = r.restoreAnnouncement(r.ctx, r.getSheet())
 	}
+	r.checkMovedDelivery(sent.ID)
 	r.orderAfterNeighbors()
 	r.repeatOnConflict(r.applyAnswers)
 	sheet, err := r.finishCommand(r.getEffect())
@@ -193,7 +194,7 @@ func (r *sending) claimContent(sent record) {
 	status := r.device.GetStatus()
 	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
-	sent.VariantDigests = computeVariantDigests(r.Content)
+	sent.VariantDigests, sent.CountsAgain = computeVariantDigests(r.Content), r.CountsAgain
 	var claimed *record
 	id := sent.ID
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {

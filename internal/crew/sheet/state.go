@@ -187,11 +187,14 @@ func (r *Resolution) findQuestion(v *version, conflicts []*version) (question cl
 		return "", "it was replaced by " + id + ", which is missing", nil
 	}
 	if repeated := v.findRepetition(); repeated != nil {
-		subject := "the same file"
+		subject, otherID := "the same file", cmp.Or(repeated.repetition.Others...)
 		if repeated != v {
 			subject = "its version " + repeated.id
 		}
-		return client.QuestionOtherDay, subject + " was sent as " + cmp.Or(repeated.repetition.Others...) + ", and counts on one day unless that is confirmed", nil
+		if repeated.repetition.HasOnlySameTotals {
+			return client.QuestionOtherDay, repeated.id + " has the same totals as " + otherID + " of another day, and may be the same file, because one of them has its own job ID", nil
+		}
+		return client.QuestionOtherDay, subject + " was sent as " + otherID + ", and counts on one day unless that is confirmed", nil
 	}
 	if withdrawn := v.findUnanswered(client.QuestionWithdrawnVersion, (*version).hasWithdrawnTotals); withdrawn != nil {
 		return client.QuestionWithdrawnVersion, "it is a later version of " + withdrawn.id + ", which was withdrawn", nil
