@@ -1,6 +1,7 @@
 package shared
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -42,15 +43,16 @@ func (s *Service) RunMerges(ctx context.Context) {
 		if count := status.Superseded.Count; count != recordedCount {
 			var hasVersions bool
 			if hasVersions, err = s.recordSupersededVersions(ctx, status.Superseded); err == nil {
-				needsListing, recordedCount = needsListing || hasVersions, count
+				recordedCount = count
 			}
+			needsListing = needsListing || hasVersions
 		}
 		if hasFork {
 			needsListing, device = needsListing || status.HasDisputes || status.Device != device, status.Device // the losing side takes new IDs
 		}
 		// A dispute in a blocked shard may never end, so a ready device does not wait for it.
-		if err == nil && needsListing && status.IsReady {
-			err = s.mergeListing(ctx, s.listLogs)
+		if (err == nil || isBlockedShard(err)) && needsListing && status.IsReady {
+			err = cmp.Or(s.mergeListing(ctx, s.listLogs), err)
 			needsListing = err != nil || status.HasDisputes
 		}
 		unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err)
@@ -64,24 +66,29 @@ func (s *Service) RunMerges(ctx context.Context) {
 }
 
 // recordSupersededVersions calls recordPublication, which an earlier release omits, for the versions whose indexes the winner has used too.
-func (s *Service) recordSupersededVersions(ctx context.Context, superseded node.SupersededOutcomes) (hasVersions bool, err error) {
+func (s *Service) recordSupersededVersions(ctx context.Context, superseded node.SupersededOutcomes) (hasVersions bool, blockedErr error) {
 	for id, arguments := range superseded.ReadArguments(versionLogPrefix) {
 		name, suffix := path.Split(strings.TrimPrefix(id, versionLogPrefix))
 		index, err := strconv.Atoi(suffix)
 		if version := (entry{index: index, values: arguments}); err == nil && !version.isLost() {
-			if err := s.recordPublication(ctx, path.Clean(name), version); err != nil {
+			err := s.recordPublication(ctx, path.Clean(name), version)
+			if isBlockedShard(err) { // No listing finds this version, so its conflict is stored directly.
+				blockedErr, err = err, s.mergeHeads(ctx, path.Clean(name), findHeads([]entry{version}))
+			}
+			if err != nil && !isBlockedShard(err) {
 				return false, err
 			}
 			hasVersions = true
 		}
 	}
-	return hasVersions, nil
+	return hasVersions, blockedErr
 }
 
+// mergeListing also merges a listing that lacks blocked shards, and then returns their error.
 func (s *Service) mergeListing(ctx context.Context, listLogs func(context.Context) (*logListing, error)) error {
 	listing, err := listLogs(ctx)
-	if err != nil {
+	if listing == nil {
 		return err
 	}
-	return s.mergePublications(ctx, listing.publications)
+	return cmp.Or(s.mergePublications(ctx, listing.publications), err)
 }

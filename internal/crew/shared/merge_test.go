@@ -1,10 +1,13 @@
 package shared
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -139,4 +142,43 @@ func TestKnownBugLookupPrecedesTheConflictOfAReturningDevice(t *testing.T) {
 		violation = fmt.Errorf("a lookup before the next check of RunMerges returns version %d; expected a conflict", file.Version)
 	}
 	knownbug.Expect(t, violation)
+}
+
+// blockedReturnedDevice is a returnedDevice in a mesh with a blocked shard, which holds the IDs with BlockedPrefix.
+type blockedReturnedDevice struct{ *returnedDevice }
+
+func (d blockedReturnedDevice) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
+	page, err := d.SharedMesh.ListPage(ctx, filter, from)
+	page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return strings.HasPrefix(job.ID, d.BlockedPrefix) })
+	page.Failures = []model.ShardFailure{{Cause: model.CauseShardBlocked}}
+	return page, err
+}
+
+func (d blockedReturnedDevice) Submit(ctx context.Context, submission node.Submission) (model.Answer, model.Spec, error) {
+	if strings.HasPrefix(submission.ID, d.BlockedPrefix) {
+		return model.Answer{Cause: model.CauseShardBlocked}, model.Spec{}, nil
+	}
+	return d.SharedMesh.Submit(ctx, submission)
+}
+
+func TestLateDeviceStoresItsConflictBesideABlockedShard(t *testing.T) {
+	for _, blocksPublication := range []bool{false, true} {
+		t.Run(fmt.Sprint("blocksPublication=", blocksPublication), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				winner, loser := forkMesh(t, []string{"a"}, []string{"b"})
+				running := NewService(winner)
+				requireContent(t, "a", running)
+				version, err := NewService(loser).readEntry(t.Context(), formatVersionLog(testName), 2)
+				requireNoError(t, err)
+				if winner.BlockedPrefix = "other/"; blocksPublication {
+					winner.BlockedPrefix = publicationPrefix + testName + "/" + version.computeHash()
+				}
+				go NewService(blockedReturnedDevice{newSupersededDevice(t, winner, version)}).RunMerges(t.Context())
+				waitForMergeCheck()
+				if file, err := running.findFile(t.Context(), testName); !errors.Is(err, node.ErrOutputUnavailable) {
+					t.Errorf("the lookup returned version %d and error %v; expected a conflict", file.Version, err)
+				}
+			})
+		})
+	}
 }
