@@ -14,6 +14,10 @@ The first version merged as soon as the last clone had left the view, which cut 
 
 Waiting for missing IDs too was tried and undone. An independent test of that change damaged one store, so that its former ID was missing, and revoked the device on the other side. The majority then stopped without a bound, although no clone existed. The view does not link a former ID to its successor, so a clone that is off at the meeting is shut out, and what only it holds must be exported. `TestKnownBugMergeShutsOutACloneThatIsOff` is expected to fail.
 
+A review found that a clone which merely restarted during the wait ended it, and was shut out. A member that stops while its side is refused now counts as present for 2 minutes (`TestRevocationAcrossAForkAwaitsACloneThatRestarts`). A side whose operator stops a clone for good therefore merges 2 minutes later, unless `ceres revoke` names it.
+
+Two further rules for a clone that is already off were rejected on paper. Waiting only while shards are blocked would stop a majority for good whenever the other side's devices block them, since only the merge ends that. Linking each ID to its successor needs the former ID, which a directory that was copied or erased cannot prove: a restored backup and a clone of that backup look the same to the mesh. Any rule thus either shuts out the clone, or stops the side for a device that no longer exists.
+
 Admitting the clones to the revoking side would let a thief undo a revocation by copying the card.
 
 ## Cost

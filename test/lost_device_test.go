@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -119,18 +120,34 @@ func TestRevocationShutsOutNoUnnamedMissingClone(t *testing.T) {
 // Headquarters cannot know the clones, which are the whole group of some of the camp's jobs.
 func TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone(t *testing.T) {
 	t.Parallel()
+	checkMergeWithUnknownClones(t, 4, func(*harness.Cluster, []*harness.Node) {})
+}
+
+func TestRevocationAcrossAForkAwaitsACloneThatRestarts(t *testing.T) {
+	t.Parallel()
+	checkMergeWithUnknownClones(t, 1, func(cluster *harness.Cluster, clones []*harness.Node) {
+		requireNoError(t, clones[0].Shutdown())
+		time.Sleep(15 * time.Second)
+		requireNoError(t, cluster.StartNodes(t.Context(), clones))
+		requireNoError(t, clones[0].WaitForStatus(t.Context(), time.Minute, func(status *client.Status) bool { return status.Member }))
+	})
+}
+
+// checkMergeWithUnknownClones calls onCampStopped while the camp waits for its clones, and then has those leave.
+func checkMergeWithUnknownClones(t *testing.T, cloneCount int, onCampStopped func(cluster *harness.Cluster, clones []*harness.Node)) {
+	t.Helper()
 	cluster, nodes := startGroupedCluster(t, 7, 3)
 	headquarters, camp, original := nodes[:4], nodes[4:6], nodes[6]
 	originalID := original.GetDeviceID()
 	original.Kill()
 	waitForMemberCount(t, headquarters[0], 6)
-	clones := createClones(t, cluster, original, 4)
+	clones := createClones(t, cluster, original, cloneCount)
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(headquarters, harness.DropBothWays, 0)))
 	// The first step finds that some shards still await the original.
 	runCeres(t, "", "recover", "--abandon-missing", "--yes", "--force", "--data-dir", camp[0].DataDirectory)
 	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
 	requireNoError(t, cluster.StartNodes(t.Context(), clones))
-	waitForMemberCount(t, camp[0], 6)
+	waitForMemberCount(t, camp[0], len(camp)+cloneCount)
 	expected := commitJobs(t, camp[0].GetEndpoint().Client, "camp/", 100)
 	runOnNode(t, headquarters[0], "", 0, []string{"revoke", originalID})
 
@@ -139,6 +156,7 @@ func TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone(t *testing.T) {
 		return strings.Contains(runCeres(t, "", "status", "--data-dir", camp[0].DataDirectory).stdout, "run `ceres leave` on each")
 	})
 	time.Sleep(5 * time.Second)
+	onCampStopped(cluster, clones)
 	for _, clone := range clones {
 		runOnNode(t, clone, "", 0, []string{"leave"})
 	}

@@ -47,6 +47,8 @@ type forkGuard struct {
 	refusedUntil time.Duration
 	// handoverUntil is the time before which no revocation is adopted, because a clone may be leaving.
 	handoverUntil time.Duration
+	// restartDeadlines has the members that have stopped while this side was refused, and the time until which each counts as present.
+	restartDeadlines map[model.DeviceID]time.Duration
 	forkEvidence
 }
 

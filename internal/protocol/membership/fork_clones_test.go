@@ -75,3 +75,19 @@ func TestV7MergeAwaitsTheHandoverOfTheLastClone(t *testing.T) {
 		t.Error("the revocation is not adopted 20 s after the clone has left")
 	}
 }
+
+func TestV7MergeAwaitsACloneThatRestarts(t *testing.T) {
+	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	clone := s.Env.View.Members[6]
+	other := makeRevokingHistory(clone, model.DeriveDeviceID(clone.Key, 1))
+	s.membership.ObserveRefusal()
+	s.removeMember(clone, 7)
+	s.RunFor(110 * time.Second)
+	if s.adoptsRevocations(other) {
+		t.Error("the revocation is adopted 110 s after the clone has stopped; expected a wait")
+	}
+	s.RunFor(20 * time.Second)
+	if !s.adoptsRevocations(other) {
+		t.Error("the revocation is not adopted 130 s after the clone has stopped")
+	}
+}
