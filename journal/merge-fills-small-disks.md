@@ -1,14 +1,19 @@
-# A merge that fills small disks hides confirmed jobs (open)
+# A merge that filled small disks hid confirmed jobs
 
-**Found by** an independent test of [merges with overflow copies](merge-lost-overflow-outputs.md), too late to retest a change of the protocol. No fix was tried.
+**Found by** an independent test of [merges with overflow copies](merge-lost-overflow-outputs.md).
 
-**Symptom.** The losing side of a fork had 60 outputs of 1.5 MB, five small disks and two large ones. After the merge, 5 or 6 of its confirmed jobs read 404 and `ceres list` exited with 0 without them, although their holders were members (3 of 3 runs). The small devices reported `disk_full`, and 24 and 28 of 60 new small jobs were refused. Another input under a missing ID got a 503. Freeing space brought every job back within 20 s. The bug is older than overflow copies.
+**Symptom.** The losing side of a fork had 60 outputs of 1.5 MB, five small disks and two large ones. After the merge, 5 or 6 of its confirmed jobs read 404 and `ceres list` exited with 0 without them, although their holders were members (3 of 3 runs). Freeing space brought every job back within 20 s.
 
-**Cause.** An outcome commits again through `handleAccept`, so a majority of its new group must store the output; overflow copies do not count. That fetch fills a disk down to the reserve, whereas repair stops at 1.5 reserves. A full member then refuses every new record (`lacksSpaceFor`), but still tells a read that it has none. The record stays disputed on its former holders, and after `disputeStallTimeout` `findMergeStage` reports the merge as finished, so reads and listings trust the group.
+**Cause.** An outcome commits again through `handleAccept`, so a majority of its new group must store the output. A full member refuses every new record, but still tells a read that it has none. The record stayed disputed on its former holders, and after `disputeStallTimeout` the merge counted as finished, so reads and listings trusted the group. A device that returned after the merge had the same effect.
 
-**Most promising fix.** Two parts:
+**Fix.** Each member reports the shards of its disputed records that may have been confirmed and can still commit. Heartbeats announce the union, with no time limit. In those shards an unknown ID gets a 503, and a listing returns the jobs that it finds but reports the shard as failed. All other shards work as before. A Bloom filter of the IDs' first two path prefixes keeps other listings complete, so that a stuck job does not stop the lookups of shared files.
 
-1. For the wrong answer: while a member has a disputed, confirmed record whose payload is not lost and whose job has not committed, `findMergeStage` should fall to `MergeStalled` instead of `MergeFinished`, beyond the merge's 5 minutes too. That stage refuses listings and reads of unknown IDs, and admits new jobs. One full or blocked group would then refuse those requests for the whole mesh, unless the stage names its shards.
-2. For the full disks: a member that is low on space should accept a disputed Done without its output, once an audit has confirmed as many copies as C9 requires. This changes what an Accepted guarantees, so it needs the full simulator search and a test beside 0.2.0.
+Outside a merge, a dispute that arises in a running process is reported only after 5 s, because the short ones after a power cut concern jobs that their groups have.
 
-**Test.** `TestKnownBugMergeOntoSmallDisksHidesConfirmedJobs` is expected to fail. It also requires that all jobs return once there is space.
+**Rejected on paper.** Keeping the whole mesh in `MergeStalled` would let one full group refuse every sheet and sum. Accepting a Done without its output on the strength of overflow copies would let these jobs commit, but changes what an Accepted guarantees.
+
+**Test.** `TestMergeOntoSmallDisksHidesNoConfirmedJob`. On 14 real nodes no job read 404, `ceres list` exited with 6, and all 60 jobs were readable 20 s after space was freed.
+
+**Cost.** Those jobs stay unreadable, and sums incomplete, until their groups have space. The full members still refuse new jobs (23 of 60 in that run). When a device of the losing side returns late, listings are incomplete until its records have been compared: a few seconds, or over 20 s if it holds uncommitted ones. A heartbeat and its replies grow by up to about 530 bytes meanwhile. A leader of 0.2.0 announces nothing, and a relay of 0.2.0 forwards only the longest report.
+
+A job whose output is only on devices that are off is not reported, or a lost output would make every listing incomplete for good. It can read as not found until one of them returns.

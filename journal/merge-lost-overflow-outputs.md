@@ -14,4 +14,4 @@ The test also showed that a full member without the output kept its uncommitted 
 
 **Cost.** If an output is really lost, a merge pauses new jobs for 20 s. A full device keeps a superseded record disputed until it has space for the output.
 
-**Limits.** Three bugs are open: [a merge that fills small disks hides jobs](merge-fills-small-disks.md), [a superseded output is not saved if its holders start late](superseded-output-of-late-holder.md), and [its overflow copies are never deleted](superseded-overflow-copies-remain.md).
+**Later fixes.** [A merge that filled small disks hid jobs](merge-fills-small-disks.md), [a superseded output was not saved if its holders started late](superseded-output-of-late-holder.md), and [its overflow copies were never deleted](superseded-overflow-copies-remain.md).

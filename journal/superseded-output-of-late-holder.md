@@ -1,11 +1,13 @@
-# A superseded output is not saved if its holders start late (open)
+# A superseded output was not saved if its holders started late
 
-**Found by** an independent test of [merges with overflow copies](merge-lost-overflow-outputs.md), too late to retest a change of the protocol. No fix was tried.
+**Found by** an independent test of [merges with overflow copies](merge-lost-overflow-outputs.md).
 
-**Symptom.** Both sides of a fork had used 30 IDs. The losing side's two large disks were off at the meeting, and started 45 s later. 9 or 10 of the 30 replaced outputs were in no `superseded/` 80 s after that (2 of 2 runs), although several devices had each blob file. With the holders running, all 30 were saved.
+**Symptom.** Both sides of a fork had used 30 IDs. The losing side's two large disks were off at the meeting, and started 45 s later. 9 or 10 of the 30 replaced outputs were in no `superseded/` 80 s after that (2 of 2 runs), although several devices had each blob file.
 
-**Cause.** `checkDisputes` saves a superseded record without its output once `hasSearchFailed`: an audit has found no copy, and 20 s have passed since the device's admission. `endDispute` then stops the search. The holders that return have overflow copies but no record, so they save nothing. The files remain and can be copied by hand, but only because [such copies are never deleted](superseded-overflow-copies-remain.md).
+**Cause.** `checkDisputes` saves a superseded record without its output once the search for it has failed. The holders that returned had overflow copies but no record, so they saved nothing.
 
-**Most promising fix.** Save the record and end the dispute as now, so that the merge does not wait, but keep a durable ledger entry for the missing output. Search for it again whenever a device joins, then fetch it and add it to `superseded/`. A longer `minSearchDuration` would only move the limit, and would pause every merge with a lost output for longer.
+**Fix.** The holder saves its copy itself. A member's reply to an audit names the job if it has committed another output. Once a majority of the group has said so, the holder links the file into its own `superseded/`, beside a JSON file with the job's ID and the output's digest. That needs no space, and no device with the record has to be running. Without hard links the file is copied once the disk has space.
 
-**Test.** `TestKnownBugSupersededOutputOfALateHolderIsNotSaved` is expected to fail. It also requires that each unsaved output is still on a device.
+**Test.** `TestSupersededOutputOfALateHolderIsSaved` and `TestSupersededOverflowCopyOutlastsItsBlob`. On 14 real nodes, all 30 outputs were saved 20 s after the holders had started.
+
+**Cost.** A holder cannot know whether another device has saved the output, so more devices report `superseded`. The rest of the outcome can be on another device than its output. Members of 0.2.0 answer no audit, so nothing is saved while they are half of the group.

@@ -1,11 +1,13 @@
-# Overflow copies of a superseded output are never deleted (open)
+# Overflow copies of a superseded output were never deleted
 
-**Found by** a review of the code during the fix of [merges with overflow copies](merge-lost-overflow-outputs.md). No fix was tried.
+**Found by** a review of the code during the fix of [merges with overflow copies](merge-lost-overflow-outputs.md).
 
-**Symptom.** After a merge has replaced an outcome, the overflow copies of its output keep their disk space for good, even once the output is in `superseded/`. Nothing is lost. It was reproduced in the simulator only.
+**Symptom.** After a merge had replaced an outcome, the overflow copies of its output kept their disk space for good, even once the operator had deleted `superseded/`. It was reproduced in the simulator only.
 
-**Cause.** `releaseOverflowCopy` deletes a copy only if the device's own committed record, or those of a majority of the group, have that output. The group's record has the other outcome, so neither ever holds. The holder cannot know whether a device with the disputed record still needs to fetch the copy.
+**Cause.** `releaseOverflowCopy` deletes a copy only if the device's own committed record, or those of a majority of the group, have that output. The group's record has the other outcome, so neither ever held.
 
-**Most promising fix.** Let a `CopyReply` report that the job has committed with another output. The holder then moves the file to its own `superseded/`, named by the job's ID, and deletes the overflow entry; the operator deletes it like any other superseded output. This needs a new `CopyState`, which older builds read as `CopyAbsent`. The file must not simply be deleted: it can be the only copy, if [its holder started late](superseded-output-of-late-holder.md).
+**Fix.** The holder first [saves the copy in its own `superseded/`](superseded-output-of-late-holder.md). It deletes the copy in an audit at least 5 minutes later, if a majority of the group still has the other output. Until then a device with the record can fetch it. A departing holder does not wait. No audit adds copies of such an output, or the holders would pass it back and forth.
 
-**Test.** `TestKnownBugOverflowCopiesOfSupersededOutputsRemain` is expected to fail.
+**Test.** `TestOverflowCopiesOfSupersededOutputsAreDeleted`.
+
+**Cost.** The time of the save is not stored, so a holder that restarts before the deletion saves the output again.

@@ -94,7 +94,7 @@ func (s *Server) completePage(ctx context.Context, page *model.ListPage, include
 	for index := range page.Jobs {
 		if totalSize > maxEncodedJobsSize {
 			page.Jobs, page.Next = page.Jobs[:index], model.HashJobID(page.Jobs[index].ID)
-			page.Failures = slices.DeleteFunc(page.Failures, func(failure model.ShardFailure) bool { return failure.Shard >= page.Next.GetShard() })
+			page.Failures = slices.DeleteFunc(page.Failures, func(failure model.ShardFailure) bool { return failure.Shard > page.Next.GetShard() })
 			break
 		}
 		if index%batchLength == 0 {

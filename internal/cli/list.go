@@ -224,5 +224,5 @@ func describeFailures(failures map[int]client.ShardFailure) error {
 		}
 	}
 	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s\n"+
-		"Start or reconnect those devices and repeat the command. If they will never return, see `ceres recover`.", len(failures), &message)
+		"Start or reconnect those devices, or follow `ceres status`, and repeat the command. If they will never return, see `ceres recover`.", len(failures), &message)
 }

@@ -40,6 +40,12 @@ type supersededJob struct {
 	Worker   string `json:"worker"`
 }
 
+// supersededOutput is the part of a supersededJob that the holder of an overflow copy knows.
+type supersededOutput struct {
+	JobID  string `json:"id"`
+	Output string `json:"output"`
+}
+
 // SupersededOutcomes describes the outcomes of this device that the mesh has replaced after a recovery or a fork, until the operator deletes them.
 type SupersededOutcomes struct {
 	Directory string
@@ -54,9 +60,43 @@ func (h host) KeepSuperseded(record *model.Record, done func(error)) {
 	})
 }
 
-func (d *driver) writeSuperseded(record *model.Record) error {
+func (h host) KeepSupersededOutput(jobID string, output model.BlobRef, done func(error)) {
+	canCopy := !h.IsDiskLow(int(output.Size))
+	h.goroutines.Go(func() {
+		err := h.writeSupersededOutput(jobID, output, canCopy)
+		h.loop.post(func() { done(err) })
+	})
+}
+
+func (d *driver) createSupersededDirectory() (string, error) {
 	directory := d.node.directory.getPath(supersededName)
-	err := errors.Join(os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.node.directory.path))
+	return directory, errors.Join(os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.node.directory.path))
+}
+
+// writeSupersededOutput links the blob, which needs no space. Without hard links it copies the blob if canCopy is true.
+func (d *driver) writeSupersededOutput(jobID string, output model.BlobRef, canCopy bool) error {
+	blobPath, err := d.blobs.GetPath(output)
+	if err != nil {
+		return err
+	}
+	directory, err := d.createSupersededDirectory()
+	if err != nil {
+		return err
+	}
+	name := model.HashJobID(jobID + output.Digest.String())
+	stem := filepath.Join(directory, hex.EncodeToString(name[:]))
+	_ = os.Remove(stem + ".output") // of an earlier process; Link reports a failure
+	if err = os.Link(blobPath, stem+".output"); err != nil && canCopy {
+		err = copyFileAtomically(blobPath, stem+".output")
+	}
+	if err != nil {
+		return err
+	}
+	return writeSupersededDescription(stem, supersededOutput{JobID: jobID, Output: output.Digest.String()})
+}
+
+func (d *driver) writeSuperseded(record *model.Record) error {
+	directory, err := d.createSupersededDirectory()
 	if err != nil {
 		return err
 	}
@@ -80,6 +120,10 @@ func (d *driver) writeSuperseded(record *model.Record) error {
 	if err != nil {
 		return fmt.Errorf("keep the payload of job %q: %w", record.ID, err)
 	}
+	return writeSupersededDescription(stem, job)
+}
+
+func writeSupersededDescription(stem string, job any) error {
 	description, err := json.MarshalIndent(job, "", "  ")
 	if err != nil {
 		return err
@@ -98,7 +142,11 @@ func (d *driver) writePayload(path string, ref model.BlobRef, inline []byte) err
 	} else if err != nil {
 		return err
 	}
-	content, err := os.ReadFile(blobPath)
+	return copyFileAtomically(blobPath, path)
+}
+
+func copyFileAtomically(sourcePath, path string) error {
+	content, err := os.ReadFile(sourcePath)
 	if err != nil {
 		return err
 	}
@@ -144,12 +192,12 @@ func readSupersededJob(directory, name string) (description supersededJob, isRea
 	return description, err == nil
 }
 
-// ReadArguments yields the ID and the arguments of each superseded job whose ID starts with prefix. An ID may repeat.
+// ReadArguments yields the ID and the arguments of each superseded job that has any, and whose ID starts with prefix. An ID may repeat.
 func (o SupersededOutcomes) ReadArguments(prefix string) iter.Seq2[string, []string] {
 	return func(yield func(string, []string) bool) {
 		for _, name := range listSupersededFiles(o.Directory) {
 			job, isReadable := readSupersededJob(o.Directory, name)
-			if isReadable && strings.HasPrefix(job.JobID, prefix) && !yield(job.JobID, job.Arguments) {
+			if isReadable && len(job.Arguments) > 0 && strings.HasPrefix(job.JobID, prefix) && !yield(job.JobID, job.Arguments) {
 				return
 			}
 		}

@@ -44,3 +44,32 @@ func TestSupersededOutcomesAreReportedUntilTheirDirectoryIsDeleted(t *testing.T)
 		t.Errorf("%d outcomes are reported after the deletion; expected 0", count)
 	}
 }
+
+func TestSupersededOverflowCopyOutlastsItsBlob(t *testing.T) {
+	t.Parallel()
+	n := startMesh(t, 1).nodes[0]
+	d := n.driver.Load()
+	output := bytes.Repeat([]byte("output"), model.MaxInlineSize)
+	if err := d.writeSupersededOutput("job", model.MakeBlobRef(output), true); err == nil {
+		t.Error("a missing blob counts as saved; expected an error")
+	}
+	ref, err := d.blobs.Put(bytes.NewReader(output), blob.MaxSize)
+	requireNoError(t, err)
+	for range 2 { // as after a restart
+		requireNoError(t, d.writeSupersededOutput("job", ref, true))
+	}
+	blobPath, err := d.blobs.GetPath(ref)
+	requireNoError(t, err)
+	requireNoError(t, os.Remove(blobPath))
+	superseded := n.GetStatus().Superseded
+	paths, _ := filepath.Glob(filepath.Join(superseded.Directory, "*.output"))
+	if len(paths) != 1 || !slices.Equal(superseded.JobIDs, []string{"job"}) {
+		t.Fatalf("files %q and jobs %q are saved; expected one file of \"job\"", paths, superseded.JobIDs)
+	}
+	if saved, err := os.ReadFile(paths[0]); err != nil || !bytes.Equal(saved, output) {
+		t.Errorf("%s has %d bytes and error %v; expected the output", paths[0], len(saved), err)
+	}
+	for id := range superseded.ReadArguments("") {
+		t.Errorf("ReadArguments yields job %q, whose arguments are unknown", id)
+	}
+}

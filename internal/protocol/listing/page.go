@@ -25,6 +25,8 @@ type page struct {
 	from       model.JobKey
 	maxSize    int
 	onFinished func(model.ListPage)
+	// unmergedJobs is that of the page's start. A job may commit after its shard was read.
+	unmergedJobs model.UnmergedJobs
 
 	shards []*shard // consecutive, from the shard of from
 	size   int      // of all shards
@@ -38,7 +40,7 @@ type page struct {
 }
 
 func (p *page) start() {
-	p.byDevice = make(map[model.DeviceID]*link)
+	p.byDevice, p.unmergedJobs = make(map[model.DeviceID]*link), p.env.Merge.UnmergedJobs
 	p.recordProgress()
 	p.advance()
 }
@@ -102,10 +104,15 @@ func (p *page) assembleResult() model.ListPage {
 	if next := p.getNextShardID(); next < p.env.Tuning.ShardCount {
 		result.Next = model.Shard(next).GetFirstKey()
 	}
+	unmergedJobs := p.unmergedJobs.Union(p.env.Merge.UnmergedJobs)
 	for _, s := range p.shards {
 		if s.failure != nil {
 			result.Failures = append(result.Failures, *s.failure)
 			continue
+		}
+		// The jobs that the group has are still listed, so that an export keeps them.
+		if unmergedJobs.ContainsShard(s.id) && unmergedJobs.MayMatchFilter(&p.filter) {
+			result.Failures = append(result.Failures, model.ShardFailure{Shard: s.id, Cause: model.CauseMerging})
 		}
 		for _, job := range s.jobs {
 			if job.ID != "" {

@@ -68,6 +68,8 @@ type Env struct {
 	Merge Merge
 	// LocalMergeStage describes this device's own records in that merge. Only package repair writes it.
 	LocalMergeStage MergeStage
+	// UnmergedReport describes this device's disputed jobs. Only package repair writes it.
+	UnmergedReport UnmergedReport
 
 	timers     timerQueue
 	timerCount uint64

@@ -93,6 +93,8 @@ type Host interface {
 
 	// KeepSuperseded saves for the operator a committed record whose job the mesh has given another outcome (C7).
 	KeepSuperseded(record *model.Record, done func(error))
+	// KeepSupersededOutput is KeepSuperseded for an overflow copy (C9), which has no record. It fails unless it has saved the file.
+	KeepSupersededOutput(jobID string, output model.BlobRef, done func(error))
 
 	// OnViewInstalled announces each view, including the stored one at start.
 	OnViewInstalled(view *placement.View)

@@ -1,6 +1,10 @@
 package machine
 
-import "time"
+import (
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
 
 // MergeStage says which jobs of another history the groups of this one may still lack (V7).
 type MergeStage uint8
@@ -29,6 +33,26 @@ type Merge struct {
 	AnnouncedStage MergeStage
 	// Deadlines holds, by stage, the time until which it lasts without a heartbeat.
 	Deadlines [MergeRefused + 1]time.Duration
+	// UnmergedJobs is that of the latest heartbeat. It does not depend on the stage, and has no time limit.
+	UnmergedJobs model.UnmergedJobs
+}
+
+// UnmergedReport is this device's part of Merge.UnmergedJobs.
+type UnmergedReport struct {
+	// PreviousPass and CurrentPass are the results of the latest two passes over the disputed records.
+	PreviousPass, CurrentPass model.UnmergedJobs
+	// IsIdle means that both are empty. DueAt is the time from which new results are reported outside a merge.
+	IsIdle bool
+	DueAt  time.Duration
+}
+
+// GetLocalUnmergedJobs returns the jobs that this device reports to the leader.
+func (e *Env) GetLocalUnmergedJobs() model.UnmergedJobs {
+	report := &e.UnmergedReport
+	if report.IsIdle || e.Now() < report.DueAt && !e.MayLackJobs() {
+		return model.UnmergedJobs{}
+	}
+	return report.PreviousPass.Union(report.CurrentPass)
 }
 
 // GetMergeStage returns the stage of the whole mesh.
@@ -43,6 +67,11 @@ func (e *Env) GetMergeStage() MergeStage {
 
 // MayLackJobs reports whether a job that its group does not know may be saved in another history.
 func (e *Env) MayLackJobs() bool { return e.GetMergeStage() != MergeFinished }
+
+// MayLackJobsIn is MayLackJobs for one shard, and includes the disputed jobs that outlast a merge.
+func (e *Env) MayLackJobsIn(shard model.Shard) bool {
+	return e.MayLackJobs() || e.Merge.UnmergedJobs.ContainsShard(shard)
+}
 
 // IsMerging reports whether new jobs wait for the jobs of another history.
 func (e *Env) IsMerging() bool { return e.GetMergeStage() > MergeStalled }

@@ -49,6 +49,8 @@ type forkGuard struct {
 	handoverUntil time.Duration
 	// restartDeadlines has the members that have stopped while this side was refused, and the time until which each counts as present.
 	restartDeadlines map[model.DeviceID]time.Duration
+	// unmergedFindings holds the findings of this leader's latest heartbeats, newest first.
+	unmergedFindings [reportHeartbeats]model.UnmergedJobs
 	forkEvidence
 }
 

@@ -12,6 +12,7 @@ import (
 // The leader announces that period in its heartbeats. Contact with the other history starts it, and members with unmerged
 // records extend it. They start none, so a device that returns alone much later delays no new job. Only the history that goes on
 // bounds the wait of new jobs: one that is outranked or refused saves and commits nothing while the contact lasts (V7).
+// Disputed records can outlast a merge, as when their groups are full. Heartbeats then name their shards, which alone prove nothing.
 
 const (
 	// mergeStageTag is the extension of a heartbeat and of its findings that holds a machine.MergeStage. Findings keep the highest.
@@ -97,11 +98,29 @@ func (f *forkGuard) exchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 	f.env.Merge.AnnouncedStage = stage
 	switch {
 	case f.env.Now() < f.refusedUntil:
-		return encodeMergeStage(machine.MergeRefused)
-	case stage == machine.MergeFinished:
-		return ""
+		stage = machine.MergeRefused
+	case stage != machine.MergeFinished:
+		stage = f.env.LocalMergeStage
 	}
-	return encodeMergeStage(f.env.LocalMergeStage)
+	return encodeMergeStage(stage).Merge(f.exchangeUnmergedJobs(heartbeat))
+}
+
+// exchangeUnmergedJobs learns the unmerged jobs of a heartbeat, and returns this device's for the reply.
+func (f *forkGuard) exchangeUnmergedJobs(heartbeat *wire.Call) model.Extensions {
+	f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(heartbeat.Extensions)
+	if !f.leader.isLeading {
+		f.unmergedFindings = [reportHeartbeats]model.UnmergedJobs{f.env.Merge.UnmergedJobs} // in case this device leads next
+	}
+	return wire.EncodeUnmergedJobs(f.env.GetLocalUnmergedJobs())
+}
+
+// updateUnmergedJobs sets the jobs for the next heartbeat to those of the last reportHeartbeats findings.
+func (f *forkGuard) updateUnmergedJobs(findings *wire.Findings) {
+	copy(f.unmergedFindings[1:], f.unmergedFindings[:])
+	f.unmergedFindings[0], f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(findings.Extensions), model.UnmergedJobs{}
+	for _, jobs := range f.unmergedFindings {
+		f.env.Merge.UnmergedJobs = f.env.Merge.UnmergedJobs.Union(jobs)
+	}
 }
 
 // updateMergeStage follows the end of a heartbeat of this device.
@@ -112,4 +131,5 @@ func (f *forkGuard) updateMergeStage(findings *wire.Findings) {
 	}
 	f.extendMerge(stage, reportHeartbeats)
 	f.env.Merge.AnnouncedStage = machine.MergeFinished
+	f.updateUnmergedJobs(findings)
 }

@@ -19,6 +19,8 @@ const (
 	disputeStallTimeout = 3 * machine.DisputeDelay
 	// For minSearchDuration after its admission, a device expects the holders of overflow copies to be still joining.
 	minSearchDuration = 2 * machine.DisputeDelay
+	// Outside a merge, new disputes are reported only after unmergedReportDelay. Those after a power cut end sooner, and their groups have them.
+	unmergedReportDelay = 5 * time.Second
 )
 
 // makeUncommitted returns a committed record as the Done that it was. Any later ballot overrides that.
@@ -84,8 +86,7 @@ func (r *Repair) FillDisputeStatus(status *model.Status) {
 		switch {
 		case !r.isPayloadLost(key, record):
 			status.HasDisputes = true
-		// A Saved loses its flag with its history, so any may have been confirmed.
-		case record.IsCommitted || record.HasInput():
+		case mayBeConfirmed(record):
 			status.HasLostPayload = true
 		}
 		return !status.HasDisputes
@@ -139,6 +140,7 @@ func (r *Repair) checkDisputes() {
 		r.keepSuperseded(superseded)
 	}
 	r.env.LocalMergeStage = r.findMergeStage()
+	r.updateUnmergedReport(records, r.nextDispute == model.JobKey{})
 	if len(records) > 0 || from != (model.JobKey{}) || r.env.LocalMergeStage != machine.MergeFinished {
 		r.scheduleDisputeCheck()
 	}
@@ -166,6 +168,36 @@ func (r *Repair) findMergeStage() (stage machine.MergeStage) {
 	})
 	return stage
 }
+
+// updateUnmergedReport adds the next records of a pass over the disputes. Those that an earlier process has left are due at once.
+func (r *Repair) updateUnmergedReport(records []*model.Record, isEndOfPass bool) {
+	report := &r.env.UnmergedReport
+	for _, record := range records {
+		if key := model.HashJobID(record.ID); r.isUnmerged(key, record) {
+			report.CurrentPass.AppendJob(key, record.ID)
+		}
+	}
+	if isEndOfPass {
+		report.PreviousPass, report.CurrentPass = report.CurrentPass, model.UnmergedJobs{}
+	}
+	if report.IsIdle {
+		report.DueAt = r.env.Now() + unmergedReportDelay
+	}
+	report.IsIdle = len(report.PreviousPass.Shards) == 0 && len(report.CurrentPass.Shards) == 0
+}
+
+// isUnmerged reports whether the group may lack the job of a disputed record that may have been confirmed, and can still commit.
+func (r *Repair) isUnmerged(key model.JobKey, record *model.Record) bool {
+	if !mayBeConfirmed(record) || r.ledger.HasCommitted(key) || r.isPayloadLost(key, record) {
+		return false
+	}
+	// A job that has been saved again is listed, however long it waits for a worker.
+	pending := r.ledger.GetPending(key)
+	return pending == nil || pending.Receipt == nil || pending.Ballot.Epoch < r.getVerificationEpoch()
+}
+
+// mayBeConfirmed reports whether a client may know of a disputed record. A Saved loses its flag with its history, so any may have been confirmed.
+func mayBeConfirmed(record *model.Record) bool { return record.IsCommitted || record.HasInput() }
 
 func (r *Repair) endDispute(record *model.Record) {
 	r.ledger.DeleteDisputed(record)
@@ -196,6 +228,7 @@ func (r *Repair) keepSuperseded(records []*model.Record) {
 }
 
 func (r *Repair) saveSuperseded(record *model.Record, remaining []*model.Record) {
+	hasOutputFile := record.HasBlobOutput() && r.env.Host.HasBlobFile(record.Outcome.OutputRef)
 	r.env.Host.KeepSuperseded(record, func(err error) {
 		if err != nil {
 			r.env.Logger.Error("an outcome that the mesh has replaced could not be saved", "job_id", record.ID, "error", err)
@@ -203,6 +236,9 @@ func (r *Repair) saveSuperseded(record *model.Record, remaining []*model.Record)
 			return
 		}
 		r.env.Logger.Error("after a recovery or a fork the mesh has committed another outcome of a job; this device's own is set aside", "job_id", record.ID)
+		if hasOutputFile {
+			r.restorer.RecordSavedOutput(makeJobOutput(record))
+		}
 		r.endDispute(record)
 		r.keepSuperseded(remaining)
 	})

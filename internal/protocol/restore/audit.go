@@ -205,6 +205,7 @@ func (r *Restorer) startBatch(a *shardAudit) {
 	pass.batchHolders, pass.candidateIndex = nil, 0
 	for size := 0; len(pass.remaining) > 0 && len(pass.batch) < maxQueriedOutputs && size < maxQueriedSize; pass.remaining = pass.remaining[1:] {
 		output := auditedOutput{JobOutput: pass.remaining[0]}
+		output.addSupersedingMember(r.findSupersedingJobID(output.JobOutput))
 		if state := r.getCopyState(output.JobOutput); state != wire.CopyAbsent {
 			output.hasSource = true
 			pass.addBatchHolder(r.env.Self.Device)
@@ -273,6 +274,11 @@ func (r *Restorer) HandleCopyReply(from *model.Peer, reply *wire.CopyReply) {
 			}
 		}
 	}
+	for index, jobID := range reply.SupersedingJobIDs {
+		if output := &pass.batch[index]; pass.candidateIndex < pass.memberCount && model.HashJobID(jobID) == output.Key {
+			output.addSupersedingMember(jobID)
+		}
+	}
 	if isHolder {
 		r.addOutsideHolders(a.shard, []model.Peer{*from})
 		if !slices.Contains(a.holders, from.Device) {
@@ -296,6 +302,10 @@ func (r *Restorer) finishBatch(a *shardAudit) {
 		pass.hasPendingCopy = pass.hasPendingCopy || len(output.pendingSites) > 0 && !isInGroup
 		pass.isUnsafeToLeave = pass.isUnsafeToLeave || copyCount < minDepartureCount && !r.lacksBlobFile(output.Ref)
 		r.recordSearchResult(output, pass.batchHolders)
+		if output.supersedingCount >= pass.targetCount && output.recordedCount == 0 && r.ledger.HasOverflowCopy(output.JobOutput) {
+			r.releaseSupersededCopy(a, output)
+			continue
+		}
 		if !a.isDeparting && !pass.isOutdated && r.ledger.HasOverflowCopy(output.JobOutput) {
 			r.releaseOverflowCopy(a, output.JobOutput, isInGroup)
 		}

@@ -16,6 +16,9 @@ type auditedOutput struct {
 	// recordedCount counts the members that keep the output with its record.
 	recordedCount int
 	hasSource     bool
+	// supersedingCount counts the members whose committed record of the job, which has jobID, has another output.
+	supersedingCount int
+	jobID            string
 }
 
 // siteQuota applies the site limit of a group to the copies of its outputs, so that the loss of a site destroys no more of them than members.
@@ -65,5 +68,5 @@ func (p *auditPass) lacksCopies(output auditedOutput) bool {
 // because no other site may have space.
 func (p *auditPass) needsCopyAt(output auditedOutput, site model.SiteID) bool {
 	sites := slices.Concat(output.copySites, output.pendingSites)
-	return output.hasSource && p.lacksCopies(output) && (len(sites) < p.targetCount || p.quota.admitsCopy(sites, site))
+	return output.hasSource && output.supersedingCount == 0 && p.lacksCopies(output) && (len(sites) < p.targetCount || p.quota.admitsCopy(sites, site))
 }

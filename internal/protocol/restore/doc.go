@@ -25,6 +25,7 @@
 //
 //   - A shard has at most one pass at a time. A request during a pass causes another one.
 //   - Without disk space, or outside the group, files are only verified.
-//   - An overflow copy is reported only once it is synced, and deleted only after a majority of the group has read the output.
+//   - An overflow copy is reported only once it is synced, and deleted only after a majority of the group has read the output,
+//     or has another output for the job and this device's host has saved the copy (superseded.go).
 //   - It changes no record, and no vote waits for it.
 package restore

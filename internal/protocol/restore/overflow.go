@@ -59,7 +59,9 @@ func (r *Restorer) answerCopyQuery(from *model.Peer, query *wire.CopyQuery) *wir
 		shard := output.Key.GetShard()
 		reply.States[index] = r.getCopyState(output.JobOutput)
 		r.addOutsideHolders(shard, holders)
-		switch {
+		switch jobID := r.findSupersedingJobID(output.JobOutput); {
+		case jobID != "":
+			reply.SetSupersedingJobID(index, jobID)
 		case reply.States[index] != wire.CopyAbsent:
 		case r.isFetchingOverflow(output.JobOutput):
 			reply.States[index] = wire.CopyPending

@@ -38,6 +38,8 @@ type Records interface {
 	VisitRecordBlobs(visit func(model.JobKey, model.BlobRef))
 	// ListSources returns the peers to fetch a job's blobs from, given one that has them (or nil).
 	ListSources(key model.JobKey, origin *model.Peer) []model.Peer
+	// GetCommitted returns the committed record of key if this device may serve it (C7), or nil.
+	GetCommitted(key model.JobKey) *model.Record
 }
 
 // Restorer is one device's state machine for missing blobs.
@@ -63,6 +65,11 @@ type Restorer struct {
 	isVerifyingOverflow      bool
 	// silentDevices holds those that have ignored every attempt of a query, and sent no reply since.
 	silentDevices map[model.DeviceID]bool
+
+	// supersededQueue holds the overflow copies that the host has yet to save. It is saving the first.
+	supersededQueue    []auditedOutput
+	isSupersededQueued map[wire.JobOutput]bool
+	supersededSavedAt  map[wire.JobOutput]time.Duration
 }
 
 // restoreQueue paces the passes that begin with the same source.
@@ -118,7 +125,7 @@ func New(env *machine.Env, store *ledger.Ledger, records Records) *Restorer {
 		env: env, ledger: store, records: records,
 		shards: make(map[model.Shard]*shardRestore), formerHolders: make(map[model.Shard][]model.Peer), checks: make(map[checkKey]*blobCheck),
 		audits: make(map[model.Shard]*shardAudit), overflow: overflowFetches{outputs: make(map[wire.JobOutput]struct{})},
-		silentDevices: make(map[model.DeviceID]bool),
+		silentDevices: make(map[model.DeviceID]bool), isSupersededQueued: make(map[wire.JobOutput]bool), supersededSavedAt: make(map[wire.JobOutput]time.Duration),
 	}
 }
 

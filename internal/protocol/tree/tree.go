@@ -176,7 +176,7 @@ func mergeFindings(into *wire.Findings, from wire.Findings) {
 	into.NeedsViewChange = into.NeedsViewChange || from.NeedsViewChange
 	into.Marks = into.Marks.Union(from.Marks)
 	into.ConfirmedEpoch = max(into.ConfirmedEpoch, from.ConfirmedEpoch)
-	into.Extensions = into.Extensions.Merge(from.Extensions)
+	into.Extensions = wire.MergeFindingExtensions(into.Extensions, from.Extensions)
 	if len(from.BlockedShards) > 0 {
 		shards := slices.Concat(into.BlockedShards, from.BlockedShards)
 		slices.Sort(shards)

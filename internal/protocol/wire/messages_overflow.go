@@ -1,6 +1,10 @@
 package wire
 
-import "cepheid.example/ceres/internal/protocol/model"
+import (
+	"slices"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
 
 // JobOutput is the blob output of a committed job.
 type JobOutput struct {
@@ -50,9 +54,42 @@ const (
 type CopyReply struct {
 	ID     uint64
 	States []CopyState
+	// SupersedingJobIDs is nil, or has for each output the ID of its job if the sender has committed another output, and otherwise "".
+	SupersedingJobIDs []string
+}
+
+// supersededFlag marks an encoded CopyState for which a job ID follows the list.
+const supersededFlag CopyState = 1 << 6
+
+// SetSupersedingJobID sets one element of SupersedingJobIDs.
+func (m *CopyReply) SetSupersedingJobID(index int, jobID string) {
+	if m.SupersedingJobIDs == nil {
+		m.SupersedingJobIDs = make([]string, len(m.States))
+	}
+	m.SupersedingJobIDs[index] = jobID
 }
 
 func (m *CopyReply) code(c *coder) {
 	codeUint(c, &m.ID)
-	codeList(c, &m.States, codeUint[CopyState])
+	states := slices.Clone(m.States)
+	for index, jobID := range m.SupersedingJobIDs {
+		if jobID != "" {
+			states[index] |= supersededFlag
+		}
+	}
+	codeList(c, &states, codeUint[CopyState])
+	if c.isDecoding {
+		m.States = states
+	}
+	for index, state := range states {
+		if state&supersededFlag == 0 {
+			continue
+		}
+		if c.isDecoding {
+			m.States[index] &^= supersededFlag
+			m.SetSupersedingJobID(index, "")
+		}
+		codeString(c, &m.SupersedingJobIDs[index])
+		c.require(m.SupersedingJobIDs[index] != "", "a job ID")
+	}
 }

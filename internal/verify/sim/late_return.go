@@ -84,6 +84,13 @@ func (p *process) KeepSuperseded(record *model.Record, done func(error)) {
 	p.scheduleCallback(p.simulation.syncTime, func() { done(nil) })
 }
 
+func (p *process) KeepSupersededOutput(_ string, output model.BlobRef, done func(error)) {
+	if f := p.simulation.fork; f != nil && p.HasBlobFile(output) {
+		f.supersededOutputs = append(f.supersededOutputs, output)
+	}
+	p.scheduleCallback(p.simulation.syncTime, func() { done(nil) })
+}
+
 func (s *simulation) drawOtherProcess(excluded *device) *process {
 	return s.drawProcess(func(p *process) bool { return p.device != excluded && p.isMember() })
 }

@@ -70,9 +70,10 @@ func (l *listing) requestPage(from model.JobKey, isComplete bool) {
 // recordPage enters a page into the history as one read of every job in its range, where
 // an omitted job is "not found". The history checker then holds listings to every promise of a read.
 func (l *listing) recordPage(p *process, from model.JobKey, startTime time.Duration, page *model.ListPage) {
-	failedShards := map[model.Shard]bool{}
+	// A shard that is reported as merging lists some of its jobs, and claims nothing about the others.
+	failedShards, partialShards := map[model.Shard]bool{}, map[model.Shard]bool{}
 	for _, failure := range page.Failures {
-		failedShards[failure.Shard] = true
+		failedShards[failure.Shard], partialShards[failure.Shard] = failure.Cause != model.CauseMerging, failure.Cause == model.CauseMerging
 	}
 	isInPage := func(id string) bool {
 		key := model.HashJobID(id)
@@ -90,7 +91,7 @@ func (l *listing) recordPage(p *process, from model.JobKey, startTime time.Durat
 		listed[job.ID] = &page.Jobs[index]
 	}
 	for _, job := range l.jobs {
-		if !isInPage(job.id) {
+		if !isInPage(job.id) || partialShards[job.key.GetShard()] && listed[job.id] == nil {
 			continue
 		}
 		operation := history.Operation{JobID: job.id, Kind: history.KindRead, Node: p.device.slot.index, Start: startTime, End: l.now, Status: history.StatusNotFound}

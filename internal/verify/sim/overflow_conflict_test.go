@@ -1,18 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The six small disks have space for 30 copies, and the 40 outputs need 80. The three large disks are a majority of few groups.
-func TestKnownBugMergeOntoSmallDisksHidesConfirmedJobs(t *testing.T) {
+func TestMergeOntoSmallDisksHidesNoConfirmedJob(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		s.tuning.ShardCount, s.groupSize = 64, 3
@@ -41,30 +39,47 @@ func TestKnownBugMergeOntoSmallDisksHidesConfirmedJobs(t *testing.T) {
 				})
 			})
 		}
+		var listedPage model.ListPage
 		s.callCore(reader, func(done func()) {
 			reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+				listedPage = page
 				if page.Cause == model.CauseNone && len(page.Failures) == 0 && page.Next == (model.JobKey{}) {
 					omittedCount = len(jobs) - len(page.Jobs)
 				}
 				done()
 			})
 		})
-		var violation error
 		if notFoundCount > 0 || omittedCount > 0 {
-			violation = fmt.Errorf("of %d confirmed jobs whose holders are members, %d read as not found and a complete listing omits %d",
+			s.fail("lost-job", "of %d confirmed jobs whose holders are members, %d read as not found and a complete listing omits %d",
 				len(jobs), notFoundCount, omittedCount)
 		}
-		knownbug.Expect(t, violation)
+		s.requireCompleteListing(reader, "ceres/shared/")
+		if len(listedPage.Failures) > len(jobs)-len(listedPage.Jobs) {
+			s.fail("no-progress", "%d shards fail with %d of %d jobs listed; expected at most one per missing job", len(listedPage.Failures), len(listedPage.Jobs), len(jobs))
+		}
 		for _, d := range s.listDevices() {
 			d.diskCapacity = 0
 		}
 		s.requireMergedJobs()
+		s.runFor(time.Minute)
+		s.requireCompleteListing(reader, "")
+	})
+}
+
+func (s *simulation) requireCompleteListing(reader *process, prefix string) {
+	s.callCore(reader, func(done func()) {
+		reader.core.ListPage(model.ListFilter{Prefix: prefix}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+			if page.Cause != model.CauseNone || len(page.Failures) > 0 {
+				s.fail("no-progress", "the listing of prefix %q has cause %d and failures %v; expected none", prefix, page.Cause, page.Failures)
+			}
+			done()
+		})
 	})
 }
 
 // About 34 of the 120 jobs have a group of small disks alone, and those disks have space for 20 copies in all.
 // The large disks join last, so they have never been in those groups and hold none of their records.
-func TestKnownBugSupersededOutputOfALateHolderIsNotSaved(t *testing.T) {
+func TestSupersededOutputOfALateHolderIsSaved(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		winners, jobs, refs := s.forkWithOverflowCopies(120, 30*time.Second)
@@ -81,18 +96,16 @@ func TestKnownBugSupersededOutputOfALateHolderIsNotSaved(t *testing.T) {
 		}
 		s.runFor(5 * time.Minute)
 		s.requireSingleView()
-		var violation error
 		if unsaved := s.listUnsavedOutputs(refs); len(unsaved) > 0 {
 			if slices.ContainsFunc(unsaved, func(ref model.BlobRef) bool { return s.countIntactCopies(ref) == 0 }) {
 				s.fail("lost-output", "a superseded output is neither saved nor on any device")
 			}
-			violation = fmt.Errorf("no device has saved %d of %d superseded outputs, although members have their files", len(unsaved), len(refs))
+			s.fail("lost-output", "no device has saved %d of %d superseded outputs, although members have their files", len(unsaved), len(refs))
 		}
-		knownbug.Expect(t, violation)
 	})
 }
 
-func TestKnownBugOverflowCopiesOfSupersededOutputsRemain(t *testing.T) {
+func TestOverflowCopiesOfSupersededOutputsAreDeleted(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
 		winners, jobs, refs := s.forkWithOverflowCopies(40, 0)
@@ -108,11 +121,9 @@ func TestKnownBugOverflowCopiesOfSupersededOutputsRemain(t *testing.T) {
 			d.diskCapacity = 0
 		}
 		s.runFor(25 * time.Minute)
-		var violation error
 		if count := s.countOverflowCopies(); count > 0 {
-			violation = fmt.Errorf("%d overflow copies remain after every superseded output was saved; expected 0", count)
+			s.fail("no-progress", "%d overflow copies remain after every superseded output was saved; expected 0", count)
 		}
-		knownbug.Expect(t, violation)
 	})
 }
 
