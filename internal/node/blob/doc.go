@@ -88,7 +88,8 @@
 //     many subscriptions.
 //   - The source reports for 2 s that its chunks go unacknowledged, or has been opening the file for 10
 //     s: Count it as absent for 20 s: small datagrams may pass where chunks do not. Until a chunk
-//     arrives, tell successors to look elsewhere.
+//     arrives, tell successors to look elsewhere. For those 20 s the other downloads try that source
+//     last, until it delivers a chunk, and send their successors elsewhere, until any source does.
 //   - The digest does not match: Start again from the next source. Fail at the third mismatch.
 //   - No source has or is receiving the blob: Fail with blob unavailable after 3 s.
 //   - The source keeps the request in its queue: Fail with blob unavailable after 2 minutes.

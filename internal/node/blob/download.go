@@ -130,6 +130,10 @@ func (e *Exchange) serviceDownloads() time.Duration {
 
 func (e *Exchange) startDownload(d *download) {
 	d.phase = phaseVerifying
+	if sources := d.selector.sources; len(sources) > 0 {
+		e.stalls.demoteSources(sources, e.now)
+		d.selector.current = sources[0]
+	}
 	if found, _ := e.store.useEntry(d.ref.Digest); found == nil && d.ref.Size > 0 {
 		e.startReceiving(d)
 		return
@@ -204,7 +208,13 @@ func (e *Exchange) pollSources(d *download) {
 	}
 	path := e.probeSource(d)
 	d.selector.isBackground = d.priority == Background
+	e.stalls.demoteSources(d.selector.sources, e.now)
+	current := d.selector.current
+	avoidedUntil := current.avoidedUntil
 	d.selector.advance(d.missingCount, d.pollDelay)
+	if current.avoidedUntil > avoidedUntil {
+		e.stalls.recordStall(current.peer.Device, e.now)
+	}
 	d.pollDelay = path.getPollInterval()
 	d.nextPoll = e.now + d.pollDelay
 	isCanceled := len(d.waiters) == 0
@@ -240,6 +250,7 @@ func (e *Exchange) handleStatus(from *model.Peer, message status) {
 
 func (e *Exchange) handleChunk(from *model.Peer, message chunk) {
 	e.recordReply(from.Device, message.id)
+	e.stalls.recordChunk(from.Device)
 	e.receivedBytes.Add(uint64(len(message.data)))
 	d := e.subscriptions[message.id]
 	if d == nil || from.Device != d.subscribedTo.Device || message.stream.size > d.ref.Size {

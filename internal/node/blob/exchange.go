@@ -97,6 +97,7 @@ type Exchange struct {
 	backgroundRequests []backgroundRequest // oldest first
 	receiverPaths      map[model.DeviceID]*receiverPath
 	sourcePaths        map[model.DeviceID]*sourcePath
+	stalls             stallHistory
 	canceledUploads    []uploadKey
 	sendingCount       int
 	backgroundCount    int
@@ -142,6 +143,7 @@ func NewExchange(store *Store, link Link, options ExchangeOptions) *Exchange {
 		uploadProgress: map[*upload]float64{},
 		receiverPaths:  map[model.DeviceID]*receiverPath{},
 		sourcePaths:    map[model.DeviceID]*sourcePath{},
+		stalls:         stallHistory{expiresAt: map[model.DeviceID]time.Duration{}},
 	}
 	e.goroutines.Go(e.runEventLoop)
 	return e

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -43,5 +44,38 @@ func TestFetchBypassesUnreadableFile(t *testing.T) {
 		// A fetch without a source reads the file again.
 		requireNoError(t, errors.Join(os.Remove(path), os.Rename(path+".original", path)))
 		devices[0].waitForBlob(ref, devices[0].startFetch(ref))
+	})
+}
+
+func TestLaterChainsDoNotWaitForStalledMembers(t *testing.T) {
+	for name, dropsSent := range map[string]bool{"sent": true, "received": false} {
+		runVirtual(t, name, func(t *testing.T) {
+			devices := newTestNetwork(t, 7, fieldLink, 1)
+			for _, device := range devices[1:4] {
+				device.dropsSentChunks, device.dropsReceivedChunks = dropsSent, !dropsSent
+			}
+			var duration time.Duration
+			for seed := range 2 {
+				// Each chunk is full, so none of them passes.
+				ref := devices[0].put(makeRandomBytes(35*chunkSize, byte(seed)))
+				results := startChain(devices, ref)
+				maps.DeleteFunc(results, func(index int, _ <-chan fetchResult) bool { return index < 4 })
+				duration = waitForChain(t, devices, ref, results)
+			}
+			requireAtMost(t, "duration of the second chain", duration, 1500*time.Millisecond)
+		})
+	}
+}
+
+func TestStalledSourceSuppliesBlobsOnceItsChunksPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		devices := newTestNetwork(t, 3, fieldLink, 1)
+		devices[0].dropsSentChunks = true
+		if result := <-devices[1].startFetch(devices[0].put(makeRandomBytes(35*chunkSize, 1)), devices[0]); result.err == nil {
+			t.Fatal("the fetch has succeeded without chunks")
+		}
+		devices[0].configure(func() { devices[0].dropsSentChunks = false })
+		ref := devices[0].put(makeRandomBytes(35*chunkSize, 2))
+		requireAtMost(t, "duration", waitForChain(t, devices, ref, startChain(devices, ref)), 1500*time.Millisecond)
 	})
 }

@@ -121,7 +121,7 @@ func (e *Exchange) makeStatus(requester *model.Peer, message *request) status {
 	switch {
 	case e.isStored(message.ref), d != nil && d.phase == phaseStoring:
 		reply.state = stateComplete
-	case d != nil && d.phase == phaseReceiving:
+	case d != nil && d.phase == phaseReceiving && e.now >= e.stalls.receivesNothingUntil:
 		d.selector.describeUpstream(&reply, requester.Device)
 		// With a backlog, the requester is limited by its link from this device, whatever happens upstream.
 		if reply.rate == rateRerouting && d.target != nil && d.target.stream.present.countNotIn(&message.received) > maxForwardingBacklog {

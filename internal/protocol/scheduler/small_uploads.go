@@ -32,6 +32,9 @@ type smallUploads struct {
 	byteTime time.Duration
 	// saturatedUntil is uplinkTestLifetime after the latest upload that exceeded getTargetTime.
 	saturatedUntil time.Duration
+	// probeSize exceeds by one upload the active size that was confirmed within getTargetTime, or is 0 after a late upload.
+	// byteTime alone would never admit a second upload while the latency of one is above half of that time.
+	probeSize int64
 }
 
 // computeSentSize returns the bytes that this device sends to write a payload of size bytes, or 0 if they do not count here.
@@ -61,7 +64,7 @@ func (q *smallUploads) getTargetTime() time.Duration {
 }
 
 func (q *smallUploads) getMaxActiveSize() int64 {
-	return max(minSmallWindowSize, int64(q.getTargetTime()/q.byteTime))
+	return max(minSmallWindowSize, q.probeSize, int64(q.getTargetTime()/q.byteTime))
 }
 
 // getUploadTimeout allows for every member of a group starting as many uploads at once.
@@ -74,10 +77,11 @@ func (q *smallUploads) recordUpload(u *upload) {
 	elapsed := q.env.Now() - u.startedAt
 	if elapsed <= q.getTargetTime() {
 		q.byteTime = max(1, min(q.byteTime, elapsed/time.Duration(u.initialActiveSize)))
+		q.probeSize = max(q.probeSize, u.initialActiveSize+int64(u.size))
 		return
 	}
 	q.byteTime = max(1, min(maxSmallByteTime, elapsed/time.Duration(max(u.initialActiveSize, q.activeSize))))
-	q.saturatedUntil = q.env.Now() + uplinkTestLifetime
+	q.saturatedUntil, q.probeSize = q.env.Now()+uplinkTestLifetime, 0
 }
 
 // isSaturated reports whether an upload is overdue or has lately exceeded getTargetTime.

@@ -124,6 +124,32 @@ func TestChainLatencyDoesNotPreventSaving(t *testing.T) {
 	}
 }
 
+// After one late output, each is confirmed within getTargetTime, but takes over half of it.
+func TestUploadWindowGrowsAgainAfterALateUpload(t *testing.T) {
+	s := makeScript(t, 1)
+	uploads := &s.scheduler.smallUploads
+	var late upload
+	uploads.acquire(&late, 40_000, priorityUnsavedOutput, nil)
+	s.advanceTime(1900 * time.Millisecond)
+	late.finish()
+	var outputs [40]upload
+	for index := range outputs {
+		uploads.acquire(&outputs[index], 40_000, priorityUnsavedOutput, func() {})
+	}
+	for range 10 {
+		s.advanceTime(uploads.getTargetTime() * 3 / 5)
+		for index := range outputs {
+			if outputs[index].isActive {
+				outputs[index].finish()
+			}
+		}
+		s.advanceTime(0)
+	}
+	if len(uploads.waiting) > 0 {
+		t.Errorf("%d of %d outputs wait after 10 round trips; expected none", len(uploads.waiting), len(outputs))
+	}
+}
+
 // Five outputs of 40 KB a second need 8% of a field link. Each is confirmed after 1.4 s,
 // however many are active, because its chain waits for stalled members that have not yet missed a write.
 func TestKnownBugStalledMembersShrinkTheUploadWindow(t *testing.T) {
