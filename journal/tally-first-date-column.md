@@ -12,7 +12,7 @@
 
 **Test.** `TestExpiredRowWithOtherDatesIsRefused`, `TestExpiredRowWithEmptyOrDittoDateIsRefused`, `TestCorrectReportsAreCounted`, `TestCompactDateBesideAnUnclearDateIsRefused`, `TestDateOfAnotherEventDoesNotExpireARow`
 
-**Method.** The old and the new program ran on 15,702 files with known results: those of all tests and earlier finds, and generated sheets, workbooks and floods. That showed 50 regressions and a panic in drafts of these fixes. None is left.
+**Method.** The old and the new program ran on 15,702 files with known results: those of all tests and earlier finds, and generated sheets, workbooks and floods. That showed 50 regressions and a panic in drafts of these fixes. None is left. Sheets written by hand then showed new refusals of past rows in a ledger, of `PO 2045` as a year and of the placeholder 1970: `TestPastRowsOfALogDoNotExpire`.
 
 **Cost.** Expired rows that 0.2.0 counted are refused, also under `Best before` and `Sell by`. A sheet whose first compact date is below row 1,000 is still refused.
 

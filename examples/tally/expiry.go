@@ -14,6 +14,8 @@ import (
 const (
 	// maxUnclearDateRowNumber spares a long sheet without compact dates the time of findUnclearDate.
 	maxUnclearDateRowNumber = 1_000
+	// minExpiryDate excludes the 1900 or 1970 that programs write for a missing date.
+	minExpiryDate = 2000_00_00
 	// maxCachedDateCount covers the days of ten years.
 	maxCachedDateCount = 4_096
 )
@@ -52,7 +54,7 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 		err = c.checkFirstDates(h, row, r)
 	}
 	for _, index := range h.certainExpiryIndexes {
-		if err == nil {
+		if err == nil && !r.quantity.isNegative() { // expired goods may leave a ledger
 			err = c.checkCertainExpiry(h, row, index)
 		}
 	}
@@ -63,12 +65,8 @@ func (c *expiryChecker) checkRow(h *header, row *sheet.Row, r *record) error {
 func (c *expiryChecker) readCountDates(h *header, row *sheet.Row) error {
 	for position := range h.countDates {
 		column := &h.countDates[position]
-		date, text := c.readAnyDate(row, column.index), row.GetText(column.index)
-		if !date.isValid() || date[dayFirst]%100 == endOfMonth && !strings.Contains(text, "20") { // "Jan-28" may be a day
-			date = findLastYear(text)
-		}
-		mayBeSerialNumber := supply.AreDigits(text) && !h.columns[column.index].words.has(dateWord) && !row.GetProperties(column.index).Format.IsDate()
-		if !date.isValid() || max(date[dayFirst], date[monthFirst]) > maxGregorianDate || mayBeSerialNumber {
+		date := c.readCountDate(row, column.index, &h.columns[column.index])
+		if !date.isValid() || max(date[dayFirst], date[monthFirst]) > maxGregorianDate {
 			continue
 		}
 		if column.rowNumber == 0 && column.undatedExpiry.precedes(date) {
@@ -80,15 +78,31 @@ func (c *expiryChecker) readCountDates(h *header, row *sheet.Row) error {
 	return nil
 }
 
+// readCountDate returns no date for a cell that may be something else. Of a date in an unknown language, it returns the year.
+func (c *expiryChecker) readCountDate(row *sheet.Row, index int, title *column) writtenDate {
+	date, text := c.readAnyDate(row, index), row.GetText(index)
+	switch {
+	case !date.isValid():
+		if tokens := splitTokens(text); len(tokens) == 3 && startsWithNumber(text) && !startsWithNumber(tokens[1]) {
+			return findLastYear(tokens[2])
+		}
+	case date[dayFirst]%100 == endOfMonth && !strings.Contains(text, "20"), // "Jan-28" may be a day
+		supply.AreDigits(text) && !title.words.has(dateWord) && !row.GetProperties(index).Format.IsDate(),
+		len(text) <= len("08.10.45") && strings.Count(text, ".") == 2 && strings.Contains(strings.ToLower(title.title), "time"):
+		return writtenDate{}
+	}
+	return date
+}
+
 // checkCertainExpiry compares the expiry at index with each of h.countDates and with the title's date.
 func (c *expiryChecker) checkCertainExpiry(h *header, row *sheet.Row, index int) error {
 	expiry := c.readAnyDate(row, index)
-	if !expiry.isValid() {
+	if max(expiry[dayFirst], expiry[monthFirst]) < minExpiryDate {
 		return nil
 	}
 	// A log can span more time than its goods last.
 	isDatedDelivery := h.getQuantityKind() == deliveryKind &&
-		(startsWithNumber(row.GetText(h.dateIndex)) || slices.ContainsFunc(h.countDates, func(column countDate) bool { return column.rowNumber == row.Number }))
+		(strings.ContainsAny(row.GetText(h.dateIndex), "0123456789") || slices.ContainsFunc(h.countDates, func(column countDate) bool { return column.rowNumber == row.Number }))
 	for position := range h.countDates {
 		switch column := &h.countDates[position]; {
 		case isDatedDelivery && column.rowNumber != row.Number:
@@ -98,10 +112,14 @@ func (c *expiryChecker) checkCertainExpiry(h *header, row *sheet.Row, index int)
 			column.undatedExpiry, column.undatedRowNumber = expiry, row.Number
 		}
 	}
-	if expiry.precedes(c.title.date) && !isDatedDelivery {
-		return makeExpiredError(h, index, "the title's date")
+	if isDatedDelivery || !expiry.precedes(c.title.date) {
+		return nil
 	}
-	return nil
+	if h.getQuantityKind() == plainKind && h.isCountDate(h.dateIndex) && c.readAnyDate(row, h.dateIndex).isValid() { // it may be a ledger
+		c.hasUnclearDate = true
+		return nil
+	}
+	return makeExpiredError(h, index, "the title's date")
 }
 
 //go:noinline

@@ -129,12 +129,23 @@ func TestDateOfAnotherEventDoesNotExpireARow(t *testing.T) {
 		stockHeader + "Date,Contract expiry,Expiry\nA,x,5,2027-01-09,2026-12-31,2027-06-30",
 		stockHeader + "Date,Expiry,Last date\nA,x,5,2027-01-09,2027-06-30,2027-12-31",
 		"site,item,Qty received,Date,Expiry,Report date\nA,x,5,2026-03-01,2026-12-31,2027-01-09",
+		stockHeader + "Date received,Expiry\nA,x,5,PO 2045,2027-06-30",
+		stockHeader + "Date,Timestamp,Expiry\nA,x,5,2027-01-09,08.10.45,2027-06-30",
+		"Stock count 9 January 2027\n" + stockHeader + "Expiry\nA,x,5,01/01/1970",
 		"Date: 2083-09-25\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
 		"Stock count 12/28\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
 		"Project end\n2027-12-31\n" + stockHeader + "Expiry\nA,x,5,2027-06-30",
 	} {
 		expectTotals(t, map[string]string{input: "A,x,5,\n"})
 	}
+}
+
+func TestPastRowsOfALogDoNotExpire(t *testing.T) {
+	expectTotals(t, map[string]string{
+		"site,item,Qty received,Date,Expiry\nA,x,5,Mar 3,2026-12-31\nA,y,5,2027-01-09,2027-12-31":                           "A,x,5,\nA,y,5,\n",
+		"Stock report 9 January 2027\nsite,item,qty,Date,Expiry\nA,x,5,2026-03-01,2026-12-31\nA,x,-5,2026-04-01,2026-12-31": "A,x,0,\n",
+		"site,item,qty,Date,Best before\nA,x,5,2026-03-01,2026-12-31\nA,x,-5,2027-01-03,2026-12-31":                         "A,x,0,\n",
+	})
 }
 
 // "Mwisho wa matumizi" is "end of use". Under "Siku ya kufika" (day of arrival), the same cells are a correct sheet.

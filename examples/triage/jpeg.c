@@ -6,6 +6,8 @@ enum {
   // Up to this many blocks, which is 1.3 to 2.5 megapixels, all coefficients are kept. A larger
   // photo has at least one block mean for each pixel of its thumbnail.
   MAX_DETAILED_BLOCK_COUNT = 60000,
+  // The block means and nonzero_masks share this many bytes, which hold all masks of 48 megapixels.
+  MAX_BLOCK_MEMORY_SIZE = 11000000,
 };
 
 static const char COLOUR_SPACE_ERROR[] = "the JPEG file is RGB or CMYK, not YCbCr or greyscale; save it again as an ordinary JPEG";
@@ -52,7 +54,7 @@ uint8_t find_marker(void) {
   }
 }
 
-static void allocate_coefficients(struct photo *photo) {
+static void allocate_coefficients(struct photo *photo, bool is_progressive) {
   int block_count = 0;
   for (struct component *component = photo->components; component < photo->components + photo->component_count; component++) {
     component->blocks_per_row = divide_rounding_up(photo->width, 8 * photo->max_horizontal_sampling) * component->horizontal_sampling;
@@ -64,9 +66,14 @@ static void allocate_coefficients(struct photo *photo) {
   for (struct component *component = photo->components; component < photo->components + photo->component_count; component++) {
     component->coefficients = allocate_zeroed(component->block_count * photo->coefficient_count * sizeof(int16_t));
   }
+  if (is_progressive && photo->coefficient_count == 1) {
+    int free_size = MAX_BLOCK_MEMORY_SIZE - block_count * (int)sizeof(int16_t);
+    photo->mask_count = MIN(photo->components->block_count, MAX(0, free_size) / (int)sizeof(uint64_t));
+    photo->nonzero_masks = allocate_zeroed(photo->mask_count * sizeof(uint64_t));
+  }
 }
 
-static bool read_frame(struct photo *photo, const uint8_t *segment, int size) {
+static bool read_frame(struct photo *photo, bool is_progressive, const uint8_t *segment, int size) {
   if (photo->component_count > 0 || size < 6 || size != 6 + 3 * segment[5]) return false;
   photo->height = read_big_endian(segment + 1);
   photo->width = read_big_endian(segment + 3);
@@ -89,7 +96,7 @@ static bool read_frame(struct photo *photo, const uint8_t *segment, int size) {
     photo->max_horizontal_sampling = MAX(photo->max_horizontal_sampling, horizontal);
     photo->max_vertical_sampling = MAX(photo->max_vertical_sampling, vertical);
   }
-  allocate_coefficients(photo);
+  allocate_coefficients(photo, is_progressive);
   return true;
 }
 
@@ -130,7 +137,7 @@ static bool handle_segment(struct decoder *decoder, uint8_t marker, const uint8_
   switch (marker) {
     case MARKER_BASELINE ... MARKER_PROGRESSIVE:
       decoder->is_progressive = marker == MARKER_PROGRESSIVE;
-      return read_frame(&decoder->photo, segment, size);
+      return read_frame(&decoder->photo, decoder->is_progressive, segment, size);
     case MARKER_PROGRESSIVE + 1:
     case MARKER_HUFFMAN + 1 ... MARKER_LAST_FRAME:
       exit_with_error("the JPEG file uses lossless, hierarchical or arithmetic coding; save it again as an ordinary JPEG");
@@ -169,6 +176,19 @@ static void read_segment(struct decoder *decoder, uint8_t marker) {
   exit_with_error(message);
 }
 
+// compute_luma_energies replaces the estimates of the scans. It requires all coefficients.
+static void compute_luma_energies(struct photo *photo) {
+  const struct component *luma = photo->components;
+  for (int index = 1; index < 64; index++) {
+    double sum = 0;
+    for (int block = 0; block < luma->block_count; block++) {
+      double value = (double)luma->coefficients[64 * block + index] * luma->quantization[index];
+      sum += value * value;
+    }
+    photo->luma_energies[natural_order[index]] = sum;
+  }
+}
+
 struct photo *decode_photo(void) {
   static struct decoder decoder;
   initialize_natural_order();
@@ -183,5 +203,6 @@ struct photo *decode_photo(void) {
   for (int index = 0; index < photo->component_count; index++) {
     if (!photo->components[index].has_dc_scan) exit_with_error("the JPEG file has no scan of component %", photo->components[index].id);
   }
+  if (photo->coefficient_count == 64) compute_luma_energies(photo);
   return photo;
 }

@@ -20,8 +20,12 @@ struct photo {
   int component_count;
   struct component components[3];
   int coefficient_count;  // 1 or 64
-  // The sum of the squares of each AC coefficient of luma, in natural order and without refinement scans.
+  // The sum of the squares of each AC coefficient of luma, in natural order. It is an estimate in a large progressive photo.
   double luma_energies[64];
+  // In such a photo, each of the first mask_count luma blocks has a bit for each nonzero coefficient, by zigzag index.
+  // A refinement scan cannot be decoded without them.
+  uint64_t *nonzero_masks;
+  int mask_count;
   uint8_t *exif;  // NULL if absent
   int exif_size;
 };

@@ -19,12 +19,22 @@ struct scan {
   bool is_refinement;
   struct bit_reader reader;
   int empty_block_count;  // the rest of a run of blocks without new coefficients
+  double energy_weight;   // the number of blocks that each decoded block stands for
 };
 
 // read_empty_block_count returns the length of a run that includes the current block.
 static int read_empty_block_count(struct scan *scan, int exponent) { return (1 << exponent) + read_bits(&scan->reader, exponent); }
 
-static void read_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block) {
+// add_luma_energy takes a nonzero coefficient of a photo that does not keep it.
+static void add_luma_energy(struct scan *scan, int block_index, int index, int value) {
+  struct photo *photo = scan->photo;
+  // The middle of the range that the missing low bits could give.
+  int64_t magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) * photo->components->quantization[index] >> 1;
+  photo->luma_energies[natural_order[index]] += scan->energy_weight * magnitude * magnitude;
+  if (block_index < photo->mask_count) photo->nonzero_masks[block_index] |= 1ull << index;
+}
+
+static void read_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block, int block_index) {
   struct photo *photo = scan->photo;
   for (int index = MAX(1, scan->first_index); index <= scan->last_index && scan->empty_block_count == 0; index++) {
     int symbol = read_symbol(&scan->reader, entry->ac_table), zero_count = symbol >> 4, bit_count = symbol & 15;
@@ -35,21 +45,22 @@ static void read_ac_coefficients(struct scan *scan, const struct scan_component 
     index += zero_count;
     if (index > scan->last_index) exit_as_corrupt();
     int value = read_signed(&scan->reader, bit_count);
-    if (index < photo->coefficient_count) block[index] = value * (1 << scan->shift);
-    if (entry->component == photo->components && value != 0) {
-      // The middle of the range that the missing low bits could give.
-      int64_t magnitude = (((2 * (int64_t)MAX(value, -value) + 1) << scan->shift) - 1) * entry->component->quantization[index] >> 1;
-      photo->luma_energies[natural_order[index]] += (double)magnitude * magnitude;
+    if (index < photo->coefficient_count) {
+      block[index] = value * (1 << scan->shift);
+    } else if (entry->component == photo->components && value != 0) {
+      add_luma_energy(scan, block_index, index, value);
     }
   }
 }
 
 // refine_until_zero adds a bit to each nonzero coefficient from index on, and skips zero_count zeros.
-// It returns the index of the next zero, or last_index + 1.
-static int refine_until_zero(struct scan *scan, int16_t *block, int index, int zero_count) {
+// It returns the index of the next zero, or last_index + 1. If block is NULL, mask has its nonzero coefficients.
+static int refine_until_zero(struct scan *scan, int16_t *block, uint64_t mask, int index, int zero_count) {
   for (; index <= scan->last_index; index++) {
-    if (block[index] != 0) {
-      block[index] += read_bits(&scan->reader, 1) * (block[index] > 0 ? 1 : -1) * (1 << scan->shift);
+    if (block == NULL && mask >> index == 0) return MIN(index + zero_count, scan->last_index + 1);
+    if (block == NULL ? mask >> index & 1 : block[index] != 0) {
+      int bit = read_bits(&scan->reader, 1);
+      if (block != NULL) block[index] += bit * (block[index] > 0 ? 1 : -1) * (1 << scan->shift);
     } else if (zero_count-- == 0) {
       break;
     }
@@ -57,7 +68,8 @@ static int refine_until_zero(struct scan *scan, int16_t *block, int index, int z
   return index;
 }
 
-static void refine_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block) {
+static void refine_ac_coefficients(struct scan *scan, const struct scan_component *entry, int16_t *block, int block_index) {
+  uint64_t mask = block == NULL ? scan->photo->nonzero_masks[block_index] : 0;
   int index = scan->first_index;
   for (; index <= scan->last_index && scan->empty_block_count == 0; index++) {
     int symbol = read_symbol(&scan->reader, entry->ac_table), zero_count = symbol >> 4, bit_count = symbol & 15;
@@ -66,11 +78,15 @@ static void refine_ac_coefficients(struct scan *scan, const struct scan_componen
       break;
     }
     int value = read_signed(&scan->reader, bit_count);
-    index = refine_until_zero(scan, block, index, zero_count);
+    index = refine_until_zero(scan, block, mask, index, zero_count);
     if (bit_count > 1 || index > scan->last_index) exit_as_corrupt();
-    block[index] = value * (1 << scan->shift);
+    if (block != NULL) {
+      block[index] = value * (1 << scan->shift);
+    } else if (value != 0) {
+      add_luma_energy(scan, block_index, index, value);
+    }
   }
-  refine_until_zero(scan, block, index, 64);
+  refine_until_zero(scan, block, mask, index, 64);
 }
 
 static void read_block(struct scan *scan, struct scan_component *entry, int block_index) {
@@ -82,9 +98,9 @@ static void read_block(struct scan *scan, struct scan_component *entry, int bloc
     block[0] = entry->prediction * (1 << scan->shift);
   }
   if (scan->first_index > 0 && scan->is_refinement) {
-    refine_ac_coefficients(scan, entry, block);
+    refine_ac_coefficients(scan, entry, scan->photo->coefficient_count == 64 ? block : NULL, block_index);
   } else {
-    read_ac_coefficients(scan, entry, block);
+    read_ac_coefficients(scan, entry, block, block_index);
   }
   if (scan->empty_block_count > 0) scan->empty_block_count--;
 }
@@ -102,6 +118,13 @@ static void read_units(struct scan *scan, int restart_interval) {
   bool is_interleaved = scan->component_count > 1;
   int units_per_row = divide_rounding_up(photo->width * (is_interleaved ? 1 : first->horizontal_sampling), 8 * photo->max_horizontal_sampling);
   int row_count = divide_rounding_up(photo->height * (is_interleaved ? 1 : first->vertical_sampling), 8 * photo->max_vertical_sampling);
+  scan->energy_weight = 1;
+  if (scan->is_refinement && scan->first_index >= photo->coefficient_count) {
+    // The rows that have masks stand for all.
+    int masked_row_count = MIN(row_count, photo->mask_count / first->blocks_per_row);
+    scan->energy_weight = (double)row_count / MAX(1, masked_row_count);
+    row_count = masked_row_count;
+  }
   for (int unit = 0; unit < units_per_row * row_count; unit++) {
     if (restart_interval > 0 && unit > 0 && unit % restart_interval == 0) restart_scan(scan, unit / restart_interval - 1);
     for (struct scan_component *entry = scan->components; entry < scan->components + scan->component_count; entry++) {
@@ -149,7 +172,7 @@ bool read_scan(struct decoder *decoder, const uint8_t *header, int size) {
   for (int index = 0; index < header[0]; index++) {
     if (!add_component(&scan, decoder, header + 1 + 2 * index)) return false;
   }
-  bool adds_luma_energies = !scan.is_refinement && scan.components[0].component == decoder->photo.components;
+  bool adds_luma_energies = scan.components[0].component == decoder->photo.components;
   if (scan.first_index < decoder->photo.coefficient_count || adds_luma_energies) read_units(&scan, decoder->restart_interval);
   return true;
 }
