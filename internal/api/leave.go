@@ -68,7 +68,17 @@ func (s *Server) advanceLeave(ctx context.Context) (obstacle *client.Error, err 
 
 // prepareLeave returns why the device must stay a member for now, or nil.
 func (s *Server) prepareLeave(ctx context.Context, status *node.Status) (obstacle *client.Error, err error) {
-	switch queuedCount, rejectedCount := s.config.Outbox.CountEntries(); {
+	var queuedCount, rejectedCount int
+	for _, entry := range s.config.Outbox.List() {
+		switch {
+		case entry.IsSaved: // The mesh has the sheet, and every sum shows its question.
+		case entry.Rejection != "":
+			rejectedCount++
+		default:
+			queuedCount++
+		}
+	}
+	switch {
 	case !status.IsMember:
 		return nil, explainCause(model.CauseNotMember, nil)
 	case !status.HasMajority:
@@ -76,6 +86,9 @@ func (s *Server) prepareLeave(ctx context.Context, status *node.Status) (obstacl
 	case rejectedCount > 0:
 		return nil, newError(client.CodeInvalidRequest, "the outbox has %d rejected entries that no other device has, so this device stays a member; "+
 			"settle or remove them as `ceres outbox` shows", rejectedCount)
+	case status.Superseded.Count > 0:
+		return nil, newError(client.CodeInvalidRequest, "this device keeps the replaced outcomes of %d jobs, which the mesh does not store, so it stays a member; "+
+			"check them, and then move or delete %s", status.Superseded.Count, status.Superseded.Directory)
 	case queuedCount > 0:
 		return newError(client.CodeTimeout, "the outbox has %d entries that are not saved yet, so this device stays a member; "+
 			"keep this node running, and repeat `ceres leave`", queuedCount), nil

@@ -96,3 +96,11 @@ func TestStalledOutboxUploadDoesNotDelayLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaveIsRefusedBesideSupersededOutcomes(t *testing.T) {
+	f := newFixture(t)
+	f.device.update(func() { f.device.status.Superseded.Count = 1 })
+	f.sendRequest("POST", "/v1/leave", "", 400)
+	f.device.update(func() { f.device.status.Superseded.Count = 0 })
+	f.sendRequest("POST", "/v1/leave", "", 200)
+}
