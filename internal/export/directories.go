@@ -42,6 +42,7 @@ type replica struct {
 	shards   map[model.Shard]*wire.ShardState
 	// incarnation is the last one of the device that the store's view knows, or 0.
 	incarnation model.Incarnation
+	missing     model.MissingDevices
 }
 
 // Directories reads the data directories of one mesh, without changing them.
@@ -77,6 +78,9 @@ func OpenDirectories(paths []string) (*Directories, error) {
 		d.Close()
 		examples := slices.Sorted(maps.Values(d.meshPaths))
 		return nil, fmt.Errorf("%s belong to different meshes; export each mesh by itself", strings.Join(examples, " and "))
+	}
+	if d.view != nil {
+		d.mergeMissingDevices()
 	}
 	return d, nil
 }
@@ -148,6 +152,7 @@ func (d *Directories) addReplica(dataDirectory string, paths node.ReplicaPaths, 
 		vote := r.ledger.GetVote()
 		r.history, r.isSealed = view.GetHistory(), vote != nil && vote.Promised.Epoch == view.Epoch && vote.Change != nil
 		r.ledger.LoadShardStates(func(shard model.Shard, state *wire.ShardState) { r.shards[shard] = state })
+		r.missing = view.Missing
 		d.recoveryEpoch = max(d.recoveryEpoch, view.Policy.GetVerificationEpoch())
 		if d.view == nil || view.Epoch > d.view.Epoch {
 			d.view = view
@@ -225,14 +230,35 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 	return nil
 }
 
+// listLatestReplicas returns the replicas that are no evident backups.
+func (d *Directories) listLatestReplicas() []*replica {
+	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
+	return slices.DeleteFunc(slices.Clone(d.replicas), func(r *replica) bool {
+		hasDeparted := d.view.FindPresentMember(r.device) == nil
+		isLatest := proof.isRecent(r) || hasDeparted && r.incarnation == d.view.FindLastIncarnation(r.device)
+		return r.device == (model.DeviceID{}) || !isLatest
+	})
+}
+
+// mergeMissingDevices completes view.Missing, which starts empty on a device that had its snapshot from an earlier release.
+func (d *Directories) mergeMissingDevices() {
+	for _, r := range d.listLatestReplicas() {
+		d.view.Missing.IsPartial = d.view.Missing.IsPartial || r.missing.IsPartial
+		for _, missing := range r.missing.Devices {
+			_, isListed := d.view.SearchMember(missing.Device)
+			isKnown := slices.ContainsFunc(d.view.Missing.Devices, func(known model.MissingDevice) bool { return known.Device == missing.Device })
+			if !isListed && !isKnown && !d.view.Policy.IsRevoked(missing.Device) {
+				d.view.Missing.Devices = append(d.view.Missing.Devices, missing)
+			}
+		}
+	}
+}
+
 // collectOutboxStates takes an empty outbox as evidence only if its directory is no evident backup.
 func (d *Directories) collectOutboxStates() map[model.DeviceID]model.OutboxState {
-	states, proof := map[model.DeviceID]model.OutboxState{}, newProof(d.view, d.recoveryEpoch, d.replicas)
-	for _, r := range d.replicas {
-		hasDeparted := d.view.FindPresentMember(r.device) == nil
-		if r.device != (model.DeviceID{}) && (proof.isRecent(r) || hasDeparted && r.incarnation == d.view.FindLastIncarnation(r.device)) {
-			states[r.device] = model.OutboxHasNoSheets
-		}
+	states := map[model.DeviceID]model.OutboxState{}
+	for _, r := range d.listLatestReplicas() {
+		states[r.device] = model.OutboxHasNoSheets
 	}
 	maps.Copy(states, d.outboxes)
 	return states

@@ -61,3 +61,20 @@ func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingDevicesOfEveryCurrentDirectoryCount(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		view, _ := makeReplicas()
+		view.Epoch += 5
+		witness := &replica{device: view.Members[0].Device, missing: model.MissingDevices{Devices: []model.MissingDevice{{Device: model.DeviceID{200}}, {Device: view.Members[1].Device}}}}
+		expectedCount := 0 // A resize may have given the device up since the backup.
+		if !isBackup {
+			witness.history, expectedCount = view.GetHistory(), 1
+		}
+		directories := &Directories{view: view, replicas: []*replica{witness, witness}}
+		directories.mergeMissingDevices()
+		if count := view.Missing.CountDevices(); count != expectedCount {
+			t.Errorf("with isBackup %t, %d devices are missing; expected %d", isBackup, count, expectedCount)
+		}
+	}
+}

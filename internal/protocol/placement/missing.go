@@ -38,10 +38,11 @@ func (v *View) extractMissingDevices() {
 func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 	devices := slices.Clone(previous.Missing.Devices)
 	isPartial := previous.Missing.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
+	isSevere := change.FieldSizeLimit == 1 && v.Policy.AbandonedBefore != previous.Policy.AbandonedBefore
 	switch {
-	case change.FieldSizeLimit <= 1: // A resize or the severe recovery step has given up all other devices.
+	case change.FieldSizeLimit <= 1 && !isSevere: // A resize has given up all other devices.
 		devices, isPartial = nil, false
-	case int(change.FieldSizeLimit)+len(change.Removed) <= previous.FieldSize:
+	case !isSevere && int(change.FieldSizeLimit)+len(change.Removed) <= previous.FieldSize:
 		// The field size falls by one for each member that leaves for good, and such a change removes no other.
 	default:
 		for _, device := range change.Removed {
@@ -52,7 +53,7 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 	}
 	devices = slices.DeleteFunc(devices, func(missing model.MissingDevice) bool {
 		_, isListed := v.SearchMember(missing.Device)
-		return isListed || v.Policy.IsRevoked(missing.Device)
+		return isListed || v.Policy.IsRevoked(missing.Device) || isSevere && v.Policy.IsAbandoned(missing.Device)
 	})
 	droppedCount := max(0, len(devices)-model.MaxMissingDevices)
 	v.Missing = model.MissingDevices{Epoch: v.Epoch, IsPartial: isPartial || droppedCount > 0}

@@ -23,6 +23,10 @@ func TestMissingDevices(t *testing.T) {
 		return view.ApplyChange(&model.ViewChange{Admitted: []*model.Member{member}, FieldSizeLimit: memberCount})
 	}
 	revocation := &model.Policy{RevokedKeys: []model.KeyFingerprint{lost.Device.GetKeyFingerprint()}}
+	abandon := func(device model.DeviceID) *View {
+		policy := &model.Policy{AbandonedBefore: view.Epoch + 1, AbandonedDevices: []model.DeviceID{device}}
+		return view.ApplyChange(&model.ViewChange{Policy: policy, Removed: []model.DeviceID{view.Members[0].Device}, FieldSizeLimit: 1})
+	}
 	forwarded := admit(lost).MakeSnapshot()
 	forwarded.Policy = view.MakeSnapshot().Policy
 	for name, test := range map[string]struct {
@@ -35,6 +39,8 @@ func TestMissingDevices(t *testing.T) {
 		"clone at its address":            {admit(clone), 1},
 		"fork":                            {full.ApplyChange(&model.ViewChange{Policy: fork, FieldSizeLimit: memberCount}), 1},
 		"resize":                          {view.ApplyChange(&model.ViewChange{FieldSizeLimit: 1}), 0},
+		"severe step that evicts another": {abandon(lost.Device), 1},
+		"severe step for a member":        {abandon(view.Members[0].Device), 1},
 		"revocation":                      {view.ApplyChange(&model.ViewChange{Policy: revocation, FieldSizeLimit: memberCount}), 0},
 		"leave":                           {left, 0},
 		"forwarded by an earlier release": {BuildView(forwarded, 1), 0},

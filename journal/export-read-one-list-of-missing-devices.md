@@ -1,0 +1,9 @@
+# An export took the missing devices from one directory
+
+**Found by** an independent test of upgrades. An export from all running devices' directories was complete at 1 of 101 kg, while every live sum exited with 10. The order of the paths decided.
+
+**Cause.** A device that had its snapshot from 0.2.0 starts with an empty list of [missing devices](missing-devices.md). The live sum asks every member for its count, but the export read one view.
+
+**Fix.** It takes the union over all directories that are no evident backups. A backup may list devices that a resize has given up since.
+
+**Test.** `TestMissingDevicesOfEveryCurrentDirectoryCount`.
