@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -84,7 +85,8 @@ func (e *ConnectionError) Unwrap() error { return e.Err }
 // same request may succeed later or on another node.
 func IsRetryable(err error) bool {
 	if response, isResponse := errors.AsType[*Error](err); isResponse {
-		return response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
+		// A proxy answers 502 or 504 if its node does not.
+		return slices.Contains([]int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
 	}
 	_, isConnectionError := errors.AsType[*ConnectionError](err)
 	return isConnectionError

@@ -112,3 +112,19 @@ func TestRunResubmitsLostPayload(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestRunRetriesAfterTheErrorsOfAProxy(t *testing.T) {
+	for _, statusCode := range []int{http.StatusBadGateway, http.StatusGatewayTimeout} {
+		var attemptCount atomic.Int32
+		nodeClient := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+			if attemptCount.Add(1) == 1 {
+				writeResponse(writer, statusCode, "<html>no upstream</html>")
+				return
+			}
+			fmt.Fprint(writer, `{"state":"committed"}`)
+		})
+		if _, err := nodeClient.Run(t.Context(), Submission{ID: "a", Program: Program{Digest: fmt.Sprintf("sha256:%064x", 1)}}); err != nil {
+			t.Errorf("Run after status %d returned %v", statusCode, err)
+		}
+	}
+}

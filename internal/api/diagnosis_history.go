@@ -69,7 +69,8 @@ func diagnoseFork(status *node.Status) (problems []client.Problem) {
 	case status.HasFork && status.MergeStage != machine.MergeRefused:
 		problems = append(problems, client.Problem{
 			Code: "fork", Severity: client.SeverityWarning, Cause: forkCause + "; this side goes on",
-			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict",
+			Remedy: "keep both sides in range until all devices are members; jobs of both sides are kept, and `ceres status` on each device lists any that conflict; " +
+				"this device cannot tell when the last one has joined, so restart its node then to end this warning",
 		})
 	}
 	refusal := client.Problem{Code: "fork_refused", Severity: client.SeverityError, Remedy: remedyRefusedFork}

@@ -162,3 +162,31 @@ func TestHalfClosedRequestGetsItsCause(t *testing.T) {
 		t.Errorf("response is %q, %v; expected a timeout that names the closed sending side", text, err)
 	}
 }
+
+func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
+	t.Parallel()
+	const chunkCount = 12
+	for chunkSize, expectedStatus := range map[int]int{deadlineRenewalSize: http.StatusAccepted, 1: http.StatusServiceUnavailable} {
+		t.Run(fmt.Sprint(chunkSize), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			requireNoError(t, f.server.Close())
+			limits := f.server.limits
+			limits.transferTimeout = 4 * time.Second
+			server, err := startServer(f.server.config, limits)
+			requireNoError(t, err)
+			t.Cleanup(func() { server.Close() })
+			f.server = server
+			connection := f.openRequest(false, formatUpload("slow", chunkCount*chunkSize))
+			for range chunkCount {
+				time.Sleep(limits.transferTimeout / 8)
+				if _, err := connection.Write(make([]byte, chunkSize)); err != nil {
+					break
+				}
+			}
+			if status := readStatusCode(t, connection); status != expectedStatus {
+				t.Errorf("status is %d; expected %d", status, expectedStatus)
+			}
+		})
+	}
+}

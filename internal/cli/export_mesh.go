@@ -66,7 +66,7 @@ func (e *meshExport) listProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("this device's outbox held %d jobs that were not saved; see `ceres outbox`", e.status.QueuedJobs))
 	}
 	if e.status.HasFork {
-		problems = append(problems, "this device reports a fork, so another history may have further outcomes; see `ceres status`")
+		problems = append(problems, "this device reports a fork, so another history may have further outcomes; once all devices are members, restart this node")
 	}
 	for _, problem := range e.status.Problems {
 		if slices.Contains([]string{"merging", "fork_refused", "payload_lost", "superseded", "unlisted_jobs"}, problem.Code) {
@@ -80,6 +80,7 @@ func (e *meshExport) listProblems() (problems []string) {
 func (e *meshExport) exportListing(ctx context.Context, prefix string, writer *export.Writer) ([]export.Gap, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(export.MaxConcurrentOutputs)
+	e.transferCount = export.MaxConcurrentOutputs
 	run := &listRun{session: e.session, failures: map[int]client.ShardFailure{}}
 	var pendingIDs []string
 	listErr := run.visitJobs(groupContext, client.ListOptions{Prefix: prefix}, func(job *client.ListedJob) error {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// meshRequestTimeout bounds one request, including an 8 MiB upload on a slow link.
+	// meshRequestTimeout bounds one request, including a transfer of 8 MiB that has a slow link to itself.
 	meshRequestTimeout = 4 * time.Minute
 	// pollDuration is the wait parameter of each request for an outcome.
 	pollDuration = 10 * time.Second
@@ -29,6 +29,8 @@ type session struct {
 	flags  *meshFlags
 	status *client.Status
 	client atomic.Pointer[client.Client]
+	// transferCount is the number of uploads or downloads that the command runs at once, if that is above 1.
+	transferCount int
 }
 
 // openSession fails at once if the node is down, so that only the mesh's faults are retried.
@@ -58,7 +60,7 @@ func retryRequest[T any](ctx context.Context, s *session, timeout time.Duration,
 	defer cancelRetries()
 	startTime := time.Now()
 	return client.Retry(retryContext, func() (T, error) {
-		ctx, cancel := context.WithTimeout(ctx, meshRequestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, s.getRequestTimeout())
 		defer cancel()
 		value, err := request(ctx, s.client.Load())
 		if errors.Is(err, client.CodeDiskFull) && time.Since(startTime) >= diskFullTimeout {
@@ -66,6 +68,14 @@ func retryRequest[T any](ctx context.Context, s *session, timeout time.Duration,
 		}
 		return value, err
 	})
+}
+
+// getRequestTimeout allows for the command's other transfers, which share the link to a remote node.
+func (s *session) getRequestTimeout() time.Duration {
+	if s.flags.API == "" {
+		return meshRequestTimeout
+	}
+	return meshRequestTimeout * time.Duration(max(1, s.transferCount))
 }
 
 // callMajority is callMesh for a request that the node holds while it has no

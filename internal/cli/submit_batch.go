@@ -47,6 +47,7 @@ func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency 
 	report := newSubmitReport(b.console, len(items), b.session.flags.JSON)
 	var group errgroup.Group
 	group.SetLimit(concurrency)
+	b.session.transferCount = min(concurrency, len(items))
 	for _, item := range items {
 		group.Go(func() error {
 			result := submitResult{ID: item.id, File: item.path}

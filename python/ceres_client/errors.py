@@ -11,7 +11,7 @@ class CeresError(Exception):
 
 @dataclass(eq=False)
 class NodeError(CeresError):
-    """An error response. After status 429 or 503 the job may or may not be saved, and the call is safe to repeat."""
+    """An error response. After status 429, 503, or a proxy's 502 or 504, the job may or may not be saved, and the call is safe to repeat."""
 
     status: int
     code: models.ErrorCode

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPException
+from io import BytesIO
 from ssl import SSLEOFError
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
@@ -19,6 +20,8 @@ from .errors import CeresError, NodeError, UnreachableError
 MAX_BODY_SIZE = 8 << 20
 INITIAL_RETRY_DELAY_SECONDS = 0.1
 MAX_RETRY_DELAY_SECONDS = 2.0
+# A proxy answers 502 or 504 if its node does not.
+TRANSIENT_STATUS_CODES = (429, 502, 503, 504)
 
 Query = Mapping[str, str | bool | Sequence[str] | None]
 
@@ -70,7 +73,7 @@ def decode_error(response: Response, retry_after: str) -> NodeError:
 
 def is_transient_error(error: CeresError) -> bool:
     """Reports whether the same request may succeed later. After payload_lost, only a resubmission helps."""
-    return isinstance(error, UnreachableError) or (isinstance(error, NodeError) and error.status in (429, 503) and error.code != "payload_lost")
+    return isinstance(error, UnreachableError) or (isinstance(error, NodeError) and error.status in TRANSIENT_STATUS_CODES and error.code != "payload_lost")
 
 
 class Transport:
@@ -124,9 +127,14 @@ class Transport:
             if http.sock is not None:
                 http.sock.settimeout(max(request.wait_seconds, 0) + request.timeout_seconds)
             is_sent = False
+            headers = {"Authorization": f"Bearer {connection.token}"}
+            if request.body:
+                headers["Content-Length"] = str(len(request.body))
+            # The timeout applies to each block of a file, but to the whole of a bytes object.
+            body = BytesIO(request.body) if request.body else request.body
             # A node that refuses a request may answer and close the connection before the end of the body.
             with suppress(ConnectionError, SSLEOFError):
-                http.request(request.method, request.format_target(), request.body, {"Authorization": f"Bearer {connection.token}"})
+                http.request(request.method, request.format_target(), body, headers)
                 is_sent = True
             http_response = http.getresponse()
             # http.client takes the end of the connection for the end of the headers, and then of the body.

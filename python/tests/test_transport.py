@@ -1,11 +1,16 @@
 """Checks retries and error handling against a scripted server."""
 
 import json
+import socket
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from unittest import mock
 
 from ceres_client import Client, NodeError, Submission, UnreachableError
+from ceres_client.connection import make_address_connector
+from ceres_client.transport import Request, Transport
 
 SUBMISSION = Submission("sha256:0", b"input", "a")
 SAVED = (202, json.dumps({"id": "a", "state": "saved"}))
@@ -54,6 +59,31 @@ class TransportTest(unittest.TestCase):
         client = self.start_server(NO_RESPONSE, make_refusal(429, "overloaded"), make_refusal(503, "no_majority"), COMMITTED)
         self.assertEqual(client.run_job(SUBMISSION)["state"], "committed")
         self.assertEqual(self.requests, ["PUT /v1/jobs/a"] * 4)
+
+    def test_retries_after_the_errors_of_a_proxy(self) -> None:
+        client = self.start_server((502, "Bad Gateway"), (504, "Gateway Timeout"), COMMITTED)
+        self.assertEqual(client.run_job(SUBMISSION)["state"], "committed")
+
+    def test_upload_that_advances_outlasts_its_timeout(self) -> None:
+        chunk_size, chunk_count = 1 << 17, 64
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_PUT(self) -> None:
+                for _ in range(chunk_count):
+                    time.sleep(0.1)
+                    self.rfile.read(chunk_size)
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+        server = self.enterContext(HTTPServer(("127.0.0.1", 0), Handler))
+        # Small buffers keep the client sending for as long as the server reads.
+        server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, chunk_size)
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        connection = make_address_connector(f"127.0.0.1:{server.server_port}", "token", None).open_connection()
+        connection.http.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, chunk_size)
+        transport = Transport(mock.Mock(open_connection=lambda: connection), 0)
+        self.addCleanup(transport.close)
+        request = Request("PUT", "/", body=bytes(chunk_size * chunk_count), timeout_seconds=4, is_retried=False)
+        self.assertEqual(transport.send_request(request).status, 200)
 
     def test_resubmits_a_lost_payload_and_replaces_closed_connections(self) -> None:
         client = self.start_server(SAVED, SAVED, make_refusal(503, "payload_lost"), COMMITTED, retry_timeout_seconds=0)

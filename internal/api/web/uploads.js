@@ -36,8 +36,8 @@ const MAX_FINISHED_COUNT = 10_000;
 const MAX_REFRESHED_COUNT = 6;
 const MIN_LISTING_PAUSE_MS = 5000;
 const MAX_RETRY_DELAY_MS = 8000;
-// An expired token is replaced by signing in again.
-const RETRIED_STATUS_CODES = [0, 401, 429, 503];
+// An expired token is replaced by signing in again. A proxy answers 502 or 504 if its node does not.
+const RETRIED_STATUS_CODES = [0, 401, 429, 502, 503, 504];
 const SHEET_STATES = ["counted", "replaced", "withdrawn", "rejected", "undecided"];
 
 /** @type {Set<Upload>} oldest first */

@@ -1,0 +1,11 @@
+# Uploads that shared a slow link never finished
+
+**Found by** an independent test of the clients. `ceres submit triage --api NEIGHBOUR` saved none of 8 photos of 7 MB at 2 Mbit/s, and the page none of three at 0.8 Mbit/s. Each upload started again after 3 minutes.
+
+**Cause.** The node's 3 minutes and the command's 4 bounded a whole body. They were sized for one upload, and the clients send several at once. Python's 180 s had the same fault, because `sendall` applies a socket's timeout to the whole call.
+
+**Fix.** The node renews its deadlines after each 64 KiB. The command multiplies its limit by its concurrent transfers to a remote node. Python sends the body in blocks. I rejected a limit on the bytes in flight: a batch of large jobs that all time out would have taken eight times as long to fail.
+
+**Cost.** A client with a token can hold a request for hours at 0.4 KiB/s, if it never stalls for 5 s.
+
+**Tests.** `TestUploadTimesOutOnlyWithoutProgress`, `test_upload_that_advances_outlasts_its_timeout`. The command's limit was checked only on real nodes, because a test would take over 4 minutes.
