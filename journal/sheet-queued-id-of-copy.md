@@ -13,3 +13,15 @@ The refusal first ended with any decision about the copy. Another independent te
 **Cost.** One record per such copy. Only the first copy of an ID is linked.
 
 **Reads** of the shared ID showed the assigned sheet as counted. They now fail, and name the copy, until that is settled. The page takes the copy's ID from the outbox (`TestQueuedIDDoesNotReadAsTheAssignedSheet`, `TestWebPageShowsTheQuestionOfAQueuedCopy`, and three real nodes). Returning the copy was rejected on paper: the card of the assigned sheet would offer to withdraw another one.
+
+## One rule for the shared ID
+
+**Found by** an independent test of the clients. `undo` did not check the ID, and cancelled the assignment. The check passed if the copy had first arrived under another file name, or was still in the outbox. Its advice to withdraw the copy and undo that restored one that another device had withdrawn.
+
+**Fix.** No command accepts an ID that was printed for two sheets, whatever has become of the copy, and the exception for a device that has withdrawn it is gone. The error names both unambiguous IDs: the copy's, and `ID/moved`. The page's sum uses the latter. A device also refuses the ID of an assigned sheet while its own outbox has an unsent sheet with that ID.
+
+**Test.** `moved_test.go`. On three real nodes the ID was refused in each case, and each command worked with `ID/moved`.
+
+**Rejected on paper.** A random ID for each queued sheet would differ from the one that the sheet gets, which clients of 0.2.0 rely on.
+
+**Limit.** Another device cannot know of the copy before it has left the outbox.

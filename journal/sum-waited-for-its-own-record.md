@@ -7,3 +7,5 @@
 **Fix.** A pending audit counts for nothing, and neither does the pending announcement of a day that the sum has listed.
 
 **Test.** `TestPendingRecordsOfASumKeepNoSumIncomplete`.
+
+**Entries of the site index.** An independent test of this fix showed the same for the entry that a sum adds for a stock count with its own ID. A pending entry of a listed day now counts for nothing either (`TestPendingIndexEntryOfAListedSheetKeepsNoSumIncomplete`, and three paused real nodes).

@@ -25,4 +25,12 @@ func TestWebPageShowsTheQuestionOfAQueuedCopy(t *testing.T) {
 	page.runScript(`import("/uploads.js").then(({addUpload}) => addUpload({program: "tally", name: "waybill.csv",
 		content: new Blob(["site,item,quantity\nHilltop,Rice,5\n"]), submittedOn: "` + strings.Split(id, "/")[1] + `", answers: {add: "true"}}))`)
 	page.waitForText(newestCard, "Count it on this day too")
+
+	// The sum of its day still decides about the assigned delivery.
+	page.runScript(`document.querySelector("#sum-day").value = "2020-01-08"; import("/sum.js").then(({reloadSum}) => reloadSum())`)
+	page.waitForCondition(`(window.confirm = () => true,
+		[...document.querySelectorAll("#sum-sheets button")].find(button => button.textContent === "Withdraw").click(), true)`)
+	waitUntil(t, "the assigned delivery is withdrawn", func() bool {
+		return strings.Contains(u.runCeres(0, "sum", "2020-01-08", "--json").stdout, `"withdrawn"`)
+	})
 }

@@ -81,6 +81,7 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
 	}
+	o.sheets.ListUnsentIDs = o.listUnsentSheetIDs
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}

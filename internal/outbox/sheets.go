@@ -92,6 +92,18 @@ func (e *Entry) getQueuedID() string {
 	return e.ID
 }
 
+// listUnsentSheetIDs returns the IDs that AddSheet has returned for the sheets that a flush has yet to save.
+func (o *Outbox) listUnsentSheetIDs() (ids []string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, entry := range o.entries {
+		if entry.Sheet != nil && !entry.IsSaved {
+			ids = append(ids, entry.getQueuedID())
+		}
+	}
+	return ids
+}
+
 // repairSheets repairs the entries of a sheet, one for each time that it was queued with other options. It needs diskMutex.
 func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte) error {
 	for _, entry := range slices.Collect(maps.Values(o.entries)) {

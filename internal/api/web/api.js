@@ -6,7 +6,7 @@
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
  * So are isResendable, and queuedProgram, the digest in a job's outbox entry.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
- *   day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
+ *   day?: string, assigned_day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
  *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin, version_ids?: string[], isResendable?: boolean, queuedProgram?: string}} Sheet */
 /** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */

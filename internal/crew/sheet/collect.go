@@ -183,6 +183,7 @@ func (c *collector) addDays(ctx context.Context, days []string) error {
 			}
 		}
 	}
+	c.records.pendingIDs = slices.DeleteFunc(c.records.pendingIDs, c.isIndexOfListedDay)
 	if err := c.rereadLogs(ctx); err != nil {
 		return err
 	}

@@ -16,10 +16,15 @@ const anySheet = "*"
 // Get returns the state of the sheet that job id holds. The ID of a queued sheet also finds it if it was saved without a day.
 func (s *Service) Get(ctx context.Context, id string) (client.Sheet, error) {
 	r := s.newRequest(ctx).openSheet(id)
-	if !strings.HasPrefix(id, undatedPrefix) { // no outbox prints such an ID for a new sheet
+	hasSuffix := strings.HasSuffix(id, movedSuffix)
+	if !hasSuffix && !strings.HasPrefix(id, undatedPrefix) { // no outbox prints such an ID for a new sheet
 		r.checkCopyIsSettled()
 	}
-	return r.finish()
+	sheet, err := r.finish()
+	if hasSuffix && err == nil { // a client passes it to its next command
+		sheet.ID += movedSuffix
+	}
+	return sheet, err
 }
 
 // Answer names the question that Confirm answers. Without either field that is
@@ -31,8 +36,7 @@ type Answer struct {
 
 // Confirm says that a sheet counts despite a question.
 func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer Answer) (client.Sheet, error) {
-	r := s.newRequest(ctx).openSheet(id)
-	r.checkQueuedCopy(r.id)
+	r := s.newRequest(ctx).openNamedSheet(id)
 	r.runCommand(seenCount, func() {
 		v := r.getSheet()
 		sheet := r.describeState(v, math.MaxInt)
@@ -70,8 +74,8 @@ func (r *request) confirmAddition(entry record) {
 
 // Withdraw removes a sheet from the sum. A sheet that it has replaced counts again.
 func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (client.Sheet, error) {
-	r := s.newRequest(ctx).openSheet(id)
-	r.checkQueuedCopy(r.id)
+	r := s.newRequest(ctx).openNamedSheet(id)
+	id = strings.TrimSuffix(id, movedSuffix)
 	r.runCommand(seenCount, func() {
 		switch v := r.getSheet(); {
 		case v.isWithdrawn:
@@ -87,7 +91,7 @@ func (s *Service) Withdraw(ctx context.Context, id string, seenCount int) (clien
 
 // Replace makes a sheet count instead of otherIDs.
 func (s *Service) Replace(ctx context.Context, id string, seenCount int, otherIDs []string) (client.Sheet, error) {
-	r := s.newRequest(ctx).openSheet(id)
+	r := s.newRequest(ctx).openNamedSheet(id)
 	if len(otherIDs) == 0 {
 		r.err = newError(client.CodeInvalidRequest, "parameter other_id is missing; expected the sheets that %q replaces", id)
 	}
@@ -183,9 +187,8 @@ func (s *Service) Assign(ctx context.Context, id string, seenCount int, day stri
 		_, r.err = FormatDayPrefix(day)
 	}
 	r.isListingReused = true // a sum reports a revision that is added later
-	r.id = r.findSheet(id)
+	r.id = r.findNamedSheet(id)
 	r.checkRerun(r.id)
-	r.checkQueuedCopy(r.id)
 	r.runCommand(seenCount, func() {
 		versions, entry := r.listVersions(r.getSheet()), r.makeDecision(actionAssign, "")
 		entry.Day = day
@@ -253,7 +256,7 @@ func (s *Service) restoreAnnouncement(ctx context.Context, v *version) error {
 // Undo cancels a decision about a sheet, in every log that has it. Only an owner may cancel an assignment.
 func (s *Service) Undo(ctx context.Context, id, token string, isOwner bool) (client.Sheet, error) {
 	r := s.newRequest(ctx)
-	r.id = r.findSheet(id)
+	r.id = r.findNamedSheet(id)
 	if r.err == nil && !hasToken(r.getSheet().entries, token) {
 		r.err = newError(client.CodeNotFound, "sheet %q has no decision with the ID %q", id, token)
 	}

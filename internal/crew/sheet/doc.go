@@ -18,7 +18,8 @@
 //   - Others under ceres/: Indexes by content, and by day and site.
 //   - tally/assignment/, tally/undated/: Which days have sheets from which; queued sheets without a
 //     day.
-//   - ID/undecided, /confirmed, /dated, /moved: Decisions under earlier releases.
+//   - ID/undecided, /confirmed, /dated, /moved: Decisions under earlier releases. In a request,
+//     ID/moved names the assigned sheet whose ID was also printed for a queued copy.
 //
 // # Incomplete sums
 //

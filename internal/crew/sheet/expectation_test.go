@@ -49,3 +49,12 @@ func TestLateJobOfAnAuditedDayIsExpected(t *testing.T) {
 			"sum day3 -> 3 silent:B\nsum day3 -> 3 silent:B")
 	}
 }
+
+func TestPendingIndexEntryOfAListedSheetKeepsNoSumIncomplete(t *testing.T) {
+	s := newScript(t)
+	s.runLines("job tally/2027-01-07/a.csv A=1\nsend A=2")
+	s.mesh.SetJob(formatSiteLog(siteKey{scope: formatDay(0), site: "a"})+"0", recordProgram, "{}", nil)
+	if sum, _, err := s.service.Sum(t.Context(), formatDay(1), ""); err != nil || !sum.Complete {
+		t.Errorf("the sum is %+v with error %v; expected a complete one", sum, err)
+	}
+}

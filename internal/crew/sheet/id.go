@@ -55,7 +55,7 @@ func formatID(options client.SheetOptions, fingerprint string) (string, error) {
 		prefix, err := FormatDayPrefix(options.Day)
 		return prefix + cleanName(options.Name) + suffix, err
 	}
-	originalID, _ := splitRevisions(options.Replaces)
+	originalID, _ := splitRevisions(strings.TrimSuffix(options.Replaces, movedSuffix))
 	stem, _ := cutFingerprint(originalID)
 	if model.ValidateJobID(stem+suffix) != nil {
 		return "", newError(client.CodeInvalidRequest, "job ID %q cannot be corrected; expected UTF-8 of at most %d bytes", options.Replaces, model.MaxJobIDSize-len(suffix))

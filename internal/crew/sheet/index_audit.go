@@ -111,3 +111,8 @@ func (r *Resolution) listPendingRecords() []string {
 		return isListedDayLog[log] || strings.HasPrefix(id, auditPrefix)
 	})
 }
+
+// isIndexOfListedDay reports whether the record id is an entry of the site index that can name only a sheet that the listings have.
+func (c *collector) isIndexOfListedDay(id string) bool {
+	return strings.HasPrefix(id, stockIndexPrefix) && slices.ContainsFunc(c.listedDays, func(day string) bool { return strings.HasPrefix(id, stockIndexPrefix+hashKey(day)) })
+}

@@ -64,6 +64,9 @@ func newError(code client.Code, format string, arguments ...any) error {
 
 // Service is safe for concurrent use.
 type Service struct {
+	// ListUnsentIDs returns the printed IDs of the unsaved sheets in the device's outbox. It must be set before the first request.
+	ListUnsentIDs func() []string
+
 	device              Device
 	tally, record       *program
 	installations       singleflight.Group
@@ -90,6 +93,7 @@ func newProgram(loadModule func() ([]byte, error)) *program {
 // NewService returns a service that reads sheets with the built-in tally.
 func NewService(device Device) *Service {
 	return &Service{
+		ListUnsentIDs: func() []string { return nil },
 		device:        device,
 		getTime:       time.Now,
 		days:          cachedLog{name: dayLog, lifetime: time.Second},

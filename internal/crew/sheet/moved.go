@@ -3,6 +3,7 @@ package sheet
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/supply"
@@ -41,15 +42,33 @@ func (r *sending) isSentAfterMove(v *version, id string) bool {
 	return r.CountsAgain || hasOtherName || r.isQueued && !isQueuedEarlier
 }
 
-// sendAfterMove saves the content as another sheet of the day of id, which is undecided until it is confirmed.
-func (r *sending) sendAfterMove(id string) (client.Sheet, error) {
-	r.movedID, r.fingerprint = r.id, hashKey(r.fingerprint, actionAssign)
-	stem, _ := cutFingerprint(id)
-	copyID := stem + "@" + r.fingerprint[:idFingerprintSize]
-	if r.isQueued {
-		r.linkQueuedCopy(r.movedID, id, copyID)
+// isCorrectedFromOtherDay reports whether v has the content of the correction id, but is no version of the target and in another day.
+// A repetition finds its copy even if an assignment has since brought the two into one day.
+func (r *sending) isCorrectedFromOtherDay(v *version, id string) bool {
+	if !r.isCorrection || r.isNew || v.isWithdrawn && v.targetIDs == nil && v.successorIDs == nil { // such a sheet can change its day without a loss
+		return false
 	}
-	return r.saveSheet(record{ID: copyID})
+	target := r.versions[r.Replaces]
+	_, copyID := r.deriveCopy(id)
+	return v.findFamily() != target.findFamily() && v.day != target.day || slices.Contains(target.successorIDs, copyID)
+}
+
+// deriveCopy returns the fingerprint and the ID of the copy of the sheet id.
+func (r *sending) deriveCopy(id string) (fingerprint, copyID string) {
+	fingerprint = hashKey(r.fingerprint, actionAssign)
+	stem, _ := cutFingerprint(id)
+	return fingerprint, stem + "@" + fingerprint[:idFingerprintSize]
+}
+
+// sendAfterMove saves sent as another sheet than the one that has its content. It is undecided until it is confirmed.
+func (r *sending) sendAfterMove(sent record) (client.Sheet, error) {
+	queuedID := sent.ID
+	r.movedID = r.id
+	r.fingerprint, sent.ID = r.deriveCopy(queuedID)
+	if r.isQueued {
+		r.linkQueuedCopy(r.movedID, queuedID, sent.ID)
+	}
+	return r.saveSheet(sent)
 }
 
 func formatCopyToken(queuedID string) string { return hashKey("copy", queuedID) }
@@ -69,28 +88,49 @@ func (r *request) findQueuedCopy(queuedID string) string {
 	return ""
 }
 
-// checkQueuedCopy refuses a command for the sheet id if a copy was queued under the same ID, which its sender may mean.
-// Only a device that has withdrawn the copy is known to mean the other sheet.
-func (r *request) checkQueuedCopy(id string) {
-	v := r.versions[r.findQueuedCopy(id)]
-	if r.err != nil || v == nil || v.isWithdrawn && slices.ContainsFunc(listEffective(v.entries), func(entry *record) bool {
-		return entry.Action == actionWithdraw && entry.Device == r.getShortDeviceID()
-	}) {
-		return
+// A queued copy can have the printed ID of the sheet that has left the day. No command accepts that ID,
+// whatever has become of the copy. The copy has its own, and the ID with movedSuffix names the other sheet.
+
+// findNamedSheet is findSheet for the sheet that a command changes.
+func (r *request) findNamedSheet(name string) string {
+	unsentIDs := r.ListUnsentIDs() // before the log is read, because a flush links the copy first
+	id := r.findSheet(name)
+	if r.err != nil || strings.HasSuffix(name, movedSuffix) {
+		return id
 	}
-	r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q; name that sheet or, "+
-		"to change the earlier one, withdraw it through this device first and undo that afterwards", id, v.id)
+	v := r.versions[id]
+	isUnsent := func(queuedID string) bool { return queuedID == name || deriveUndatedID(queuedID) == id }
+	if copyID := r.findSavedCopy(id); copyID != "" {
+		r.err = newAmbiguityError(id, copyID)
+	} else if v.day != GetDay(id) && slices.ContainsFunc(unsentIDs, isUnsent) {
+		r.err = newError(client.CodeInvalidRequest, "the ID %q was also printed for a sheet that is still in this device's outbox; "+
+			"repeat the command once that is sent, or name the earlier sheet as %q", name, id+movedSuffix)
+	}
+	return id
+}
+
+func newAmbiguityError(id, copyID string) error {
+	return newError(client.CodeInvalidRequest, "the ID %q was printed for two sheets; name the queued one as %q, or the earlier one as %q", id, copyID, id+movedSuffix)
+}
+
+// findSavedCopy is findQueuedCopy with the ID of the copy's job, which has the name under which the content first arrived.
+func (r *request) findSavedCopy(queuedID string) string {
+	copyID := r.findQueuedCopy(queuedID)
+	if copyID == "" {
+		return ""
+	}
+	return cmp.Or(cmp.Or(r.records.getLastEntry(formatSheetLog(copyID)), notSent).ID, copyID)
 }
 
 // checkCopyIsSettled fails a read of the sheet while a copy that was queued under the same ID is unsettled, which its sender would take for counted.
 func (r *request) checkCopyIsSettled() {
-	copyID := r.findQueuedCopy(r.id)
-	if r.err != nil || r.versions[copyID] == nil {
+	copyID := r.findSavedCopy(r.id)
+	if r.err != nil || r.records.logs[formatSheetLog(copyID)] == nil {
 		return
 	}
 	queued, err := r.newRequest(r.ctx).openSheet(copyID).finish()
 	if err == nil && (!queued.State.IsSettled() || queued.Day == "" && queued.State == client.SheetCounted) {
-		err = newError(client.CodeInvalidRequest, "the ID %q was also printed for the queued sheet %q, which is not counted yet; settle that sheet first, as `ceres sum` shows", r.id, queued.ID)
+		err = newAmbiguityError(r.id, queued.ID)
 	}
 	r.err = err
 }

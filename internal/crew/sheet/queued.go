@@ -105,6 +105,9 @@ func (r *sending) hasSaved(v *version) bool {
 
 // explainAmbiguousTarget returns a reason if Replaces is both the ID of a sheet and the ID under which this device has queued another.
 func (r *sending) explainAmbiguousTarget() string {
+	if strings.HasSuffix(r.Replaces, movedSuffix) {
+		return ""
+	}
 	undatedID := deriveUndatedID(r.Replaces)
 	r.loadSheets(undatedID, r.Replaces)
 	for _, id := range []string{r.Replaces, undatedID} {

@@ -121,11 +121,15 @@ func TestSheetsThatHaveWaited(t *testing.T) {
 			confirm b
 			sum day0 -> 500
 			send A=490 replaces=a -> invalid_request
+			undo a -> invalid_request
 			withdraw b -> withdrawn
+			send A=490 replaces=a -> invalid_request
+			undo a -> invalid_request
 			device 1
 			send A=490 replaces=a -> invalid_request
 			device 0
-			send A=490 replaces=a
+			moved: get a+/moved
+			send A=490 replaces=moved
 			sum day0 -> 490`,
 		"the queued ID is also that of an undated sheet that was assigned": `
 			a: send A=100 add queued=1970-01-01 -> undecided unassigned

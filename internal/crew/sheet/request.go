@@ -120,8 +120,9 @@ func (r *request) loadSiteDecisions() error {
 }
 
 // findSheet loads a sheet, and returns its ID, which differs if id is an alias, has the sheet's
-// fingerprint under another name, or is the ID under which a sheet with another ID was queued.
+// fingerprint under another name, is the ID under which a sheet with another ID was queued, or ends in movedSuffix.
 func (r *request) findSheet(id string) string {
+	id = strings.TrimSuffix(id, movedSuffix)
 	r.loadSheets(id)
 	if copyID := r.findQueuedCopy(id); copyID != "" && r.records.jobs[id] == nil {
 		return r.findSheet(copyID)
@@ -212,6 +213,9 @@ func (r *request) openSheet(id string) *request {
 	}
 	return r
 }
+
+// openNamedSheet is openSheet for the sheet that a command changes.
+func (r *request) openNamedSheet(name string) *request { return r.openSheet(r.findNamedSheet(name)) }
 
 // appendToSheet appends entry to the log of sheet id, unless that has one with its action and token.
 func (r *request) appendToSheet(id string, entry record) {

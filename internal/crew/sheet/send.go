@@ -81,9 +81,10 @@ func (r *sending) getOriginalDay() string {
 // sendCorrection gives the file the day and the kind of the sheet that it replaces.
 func (r *sending) sendCorrection() (client.Sheet, error) {
 	_, r.err = formatID(r.SheetOptions, r.fingerprint)
-	r.Replaces = r.findSheet(r.Replaces)
-	if r.isCorrection && !r.isQueued {
-		r.checkQueuedCopy(r.Replaces)
+	if r.isCorrection && !r.isQueued && r.rerunOf == nil {
+		r.Replaces = r.findNamedSheet(r.Replaces)
+	} else {
+		r.Replaces = r.findSheet(r.Replaces)
 	}
 	if r.err != nil {
 		return r.finish()
@@ -115,8 +116,8 @@ func (r *sending) saveSheet(sent record) (client.Sheet, error) {
 	if fingerprint := r.chooseRerunFingerprint(r.getSheet()); fingerprint != "" {
 		return r.rerunSheet(sent.ID, fingerprint)
 	}
-	if r.isSentAfterMove(r.getSheet(), sent.ID) {
-		return r.sendAfterMove(sent.ID)
+	if r.isSentAfterMove(r.getSheet(), sent.ID) || r.isCorrectedFromOtherDay(r.getSheet(), sent.ID) {
+		return r.sendAfterMove(sent)
 	}
 	if own := r.getSheet(); !r.isCorrection && (own.correctedID != r.Replaces || own.isDecidedSinceCorrecting(r.Replaces)) {
 		r.Replaces = "" // the rerun exists already, so this is a repetition

@@ -1,0 +1,55 @@
+package sheet
+
+import "testing"
+
+func TestSheetsBesideOneThatHasLeftItsDay(t *testing.T) {
+	const start = "a: send A=500 add\nassign a day0\n"
+	const queueCopy = "b: send A=500 add again queued=day1 after=1h -> undecided other_day\n"
+	for name, lines := range map[string]string{
+		"a correction has its content": `b: send A=50 add name=today.csv
+			c: send A=500 replaces=b -> undecided other_day
+			sum day0 -> 500
+			sum day1 -> 0 undecided
+			confirm c
+			send A=500 replaces=b -> counted repeated
+			sum day0 -> 500
+			sum day1 -> 500
+			assign c day0 -> undecided same_site
+			send A=500 replaces=b -> undecided repeated same_site
+			get a`,
+		"a queued correction has its content and its name": `b: send A=50 add
+			c: send A=500 replaces=b queued=day1 after=1h -> undecided other_day
+			withdraw a -> invalid_request
+			confirm c
+			sum day0 -> 500
+			sum day1 -> 500`,
+		"its correction has the content of a sheet that has stayed": `send A=50 add name=today.csv
+			c: send A=50 replaces=a -> undecided other_day
+			sum day1 -> 50
+			confirm c
+			sum day0 -> 50`,
+		"the copy was first sent under another name": `send A=500 add again name=scan.csv -> undecided other_day
+			b: send A=500 add again queued=day1 after=1h -> undecided repeated other_day
+			get a -> invalid_request
+			confirm b
+			send A=450 replaces=a -> invalid_request
+			sum day0 -> 500`,
+		"the suffix names it in each command": queueCopy + `moved: get a+/moved
+			withdraw a+/moved -> withdrawn
+			undo a+/moved
+			assign a+/moved 2027-01-06
+			send A=490 replaces=moved queued=day1 after=2h
+			get b -> undecided other_day
+			confirm b
+			sum 2027-01-06 -> 490`,
+	} {
+		t.Run(name, func(t *testing.T) { newScript(t).runLines(start + lines) })
+	}
+}
+
+func TestCommandDoesNotOvertakeAQueuedCopy(t *testing.T) {
+	s := newScript(t)
+	s.runLines("a: send A=500 add\nb: send B=5\nassign a day0")
+	s.service.ListUnsentIDs = func() []string { return []string{s.values["a"], s.values["b"]} }
+	s.runLines("send A=450 replaces=a -> invalid_request\nundo a -> invalid_request\nsend B=6 replaces=b\nsum day0 -> 500")
+}
