@@ -233,11 +233,7 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 // listLatestReplicas returns the replicas that are no evident backups.
 func (d *Directories) listLatestReplicas() []*replica {
 	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
-	return slices.DeleteFunc(slices.Clone(d.replicas), func(r *replica) bool {
-		hasDeparted := d.view.FindPresentMember(r.device) == nil
-		isLatest := proof.isRecent(r) || hasDeparted && r.incarnation == d.view.FindLastIncarnation(r.device)
-		return r.device == (model.DeviceID{}) || !isLatest
-	})
+	return slices.DeleteFunc(slices.Clone(d.replicas), func(r *replica) bool { return !proof.isLatest(r) })
 }
 
 // mergeMissingDevices completes view.Missing, which starts empty on a device that had its snapshot from an earlier release.

@@ -19,13 +19,13 @@
 // truncated is read and reported, and its device counts as missing. That check misses the loss of only
 // the last 0.5 s before a crash, or of what the system had not written back before a power cut. In a
 // store of format 1 or 2 it finds only a missing or empty log. No directory can show that it is a
-// backup from the last two views.
+// backup from the last two views, or from the last four before its device departed.
 //
 // The causes of a missing shard in report.json:
 //
 //   - no_complete_copy: No directory has all of its earlier records.
 //   - too_few_copies: The missing devices are a majority of its group, and may have committed more.
 //   - later_view_possible: The missing devices may have continued the mesh without these.
-//   - fork: The directories have different histories.
+//   - fork: The directories have different histories, or the missing devices may hold jobs of a recorded fork.
 //   - ended_early: The export failed or was interrupted.
 package export

@@ -177,6 +177,22 @@ func TestShardProof(t *testing.T) {
 	}
 }
 
+func TestRecordedForkNeedsEveryDevice(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaCount, missingCount, expectedCount int
+	}{"all": {5, 0, 0}, "a member's directory is absent": {4, 0, 1}, "a device is missing": {5, 1, 1}} {
+		view, replicas := makeReplicas()
+		view.Policy.Forks = []model.ForkRecord{{Epoch: view.Epoch - 1}}
+		view.Missing.Devices = slices.Repeat([]model.MissingDevice{{Device: model.DeviceID{200}}}, test.missingCount)
+		replicas = replicas[:test.replicaCount]
+		p := newProof(view, 0, replicas)
+		p.checkShard(0, replicas)
+		if gaps := p.gaps.ListGaps(); len(gaps) != test.expectedCount || len(gaps) > 0 && (gaps[0].Cause != CauseFork || len(gaps[0].Devices) != 1) {
+			t.Errorf("%s: the gaps are %+v; expected %d with the cause %q and one device", name, gaps, test.expectedCount, CauseFork)
+		}
+	}
+}
+
 func TestRecoveryAndForkVoidFlags(t *testing.T) {
 	view, replicas := makeReplicas()
 	check := func(p *proof, r *replica, ballotEpoch model.Epoch, expected bool) {

@@ -17,7 +17,7 @@ const (
 	CauseFewCopies = "too_few_copies"
 	// CauseLaterView means that the mesh may have continued in a view that no directory has.
 	CauseLaterView = "later_view_possible"
-	// CauseFork means that the directories have different histories.
+	// CauseFork means that the directories have different histories, or that absent ones may hold jobs of another.
 	CauseFork = "fork"
 )
 

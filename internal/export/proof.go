@@ -2,10 +2,14 @@ package export
 
 import (
 	"math"
+	"slices"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/placement"
 )
+
+// maxEvictionViews is the number of views after which a device that was cut off is usually evicted.
+const maxEvictionViews = 4
 
 // proof decides what a set of replicas proves; see journal/export.md. It assumes that none
 // is an old backup, and that the other devices have not run a recovery without them.
@@ -18,6 +22,8 @@ type proof struct {
 	// isFinal means that no later view has confirmed a write. unknownMembers could tell.
 	isFinal        bool
 	unknownMembers []model.DeviceID
+	// unmergedDevices have no directory here, and may hold jobs of a recorded fork. No store shows that a merge has ended.
+	unmergedDevices []model.DeviceID
 
 	gaps GapSet
 }
@@ -53,7 +59,23 @@ func newProof(view *placement.View, recoveryEpoch model.Epoch, replicas []*repli
 			p.isFinal = false // The recovery has decided a view that no replica holds.
 		}
 	}
+	if len(view.Policy.Forks) > 0 {
+		p.unmergedDevices = slices.Clone(p.unknownMembers)
+		for _, missing := range view.Missing.Devices {
+			p.unmergedDevices = append(p.unmergedDevices, missing.Device)
+		}
+		p.unmergedDevices = slices.DeleteFunc(p.unmergedDevices, func(device model.DeviceID) bool {
+			return slices.ContainsFunc(replicas, func(r *replica) bool { return r.device == device && p.isLatest(r) })
+		})
+	}
 	return p
+}
+
+// isLatest reports whether r is no evident backup. A departed device's directory has a view from just before its departure.
+func (p *proof) isLatest(r *replica) bool {
+	entry := p.view.FindLastEntry(r.device)
+	isFromDeparture := entry.AbsentSince != 0 && r.incarnation == entry.Incarnation && r.history.Epoch+maxEvictionViews >= entry.AbsentSince
+	return r.device != (model.DeviceID{}) && (p.isRecent(r) || isFromDeparture)
 }
 
 // isRecent allows for a device that stopped during the last view change. An earlier view suggests a backup.
@@ -100,6 +122,8 @@ func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
 		p.addGap(shard, CauseFewCopies, unreadDevices)
 	case !p.isFinal:
 		p.addGap(shard, CauseLaterView, p.unknownMembers)
+	case len(p.unmergedDevices) > 0:
+		p.addGap(shard, CauseFork, p.unmergedDevices)
 	}
 }
 

@@ -44,7 +44,7 @@ func TestSumUsesOnlyTheCommittedOutcomeOfADecision(t *testing.T) {
 func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
 	view, _ := makeReplicas()
 	view.Epoch += 5
-	member, departed := view.Members[0], model.MissingDevice{Device: model.DeviceID{200}, Incarnation: 7}
+	member, departed := view.Members[0], model.MissingDevice{Device: model.DeviceID{200}, Incarnation: 7, AbsentSince: 10}
 	view.Missing.Devices = []model.MissingDevice{departed}
 	for name, test := range map[string]struct {
 		replica  replica
@@ -52,8 +52,9 @@ func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
 	}{
 		"current member":            {replica{device: member.Device, history: view.GetHistory()}, model.OutboxHasNoSheets},
 		"backup of a member":        {replica{device: member.Device, incarnation: member.Incarnation}, model.OutboxUnknown},
-		"departed device":           {replica{device: departed.Device, incarnation: 7}, model.OutboxHasNoSheets},
-		"backup of its earlier run": {replica{device: departed.Device, incarnation: 5}, model.OutboxUnknown},
+		"departed device":           {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 9}}, model.OutboxHasNoSheets},
+		"backup of its last run":    {replica{device: departed.Device, incarnation: 7, history: model.History{Epoch: 2}}, model.OutboxUnknown},
+		"backup of its earlier run": {replica{device: departed.Device, incarnation: 5, history: model.History{Epoch: 9}}, model.OutboxUnknown},
 	} {
 		directories := &Directories{view: view, replicas: []*replica{&test.replica}}
 		if state := directories.collectOutboxStates()[test.replica.device]; state != test.expected {

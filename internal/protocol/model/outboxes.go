@@ -7,6 +7,7 @@ const MaxMissingDevices = 256
 type MissingDevice struct {
 	Device      DeviceID
 	Incarnation Incarnation // of its last entry
+	AbsentSince Epoch       // the first view in which it was not present
 }
 
 // MissingDevices are the devices that the views up to Epoch have removed, unless they have returned or left for good, in the order of removal.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -47,7 +48,7 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 	default:
 		for _, device := range change.Removed {
 			if _, member := previous.FindMember(device); member != nil {
-				devices = append(devices, model.MissingDevice{Device: device, Incarnation: member.Incarnation})
+				devices = append(devices, model.MissingDevice{Device: device, Incarnation: member.Incarnation, AbsentSince: cmp.Or(member.AbsentSince, v.Epoch)})
 			}
 		}
 	}
@@ -62,15 +63,20 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 
 // FindLastIncarnation returns the incarnation of the last entry of a member or missing device, or 0.
 func (v *View) FindLastIncarnation(device model.DeviceID) model.Incarnation {
+	return v.FindLastEntry(device).Incarnation
+}
+
+// FindLastEntry describes a member or missing device. It returns the zero value for any other.
+func (v *View) FindLastEntry(device model.DeviceID) model.MissingDevice {
 	if _, member := v.FindMember(device); member != nil {
-		return member.Incarnation
+		return model.MissingDevice{Device: device, Incarnation: member.Incarnation, AbsentSince: member.AbsentSince}
 	}
 	for _, missing := range v.Missing.Devices {
 		if missing.Device == device {
-			return missing.Incarnation
+			return missing
 		}
 	}
-	return 0
+	return model.MissingDevice{}
 }
 
 // MakeOutboxSurvey returns the state of each member and missing device, which is unknown unless evidence has it.

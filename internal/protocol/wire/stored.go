@@ -27,6 +27,7 @@ func codeMissingDevices(c *coder, missing *model.MissingDevices) {
 	codeList(c, &missing.Devices, func(c *coder, device *model.MissingDevice) {
 		codeDevice(c, &device.Device)
 		codeUint(c, &device.Incarnation)
+		codeUint(c, &device.AbsentSince)
 	})
 	codeBool(c, &missing.IsPartial)
 }
