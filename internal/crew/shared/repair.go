@@ -42,21 +42,32 @@ func formatRecoveryPrefix(epoch model.Epoch) string {
 // maxProbedGap is how many indexes checkLogEnd skips after the last version of which an entry or a record is known.
 const maxProbedGap = 4
 
-// checkLogEnd fails if the log may continue in a blocked shard, beyond a gap that a partial repair could not see.
-func (s *Service) checkLogEnd(ctx context.Context, prefix string, length int, policy *model.Policy) error {
-	if _, isFinished := s.finishedRepairs.Load(formatRecoveryPrefix(sheet.GetRecoveryEpoch(*policy))); isFinished || !endsWithMildStep(policy) {
-		return nil
-	}
+// isRepairPartial reports whether a log may have a gap that repairLogs could not see, because of a blocked shard.
+func (s *Service) isRepairPartial(policy *model.Policy) bool {
+	_, isFinished := s.finishedRepairs.Load(formatRecoveryPrefix(sheet.GetRecoveryEpoch(*policy)))
+	return !isFinished && endsWithMildStep(policy)
+}
+
+// checkLogEnd fails if the log may continue in a blocked shard, beyond a gap. If it continues in a shard
+// that has returned since the cached listing, it fills the gap, and the caller must read the log again.
+func (s *Service) checkLogEnd(ctx context.Context, prefix string, length int) (isEnd bool, err error) {
 	listing, err := s.listLogsCached(ctx)
 	if listing == nil {
-		return err
+		return false, err
 	}
 	lastIndex := length
 	for _, version := range listing.publications[path.Base(prefix)] {
 		lastIndex = max(lastIndex, version.index)
 	}
-	_, err = s.readEntries(ctx, prefix, length+1, lastIndex+1+maxProbedGap)
-	return err
+	entries, err := s.readEntries(ctx, prefix, length+1, lastIndex+1+maxProbedGap)
+	entries = slices.DeleteFunc(entries, func(probed entry) bool { return probed.index == 0 })
+	if err != nil || len(entries) == 0 {
+		return err == nil, err
+	}
+	for index := entries[len(entries)-1].index - 1; index > length && err == nil; index-- {
+		_, err = s.writeEntry(ctx, prefix, index, "", lostValue) // An existing entry stays.
+	}
+	return false, err
 }
 
 // errPartialRepair fails no lookup.

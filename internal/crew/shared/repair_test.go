@@ -18,11 +18,13 @@ import (
 // blockedMesh has a blocked shard, which holds only hiddenID, while isBlocked is set.
 type blockedMesh struct {
 	*sheettest.SharedMesh
-	isBlocked bool
-	hiddenID  string
+	isBlocked       bool
+	hiddenID        string
+	listingDuration time.Duration
 }
 
 func (m *blockedMesh) ListPage(ctx context.Context, filter model.ListFilter, from model.JobKey) (model.ListPage, error) {
+	time.Sleep(m.listingDuration)
 	page, err := m.SharedMesh.ListPage(ctx, filter, from)
 	if m.isBlocked {
 		page.Jobs = slices.DeleteFunc(page.Jobs, func(job model.ListedJob) bool { return job.ID == m.hiddenID })
@@ -39,12 +41,33 @@ func TestBlockedShardStopsNoLookupAfterTheMildStep(t *testing.T) {
 		mesh.DeleteJob(formatVersionLog(testName) + "4")
 		mesh.Policy, mesh.isBlocked = model.Policy{TrustedBefore: 9}, true
 		service := NewService(mesh)
-		requireContent(t, "3", service)
+		requireContent(t, "5", service) // Only the listing lacks it.
 		_, err := service.List(t.Context())
 		requireNoError(t, err)
 		mesh.isBlocked = false
 		time.Sleep(maxErrorLifetime)
 		requireContent(t, "5", service, NewService(mesh))
+		if service.isRepairPartial(&mesh.Policy) {
+			t.Error("the repair is partial after a complete listing; expected it to be finished")
+		}
+	})
+}
+
+// The cached listing still lacks the returned shard.
+func TestVersionBeyondAGapIsReadOnceItsShardReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prefix := formatVersionLog(testName)
+		mesh := &blockedMesh{SharedMesh: newMesh(), hiddenID: prefix + "4", listingDuration: time.Second}
+		publishVersions(t, NewService(mesh), "1", "2", "3", "4")
+		mesh.DeleteJob(prefix + "2")
+		mesh.DeleteJob(prefix + "3")
+		mesh.Policy, mesh.isBlocked, mesh.BlockedPrefix = model.Policy{TrustedBefore: 9}, true, mesh.hiddenID
+		service := NewService(mesh)
+		if _, err := service.findFile(t.Context(), testName); !isBlockedShard(err) {
+			t.Fatalf("the first lookup returned %v; expected a blocked shard", err)
+		}
+		mesh.isBlocked, mesh.BlockedPrefix = false, ""
+		requireContent(t, "4", service)
 	})
 }
 

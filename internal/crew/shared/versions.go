@@ -109,11 +109,12 @@ func (s *Service) readVersions(ctx context.Context, name string) (versionCursor,
 		if err := s.repairLogs(ctx, &policy); err != nil {
 			return versionCursor{}, err
 		}
+		isComplete := !s.isRepairPartial(&policy) // Another lookup may finish the repair after this one has stopped at a gap.
 		cursor, err := s.readVersionLog(ctx, formatVersionLog(name), &policy)
-		if err == nil {
-			err = s.checkLogEnd(ctx, formatVersionLog(name), cursor.length, &policy)
+		if err == nil && !isComplete {
+			isComplete, err = s.checkLogEnd(ctx, formatVersionLog(name), cursor.length)
 		}
-		if err != nil || s.getHistoryKey() == formatHistoryKey(&policy) {
+		if err != nil || isComplete && s.getHistoryKey() == formatHistoryKey(&policy) {
 			return cursor, err
 		}
 	}
