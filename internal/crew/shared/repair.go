@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -103,7 +104,16 @@ func (s *Service) mergeFork(ctx context.Context, policy *model.Policy) error {
 	if isPartial {
 		return errPartialRepair
 	}
-	_, err = s.writeEntry(ctx, prefix, 1, "")
+	return s.recordRepair(ctx, prefix)
+}
+
+// recordRepair tells other processes of a finished repair. Without disk space for that entry, each repeats the repair itself.
+func (s *Service) recordRepair(ctx context.Context, prefix string) error {
+	_, err := s.writeEntry(ctx, prefix, 1, "")
+	if unavailable, isUnavailable := errors.AsType[*sheet.UnavailableError](err); errors.Is(err, node.ErrDiskFull) ||
+		isUnavailable && (unavailable.Answer.Cause == model.CauseGroupFull || unavailable.Answer.Cause == model.CauseDiskFull) {
+		return nil
+	}
 	return err
 }
 
@@ -140,7 +150,7 @@ func (s *Service) fillGapsOnce(ctx context.Context, prefix string, policy *model
 		err = cmp.Or(s.fillGaps(ctx, listing), err)
 	}
 	if err == nil {
-		_, err = s.writeEntry(ctx, prefix, 1, "")
+		err = s.recordRepair(ctx, prefix)
 	}
 	if listing != nil && isBlockedShard(err) && endsWithMildStep(policy) {
 		return errPartialRepair
