@@ -73,6 +73,9 @@ func (r *sending) applyAnswers() {
 
 func (r *sending) applyCorrection() {
 	own := r.getSheet()
+	if target := r.versions[r.Replaces]; r.isQueued && own != target && own.head != nil && r.isReplacedByRerun(target) {
+		r.Replaces = target.head.id
+	}
 	isRepetition := r.Replaces == r.id || own.isDecidedSinceCorrecting(r.Replaces)
 	if target := r.versions[r.Replaces]; target.head != nil || target.isWithdrawn { // a sender who restores a file names the current version
 		isRepetition = isRepetition || slices.ContainsFunc(r.listLaterIDs(target.id), own.isDecidedSinceCorrecting)

@@ -78,6 +78,8 @@ type record struct {
 	Fingerprint string `json:"fingerprint,omitempty"`
 	// VariantDigests, for actionSend, are from computeVariantDigests.
 	VariantDigests []string `json:"variants,omitempty"`
+	// RerunOfID, for actionSend, is the sheet whose file runs again, and whose ID an outbox prints for it.
+	RerunOfID string `json:"rerun_of,omitempty"`
 	// CountsAgain, for actionSend, answers the question that a sum would store about an earlier job.
 	CountsAgain bool `json:"again,omitempty"`
 	// HasOnlySameTotals, for actionRepeat, means that it is unknown whether Others has the same file.

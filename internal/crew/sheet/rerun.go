@@ -55,3 +55,15 @@ func (r *request) checkRerun(id string) {
 		r.err = newError(client.CodeInvalidRequest, "sheet %q was withdrawn, and its file was sent again as %q; to change that sheet, name it", id, rerun.id)
 	}
 }
+
+// isReplacedByRerun reports whether the sheet that counts instead of v has run the file of v again, so that a queued correction knows it by the ID of v.
+func (r *Resolution) isReplacedByRerun(v *version) bool {
+	member := v.head
+	for range len(r.versions) {
+		if member == nil || member == v {
+			break
+		}
+		member = r.versions[member.sent.RerunOfID]
+	}
+	return member == v
+}

@@ -20,3 +20,15 @@ func TestCommandsWithTheWithdrawnIDDoNotMissItsRepair(t *testing.T) {
 		})
 	}
 }
+
+// The outbox prints the ID of a for the correction that runs its file again.
+func TestQueuedCorrectionFollowsARerun(t *testing.T) {
+	newScript(t).runLines(`
+		a: send A=100
+		b: send A=300 replaces=a queued=day1 after=1m
+		send A=100 replaces=b queued=day1 after=2m -> counted repeated
+		send A=100 replaces=a queued=day1 after=3m crlf
+		send A=300 replaces=a queued=day1 after=4m -> counted repeated
+		send A=300 replaces=a queued=day1 after=4m -> counted repeated
+		sum day1 -> 300`)
+}

@@ -196,6 +196,9 @@ func (r *sending) claimContent(sent record) {
 	sent.Name, sent.Device, sent.DeviceName, sent.IsSeparate = r.Name, FormatDevice(status.Device), status.DeviceName, r.IsSeparate
 	sent.IsDated = sent.IsDated || r.Replaces == "" && slices.Contains(listEarlyDays(days, day, ""), day)
 	sent.VariantDigests, sent.CountsAgain = computeVariantDigests(r.Content), r.CountsAgain
+	if r.rerunOf != nil {
+		sent.RerunOfID = r.rerunOf.id
+	}
 	var claimed *record
 	id := sent.ID
 	steps := []func() error{r.loadSiteDecisions, func() (err error) {
