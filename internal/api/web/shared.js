@@ -10,6 +10,8 @@ const MAP_NAME = /road|flood|\.(osm|xml|(geo)?json)$/i;
 const MAP_CONTENT = /"(features|geometry|coordinates|elements)"\s*:|<osm[\s>]/;
 const MAX_SNIFFED_SIZE = 64 * 2 ** 10;
 const REQUEST_TIMEOUT_MS = 5000;
+/** The node fetches a whole file before it answers, and an aborted request discards that transfer. 8 MiB take this long at 0.56 Mbit/s. */
+const SNIFF_TIMEOUT_MS = 120_000;
 
 /** @type {SharedFile[]} as of the last refresh */
 export let sharedFiles = [];
@@ -20,6 +22,8 @@ let selectsMaps = false;
 let readTime;
 /** @type {Map<string, boolean>} whether content matches MAP_CONTENT, by its digest */
 const sniffResults = new Map();
+/** @type {Map<string, Promise<void>>} the running and queued calls of sniffContent by digest, in order */
+const pendingSniffs = new Map();
 /** Changes with the form, so that pressing Publish again after an error publishes once. */
 let publicationId = generateId();
 
@@ -89,7 +93,7 @@ export async function refreshSharedFiles(isPolling = false) {
 
 /** @param {SharedFile} file @returns {Promise<void>} */
 async function sniffContent({ digest }) {
-  const { body } = await sendRequest(`/v1/shared/${digest}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const { body } = await sendRequest(`/v1/shared/${digest}`, { signal: AbortSignal.timeout(SNIFF_TIMEOUT_MS) });
   const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   while (text.length < MAX_SNIFFED_SIZE) {
@@ -103,17 +107,28 @@ async function sniffContent({ digest }) {
   renderChoices();
 }
 
+/** Waits up to REQUEST_TIMEOUT_MS for sniffContent, which continues afterwards. Its calls run one at a time, because a browser has only six connections to the node.
+ * @param {SharedFile} file @returns {Promise<void>} */
+function classifyFile(file) {
+  const sniff = pendingSniffs.get(file.digest) ?? Promise.allSettled(pendingSniffs.values()).then(() => sniffContent(file)).finally(() => pendingSniffs.delete(file.digest));
+  pendingSniffs.set(file.digest, sniff);
+  return new Promise((resolve, reject) => {
+    sniff.then(resolve, reject);
+    setTimeout(reject, REQUEST_TIMEOUT_MS, new ApiError(0, "its download has not finished"));
+  });
+}
+
 /** Refreshes the list, and finds out which of its inputs are maps.
  * @param {boolean} [isPolling] @returns {Promise<void>} */
 export async function refreshMaps(isPolling) {
   await refreshSharedFiles(isPolling);
-  await Promise.allSettled(listInputs().filter(isUnclassified).map(sniffContent));
+  await Promise.allSettled(listInputs().filter(isUnclassified).sort((left, right) => left.size - right.size).map(classifyFile));
 }
 
 /** Removes the unclassifiedInputs that are no maps. While one is unreadable it throws an error that is retried.
  * @param {import("./uploads.js").Upload} upload @returns {Promise<string[][]>} */
 export async function resolveParameters({ parameters = [], unclassifiedInputs = [] }) {
-  await Promise.all(unclassifiedInputs.filter(isUnclassified).map((file) => sniffContent(file).catch((error) => {
+  await Promise.all(unclassifiedInputs.filter(isUnclassified).map((file) => classifyFile(file).catch((error) => {
     throw new ApiError(error.status ?? 0, `cannot check whether ${file.name} is a map: ${error.message}`);
   })));
   const omittedReferences = unclassifiedInputs.filter((file) => !isMap(file)).flatMap(({ name, digest }) => [name, digest]);

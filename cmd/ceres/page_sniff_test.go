@@ -1,0 +1,36 @@
+//go:build linux
+
+package main
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+)
+
+func TestWebPageRoutesBesideFilesThatTheNodeFetchesSlowly(t *testing.T) {
+	t.Parallel()
+	const slowFileCount = 7 // above the connections of a browser
+	u := startSingleNode(t)
+	u.withStdin(makeGridMap(3)).runCeres(0, "publish", "roads", "-")
+	page, proxy := openPageThroughProxy(t, u)
+	permits := make(chan struct{})
+	var requestCount atomic.Int32
+	for index := range slowFileCount {
+		name := fmt.Sprint("survey-", index)
+		proxy.setFault(fmt.Sprintf("/v1/shared/sha256:%x", sha256.Sum256([]byte(name))), func(node http.Handler, writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			stallRequests(permits)(node, writer, request)
+		})
+		u.withStdin(name).runCeres(0, "publish", name, "-")
+	}
+	page.enterTrip()
+	page.pressButton("Submit")
+	page.waitForText(newestCard, "cannot check whether survey-")
+	requireEqual(t, requestCount.Load(), 1)
+	close(permits)
+	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
+	requireEqual(t, requestCount.Load(), slowFileCount)
+}
