@@ -8,6 +8,8 @@
 
 **Wrong guesses.** Counting declines only on a saturated or slow uplink still committed 454 of 720 jobs after the burst, against 637 without any budget. Exempting such a device from the whole budget committed none of 1,520 jobs that overloaded an uplink of 2 Mbit/s, against 42.
 
-**Still open.** Admission does not count dispatched inline inputs. Where they exceed the uplink of a device without workers, few jobs commit, and most get a 503 or the advice to run `ceres resume`, as before the budget. A burst of 250 on a field link causes that advice too.
+**Still open.** Admission does not count dispatched inline inputs. Where they exceed the uplink of a device without workers, few jobs commit, and most get a 503, as before the budget.
 
-**Tests.** `TestDeclinesDoNotHoldJobsOnADeviceThatCannotRunThem`. `TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers` is expected to fail.
+**Wrong advice.** Up to a fifth of those jobs were told to run `ceres resume`, because a worker whose dispatch has timed out is skipped like a paused one. While the budget is in debt and a fast worker has reported no pause, the reason is now `upload_backlog`. Only the answer changes.
+
+**Tests.** `TestDeclinesDoNotHoldJobsOnADeviceThatCannotRunThem`, `TestOverloadedUplinkIsNotReportedAsPausedWorkers`. `TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers` is expected to fail.

@@ -37,3 +37,24 @@ func TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers(t *testing
 	})
 	knownbug.Expect(t, violation)
 }
+
+// Dispatches time out in the uplink's queue, after which their workers are skipped like paused ones.
+func TestOverloadedUplinkIsNotReportedAsPausedWorkers(t *testing.T) {
+	const jobCount, jobInterval, inputSize = 1520, 40 * time.Millisecond, 30_000
+	runOnSeedCount(t, 3, func(s *simulation) {
+		s.tuning.ShardCount, s.link.bitsPerSecond = 16, 2e6
+		s.executor = executorProfile{workerCounts: []int{0, 1, 1, 1}, minRunTime: 100 * time.Millisecond, maxRunTime: 100 * time.Millisecond}
+		s.formMesh(4)
+		for range jobCount {
+			job := s.createJob()
+			s.sendRequest(s.listDevices()[0].process, job, s.createPayload(job, sharedProgram, inputSize), 10*time.Second, func(answer model.Answer) {
+				if answer.Cause == model.CauseNoWorker {
+					s.fail("no-progress", "job %s was refused with CauseNoWorker; expected a load limit, because no worker is paused", job.id)
+				}
+			})
+			s.runFor(jobInterval)
+		}
+		s.runFor(time.Minute)
+		s.verifyProgress()
+	})
+}
