@@ -7,8 +7,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// maxBufferedBodySize bounds the bytes of request bodies that readBody holds in memory.
-const maxBufferedBodySize = 4 * model.MaxPayloadSize
+// MaxBufferedBodySize bounds the bytes of request bodies that readBody holds in memory.
+const MaxBufferedBodySize = 4 * model.MaxPayloadSize
 
 // meteredReader charges bytes as they arrive, so that a stalled upload holds no more than it has sent.
 type meteredReader struct {
@@ -20,8 +20,8 @@ type meteredReader struct {
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	size, err := r.Reader.Read(buffer)
 	r.chargedSize += int64(size)
-	if r.server.bufferedBodySize.Add(int64(size)) > maxBufferedBodySize {
-		return size, newError(client.CodeOverloaded, "this node already holds %d MiB of uploads; wait for the Retry-After interval", maxBufferedBodySize>>20)
+	if r.server.bufferedBodySize.Add(int64(size)) > MaxBufferedBodySize {
+		return size, newError(client.CodeOverloaded, "this node already holds %d MiB of uploads; wait for the Retry-After interval", MaxBufferedBodySize>>20)
 	}
 	return size, err
 }

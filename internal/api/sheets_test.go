@@ -49,7 +49,7 @@ func TestReservedIDsAreRefused(t *testing.T) {
 
 func TestBufferedBodiesAreBounded(t *testing.T) {
 	f := newFixture(t)
-	f.server.bufferedBodySize.Store(maxBufferedBodySize - 5)
+	f.server.bufferedBodySize.Store(MaxBufferedBodySize - 5)
 	f.sendRequest("POST", "/v1/jobs?program="+testProgram.Digest, "123456", 429)
 	f.sendRequest("POST", "/v1/outbox?program="+testProgram.Digest, "12345", 201)
 }

@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/api"
 	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
@@ -20,6 +24,10 @@ const (
 	queueRetryTimeout = 2 * time.Second
 	// sheetWait is how long a sheet waits for tally, so that its sender learns whether it counts.
 	sheetWait = 5 * time.Second
+	// minUploadRetryTimeout makes the attempts that wait for an upload back off, even with --timeout 0s.
+	minUploadRetryTimeout = 2 * time.Second
+	// maxUploadByteTime is the time per byte on the slowest uplink that a batch waits for, 1 Mbit/s.
+	maxUploadByteTime = 8 * time.Microsecond
 )
 
 // batch is the state that the jobs of one submit or correct command share.
@@ -39,8 +47,11 @@ type batch struct {
 	todayErr  error
 	todayOnce sync.Once
 	// commonErr is a failure that every further submission would repeat, each after its own timeout.
-	commonErr  atomic.Pointer[error]
-	savedCount atomic.Int64
+	commonErr atomic.Pointer[error]
+	// progressTime is when the latest job was saved or queued, or the batch began.
+	progressTime atomic.Pointer[time.Time]
+	// outboxUploads keeps the bytes of concurrent requests to the outbox within the node's buffer.
+	outboxUploads *semaphore.Weighted
 }
 
 func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency int) error {
@@ -48,6 +59,8 @@ func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency 
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	b.session.transferCount = min(concurrency, len(items))
+	b.outboxUploads = semaphore.NewWeighted(api.MaxBufferedBodySize)
+	b.recordProgress()
 	for _, item := range items {
 		group.Go(func() error {
 			result := submitResult{ID: item.id, File: item.path}
@@ -80,7 +93,7 @@ func (b *batch) submitItem(ctx context.Context, result *submitResult) error {
 }
 
 func (b *batch) submitJob(ctx context.Context, result *submitResult, submission client.Submission) error {
-	job, err := saveItem(b, func(timeout time.Duration) (*client.Job, error) {
+	job, err := saveItem(b, len(submission.Input), func(timeout time.Duration) (*client.Job, error) {
 		return b.session.submitJob(ctx, submission, b.builtinName, timeout)
 	})
 	if b.queues && client.IsRetryable(err) {
@@ -111,7 +124,7 @@ func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*
 			named.SharedInputs[index] = name + "@" + digest
 		}
 	}
-	entry, err := callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
+	entry, err := callOutbox(ctx, b, len(submission.Input), func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
 		entry, err := nodeClient.Enqueue(ctx, named)
 		if errors.Is(err, client.CodeInvalidRequest) && !slices.Equal(named.SharedInputs, submission.SharedInputs) {
 			return nodeClient.Enqueue(ctx, submission) // A node of an earlier release refuses NAME@DIGEST.
@@ -140,12 +153,12 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 			return err
 		}
 	}
-	sent, err := saveItem(b, func(timeout time.Duration) (*client.Sheet, error) {
+	sent, err := saveItem(b, len(submission.Content), func(timeout time.Duration) (*client.Sheet, error) {
 		return b.session.sendSheet(ctx, submission, timeout)
 	})
 	// The sheet that a correction names may be in the outbox itself.
 	if b.queues && (client.IsRetryable(err) || errors.Is(err, client.CodeNotFound) && b.session.isQueued(ctx, submission.Replaces)) {
-		sent, err = callOutbox(ctx, b.session, func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
+		sent, err = callOutbox(ctx, b, len(submission.Content), func(ctx context.Context, nodeClient *client.Client) (*client.Sheet, error) {
 			return nodeClient.EnqueueSheet(ctx, submission)
 		})
 	}
@@ -171,18 +184,32 @@ func (b *batch) submitSheet(ctx context.Context, result *submitResult, submissio
 	return err
 }
 
-// callOutbox repeats request only if the node is busy with other uploads, because a full outbox stays full.
-func callOutbox[T any](ctx context.Context, s *session, request func(context.Context, *client.Client) (T, error)) (T, error) {
-	value, err := callMesh(ctx, s, 0, request)
-	if errors.Is(err, client.CodeOverloaded) {
-		return callMesh(ctx, s, s.flags.Timeout, request)
+func (b *batch) recordProgress() { b.progressTime.Store(new(time.Now())) }
+
+// callOutbox uploads inputSize bytes with request. It repeats that only if the node is busy with other uploads,
+// because a full outbox stays full: for --timeout, and then as long as other jobs of the batch were queued meanwhile.
+func callOutbox[T any](ctx context.Context, b *batch, inputSize int, request func(context.Context, *client.Client) (*T, error)) (*T, error) {
+	weight := min(int64(inputSize), api.MaxBufferedBodySize)
+	if b.outboxUploads.Acquire(ctx, weight) != nil {
+		return nil, fmt.Errorf("not queued: %w", context.Cause(ctx))
+	}
+	defer b.outboxUploads.Release(weight)
+	value, err := callMesh(ctx, b.session, 0, request)
+	for hasProgress := true; hasProgress && errors.Is(err, client.CodeOverloaded); {
+		initialProgress := b.progressTime.Load()
+		value, err = callMesh(ctx, b.session, b.session.flags.Timeout, request)
+		hasProgress = b.progressTime.Load() != initialProgress
+	}
+	if err == nil {
+		b.recordProgress()
 	}
 	return value, err
 }
 
 // saveItem repeats a submission that busy workers have refused throughout its timeout,
 // as long as other jobs of the batch were saved meanwhile: they took the free capacity, so the mesh is making progress.
-func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (*T, error) {
+// It also waits for the uploads of the batch's inputs, one of which has inputSize bytes.
+func saveItem[T any](b *batch, inputSize int, submit func(timeout time.Duration) (*T, error)) (*T, error) {
 	if err := b.commonErr.Load(); err != nil {
 		return nil, *err
 	}
@@ -191,18 +218,34 @@ func saveItem[T any](b *batch, submit func(timeout time.Duration) (*T, error)) (
 		timeout = min(timeout, queueRetryTimeout)
 	}
 	for {
-		initialCount := b.savedCount.Load()
+		initialProgress := b.progressTime.Load()
 		value, err := submit(timeout)
 		_, isUnreachable := errors.AsType[*client.ConnectionError](err)
 		switch {
 		case err == nil:
-			b.savedCount.Add(1)
+			b.recordProgress()
 		case isUnreachable || errors.Is(err, client.CodeNoMajority) || errors.Is(err, client.CodeNotMember) || errors.Is(err, client.CodeInvalidProgram):
 			b.commonErr.Store(&err)
 		}
 		isBusy := errors.Is(err, client.CodeOverloaded) || errors.Is(err, client.CodeTimeout)
-		if !isBusy || b.queues || b.savedCount.Load() == initialCount {
+		switch {
+		case !isBusy || b.queues:
+			return value, err
+		case b.progressTime.Load() != initialProgress:
+		case b.mayBeUploading(err, inputSize):
+			timeout = max(timeout, minUploadRetryTimeout)
+		default:
 			return value, err
 		}
 	}
+}
+
+// mayBeUploading reports whether err names an unfinished transfer, and a slow uplink explains the time without progress.
+// The batch's concurrent inputs, taken to have inputSize bytes each, share that uplink, so all may end at once.
+func (b *batch) mayBeUploading(err error, inputSize int) bool {
+	isTransferring := slices.ContainsFunc([]model.RefusalReason{model.RefusalUploadBacklog, model.RefusalJobInProgress}, func(reason model.RefusalReason) bool {
+		return strings.Contains(err.Error(), "("+reason.String()+")")
+	})
+	uploadTime := time.Duration(b.session.transferCount) * time.Duration(inputSize) * maxUploadByteTime
+	return isTransferring && !b.isSingle && time.Since(*b.progressTime.Load()) < uploadTime
 }

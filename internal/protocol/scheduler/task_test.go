@@ -110,3 +110,15 @@ func TestOutputsOfSavedJobsLeaveFirst(t *testing.T) {
 		t.Errorf("the waiting uploads are %v; expected %v", s.uploads.waiting, expected)
 	}
 }
+
+func TestTimeoutOfADispatchedJobNamesItsInputUpload(t *testing.T) {
+	for size, expected := range map[uint32]model.RefusalReason{100: model.RefusalQueueWait, model.MaxPayloadSize: model.RefusalUploadBacklog} {
+		s, _ := makeScheduler(model.Member{})
+		s.Submit(&model.Job{ID: "a", Spec: model.Spec{Input: model.BlobRef{Size: size}}}, 0, func(model.Answer) {})
+		dispatched := s.tasks[model.HashJobID("a")]
+		dispatched.handleDispatchStatus(&wire.DispatchStatus{State: wire.DispatchRunning, Load: wire.Load{IsAccepting: true}})
+		if actual := dispatched.explainTimeout().RefusalReason; actual != expected {
+			t.Errorf("with an input of %d bytes, the reason is %v; expected %v", size, actual, expected)
+		}
+	}
+}

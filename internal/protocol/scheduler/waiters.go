@@ -184,6 +184,8 @@ func (t *task) explainTimeout() model.Answer {
 		return model.Answer{Cause: model.CauseSlowWorker}
 	case t.inputUpload.isWaiting(), t.outputUpload.size != 0 && t.phase == phaseProposing && t.proposal.HoldsLease():
 		return model.MakeRefusal(model.RefusalUploadBacklog)
+	case t.phase == phaseDispatched && t.remote.isAccepted && t.inputUpload.isActive && t.scheduler.getUploadSize(t.job) > 0:
+		return model.MakeRefusal(model.RefusalUploadBacklog) // The worker saves a large input as it arrives, or returns the job.
 	case t.saving.isDeferred():
 		return model.MakeRefusal(model.RefusalSavePermits)
 	case t.phase == phaseDispatched && t.remote.isAccepted && t.isAdmitted:
