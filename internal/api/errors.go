@@ -142,7 +142,7 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	case model.CauseDiskFull:
 		response = newError(client.CodeDiskFull, "%v; %s", node.ErrDiskFull, remedyDiskFull)
 	case model.CauseGroupFull:
-		response = newError(client.CodeDiskFull, "too many devices of the job's group have no disk space%s; free disk space on them, or raise their --disk-budget", describeAwaitedDevices(awaited))
+		response = newError(client.CodeDiskFull, "too many devices of the job's group have no disk space%s; free disk space on them, raise their --disk-budget, or run `ceres leave` on them", describeAwaitedDevices(awaited))
 	case model.CausePayloadLost:
 		response = newError(client.CodePayloadLost, "the job cannot finish, because its program or input is on no reachable device; "+
 			"submit it again with the same ID, program and input")

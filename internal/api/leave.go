@@ -60,8 +60,10 @@ func (s *Server) advanceLeave(ctx context.Context) (obstacle *client.Error, err 
 	switch status := device.GetStatus(); {
 	case !status.HasLeft:
 		err = node.ErrClosed
+	case status.HasDisputes || status.HasLostPayload:
+		obstacle = newError(client.CodeTimeout, "this device is no longer a member, but has jobs that only a member can commit again; restart this node, and repeat `ceres leave`")
 	case status.DepartingShards > 0:
-		obstacle = newError(client.CodeTimeout, "%s; %s", describeDeparture(true, status.DepartingShards), remedyLeaving)
+		obstacle = newError(client.CodeTimeout, "%s; %s", describeDeparture(&status, status.DepartingShards), remedyLeaving)
 	}
 	return obstacle, err
 }
@@ -98,29 +100,34 @@ func (s *Server) prepareLeave(ctx context.Context, status *node.Status) (obstacl
 		return nil, err
 	}
 	if shardCount > 0 {
-		return newError(client.CodeTimeout, "%s; %s", describeDeparture(false, shardCount), remedyLeaving), nil
+		return newError(client.CodeTimeout, "%s; %s", describeDeparture(status, shardCount), remedyLeaving), nil
 	}
 	var plan client.RecoveryPlan
-	err = s.addBlockedShards(ctx, &plan, nil)
+	// A group without space answers only after such devices have left the view, where they keep their copies (C8).
+	err = s.addBlockedShards(ctx, &plan, nil, status.ShardsAwaitingSpace > 0)
 	if count := plan.BlockedShards + plan.CatchingUpShards; count > 0 {
 		obstacle = newError(client.CodeShardBlocked, "%d shards do not answer and may need this device's copy, so it stays a member; retry later", count)
 	}
 	return obstacle, err
 }
 
-func describeDeparture(hasLeft bool, shardCount int) string {
+func describeDeparture(status *node.Status, shardCount int) string {
 	state := "stays a member"
-	if hasLeft {
+	if status.HasLeft {
 		state = "is no longer a member, but is needed"
 	}
-	return fmt.Sprintf("this device %s until the others hold the jobs and outputs of %d more shards", state, shardCount)
+	description := fmt.Sprintf("this device %s until the others hold the jobs and outputs of %d more shards", state, shardCount)
+	if status.IsLeavingFullGroup {
+		description += ", which may take `ceres leave` on the other devices that report `disk_low` too"
+	}
+	return description
 }
 
 // diagnoseDeparture reports the progress of `ceres leave`.
 func diagnoseDeparture(status *node.Status) []client.Problem {
 	switch {
 	case status.DepartingShards > 0:
-		return []client.Problem{{Code: "leaving", Severity: client.SeverityWarning, Cause: describeDeparture(status.HasLeft, status.DepartingShards), Remedy: remedyLeaving}}
+		return []client.Problem{{Code: "leaving", Severity: client.SeverityWarning, Cause: describeDeparture(status, status.DepartingShards), Remedy: remedyLeaving}}
 	case status.HasLeft:
 		return []client.Problem{{
 			Code: "not_member", Severity: client.SeverityError,

@@ -32,7 +32,7 @@ func (s *Server) getRecoveryPlan(writer http.ResponseWriter, request request) er
 		RestartedCount: len(survey.Restarted), HasQuorum: survey.HasQuorum, MissingDevices: []client.MissingDevice{},
 	}
 	if survey.HasQuorum {
-		if err := s.addBlockedShards(request.Context(), &plan, answering); err != nil {
+		if err := s.addBlockedShards(request.Context(), &plan, answering, false); err != nil {
 			return err
 		}
 		if plan.BlockedShards == 0 {
@@ -50,7 +50,7 @@ func (s *Server) getRecoveryPlan(writer http.ResponseWriter, request request) er
 }
 
 // addBlockedShards probes every shard, because a device's status covers only its own.
-func (s *Server) addBlockedShards(ctx context.Context, plan *client.RecoveryPlan, answering []*model.Member) error {
+func (s *Server) addBlockedShards(ctx context.Context, plan *client.RecoveryPlan, answering []*model.Member, skipsFullGroups bool) error {
 	var awaited []model.DeviceID
 	for from, hasMore := (model.JobKey{}), true; hasMore; hasMore = from != (model.JobKey{}) {
 		page, err := s.config.Device.ListPage(ctx, model.ListFilter{IsProbe: true}, from)
@@ -66,7 +66,7 @@ func (s *Server) addBlockedShards(ctx context.Context, plan *client.RecoveryPlan
 			if failure.Cause == model.CauseShardBlocked && slices.ContainsFunc(failure.AwaitedDevices, isMissing) {
 				plan.BlockedShards++
 				awaited = append(awaited, failure.AwaitedDevices...)
-			} else {
+			} else if failure.Cause != model.CauseGroupFull || !skipsFullGroups {
 				plan.CatchingUpShards++
 			}
 		}

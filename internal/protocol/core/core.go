@@ -99,6 +99,7 @@ func (l viewListener) ObserveIsolatedDevice(device *model.Peer) {
 }
 
 func (l viewListener) ListBlockedShards(limit int) []model.Shard {
+	l.env.HasUncopiedShard = l.repair.HasUncopiedShard() // for the same heartbeat
 	return l.repair.ListBlockedShards(limit)
 }
 
@@ -167,6 +168,7 @@ func (c *Core) GetStatus() model.Status {
 	status := model.Status{PendingRecords: c.register.GetPendingCount(), LostOutputs: c.register.CountLostOutputs(), ActiveTasks: c.scheduler.GetTaskCount()}
 	status.RateLimit, status.JobLimit = c.congestion.GetRateLimit(), c.scheduler.GetJobLimit()
 	status.CommitCount, status.DisputingDevice = c.commitCount, c.env.DisputingDevice
+	status.LowDiskDevice = c.env.LowDiskDevice
 	c.membership.FillStatus(&status)
 	c.repair.FillStatus(&status)
 	return status

@@ -1,5 +1,6 @@
 // Package listing lists the jobs of the whole mesh, by applying the read rule J7
-// to every shard: replies from a majority of voters, then a barrier in the same interval.
+// to every shard: replies from a majority of voters, for which
+// members without space may stand in beside one voter, then a barrier in the same interval.
 //
 // # Normal path
 //

@@ -21,7 +21,7 @@ const (
 	unresolvedEntrySize = model.MaxInlineSize
 )
 
-// shard reads one shard within one interval, as a sequence of segments that a majority of voters has answered.
+// shard reads one shard within one interval, as a sequence of segments that a majority, with a voter among it, has answered.
 type shard struct {
 	page  *page
 	id    model.Shard
@@ -45,7 +45,8 @@ type shard struct {
 // segment merges the replies about one range of keys.
 type segment struct {
 	voters, nonvoters, blocked model.GroupMask
-	until                      model.JobKey // the lowest of the voters' replies
+	uncopied                   model.GroupMask // the members that have replied with LacksSpace; they are not in nonvoters
+	until                      model.JobKey    // the lowest of the merged replies
 	scannedCount               int
 	entries                    map[model.JobKey]*wire.ListEntry
 	entriesSize                int
@@ -97,13 +98,13 @@ func (s *shard) fail(cause model.Cause, awaited []model.DeviceID) {
 }
 
 func (s *shard) needsReplyFrom(position int) bool {
-	return s.isReading && !(s.voters | s.nonvoters).Contains(position)
+	return s.isReading && !(s.voters | s.nonvoters | s.uncopied).Contains(position)
 }
 
 func (s *shard) listSilentDevices() []model.DeviceID {
 	var devices []model.DeviceID
 	for position, member := range s.group.Members {
-		if s.isReading && !s.voters.Contains(position) {
+		if s.isReading && !(s.voters | s.uncopied).Contains(position) {
 			devices = append(devices, member.Device)
 		}
 	}
@@ -115,11 +116,16 @@ func (s *shard) addReply(position int, reply *wire.ListSegment) {
 	if !s.needsReplyFrom(position) || reply.From != s.next {
 		return
 	}
-	if !reply.IsVoter {
+	switch {
+	case reply.IsVoter:
+		s.voters |= 1 << position
+	case reply.LacksSpace && len(reply.AwaitedDevices) == 0:
+		s.uncopied |= 1 << position
+	default:
 		s.addNonvoter(position, reply.AwaitedDevices)
+		s.failIfGroupFull()
 		return
 	}
-	s.voters |= 1 << position
 	s.blocked &^= 1 << position
 	s.scannedCount = max(s.scannedCount, int(reply.ScannedCount))
 	if reply.Until != (model.JobKey{}) && isBefore(reply.Until, s.until) {
@@ -128,10 +134,20 @@ func (s *shard) addReply(position int, reply *wire.ListSegment) {
 	for index := range reply.Entries {
 		s.mergeEntry(&reply.Entries[index])
 	}
-	if s.group.IsMajority(s.voters) {
+	if s.voters != 0 && s.group.IsMajority(s.voters|s.uncopied) {
 		s.finishSegment()
-	} else if s.page.size >= s.page.maxSize {
+		return
+	}
+	s.failIfGroupFull()
+	if s.page.size >= s.page.maxSize {
 		s.page.truncateShards()
+	}
+}
+
+// failIfGroupFull ends the reading if no member is a voter, and those with space are no majority.
+func (s *shard) failIfGroupFull() {
+	if s.isReading && s.nonvoters|s.uncopied == s.group.GetFullMask() && !s.group.IsMajority(s.nonvoters) {
+		s.fail(model.CauseGroupFull, s.uncopied.SelectDevices(s.group.ListDevices()))
 	}
 }
 
@@ -173,7 +189,7 @@ func (s *shard) mergeEntry(entry *wire.ListEntry) {
 	s.addSize(addedSize)
 }
 
-// finishSegment applies J7 to every job of a segment that a majority of voters has answered.
+// finishSegment applies J7 to every job of a segment that has enough replies.
 func (s *shard) finishSegment() {
 	p, finished := s.page, s.segment
 	s.segment, s.next = segment{}, finished.until

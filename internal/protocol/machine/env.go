@@ -64,6 +64,10 @@ type Env struct {
 	HasUnlistedJobs bool
 	// DisputingDevice is a member with HasUnlistedJobs as of the latest heartbeats, or zero. Only package tree writes it.
 	DisputingDevice model.DeviceID
+	// HasUncopiedShard means that this device is no voter in a shard because that does not fit on its disk.
+	HasUncopiedShard bool
+	// LowDiskDevice is a member with HasUncopiedShard as of the latest heartbeats, or zero. Only package tree writes it.
+	LowDiskDevice model.DeviceID
 	// Merge is the state of a merge with another history. Only package membership writes it.
 	Merge Merge
 	// LocalMergeStage describes this device's own records in that merge. Only package repair writes it.

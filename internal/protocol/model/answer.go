@@ -70,6 +70,8 @@ type Status struct {
 	HasLostPayload bool
 	// DisputingDevice is one of the members that have HasDisputes, HasLostPayload or superseded jobs, or zero.
 	DisputingDevice DeviceID
+	// LowDiskDevice is one of the members that are no voter in a shard for lack of disk space, or zero.
+	LowDiskDevice DeviceID
 	// HeldShards counts the groups that this device belongs to. UnsyncedShards of
 	// them lack coverage or are copying blobs, and BlockedShards of those cannot obtain coverage.
 	HeldShards     int
@@ -82,6 +84,8 @@ type Status struct {
 	// HasLeft means that this process has left the view permanently. DepartingShards counts the shards that its departure waits for (C8).
 	HasLeft         bool
 	DepartingShards int
+	// IsLeavingFullGroup means that the departure has found a group of which half, this device included, has no space for the shard.
+	IsLeavingFullGroup bool
 	// MeshBlockedShards holds those of all members, as of the latest heartbeats.
 	MeshBlockedShards []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.

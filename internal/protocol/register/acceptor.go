@@ -45,8 +45,12 @@ func (r *Register) obtainEntry(from *model.Peer, key model.JobKey, ballot model.
 
 // lacksSpaceFor reports whether the disk is full and key has no record. A job that has one may finish.
 func (r *Register) lacksSpaceFor(key model.JobKey) bool {
+	return !r.hasPendingRecord(key) && !r.env.Host.HasDiskSpace()
+}
+
+func (r *Register) hasPendingRecord(key model.JobKey) bool {
 	e := r.entries[key]
-	return (e == nil || e.record == nil) && !r.env.Host.HasDiskSpace()
+	return e != nil && e.record != nil
 }
 
 // handlePrepare implements J1.
@@ -61,8 +65,8 @@ func (r *Register) handlePrepare(from *model.Peer, prepare *wire.Prepare) {
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedInterval})
 		return
 	}
-	if r.lacksSpaceFor(key) {
-		// This member would refuse the Accept, so its promise could not help a write.
+	if r.lacksSpaceFor(key) || r.coverage.LacksSpace(shard) && !r.hasPendingRecord(key) {
+		// This member would refuse the Accept, or has no space to become a voter, so it cannot help a write.
 		r.refuse(from, key, ballot, wire.Refusal{Reason: wire.RefusedDiskFull})
 		return
 	}
@@ -219,6 +223,10 @@ func (r *Register) handleReadRequest(from *model.Peer, senderEpoch model.Epoch, 
 	reply := &wire.ReadReply{Key: request.Key, ID: request.ID}
 	if r.isInOwnInterval(shard, senderEpoch) {
 		reply.IsVoter, reply.AwaitedDevices = r.coverage.IsVoter(shard), r.coverage.ListAwaitedDevices(shard)
+		// A committed record that is stored here is unverified (C7), and the reply must not deny it.
+		if r.coverage.LacksSpace(shard) && !r.ledger.HasCommitted(request.Key) {
+			reply.LacksSpace, reply.FormerHolders = true, r.coverage.ListOfferingDevices(shard)
+		}
 	}
 	if e := r.entries[request.Key]; e != nil && e.record != nil {
 		e.addWaiter(from)

@@ -21,6 +21,10 @@ type Coverage interface {
 	IsVoter(shard model.Shard) bool
 	// IsCatchingUp reports whether this group member needs only its sources to become a voter.
 	IsCatchingUp(shard model.Shard) bool
+	// LacksSpace reports whether this group member is no voter because the shard does not fit on its disk.
+	LacksSpace(shard model.Shard) bool
+	// ListOfferingDevices returns a few members outside the group that have offered their copies of a shard for which LacksSpace holds.
+	ListOfferingDevices(shard model.Shard) []model.DeviceID
 	// CanServe reports whether a stored committed record is known to have survived any recovery (C7).
 	CanServe(key model.JobKey, record *model.Record) bool
 	// ReportReplaced receives a record with the saved flag that one with another spec replaces (C7).

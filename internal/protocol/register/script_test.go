@@ -80,10 +80,12 @@ func (s *script) requireRefusal(expected wire.RefusalReason) {
 	}
 }
 
-func (s *script) IsVoter(model.Shard) bool                      { return s.isVoter }
-func (*script) IsCatchingUp(model.Shard) bool                   { return false }
-func (*script) CanServe(model.JobKey, *model.Record) bool       { return true }
-func (*script) ListAwaitedDevices(model.Shard) []model.DeviceID { return nil }
+func (s *script) IsVoter(model.Shard) bool                       { return s.isVoter }
+func (*script) LacksSpace(model.Shard) bool                      { return false }
+func (*script) ListOfferingDevices(model.Shard) []model.DeviceID { return nil }
+func (*script) IsCatchingUp(model.Shard) bool                    { return false }
+func (*script) CanServe(model.JobKey, *model.Record) bool        { return true }
+func (*script) ListAwaitedDevices(model.Shard) []model.DeviceID  { return nil }
 
 func (s *script) OnCommitted(_ model.JobKey, record *model.Record, _ *model.Peer) {
 	s.committed = record

@@ -175,7 +175,7 @@ func (r *Repair) FillStatus(status *model.Status) {
 	missing := r.restorer.CountMissingOutputs()
 	status.MissingOutputs, status.OutputsAwaitingSpace = missing.Count, missing.AwaitingSpaceCount
 	if d := r.departure; d != nil {
-		status.HasLeft, status.DepartingShards = d.hasLeft, len(d.unapproved)
+		status.HasLeft, status.DepartingShards, status.IsLeavingFullGroup = d.hasLeft, len(d.unapproved), d.isInFullGroup
 	}
 	for _, id := range r.restorer.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {

@@ -14,12 +14,37 @@ const (
 	spaceRetryPassCount = 8
 	// recordOverhead is the estimated size of a stored record and its keys, without its ID and payloads, in bytes.
 	recordOverhead = 256
+	// maxNamedOffers bounds the former holders in one reply to a read.
+	maxNamedOffers = 3
 )
 
 // Copying stops before the disk refuses jobs. The reserve is used only for what is small and keeps the mesh working:
 // a few missed writes of a shard that this device has copied before, and a shard in which a saved job is stalled.
 
 func (r *Repair) wasCopied(s *shard) bool { return r.GetCoverage(s.id).GetPrefixEnd() > 1 }
+
+// LacksSpace reports whether this process is in the shard's group, and is no voter because the shard does not fit on its disk.
+func (r *Repair) LacksSpace(id model.Shard) bool {
+	s := r.shards[id]
+	return s != nil && s.catchUp != nil && s.catchUp.lacksSpace && !r.IsVoter(id)
+}
+
+// HasUncopiedShard reports whether LacksSpace holds for any shard.
+func (r *Repair) HasUncopiedShard() bool {
+	return r.catchUpCount > 0 && slices.ContainsFunc(r.shards, func(s *shard) bool { return s != nil && r.LacksSpace(s.id) })
+}
+
+// ListOfferingDevices returns up to maxNamedOffers members outside the group that have offered their copies. LacksSpace must hold for id.
+func (r *Repair) ListOfferingDevices(id model.Shard) (devices []model.DeviceID) {
+	offers := r.shards[id].catchUp.offers
+	for offset, first := 0, r.env.Random.IntN(max(1, len(offers))); offset < len(offers) && len(devices) < maxNamedOffers; offset++ {
+		offer := offers[(first+offset)%len(offers)]
+		if r.env.View.ListsProcess(offer) && r.env.View.GetGroup(id).FindDevice(offer.Device) < 0 {
+			devices = append(devices, offer.Device)
+		}
+	}
+	return devices
+}
 
 // canRequestRecords reports whether the next page of s is likely to fit, and so worth its bytes on the link.
 func (r *Repair) canRequestRecords(s *shard) bool {

@@ -7,8 +7,9 @@ import (
 
 // These extensions of a heartbeat and of its findings each hold the ID of one member. Merged findings keep the greatest ID.
 const (
-	queueingDeviceTag  model.ExtensionTag = 1 // machine.Env.QueueingDevice
-	disputingDeviceTag model.ExtensionTag = 3 // machine.Env.DisputingDevice
+	queueingDeviceTag  model.ExtensionTag = 1  // machine.Env.QueueingDevice
+	disputingDeviceTag model.ExtensionTag = 3  // machine.Env.DisputingDevice
+	lowDiskDeviceTag   model.ExtensionTag = 10 // machine.Env.LowDiskDevice
 )
 
 // memberReport is a condition for which heartbeats name one member.
@@ -18,10 +19,11 @@ type memberReport struct {
 	device       *model.DeviceID
 }
 
-func (t *Tree) listMemberReports() [2]memberReport {
-	return [2]memberReport{
+func (t *Tree) listMemberReports() [3]memberReport {
+	return [3]memberReport{
 		{queueingDeviceTag, t.env.HasQueuedSheets, &t.env.QueueingDevice},
 		{disputingDeviceTag, t.env.HasUnlistedJobs, &t.env.DisputingDevice},
+		{lowDiskDeviceTag, t.env.HasUncopiedShard, &t.env.LowDiskDevice},
 	}
 }
 

@@ -89,9 +89,12 @@ var envelopeFormat = Format[Envelope]{"envelope", func(c *coder, envelope *Envel
 		envelope.Message, _ = reflect.New(reflect.TypeOf(messagePrototypes[number]).Elem()).Interface().(Message)
 	}
 	envelope.Message.code(c)
-	if reply, isSyncReply := envelope.Message.(*SyncReply); isSyncReply {
-		codeTrailingEpoch(c, &envelope.Extensions, formerMemberSinceTag, &reply.FormerMemberSince)
-	} else {
+	switch message := envelope.Message.(type) {
+	case *SyncReply:
+		codeTrailingEpoch(c, &envelope.Extensions, formerMemberSinceTag, &message.FormerMemberSince)
+	case spaceReporter:
+		codeTrailingSpaceReport(c, &envelope.Extensions, message)
+	default:
 		codeTrailingExtensions(c, &envelope.Extensions)
 	}
 }}

@@ -64,6 +64,9 @@ type ListSegment struct {
 	Until          model.JobKey     // zero for the end of the shard
 	ScannedCount   uint32           // records read, matching or not
 	Entries        []ListEntry
+	// LacksSpace means that the member is no voter because the shard does not fit on its disk. Entries
+	// then holds the records that it has, without their flags (J7). It travels in an extension.
+	LacksSpace bool
 }
 
 // ListReply answers a prefix of the request's queries.

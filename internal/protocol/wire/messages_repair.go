@@ -217,6 +217,8 @@ func (m *HandoverQuery) code(c *coder) { codeShardSet(c, &m.Shards) }
 type HandoverReply struct {
 	CompleteShards   ShardSet // whose records have all their blobs
 	IncompleteShards []HeldShard
+	// UncopiedShards holds those in which the sender is no voter because they do not fit on its disk. It travels in an extension.
+	UncopiedShards ShardSet
 }
 
 // HeldShard is a shard of which the sender has the blobs of all its records, except MissingBlobs (C6).

@@ -52,8 +52,18 @@ func listFilledEnvelopes() []Envelope {
 	for _, prototype := range messagePrototypes {
 		message := reflect.New(reflect.TypeOf(prototype).Elem())
 		fillValue(message.Elem())
-		if reply, isSyncReply := message.Interface().(*SyncReply); isSyncReply {
-			reply.FormerMemberSince = 0 // An envelope is whole without this extension.
+		// An envelope is whole without these extensions.
+		switch reply := message.Interface().(type) {
+		case *SyncReply:
+			reply.FormerMemberSince = 0
+		case *ReadReply:
+			reply.LacksSpace, reply.FormerHolders = false, nil
+		case *ListReply:
+			reply.Segments[0].LacksSpace = false
+		case *HandoverReply:
+			reply.UncopiedShards = nil
+		case *CheckedHandoverReply:
+			reply.UncopiedShards = nil
 		}
 		envelopes = append(envelopes, Envelope{Epoch: 412, BranchHash: 1 << 55, Message: message.Interface().(Message)})
 	}

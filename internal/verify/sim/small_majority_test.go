@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
+)
+
+// growWithLowDisks commits jobs on founderCount devices, and adds joiners that accept new jobs but have no space to copy a shard.
+func (s *simulation) growWithLowDisks(founderCount, joinerCount int) (founders, joiners []*device) {
+	const capacity = 64 << 20
+	s.tuning.ShardCount, s.groupSize = 32, 7
+	s.formMesh(founderCount)
+	for range 160 {
+		s.commitNewJob(clientWait)
+	}
+	s.runFor(10 * time.Second)
+	founders = s.listDevices()
+	for range joinerCount {
+		d := s.startNewDevice(s.addSlot())
+		d.diskCapacity = capacity
+		d.process.size += capacity * 7 / 10 // 1.2 reserves stay free.
+	}
+	s.runFor(time.Minute)
+	if s.latestView.PresentCount != founderCount+joinerCount {
+		s.fail("set-up", "the view has %d members; expected %d", s.latestView.PresentCount, founderCount+joinerCount)
+	}
+	return founders, removeDevices(s.listDevices(), founders...)
+}
+
+func (s *simulation) restartAllDevices() {
+	s.crashDevices(s.listDevices())
+	s.startDevices(s.listDevices())
+	s.runFor(time.Minute)
+}
+
+func (s *simulation) requireListedJobCount(reader *process, expectedCount int) {
+	s.callCore(reader, func(done func()) {
+		reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+			if page.Cause != model.CauseNone || len(page.Failures) > 0 || len(page.Jobs) != expectedCount {
+				s.fail("no-progress", "the listing has cause %d, %d failures and %d jobs; expected %d jobs", page.Cause, len(page.Failures), len(page.Jobs), expectedCount)
+			}
+			done()
+		})
+	})
+}
+
+func (s *simulation) requireCommittedReads(reader *process) {
+	for _, job := range s.jobs {
+		if answer := s.requestAnswer(reader, job, nil, 0); answer.State != model.StateCommitted {
+			s.fail("no-progress", "the read of %s has state %d and cause %d; expected it to be committed", job.id, answer.State, answer.Cause)
+		}
+	}
+}
+
+func (s *simulation) requireDepartures(devices ...*device) {
+	if remaining := s.runDepartures(2*time.Minute, devices...); len(remaining) > 0 {
+		s.fail("no-progress", "%d of %d devices have not left", len(remaining), len(devices))
+	}
+}
+
+func TestLowDiskLeavesAfterAcceptingJobsOfUncopiedShards(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 1)
+		for range 20 {
+			s.commitNewJob(clientWait)
+		}
+		s.restartAllDevices()
+		s.requireDepartures(joiners...)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestHealthyDeviceLeavesBesideALowDiskAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, _ := s.growWithLowDisks(10, 1)
+		s.restartAllDevices()
+		s.requireDepartures(founders[1:4]...)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestMajorityOfLowDisksAnswersReadsAndListings(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+		s.requireListedJobCount(joiners[0].process, len(s.jobs))
+		s.requireCommittedReads(joiners[0].process)
+		if answer := s.requestAnswer(joiners[0].process, s.createJob(), nil, 0); answer.State != model.StateNotFound {
+			s.fail("no-progress", "the read of an unknown ID has state %d and cause %d; expected not found", answer.State, answer.Cause)
+		}
+	})
+}
+
+func TestMajorityOfLowDisksIsNamedAtOnce(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		job, startTime := s.createJob(), s.now
+		answer := s.requestAnswer(founders[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+		if answer.Cause != model.CauseGroupFull || len(answer.AwaitedDevices) != len(joiners) || s.now-startTime > 2*time.Second {
+			s.fail("wrong-status", "a new job has cause %d and %d awaited devices after %v; expected the %d low disks", answer.Cause, len(answer.AwaitedDevices), s.now-startTime, len(joiners))
+		}
+		if device := founders[0].process.core.GetStatus().LowDiskDevice; device == (model.DeviceID{}) {
+			s.fail("wrong-status", "%s names no device with a low disk", founders[0].name)
+		}
+	})
+}
+
+// The refusals of the low disks can arrive before the committed record does.
+func TestMajorityOfLowDisksRefusesNoCommittedJob(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		_, joiners := s.growWithLowDisks(3, 4)
+		for index, job := range s.jobs {
+			answer := s.requestAnswer(joiners[index%len(joiners)].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+			if answer.State != model.StateCommitted {
+				s.fail("no-progress", "the resubmission of %s has cause %d; expected its outcome", job.id, answer.Cause)
+			}
+		}
+	})
+}
+
+func TestMajorityOfLowDisksLeavesOneAfterAnother(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		if len(s.runDepartures(time.Minute, founders[0])) == 0 || !founders[0].process.isMember() {
+			s.fail("lost-job", "%s has left a group without a majority of voters", founders[0].name)
+		}
+		for _, d := range joiners {
+			s.requireDepartures(d)
+		}
+		s.commitNewJob(clientWait)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestGroupsOfOnlyLowDisksReadFromFormerHoldersAndLeave(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 16)
+		s.requireCommittedReads(joiners[0].process)
+		s.requireDepartures(joiners...)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestMajorityOfLowDisksLeavesAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		// A member stores the records that it reads.
+		for index, job := range s.jobs {
+			s.requestAnswer(joiners[index%len(joiners)].process, job, nil, 0)
+		}
+		s.restartAllDevices()
+		// The first device leaves the view, and is needed until the founders are a majority.
+		if len(s.runDepartures(time.Minute, joiners[0])) == 0 || joiners[0].process.isMember() {
+			s.fail("wrong-status", "%s has finished, or is still a member", joiners[0].name)
+		}
+		s.requireDepartures(joiners[:2]...)
+		s.requireDepartures(joiners[2:]...)
+		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestKnownBugListingFailsForAFullGroupWithoutAVoter(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		founders, _ := s.growWithLowDisks(3, 4)
+		s.restartAllDevices()
+		reader := founders[0].process
+		var violation error
+		s.callCore(reader, func(done func()) {
+			reader.core.ListPage(model.ListFilter{}, model.JobKey{}, 1<<30, func(page model.ListPage) {
+				for _, failure := range page.Failures {
+					violation = fmt.Errorf("%d shards fail, although three members hold all jobs; expected 0", len(page.Failures))
+					if failure.Cause != model.CauseGroupFull {
+						s.fail("wrong-status", "shard %d has cause %d; expected CauseGroupFull", failure.Shard, failure.Cause)
+					}
+				}
+				done()
+			})
+		})
+		knownbug.Expect(t, violation)
+	})
+}
