@@ -71,6 +71,25 @@ func TestBatchRetriesWhileItsInputsMayBeUploading(t *testing.T) {
 	}
 }
 
+func TestSmallInputOfABatchWaitsBehindALargeOne(t *testing.T) {
+	t.Parallel()
+	largeInputArrived := make(chan struct{})
+	var smallRequestCount atomic.Int32
+	u := startFakeNode(t, func(writer http.ResponseWriter, request *http.Request) {
+		size, _ := io.Copy(io.Discard, request.Body)
+		if size > 1 {
+			close(largeInputArrived)
+		}
+		<-largeInputArrived
+		if size == 1 && smallRequestCount.Add(1) <= 2 { // The save of the large input explains only one retry.
+			writeOverloadError(writer, "this node is overloaded (upload_backlog)")
+			return
+		}
+		writer.Write([]byte(`{"state": "committed"}`))
+	})
+	u.runCeres(0, append(makeBatchArguments(t, 1, 6_000_000), writeFile(t, t.TempDir(), "small.jpg", "x"))...)
+}
+
 func TestQueuedBatchStaysWithinTheUploadBuffer(t *testing.T) {
 	t.Parallel()
 	var bufferedSize atomic.Int64

@@ -50,6 +50,8 @@ type batch struct {
 	commonErr atomic.Pointer[error]
 	// progressTime is when the latest job was saved or queued, or the batch began.
 	progressTime atomic.Pointer[time.Time]
+	// maxInputSize is that of the submissions so far, in bytes.
+	maxInputSize atomic.Int64
 	// outboxUploads keeps the bytes of concurrent requests to the outbox within the node's buffer.
 	outboxUploads *semaphore.Weighted
 }
@@ -213,6 +215,9 @@ func saveItem[T any](b *batch, inputSize int, submit func(timeout time.Duration)
 	if err := b.commonErr.Load(); err != nil {
 		return nil, *err
 	}
+	for size := b.maxInputSize.Load(); size < int64(inputSize); size = b.maxInputSize.Load() {
+		b.maxInputSize.CompareAndSwap(size, int64(inputSize))
+	}
 	timeout := b.session.flags.Timeout
 	if b.queues {
 		timeout = min(timeout, queueRetryTimeout)
@@ -232,7 +237,7 @@ func saveItem[T any](b *batch, inputSize int, submit func(timeout time.Duration)
 		case !isBusy || b.queues:
 			return value, err
 		case b.progressTime.Load() != initialProgress:
-		case b.mayBeUploading(err, inputSize):
+		case b.mayBeUploading(err):
 			timeout = max(timeout, minUploadRetryTimeout)
 		default:
 			return value, err
@@ -241,11 +246,11 @@ func saveItem[T any](b *batch, inputSize int, submit func(timeout time.Duration)
 }
 
 // mayBeUploading reports whether err names an unfinished transfer, and a slow uplink explains the time without progress.
-// The batch's concurrent inputs, taken to have inputSize bytes each, share that uplink, so all may end at once.
-func (b *batch) mayBeUploading(err error, inputSize int) bool {
+// The batch's concurrent inputs, taken to have maxInputSize bytes each, share that uplink, so all may end at once.
+func (b *batch) mayBeUploading(err error) bool {
 	isTransferring := slices.ContainsFunc([]model.RefusalReason{model.RefusalUploadBacklog, model.RefusalJobInProgress}, func(reason model.RefusalReason) bool {
 		return strings.Contains(err.Error(), "("+reason.String()+")")
 	})
-	uploadTime := time.Duration(b.session.transferCount) * time.Duration(inputSize) * maxUploadByteTime
+	uploadTime := time.Duration(b.session.transferCount) * time.Duration(b.maxInputSize.Load()) * maxUploadByteTime
 	return isTransferring && !b.isSingle && time.Since(*b.progressTime.Load()) < uploadTime
 }
