@@ -16,4 +16,6 @@ Fixed pages of 2 KiB copied only 3 shards a second behind a long queue, so they 
 
 **Cost.** One page of up to 16 KiB per round trip and source competes with jobs. A source of 0.2.0 still replies at low priority. Verification, handover and listings keep theirs.
 
-**Open.** In 2 of 4 runs of an independent test, on a busy machine, the member copied only 6 to 9 shards a second, and had over 2,100 left after 90 s. None was reported as blocked. By reading, a starved link gets one small page per round trip; that was not traced, and no test shows it.
+**Second fix.** In 2 of 4 runs of an independent test, and 3 of 6 later ones, the member still copied only 6 to 10 shards a second. A trace showed full uplinks without a load limit. Each reply then ended the expedited mode, so each page of 4 KiB cost two timeouts, about 3 s. A link that starves again now stays expedited for 4, 16 and then 64 pages. A normal request that is answered at once resets that, so random loss rarely triggers it. In 8 of 8 real runs under 200 shards were left after 40 s. `TestStarvedLinkDoesNotTimeOutForEachPage` takes 4 simulated seconds instead of 35.
+
+That costs up to 64 expedited pages per source after an overload has ended. The whole-mesh simulator did not show the bug: at 500 to 1,000 jobs a second its member caught up within 40 s.

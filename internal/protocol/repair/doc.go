@@ -42,4 +42,5 @@
 // that rank higher. Pages follow the link's speed, but start at 3 Mbit/s per busy site after a mass
 // eviction. A new group member copies from the previous group, in its own site if possible. A request
 // that times out under a load limit, or twice without one, travels as quorum traffic, for pages of 4 to 16 KiB.
+// If that recurs, so do the next 4 to 64 requests.
 package repair

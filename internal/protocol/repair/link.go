@@ -48,6 +48,7 @@ type link struct {
 	windowUsage   int
 	isWaiting     bool
 	isStarved     bool // see starvation.go
+	backoff       starvationBackoff
 	silentUntil   time.Duration
 	timer         machine.Timer
 }
@@ -247,6 +248,9 @@ func (r *Repair) handleSyncReply(from *model.Peer, senderEpoch model.Epoch, repl
 }
 
 func (r *Repair) resizePages(l *link, isFull bool, pageDelay time.Duration) {
+	if !l.isStarved && len(l.attempts) == 1 {
+		l.backoff = starvationBackoff{}
+	}
 	switch {
 	case l.isStarved:
 		r.resizeStarvedPages(l, isFull, pageDelay)
