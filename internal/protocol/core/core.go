@@ -99,7 +99,7 @@ func (l viewListener) ObserveIsolatedDevice(device *model.Peer) {
 }
 
 func (l viewListener) ListBlockedShards(limit int) []model.Shard {
-	l.env.HasUncopiedShard = l.repair.HasUncopiedShard() // for the same heartbeat
+	l.repair.UpdateUncopiedShards() // for the same heartbeat
 	return l.repair.ListBlockedShards(limit)
 }
 

@@ -27,7 +27,7 @@ type Records interface {
 type shard struct {
 	id    model.Shard
 	state wire.ShardState
-	// catchUp is set while this process is in the group and lacks coverage.
+	// catchUp is set while this process is in the group and lacks coverage, or merges a standby copy.
 	catchUp *catchUp
 	// handover is set while this device holds a copy outside the group.
 	handover *handover
@@ -86,6 +86,7 @@ type Repair struct {
 	queryCredit                        int        // bounds the next batch of HandoverQuery messages
 	departure                          *departure // nil unless the device is leaving permanently
 	holderSearches                     map[model.Shard]*holderSearch
+	standby                            standbyState
 
 	waitingVerifications []*verification
 	verifyWindowUsage    int
@@ -103,6 +104,7 @@ func New(env *machine.Env, store *ledger.Ledger, records Records, restorer *rest
 		env: env, ledger: store, records: records, restorer: restorer, barrier: barrier, startedAt: env.Now(),
 		shards: make([]*shard, env.Tuning.ShardCount), links: make(map[model.DeviceID]*link), fetchingPages: make(map[*wire.ShardPage]struct{}),
 		holderSearches: make(map[model.Shard]*holderSearch), isolatedDevices: make(routeTable), routes: make(routeTable),
+		standby: standbyState{uncopiedUntil: make(map[model.Shard]map[model.DeviceID]time.Duration), consentUntil: make(map[model.DeviceID]time.Duration)},
 	}
 	store.UpgradeSummaries()
 	store.LoadShardStates(func(id model.Shard, state *wire.ShardState) { r.shards[id] = &shard{id: id, state: *state} })
@@ -144,7 +146,7 @@ func (r *Repair) IsVoter(id model.Shard) bool {
 // IsCatchingUp reports whether this process is in the shard's group, and needs only its sources to become a voter.
 func (r *Repair) IsCatchingUp(id model.Shard) bool {
 	s := r.shards[id]
-	return s != nil && s.catchUp != nil && !s.catchUp.lacksSpace && !r.IsVoter(id)
+	return s != nil && s.isHeld() && s.catchUp != nil && !s.catchUp.lacksSpace && !r.IsVoter(id)
 }
 
 // ListAwaitedDevices returns the devices that a blocked shard waits for, or nil if it is not blocked.
@@ -241,6 +243,10 @@ func (r *Repair) HandleMessage(from *model.Peer, senderEpoch model.Epoch, messag
 		r.handleHandoverReply(from, senderEpoch, message, false)
 	case *wire.CheckedHandoverReply:
 		r.handleHandoverReply(from, senderEpoch, &message.HandoverReply, true)
+	case *wire.StandbyOffer:
+		r.handleStandbyOffer(from, message)
+	case *wire.StandbyReply:
+		r.handleStandbyReply(from)
 	case *wire.HolderQuery:
 		r.env.Send(from, &wire.HolderReply{Shard: message.Shard, Holders: r.restorer.ListFormerHolders(message.Shard)})
 	case *wire.HolderReply:

@@ -26,12 +26,7 @@ func (r *Repair) wasCopied(s *shard) bool { return r.GetCoverage(s.id).GetPrefix
 // LacksSpace reports whether this process is in the shard's group, and is no voter because the shard does not fit on its disk.
 func (r *Repair) LacksSpace(id model.Shard) bool {
 	s := r.shards[id]
-	return s != nil && s.catchUp != nil && s.catchUp.lacksSpace && !r.IsVoter(id)
-}
-
-// HasUncopiedShard reports whether LacksSpace holds for any shard.
-func (r *Repair) HasUncopiedShard() bool {
-	return r.catchUpCount > 0 && slices.ContainsFunc(r.shards, func(s *shard) bool { return s != nil && r.LacksSpace(s.id) })
+	return s != nil && s.isHeld() && s.catchUp != nil && s.catchUp.lacksSpace && !r.IsVoter(id)
 }
 
 // ListOfferingDevices returns up to maxNamedOffers members outside the group that have offered their copies. LacksSpace must hold for id.
@@ -48,6 +43,9 @@ func (r *Repair) ListOfferingDevices(id model.Shard) (devices []model.DeviceID) 
 
 // canRequestRecords reports whether the next page of s is likely to fit, and so worth its bytes on the link.
 func (r *Repair) canRequestRecords(s *shard) bool {
+	if s.isStandby() {
+		return !r.env.Host.IsDiskLow(0)
+	}
 	c := s.catchUp
 	if r.env.Host.ClaimRepairSpace(0, false) {
 		c.lacksSpace = false
@@ -72,7 +70,7 @@ func (r *Repair) claimPage(s *shard, page wire.ShardPage) *wire.ShardPage {
 	}
 	c := s.catchUp
 	canUseReserve := c.hasStalledJob || r.wasCopied(s) && page.NextSequence <= r.ledger.GetNextSequence(s.id)+maxReserveLag
-	c.lacksSpace = size > 0 && !r.env.Host.ClaimRepairSpace(size, canUseReserve)
+	c.lacksSpace = size > 0 && !r.env.Host.ClaimRepairSpace(size, canUseReserve && !s.isStandby())
 	if c.lacksSpace {
 		return nil
 	}

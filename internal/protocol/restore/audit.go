@@ -35,6 +35,8 @@ type shardAudit struct {
 	shard model.Shard
 	// isDeparting means that the audit covers all outputs of this device, and does not count it. isSafeToLeave is its result.
 	isDeparting, isSafeToLeave bool
+	// coversHeldOutputs means that the audit covers the outputs that this device has, because members lack even their records (C11).
+	coversHeldOutputs bool
 	// holders and intervalStart are what the latest pass has relied on.
 	holders       []model.DeviceID
 	intervalStart model.Epoch
@@ -96,6 +98,17 @@ func (r *Restorer) IsSafeToLeave(shard model.Shard) bool {
 	return r.audits[shard].isSafeToLeave
 }
 
+// SetAuditOfHeldOutputs starts or ends counting the copies of the committed outputs of shard that this device has.
+func (r *Restorer) SetAuditOfHeldOutputs(shard model.Shard, isEnabled bool) {
+	switch a := r.audits[shard]; {
+	case a != nil && !isEnabled:
+		a.coversHeldOutputs = false
+	case isEnabled && (a == nil || !a.coversHeldOutputs) && r.HasShardBlobs(shard):
+		r.requestAudit(shard)
+		r.audits[shard].coversHeldOutputs = true
+	}
+}
+
 // ResetDeparture discards the results of IsSafeToLeave.
 func (r *Restorer) ResetDeparture() {
 	for _, shard := range slices.Sorted(maps.Keys(r.audits)) {
@@ -135,9 +148,9 @@ func (r *Restorer) listAuditedOutputs(a *shardAudit) []wire.JobOutput {
 	for _, search := range a.searches {
 		outputs = append(outputs, search.output)
 	}
-	if a.isDeparting || r.env.IsInGroup(a.shard) {
+	if isInGroup := r.env.IsInGroup(a.shard); a.isDeparting || a.coversHeldOutputs || isInGroup {
 		r.ledger.ScanOutputBlobs(a.shard, model.JobKey{}, func(key model.JobKey, ref model.BlobRef) bool {
-			if a.isDeparting || r.lacksBlobFile(ref) {
+			if isMissing := r.lacksBlobFile(ref); a.isDeparting || isMissing && isInGroup || !isMissing && a.coversHeldOutputs {
 				outputs = append(outputs, wire.JobOutput{Key: key, Ref: ref})
 			}
 			return true

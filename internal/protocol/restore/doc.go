@@ -6,7 +6,8 @@
 //
 // Outputs that members have no space for go to other devices (C9). An audit (audit.go) asks the group, the
 // former holders and then the next devices in the shard's ranking until it has counted enough copies, and
-// has those with space add one (overflow.go). Three kinds of device audit a shard: a member for the outputs
+// has those with space add one (overflow.go). Four kinds of device audit a shard: a holder
+// of a full group's shard for the outputs that it has (C11); a member for the outputs
 // that it lacks, once one has not fitted; the holder of overflow copies for these; and a departing device
 // for all that it has. An audit is repeated when the group changes or a holder leaves the view, and every
 // 10 minutes. Copies count only within the site limit of the group (copy_count.go). A device whose disputed

@@ -54,6 +54,7 @@ var messagePrototypes = []Message{
 	&CheckedHandoverQuery{}, &CheckedHandoverReply{}, &HolderQuery{}, &HolderReply{},
 	&CopyQuery{}, &CopyReply{},
 	&ForwardingOffer{}, &ForwardedMessage{},
+	&StandbyOffer{}, &StandbyReply{},
 }
 
 var messageNumbers = func() map[reflect.Type]uint16 {
@@ -119,7 +120,7 @@ func IsBulk(message Message) bool {
 	case *HistoryNotice:
 		return message.Snapshot != nil || len(message.RetainedKeys) > 0
 	case *ViewSnapshot, *SyncRequest, *SyncReply, *HandoverQuery, *HandoverReply, *VerifyRequest, *VerifyReply, *ListRequest, *ListReply,
-		*CheckedHandoverQuery, *CheckedHandoverReply, *ForwardedMessage:
+		*CheckedHandoverQuery, *CheckedHandoverReply, *ForwardedMessage, *StandbyOffer, *StandbyReply:
 		return true
 	}
 	return false

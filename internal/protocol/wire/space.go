@@ -57,3 +57,13 @@ func (m *ListReply) codeSpaceReport(c *coder) {
 func (m *HandoverReply) hasSpaceReport() bool { return len(m.UncopiedShards) > 0 }
 
 func (m *HandoverReply) codeSpaceReport(c *coder) { codeShardSet(c, &m.UncopiedShards) }
+
+// StandbyOffer asks a device outside the groups of Shards to merge the sender's copies (C11). Without shards, it only asks for a reply.
+type StandbyOffer struct{ Shards ShardSet }
+
+func (m *StandbyOffer) code(c *coder) { codeShardSet(c, &m.Shards) }
+
+// StandbyReply answers a StandbyOffer if the device has space for standby copies.
+type StandbyReply struct{}
+
+func (*StandbyReply) code(*coder) {}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -168,6 +169,36 @@ func TestMajorityOfLowDisksLeavesAfterAPowerCut(t *testing.T) {
 		s.requireDepartures(joiners[:2]...)
 		s.requireDepartures(joiners[2:]...)
 		s.requireListedJobCount(founders[0].process, len(s.jobs))
+	})
+}
+
+func TestJobsOfFullGroupsOutlastTheirFirstHolders(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		s.executor.blobOutputThreshold, s.executor.blobSize = 128, 40<<10
+		founders, joiners := s.growWithLowDisks(3, 16)
+		var refs []model.BlobRef
+		for _, job := range s.jobs {
+			refs = append(refs, founders[0].readRecord(job.key).ListBlobs()...)
+		}
+		s.addMembers(3, 0)
+		replacements := removeDevices(removeDevices(s.listDevices(), founders...), joiners...)
+		for _, d := range founders {
+			s.runFor(30 * time.Second)
+			s.destroyDevice(d)
+		}
+		s.runFor(30 * time.Second)
+		for _, job := range s.jobs {
+			if slices.ContainsFunc(replacements, func(d *device) bool { return d.readRecord(job.key) == nil }) {
+				s.fail("lost-job", "a device with space lacks the record of %s", job.id)
+			}
+		}
+		if len(refs) == 0 || slices.ContainsFunc(refs, func(ref model.BlobRef) bool { return s.countIntactCopies(ref) < len(replacements) }) {
+			s.fail("lost-output", "one of %d outputs has fewer than %d copies", len(refs), len(replacements))
+		}
+		s.requireCommittedReads(joiners[0].process)
+		s.requireDepartures(joiners[1:]...) // The founders still count in the field size, so one joiner is needed for the majority.
+		s.requireListedJobCount(replacements[0].process, len(s.jobs))
 	})
 }
 
