@@ -9,7 +9,7 @@
 //	B1, B2            barrier and tree; membership answers the rounds
 //	B3                presence
 //	B4, B5            membership issues and stores the marks; register uses them
-//	C1 to C10         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
+//	C1 to C11         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
 //	O1 to O3          scheduler
 //
 // # Normal path

@@ -1,4 +1,4 @@
-// Package repair keeps this device's copies of shards up to date (C1 to C10). It copies
+// Package repair keeps this device's copies of shards up to date (C1 to C11). It copies
 // a shard until the device may vote on it, and drops the shards that others have taken over.
 //
 // # Rules and transfer
@@ -13,6 +13,7 @@
 //	C8      handover of a device that leaves         departure.go
 //	C9      overflow copies of outputs               package restore
 //	C10     sources that only one member reaches     forwarding.go
+//	C11     standby copies for groups without space  standby.go
 //	        transfer                                 link.go, compare.go, transfer.go, source.go, space.go, starvation.go
 //
 // # States
