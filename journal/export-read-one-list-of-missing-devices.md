@@ -4,6 +4,6 @@
 
 **Cause.** A device that had its snapshot from 0.2.0 starts with an empty list of [missing devices](missing-devices.md). The live sum asks every member for its count, but the export read one view.
 
-**Fix.** It takes the union over all directories that are no evident backups. A backup may list devices that a resize has given up since.
+**Fix.** It takes the union over the directories that have one of the last two views. My first version included departed devices' directories, and an independent test showed that these list devices that have returned and left since.
 
-**Test.** `TestMissingDevicesOfEveryCurrentDirectoryCount`.
+**Tests.** `TestMissingDevicesOfEveryCurrentDirectoryCount`, `TestMissingDevicesOfADepartedDirectoryDoNotCount`.

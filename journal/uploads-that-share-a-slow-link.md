@@ -4,7 +4,7 @@
 
 **Cause.** The node's 3 minutes and the command's 4 bounded a whole body. They were sized for one upload, and the clients send several at once. Python's 180 s had the same fault, because `sendall` applies a socket's timeout to the whole call.
 
-**Fix.** The node renews its deadlines after each 64 KiB. The command multiplies its limit by its concurrent transfers to a remote node. Python sends the body in blocks. I rejected a limit on the bytes in flight: a batch of large jobs that all time out would have taken eight times as long to fail.
+**Fix.** The node renews its deadlines after each 64 KiB. The command multiplies its limit by its concurrent transfers to a remote node. Python sends the body in blocks. My first version took its length from `len`, and an independent test showed that this cut an `array.array` to its number of items (`test_sends_every_byte_of_a_buffer`). I rejected a limit on the bytes in flight: a batch of large jobs that all time out would have taken eight times as long to fail.
 
 **Cost.** A client with a token can hold a request for hours at 0.4 KiB/s, if it never stalls for 5 s.
 

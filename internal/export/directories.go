@@ -230,15 +230,13 @@ func (d *Directories) exportJob(copies []recordCopy, prefix string, writer *Writ
 	return nil
 }
 
-// listLatestReplicas returns the replicas that are no evident backups.
-func (d *Directories) listLatestReplicas() []*replica {
-	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
-	return slices.DeleteFunc(slices.Clone(d.replicas), func(r *replica) bool { return !proof.isLatest(r) })
-}
-
 // mergeMissingDevices completes view.Missing, which starts empty on a device that had its snapshot from an earlier release.
 func (d *Directories) mergeMissingDevices() {
-	for _, r := range d.listLatestReplicas() {
+	proof := newProof(d.view, d.recoveryEpoch, d.replicas)
+	for _, r := range d.replicas {
+		if !proof.isRecent(r) {
+			continue // Its missing devices may have left or been given up since.
+		}
 		d.view.Missing.IsPartial = d.view.Missing.IsPartial || r.missing.IsPartial
 		for _, missing := range r.missing.Devices {
 			_, isListed := d.view.SearchMember(missing.Device)
@@ -252,9 +250,11 @@ func (d *Directories) mergeMissingDevices() {
 
 // collectOutboxStates takes an empty outbox as evidence only if its directory is no evident backup.
 func (d *Directories) collectOutboxStates() map[model.DeviceID]model.OutboxState {
-	states := map[model.DeviceID]model.OutboxState{}
-	for _, r := range d.listLatestReplicas() {
-		states[r.device] = model.OutboxHasNoSheets
+	states, proof := map[model.DeviceID]model.OutboxState{}, newProof(d.view, d.recoveryEpoch, d.replicas)
+	for _, r := range d.replicas {
+		if proof.isLatest(r) {
+			states[r.device] = model.OutboxHasNoSheets
+		}
 	}
 	maps.Copy(states, d.outboxes)
 	return states

@@ -193,6 +193,16 @@ func TestRecordedForkNeedsEveryDevice(t *testing.T) {
 	}
 }
 
+func TestRecordedForkWithUnknownDevicesIsAGap(t *testing.T) {
+	view, replicas := makeReplicas()
+	view.Policy.Forks, view.Missing.IsPartial = []model.ForkRecord{{Epoch: view.Epoch - 1}}, true
+	p := newProof(view, 0, replicas)
+	p.checkShard(0, replicas)
+	if gaps := p.gaps.ListGaps(); len(gaps) != 1 || gaps[0].Cause != CauseFork {
+		t.Errorf("the gaps are %+v; expected one with the cause %q", gaps, CauseFork)
+	}
+}
+
 func TestRecoveryAndForkVoidFlags(t *testing.T) {
 	view, replicas := makeReplicas()
 	check := func(p *proof, r *replica, ballotEpoch model.Epoch, expected bool) {

@@ -122,7 +122,8 @@ func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
 		p.addGap(shard, CauseFewCopies, unreadDevices)
 	case !p.isFinal:
 		p.addGap(shard, CauseLaterView, p.unknownMembers)
-	case len(p.unmergedDevices) > 0:
+	// Until a resize, the other history may have devices that no view names.
+	case len(p.unmergedDevices) > 0 || len(p.view.Policy.Forks) > 0 && p.view.Missing.IsPartial:
 		p.addGap(shard, CauseFork, p.unmergedDevices)
 	}
 }

@@ -79,3 +79,15 @@ func TestMissingDevicesOfEveryCurrentDirectoryCount(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingDevicesOfADepartedDirectoryDoNotCount(t *testing.T) {
+	view, _ := makeReplicas()
+	departed := model.MissingDevice{Device: model.DeviceID{200}, AbsentSince: view.Epoch - 3}
+	view.Missing.Devices = []model.MissingDevice{departed}
+	hasLeftSince := model.MissingDevices{Devices: []model.MissingDevice{{Device: model.DeviceID{201}}}}
+	directories := &Directories{view: view, replicas: []*replica{{device: departed.Device, history: model.History{Epoch: view.Epoch - 4}, missing: hasLeftSince}}}
+	directories.mergeMissingDevices()
+	if count := view.Missing.CountDevices(); count != 1 {
+		t.Errorf("%d devices are missing; expected 1", count)
+	}
+}

@@ -39,6 +39,10 @@ class Request:
     is_retried: bool = True
     """False for an idempotent request that its caller repeats."""
 
+    def count_body_bytes(self) -> int:
+        """The length of a buffer such as an array counts its items instead."""
+        return 0 if self.body is None else memoryview(self.body).nbytes
+
     def format_target(self) -> str:
         """Omits the parameters that are None or False."""
         query = {name: "true" if value is True else value for name, value in self.query.items() if value is not None and value is not False}
@@ -96,8 +100,8 @@ class Transport:
 
     def send_request(self, request: Request) -> Response:
         """Returns a 2xx response. The retry timeout starts with the first failure."""
-        if len(request.body or b"") > MAX_BODY_SIZE:
-            raise ValueError(f"the body has {len(request.body or b'')} bytes; a program and its input are limited to {MAX_BODY_SIZE}")
+        if request.count_body_bytes() > MAX_BODY_SIZE:
+            raise ValueError(f"the body has {request.count_body_bytes()} bytes; a program and its input are limited to {MAX_BODY_SIZE}")
         deadline = None
         delay_seconds = INITIAL_RETRY_DELAY_SECONDS
         while True:
@@ -128,10 +132,10 @@ class Transport:
                 http.sock.settimeout(max(request.wait_seconds, 0) + request.timeout_seconds)
             is_sent = False
             headers = {"Authorization": f"Bearer {connection.token}"}
-            if request.body:
-                headers["Content-Length"] = str(len(request.body))
+            if request.body is not None:
+                headers["Content-Length"] = str(request.count_body_bytes())
             # The timeout applies to each block of a file, but to the whole of a bytes object.
-            body = BytesIO(request.body) if request.body else request.body
+            body = None if request.body is None else BytesIO(request.body)
             # A node that refuses a request may answer and close the connection before the end of the body.
             with suppress(ConnectionError, SSLEOFError):
                 http.request(request.method, request.format_target(), body, headers)

@@ -1,11 +1,13 @@
 """Checks retries and error handling against a scripted server."""
 
+import array
 import json
 import socket
 import threading
 import time
 import unittest
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import cast
 from unittest import mock
 
 from ceres_client import Client, NodeError, Submission, UnreachableError
@@ -32,13 +34,14 @@ class TransportTest(unittest.TestCase):
         """The server appends to `self.requests`, and closes the connection after each response without announcing that. Status 0 sends only the text."""
         requests: list[str] = []
         targets: list[str] = []
-        self.requests, self.targets = requests, targets
+        bodies: list[bytes] = []
+        self.requests, self.targets, self.bodies = requests, targets, bodies
 
         class Handler(BaseHTTPRequestHandler):
             protocol_version = "HTTP/1.1"
 
             def do_GET(self) -> None:
-                self.rfile.read(int(self.headers.get("Content-Length", "0")))
+                bodies.append(self.rfile.read(int(self.headers.get("Content-Length", "0"))))
                 status, body = responses[len(requests)]
                 requests.append(f"{self.command} {self.path.partition('?')[0]}")
                 targets.append(self.path)
@@ -63,6 +66,11 @@ class TransportTest(unittest.TestCase):
     def test_retries_after_the_errors_of_a_proxy(self) -> None:
         client = self.start_server((502, "Bad Gateway"), (504, "Gateway Timeout"), COMMITTED)
         self.assertEqual(client.run_job(SUBMISSION)["state"], "committed")
+
+    def test_sends_every_byte_of_a_buffer(self) -> None:
+        samples = array.array("f", range(1000))
+        self.start_server(COMMITTED).run_job(Submission("sha256:0", cast(bytes, samples), "a"))
+        self.assertEqual(self.bodies, [samples.tobytes()])
 
     def test_upload_that_advances_outlasts_its_timeout(self) -> None:
         chunk_size, chunk_count = 1 << 17, 64
