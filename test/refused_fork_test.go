@@ -178,3 +178,35 @@ func TestImageThatReplacedTheInviteReportsTheFork(t *testing.T) {
 	waitForRefusedFork(t, joiners[0], images[0])
 	requireStopped(t, joiners[0])
 }
+
+// The returning device and a member reject each other, but only the member has a majority, and its view descends from the other's.
+func TestRefusalByAnExcludedOutdatedDeviceIsNoFork(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 5, 7)
+	renewed, outdated := nodes[3], nodes[4]
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	harness.KillNodes(nodes[3:])
+	requireNoError(t, os.RemoveAll(filepath.Join(renewed.DataDirectory, "replica")))
+	requireNoError(t, cluster.StartNode(t.Context(), renewed))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	renewed.Kill()
+	requireNoError(t, cluster.StartNode(t.Context(), renewed))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+
+	requireNoError(t, cluster.StartNode(t.Context(), outdated))
+	waitUntil(t, outdated.String()+" is excluded", func() bool { return hasProblem(t, outdated, "invite_replaced") })
+	waitUntil(t, renewed.String()+" is rejected", func() bool {
+		log, err := os.ReadFile(renewed.LogPath)
+		requireNoError(t, err)
+		return strings.Contains(string(log), "a peer refused this device")
+	})
+	// A rejection that counts is reported for a minute.
+	for deadline := time.Now().Add(40 * time.Second); hasProblem(t, renewed, "fork_refused"); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%v reports fork_refused; expected no fork", renewed)
+		}
+	}
+}

@@ -51,9 +51,10 @@
 //     invalid certificate, revoked key or replaced invite.
 //
 // A plain rejection is not authenticated, so it cannot stop a joined node. A device that a policy has
-// rejected adds its epoch and branch to later handshakes. A receiver with a majority answers those with
-// a proven rejection instead. That counts only if the rejected device's own policy admits its sender,
-// and the sender's view does not lead to its own; see HasProvenExclusion.
+// rejected adds its epoch and branch to later handshakes. A receiver answers those with a proven
+// rejection instead. That counts only if the rejected device's own policy admits its sender, the sender
+// has a majority, and its view does not lead to the rejected device's; see HasProvenExclusion. If it
+// has no majority and its view does lead there, the rejection is not even reported as a fork.
 //
 // # Replays and nonces
 //

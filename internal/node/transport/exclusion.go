@@ -16,6 +16,8 @@ const (
 	historyClaimTag model.ExtensionTag = 4
 	// rejectionReasonTag is the extension of a proven rejection that holds an index of rejectionReasons.
 	rejectionReasonTag model.ExtensionTag = 5
+	// noMajorityTag is the extension of a proven rejection whose sender has no majority. Such a rejection stops no device.
+	noMajorityTag model.ExtensionTag = 6
 )
 
 // historyClaim is the epoch of a device's view, and the hash of its last branch. It is zero without a view.
@@ -48,7 +50,7 @@ func (t *Transport) SetHistory(history model.History) {
 	t.history = history
 }
 
-// SetHasMajority sets whether that history can commit. Only then does this device prove its rejections.
+// SetHasMajority sets whether that history can commit. Only then do the rejections of this device stop others.
 func (t *Transport) SetHasMajority(hasMajority bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -77,11 +79,17 @@ func (t *Transport) isOutsideHistory(claim historyClaim) bool {
 	return claim.epoch > t.history.Epoch || claim.epoch != 0 && isKnown && branchHash != claim.branchHash
 }
 
+// isWithinHistory reports whether claim names a view that is known to lead to the installed one.
+func (t *Transport) isWithinHistory(claim historyClaim) bool {
+	branchHash, isKnown := t.history.Lineage.GetBranchHash(claim.epoch)
+	return claim.epoch != 0 && claim.epoch < t.history.Epoch && isKnown && branchHash == claim.branchHash
+}
+
 // rejectHandshake answers message with one datagram. device is nil unless reason is an exclusion.
 func (t *Transport) rejectHandshake(device *remoteDevice, message *handshake, path route, reason error, now time.Duration) {
 	claim := decodeHistoryClaim(message)
-	mayBeForked := device != nil && t.hasMajority && claim.epoch != 0
-	if mayBeForked && t.isOutsideHistory(claim) || device != nil && t.view.policy.IsAbandoned(device.id) {
+	mayBeForked := device != nil && claim.epoch != 0
+	if mayBeForked && t.hasMajority && t.isOutsideHistory(claim) || device != nil && t.view.policy.IsAbandoned(device.id) {
 		t.forkedCaller = forkContact{device, claim, path.remote, now}
 	}
 	if !mayBeForked || message.challenge.isZero() {
@@ -90,6 +98,9 @@ func (t *Transport) rejectHandshake(device *remoteDevice, message *handshake, pa
 	}
 	prover, _ := t.findOrDeriveSession(device, message.incarnation)
 	extensions := t.encodeHistoryClaim().WithField(rejectionReasonTag, string([]byte{byte(slices.Index(rejectionReasons, reason))}))
+	if !t.hasMajority {
+		extensions = extensions.WithField(noMajorityTag, "\x01")
+	}
 	t.sendCertificate(kindProvenRejection, path, challenge{}, prover, message.challenge, extensions)
 }
 
@@ -108,7 +119,11 @@ func (t *Transport) handleProvenRejection(d datagram, now time.Duration) {
 		t.counters.countDrop(dropAuthentication)
 		return
 	}
-	t.recordRejection(d.route.remote, decodeRejectionReason(code[0]), now)
+	hasMajority := message.extensions.Decode()[noMajorityTag] == ""
+	t.recordRejection(d.route.remote, decodeRejectionReason(code[0]), !hasMajority && t.isWithinHistory(decodeHistoryClaim(&message)), now)
+	if !hasMajority {
+		return
+	}
 	device, err := t.admitDevice(model.DeriveDeviceID(message.key, message.instance), &message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)

@@ -70,6 +70,26 @@ func TestOnlyAnAdmittedDeviceOfAWorkingForkProvesAnExclusion(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOutdatedDeviceWithoutAMajorityIsNoRecentExclusion(t *testing.T) {
+	for name, test := range map[string]struct {
+		history               model.History
+		hasMajority, isRecent bool
+	}{
+		"earlier view":                 {model.History{Epoch: 9}, false, false},
+		"earlier view with a majority": {model.History{Epoch: 9}, true, true},
+		"later view":                   {model.History{Epoch: 13}, false, true},
+		"other branch":                 {branchHistory, false, true},
+	} {
+		refusing, refused := startRefusedPair(t)
+		refusing.SetHistory(test.history)
+		refusing.SetHasMajority(test.hasMajority)
+		awaitSecondRejection(t, refused, refusing.peer.Address)
+		if isRecent := refused.HasRecentExclusion(time.Hour); isRecent != test.isRecent {
+			t.Errorf("%s: HasRecentExclusion is %v; expected %v", name, isRecent, test.isRecent)
+		}
+	}
+}
+
 func TestProvenExclusionEndsWithAdmissionOrRevocation(t *testing.T) {
 	for name, endExclusion := range map[string]func(refusing, refused *endpoint){
 		"admission": func(refusing, refused *endpoint) {

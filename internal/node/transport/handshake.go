@@ -47,7 +47,7 @@ type handshakeTable struct {
 	lastHandshakeID uint64
 
 	// exclusionTimes holds when each peer's policy last rejected this device, until an authentic datagram arrives from that address.
-	exclusionTimes map[netip.AddrPort]time.Duration
+	exclusionTimes map[netip.AddrPort]exclusionTime
 	forkTable
 }
 

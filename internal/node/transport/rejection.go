@@ -36,6 +36,13 @@ type rejection struct {
 	reason error
 }
 
+// exclusionTime is the latest rejection by one peer's policy.
+type exclusionTime struct {
+	at time.Duration
+	// isOutdated means that the peer has no majority, and that its view leads to the installed one.
+	isOutdated bool
+}
+
 // sendRejection echoes the challenge, so that only a host that saw the handshake can reject it.
 func (t *Transport) sendRejection(path route, answered challenge, reason error) {
 	if answered.isZero() {
@@ -63,19 +70,19 @@ func (t *Transport) handleRejection(d datagram, now time.Duration) {
 		// A short header names no mesh. Its sender addressed an earlier device at this address.
 		t.counters.countDrop(dropOtherMesh)
 	default:
-		t.recordRejection(d.route.remote, reason, now)
+		t.recordRejection(d.route.remote, reason, false, now)
 	}
 }
 
-func (t *Transport) recordRejection(source netip.AddrPort, reason error, now time.Duration) {
+func (t *Transport) recordRejection(source netip.AddrPort, reason error, isOutdated bool, now time.Duration) {
 	if t.onRejected != nil {
 		t.rejections = append(t.rejections, rejection{source, reason})
 	}
 	if IsExclusion(reason) {
 		if t.exclusionTimes == nil || len(t.exclusionTimes) >= maxExclusionCount {
-			t.exclusionTimes = map[netip.AddrPort]time.Duration{}
+			t.exclusionTimes = map[netip.AddrPort]exclusionTime{}
 		}
-		t.exclusionTimes[source] = now
+		t.exclusionTimes[source] = exclusionTime{now, isOutdated}
 	}
 }
 
@@ -85,11 +92,12 @@ func IsExclusion(reason error) bool {
 }
 
 // HasRecentExclusion reports whether a peer's policy has rejected this device within maxAge, and has not admitted it since.
+// An outdated peer does not count.
 func (t *Transport) HasRecentExclusion(maxAge time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, rejectedAt := range t.exclusionTimes {
-		if t.clock.now()-rejectedAt < maxAge {
+	for _, exclusion := range t.exclusionTimes {
+		if t.clock.now()-exclusion.at < maxAge && !exclusion.isOutdated {
 			return true
 		}
 	}
