@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestFullDeviceRefusesJobsUntilItsFormerShardsAreDropped(t *testing.T) {
@@ -48,4 +50,66 @@ func TestGroupAtItsDiskBudgetRefusesJobs(t *testing.T) {
 		t.Errorf("submission to a full group returned %v; expected %s", err, client.CodeDiskFull)
 	}
 	runOnNode(t, nodes[0], "input", 6, []string{"submit", "checksum", "-", "--timeout", "1h"}, "group have no disk space", "--disk-budget", nodes[1].GetDeviceID())
+}
+
+// fillDiskBudget returns once node has no space, and has deleted program.
+func fillDiskBudget(t *testing.T, node *harness.Node, program client.Program) {
+	t.Helper()
+	requireNoError(t, os.WriteFile(filepath.Join(node.DataDirectory, "replica", "store", "filler"), make([]byte, 50<<20), 0o600))
+	requireNoError(t, node.WaitForStatus(t.Context(), harness.ReadyTimeout, func(status *client.Status) bool { return status.FreeDiskBytes == 0 }))
+	// A submission would count as a use of the program, and keep it.
+	waitUntil(t, "the program is deleted", func() bool {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "replica", "blobs", "*", strings.TrimPrefix(program.Digest, "sha256:")+"*"))
+		requireNoError(t, err)
+		return len(paths) == 0
+	})
+}
+
+func TestFullDeviceAnswersTheResubmissionOfACommittedJob(t *testing.T) {
+	t.Parallel()
+	node := startConfiguredCluster(t, harness.Config{NodeCount: 1, GroupSize: 1, Workers: 1, NodeArguments: []string{"--disk-budget=64"}}).ListNodes()[0]
+	nodeClient, program := node.GetEndpoint().Client, loadProgram(t, "checksum")
+	_, err := nodeClient.Publish(t.Context(), "layer", []byte("layer"), "")
+	requireNoError(t, err)
+	submissions := []client.Submission{
+		{ID: "inline", Program: program, Input: []byte("input")},
+		{ID: "blob", Program: program, Input: make([]byte, 100_000)},
+		{ID: "shared", Program: program, Parameters: client.Parameters{SharedInputs: []string{"layer"}, Arguments: []string{"argument"}}},
+	}
+	executionIDs := map[string]string{}
+	for _, submission := range submissions {
+		job, err := nodeClient.Run(t.Context(), submission)
+		requireNoError(t, err)
+		executionIDs[job.ID] = job.Outcome.ExecutionID
+	}
+	fillDiskBudget(t, node, program)
+
+	for _, submission := range submissions {
+		if job, err := nodeClient.Submit(t.Context(), submission); err != nil || job.Outcome.ExecutionID != executionIDs[submission.ID] {
+			t.Errorf("resubmission of %q returned %+v, %v; expected execution %s", submission.ID, job, err, executionIDs[submission.ID])
+		}
+		otherInput, otherProgram, otherArguments, otherID := submission, submission, submission, submission
+		otherInput.Input, otherProgram.Program, otherArguments.Arguments, otherID.ID = append([]byte("x"), submission.Input...), loadProgram(t, "spin"), []string{"other"}, "new"
+		for index, other := range []client.Submission{otherInput, otherProgram, otherArguments} {
+			if _, err := nodeClient.Submit(t.Context(), other); !errors.Is(err, client.CodeSpecMismatch) {
+				t.Errorf("variant %d of %q returned %v; expected %s", index, submission.ID, err, client.CodeSpecMismatch)
+			}
+		}
+		if _, err := nodeClient.Submit(t.Context(), otherID); !errors.Is(err, client.CodeDiskFull) {
+			t.Errorf("%q under a new ID returned %v; expected %s", submission.ID, err, client.CodeDiskFull)
+		}
+	}
+}
+
+// Resolving the name of a program stores its module.
+func TestKnownBugFullDeviceRefusesAResubmissionByProgramName(t *testing.T) {
+	t.Parallel()
+	node := startConfiguredCluster(t, harness.Config{NodeCount: 1, GroupSize: 1, Workers: 1, NodeArguments: []string{"--disk-budget=64"}}).ListNodes()[0]
+	runChecksum(t, node, "job", "input")
+	fillDiskBudget(t, node, loadProgram(t, "checksum"))
+	_, err := node.GetEndpoint().Client.Submit(t.Context(), client.Submission{ID: "job", Program: client.Program{Digest: "checksum"}, Input: []byte("input")})
+	if !errors.Is(err, client.CodeDiskFull) {
+		requireNoError(t, err)
+	}
+	knownbug.Expect(t, err)
 }

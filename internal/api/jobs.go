@@ -71,6 +71,7 @@ func (s *Server) recordError(err error) {
 }
 
 func (s *Server) submitJob(ctx context.Context, submission node.Submission, includesPhases bool) (*client.Job, error) {
+	submission.AllowsLookup = true
 	answer, spec, err := s.config.Device.Submit(ctx, submission)
 	if err != nil {
 		return nil, err

@@ -28,6 +28,8 @@ type Submission struct {
 	// FileName and Time are for the job's origin. The default Time is the present.
 	FileName string
 	Time     time.Time
+	// AllowsLookup lets a device that lacks disk space answer for a committed ID without storing any blob. It needs Input.
+	AllowsLookup bool
 }
 
 // Submit submits a job. If the answer is saved or committed with another spec
@@ -38,6 +40,10 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 	}
 	d := n.driver.Load()
 	receivedAt := time.Now()
+	if answer, isFound := d.findCommittedJob(ctx, &submission); isFound {
+		spec, err := computeSpec(&submission, answer.Spec.Program)
+		return answer, spec, err
+	}
 	program, err := d.findProgram(ctx, submission.Program)
 	if err != nil {
 		return model.Answer{}, model.Spec{}, err
