@@ -44,7 +44,7 @@ The cost: after a stall that was only congestion, an earlier member of the chain
 
 ## Still open
 
-The first writes after the fault take 3 to 5 s. The window takes that for a slow uplink, which one device cannot tell from a backhaul that others fill. The backlog then drains on links that are two thirds full. The refusals beside suspended members came from congestion control (`concurrency_limit`), and were not traced.
+The first writes after the fault take 3 to 5 s. The window takes that for a slow uplink, which one device cannot tell from a backhaul that others fill. The backlog then drains on links that are two thirds full. The refusals beside suspended members come from [congestion control](suspended-members-look-like-congestion.md).
 
 ## Tried
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func (meshDevice) ClaimDiskSpace(int64) error { return nil }
@@ -110,6 +112,23 @@ func TestRepeatedAttemptKeepsItsSharedInputs(t *testing.T) {
 		f.flushAll()
 		requireCounts(t, f.Outbox, 0, 0)
 	}
+}
+
+// A client repeats a request whose response was lost, after the node has submitted the job and the name was published again.
+func TestKnownBugRepeatedEnqueueIsRejectedAfterAPublication(t *testing.T) {
+	f := newFaultFixture(t)
+	f.publishFloods("09:00")
+	f.addJobWithFloods()
+	f.flushAll()
+	requireCounts(t, f.Outbox, 0, 0)
+	f.publishFloods("09:05")
+	f.addJobWithFloods()
+	f.flushAll()
+	var violation error
+	if entries := f.List(); len(entries) > 0 {
+		violation = fmt.Errorf("the repetition of a saved job has the rejection %q; expected an empty outbox", entries[0].Rejection)
+	}
+	knownbug.Expect(t, violation)
 }
 
 func TestRejectionSurvivesRestart(t *testing.T) {

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The test sets the flag that the driver's probes set on a real node.
@@ -155,4 +157,33 @@ func (c isolationCase) checkShard(s *simulation) (isChecked bool) {
 		s.fail("no-progress", "new job %s has state %d and cause %d", job.id, answer.State, answer.Cause)
 	}
 	return true
+}
+
+// Each half reaches exactly half of its peers, which no driver takes for isolation, and the leader hears every member.
+func TestKnownBugHalvesThatShareOnlyTheLeaderTimeOut(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		const halfSize, jobCount = 7, 20
+		s.tuning.ShardCount, s.groupSize = 64, 7
+		s.formMesh(2*halfSize + 1)
+		s.runFor(5 * time.Second)
+		followers := slices.DeleteFunc(s.listDevices(), (*device).isLeader)
+		first, second := s.selectDevices(followers[:halfSize]...), s.selectDevices(followers[halfSize:]...)
+		s.dropMessages(first, second, classAll)
+		s.dropMessages(second, first, classAll)
+		s.runFor(history.CommitTimeout)
+		// Either half and the leader are a majority, so one of them must commit all of its jobs.
+		var failureCounts [2]int
+		for index := range 2 * jobCount {
+			job := s.createJob()
+			if s.requestAnswer(followers[index%2*halfSize].process, job, s.createPayload(job, sharedProgram, 8), clientWait).State != model.StateCommitted {
+				failureCounts[index%2]++
+			}
+		}
+		var violation error
+		if min(failureCounts[0], failureCounts[1]) > 0 {
+			violation = fmt.Errorf("%d and %d of each half's %d jobs have not committed; expected 0 in one half", failureCounts[0], failureCounts[1], jobCount)
+		}
+		knownbug.Expect(t, violation)
+	})
 }
