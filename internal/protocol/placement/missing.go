@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"maps"
 	"slices"
 
@@ -11,7 +12,11 @@ import (
 
 // missingDevicesTag is the extension of a snapshot's policy that holds View.Missing. An earlier
 // release forwards it unchanged into later snapshots, so it is valid only for the epoch that it names.
+// As an extension of a ViewChange, it holds the result of ShareMissingDevices.
 const missingDevicesTag model.ExtensionTag = 16
+
+// missingChecksumSize is the length of View.MissingChecksum in bytes.
+const missingChecksumSize = 8
 
 // makeSnapshotPolicy returns the policy with the extension for v.Missing.
 func (v *View) makeSnapshotPolicy() model.Policy {
@@ -27,18 +32,41 @@ func (v *View) makeSnapshotPolicy() model.Policy {
 // extractMissingDevices moves the extension from the policy of a snapshot to v.Missing.
 func (v *View) extractMissingDevices() {
 	fields := v.Policy.Extensions.Decode()
-	v.Missing = model.MissingDevices{Epoch: v.Epoch}
-	if missing, err := wire.MissingDevicesFormat.Decode([]byte(fields[missingDevicesTag])); err == nil && missing.Epoch == v.Epoch {
-		v.Missing = *missing
-	}
+	missing, _ := v.DecodeMissingDevices(fields[missingDevicesTag])
+	v.setMissingDevices(missing)
 	delete(fields, missingDevicesTag)
 	v.Policy.Extensions = fields.Encode()
 }
 
+// DecodeMissingDevices returns an empty list unless encoded is valid and of the view's epoch.
+func (v *View) DecodeMissingDevices(encoded string) (missing model.MissingDevices, isValid bool) {
+	if encoded != "" {
+		if decoded, err := wire.MissingDevicesFormat.Decode([]byte(encoded)); err == nil && decoded.Epoch == v.Epoch {
+			return *decoded, true
+		}
+	}
+	return model.MissingDevices{Epoch: v.Epoch}, false
+}
+
+func (v *View) setMissingDevices(missing model.MissingDevices) {
+	digest := sha256.Sum256(wire.MissingDevicesFormat.Append(nil, &missing))
+	v.Missing, v.MissingChecksum = missing, string(digest[:missingChecksumSize])
+}
+
+// ShareMissingDevices makes every device that applies change learn v.Missing and reported, which another member has for this view.
+func (v *View) ShareMissingDevices(change *model.ViewChange, reported model.MissingDevices) {
+	union := v.Missing.Union(reported)
+	change.Extensions = change.Extensions.WithField(missingDevicesTag, string(wire.MissingDevicesFormat.Append(nil, &union)))
+}
+
 // updateMissingDevices derives v.Missing from the previous view and its change.
 func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
-	devices := slices.Clone(previous.Missing.Devices)
-	isPartial := previous.Missing.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
+	known := previous.Missing
+	if shared, isValid := previous.DecodeMissingDevices(change.Extensions.Decode()[missingDevicesTag]); isValid {
+		known = known.Union(shared)
+	}
+	devices := slices.Clone(known.Devices)
+	isPartial := known.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
 	isSevere := change.FieldSizeLimit == 1 && v.Policy.AbandonedBefore != previous.Policy.AbandonedBefore
 	switch {
 	case change.FieldSizeLimit <= 1 && !isSevere: // A resize has given up all other devices.
@@ -56,9 +84,7 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 		_, isListed := v.SearchMember(missing.Device)
 		return isListed || v.Policy.IsRevoked(missing.Device) || isSevere && v.Policy.IsAbandoned(missing.Device)
 	})
-	droppedCount := max(0, len(devices)-model.MaxMissingDevices)
-	v.Missing = model.MissingDevices{Epoch: v.Epoch, IsPartial: isPartial || droppedCount > 0}
-	v.Missing.Devices = append(v.Missing.Devices, devices[droppedCount:]...) // nil if empty, as after decoding
+	v.setMissingDevices(model.MakeMissingDevices(v.Epoch, devices, isPartial))
 }
 
 // FindLastIncarnation returns the incarnation of the last entry of a member or missing device, or 0.

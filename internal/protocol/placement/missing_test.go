@@ -70,3 +70,26 @@ func TestDroppedMissingDevicesStillCount(t *testing.T) {
 		t.Errorf("UnnamedCount is %d; expected 1", survey.UnnamedCount)
 	}
 }
+
+func TestSharedMissingDevicesConvergeAboveTheLimit(t *testing.T) {
+	const memberCount = 3 * model.MaxMissingDevices
+	var views [2]*View
+	for index := range views {
+		views[index] = makeView(3, 1)
+		var devices []model.MissingDevice
+		for number := range model.MaxMissingDevices {
+			devices = append(devices, model.MissingDevice{Device: makeMember(memberCount+2*number+index, 1).Device, AbsentSince: model.Epoch(number % 7)})
+		}
+		views[index].setMissingDevices(model.MakeMissingDevices(views[index].Epoch, devices, false))
+	}
+	change := &model.ViewChange{FieldSizeLimit: memberCount}
+	views[0].ShareMissingDevices(change, views[1].Missing)
+	left, right := views[0].ApplyChange(change), views[1].ApplyChange(change)
+	if left.MissingChecksum != right.MissingChecksum || !left.Missing.IsPartial || len(left.Missing.Devices) != model.MaxMissingDevices {
+		t.Errorf("the lists are %v and %v; expected equal, full and partial ones", left.Missing, right.Missing)
+	}
+	change.FieldSizeLimit = 1
+	if count := views[1].ApplyChange(change).Missing.CountDevices(); count != 0 {
+		t.Errorf("%d devices are missing after a resize; expected 0", count)
+	}
+}

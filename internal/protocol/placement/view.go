@@ -29,6 +29,8 @@ type View struct {
 	Parameters   model.ViewParameters
 	// Missing affects only whether a day's sum is complete.
 	Missing model.MissingDevices
+	// MissingChecksum identifies Missing, in which devices can differ after an upgrade.
+	MissingChecksum string
 	// ChangedShards lists the shards whose interval starts in this epoch.
 	ChangedShards []model.Shard
 	groups        []*Group
