@@ -40,6 +40,15 @@ func (r *doctorReport) hasError() bool {
 	return slices.ContainsFunc(r.Problems, func(problem client.Problem) bool { return problem.Severity == client.SeverityError })
 }
 
+func (r *doctorReport) printText(console *Console) error {
+	for _, description := range r.Passed {
+		if _, err := fmt.Fprintln(console.Stdout, "ok:", escapeLine(description)); err != nil {
+			return err
+		}
+	}
+	return printProblems(console, r.Problems)
+}
+
 func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	report := &doctorReport{Passed: []string{}, Problems: []client.Problem{}}
 	isLocal := c.API == ""
@@ -53,10 +62,7 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	if c.JSON {
 		err = console.PrintJSON(report)
 	} else {
-		for _, description := range report.Passed {
-			fmt.Fprintln(console.Stdout, "ok:", escapeLine(description))
-		}
-		printProblems(console, report.Problems)
+		err = report.printText(console)
 	}
 	if report.hasError() {
 		return newExitError(exitUnavailable, "this device is not healthy")

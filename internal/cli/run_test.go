@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -101,4 +102,37 @@ func TestQueueSendsDigestsToNodeOfEarlierRelease(t *testing.T) {
 	}))
 	defer server.Close()
 	runArguments(t, exitQueued, "submit", digest, "--shared", "floods", "--queue", "--timeout", "1s", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
+}
+
+// limitedWriter fails with io.ErrShortWrite once it has accepted remainingSize bytes.
+type limitedWriter struct{ remainingSize int }
+
+func (w *limitedWriter) Write(content []byte) (int, error) {
+	size := min(len(content), w.remainingSize)
+	if w.remainingSize -= size; size < len(content) {
+		return size, io.ErrShortWrite
+	}
+	return size, nil
+}
+
+func TestReportsFailIfStdoutIsFull(t *testing.T) {
+	for command, problems := range map[string]string{"doctor": ``, "status": `{"severity": "warning"}`} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Type", "application/json")
+			if request.URL.Path == "/v1/status" {
+				fmt.Fprintf(writer, `{"problems": [%s]}`, problems)
+				return
+			}
+			writer.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(writer, `{"error": {"code": "not_found"}}`)
+		}))
+		defer server.Close()
+		t.Setenv("CERES_TOKEN", "token")
+		arguments := []string{command, "--api", server.URL}
+		// The last line of doctor has a duration of varying length.
+		output := &limitedWriter{len(runArguments(t, exitSuccess, arguments...)) - 10}
+		if exitCode := Run(t.Context(), arguments, &Console{Stdout: output, Stderr: io.Discard}); exitCode != exitFailure {
+			t.Errorf("%s exited with %d after a short write; expected %d", command, exitCode, exitFailure)
+		}
+	}
 }
