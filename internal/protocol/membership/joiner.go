@@ -107,8 +107,8 @@ func (j *joiner) leavePermanently(done func(error)) {
 	switch {
 	case j.isLeaving || !j.env.HasQuorum():
 		done(fmt.Errorf("%w: this device is already leaving, or is no member of a view with a quorum", ErrAmendmentRefused))
-	case view.PresentCount <= getMinPresentCount(view.FieldSize-1):
-		done(makeTooFewMembersError(view.PresentCount-1, view.FieldSize-1))
+	case view.PresentCount <= getMinPresentCount(subtractDeparture(view, j.env.Self.Device, view.FieldSize)):
+		done(makeTooFewMembersError(view.PresentCount-1, subtractDeparture(view, j.env.Self.Device, view.FieldSize)))
 	default:
 		j.isLeaving, j.isLeavePermanent, j.hasLoweredFieldSize = true, true, false
 		j.onLeft = func() {
@@ -200,7 +200,7 @@ func (j *joiner) onViewInstalled(transition Transition) {
 		j.postponePoll()
 	case j.isLeaving:
 		if decision := transition.Decision; transition.WasMember && decision != nil {
-			j.hasLoweredFieldSize = j.env.SelfIndex < 0 && int(decision.Change.FieldSizeLimit) < transition.Previous.FieldSize
+			j.hasLoweredFieldSize = j.env.SelfIndex < 0 && decision.Change.CountDepartures(transition.Previous.FieldSize) > 0
 		}
 		if j.leaveTimer.IsRunning() {
 			// Stay briefly, in case this device decided the view and is the only one that knows it.

@@ -47,6 +47,30 @@ func (p *Policy) ListRevokedDevices() []DeviceID {
 	return decodeDeviceIDs([]byte(p.Extensions.Decode()[revokedDevicesTag]))
 }
 
+// departedDevicesTag is the extension of a snapshot's Policy that holds the arguments of SetDepartedDevices.
+// An earlier release forwards it unchanged into later snapshots, so it counts only for that epoch.
+const departedDevicesTag ExtensionTag = 17
+
+// SetDepartedDevices records the devices that the field size of epoch omits because they have left for good.
+func (p *Policy) SetDepartedDevices(epoch Epoch, devices []DeviceID) {
+	if len(devices) > 0 {
+		p.Extensions = p.Extensions.WithField(departedDevicesTag, string(appendDeviceIDs(binary.AppendUvarint(nil, uint64(epoch)), devices)))
+	}
+}
+
+// ExtractDepartedDevices removes the extension of SetDepartedDevices, and returns its devices if it is of epoch.
+func (p *Policy) ExtractDepartedDevices(epoch Epoch) []DeviceID {
+	fields := p.Extensions.Decode()
+	value := []byte(fields[departedDevicesTag])
+	delete(fields, departedDevicesTag)
+	p.Extensions = fields.Encode()
+	storedEpoch, size := binary.Uvarint(value)
+	if size <= 0 || storedEpoch != uint64(epoch) {
+		return nil
+	}
+	return decodeDeviceIDs(value[size:])
+}
+
 func appendDeviceIDs(value []byte, devices []DeviceID) []byte {
 	for _, device := range devices {
 		value = append(value, device[:]...)

@@ -18,7 +18,7 @@ const missingDevicesTag model.ExtensionTag = 16
 // missingChecksumSize is the length of View.MissingChecksum in bytes.
 const missingChecksumSize = 8
 
-// makeSnapshotPolicy returns the policy with the extension for v.Missing.
+// makeSnapshotPolicy returns the policy with the extensions for v.Missing and v.Departed.
 func (v *View) makeSnapshotPolicy() model.Policy {
 	policy, fields := v.Policy, v.Policy.Extensions.Decode()
 	delete(fields, missingDevicesTag)
@@ -26,6 +26,7 @@ func (v *View) makeSnapshotPolicy() model.Policy {
 		fields[missingDevicesTag] = string(wire.MissingDevicesFormat.Append(nil, &v.Missing))
 	}
 	policy.Extensions = fields.Encode()
+	policy.SetDepartedDevices(v.Epoch, v.Departed)
 	return policy
 }
 
@@ -71,8 +72,7 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 	switch {
 	case change.FieldSizeLimit <= 1 && !isSevere: // A resize has given up all other devices.
 		devices, isPartial = nil, false
-	case !isSevere && int(change.FieldSizeLimit)+len(change.Removed) <= previous.FieldSize:
-		// The field size falls by one for each member that leaves for good, and such a change removes no other.
+	case !isSevere && previous.removesOnlyDepartures(change):
 	default:
 		for _, device := range change.Removed {
 			if _, member := previous.FindMember(device); member != nil {

@@ -31,6 +31,8 @@ type View struct {
 	Missing model.MissingDevices
 	// MissingChecksum identifies Missing, in which devices can differ after an upgrade.
 	MissingChecksum string
+	// Departed lists, oldest first, the devices whose departure has lowered FieldSize. One that rejoins stays listed until FieldSize grows.
+	Departed []model.DeviceID
 	// ChangedShards lists the shards whose interval starts in this epoch.
 	ChangedShards []model.Shard
 	groups        []*Group
@@ -58,6 +60,7 @@ func BuildView(snapshot *model.Snapshot, shardCount int) *View {
 	view.OpeningMarks, view.Parameters = snapshot.OpeningMarks, snapshot.Parameters
 	view.FieldSize = max(view.Peaks.GetFieldSize(), view.PresentCount)
 	view.extractMissingDevices()
+	view.Departed = view.Policy.ExtractDepartedDevices(view.Epoch)
 	selector := view.newSelector(view.Members)
 	for shard := range view.groups {
 		view.groups[shard], view.floors[shard] = selector.searchGroup(model.Shard(shard))
@@ -232,6 +235,7 @@ func (v *View) ApplyChange(change *model.ViewChange) *View {
 		next.Lineage = v.Lineage.Append(model.Branch{Epoch: next.Epoch, Hash: next.GetShortHash(), ParentHash: v.GetShortHash()})
 	}
 	next.updateMissingDevices(v, change)
+	next.updateDepartedDevices(v, change)
 	next.reselectGroups(v, entries)
 	return &next
 }

@@ -212,3 +212,32 @@ func TestLowDiskKeepsTheOnlyIntactCopy(t *testing.T) {
 		s.requireOutputsOnMajority([]model.BlobRef{ref})
 	})
 }
+
+func TestRepeatedLeaveLowersTheFieldSizeOnce(t *testing.T) {
+	t.Parallel()
+	const deviceCount = 7
+	for _, stoppedCount := range []int{0, 1, 2} {
+		runOnSeedCount(t, 3, func(s *simulation) {
+			s.tuning.ShardCount = 1
+			s.formMesh(deviceCount)
+			devices := slices.Clone(s.listDevices())
+			for _, d := range devices[deviceCount-stoppedCount:] {
+				s.crashDevice(d)
+				s.runFor(15 * time.Second)
+			}
+			for range 3 {
+				s.leavePermanently(devices[0])
+				s.runFor(10 * time.Second)
+				if _, listed := s.latestView.FindMember(devices[0].id); listed != nil || devices[0].process != nil {
+					s.fail("no-progress", "the departure has not succeeded")
+				}
+				s.requireFieldSize(deviceCount-1, true)
+				s.startDevice(devices[0])
+				s.runFor(15 * time.Second)
+			}
+			if count := s.latestView.Missing.CountDevices(); count > stoppedCount {
+				s.fail("wrong-status", "%d devices are missing; expected at most %d", count, stoppedCount)
+			}
+		})
+	}
+}
