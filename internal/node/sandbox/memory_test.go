@@ -46,7 +46,7 @@ func TestMemoryShortageIsNoOutcome(t *testing.T) {
 		"run":         makeBehaviorRequest(t, behaviorRecurse, 0),
 		"compilation": makeRequest(t, loadModule(t, "tally"), nil),
 	}
-	pool := newSmallDevicePool(t, 48<<20)
+	pool := newSmallDevicePool(t, 24<<20)
 	for name, request := range requests {
 		result, err := pool.Run(t.Context(), request)
 		if !errors.Is(err, errMemoryShortage) {
@@ -57,10 +57,10 @@ func TestMemoryShortageIsNoOutcome(t *testing.T) {
 }
 
 func TestGrowingNodeEvictsIdleExecutors(t *testing.T) {
-	pool := newSmallDevicePool(t, 48<<20)
+	pool := newSmallDevicePool(t, 32<<20)
 	pool.config.IdleTimeout *= 1000
 	requireChecksum(t, pool, loadModule(t, "checksum"))
-	ballast := makeRandomBytes(64 << 20)
+	ballast := makeRandomBytes(48 << 20)
 	waitUntil(t, "the idle executor is evicted", func() bool { return len(listExecutors(pool)) == 0 })
 	runtime.KeepAlive(ballast)
 }

@@ -74,6 +74,29 @@ func TestSavedJobCommitsWithoutTheLastDeciders(t *testing.T) {
 	})
 }
 
+// Nine of 15 running devices move to another site one at a time. The six that stay are a majority of the last view.
+func TestKnownBugMajorityThatHasMovedGraduallyCommitsNothing(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		const deviceCount, movedCount = 15, 9
+		s.tuning.ShardCount = 8
+		s.formMesh(deviceCount)
+		devices := s.listDevices()
+		for count := 1; count <= movedCount; count++ {
+			s.moveDevices(devices[:count], 20*time.Second)
+		}
+		s.runFor(history.CommitTimeout)
+		if s.canCommit(devices[movedCount:]) {
+			t.Errorf("the %d devices that have stayed commit", deviceCount-movedCount)
+		}
+		var err error
+		if !s.canCommit(devices[:movedCount]) {
+			err = fmt.Errorf("%d of %d devices are connected, and commit nothing", movedCount, deviceCount)
+		}
+		knownbug.Expect(t, err)
+	})
+}
+
 // The founders are a tenth of the mesh, and fewer than half of every group once all members vote.
 func TestOutputsSurviveTheLossOfTheirHoldersJustAfterGrowth(t *testing.T) {
 	t.Parallel()

@@ -23,24 +23,10 @@ func (s *simulation) formMeshWithOutsider(deviceCount int, outputSize uint32) (g
 
 // saveAwaitedJob submits a job whose client waits for an hour, and returns once it is saved.
 func (s *simulation) saveAwaitedJob(submitter *device, inputSize int) *trackedJob {
-	return s.saveJobWithRetries(submitter, inputSize, 0)
-}
-
-// saveJobWithRetries is saveAwaitedJob for a client that resubmits up to retryCount times after CauseNoWorker.
-func (s *simulation) saveJobWithRetries(submitter *device, inputSize, retryCount int) *trackedJob {
 	job := s.createJob()
 	payload := s.createPayload(job, sharedProgram, inputSize)
-	var submitJob func()
-	submitJob = func() {
-		s.sendRequest(submitter.process, job, payload, 0, func(model.Answer) {}) // Otherwise Saved is postponed.
-		s.sendRequest(submitter.process, job, payload, time.Hour, func(answer model.Answer) {
-			if answer.Cause == model.CauseNoWorker && retryCount > 0 {
-				retryCount--
-				s.schedule(time.Second, submitJob)
-			}
-		})
-	}
-	submitJob()
+	s.sendRequest(submitter.process, job, payload, 0, func(model.Answer) {}) // Otherwise Saved is postponed.
+	s.sendRequest(submitter.process, job, payload, time.Hour, func(model.Answer) {})
 	isSaved := func(d *device) bool { record := d.readRecord(job.key); return record != nil && record.Receipt != nil }
 	if !s.runUntil(time.Minute, func() bool { return slices.ContainsFunc(s.listDevices(), isSaved) }) {
 		s.fail("no-progress", "job %s is not saved", job.id)
@@ -127,7 +113,7 @@ func TestQueuedJobsLeaveWorkerThatHangs(t *testing.T) {
 		// Each job is dispatched to the only accepting worker, once its submitter has found that.
 		var jobs []*trackedJob
 		for _, submitter := range others[:3] {
-			jobs = append(jobs, s.saveJobWithRetries(submitter, 8, 1))
+			jobs = append(jobs, s.saveAwaitedJob(submitter, 8))
 		}
 		s.requireCommits("a worker that hangs", 50*time.Second, jobs...)
 	})

@@ -38,6 +38,11 @@ func TestOutputQueuedBeforeItsJobIsSavedPrecedesLaterOutputs(t *testing.T) {
 		if len(jobs) < 3 || slices.ContainsFunc(jobs[2:], s.hasCommittedCopy) {
 			s.fail("no-progress", "saved job %s committed after %d runs; expected at least 3, and no commit of a later one", jobs[1].id, len(jobs))
 		}
+		// Admission delays the last run until an earlier output has left.
+		s.requireCommits("the later outputs", history.CommitTimeout, s.jobs...)
+		if len(jobs) != len(submitted) {
+			s.fail("no-progress", "%d jobs took %d runs; expected one each", len(submitted), len(jobs))
+		}
 	})
 }
 
