@@ -20,3 +20,5 @@ Found by an audit of the tests that changed between 53b4c6b and 43c938f. The rea
 | The output-order test needs 3 runs, not 4 (495eb22). | **Tightened** | Admission rightly delays the fourth run. The test now also requires that all four jobs commit, with one run each. |
 
 Without `forked-ballot` and the two changes of 8cd748a, 3,000 new seeds passed. Their cases are rarer than that, so those verdicts rest on the reasons alone.
+
+`TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers` failed about 70 of 150 seeds with `never-committed`, because no client read the jobs that were answered as saved. It now reads them after the load, and the deadline applies as before.

@@ -29,7 +29,14 @@ func TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers(t *testing
 			})
 			s.runFor(jobInterval)
 		}
-		s.runFor(time.Minute)
+		// The history checker knows of a saved job's commit only from a client that reads it.
+		s.runFor(30 * time.Second)
+		for _, job := range s.jobs {
+			if job.isSaved && !job.isCommitted {
+				s.sendRequest(s.listDevices()[1].process, job, nil, 30*time.Second, func(model.Answer) {})
+			}
+		}
+		s.runFor(30 * time.Second)
 		if commitCount < jobCount/5 || unexplainedCount > jobCount/10 {
 			violation = fmt.Errorf("of %d jobs, %d committed and %d failed without a load limit as the reason; expected at least %d and at most %d",
 				jobCount, commitCount, unexplainedCount, jobCount/5, jobCount/10)
