@@ -22,3 +22,5 @@ Found by an audit of the tests that changed between 53b4c6b and 43c938f. The rea
 Without `forked-ballot` and the two changes of 8cd748a, 3,000 new seeds passed. Their cases are rarer than that, so those verdicts rest on the reasons alone.
 
 `TestKnownBugInlineInputsOverloadTheUplinkOfADeviceWithoutWorkers` failed about 70 of 150 seeds with `never-committed`, because no client read the jobs that were answered as saved. It now reads them after the load, and the deadline applies as before.
+
+`TestSupersededOutputOfALateHolderIsSaved` failed 1 to 5 of 24 seeds. The winning side had no record of a few jobs of the set-up's burst, so nothing superseded their outputs. The set-up now submits those again, and requires that all commit.

@@ -53,10 +53,27 @@ func (s *simulation) forkWithOverflowCopies(jobCount int, largeDiskDelay time.Du
 
 // commitCompetingJobs submits another input under the ID of each job through d.
 func (s *simulation) commitCompetingJobs(d *device, jobs []*trackedJob) {
+	const maxAttempts = 3 // Admission may refuse a part of the burst.
+	var remaining []*model.Job
 	for _, job := range jobs {
-		s.submitToSecondHistory(d.process, s.createPayload(job, sharedProgram, 9), clientWait)
+		remaining = append(remaining, s.createPayload(job, sharedProgram, 9))
 	}
-	s.runFor(time.Minute)
+	for attempt := 0; len(remaining) > 0; attempt++ {
+		if attempt == maxAttempts {
+			s.fail("set-up", "%d competing jobs have not committed in %d attempts", len(remaining), maxAttempts)
+			return
+		}
+		for _, payload := range remaining {
+			s.submitToSecondHistory(d.process, payload, clientWait)
+		}
+		s.runFor(time.Minute)
+		remaining = slices.DeleteFunc(remaining, func(payload *model.Job) bool {
+			return slices.ContainsFunc(s.listDevices(), func(holder *device) bool {
+				record := holder.readRecord(model.HashJobID(payload.ID))
+				return record.GetStage() == model.StageCommitted && record.Spec == payload.Spec
+			})
+		})
+	}
 }
 
 // awaitEndOfDisputes requires that after two minutes all devices are in one view, and have no disputed record.
