@@ -1,4 +1,4 @@
-# A closing balance beside `Qty to order` was refused
+# A closing balance beside `Qty to order` is refused
 
 **Found by** an independent test of the fixes to the built-in programs. 0.2.0 had summed these reports.
 
@@ -6,8 +6,10 @@
 
 **Tried and undone.** The first fix exempted any closing balance before any target. An independent test saw 900 counted where the movements left 40 and the target was 1,000. The second exempted only `Qty to order` on a card without an opening, and the next test saw the same 900 counted there. Both meanings of a negative issue or loss were also tried; that was undone with the rest, because it accepts more and could not be retested.
 
-**Fix.** The numbers decide, not the order column's title. Without an opening column, a closing balance is compared with each shortfall that the row could give, within 1% of the target. A table is refused if at least half of the rows that their movements do not explain match one. Negative issues and losses may have either meaning, and the arithmetic must still be exact.
+The third compared a closing balance with each shortfall that its row could give, and refused the table if half of the rows matched. An independent test saw shortfalls summed where the target was written only once, or where `In transit` or `Returned` entered them. That is undone too.
 
-**Test.** `TestCorrectReportsAreCounted`, `TestClosingBalanceWithoutAnOpeningIsComparedWithShortfalls`, `TestClosingBalanceBeforeATargetIsChecked`
+**Fix, in part.** Negative issues and losses may have either meaning, and the arithmetic must still be exact.
 
-**Cost.** A card of one or two rows can match by chance, and a plain `Balance` still needs its arithmetic; the title `stock on hand` avoids both. A `Final balance` that is a shortfall by numbers outside the sheet counts, as in 0.2.0.
+**Test.** `TestCorrectReportsAreCounted`, `TestShortfallWithoutAnOpeningIsRefused`, `TestClosingBalanceBeforeATargetIsChecked`
+
+**Open.** Beside a target or an order, a closing balance without an opening one is refused: `TestKnownBugClosingBalanceWithoutAnOpeningIsRefused`. The title `stock on hand` avoids that.

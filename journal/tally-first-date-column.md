@@ -8,7 +8,9 @@
 
 `09Jan2027` was then read if the only dates were an expiry and a column such as `Date`. An independent test saw expired rows counted in sheets that had been refused before: with an empty or ditto `Date`, or beside `Last updated` or `Best by`. That is undone too: `TestExpiredRowWithCompactDatesIsRefused`.
 
-**Fix.** Each earlier attempt replaced the first date by a guess. The first date and the first expiry are now compared as before, and other dates only add refusals, if each word of their label is on a short list (`countdate.go`). An empty cell or a ditto mark has the date above it, and rows above a column's first date get that one. `09Jan2027` is read unless a date of unknown meaning could expire a row; then the sheet is refused as before. `Next count date` and `Contract expiry` yield to a column that is understood.
+**Fix.** Each earlier attempt replaced the first date by a guess. The first date and the first expiry are now compared as before, and other dates only add refusals, if each word of their label is on a short list (`countdate.go`). An empty cell or a ditto mark has the date above it, and rows above a column's first date get that one. `09Jan2027` is read unless a date of unknown meaning could expire a row; then the sheet is refused as before.
+
+**Regression, undone.** `Next count date` and `Contract expiry` at first yielded to a column that is understood. An independent test saw `Date filled out` yield to a `Month` without a date, and an expired row counted. Nothing replaces the first date or expiry now: `TestFirstDateIsComparedUnderAnyTitle`.
 
 **Test.** `TestExpiredRowWithOtherDatesIsRefused`, `TestExpiredRowWithEmptyOrDittoDateIsRefused`, `TestCorrectReportsAreCounted`, `TestCompactDateBesideAnUnclearDateIsRefused`, `TestDateOfAnotherEventDoesNotExpireARow`
 
@@ -16,4 +18,4 @@
 
 **Cost.** Expired rows that 0.2.0 counted are refused, also under `Best before` and `Sell by`. A sheet whose first compact date is below row 1,000 is still refused.
 
-**Open.** If the only date is of a later event, valid stock is refused: `TestKnownBugOnlyDateOfALaterEventExpiresARow`. Ignoring that date would count expired rows that it now stops. A date under an unknown title [cannot be compared](tally-indistinguishable-sheets.md).
+**Open.** If the first date or expiry is of another event, valid stock is refused: `TestKnownBugOnlyDateOfALaterEventExpiresARow`, `TestKnownBugFirstDateOfAnotherEventExpiresARow`. Ignoring that date would count expired rows that it now stops. A date under an unknown title [cannot be compared](tally-indistinguishable-sheets.md).

@@ -14,8 +14,10 @@
 
 **Test.** `TestStaleTextOfALargeWorkbookIsRefused`, `TestLastRowOfALargeWorkbookIsChecked`, `TestNameFromINDEXOrAnErrorCellIsChecked`, `TestTextFormulasNearTheXMLLimitAreCounted`, `TestQuantityFormulasWithMostTotalsFitInMemory`
 
-**Open.** A name, a status or empty text from another function counts as saved: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks, and the module has no room for a whole spreadsheet engine.
+**Second regression.** An independent test saw a workbook of 32,000 rows with a `SUM` total exceed the memory, and others take 1.6 times the CPU time. The total read discarded rows, so a second pass followed, which now evaluated text too. A row that is not counted now causes that pass only if a counted one refers to it, and text is not checked above 4 MiB of XML. That workbook takes 13.5 MiB and 4.2 s, against 15 MiB and 6.0 s before both fixes (single runs at a load of about 50). A late formula that refers to an early row still needs the pass. 18 such workbooks fit, two of them in exactly 16 MiB; before both fixes they took at most 15.5. Test: `TestQuantityFormulasWithMostTotalsFitInMemory`, `TestStaleTotalThatAQuantityReadsIsRefused`.
 
-**Time.** In single runs at a load of 38 on 32 cores, 17,000 lookups took 2.7 s instead of 2.3, and with quantity formulas 2.7 instead of 3.6. A worksheet of 7.6 MB with three text formulas a row took 6.4 s instead of 4.1, and was not stopped.
+**Open.** Above 4 MiB of XML, all saved text counts: `TestKnownBugStaleTextOfTheLargestWorkbooksCounts`. A name, a status or empty text from another function counts as saved: `TestKnownBugStaleNameOfAnUnknownFunctionCounts`. Refusing it would refuse ordinary workbooks, and the module has no room for a whole spreadsheet engine.
+
+**Time.** In single runs at a load of 38 on 32 cores, 17,000 lookups took 2.7 s instead of 2.3, and with quantity formulas 2.7 instead of 3.6. A worksheet of 7.6 MB with three text formulas a row took 6.4 s instead of 4.1, and takes 4.5 s without its text checks.
 
 **Cost.** The fixes of this batch needed about 50 KB more module than the largest input left. Reading ZIP entries without `zip.File.Open` saved 80 KB, so 4.15 MB still fit. Turning off inlining per package saved 14 KB at most. The second fix and those of dates and balances needed 80 KB more. Compiling the Go runtime package, and only that, without bounds checks saved 60 KB.

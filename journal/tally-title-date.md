@@ -9,3 +9,5 @@
 **Fix.** A title dates the count only if it is one whole date after known words, such as `Stock count` or `Date:`. A range, another label, or a year of the Nepali or Thai calendar does not. It refuses only a row that has expired in each possible order of day and month.
 
 **Test.** `TestExpiredRowWithOtherDatesIsRefused`, `TestOtherDatesDoNotExpireARow`
+
+**Regression, undone.** An independent test saw a correct delivery log refused below `Report date`, if its dates were under `Delivery date`, empty or ditto marks. A title no longer dates deliveries, nor a ledger's row that inherits a date: `TestTitleDateDoesNotExpireALog`. So an [expired delivery](tally-expired-delivery.md) that only a title dates counts again.

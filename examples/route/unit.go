@@ -18,11 +18,13 @@ const (
 )
 
 var (
-	metreWords     = makeSet("m mt mts mtr mtrs meter meters metre metres mètre mètres metro metros metri mita м метр метра метров метри метрів م متر 米")
+	metreWords     = makeSet("m mt mts mtr mtrs esrimeters meter meters metre metres mètre mètres metro metros metri mita м метр метра метров метри метрів م متر 米")
 	smallUnitWords = makeSet("mm cm centimeter centimeters centimetre centimetres in inch inches ft foot feet yd yard yards")
 	// largeUnitWords would make a radius too small if it were read as metres.
 	largeUnitWords = makeSet("mi mile miles milla millas milha milhas mille milles nm nmi deg degree degrees")
-	kilometreStems = []string{"km", "kilom", "kilóm", "quilóm", "quilôm", "км", "килом", "кілом"}
+	// nonLengthUnitWords are units of an area or a count, and names of a system of units.
+	nonLengthUnitWords = makeSet("ha hectares acres sqkm metric households families people persons individuals houses buildings")
+	kilometreStems     = []string{"km", "kilom", "kilóm", "quilóm", "quilôm", "км", "килом", "кілом"}
 	// unitKeyStems has each word before its own prefixes.
 	unitKeyStems = []string{"unidades", "unidade", "unidad", "unités", "unité", "unites", "unite", "units", "unit", "uom", "einheit"}
 	// distanceKeyWords leave open which distance a key such as "linear_unit" gives the unit of.
@@ -31,7 +33,7 @@ var (
 
 func classifyUnit(value string) unitKind {
 	switch value = strings.TrimRight(value, "."); {
-	case metreWords[value], value == "meter(s)", value == "metre(s)":
+	case isMetreUnit(value):
 		return unitMetre
 	case smallUnitWords[value]:
 		return unitBelowMetre
@@ -39,6 +41,12 @@ func classifyUnit(value string) unitKind {
 		return unitKilometre
 	}
 	return unitOther
+}
+
+// isMetreUnit also accepts "metre(s)", "metres (m)" and "m (metres)".
+func isMetreUnit(value string) bool {
+	name, remark, hasRemark := strings.Cut(strings.TrimSuffix(value, "(s)"), "(")
+	return metreWords[strings.TrimSpace(name)] && (!hasRemark || metreWords[strings.TrimSuffix(remark, ")")])
 }
 
 func isLargeUnit(value string) bool {
@@ -88,8 +96,11 @@ func mayBeUnitOfDistance(subject, value string, tags tagList) bool {
 			return false
 		}
 	}
-	if subject != "" && tags.getValue(subject) != "" && !trueValues[tags.getValue(subject)] || strings.ContainsAny(value, "0123456789²%/") {
+	if subject != "" && tags.getValue(subject) != "" && !trueValues[tags.getValue(subject)] || strings.ContainsAny(value, "0123456789²%") {
 		return false
 	}
-	return isLargeUnit(value) && !strings.HasPrefix(value, "sq") || !strings.Contains(value, " ") && !slices.Contains([]string{"ha", "hectares", "acres", "sqkm", "metric"}, value)
+	if _, divisor, _ := strings.Cut(value, "/"); divisor != "" && !isLargeUnit(divisor) { // a rate, unlike "km/miles"
+		return false
+	}
+	return isLargeUnit(value) && !strings.HasPrefix(value, "sq") || !strings.Contains(value, " ") && !nonLengthUnitWords[value]
 }

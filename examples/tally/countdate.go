@@ -23,9 +23,6 @@ const (
 	expiryTitleWords = " date fecha data дата of on the de du d del do da la batch lot lote item product earliest nearest "
 	// pastEventWords title a date that precedes the count and is no expiry.
 	pastEventWords = " manufacture manufactured manufacturing mfg mfd made production fabrication fabricacion packed delivery delivered arrival start previous "
-	// laterEventWords title a date that follows the count, and otherExpiryWords an expiry that is not that of the goods.
-	laterEventWords  = " next project target out depletion closure "
-	otherExpiryWords = " alert warning reminder contract grant "
 	// maxGregorianDate excludes the years of the Nepali and Thai calendars.
 	maxGregorianDate = 2070_00_00
 )
@@ -97,22 +94,6 @@ func (h *header) listDateColumns() {
 		h.columns[index].isPastEvent = hasListedWord(label, pastEventWords)
 		if h.columns[index].role > quantityRole && hasListedWord(label, dateMarkerWords) && hasOnlyListedWords(label, dateWords, 0) {
 			h.countDates = append(h.countDates, countDate{index: index})
-		}
-	}
-	h.skipOtherEvents()
-}
-
-// skipOtherEvents replaces a first date or expiry that belongs to another event, if the count's date is understood.
-// A date of receipt may be long before the count, and is no row date.
-func (h *header) skipOtherEvents() {
-	for _, column := range h.countDates {
-		if h.columns[column.index].isRowDate() && hasListedWord(h.columns[h.dateIndex].title, laterEventWords) {
-			h.dateIndex = column.index
-		}
-	}
-	for _, index := range h.certainExpiryIndexes {
-		if h.columns[index].words.has(expiryWord) && h.isCountDate(h.dateIndex) && hasListedWord(h.columns[h.expiryIndex].title, otherExpiryWords) {
-			h.expiryIndex = index
 		}
 	}
 }

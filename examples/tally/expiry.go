@@ -115,7 +115,8 @@ func (c *expiryChecker) checkCertainExpiry(h *header, row *sheet.Row, index int)
 	if isDatedDelivery || !expiry.precedes(c.title.date) {
 		return nil
 	}
-	if h.getQuantityKind() == plainKind && h.isCountDate(h.dateIndex) && c.readAnyDate(row, h.dateIndex).isValid() { // it may be a ledger
+	// A delivery or a row of a ledger may be long before the title's date.
+	if kind := h.getQuantityKind(); kind == deliveryKind || kind == plainKind && h.isCountDate(h.dateIndex) && c.previousDate.isValid() {
 		c.hasUnclearDate = true
 		return nil
 	}

@@ -1,12 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"testing"
-
-	"cepheid.example/ceres/examples/internal/guesttest"
-	"cepheid.example/ceres/internal/verify/knownbug"
-)
+import "testing"
 
 const stockHeader = "site,item,Stock on hand,"
 
@@ -125,8 +119,6 @@ func TestCompactDateBesideAnUnclearDateIsRefused(t *testing.T) {
 
 func TestDateOfAnotherEventDoesNotExpireARow(t *testing.T) {
 	for _, input := range []string{
-		stockHeader + "Next count date,Date,Expiry\nA,x,5,2027-07-01,2027-01-09,2027-06-30",
-		stockHeader + "Date,Contract expiry,Expiry\nA,x,5,2027-01-09,2026-12-31,2027-06-30",
 		stockHeader + "Date,Expiry,Last date\nA,x,5,2027-01-09,2027-06-30,2027-12-31",
 		"site,item,Qty received,Date,Expiry,Report date\nA,x,5,2026-03-01,2026-12-31,2027-01-09",
 		stockHeader + "Date received,Expiry\nA,x,5,PO 2045,2027-06-30",
@@ -155,10 +147,42 @@ func TestKnownBugExpiredRowUnderAnUnknownTitleCounts(t *testing.T) {
 
 func TestKnownBugOnlyDateOfALaterEventExpiresARow(t *testing.T) {
 	for _, cells := range []string{"Next count date,Expiry\nA,x,5,2027-07-01,2027-06-30", "Date,Expiry,Project end date\nA,x,5,09Jan2027,30Jun2027,31Dec2027"} {
-		var violation error
-		if result := guesttest.RunJob(t, []byte(stockHeader+cells)); result.ExitCode != 0 {
-			violation = fmt.Errorf("%q gave exit code %d; expected its total", cells, result.ExitCode)
-		}
-		knownbug.Expect(t, violation)
+		expectKnownRefusal(t, stockHeader+cells)
+	}
+}
+
+func TestKnownBugFirstDateOfAnotherEventExpiresARow(t *testing.T) {
+	for _, cells := range []string{"Next count date,Date,Expiry\nA,x,5,2027-07-01,2027-01-09,2027-06-30", "Date,Contract expiry,Expiry\nA,x,5,2027-01-09,2026-12-31,2027-06-30"} {
+		expectKnownRefusal(t, stockHeader+cells)
+	}
+}
+
+func TestFirstDateIsComparedUnderAnyTitle(t *testing.T) {
+	for _, cells := range []string{
+		"Date filled out,Month,Expiry\nA,x,5,2027-01-09,January,2026-06-30",
+		"Project report date,Date,Expiry\nA,x,5,2027-01-09,,2026-06-30",
+		"Date,Expiry alert,Expiry\nA,x,5,2027-01-09,2026-06-30,",
+	} {
+		expectRefusals(t, map[string]string{stockHeader + cells: "is earlier"})
+	}
+}
+
+func TestTitleDateDoesNotExpireALog(t *testing.T) {
+	const title, firstRow = "Report date: 2027-01-09\n", "Date,Expiry\nA,x,5,2026-03-01,2028-09-30\n"
+	expectTotals(t, map[string]string{
+		title + "site,item,Qty received,Delivery date,Expiry\nA,x,5,2026-03-01,2026-09-30":      "A,x,5,\n",
+		title + "site,item,Qty received," + firstRow + "A,y,5,,2026-09-30":                      "A,x,5,\nA,y,5,\n",
+		title + "site,item,Qty received," + firstRow + "A,y,5,ditto,2026-09-30":                 "A,x,5,\nA,y,5,\n",
+		title + "site,item,qty," + firstRow + "A,y,5,,2026-09-30\nA,y,-5,2026-04-01,2026-09-30": "A,x,5,\nA,y,0,\n",
+	})
+}
+
+func TestKnownBugExpiredDeliveryCounts(t *testing.T) {
+	for _, input := range []string{
+		"site,item,Qty received,Delivery date,Expiry\nA,x,5,2027-01-08,2026-09-30",
+		"site,item,Qty received,Date delivered,Expiry\nA,x,5,2027-01-08,2026-09-30",
+		"Date received: 2027-01-09\nsite,item,Qty received,Expiry\nA,x,5,2026-09-30",
+	} {
+		expectKnownBug(t, input)
 	}
 }

@@ -156,6 +156,25 @@ func TestStaleTextOfALargeWorkbookIsRefused(t *testing.T) {
 	expectRefusals(t, map[string]string{encodeUnitFormulas(t, 2_000, "L"): staleMessage, encodeUnitFormulas(t, 8_000, "L"): staleMessage})
 }
 
+// The rows exceed maxTextCheckSize of package sheet.
+func TestKnownBugStaleTextOfTheLargestWorkbooksCounts(t *testing.T) {
+	expectKnownBug(t, encodeUnitFormulas(t, 20_000, "L"))
+}
+
+// A total over discarded rows is checked by a second pass if a quantity refers to it.
+func TestStaleTotalThatAQuantityReadsIsRefused(t *testing.T) {
+	var rows strings.Builder
+	for index := range 8_000 {
+		fmt.Fprintf(&rows, "WB%d,A,rice,%s,1\n", index, encodeFormula(fmt.Sprint("E", index+2), 1))
+	}
+	encodeWorkbook := func(total int) string {
+		lastRows := ",Total,," + encodeFormula("SUM(D2:D8001)", 8_000) + "," + encodeFormula("SUM(E2:E8001)", total) + "\nX1,A,oil," + encodeFormula("E8002", total)
+		return string(makeWorkbook("Waybill,site,item,Qty received,other\n" + rows.String() + lastRows).encodeFile(t))
+	}
+	expectTotals(t, map[string]string{encodeWorkbook(8_000): "A,oil,8000,\nA,rice,8000,\n"})
+	expectRefusals(t, map[string]string{encodeWorkbook(7_000): staleMessage})
+}
+
 // The rows exceed maxConcurrentCellCount and maxLargeTextRunCount of package sheet.
 func TestLastRowOfALargeWorkbookIsChecked(t *testing.T) {
 	const rowCount = 8_000
@@ -181,9 +200,20 @@ func TestQuantityFormulasWithMostTotalsFitInMemory(t *testing.T) {
 		fmt.Fprintf(&sharedStrings, "<si><t>W%d</t></si>", index)
 		fmt.Fprintf(&rows, `<c t="s"><v>%d</v></c>,%d,%d,1,%s`+"\n", index, index%maxGroupCount/100, index%100, encodeFormula(fmt.Sprint("D", index+2), 1))
 	}
-	workbook := makeWorkbook("Batch,site,item,other,Qty received\n" + rows.String())
-	workbook["xl/strings.xml"] = "<sst>" + sharedStrings.String() + "</sst>"
-	guesttest.RequireOutput(t, workbook.encodeFile(t))
+	encodeWorkbook := func(lastRow string) []byte {
+		workbook := makeWorkbook("Batch,site,item,other,Qty received\n" + rows.String() + lastRow)
+		workbook["xl/strings.xml"] = "<sst>" + sharedStrings.String() + "</sst>"
+		return workbook.encodeFile(t)
+	}
+	const maxTotalRowMemory = 512 << 10
+	plain := guesttest.RunJob(t, encodeWorkbook(""))
+	totalled := guesttest.RunJob(t, encodeWorkbook(",Total,,,"+encodeFormula("SUM(E2:E36001)", 36_000)))
+	if plain.ExitCode != 0 || totalled.ExitCode != 0 {
+		t.Fatalf("exit codes are %d and %d, stderr %q and %q; expected 0", plain.ExitCode, totalled.ExitCode, plain.Stderr, totalled.Stderr)
+	}
+	if totalled.PeakMemory > plain.PeakMemory+maxTotalRowMemory {
+		t.Errorf("a total row raises the peak memory from %d to %d bytes; expected at most %d more", plain.PeakMemory, totalled.PeakMemory, maxTotalRowMemory)
+	}
 }
 
 // The worksheet and the shared strings fit the work limit once, but not with a second pass for the text formulas.

@@ -91,7 +91,7 @@ func (h *header) findStockColumn() int {
 			lastMovementIndex = index
 		}
 	}
-	// balanceChecker tells the balance of a complete stock card from a shortfall.
+	// checkBalance tells the balance of a complete stock card from a shortfall.
 	mayBeShortfall := hasDispatch || h.hasTarget && counts[openingKind]+counts[outflowKind] == 0
 	if counts[stockKind]+counts[remainderKind] != 1 || counts[plainKind] > 0 || mayBeShortfall && counts[remainderKind] > 0 ||
 		counts[plannedKind] > 0 && h.columns[stockIndex].words.has(totalWord) {

@@ -36,7 +36,6 @@ type table struct {
 	marks     markDetector
 	summaries summaryDetector
 	shape     shapeChecker
-	balances  balanceChecker
 	context   *contextChecker
 	headings  headingChecker
 	gaps      rowGaps
@@ -96,7 +95,7 @@ func (t *table) getResult() (tableResult, error) {
 	if len(t.sums.groups) == 0 && len(t.omissions.rowNumbers[totalReason]) > 0 {
 		return tableResult{}, errors.New("every row is marked as a total of other rows; write each row's site and item without such a word")
 	}
-	err = cmp.Or(t.balances.finishSection(), t.repeats.checkGroups(t.header, t.sums), t.context.expiries.checkFile())
+	err = cmp.Or(t.repeats.checkGroups(t.header, t.sums), t.context.expiries.checkFile())
 	if err != nil {
 		return tableResult{}, err
 	}
@@ -157,7 +156,7 @@ func (t *table) addRow(row *sheet.Row) error {
 
 // startSection checks the header, once its first data row shows that it is whole.
 func (t *table) startSection() error {
-	if err := cmp.Or(t.balances.finishSection(), t.header.checkColumns()); err != nil {
+	if err := t.header.checkColumns(); err != nil {
 		return err
 	}
 	t.formulas.Titles = nil
@@ -253,7 +252,7 @@ func (t *table) addRecord(row *sheet.Row, r *record) (err error) {
 	t.addFormulas(row)
 	t.gaps.addRow(int32(row.Number))
 	t.marks.addEvidence(r.quantity, r.quantityText, row.Number)
-	return cmp.Or(t.sums.addRecord(t.header, r, &t.repeats), t.balances.checkRow(t.header, row, r))
+	return cmp.Or(t.sums.addRecord(t.header, r, &t.repeats), t.header.checkBalance(row, r))
 }
 
 // addFormulas records the formulas that give a counted row its quantity, its names or a status.

@@ -17,6 +17,8 @@ const (
 	maxWorkSize = maxPartSize + 1<<20
 	// maxSmallWorkbookSize limits the XML of a workbook whose totals leave memory for all its cells.
 	maxSmallWorkbookSize = 1 << 20
+	// maxTextCheckSize limits the XML of a workbook whose text formulas are checked, which can double a job's time.
+	maxTextCheckSize = maxPartSize / 2
 )
 
 var errLargeWorkbook = fmt.Errorf("the workbook has more than %d MiB of XML; save the worksheet as \"CSV UTF-8\"", maxPartSize>>20)
@@ -78,6 +80,8 @@ type archive struct {
 	parts []part
 	// isLarge means that the XML parts together exceed maxSmallWorkbookSize.
 	isLarge bool
+	// trustsSavedText means that they exceed maxTextCheckSize.
+	trustsSavedText bool
 	// remainingWorkSize is what is left of maxWorkSize.
 	remainingWorkSize int
 	buffer            [16 << 10]byte
@@ -108,7 +112,7 @@ func openArchive(input io.Reader) (*archive, error) {
 	if file.size > 1<<20 {
 		runtime.GC() // a job's memory never shrinks, so the rows must reuse the released chunks
 	}
-	return &archive{file: file, parts: parts, isLarge: xmlSize > maxSmallWorkbookSize, remainingWorkSize: maxWorkSize}, nil
+	return &archive{file: file, parts: parts, isLarge: xmlSize > maxSmallWorkbookSize, trustsSavedText: xmlSize > maxTextCheckSize, remainingWorkSize: maxWorkSize}, nil
 }
 
 // openPart refuses a part by its declared size, which partReader enforces.

@@ -135,7 +135,9 @@ func newRecalculation(w *Worksheet, counted *CountedCells) *recalculation {
 		tables: map[*Worksheet]*numberTable{}, maxCellCount: maxRecalculatedCellCount, remainingTextRunCount: maxTextRunCount,
 		remainingWorkSize: maxWorkSize, worksheet: w, counted: counted,
 	}
-	if w.workbook.archive.isLarge {
+	if archive := w.workbook.archive; archive.trustsSavedText {
+		r.remainingTextRunCount = 0
+	} else if archive.isLarge {
 		r.remainingTextRunCount = maxLargeTextRunCount
 	}
 	return r
@@ -186,7 +188,7 @@ func (r *recalculation) finishRow(row *Row) {
 	}
 	if r.tables[r.worksheet] != nil {
 		r.checkRow(r.worksheet, row)
-	} else if len(r.counted.Indexes)+len(r.counted.NameIndexes) > 0 {
+	} else if len(r.counted.Indexes) > 0 || len(r.counted.NameIndexes) > 0 && !r.worksheet.workbook.archive.trustsSavedText {
 		r.readTable(r.worksheet, row.Number)
 	}
 }
@@ -334,8 +336,14 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 	if e.isDeferred {
 		return true
 	}
+	_, isSkipped := slices.BinarySearch(*r.counted.SkippedRowNumbers, cell.rowNumber)
+	isSkipped = isSkipped && w == r.worksheet
 	if e.hasReadDiscardedRow {
-		r.isIncomplete = r.isIncomplete || e.isOperand
+		if table := r.tables[w]; e.isOperand && isSkipped { // a total needs a second pass only if a counted row refers to it
+			table.discardedRowNumber = max(table.discardedRowNumber, cell.rowNumber)
+		} else if e.isOperand {
+			r.isIncomplete = true
+		}
 		return false
 	}
 	isStale := cell.contradicts(result, e.text) && (e.isOperand || !e.hasReadError)
@@ -344,7 +352,7 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 		r.recordError(&r.numberError, w, fmt.Errorf("row %d: the number %v in column %d is not the result of its formula, %v; recalculate the workbook and save it, or type the number",
 			cell.rowNumber, cell.savedResult, cell.columnIndex+1, result))
 	}
-	if _, isSkipped := slices.BinarySearch(*r.counted.SkippedRowNumbers, cell.rowNumber); isSkipped && w == r.worksheet {
+	if isSkipped {
 		return false
 	}
 	if isStale && e.column.staleError == nil {
