@@ -13,8 +13,11 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// uploadTimeout bounds an upload that several submissions share.
-const uploadTimeout = 2 * time.Minute
+// An upload that several submissions share ends after uploadTimeout, and uploadTimePerMiB for its size.
+const (
+	uploadTimeout    = 2 * time.Minute
+	uploadTimePerMiB = time.Minute
+)
 
 // Program names a WASI command module.
 type Program struct {
@@ -170,7 +173,7 @@ func sendWithProgram[T any](ctx context.Context, c *Client, program Program, sen
 // uploadShared coalesces concurrent uploads of one program.
 func (c *Client) uploadShared(ctx context.Context, program Program) error {
 	upload := c.uploads.DoChan(program.Digest, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout+uploadTimePerMiB*time.Duration(len(program.Module)>>20))
 		defer cancel()
 		return nil, c.installProgram(ctx, program)
 	})

@@ -85,7 +85,7 @@ func writeBytes(writer http.ResponseWriter, content io.Reader, size uint32) {
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Content-Length", strconv.Itoa(int(size)))
-	if _, err := io.Copy(writer, content); err != nil {
+	if _, err := io.Copy(renewingWriter{writer}, content); err != nil {
 		// The status is already sent. Aborting keeps the client from accepting a prefix.
 		panic(http.ErrAbortHandler)
 	}

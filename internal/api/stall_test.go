@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -189,4 +190,31 @@ func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDownloadThatAdvancesOutlastsTheWriteTimeout(t *testing.T) {
+	t.Parallel()
+	const chunkCount, writeTimeout = 4, 2 * time.Second
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		source, sink := io.Pipe()
+		defer source.Close()
+		go func() {
+			defer sink.Close()
+			for range chunkCount {
+				_, _ = sink.Write(make([]byte, maxWriteSize)) // fails only if the download has
+				time.Sleep(writeTimeout / 2)
+			}
+		}()
+		writeBytes(writer, source, chunkCount*maxWriteSize)
+	}))
+	server.Config.WriteTimeout = writeTimeout
+	server.Start()
+	defer server.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+	requireNoError(t, err)
+	response, err := server.Client().Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, response.Body)
+	requireNoError(t, err)
 }
