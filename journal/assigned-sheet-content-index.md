@@ -43,3 +43,11 @@ The index compares bytes, and has only what this release has sent or assigned.
 **Cost.** One assigned job questions every day of a regular delivery with exactly its totals. `--again` answers in advance, and correcting the job with its own file ends the comparison. With 3,000 sheets of 30 days on three nodes, a sum took 0.88 to 1.06 s instead of 0.57 to 0.73 s (five sums each, on a shared machine).
 
 **Rejected on paper.** Equal sizes with other digests do not prove another file, because empty lines can take the place of carriage returns.
+
+## A sheet that repeats a withdrawn one
+
+**Found by** an independent test of this fix. A sheet that had been asked about an earlier one was not compared with jobs, because the earlier one would be. A withdrawn one is not, so the file counted on two days.
+
+**Fix.** The job is asked about such a sheet, unless the sheet is later than the job and repeats a live one.
+
+**Test.** `TestAssignedJobIsComparedWithASheetThatRepeatsAnother`. Three real nodes now ask.

@@ -25,3 +25,5 @@ A record that arrived after the merge was found only by the next list of names. 
 **Disk images.** A mesh that restarts from images records neither a fork nor a recovery, and its lookups read only the last entry. A returning original so replaced a confirmed publication. Its superseded version now starts the same check (`TestOriginalThatReturnsToImagesReplacesNoPublication`, and seven real nodes). Reading every version in every mesh was rejected on paper: any blocked shard would stop a name with a long log.
 
 **Open.** Until the device has stored the conflict, about a second after it is ready, other devices still read one side's version (`TestKnownBugLookupPrecedesTheConflictOfAReturningDevice`).
+
+A shorter `mergeCheckInterval` only narrows that window. Closing it needs a listing for each lookup, or a returning device that stores the conflict before it serves any shard, which needs a write in a mesh that it has not joined yet. Even then, lookups before its return read one version. Neither was tried.

@@ -7,3 +7,5 @@
 **Fix.** If that sheet is in another day than the target and no version of it, the correction becomes a [copy](sheet-equal-after-assignment.md), which is undecided until `confirm`. A withdrawn sheet without versions is still reused, because moving it loses nothing.
 
 **Test.** Three cases of `TestSheetsBesideOneThatHasLeftItsDay`. On three real nodes, the printed command now gives both days their totals.
+
+**Regression,** found by an independent test of this fix. Once the other sheet was withdrawn, repeating the correction reused it as a rival of the copy, and two sums became incomplete. It is now reused only if there is no copy (a fourth case, and three real nodes).

@@ -11,3 +11,5 @@ Found by an independent test of the web page.
 **Test.** `TestReadingASheetIndexesIt`.
 
 **Failed attempt.** Each sender also listed its day, and read the sheets of its sites. That test passed, but the cost is quadratic: on three real nodes, three batches of 400 sheets took 20, 40 and 57 s instead of about 4 s each (one run, on a shared machine). A listing also reads every job of the mesh, which `TestSendersNeedNoListing` forbids.
+
+**Rejected on paper.** Indexing before the job is saved needs the sheet's sites, which only `tally` knows. An index by file name misses a recount under another name.

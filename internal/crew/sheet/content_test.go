@@ -3,6 +3,7 @@ package sheet
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
@@ -153,4 +154,19 @@ func TestConfirmedJobIsStillComparedWithLaterSheets(t *testing.T) {
 		send A=500 add crlf
 		sites excuse day1 A
 		sum day1 -> 0 undecided`)
+}
+
+func TestAssignedJobIsComparedWithASheetThatRepeatsAnother(t *testing.T) {
+	const firstSheet = "first: send A=500 add day=2027-01-06 confirm_day\n"
+	const withdrawal = "withdraw first -> withdrawn\n"
+	const secondSheet = "second: send A=500 add day=day0 -> undecided other_day\nconfirm second\n"
+	const assignment = "own: job waybill A=500\nassign own day1\n"
+	const question = "sum day1 -> 0 undecided\nsum day0 -> 500\nconfirm own\nsum day1 -> 500\nsum day0 -> 500"
+	for name, lines := range map[string]string{
+		"job last":             firstSheet + withdrawal + secondSheet + assignment + question,
+		"job first":            assignment + firstSheet + withdrawal + secondSheet + question,
+		"two confirmed sheets": assignment + firstSheet + "sum 2027-01-06 -> 0 undecided\nconfirm first\n" + secondSheet + "sum day1 -> 500",
+	} {
+		t.Run(name, func(t *testing.T) { newScript(t).runLines(strings.ReplaceAll(lines, " add ", " add crlf ")) })
+	}
 }

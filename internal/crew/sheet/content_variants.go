@@ -88,10 +88,17 @@ func (i inventory) listDaysWithSameFile(resolution *Resolution, day string) (day
 
 // needsQuestion reports whether own, which is job or sheet, must be asked whether both count. A question about
 // job covers the sheet that it names and those before the assignment, and the answer in advance of sheet an earlier job.
-func needsQuestion(own, job, sheet *version) bool {
+// A sheet has one such question. If that names a third sheet, it covers job only if that sheet is live and job is earlier.
+func (r *Resolution) needsQuestion(own, job, sheet *version) bool {
 	isSheetLater := compareOrder(job, sheet) < 0
 	if job.findFamily() == sheet.findFamily() || sheet.sent.CountsAgain && isSheetLater {
 		return false
+	}
+	if sheet.repetition != nil {
+		first := r.versions[cmp.Or(sheet.repetition.Others...)]
+		if own == sheet || first == job || isSheetLater && first != nil && first.isLive() {
+			return false
+		}
 	}
 	return job.repetition == nil || own == sheet && isSheetLater && !slices.Contains(job.repetition.Others, sheet.id)
 }
@@ -109,7 +116,7 @@ func (r *Resolution) listMissedRepetitions(day string) (entries []*record) {
 		}
 	}
 	for _, v := range versions {
-		if len(jobsByDigest) == 0 || !isDay(v.day) || v.isImported() || !v.isLive() || v.repetition != nil {
+		if len(jobsByDigest) == 0 || !isDay(v.day) || v.isImported() || !v.isLive() {
 			continue
 		}
 		for _, digest := range v.listFileDigests() {
@@ -118,7 +125,7 @@ func (r *Resolution) listMissedRepetitions(day string) (entries []*record) {
 				if job.day == day {
 					own, other = job, v
 				}
-				if own.day != day || other.day == day || isAsked[own] || !needsQuestion(own, job, v) {
+				if own.day != day || other.day == day || isAsked[own] || !r.needsQuestion(own, job, v) {
 					continue
 				}
 				entry := &record{ID: own.id, Action: actionRepeat, Question: client.QuestionOtherDay, Others: []string{other.id}, HasOnlySameTotals: digest == v.outputDigest}

@@ -37,6 +37,10 @@ type Answer struct {
 // Confirm says that a sheet counts despite a question.
 func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer Answer) (client.Sheet, error) {
 	r := s.newRequest(ctx).openNamedSheet(id)
+	answer.OtherIDs = slices.Clone(answer.OtherIDs)
+	for index, otherID := range answer.OtherIDs {
+		answer.OtherIDs[index] = strings.TrimSuffix(otherID, movedSuffix)
+	}
 	r.runCommand(seenCount, func() {
 		v := r.getSheet()
 		sheet := r.describeState(v, math.MaxInt)

@@ -45,11 +45,15 @@ func (r *sending) isSentAfterMove(v *version, id string) bool {
 // isCorrectedFromOtherDay reports whether v has the content of the correction id, but is no version of the target and in another day.
 // A repetition finds its copy even if an assignment has since brought the two into one day.
 func (r *sending) isCorrectedFromOtherDay(v *version, id string) bool {
-	if !r.isCorrection || r.isNew || v.isWithdrawn && v.targetIDs == nil && v.successorIDs == nil { // such a sheet can change its day without a loss
+	if !r.isCorrection || r.isNew {
 		return false
 	}
 	target := r.versions[r.Replaces]
 	_, copyID := r.deriveCopy(id)
+	hasCopy := len(r.records.logs[formatSheetLog(copyID)]) > 0
+	if !hasCopy && v.isWithdrawn && v.targetIDs == nil && v.successorIDs == nil { // such a sheet can change its day without a loss
+		return false
+	}
 	return v.findFamily() != target.findFamily() && v.day != target.day || slices.Contains(target.successorIDs, copyID)
 }
 

@@ -28,6 +28,19 @@ func TestSheetsBesideOneThatHasLeftItsDay(t *testing.T) {
 			sum day1 -> 50
 			confirm c
 			sum day0 -> 50`,
+		"a correction is repeated after the withdrawal of the sheet with its content": `b: send A=450 add name=fix.csv
+			c: send A=450 replaces=a -> undecided other_day
+			withdraw b -> withdrawn
+			confirm c
+			send A=450 replaces=a -> counted repeated
+			send A=450 replaces=c -> counted repeated
+			send A=450 replaces=a queued=day1 after=1h -> counted repeated
+			get b -> withdrawn
+			sum day0 -> 450`,
+		"the suffix names it as the other sheet": queueCopy + `confirm b
+			c: send A=9 add day=day0 -> undecided same_site
+			confirm c a+/moved
+			sum day0 -> 509`,
 		"the copy was first sent under another name": `send A=500 add again name=scan.csv -> undecided other_day
 			b: send A=500 add again queued=day1 after=1h -> undecided repeated other_day
 			get a -> invalid_request
