@@ -50,6 +50,8 @@ type ShardFailure struct {
 	Shard          int      `json:"shard"`
 	Code           Code     `json:"code"`
 	AwaitedDevices []string `json:"awaited_devices"`
+	// IsMerging means that the shard has answered, but may lack jobs from a fork or a recovery.
+	IsMerging bool `json:"merging,omitempty"`
 }
 
 // JobPage is one part of a listing. It may be empty although more follow.

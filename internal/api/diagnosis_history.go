@@ -24,8 +24,8 @@ func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	if status.HasDisputes {
 		problems = append(problems, client.Problem{
 			Code: "merging", Severity: client.SeverityWarning,
-			Cause:  "this device holds jobs from a fork or from before `ceres recover` that the mesh has not committed again yet; listings are incomplete until then",
-			Remedy: "keep this device running and in range, and do not send those jobs again; if this lasts, free space on the devices that report disk_full",
+			Cause:  "this device holds jobs from a fork or from before `ceres recover` that the mesh has not committed again yet; listings may be incomplete until then",
+			Remedy: "keep this device running and in range, and do not send those jobs again; if this lasts, run `ceres resume` if all workers are paused, or free space if devices report disk_full",
 		})
 	} else if status.HasLostPayload {
 		problems = append(problems, client.Problem{

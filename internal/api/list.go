@@ -153,6 +153,7 @@ func convertPage(page *model.ListPage, includesOutputs bool) client.JobPage {
 	for index, failure := range page.Failures {
 		converted.FailedShards[index] = client.ShardFailure{
 			Shard: int(failure.Shard), Code: explainCause(failure.Cause, nil).Code, AwaitedDevices: formatDeviceIDs(failure.AwaitedDevices),
+			IsMerging: failure.Cause == model.CauseMerging,
 		}
 	}
 	return converted

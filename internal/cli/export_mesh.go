@@ -102,7 +102,11 @@ func (e *meshExport) exportListing(ctx context.Context, prefix string, writer *e
 	jobErr := group.Wait()
 	var gaps export.GapSet
 	for shard, failure := range run.failures {
-		gaps.Add(shard, string(failure.Code), failure.AwaitedDevices)
+		cause := string(failure.Code)
+		if failure.IsMerging {
+			cause = export.CauseFork
+		}
+		gaps.Add(shard, cause, failure.AwaitedDevices)
 	}
 	return gaps.ListGaps(), cmp.Or(jobErr, listErr)
 }

@@ -211,8 +211,13 @@ func describeFailures(failures map[int]client.ShardFailure) error {
 		return nil
 	}
 	shards, devices := map[client.Code][]string{}, map[client.Code][]string{}
+	var mergingShards []string
 	for _, shard := range slices.Sorted(maps.Keys(failures)) {
 		failure := failures[shard]
+		if failure.IsMerging {
+			mergingShards = append(mergingShards, strconv.Itoa(shard))
+			continue
+		}
 		shards[failure.Code] = append(shards[failure.Code], strconv.Itoa(shard))
 		devices[failure.Code] = append(devices[failure.Code], failure.AwaitedDevices...)
 	}
@@ -223,6 +228,12 @@ func describeFailures(failures map[int]client.ShardFailure) error {
 			fmt.Fprintf(&message, "\n    waiting for devices %s", strings.Join(awaited, " "))
 		}
 	}
-	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s\n"+
-		"Start or reconnect those devices, or follow `ceres status`, and repeat the command. If they will never return, see `ceres recover`.", len(failures), &message)
+	if len(shards) > 0 {
+		message.WriteString("\nStart or reconnect those devices, or follow `ceres status`, and repeat the command. If they will never return, see `ceres recover`.")
+	}
+	if len(mergingShards) > 0 {
+		fmt.Fprintf(&message, "\n  merging: shards %s\nSome of their jobs from a fork or a recovery have not committed again. "+
+			"Keep all devices running, and repeat the command. If this lasts, follow `ceres status`.", strings.Join(mergingShards, " "))
+	}
+	return newExitError(exitUnavailable, "the listing is incomplete: %d shards could not answer%s", len(failures), &message)
 }

@@ -182,6 +182,8 @@ class ShardFailure(TypedDict):
     awaited_devices: list[str]
     code: str
     """An error code."""
+    merging: NotRequired[bool]
+    """The shard has answered, but may lack jobs from a fork or a recovery."""
     shard: int
 
 

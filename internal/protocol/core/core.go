@@ -169,6 +169,7 @@ func (c *Core) GetStatus() model.Status {
 	status.RateLimit, status.JobLimit = c.congestion.GetRateLimit(), c.scheduler.GetJobLimit()
 	status.CommitCount, status.DisputingDevice = c.commitCount, c.env.DisputingDevice
 	status.LowDiskDevice = c.env.LowDiskDevice
+	status.AwaitsForkedDevices = c.env.AwaitsForkedDevices()
 	c.membership.FillStatus(&status)
 	c.repair.FillStatus(&status)
 	return status

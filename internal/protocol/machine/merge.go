@@ -73,6 +73,12 @@ func (e *Env) MayLackJobsIn(shard model.Shard) bool {
 	return e.MayLackJobs() || e.Merge.UnmergedJobs.ContainsShard(shard)
 }
 
+// AwaitsForkedDevices reports whether this history goes on in an unfinished merge, and no resize has followed its latest fork.
+func (e *Env) AwaitsForkedDevices() bool {
+	stage := e.GetMergeStage()
+	return stage > MergeFinished && stage < MergeOutranked && e.View != nil && len(e.View.Policy.Forks) > 0 && e.View.Missing.IsPartial
+}
+
 // IsMerging reports whether new jobs wait for the jobs of another history.
 func (e *Env) IsMerging() bool { return e.GetMergeStage() > MergeStalled }
 

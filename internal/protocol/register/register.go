@@ -217,6 +217,7 @@ func (r *Register) HandleMessage(from *model.Peer, senderEpoch model.Epoch, mess
 		if read := r.reads[message.Key]; read != nil {
 			read.handleReply(from, message)
 		}
+		r.handleSavedQueryReply(from, message)
 	case *wire.Promise:
 		r.Congestion.AdoptSignal(message.Congestion)
 		if p, position := r.findProposal(from, message.Key, message.Tag); p != nil {

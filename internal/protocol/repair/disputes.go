@@ -193,7 +193,10 @@ func (r *Repair) isUnmerged(key model.JobKey, record *model.Record) bool {
 	}
 	// A job that has been saved again is listed, however long it waits for a worker.
 	pending := r.ledger.GetPending(key)
-	return pending == nil || pending.Receipt == nil || pending.Ballot.Epoch < r.getVerificationEpoch()
+	if pending != nil && pending.Receipt != nil && pending.Ballot.Epoch >= r.getVerificationEpoch() {
+		return false
+	}
+	return record.IsDone() || !r.records.PollSavedState(key, r.getVerificationEpoch())
 }
 
 // mayBeConfirmed reports whether a client may know of a disputed record. A Saved loses its flag with its history, so any may have been confirmed.

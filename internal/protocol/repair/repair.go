@@ -21,6 +21,8 @@ type Records interface {
 	DropShard(shard model.Shard)
 	// GetPendingCount returns the number of uncommitted records.
 	GetPendingCount() int
+	// PollSavedState reports whether the group has shown, in minEpoch or later, that a pending job is saved.
+	PollSavedState(key model.JobKey, minEpoch model.Epoch) bool
 }
 
 // shard is this device's relation to one shard that it holds or has held.
