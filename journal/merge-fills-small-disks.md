@@ -6,7 +6,7 @@
 
 **Cause.** An outcome commits again through `handleAccept`, so a majority of its new group must store the output. A full member refuses every new record, but still tells a read that it has none. The record stayed disputed on its former holders, and after `disputeStallTimeout` the merge counted as finished, so reads and listings trusted the group. A device that returned after the merge had the same effect.
 
-**Fix.** Each member reports the shards of its disputed records that may have been confirmed and can still commit. Heartbeats announce the union, with no time limit. In those shards an unknown ID gets a 503, and a listing returns the jobs that it finds but reports the shard as failed. All other shards work as before. A Bloom filter of the IDs' first two path prefixes keeps other listings complete, so that a stuck job does not stop the lookups of shared files.
+**Fix.** Each member reports the shards of its disputed records that may have been confirmed and can still commit. Heartbeats announce the union, with no time limit. In those shards an unknown ID gets a 503, and a listing returns the jobs that it finds but reports the shard as failed. All other shards work as before. A Bloom filter of the IDs' first two path prefixes keeps other listings complete, so that a stuck job does not stop the lookups of shared files, [unless it belongs to a publication](unmerged-publication-stops-lookups.md).
 
 Outside a merge, a dispute that arises in a running process is reported only after 5 s, because the short ones after a power cut concern jobs that their groups have.
 
