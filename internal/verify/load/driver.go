@@ -82,7 +82,8 @@ func (d *Driver) Start(ctx context.Context, config Config, stopAt time.Duration)
 	l := &Load{driver: d, config: config}
 	l.stopAt.Store(int64(stopAt))
 	if config.Rate > 0 {
-		l.clients.Go(func() { l.runOpenLoop(ctx) })
+		startTime := d.Recorder.Now() // A busy machine may start the goroutine after stopAt.
+		l.clients.Go(func() { l.runOpenLoop(ctx, startTime) })
 		return l
 	}
 	for range config.Concurrency {
@@ -109,11 +110,11 @@ func (l *Load) shouldSend(ctx context.Context, sendTime time.Duration) bool {
 
 // runOpenLoop hands each job to an idle client goroutine, whose stack has already
 // grown, and starts another only if none is idle.
-func (l *Load) runOpenLoop(ctx context.Context) {
+func (l *Load) runOpenLoop(ctx context.Context, startTime time.Duration) {
 	sendTimes := make(chan time.Duration)
 	defer close(sendTimes)
 	clientCount := 0
-	for sendTime := l.driver.Recorder.Now(); l.shouldSend(ctx, sendTime); {
+	for sendTime := startTime; l.shouldSend(ctx, sendTime); {
 		if delay := sendTime - l.driver.Recorder.Now(); delay > 0 {
 			time.Sleep(min(delay, maxPacingSleep))
 			continue
