@@ -62,6 +62,8 @@ type SheetOrigin struct {
 	Device     string    `json:"device,omitempty"` // the first digits of the sending node's ID
 	DeviceName string    `json:"device_name,omitempty"`
 	IsDelivery bool      `json:"delivery,omitempty"`
+	// HasSharedID reports that the ID was also printed for a queued sheet. A command then needs the ID followed by "/moved".
+	HasSharedID bool `json:"shared_id,omitempty"`
 }
 
 // Sheet is the state of a stock count or a delivery, which is one job of the built-in tally.

@@ -24,6 +24,8 @@ The refusal first ended with any decision about the copy. Another independent te
 
 **Rejected on paper.** A random ID for each queued sheet would differ from the one that the sheet gets, which clients of 0.2.0 rely on.
 
+**Printed commands** still had the refused ID, and `confirm` stored the suffix of another sheet literally, as an independent test of this fix showed. A sheet now reports `shared_id`, and the commands then print the suffix (`TestSumNamesTheCommandIDOfASheetWithASharedID`, `TestPrintedCommandsNameASharedIDWithItsSuffix`, and three real nodes). As the other sheet of `replace` or `confirm`, the plain ID names the assigned one.
+
 **Open.** Another device cannot know of the copy before it has left the outbox. On three real nodes, a correction that headquarters sent under the printed ID changed yesterday's sum, and both sums were complete after the copy was confirmed (`TestKnownBugCorrectionOnAnotherDeviceOvertakesAQueuedCopy`). The reply names yesterday as the day.
 
 That request equals an ordinary correction of the assigned sheet, so refusing it would refuse those too. The flush could question each decision that is later than the entry, but that compares the clocks of two devices, and a withdrawn sheet has no question. It was not tried.

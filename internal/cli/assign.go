@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 )
 
 const maxConcurrentAssignments = 8
@@ -101,6 +102,7 @@ func (c *assignCommand) listUnassigned(ctx context.Context, session *session) ([
 	var sheets []*client.Sheet
 	for _, listed := range sum.Sheets {
 		if listed.Question == client.QuestionUnassigned && strings.HasPrefix(listed.ID, *c.Prefix) {
+			listed.ID = sheet.FormatCommandID(listed.ID, listed.SheetOrigin)
 			sheets = append(sheets, &listed)
 		}
 	}

@@ -248,5 +248,5 @@ func explainRepeatedUndo(sheet *client.Sheet, undone *client.Decision) error {
 		return makeNoDecisionError(sheet.ID)
 	}
 	return newExitError(exitNotFound, "the decision %q is already undone; to undo the %q before it too: ceres undo %s --decision-count %d",
-		undone.Action, sheet.LastDecision.Action, quoteArgument(sheet.ID), sheet.DecisionCount)
+		undone.Action, sheet.LastDecision.Action, quoteSheetID(sheet), sheet.DecisionCount)
 }

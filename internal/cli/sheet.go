@@ -72,9 +72,9 @@ func describeState(result *client.Sheet) string {
 	case result.State == client.SheetDuplicate:
 		return "found twice: " + result.Reason
 	case result.Repeated && result.State == client.SheetReplaced:
-		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres replace %s %s --decision-count %d`", result.Reason, quoteArgument(result.ID), quoteArgument(result.OtherID), result.DecisionCount)
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres replace %s %s --decision-count %d`", result.Reason, quoteSheetID(result), quoteArgument(result.OtherID), result.DecisionCount)
 	case result.Repeated && result.State == client.SheetWithdrawn:
-		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres undo %s --decision-count %d`", result.Reason, quoteArgument(result.ID), result.DecisionCount)
+		return fmt.Sprintf("already sent, and %s; to restore it, run `ceres undo %s --decision-count %d`", result.Reason, quoteSheetID(result), result.DecisionCount)
 	}
 	return notCountedPrefix + result.Reason
 }
@@ -137,7 +137,7 @@ func formatSendTime(origin client.SheetOrigin) string {
 
 // listRemedies returns the commands that settle a sheet, each on a new line. They name its state, because they may be run at any later time.
 func listRemedies(result *client.Sheet, path string) string {
-	id := quoteArgument(result.ID)
+	id := quoteSheetID(result)
 	seenState := fmt.Sprint(" --decision-count ", result.DecisionCount)
 	confirmation := "ceres confirm " + id + " --question " + quoteArgument(string(result.Question)) + seenState
 	var remedies []string
@@ -147,13 +147,13 @@ func listRemedies(result *client.Sheet, path string) string {
 	case result.Question == client.QuestionUnassigned:
 		return "\n  To give it a day: ceres assign YYYY-MM-DD " + id + seenState + "\n  To keep it out of every day: ceres assign none " + id + seenState
 	case result.State == client.SheetRejected:
-		remedies = []string{"To send a repaired file: " + formatCorrection(result.ID, path)}
+		remedies = []string{"To send a repaired file: " + formatCorrection(result, path)}
 	case result.State != client.SheetUndecided:
 		return ""
 	case len(result.Others) > 0:
 		var otherIDs []string
 		for _, other := range result.Others {
-			otherIDs = append(otherIDs, quoteArgument(other.ID))
+			otherIDs = append(otherIDs, quoteArgument(sheet.FormatCommandID(other.ID, other.SheetOrigin)))
 		}
 		arguments := id + " " + strings.Join(otherIDs, " ") + seenState
 		remedies = []string{"If it replaces that sheet: ceres replace " + arguments, "If it adds to it: ceres confirm " + arguments}
@@ -161,15 +161,19 @@ func listRemedies(result *client.Sheet, path string) string {
 			remedies = []string{"If it replaces them (omit those that it does not): ceres replace " + arguments, "If it adds to them: ceres confirm " + arguments}
 		}
 	case result.Question == client.QuestionUnknownSite:
-		remedies = []string{"If the name is misspelt: " + formatCorrection(result.ID, path), "If it is another site: " + confirmation}
+		remedies = []string{"If the name is misspelt: " + formatCorrection(result, path), "If it is another site: " + confirmation}
 	default:
 		remedies = []string{"To count it as it is: " + confirmation}
 	}
 	return "\n  " + strings.Join(append(remedies, "To drop it: ceres withdraw "+id+seenState), "\n  ")
 }
 
-func formatCorrection(id, path string) string {
-	return "ceres correct " + quoteArgument(id) + " " + quoteArgument(cmp.Or(path, "FILE"))
+func formatCorrection(result *client.Sheet, path string) string {
+	return "ceres correct " + quoteSheetID(result) + " " + quoteArgument(cmp.Or(path, "FILE"))
+}
+
+func quoteSheetID(result *client.Sheet) string {
+	return quoteArgument(sheet.FormatCommandID(result.ID, result.SheetOrigin))
 }
 
 var plainArgument = regexp.MustCompile(`^[\pL\pN\pM@+./_-]+$`)

@@ -354,6 +354,8 @@ class OtherSheet(TypedDict):
     """The file's name."""
     sent_at: NotRequired[str]
     """By the sending node's clock."""
+    shared_id: NotRequired[bool]
+    """The ID was also printed for a queued sheet, so a command needs ID/moved."""
 
 
 class Total(TypedDict):
@@ -403,6 +405,8 @@ class Sheet(TypedDict):
     """The sheets that take its place again if it is withdrawn. Absent in a sum."""
     sent_at: NotRequired[str]
     """By the sending node's clock."""
+    shared_id: NotRequired[bool]
+    """The ID was also printed for a queued sheet, so a command needs ID/moved."""
     sites: NotRequired[list[str]]
     state: Literal["counted", "pending", "queued", "rejected", "undecided", "replaced", "withdrawn", "duplicate"]
     totals: NotRequired[list[Total]]

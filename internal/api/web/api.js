@@ -8,7 +8,7 @@
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,
  *   day?: string, assigned_day?: string, sites?: string[], omissions?: string[], last_decision?: {id: string, action: string}, decision_count?: number,
  *   replaced_ids?: string[], totals?: Total[], origin?: JobOrigin, version_ids?: string[], isResendable?: boolean, queuedProgram?: string}} Sheet */
-/** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean}} Origin */
+/** @typedef {{name?: string, sent_at?: string, device?: string, device_name?: string, delivery?: boolean, shared_id?: boolean}} Origin */
 /** @typedef {Origin & {id: string, differences: (Total & {other_quantity: string})[], difference_count: number}} OtherSheet */
 /** @typedef {{site?: string, item: string, quantity: string, unit: string, delivered?: string}} Total */
 

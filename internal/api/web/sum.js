@@ -79,7 +79,7 @@ function createSiteNotices(sum) {
 /** @param {Sheet} sheet @returns {HTMLElement} */
 function createSheetCard(sheet) {
   // A queued copy may share the ID of an assigned sheet, which the suffix then names.
-  const target = sheet.assigned_day && sheet.sent_at && sheet.id.startsWith("tally/") ? { ...sheet, id: `${sheet.id}/moved` } : sheet;
+  const target = sheet.shared_id || sheet.assigned_day && sheet.sent_at && sheet.id.startsWith("tally/") ? { ...sheet, id: `${sheet.id}/moved` } : sheet;
   const controls = createContainer("div", "controls", createDecisionButtons(target, decide));
   const card = createContainer("section", "card upload", [createElement("h2", getName(sheet)), ...createState(target, decide), controls, createElement("p", sheet.id, "hint job-id")]);
   sheetsByCard.set(card, sheet);

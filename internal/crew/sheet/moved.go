@@ -84,7 +84,11 @@ func (r *request) linkQueuedCopy(firstID, queuedID, copyID string) {
 
 // findQueuedCopy returns the sheet that linkQueuedCopy has linked to queuedID, or "". The log of queuedID must be loaded.
 func (r *request) findQueuedCopy(queuedID string) string {
-	for _, entry := range r.records.logs[formatSheetLog(queuedID)] {
+	return findCopyID(r.records.logs[formatSheetLog(queuedID)], queuedID)
+}
+
+func findCopyID(entries []*record, queuedID string) string {
+	for _, entry := range entries {
 		if entry.Action == actionName && entry.Token == formatCopyToken(queuedID) {
 			return cmp.Or(entry.Others...)
 		}
@@ -94,6 +98,14 @@ func (r *request) findQueuedCopy(queuedID string) string {
 
 // A queued copy can have the printed ID of the sheet that has left the day. No command accepts that ID,
 // whatever has become of the copy. The copy has its own, and the ID with movedSuffix names the other sheet.
+
+// FormatCommandID returns the ID under which commands accept the sheet with id and origin.
+func FormatCommandID(id string, origin client.SheetOrigin) string {
+	if origin.HasSharedID && !strings.HasSuffix(id, movedSuffix) {
+		return id + movedSuffix
+	}
+	return id
+}
 
 // findNamedSheet is findSheet for the sheet that a command changes.
 func (r *request) findNamedSheet(name string) string {

@@ -66,3 +66,22 @@ func TestCommandDoesNotOvertakeAQueuedCopy(t *testing.T) {
 	s.service.ListUnsentIDs = func() []string { return []string{s.values["a"], s.values["b"]} }
 	s.runLines("send A=450 replaces=a -> invalid_request\nundo a -> invalid_request\nsend B=6 replaces=b\nsum day0 -> 500")
 }
+
+func TestSumNamesTheCommandIDOfASheetWithASharedID(t *testing.T) {
+	s := newScript(t)
+	s.runLines(`
+		send A=7 day=day0
+		a: send A=500 add
+		assign a day0 -> undecided same_site
+		send A=500 add again queued=day1 after=1h -> undecided other_day`)
+	sum, _, err := s.service.Sum(t.Context(), formatDay(0), "")
+	if err != nil || len(sum.Sheets) != 2 {
+		t.Fatalf("Sum returned %+v, %v; expected 2 sheets", sum, err)
+	}
+	for _, listed := range sum.Sheets {
+		if listed.HasSharedID != (listed.ID == s.values["a"]) {
+			t.Errorf("sheet %q has HasSharedID=%t", listed.ID, listed.HasSharedID)
+		}
+		s.runLines("withdraw " + FormatCommandID(listed.ID, listed.SheetOrigin) + " -> withdrawn")
+	}
+}

@@ -120,7 +120,10 @@ func (v *version) findRepetition() *version {
 func (v *version) hasWithdrawnTotals() bool { return v.isWithdrawn && v.state == client.SheetCounted }
 
 func (v *version) getOrigin() client.SheetOrigin {
-	return client.SheetOrigin{Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, DeviceName: v.sent.DeviceName, IsDelivery: v.isDelivery}
+	return client.SheetOrigin{
+		Name: v.sent.Name, SentAt: v.sent.Time.Truncate(time.Second), Device: v.sent.Device, DeviceName: v.sent.DeviceName,
+		IsDelivery: v.isDelivery, HasSharedID: findCopyID(v.entries, v.id) != "",
+	}
 }
 
 // findMissingSuccessor returns the ID of a later version that may count instead of v, and of which the sum has no job and no pending sheet, or "".
