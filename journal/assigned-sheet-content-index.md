@@ -40,7 +40,7 @@ The index compares bytes, and has only what this release has sent or assigned.
 
 **Test.** `TestAssignedJobCountsOnceWithOtherEmptyLines`, `TestSumOfAnAssignedJobFindsTheSheetOfAnAuditedDay`, `TestSumOfASheetFindsTheAssignedJobOfAnAuditedDay`. Three real nodes asked in each case, and 31a1dc3 counted twice.
 
-**Cost.** One assigned job questions every day of a regular delivery with exactly its totals. `--again` answers in advance, and correcting the job with its own file ends the comparison. With 3,000 sheets of 30 days on three nodes, a sum took 0.88 to 1.06 s instead of 0.57 to 0.73 s (five sums each, on a shared machine).
+**Cost.** One assigned job questions every day of a regular delivery with exactly its totals. `--again` answers in advance, and correcting the job with its own file ends the comparison. With 3,000 sheets of 30 days on three nodes, a sum took 0.88 to 1.06 s instead of 0.57 to 0.73 s (five sums each, on a shared machine). On emulated field links, an independent test measured 7.5 to 8.0 s instead of 3.7 s for a repeated sum with 3,000 sheets, on a loaded machine. The bytes doubled, and tripled with 6,000 sheets.
 
 **Rejected on paper.** Equal sizes with other digests do not prove another file, because empty lines can take the place of carriage returns.
 

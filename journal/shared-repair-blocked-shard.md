@@ -12,4 +12,4 @@
 
 **Longer gaps.** Each publication has a record in another shard, so a lookup now reads up to four indexes beyond the highest recorded one (`TestBlockedVersionAfterALongGapStopsItsLookup`). This has no run on real nodes, which would have to lose five chosen entries and block a sixth.
 
-**Limit.** If those records are missing too, the readable shards equal those of a mesh in which the version was never published. A lookup that fails in the one mesh fails in the other, for every name, which is the bug above (`TestUnrecordedVersionAfterALongGapStopsItsLookup`).
+**Open.** If those records are missing too, the readable shards equal those of a mesh in which the version was never published. A lookup that fails in the one mesh fails in the other, for every name, which is the bug above. That is a trade-off, not an impossibility (`TestUnrecordedVersionAfterALongGapStopsItsLookup`).

@@ -10,4 +10,6 @@
 
 **Failed attempt.** Refusing at once skipped the repair of a [lost announcement](sheet-lost-announcement.md) (`TestRefusedDeliveryRestoresItsAnnouncement`).
 
+**An entry that stays in the outbox.** An independent test saw an equal delivery absorbed by the entry of the first, which was saved but had an open question. Headquarters had assigned that one meanwhile, and on three real nodes both sums were complete without the second. The request now replaces a saved entry, and the sum asks (`TestSavedEntryDoesNotAbsorbAnEqualDelivery`, and the same nodes). An entry whose flush was interrupted before its result still absorbs it, like any repetition before a flush.
+
 **Test.** Five cases of `TestSheetsThatHaveWaited`, and `TestEqualDeliveryAfterAnAssignmentIsNotDropped`. On three real nodes, 31a1dc3 exited with 0 and dropped the delivery.

@@ -30,7 +30,7 @@ const (
 func (o *Outbox) GetSheetService() *sheet.Service { return o.sheets }
 
 // AddSheet is Add for a sheet. It returns the state queued with the ID that the sheet will have,
-// or a question about the day that options name. A repetition with equal bytes and options only repairs its file.
+// or a question about the day that options name. A repetition with equal bytes and options adds no entry.
 func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submittedOn string) (client.Sheet, error) {
 	day, dated := o.sheets.GuessDay(options), options
 	dated.Day = cmp.Or(options.Day, submittedOn, day.Day)
@@ -46,7 +46,8 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 	if err := o.repairSheets(sheetID, ref, content); err != nil {
 		return queued, err
 	}
-	if o.hasEqualEntry(sheetID, ref, options) {
+	equal := o.findEqualEntry(sheetID, ref, options)
+	if equal != nil && (!equal.IsSaved || equal.Sheet.Replaces != "") {
 		return queued, nil
 	}
 	if err := o.checkRemoval(sheetID, options.IsDelayed); err != nil {
@@ -55,6 +56,8 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 	id := sheetID
 	if existing := o.entries[id]; existing != nil && existing.Sheet == nil {
 		return queued, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
+	} else if equal != nil { // Its sheet may have been assigned to another day since, and only a new entry can then be another sheet.
+		id = equal.ID
 	} else if existing != nil { // The content is queued again with an answer, as a repair, or as a correction that restores it.
 		id = fmt.Sprintf("%s+%d", id, o.lastSequence)
 	}
@@ -67,21 +70,21 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 	return queued, err
 }
 
-// hasEqualEntry reports whether an entry has the whole effect of queueing the input ref with options.
+// findEqualEntry returns an entry that has the whole effect of queueing the input ref with options, or nil. It prefers one that is not saved.
 // The ID does not prove that, because its fingerprint ignores empty lines, and tally does not. It needs diskMutex.
-func (o *Outbox) hasEqualEntry(sheetID string, ref model.BlobRef, options client.SheetOptions) bool {
+func (o *Outbox) findEqualEntry(sheetID string, ref model.BlobRef, options client.SheetOptions) (equal *Entry) {
 	for _, entry := range o.entries {
-		if entry.Sheet == nil || entry.Spec.Input != ref || entry.getQueuedID() != sheetID {
+		if entry.Sheet == nil || entry.Spec.Input != ref || entry.getQueuedID() != sheetID || equal != nil && entry.IsSaved {
 			continue
 		}
 		queuedOptions := *entry.Sheet
 		queuedOptions.IsDelayed = queuedOptions.IsDelayed || options.IsDelayed // a request that is not delayed may override more
 		hasNoOptions := options == client.SheetOptions{Name: options.Name, IsDelayed: options.IsDelayed}
 		if hasNoOptions || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
-			return true
+			equal = entry
 		}
 	}
-	return false
+	return equal
 }
 
 // getQueuedID returns the ID that Add or AddSheet has returned for the entry.

@@ -151,3 +151,29 @@ func TestQueuedSheetKeepsItsEpochAndItsSavedID(t *testing.T) {
 		t.Errorf("the entry is %+v after a restart; expected epoch %d and SavedID %q", entry, device.Epoch, id)
 	}
 }
+
+func TestSavedEntryDoesNotAbsorbAnEqualDelivery(t *testing.T) {
+	for _, isAssigned := range []bool{false, true} {
+		directory, device := t.TempDir(), newMeshDevice()
+		outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+		addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
+		outbox.flushSheets(t.Context(), false)
+		id := addSheet(t, outbox, options, "A,Rice,500,kg")
+		outbox.flushSheets(t.Context(), false)
+		requireCounts(t, outbox, 0, 1)
+		if isAssigned {
+			if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		addSheet(t, outbox, options, "A,Rice,500,kg")
+		addSheet(t, outbox, options, "A,Rice,500,kg")
+		outbox = openOutbox(t, directory, device)
+		requireCounts(t, outbox, 1, 0)
+		outbox.flushSheets(t.Context(), true)
+		requireCounts(t, outbox, 0, 1)
+		if savedID := outbox.List()[0].SavedID; (savedID != id) != isAssigned {
+			t.Errorf("with isAssigned=%t, the entry %q is saved as %q; expected another ID only after an assignment", isAssigned, id, savedID)
+		}
+	}
+}
