@@ -9,7 +9,7 @@ import (
 // missingDevicesTag is the extension of a heartbeat that holds the leader's View.MissingChecksum, and of its findings that holds
 // the View.Missing of a member with another checksum. Merged findings keep the longest. A heartbeat omits the checksum of an
 // empty list, and so does every heartbeat of an earlier release. A member with a list then replies with an empty value.
-const missingDevicesTag model.ExtensionTag = 10
+const missingDevicesTag model.ExtensionTag = 11
 
 // missingComparison finds members whose View.Missing differs from the leader's, because a snapshot of an
 // earlier release has no such list. The next view change gives all members the union.
