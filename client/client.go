@@ -180,6 +180,9 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body io.
 	if err != nil {
 		return nil, err
 	}
+	if timer, hasTimer := ctx.Value(uploadTimerKey{}).(*time.Timer); hasTimer && request.ContentLength > 0 {
+		request.Body = timerResettingBody{request.Body, timer}
+	}
 	token := *c.token.Load()
 	request.Header["Authorization"] = []string{"Bearer " + token}
 	if method == http.MethodPut {

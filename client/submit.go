@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,11 +14,8 @@ import (
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// An upload that several submissions share ends after uploadTimeout, and uploadTimePerMiB for its size.
-const (
-	uploadTimeout    = 2 * time.Minute
-	uploadTimePerMiB = time.Minute
-)
+// uploadTimeout ends an upload that several submissions share if it has sent nothing for this long.
+const uploadTimeout = 2 * time.Minute
 
 // Program names a WASI command module.
 type Program struct {
@@ -173,9 +171,11 @@ func sendWithProgram[T any](ctx context.Context, c *Client, program Program, sen
 // uploadShared coalesces concurrent uploads of one program.
 func (c *Client) uploadShared(ctx context.Context, program Program) error {
 	upload := c.uploads.DoChan(program.Digest, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), uploadTimeout+uploadTimePerMiB*time.Duration(len(program.Module)>>20))
-		defer cancel()
-		return nil, c.installProgram(ctx, program)
+		ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+		defer cancel(nil)
+		timer := time.AfterFunc(uploadTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer timer.Stop()
+		return nil, c.installProgram(context.WithValue(ctx, uploadTimerKey{}, timer), program)
 	})
 	select {
 	case result := <-upload:
@@ -183,6 +183,19 @@ func (c *Client) uploadShared(ctx context.Context, program Program) error {
 	case <-ctx.Done():
 		return &ConnectionError{Err: ctx.Err()}
 	}
+}
+
+// uploadTimerKey is the context key of a *time.Timer that each read of a request's body resets to uploadTimeout.
+type uploadTimerKey struct{}
+
+type timerResettingBody struct {
+	io.ReadCloser
+	timer *time.Timer
+}
+
+func (b timerResettingBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(uploadTimeout)
+	return b.ReadCloser.Read(buffer)
 }
 
 // escapeJobID also escapes dots, so that no intermediary resolves the IDs "." and "..".

@@ -6,7 +6,9 @@
 
 **Fix.** The node renews its deadlines after each 64 KiB. The command multiplies its limit by its concurrent transfers to a remote node. Python sends the body in blocks. My first version took its length from `len`, and an independent test showed that this cut an `array.array` to its number of items (`test_sends_every_byte_of_a_buffer`). I rejected a limit on the bytes in flight: a batch of large jobs that all time out would have taken eight times as long to fail.
 
-The next test found the same fault in downloads: `export --api` got none of 16 large outputs at 1 Mbit/s, because the node's 11 minutes bounded each whole response. Every write now renews that deadline (`TestDownloadThatAdvancesOutlastsTheWriteTimeout`). The Go client's 2 minutes for a program now grow with its size, which was also checked only on real nodes.
+The next test found the same fault in downloads: `export --api` got none of 16 large outputs at 1 Mbit/s, because the node's 11 minutes bounded each whole response. Every write now renews that deadline (`TestDownloadThatAdvancesOutlastsTheWriteTimeout`).
+
+The Go client's 2 minutes for a program first grew with its size. An independent test of the clients then saw one stalled connection hold a batch for 6 minutes, past its `--timeout`. The 2 minutes now start anew with each read of the request's body (`TestProgramUploadTimesOutOnlyWithoutProgress`).
 
 **Cost.** A client with a token can hold a request for hours at 0.4 KiB/s, if it never stalls for 5 s.
 
