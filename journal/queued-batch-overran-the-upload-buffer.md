@@ -6,4 +6,6 @@
 
 **Fix.** The command sends at most 32 MiB to the outbox at once. Other clients share that buffer, so a refused file is also repeated as long as others are being queued. The same run queued all 16, in 58 s instead of 73 s.
 
-**Tests.** `TestQueuedBatchStaysWithinTheUploadBuffer`, `TestQueuedBatchRetriesARefusedFileWhileOthersAreQueued`.
+**Regression.** An independent test of the clients saw each 32 MiB wait 11 s for a suspended node, 78 s in all. The request that finds the node silent now also ends those that wait behind it, and the same run took 23 s. Later files still try the node.
+
+**Tests.** `TestConcurrentOutboxRequestsWaitOnceForASilentNode`, `TestQueuedBatchStaysWithinTheUploadBuffer`, `TestQueuedBatchRetriesARefusedFileWhileOthersAreQueued`.

@@ -24,6 +24,9 @@ const (
 	diskFullTimeout = 2500 * time.Millisecond
 )
 
+// errSilentNode is the remedy in the error for a node that does not answer status requests.
+var errSilentNode = errors.New("check that `ceres node` is running and not suspended")
+
 // session is a connection to a node that has answered once.
 type session struct {
 	flags  *meshFlags
@@ -113,7 +116,7 @@ func (s *session) watchNode(ctx context.Context, timeout time.Duration, needsMaj
 		cancel()
 		switch {
 		case errors.Is(err, context.DeadlineExceeded):
-			return fmt.Errorf("%w; check that `ceres node` is running and not suspended", err)
+			return fmt.Errorf("%w; %w", err, errSilentNode)
 		case err == nil && needsMajority && !status.HasMajority && len(status.Problems) > 0:
 			return makeNoMajorityError(status)
 		}

@@ -54,6 +54,8 @@ type batch struct {
 	maxInputSize atomic.Int64
 	// outboxUploads keeps the bytes of concurrent requests to the outbox within the node's buffer.
 	outboxUploads *semaphore.Weighted
+	// silentNodeErr is the latest errSilentNode of a request to the outbox. It also ends those that wait for outboxUploads.
+	silentNodeErr atomic.Pointer[error]
 }
 
 func (b *batch) submitItems(ctx context.Context, items []batchItem, concurrency int) error {
@@ -192,10 +194,14 @@ func (b *batch) recordProgress() { b.progressTime.Store(new(time.Now())) }
 // because a full outbox stays full: for --timeout, and then as long as other jobs of the batch were queued meanwhile.
 func callOutbox[T any](ctx context.Context, b *batch, inputSize int, request func(context.Context, *client.Client) (*T, error)) (*T, error) {
 	weight := min(int64(inputSize), api.MaxBufferedBodySize)
+	initialErr := b.silentNodeErr.Load()
 	if b.outboxUploads.Acquire(ctx, weight) != nil {
 		return nil, fmt.Errorf("not queued: %w", context.Cause(ctx))
 	}
 	defer b.outboxUploads.Release(weight)
+	if err := b.silentNodeErr.Load(); err != initialErr {
+		return nil, *err
+	}
 	value, err := callMesh(ctx, b.session, 0, request)
 	for hasProgress := true; hasProgress && errors.Is(err, client.CodeOverloaded); {
 		initialProgress := b.progressTime.Load()
@@ -204,6 +210,8 @@ func callOutbox[T any](ctx context.Context, b *batch, inputSize int, request fun
 	}
 	if err == nil {
 		b.recordProgress()
+	} else if errors.Is(err, errSilentNode) {
+		b.silentNodeErr.Store(&err)
 	}
 	return value, err
 }
