@@ -6,8 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 )
 
 func TestWebPageRoutesBesideFilesThatTheNodeFetchesSlowly(t *testing.T) {
@@ -33,4 +36,22 @@ func TestWebPageRoutesBesideFilesThatTheNodeFetchesSlowly(t *testing.T) {
 	close(permits)
 	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
 	requireEqual(t, requestCount.Load(), slowFileCount)
+}
+
+func TestWebPageChecksASmallFileBesideAnUntickedLargeOne(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	u.withStdin(makeGridMap(3)).runCeres(0, "publish", "roads", "-")
+	page, proxy := openPageThroughProxy(t, u)
+	permits := make(chan struct{})
+	defer close(permits)
+	archive := strings.Repeat("x", 2_000_000)
+	proxy.setFault(fmt.Sprintf("/v1/shared/sha256:%x", sha256.Sum256([]byte(archive))), stallRequests(permits))
+	u.withStdin(archive).runCeres(0, "publish", "survey", "-")
+	page.enterTrip()
+	page.waitForText("#shared-list", "survey")
+	page.runActions(chromedp.Click("#shared-list [value=survey]"))
+	u.withStdin("channel 16").runCeres(0, "publish", "contacts", "-")
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
 }

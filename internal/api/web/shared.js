@@ -12,6 +12,8 @@ const MAX_SNIFFED_SIZE = 64 * 2 ** 10;
 const REQUEST_TIMEOUT_MS = 5000;
 /** The node fetches a whole file before it answers, and an aborted request discards that transfer. 8 MiB take this long at 0.56 Mbit/s. */
 const SNIFF_TIMEOUT_MS = 120_000;
+/** The check of a file of up to this size does not wait for larger ones. */
+const MAX_SMALL_FILE_SIZE = 2 ** 20;
 
 /** @type {SharedFile[]} as of the last refresh */
 export let sharedFiles = [];
@@ -22,8 +24,8 @@ let selectsMaps = false;
 let readTime;
 /** @type {Map<string, boolean>} whether content matches MAP_CONTENT, by its digest */
 const sniffResults = new Map();
-/** @type {Map<string, Promise<void>>} the running and queued calls of sniffContent by digest, in order */
-const pendingSniffs = new Map();
+/** @type {Record<"small" | "large", Map<string, Promise<void>>>} the running and queued calls of sniffContent by digest, in order */
+const sniffQueues = { small: new Map(), large: new Map() };
 /** Changes with the form, so that pressing Publish again after an error publishes once. */
 let publicationId = generateId();
 
@@ -107,9 +109,10 @@ async function sniffContent({ digest }) {
   renderChoices();
 }
 
-/** Waits up to REQUEST_TIMEOUT_MS for sniffContent, which continues afterwards. Its calls run one at a time, because a browser has only six connections to the node.
+/** Waits up to REQUEST_TIMEOUT_MS for sniffContent, which continues afterwards. Each of sniffQueues runs one call at a time, because a browser has only six connections to the node.
  * @param {SharedFile} file @returns {Promise<void>} */
 function classifyFile(file) {
+  const pendingSniffs = file.size <= MAX_SMALL_FILE_SIZE ? sniffQueues.small : sniffQueues.large;
   const sniff = pendingSniffs.get(file.digest) ?? Promise.allSettled(pendingSniffs.values()).then(() => sniffContent(file)).finally(() => pendingSniffs.delete(file.digest));
   pendingSniffs.set(file.digest, sniff);
   return new Promise((resolve, reject) => {
