@@ -107,6 +107,7 @@ func TestRadiusWithASharedOrUnknownUnitIsRefused(t *testing.T) {
 		`"radius":0.35,"length":2,"units":"km"`, `"buffer":0.35,"distance_unit":"km"`, `"radius":5,"radius_unit":"millas"`, `"buffer":50,"length":2,"units":"km"`,
 		`"radius":5,"uom":"leguas"`, `"radius":5,"id":7,"unit_of_measure":"nautical miles"`, `"radius":5,"radius_unit":"км"`,
 		`"radius":0.35,"units":"kms/"`, `"radius":5,"radius_unit":"m (thousands)"`,
+		`"radius":0.35,"units":"km/m"`, `"radius":0.35,"units":"Km / Meters"`, `"radius":0.35,"units":"miles/feet"`,
 	} {
 		for _, input := range encodeInputs(properties) {
 			guesttest.ExpectFailure(t, input, 1, "the property")
@@ -114,7 +115,7 @@ func TestRadiusWithASharedOrUnknownUnitIsRefused(t *testing.T) {
 	}
 	for _, properties := range []string{
 		`"radius_unit":"Metros"`, `"depth":30,"units":"cm"`, `"length":2,"length_unit":"km"`, `"area":2,"units":"ha"`, `"units":12`, `"unit":"Civil protection"`, `"community":"Buzi"`,
-		`"radius_unit":"metres (m)"`, `"radius_unit":"esriMeters"`, `"affected":40,"unit":"households"`, `"speed":4,"units":"km/h"`,
+		`"radius_unit":"metres (m)"`, `"radius_unit":"esriMeters"`, `"affected":40,"unit":"households"`, `"speed":4,"units":"km/h"`, `"load":4,"units":"kg/m"`,
 	} {
 		for _, input := range encodeInputs(`"radius":5,` + properties) {
 			expectSteps(t, properties, input, directSteps)

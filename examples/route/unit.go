@@ -99,8 +99,8 @@ func mayBeUnitOfDistance(subject, value string, tags tagList) bool {
 	if subject != "" && tags.getValue(subject) != "" && !trueValues[tags.getValue(subject)] || strings.ContainsAny(value, "0123456789²%") {
 		return false
 	}
-	if _, divisor, _ := strings.Cut(value, "/"); divisor != "" && !isLargeUnit(divisor) { // a rate, unlike "km/miles"
-		return false
+	if dividend, divisor, _ := strings.Cut(value, "/"); divisor != "" && !isLargeUnit(divisor) { // a rate, unlike "km/miles" and "km/m"
+		return isLargeUnit(dividend) && classifyUnit(strings.TrimSpace(divisor)) != unitOther
 	}
 	return isLargeUnit(value) && !strings.HasPrefix(value, "sq") || !strings.Contains(value, " ") && !nonLengthUnitWords[value]
 }
