@@ -2,6 +2,8 @@ package outbox
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 type meshDevice struct{ *sheettest.SharedMesh }
@@ -176,4 +179,67 @@ func TestSavedEntryDoesNotAbsorbAnEqualDelivery(t *testing.T) {
 			t.Errorf("with isAssigned=%t, the entry %q is saved as %q; expected another ID only after an assignment", isAssigned, id, savedID)
 		}
 	}
+}
+
+func TestKnownBugInterruptedFlushAbsorbsAnEqualDelivery(t *testing.T) {
+	directory, snapshotDirectory, device := t.TempDir(), t.TempDir(), newMeshDevice()
+	outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	// A crash after the mesh has saved the sheet, and before the outbox has the result, leaves these files.
+	if err := os.CopyFS(snapshotDirectory, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
+	}
+	outbox.flushSheets(t.Context(), false)
+	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+		t.Fatal(err)
+	}
+	outbox = openOutbox(t, snapshotDirectory, device)
+	requireCounts(t, outbox, 1, 0)
+	addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), true)
+	var violation error
+	if len(outbox.List()) == 0 {
+		violation = fmt.Errorf("the outbox is empty; expected a question about the delivery that was queued after %q was assigned", id)
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestKnownBugQueuedCorrectionAbsorbsAnEqualSheet(t *testing.T) {
+	device := newMeshDevice()
+	outbox, options := openOutbox(t, t.TempDir(), device), client.SheetOptions{Name: "waybill.csv"}
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), false)
+	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+		t.Fatal(err)
+	}
+	addSheet(t, outbox, client.SheetOptions{Name: options.Name, Replaces: id}, "A,Rice,450,kg")
+	requireCounts(t, outbox, 1, 0)
+	addSheet(t, outbox, options, "A,Rice,450,kg")
+	var violation error
+	if entryCount := len(outbox.List()); entryCount != 2 {
+		violation = fmt.Errorf("the outbox has %d entries; expected the correction for 2020-01-01 and the sheet of today", entryCount)
+	}
+	knownbug.Expect(t, violation)
+}
+
+func TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet(t *testing.T) {
+	device := newMeshDevice()
+	outbox, options := openOutbox(t, t.TempDir(), device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
+	outbox.flushSheets(t.Context(), false)
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), false)
+	requireCounts(t, outbox, 0, 1)
+	addSheet(t, outbox, options, "A,Rice,500,kg")
+	device.DeviceNumber++
+	if _, err := sheet.NewService(device).Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+		t.Fatal(err)
+	}
+	device.DeviceNumber--
+	outbox.flushSheets(t.Context(), true)
+	var violation error
+	if entries := outbox.List(); len(entries) > 0 && entries[0].SavedID != id {
+		violation = fmt.Errorf("the repetition is saved as %q; expected no other sheet than %q", entries[0].SavedID, id)
+	}
+	knownbug.Expect(t, violation)
 }
