@@ -129,7 +129,7 @@ func (a *pendingAmendment) checkViewSize(view *placement.View) error {
 	}
 	for _, member := range view.Members {
 		if isExcluded(policy, member) {
-			fieldSize--
+			fieldSize = subtractDeparture(view, member.Device, fieldSize)
 		} else if !member.IsAbsent() {
 			presentCount++
 		}

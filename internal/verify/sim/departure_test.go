@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/history"
 )
@@ -238,6 +239,35 @@ func TestRepeatedLeaveLowersTheFieldSizeOnce(t *testing.T) {
 			if count := s.latestView.Missing.CountDevices(); count > stoppedCount {
 				s.fail("wrong-status", "%d devices are missing; expected at most %d", count, stoppedCount)
 			}
+		})
+	}
+}
+
+func TestRevocationAfterLeaveLowersTheFieldSizeOnce(t *testing.T) {
+	t.Parallel()
+	const deviceCount = 7
+	for _, stoppedCount := range []int{0, 1, 2} {
+		runOnSeedCount(t, 3, func(s *simulation) {
+			s.tuning.ShardCount = 1
+			s.formMesh(deviceCount)
+			devices := slices.Clone(s.listDevices())
+			for _, d := range devices[deviceCount-stoppedCount:] {
+				s.crashDevice(d)
+				s.runFor(15 * time.Second)
+			}
+			s.leavePermanently(devices[0])
+			s.runFor(10 * time.Second)
+			s.requireFieldSize(deviceCount-1, true)
+			s.startDevice(devices[0])
+			s.runFor(15 * time.Second)
+			if s.latestView.FindPresentMember(devices[0].id) == nil {
+				s.fail("no-progress", "the device has not rejoined")
+			}
+			devices[0].isRevoked = true
+			s.applyAmendment(devices[1], membership.Amendment{Revoked: []model.DeviceID{devices[0].id}})
+			s.runFor(10 * time.Second)
+			s.requireExcluded(devices[0])
+			s.requireFieldSize(deviceCount-1, true)
 		})
 	}
 }
