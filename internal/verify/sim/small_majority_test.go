@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
@@ -128,6 +129,35 @@ func TestMajorityOfLowDisksRefusesNoCommittedJob(t *testing.T) {
 	})
 }
 
+func TestMajorityOfLowDisksAwaitsALateCommittedRecord(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		for _, job := range s.jobs[:8] {
+			for _, d := range founders {
+				s.pauseProcess(d.process, time.Second, false)
+			}
+			answer := s.requestAnswer(joiners[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+			if answer.State != model.StateCommitted {
+				s.fail("no-progress", "the resubmission of %s has cause %d; expected its outcome", job.id, answer.Cause)
+			}
+			s.runFor(5 * time.Second)
+		}
+	})
+}
+
+func TestMajorityOfLowDisksIsNamedBesideASilentMember(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, _ := s.growWithLowDisks(3, 4)
+		s.crashDevice(founders[1])
+		job := s.createJob()
+		if answer := s.requestAnswer(founders[0].process, job, s.createPayload(job, sharedProgram, 8), 5*time.Second); answer.Cause != model.CauseGroupFull {
+			s.fail("wrong-status", "a new job has cause %d; expected CauseGroupFull", answer.Cause)
+		}
+	})
+}
+
 func TestMajorityOfLowDisksLeavesOneAfterAnother(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
@@ -221,5 +251,43 @@ func TestKnownBugListingFailsForAFullGroupWithoutAVoter(t *testing.T) {
 			})
 		})
 		knownbug.Expect(t, violation)
+	})
+}
+
+// findFullGroupRefusal returns an error if requestAnswer refuses any committed job with CauseGroupFull. Any other cause fails the simulation.
+func (s *simulation) findFullGroupRefusal(requestAnswer func(*trackedJob) model.Answer) (violation error) {
+	for _, job := range s.jobs {
+		if answer := requestAnswer(job); answer.Cause == model.CauseGroupFull {
+			violation = fmt.Errorf("the committed job %s has CauseGroupFull; expected its outcome", job.id)
+		} else if answer.State != model.StateCommitted {
+			s.fail("wrong-status", "%s has state %d and cause %d; expected its outcome or CauseGroupFull", job.id, answer.State, answer.Cause)
+		}
+	}
+	return violation
+}
+
+func TestKnownBugGroupOfOnlyLowDisksRefusesAResubmission(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		_, joiners := s.growWithLowDisks(3, 16)
+		knownbug.Expect(t, s.findFullGroupRefusal(func(job *trackedJob) model.Answer {
+			return s.requestAnswer(joiners[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+		}))
+	})
+}
+
+func TestKnownBugFullGroupServesNoReadAfterTheMildStep(t *testing.T) {
+	t.Parallel()
+	requireNoFailure(t, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		s.crashDevices(s.listDevices())
+		s.startDevices(append(slices.Clone(founders), joiners[0]))
+		s.runFor(10 * time.Second)
+		s.applyAmendment(founders[0], membership.Amendment{TrustsRestarted: true})
+		s.startDevices(joiners[1:])
+		s.runFor(time.Minute)
+		knownbug.Expect(t, s.findFullGroupRefusal(func(job *trackedJob) model.Answer {
+			return s.requestAnswer(founders[0].process, job, nil, 0)
+		}))
 	})
 }
