@@ -12,9 +12,9 @@
 
 **An entry that stays in the outbox.** An independent test saw an equal delivery absorbed by the entry of the first, which was saved but had an open question. Headquarters had assigned that one meanwhile, and on three real nodes both sums were complete without the second. The request now replaces a saved entry, and the sum asks (`TestSavedEntryDoesNotAbsorbAnEqualDelivery`, and the same nodes). An entry whose flush was interrupted before its result still absorbs it, like any repetition before a flush (`TestKnownBugInterruptedFlushAbsorbsAnEqualDelivery`).
 
-**Open.** An independent test of that fix found two more cases on real nodes. Neither had a fix attempted.
+**Two more cases.** An independent test of that fix found them on real nodes. The second is open.
 
-- A correction's ID has its target's first day, so its entry absorbs an equal sheet of that day that has no options, as in 31a1dc3. Both sums are complete without it (`TestKnownBugQueuedCorrectionAbsorbsAnEqualSheet`).
+- A correction's ID has its target's first day, so its entry absorbed an equal sheet of that day that had no options. Both sums were complete without it. Such a sheet now gets its own entry, and the mesh decides whether it is a repetition (`TestQueuedCorrectionAbsorbsNoEqualSheet`). `TestQueuedSheetsAndCorrectionsCountOnce` therefore has nine entries instead of eight, with the same totals.
 - A repetition that replaces a saved entry before another device assigns the sheet becomes a second, undecided sheet (`TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet`). That is a regression. The fix stays, because a question is better than a lost delivery. Exempting delayed requests would drop a delivery that has waited in the browser.
 
 **Test.** Five cases of `TestSheetsThatHaveWaited`, and `TestEqualDeliveryAfterAnAssignmentIsNotDropped`. On three real nodes, 31a1dc3 exited with 0 and dropped the delivery.

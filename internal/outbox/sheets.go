@@ -80,7 +80,8 @@ func (o *Outbox) findEqualEntry(sheetID string, ref model.BlobRef, options clien
 		queuedOptions := *entry.Sheet
 		queuedOptions.IsDelayed = queuedOptions.IsDelayed || options.IsDelayed // a request that is not delayed may override more
 		hasNoOptions := options == client.SheetOptions{Name: options.Name, IsDelayed: options.IsDelayed}
-		if hasNoOptions || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
+		// A correction has the ID of its target's first day, but may count on another.
+		if hasNoOptions && queuedOptions.Replaces == "" || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
 			equal = entry
 		}
 	}

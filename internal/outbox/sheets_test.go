@@ -64,7 +64,7 @@ func TestQueuedSheetsAndCorrectionsCountOnce(t *testing.T) {
 	device.Intercept = func() bool { return false }
 	outbox.flushSheets(t.Context(), true)
 	outbox = openOutbox(t, directory, device)
-	requireCounts(t, outbox, 8, 0)
+	requireCounts(t, outbox, 9, 0)
 	device.Intercept = nil
 	outbox.flushSheets(t.Context(), false)
 	requireCounts(t, outbox, 0, 0)
@@ -204,7 +204,7 @@ func TestKnownBugInterruptedFlushAbsorbsAnEqualDelivery(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
-func TestKnownBugQueuedCorrectionAbsorbsAnEqualSheet(t *testing.T) {
+func TestQueuedCorrectionAbsorbsNoEqualSheet(t *testing.T) {
 	device := newMeshDevice()
 	outbox, options := openOutbox(t, t.TempDir(), device), client.SheetOptions{Name: "waybill.csv"}
 	id := addSheet(t, outbox, options, "A,Rice,500,kg")
@@ -215,11 +215,9 @@ func TestKnownBugQueuedCorrectionAbsorbsAnEqualSheet(t *testing.T) {
 	addSheet(t, outbox, client.SheetOptions{Name: options.Name, Replaces: id}, "A,Rice,450,kg")
 	requireCounts(t, outbox, 1, 0)
 	addSheet(t, outbox, options, "A,Rice,450,kg")
-	var violation error
 	if entryCount := len(outbox.List()); entryCount != 2 {
-		violation = fmt.Errorf("the outbox has %d entries; expected the correction for 2020-01-01 and the sheet of today", entryCount)
+		t.Errorf("the outbox has %d entries; expected the correction for 2020-01-01 and the sheet of today", entryCount)
 	}
-	knownbug.Expect(t, violation)
 }
 
 func TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet(t *testing.T) {
