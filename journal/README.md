@@ -137,15 +137,19 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A remainder was arbitrary on arm64](arm64-remainder.md)
 - [An unsigned (a & b) > 0 was false on arm64](arm64-unsigned-mask.md)
 - [An assigned delivery counted again on another day](assigned-sheet-content-index.md)
-- [The audit at 40 nodes failed three checks](audit-on-a-starved-machine.md)
+- [The audit at 40 nodes fails on a busy machine](audit-on-a-starved-machine.md)
 - [Audits waited 7 s for each device of 0.2.0](audits-waited-for-old-devices.md)
+- [A batch gave up while its inputs were uploading](batch-gave-up-during-its-uploads.md)
 - [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
 - [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
 - [Members that reached only the leader stalled their groups](bridged-members.md)
 - [Busy workers were reported as paused](busy-workers-reported-as-paused.md)
+- [The test cache hid changes to the binary](cached-tests-of-the-binary.md)
 - [An overload starved catch-up, and `status` blamed connected members](catch-up-starved-by-overload.md)
 - [A Go client never reached its restarted node](client-after-node-restart.md)
 - [A running command never reached its node after a token revocation](client-after-token-rotation.md)
+- [Simultaneous departures count each other's copies, and lose nothing](concurrent-departures.md)
+- [A blocked shard hid the conflict of a returning device](conflict-beside-a-blocked-shard.md)
 - [The congestion tests fail on a few other seeds](congestion-tests-on-other-seeds.md)
 - [A CPU quota below one core made saved jobs late](cpu-quota-below-one-core.md)
 - [A damaged API token stopped the node](damaged-api-token.md)
@@ -156,13 +160,18 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Two statements about disk space contradicted others](disk-promises-contradicted.md)
 - [A device without workers refused most jobs on a slow uplink](dispatch-timeout-assumed-a-field-link.md)
 - [Repeated dispatches filled a slow uplink, and outcomes were discarded](dispatches-repeated-on-a-full-uplink.md)
+- [`ceres doctor >/dev/full` exited with 0](doctor-on-a-full-stdout.md)
 - [The last intact copy of an output was dropped, or never offered again](dropped-last-intact-copy.md)
 - [A module ran although an element segment exceeded its table](element-segment-bounds.md)
 - [Endless jobs on a shared core run twice](endless-job-handoff.md)
+- [The clients gave up after a proxy's 502](errors-of-a-proxy.md)
+- [An export was complete without the jobs of an interrupted merge](export-during-an-interrupted-merge.md)
 - [An export trusted a restored store that had been started](export-known-copy.md)
 - [An export from abandoned directories claimed to be complete](export-of-abandoned-directories.md)
 - [A live export knew only its own device's superseded jobs](export-other-devices-superseded.md)
+- [An export took the missing devices from one directory](export-read-one-list-of-missing-devices.md)
 - [An export applied a decision that a recovery had given up](export-replaced-decision.md)
+- [An export took an old backup for a missing device's directory](export-took-a-backup-for-a-missing-device.md)
 - [A live export omitted a day's sum](export-unlogged-day.md)
 - [An export called a day complete without a member's outbox](export-unread-outboxes.md)
 - [table.init trapped on an externref segment](externref-segment.md)
@@ -174,34 +183,47 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Two of seven devices committed alone after an upgrade](field-size-after-upgrade.md)
 - [First jobs are saved before their output size is known](first-outputs-of-a-long-program.md)
 - [One unavailable output stopped `follow_jobs`](follow-jobs-unavailable-output.md)
+- [A fork just after a join leaves shards blocked (open)](fork-after-a-join-blocks-shards.md)
 - [Fork checks that had become weaker](fork-checks-restored.md)
 - [A minority could win a fork and replace the majority's outcomes](fork-ranking.md)
+- [The warning `fork` outlasted the merge](fork-warning-outlasts-the-merge.md)
 - [A shard stayed blocked although two of its three members ran](former-member-range.md)
 - [After a power cut, a former holder beside small disks could not leave](former-shard-never-verified.md)
+- [One full group stopped the lookups of shared files after a fork](full-group-stops-lookups.md)
+- [Jobs of a group without space were never copied again](full-groups-lost-records.md)
+- [Groups without space refuse some requests for committed jobs](full-groups-refuse-committed-jobs.md)
 - [ref.func exhausted the executor's memory](function-reference-leak.md)
 - [A guest could use up all shared names](guest-shared-names.md)
+- [Jobs time out if two halves share only the leader](halves-joined-by-the-leader.md)
 - [One run of the headline load refused 9% of its jobs](headline-refusals-on-a-busy-host.md)
 - [i64x2.bitmask read the wrong bit on 32-bit devices](interpreter-bitmask.md)
 - [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
 - [32-bit workers ran a module with an invalid alignment](invalid-alignment.md)
 - [An invalid chunk length got status 500](invalid-chunk-status.md)
 - [A job's argument `--json` changed its output](job-argument-json.md)
+- [One late datagram made the resubmission of a committed job fail with `disk_full`](late-committed-record-beside-small-disks.md)
 - [Long round trips shrank the upload window](latency-counted-as-saturation.md)
 - [`list --latest` omitted the jobs of shared files](latest-listing-shared-files.md)
 - [`ceres leave` abandoned the outbox](leave-abandoned-outbox.md)
 - [`ceres leave` just after another device's crash stopped the mesh](leave-after-a-crash.md)
+- [`ceres leave` refused beside a sheet that the mesh had saved](leave-beside-a-saved-sheet.md)
 - [`ceres leave` succeeded without lowering the field size](leave-evicted-instead.md)
 - [`ceres leave` took the last copy of outputs](leave-lost-outputs.md)
 - [`ceres leave` overran its timeout](leave-overran-its-timeout.md)
+- [`ceres leave` never succeeded on or beside a device with a small disk](leave-waited-for-a-check.md)
+- [`ceres leave` took the only copy of a superseded outcome](leave-with-superseded-outcomes.md)
 - [A large failed batch broke every listing](listing-response-bound.md)
 - [Listings kept a slow device from catching up](listings-during-catch-up.md)
+- [A short load sent no job on a busy machine](load-that-started-too-late.md)
 - [After the mild step, a returning device reverted a publication or a decision](logs-after-the-mild-step.md)
+- [A second reading of checks that had been loosened](loosened-checks-reviewed.md)
 - [A lost device stayed admitted after the invite was replaced](lost-device-admission.md)
 - [0 < (a & b) was evaluated with swapped operands](masked-comparison.md)
 - [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
-- [A merge that fills small disks hides confirmed jobs (open)](merge-fills-small-disks.md)
+- [A merge that filled small disks hid confirmed jobs](merge-fills-small-disks.md)
 - [A merge lost jobs whose outputs were overflow copies](merge-lost-overflow-outputs.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
+- [An upgraded mesh forgot a cut-off device once its older members had left](missing-devices-after-upgrade.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)
 - [One small output lifted the limits on saving](mixed-output-sizes.md)
 - [Two limits of a mesh that still has devices of 0.2.0](mixed-release-limits.md)
@@ -225,6 +247,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Large outputs used up the reserve and exceeded the budget](outputs-used-up-the-reserve.md)
 - [All overflow copies of an output were at one site](overflow-copies-at-one-site.md)
 - [Damaged overflow copies counted as copies](overflow-copies-never-verified.md)
+- [One large published file stopped the page's routes](page-aborted-its-check-of-a-large-file.md)
 - [The page discarded the only intact copy of a queued sheet](page-damaged-outbox-entry.md)
 - [A sheet that waited in the browser counted for the next day](page-day-of-submit.md)
 - [The form dropped the delivery tick beside a job ID](page-delivery-with-job-id.md)
@@ -261,6 +284,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Python took a truncated response for an empty one](python-truncated-headers.md)
 - [`submit --shared NAME --queue` gave false mismatches, and failed on an older node](queue-repetition-by-digest.md)
 - [A repeated `submit --queue` reported false mismatches](queue-repetition-by-name.md)
+- [A queued batch overran the node's upload buffer](queued-batch-overran-the-upload-buffer.md)
 - [Queued jobs started after `ceres pause` had returned](queued-jobs-started-after-a-pause.md)
 - [Saved jobs read as not found, and committed anew, during a merge](reads-during-a-merge.md)
 - [A full disk could not read other devices' outputs](reads-on-a-full-disk.md)
@@ -270,12 +294,17 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [770 jobs that could not be read back](refused-read-back.md)
 - [A majority that replaced the invite reported no fork](refusing-majority.md)
 - [A repaired sheet was announced under the withdrawn sheet's ID](repaired-sheet-announced-id.md)
+- [A repeated enqueue is rejected after a publication](repeated-enqueue-after-a-publication.md)
+- [A repeated `ceres leave` lowered the field size each time](repeated-leave.md)
+- [A resize during a merge made an export look complete](resize-during-a-merge.md)
 - [A fresh backup that was copied over its directory went unrecognized](restore-in-place-after-a-crash.md)
 - [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
 - [A returning device reverted a later decision](restored-decisions.md)
+- [A full device refused the resubmission of a committed job](resubmission-on-a-full-disk.md)
 - [Retries behind large outputs got a 503, and some jobs ran twice](retries-behind-large-outputs.md)
 - [One call of a client committed two jobs](retry-resolves-names-once.md)
 - [An abandoned device's intact jobs were refused](returning-abandoned-devices.md)
+- [`ceres revoke` lowered the field size again after `ceres leave`](revocation-after-leave-lowered-the-field-size.md)
 - [A restore of all devices undid a revocation silently](revocations-after-a-restore.md)
 - [Adopted revocations stalled a merge](revocations-in-a-merge.md)
 - [A revocation after the severe step shut out running clones](revoking-abandoned-clones.md)
@@ -293,9 +322,11 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
 - [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
 - [Go's `Run` waited for a job whose payload was lost](run-lost-payload.md)
+- [Saved jobs of a fork kept listings incomplete](saved-jobs-kept-a-merge-open.md)
 - [Saved jobs took 140 s after the largest worker stopped](saved-jobs-outlived-their-workers.md)
 - [Saved outputs missed 60 s behind a shared backhaul](saved-outputs-shared-a-backhaul.md)
 - [A minority that could only send delayed the majority's election](send-only-election.md)
+- [The severe step made the sum forget devices that it had not abandoned](severe-step-forgot-missing-devices.md)
 - [An abandoned device's old version replaced a later publication](shared-abandoned-versions.md)
 - [Each publication of unchanged content ran another copy job](shared-content-copied-by-holder.md)
 - [Publishing lost content again did nothing on a device that had cached it](shared-content-only-in-cache.md)
@@ -306,6 +337,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [`TestManySendersKeepASharedQueueShort` failed rarely](shared-queue-margins.md)
 - [One blocked shard stopped all shared files](shared-repair-blocked-shard.md)
 - [An abandoned version after a gap replaced a confirmed publication](shared-version-after-gap.md)
+- [An older version was read just after a blocked shard had returned](shared-version-beyond-a-gap.md)
 - [An old `sites accept` covered a sender again](sheet-acceptance-by-count.md)
 - [`confirm ID OTHER` succeeded although OTHER stayed replaced](sheet-addition-after-replacement.md)
 - [`assign` moved an unrelated sheet](sheet-assignment-after-undo.md)
@@ -318,6 +350,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A queued correction restored a withdrawn delivery](sheet-correction-of-withdrawn.md)
 - [A correction counted on another day](sheet-correction-on-other-day.md)
 - [Dropping a mistaken correction removed another site's sheet](sheet-correction-with-counted-file.md)
+- [A correction took over an equal delivery of another day](sheet-correction-with-moved-file.md)
 - [The doubt about a device's clock had no answer](sheet-early-day-answer.md)
 - [The question about an early clock expired at midnight](sheet-early-day.md)
 - [Deleting an empty line did not repair a sheet](sheet-empty-line-repair.md)
@@ -337,6 +370,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [An old answer hid a later withdrawal](sheet-own-withdrawal.md)
 - [Jobs with different parameters were taken for copies](sheet-parameters-of-copies.md)
 - [A printed `confirm` answered the next question](sheet-printed-command-state.md)
+- [The outbox dropped a correction that followed a rerun](sheet-queued-correction-after-rerun.md)
 - [A late correction of a job with its own ID stayed in the outbox](sheet-queued-correction-without-day.md)
 - [Setting the clock put a queued sheet on the wrong day](sheet-queued-day-doubt.md)
 - [The ID of a queued delivery named another day's delivery](sheet-queued-id-of-copy.md)
@@ -367,13 +401,15 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [One slow uplink delayed the transfers of the fast members](slow-member-delays-transfers.md)
 - [Two lost datagrams evicted a slow member, or delayed a return](slow-member-evicted.md)
 - [Members with slow uplinks delayed a fast majority](slow-uplink-in-a-chain.md)
+- [Small disks as a group's majority stopped listings, and hid the cause](small-disks-as-majority.md)
 - [Stalled members make healthy nodes refuse jobs with blob outputs](stalled-members-and-blob-outputs.md)
 - [Members that received only heartbeats stalled their group](stalled-verification.md)
 - [A sum waited for its own record while all workers were paused](sum-waited-for-its-own-record.md)
-- [A superseded output is not saved if its holders start late (open)](superseded-output-of-late-holder.md)
-- [Overflow copies of a superseded output are never deleted (open)](superseded-overflow-copies-remain.md)
+- [A superseded output was not saved if its holders started late](superseded-output-of-late-holder.md)
+- [Overflow copies of a superseded output were never deleted](superseded-overflow-copies-remain.md)
 - [A survey reported dead members as running](survey-across-views.md)
 - [A surviving disk never joined a restored mesh](survivor-of-a-restored-mesh.md)
+- [Suspended members look like congestion](suspended-members-look-like-congestion.md)
 - [`--timeout` did not end a request to a suspended node](suspended-node-timeout.md)
 - [Five ambiguous cells were guessed](tally-ambiguous-cells.md)
 - [Deliveries with two area columns exceeded the memory](tally-area-memory.md)
@@ -382,6 +418,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A closing balance beside `Qty to order` is refused](tally-closing-balance-and-order.md)
 - [A repeated `Dispatch ref` added](tally-document-numbers.md)
 - [The earlier sample is refused](tally-earlier-sample.md)
+- [Goods that expired before their delivery count](tally-expired-delivery.md)
 - [Expired rows counted unless their dates were ISO](tally-expiry-formats.md)
 - [An expired row counts if its first date is that of manufacture](tally-first-date-column.md)
 - [A fresh workbook was refused as stale](tally-formula-conditions.md)
@@ -396,19 +433,24 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Remarks that resembled a code or a date counted](tally-remark-as-code.md)
 - [Pasted blocks and repeated waybills added up](tally-repeated-rows.md)
 - [A shortfall counted as stock](tally-shortfall.md)
-- [The date of a title is not compared with an expiry](tally-title-date.md)
+- [The date of a title was not compared with an expiry](tally-title-date.md)
 - ["All bags" counted as an item](tally-total-as-item.md)
 - [Unknown remarks and functions counted](tally-unchecked-content.md)
 - [A status under an unknown title counts](tally-unknown-title.md)
 - [An unread date disabled the expiry check](tally-unread-dates.md)
 - [Expired rows counted under `State` or `Storekeeper remarks`](tally-unread-status.md)
 - [Waybills were missed, and item codes taken for them](tally-waybill-columns.md)
+- [`tar` of a busy node exited with 1 because of the commit marker](tar-of-a-busy-node.md)
 - [Three histories could each move to the next](three-histories.md)
 - [A translated function exceeded the compiler's memory](translated-function-size.md)
 - [A translated module exceeded the compiler's memory](translated-module-size.md)
 - [Working around wazero's miscompilations](translation.md)
+- [A sharp progressive photo was scored as blurred](triage-progressive-blur.md)
 - [A faster source was rejected for one slow period](trial-judged-by-one-period.md)
+- [Two extensions of the heartbeat had one tag](two-extensions-with-one-tag.md)
+- [An unmerged publication stops all lookups (open)](unmerged-publication-stops-lookups.md)
 - [A bad sector in the commit marker stopped the node](unreadable-commit-marker.md)
+- [Uploads that shared a slow link never finished](uploads-that-share-a-slow-link.md)
 - [The translation made a SIMD job exceed its time limit](vector-calls.md)
 - [Verification never finished under short intervals](verification-in-short-intervals.md)
 - [Wasted dispatches filled the uplink](wasted-dispatches-filled-the-uplink.md)

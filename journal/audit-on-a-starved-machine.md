@@ -1,12 +1,14 @@
-# The audit at 40 nodes failed three checks
+# The audit at 40 nodes fails on a busy machine
 
-**Found by** `python3 -m audit local --nodes 40 --seed 2701` at `91846f0`, on 32 cores that other work kept at a load of 40 to 80. The audit's nodes run at a lower priority. P1 to P3 and the sums' totals held for 65,627 saved jobs.
+**Found by** `python3 -m audit local --nodes 40 --seed 2701`, on 32 cores that other work kept busy. The audit's nodes run at a lower priority.
 
-| Check | Failure | Cause |
-| --- | --- | --- |
-| health | `ceres leave` refused on several nodes. | Their outboxes had entries of sheets with an open question, and the audit does not settle those first. The message says that no other device has them, which is to be checked for such sheets. |
-| health | Seven joiners were not ready after 60 s. | Not traced. |
-| sum outbox | 583 of 22,850 cases lacked a sheet that was queued over 60 s before. | Not traced. The mesh refused 138,741 of 733,701 requests as overloaded. |
-| P4 majority | 16 connected nodes committed no new job for 60 s, just after the refused departures. | Not traced. The field size had not fallen as the audit assumed. |
+| Commit | Faults | Load | Result |
+| --- | --- | --- | --- |
+| `91846f0` | All | 40 to 80 | `ceres leave` [refused beside saved sheets](leave-beside-a-saved-sheet.md), which is fixed. Seven joiners and queued sheets waited over 60 s. |
+| `6fc0aa0` | All | 35 to 90 | P1 to P3 and the totals held for 95,408 saved jobs. Two of those took 69 and 281 s. Departures, readiness and queued sheets missed their times. `fork report`, `fork read` (ten 404s) and `fork list` failed. This build had [two extensions with one tag](two-extensions-with-one-tag.md). |
+| `a6efdfc` | Both forks | 20 to 60 | No check failed. |
+| `a6efdfc` | `kill-holders`, `leave`, `evening` | 20 to 60 | One of 1,213 cases of `sum outbox` failed: a sum lacked a sheet that had been queued for 65 s. |
 
-All are open, and no test shows them.
+The job of `fork list` was set aside in `superseded/` 78 s after the sides met, probably after the audit had looked. The other failures are not traced, and no test shows them. No run with all faults has had an idle machine.
+
+On two cores that other work shared, `TestCorruptBlobsAreRestoredAndInputsAreDeleted` timed out in 16 of 24 runs of its package, and in 2 of 8 at `31a1dc3`. It passed 3 of 3 with two cores of its own, and 293 of 293 by itself.

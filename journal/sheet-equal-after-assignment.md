@@ -18,3 +18,5 @@
 - A repetition that replaces a saved entry before another device assigns the sheet becomes a second, undecided sheet (`TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet`). That is a regression. The fix stays, because a question is better than a lost delivery. Exempting delayed requests would drop a delivery that has waited in the browser.
 
 **Test.** Five cases of `TestSheetsThatHaveWaited`, and `TestEqualDeliveryAfterAnAssignmentIsNotDropped`. On three real nodes, 31a1dc3 exited with 0 and dropped the delivery.
+
+**Cost of the first fix.** An independent test queued a correction of an assigned sheet, the same file without options, and another correction. The file became a copy under the printed ID, so the last correction is ambiguous and both sums exit with 7. The fix stays, because it replaced a wrong complete sum. No test shows this.
