@@ -5,7 +5,7 @@
 | Commit | Faults | Load | Result |
 | --- | --- | --- | --- |
 | `91846f0` | All | 40 to 80 | `ceres leave` [refused beside saved sheets](leave-beside-a-saved-sheet.md), which is fixed. Seven joiners and queued sheets waited over 60 s. |
-| `6fc0aa0` | All | 35 to 90 | P1 to P3 and the totals held for 95,408 saved jobs. Two of those took 69 and 281 s. Departures, readiness and queued sheets missed their times. `fork report`, `fork read` (ten 404s) and `fork list` failed. This build had [two extensions with one tag](two-extensions-with-one-tag.md). |
+| `8470540` | All | 35 to 90 | P1 to P3 and the totals held for 95,408 saved jobs. Two of those took 69 and 281 s. Departures, readiness and queued sheets missed their times. `fork report`, `fork read` (ten 404s) and `fork list` failed. This build had [two extensions with one tag](two-extensions-with-one-tag.md). |
 | `a6efdfc` | Both forks | 20 to 60 | No check failed. |
 | `a6efdfc` | `kill-holders`, `leave`, `evening` | 20 to 60 | One of 1,213 cases of `sum outbox` failed: a sum lacked a sheet that had been queued for 65 s. |
 
