@@ -20,6 +20,8 @@ Nothing was stored then. A node that has sent a sheet for its own date now reads
 
 **Cost.** Six reads every 30 s for each sender. A sender whose clock is over 15 minutes behind raises the question about the sheets from just after midnight.
 
-**Open.** If no such node runs for a minute afterwards, the records equal those of an ordinary next day (`TestUnobservedEarlyClockIsAskedAbout`). With no other node running, no design can ask. An idle node that saw the day begin on its own date could, but every node would then poll the day log, and all would sum at once. That was not tried.
+**Open.** If no such node runs for a minute afterwards, the records equal those of an ordinary next day (`TestUnobservedEarlyClockIsAskedAbout`). With no other node running, no design can ask.
+
+**Failed attempt.** Idle nodes watched the day log too. In the in-memory mesh, one with a correct clock then stored the question. But one whose clock was 12 hours behind put the sheets of an ordinary next day in doubt, and left both days incomplete. Telling the two apart needs a vote among the members' clocks, which the protocol does not have.
 
 No smaller rule helps. The test's records are those of a mesh whose next day has begun on time, so any rule that reads only records asks on every such day.

@@ -26,6 +26,14 @@ The refusal first ended with any decision about the copy. Another independent te
 
 **Printed commands** still had the refused ID, and `confirm` stored the suffix of another sheet literally, as an independent test of this fix showed. A sheet now reports `shared_id`, and the commands then print the suffix (`TestSumNamesTheCommandIDOfASheetWithASharedID`, `TestPrintedCommandsNameASharedIDWithItsSuffix`, and three real nodes). As the other sheet of `replace` or `confirm`, the plain ID names the assigned one.
 
-**Open.** Another device cannot know of the copy before it has left the outbox. On three real nodes, a correction that headquarters sent under the printed ID changed yesterday's sum, and both sums were complete after the copy was confirmed (`TestKnownBugCorrectionOnAnotherDeviceOvertakesAQueuedCopy`). The reply names yesterday as the day.
+## Commands before the flush
 
-That request equals an ordinary correction of the assigned sheet, so refusing it would refuse those too. The flush could question each decision that is later than the entry, but that compares the clocks of two devices, and a withdrawn sheet has no question. It was not tried.
+Another device cannot know of the copy before it has left the outbox. On three real nodes, a correction that headquarters sent under the printed ID changed yesterday's sum, and both sums were complete after the copy was confirmed. That request equals an ordinary correction of the assigned sheet, so refusing it would refuse those too.
+
+**Fix.** The flush that links the copy stores a question about each correction that follows the assignment and precedes the link, except the queueing device's own earlier ones. 0.2.0 reads that record too.
+
+**Test.** `TestCorrectionOnAnotherDeviceOvertakesAQueuedCopy`. On three real nodes, f466d58 had a wrong complete sum. It now asks, also on a node of 0.2.0, and both answers give the right sums.
+
+**Cost.** A correction that was meant for the assigned sheet needs one `confirm` if an equal sheet is queued, even later.
+
+**Open.** `withdraw`, `assign` and `undo` still change the assigned sheet unasked (`TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy`). The stored question has no effect on a withdrawn sheet, and after an `undo` the entry is a repetition, so no copy is linked.

@@ -45,6 +45,8 @@ type progress struct {
 	IsSaved bool `json:",omitempty"`
 	// SavedID is the ID of that sheet.
 	SavedID string `json:",omitempty"`
+	// Repetition is set if the sheet was queued again since its last result.
+	Repetition *repetition `json:",omitempty"`
 }
 
 // IsUnsentSheet reports whether a day's sum may depend on the entry, and cannot learn of it from the mesh.

@@ -71,6 +71,7 @@ func encodeJobFile(entry *Entry, input []byte) ([]byte, error) {
 	if entry.Sheet != nil {
 		fields.Version, fields.Sheet = sheetFormatVersion, &queuedSheet{*entry.Sheet, entry.sequence, entry.dayDoubt, entry.queueTime, entry.epoch}
 	}
+	fields.Progress.Repetition = entry.Repetition // needs no new version, because a release that ignores it sends the same sheet
 	if entry.Rejection != "" || entry.SharedDigests != nil {
 		fields.Version, fields.Progress = progressFormatVersion, entry.progress
 		fields.Progress.Rejection = fmt.Sprintf("%.*s", maxStoredRejectionLength, entry.Rejection)

@@ -47,8 +47,11 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 		return queued, err
 	}
 	equal := o.findEqualEntry(sheetID, ref, options)
-	if equal != nil && (!equal.IsSaved || equal.Sheet.Replaces != "") {
+	if equal != nil && equal.Sheet.Replaces != "" {
 		return queued, nil
+	}
+	if equal != nil && !equal.IsSaved {
+		return queued, o.recordRepetition(equal, repetition{options, day.Doubt, time.Now(), o.device.GetView().Epoch}, content)
 	}
 	if err := o.checkRemoval(sheetID, options.IsDelayed); err != nil {
 		return queued, err
@@ -79,9 +82,8 @@ func (o *Outbox) findEqualEntry(sheetID string, ref model.BlobRef, options clien
 		}
 		queuedOptions := *entry.Sheet
 		queuedOptions.IsDelayed = queuedOptions.IsDelayed || options.IsDelayed // a request that is not delayed may override more
-		hasNoOptions := options == client.SheetOptions{Name: options.Name, IsDelayed: options.IsDelayed}
 		// A correction has the ID of its target's first day, but may count on another.
-		if hasNoOptions && queuedOptions.Replaces == "" || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
+		if hasNoOptions(options) && queuedOptions.Replaces == "" || options == queuedOptions && (options.Replaces == "" || entry.sequence == o.lastSequence) {
 			equal = entry
 		}
 	}
@@ -174,6 +176,10 @@ func (o *Outbox) flushSheet(ctx context.Context, entry *Entry) (hasResult bool, 
 	case errors.Is(err, errCorrupt), errors.Is(err, node.ErrTooLarge), errors.Is(err, client.CodeNotFound), errors.Is(err, client.CodeInvalidRequest):
 		err = o.rejectEntry(entry, progress{Rejection: err.Error(), IsCorrupt: errors.Is(err, errCorrupt)})
 	case err != nil:
+	case entry.Repetition != nil && result.AssignedDay != "":
+		if entry, err = o.requeueRepetition(entry, content); err == nil {
+			return o.flushSheet(ctx, entry)
+		}
 	case result.State.IsSettled(), result.Day == client.NoDay:
 		err = o.finishEntry(entry)
 	default:

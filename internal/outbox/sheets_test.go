@@ -181,43 +181,136 @@ func TestSavedEntryDoesNotAbsorbAnEqualDelivery(t *testing.T) {
 	}
 }
 
-func TestKnownBugInterruptedFlushAbsorbsAnEqualDelivery(t *testing.T) {
-	directory, snapshotDirectory, device := t.TempDir(), t.TempDir(), newMeshDevice()
-	outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
-	id := addSheet(t, outbox, options, "A,Rice,500,kg")
-	// A crash after the mesh has saved the sheet, and before the outbox has the result, leaves these files.
-	if err := os.CopyFS(snapshotDirectory, os.DirFS(directory)); err != nil {
+const assignedDay = "2020-01-01"
+
+func assignSheet(t *testing.T, outbox *Outbox, id string) {
+	t.Helper()
+	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, assignedDay); err != nil {
 		t.Fatal(err)
 	}
-	outbox.flushSheets(t.Context(), false)
-	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
+}
+
+// describeSum returns the total of the only item of day, followed by the states of its unsettled sheets.
+func describeSum(t *testing.T, outbox *Outbox, day string) string {
+	t.Helper()
+	sum, _, err := outbox.sheets.Sum(t.Context(), day, "")
+	if err != nil {
 		t.Fatal(err)
 	}
-	outbox = openOutbox(t, snapshotDirectory, device)
-	requireCounts(t, outbox, 1, 0)
-	addSheet(t, outbox, options, "A,Rice,500,kg")
+	description := "0"
+	if len(sum.Items) > 0 {
+		description = sum.Items[0].Quantity
+	}
+	for _, listed := range sum.Sheets {
+		if !listed.State.IsSettled() {
+			description += " " + string(listed.State)
+		}
+	}
+	return description
+}
+
+// requireSums checks the sums of assignedDay and of the day that id names.
+func requireSums(t *testing.T, outbox *Outbox, id string, expectedSums ...string) {
+	t.Helper()
+	if sums := []string{describeSum(t, outbox, assignedDay), describeSum(t, outbox, sheet.GetDay(id))}; !slices.Equal(sums, expectedSums) {
+		t.Fatalf("the sums are %q; expected %q", sums, expectedSums)
+	}
+}
+
+// confirmOnlyEntry confirms the sheet of the outbox's only entry, which must be saved.
+func confirmOnlyEntry(t *testing.T, outbox *Outbox) {
+	t.Helper()
+	requireCounts(t, outbox, 0, 1)
+	if _, err := outbox.sheets.Confirm(t.Context(), outbox.List()[0].SavedID, sheet.AnyCount, sheet.Answer{}); err != nil {
+		t.Fatal(err)
+	}
 	outbox.flushSheets(t.Context(), true)
-	var violation error
-	if len(outbox.List()) == 0 {
-		violation = fmt.Errorf("the outbox is empty; expected a question about the delivery that was queued after %q was assigned", id)
+	requireCounts(t, outbox, 0, 0)
+}
+
+func TestInterruptedFlushAbsorbsNoEqualDelivery(t *testing.T) {
+	for _, isAssigned := range []bool{false, true} {
+		directory, snapshotDirectory, device := t.TempDir(), t.TempDir(), newMeshDevice()
+		outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+		id := addSheet(t, outbox, options, "A,Rice,500,kg")
+		// A crash after the mesh has saved the sheet, and before the outbox has the result, leaves these files.
+		if err := os.CopyFS(snapshotDirectory, os.DirFS(directory)); err != nil {
+			t.Fatal(err)
+		}
+		outbox.flushSheets(t.Context(), false)
+		if isAssigned {
+			assignSheet(t, outbox, id)
+		}
+		outbox = openOutbox(t, snapshotDirectory, device)
+		requireCounts(t, outbox, 1, 0)
+		addSheet(t, outbox, options, "A,Rice,500,kg")
+		outbox = openOutbox(t, snapshotDirectory, device)
+		requireCounts(t, outbox, 1, 0)
+		outbox.flushSheets(t.Context(), true)
+		if !isAssigned {
+			requireCounts(t, outbox, 0, 0)
+			requireSums(t, outbox, id, "0", "500")
+			continue
+		}
+		requireSums(t, outbox, id, "500", "0 undecided")
+		confirmOnlyEntry(t, outbox)
+		requireSums(t, outbox, id, "500", "500")
 	}
-	knownbug.Expect(t, violation)
+}
+
+func TestResultEndsTheRepetitionOfAnEntry(t *testing.T) {
+	directory, device := t.TempDir(), newMeshDevice()
+	outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+	addSheet(t, outbox, client.SheetOptions{Name: "stock.csv"}, "A,Rice,20,kg")
+	outbox.flushSheets(t.Context(), false)
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), false)
+	requireCounts(t, outbox, 0, 1)
+	device.DeviceNumber++
+	assignSheet(t, outbox, id)
+	device.DeviceNumber--
+	outbox = openOutbox(t, directory, device)
+	outbox.flushSheets(t.Context(), true)
+	requireCounts(t, outbox, 0, 0)
+	requireSums(t, outbox, id, "500", "20")
+}
+
+// queueCorrectionAndEqualSheet assigns a sheet to assignedDay, and queues a correction and a sheet with equal content. It returns the ID of both.
+func queueCorrectionAndEqualSheet(t *testing.T, outbox *Outbox) string {
+	t.Helper()
+	options := client.SheetOptions{Name: "waybill.csv"}
+	id := addSheet(t, outbox, options, "A,Rice,500,kg")
+	outbox.flushSheets(t.Context(), false)
+	assignSheet(t, outbox, id)
+	correctionID := addSheet(t, outbox, client.SheetOptions{Name: options.Name, Replaces: id}, "A,Rice,450,kg")
+	requireCounts(t, outbox, 1, 0)
+	addSheet(t, outbox, options, "A,Rice,450,kg")
+	return correctionID
 }
 
 func TestQueuedCorrectionAbsorbsNoEqualSheet(t *testing.T) {
-	device := newMeshDevice()
-	outbox, options := openOutbox(t, t.TempDir(), device), client.SheetOptions{Name: "waybill.csv"}
-	id := addSheet(t, outbox, options, "A,Rice,500,kg")
-	outbox.flushSheets(t.Context(), false)
-	if _, err := outbox.sheets.Assign(t.Context(), id, sheet.AnyCount, "2020-01-01"); err != nil {
-		t.Fatal(err)
+	outbox := openOutbox(t, t.TempDir(), newMeshDevice())
+	id := queueCorrectionAndEqualSheet(t, outbox)
+	requireCounts(t, outbox, 2, 0)
+	outbox.flushSheets(t.Context(), true)
+	requireSums(t, outbox, id, "450", "0 undecided")
+	confirmOnlyEntry(t, outbox)
+	requireSums(t, outbox, id, "450", "450")
+}
+
+// The last request is meant for the correction, but equals one to correct the equal sheet.
+func TestKnownBugCorrectionOfAnIDThatWasQueuedTwiceWaits(t *testing.T) {
+	outbox := openOutbox(t, t.TempDir(), newMeshDevice())
+	id := queueCorrectionAndEqualSheet(t, outbox)
+	addSheet(t, outbox, client.SheetOptions{Name: "waybill.csv", Replaces: id}, "A,Rice,400,kg")
+	outbox.flushSheets(t.Context(), true)
+	var violation error
+	if sum := describeSum(t, outbox, assignedDay); sum != "400" {
+		violation = fmt.Errorf("the sum of %s is %q; expected 400", assignedDay, sum)
+		requireSums(t, outbox, id, "450 undecided", "0 undecided undecided")
 	}
-	addSheet(t, outbox, client.SheetOptions{Name: options.Name, Replaces: id}, "A,Rice,450,kg")
-	requireCounts(t, outbox, 1, 0)
-	addSheet(t, outbox, options, "A,Rice,450,kg")
-	if entryCount := len(outbox.List()); entryCount != 2 {
-		t.Errorf("the outbox has %d entries; expected the correction for 2020-01-01 and the sheet of today", entryCount)
-	}
+	knownbug.Expect(t, violation)
 }
 
 func TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet(t *testing.T) {

@@ -58,12 +58,12 @@ func TestKnownBugEarlierReleaseOmitsAnAssignedJobOfThisTally(t *testing.T) {
 	knownbug.Expect(t, violation)
 }
 
-// The correction is meant for the queued delivery, but equals a request to correct the assigned one.
-func TestKnownBugCorrectionOnAnotherDeviceOvertakesAQueuedCopy(t *testing.T) {
-	s := newScript(t)
-	s.runLines("a: send A=500 add\nassign a day0")
-	s.runCommand("send A=450 replaces=a")
-	s.runLines("b: send A=500 add again queued=day1 after=1h -> undecided other_day\nconfirm b")
+// The withdrawal is meant for the queued delivery, but equals a request to withdraw the assigned one.
+func TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy(t *testing.T) {
+	s := newScriptWithTwoDevices(t)
+	s.runLines("a: send A=500 add\nassign a day0\ndevice 1")
+	s.runCommand("withdraw a")
+	s.runLines("device 0\nb: send A=500 add again queued=day1 after=1h -> undecided other_day\nconfirm b")
 	var violation error
 	if sum := s.runCommand("sum day0"); sum != "500" && !strings.Contains(sum, " ") {
 		violation = fmt.Errorf("the complete sum of the assigned day is %s; expected 500 or an incomplete one", sum)

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -80,6 +81,30 @@ func formatCopyToken(queuedID string) string { return hashKey("copy", queuedID) 
 // linkQueuedCopy records that the sender knows the sheet copyID as queuedID, which would otherwise name the sheet firstID.
 func (r *request) linkQueuedCopy(firstID, queuedID, copyID string) {
 	r.appendToSheet(firstID, record{Action: actionName, Token: formatCopyToken(queuedID), Others: []string{copyID}})
+	r.questionCorrections(firstID, queuedID, copyID)
+}
+
+// questionCorrections asks about the corrections of firstID between its assignment and the link to the copy.
+// Their requests may have named queuedID, unless they preceded the queueing. Only one device's times compare.
+func (r *request) questionCorrections(firstID, queuedID, copyID string) {
+	if r.err != nil {
+		return
+	}
+	question := makeQuestion(fmt.Sprintf("it corrects a sheet that was assigned to %s, but may be meant for the equal queued sheet %s; if so, withdraw it and correct that one",
+		r.versions[firstID].day, copyID))
+	question.Token = formatCopyToken(firstID)
+	isAssigned := false
+	for _, entry := range listEffective(r.versions[firstID].entries) {
+		if entry.Token == formatCopyToken(queuedID) && entry.Action == actionName {
+			return
+		}
+		isAssigned = isAssigned || entry.Action == actionAssign
+		successor := r.versions[cmp.Or(entry.Others...)]
+		isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
+		if isAssigned && !isEarlier && entry.Action == actionReplaced && successor != nil && successor.correctedID == firstID {
+			r.appendToSheet(successor.id, *question)
+		}
+	}
 }
 
 // findQueuedCopy returns the sheet that linkQueuedCopy has linked to queuedID, or "". The log of queuedID must be loaded.

@@ -1,6 +1,10 @@
 package sheet
 
-import "testing"
+import (
+	"testing"
+
+	"cepheid.example/ceres/internal/protocol/model"
+)
 
 func TestSheetsBesideOneThatHasLeftItsDay(t *testing.T) {
 	const start = "a: send A=500 add\nassign a day0\n"
@@ -83,5 +87,49 @@ func TestSumNamesTheCommandIDOfASheetWithASharedID(t *testing.T) {
 			t.Errorf("sheet %q has HasSharedID=%t", listed.ID, listed.HasSharedID)
 		}
 		s.runLines("withdraw " + FormatCommandID(listed.ID, listed.SheetOrigin) + " -> withdrawn")
+	}
+}
+
+// newScriptWithTwoDevices returns a script in whose sums devices 0 and 1 are reachable.
+func newScriptWithTwoDevices(t *testing.T) *script {
+	s := newScript(t)
+	s.mesh.OtherOutboxes = map[model.DeviceID]model.OutboxState{{0}: model.OutboxHasNoSheets, {1}: model.OutboxHasNoSheets}
+	return s
+}
+
+// The correction c may be meant for the queued delivery, but equals a request to correct the assigned one.
+func TestCorrectionOnAnotherDeviceOvertakesAQueuedCopy(t *testing.T) {
+	const (
+		start     = "a: send A=500 add\nassign a day0\n"
+		correct   = "device 1\nc: send A=450 replaces=a\ndevice 0\n"
+		queueCopy = "b: send A=500 add again queued=day1 after=1h -> undecided other_day\n"
+		flushCopy = "send A=500 add again queued=day1 after=1h -> undecided repeated other_day\n"
+	)
+	for name, lines := range map[string]string{
+		"it is meant for the copy": start + correct + queueCopy + `confirm b
+			sum day0 -> 0 undecided
+			withdraw c -> withdrawn
+			d: send A=450 replaces=b -> undecided other_day
+			confirm d
+			sum day0 -> 500
+			sum day1 -> 450`,
+		"it is meant for the assigned sheet": start + correct + queueCopy + "confirm c\n" + flushCopy + `confirm b
+			sum day0 -> 450
+			sum day1 -> 500`,
+		"the copy has another name": start + correct + `send A=500 add name=today.csv queued=day1 after=1h -> undecided other_day
+			sum day0 -> 0 undecided`,
+		"it has been corrected": start + correct + "d: send A=400 replaces=c\n" + queueCopy + `confirm b
+			sum day0 -> 0 undecided
+			confirm d
+			sum day0 -> 400`,
+		"the copy has no day": `a: send A=500 add queued=1970-01-01 -> undecided unassigned
+			assign a day0
+			` + correct + `send A=500 add queued=1970-01-01 after=1h -> undecided unassigned
+			get c -> undecided`,
+		"it precedes the assignment":         "a: send A=500 add\n" + correct + "assign c day0\n" + queueCopy + "confirm b\nsum day0 -> 450",
+		"the queueing device has sent it":    start + "send A=450 replaces=a\n" + queueCopy + "confirm b\nsum day0 -> 450",
+		"it names the sheet after the flush": start + queueCopy + "device 1\nmoved: get a+/moved\nsend A=450 replaces=moved\ndevice 0\n" + flushCopy + "confirm b\nsum day0 -> 450",
+	} {
+		t.Run(name, func(t *testing.T) { newScriptWithTwoDevices(t).runLines(lines) })
 	}
 }
