@@ -11,3 +11,15 @@
 **Test.** `TestResizeWaitsForAMergeUnlessTheMajorityIsLost`. On 7 real nodes the resize was refused, and the export exited with 6.
 
 **Limit.** The announcement ends about 10 s after the last contact. A later resize gives up the other side, as it does any device that is out of range.
+
+## A pending resize, and a second one
+
+**Found by** an independent test of these rules, as leads, and reproduced on 7 real nodes.
+
+**Cause.** The node checked once, before it became the leader, which can take a second. A fork that was recorded meanwhile was given up at once. The check also needed a record, and no earlier resize.
+
+A second resize during a merge lost no job in two runs, and both merges finished. It did remove members without waiting for their return, as any resize does.
+
+**Fix.** Every resize is refused on the side that goes on while it merges and has a majority, and the leader checks again before it proposes the view.
+
+**Test.** `TestMergeThatBeginsRefusesAPendingResize`. On real nodes the second resize is refused, and accepted once the merge has ended.

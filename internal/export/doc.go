@@ -26,6 +26,6 @@
 //   - no_complete_copy: No directory has all of its earlier records.
 //   - too_few_copies: The missing devices are a majority of its group, and may have committed more.
 //   - later_view_possible: The missing devices may have continued the mesh without these.
-//   - fork: The directories have different histories, or the missing devices may hold jobs of a recorded fork.
+//   - fork: The directories have different histories, or the missing devices may hold jobs of a recorded or reported fork.
 //   - ended_early: The export failed or was interrupted.
 package export

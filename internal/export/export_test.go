@@ -203,6 +203,21 @@ func TestRecordedForkWithUnknownDevicesIsAGap(t *testing.T) {
 	}
 }
 
+func TestReportedForkWithoutARecordIsAGap(t *testing.T) {
+	for name, test := range map[string]struct {
+		forks         []model.ForkRecord
+		expectedCount int
+	}{"no record": {nil, 1}, "a record and a resize": {[]model.ForkRecord{{Epoch: 8}}, 0}} {
+		view, replicas := makeReplicas()
+		view.Policy.Forks, replicas[1].HasForkReport = test.forks, true
+		p := newProof(view, 0, replicas)
+		p.checkShard(0, replicas)
+		if gaps := p.gaps.ListGaps(); len(gaps) != test.expectedCount || len(gaps) > 0 && gaps[0].Cause != CauseFork {
+			t.Errorf("%s: the gaps are %+v; expected %d with the cause %q", name, gaps, test.expectedCount, CauseFork)
+		}
+	}
+}
+
 func TestRecoveryAndForkVoidFlags(t *testing.T) {
 	view, replicas := makeReplicas()
 	check := func(p *proof, r *replica, ballotEpoch model.Epoch, expected bool) {

@@ -22,8 +22,10 @@ type proof struct {
 	// isFinal means that no later view has confirmed a write. unknownMembers could tell.
 	isFinal        bool
 	unknownMembers []model.DeviceID
-	// unmergedDevices have no directory here, and may hold jobs of a recorded fork. No store shows that a merge has ended.
+	// unmergedDevices have no directory here, and may hold jobs of a recorded or reported fork. No store shows that a merge has ended.
 	unmergedDevices []model.DeviceID
+	// hasUnnamedDevices means that another history may have devices that no view names: no resize has followed its record, or it has none.
+	hasUnnamedDevices bool
 
 	gaps GapSet
 }
@@ -59,7 +61,10 @@ func newProof(view *placement.View, recoveryEpoch model.Epoch, replicas []*repli
 			p.isFinal = false // The recovery has decided a view that no replica holds.
 		}
 	}
-	if len(view.Policy.Forks) > 0 {
+	isRecorded := len(view.Policy.Forks) > 0
+	isUnrecorded := !isRecorded && slices.ContainsFunc(replicas, func(r *replica) bool { return r.HasForkReport && p.isRecent(r) })
+	p.hasUnnamedDevices = isRecorded && view.Missing.IsPartial || isUnrecorded
+	if isRecorded || isUnrecorded {
 		p.unmergedDevices = slices.Clone(p.unknownMembers)
 		for _, missing := range view.Missing.Devices {
 			p.unmergedDevices = append(p.unmergedDevices, missing.Device)
@@ -122,8 +127,7 @@ func (p *proof) checkShard(shard model.Shard, replicas []*replica) {
 		p.addGap(shard, CauseFewCopies, unreadDevices)
 	case !p.isFinal:
 		p.addGap(shard, CauseLaterView, p.unknownMembers)
-	// Until a resize, the other history may have devices that no view names.
-	case len(p.unmergedDevices) > 0 || len(p.view.Policy.Forks) > 0 && p.view.Missing.IsPartial:
+	case len(p.unmergedDevices) > 0 || p.hasUnnamedDevices:
 		p.addGap(shard, CauseFork, p.unmergedDevices)
 	}
 }

@@ -3,12 +3,30 @@ package node
 import (
 	"errors"
 	"fmt"
+	"os"
 
+	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/protocol/ledger"
 )
 
 // errHistoryLost ends a driver whose history has lost (V7).
 var errHistoryLost = errors.New("another history of the mesh goes on in place of this device's")
+
+// forkReportName is an empty file that exists if the latest driver has reported a fork. A contact can be too short for a view to record it.
+const forkReportName = "fork-reported"
+
+func (h host) OnForkReported() {
+	if err := atomicfile.Write(h.node.directory.getPath(forkReportName), nil); err != nil {
+		h.node.logger.Error("cannot store the report of a fork", "error", err)
+	}
+}
+
+// deleteForkReport precedes the state machines, which start without the report.
+func (d *driver) deleteForkReport() {
+	if err := os.RemoveAll(d.node.directory.getPath(forkReportName)); err != nil {
+		d.node.logger.Warn("cannot delete the report of a fork", "error", err)
+	}
+}
 
 func (h host) OnHistoryLost() { h.cancel(errHistoryLost) }
 

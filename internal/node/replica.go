@@ -19,6 +19,8 @@ type ReplicaPaths struct {
 	AbandonedID string
 	// IsKnownCopy means that a node has found the store restored, relocated or truncated, and no view has admitted it since.
 	IsKnownCopy bool
+	// HasForkReport means that the latest node on the directory has met a peer of another history.
+	HasForkReport bool
 }
 
 // ListReplicas returns the current replica of a data directory, which may not exist, and then those that were set aside.
@@ -26,6 +28,7 @@ func ListReplicas(path string) []ReplicaPaths {
 	directory := dataDirectory{path: path}
 	replicas := []ReplicaPaths{{Store: directory.getPath(storeName), Blobs: directory.getPath(blobsName)}}
 	replicas[0].IsKnownCopy = directory.hasEntry(knownCopyName) || directory.hasEntry(truncatedStoreName)
+	replicas[0].HasForkReport = directory.hasEntry(forkReportName)
 	abandonedID, _ := os.ReadFile(directory.getPath(abandonedName)) // Most directories have no such file.
 	replicas[0].AbandonedID = string(abandonedID)
 	for _, prefix := range []string{forkedPrefix, damagedPrefix} {

@@ -34,6 +34,19 @@ func TestNothingIsSentAfterACloneIsReported(t *testing.T) {
 	}
 }
 
+func TestDirectoryKeepsTheReportOfAForkUntilTheNextStart(t *testing.T) {
+	mesh := startMesh(t, 1)
+	host{mesh.nodes[0].driver.Load()}.OnForkReported()
+	config := mesh.stopNode(0)
+	if !ListReplicas(config.DataDirectory)[0].HasForkReport {
+		t.Error("HasForkReport is false after the node has stopped; expected true")
+	}
+	mesh.nodes[0] = mesh.startNode(config)
+	if ListReplicas(config.DataDirectory)[0].HasForkReport {
+		t.Error("HasForkReport is true after a restart; expected false")
+	}
+}
+
 func TestPauseSurvivesARestart(t *testing.T) {
 	mesh := startMesh(t, 1)
 	for _, expected := range []bool{false, true} {

@@ -103,6 +103,8 @@ type Host interface {
 	// OnDeviceCloned reports that another live process uses this device ID. The
 	// driver restarts the state machines on the same storage as a new device.
 	OnDeviceCloned()
+	// OnForkReported precedes the first status of these state machines that reports a peer of another history.
+	OnForkReported()
 	// OnHistoryLost reports that another history goes on, and that Ledger.PutLostFork is durable. The driver stops the
 	// state machines. Whenever it finds that value, it calls Ledger.LeaveHistory and starts them as a new device.
 	OnHistoryLost()

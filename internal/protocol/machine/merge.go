@@ -73,10 +73,10 @@ func (e *Env) MayLackJobsIn(shard model.Shard) bool {
 	return e.MayLackJobs() || e.Merge.UnmergedJobs.ContainsShard(shard)
 }
 
-// AwaitsForkedDevices reports whether this history goes on in an unfinished merge, and no resize has followed its latest fork.
+// AwaitsForkedDevices reports whether this history goes on in an unfinished merge, whose fork no view need have recorded yet.
 func (e *Env) AwaitsForkedDevices() bool {
 	stage := e.GetMergeStage()
-	return stage > MergeFinished && stage < MergeOutranked && e.View != nil && len(e.View.Policy.Forks) > 0 && e.View.Missing.IsPartial
+	return stage > MergeFinished && stage < MergeOutranked
 }
 
 // IsMerging reports whether new jobs wait for the jobs of another history.

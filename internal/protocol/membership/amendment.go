@@ -208,6 +208,14 @@ func (a *pendingAmendment) checkAbandonedAreSilent(view *placement.View, round *
 	return nil
 }
 
+// checkMergeHasEnded refuses a resize if a merge has begun while it was pending. Without a majority, the merge itself needs the resize.
+func (a *pendingAmendment) checkMergeHasEnded(env *machine.Env) error {
+	if a.ResizesField && env.AwaitsForkedDevices() && env.HasMajority() {
+		return fmt.Errorf("%w: the mesh has begun to merge the jobs of a fork; keep all devices running and in range, and repeat this command once `ceres list` works again", ErrAmendmentRefused)
+	}
+	return nil
+}
+
 func makeAnswersAgainError(device model.DeviceID) error {
 	return fmt.Errorf("%w: device %v answers again, so it cannot be abandoned; check whether a recovery is still needed", ErrAmendmentRefused, device)
 }

@@ -218,6 +218,7 @@ func (f *forkGuard) reportFork(peer *model.Peer) {
 	if !f.hasFork {
 		f.env.Logger.Error("a peer belongs to another history of this mesh; its messages are refused",
 			"address", peer.Address, "member_count", len(f.env.View.Members))
+		f.env.Host.OnForkReported()
 	}
 	f.hasFork = true
 	// The peer's side may gain a majority or more members later, so stay in contact.

@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"errors"
 	"testing"
 
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/machine/machinetest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/wire"
@@ -32,6 +34,43 @@ func TestV7SevereStepGivesUpUnknownDevicesWithoutAMajority(t *testing.T) {
 		s.Deliver(&sender, wire.Envelope{Message: notice})
 		if actual := s.Env.MayLackJobs(); actual != test.expected {
 			t.Errorf("%+v: the device waits for the sender's jobs: %t", test, actual)
+		}
+	}
+}
+
+func TestMergeThatBeginsRefusesAPendingResize(t *testing.T) {
+	for _, test := range []struct {
+		stage                         machine.MergeStage
+		lacksFieldMajority, isRefused bool
+	}{
+		{machine.MergeFinished, false, false},
+		{machine.MergeStalled, false, true},
+		{machine.MergingOutcomes, false, true},
+		{machine.MergingOutcomes, true, false},
+		{machine.MergeRefused, false, false},
+	} {
+		s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+		var err error
+		s.membership.Amend(Amendment{ResizesField: true}, func(result error) { err = result })
+		prepare := s.grantRound(s.awaitRound(), wire.Findings{}, 1, 2)
+		s.membership.forks.extendMerge(test.stage, moveHeartbeats)
+		s.Env.LacksFieldMajority = test.lacksFieldMajority
+		next := s.grantRound(prepare, wire.Findings{}, 1, 2)
+		isProposed := next != nil && next.Call.Kind == wire.CallAccept
+		if isProposed == test.isRefused || errors.Is(err, ErrAmendmentRefused) != test.isRefused {
+			t.Errorf("%+v: isProposed is %t, and the error is %v", test, isProposed, err)
+		}
+	}
+}
+
+func TestMessageOfAnotherBranchIsReportedToTheHostOnce(t *testing.T) {
+	snapshot := machinetest.MakeSnapshot(5, 5, 3)
+	snapshot.Lineage = model.Lineage{{Epoch: machinetest.Epoch - 2, Hash: 1}}
+	s := newScript(t, snapshot)
+	for range 2 {
+		s.Deliver(s.GetPeer(4), wire.Envelope{Epoch: machinetest.Epoch, BranchHash: 2, Message: &wire.Join{Member: snapshot.Members[4]}})
+		if s.ForkReportCount != 1 {
+			t.Errorf("ForkReportCount is %d; expected 1", s.ForkReportCount)
 		}
 	}
 }

@@ -66,7 +66,7 @@ type Status struct {
 	HasDisputes bool // records from before a recovery or from a lost fork have not committed again yet (C7)
 	IsCopy      bool // the data directory was restored or copied, and no view has admitted it since
 	IsAbandoned bool // a recovery gave up this device
-	// AwaitsForkedDevices means that the view records a fork, and that the other history's devices are still joining or merging their records.
+	// AwaitsForkedDevices means that another history's devices are still joining or merging their records.
 	AwaitsForkedDevices bool
 	// HasLostPayload means that a disputed record, which may have been confirmed, lacks the blobs to commit again. HasDisputes excludes it.
 	HasLostPayload bool

@@ -80,6 +80,8 @@ func (f *fork) releaseView(s *simulation, view *placement.View) {
 
 func (p *process) OnHistoryLost() { p.scheduleExit(p.simulation.restartDevice) }
 
+func (*process) OnForkReported() {}
+
 // leaveHistory replaces d, which is stopped, by a new device with its key and its converted disk, as the driver does.
 func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 	s.checkYield(d, lost)

@@ -32,6 +32,8 @@ type Device struct {
 	Storage *ledgertest.Storage
 	// Deliver receives the messages to this device.
 	Deliver func(from *model.Peer, envelope wire.Envelope)
+	// ForkReportCount counts the calls of OnForkReported.
+	ForkReportCount int
 
 	now  time.Duration
 	sent []Sent[wire.Message]
@@ -137,6 +139,9 @@ func (d *Device) Now() time.Duration { return d.now }
 func (d *Device) Send(to *model.Peer, envelope wire.Envelope) {
 	d.sent = append(d.sent, Sent[wire.Message]{to.Device, envelope.Message})
 }
+
+// OnForkReported implements machine.Host.
+func (d *Device) OnForkReported() { d.ForkReportCount++ }
 
 // HasBlob implements machine.Host.
 func (*Device) HasBlob(model.BlobRef) bool { return true }
