@@ -40,6 +40,17 @@ func TestWebPageRoutesBesideFilesThatTheNodeFetchesSlowly(t *testing.T) {
 
 func TestWebPageChecksASmallFileBesideAnUntickedLargeOne(t *testing.T) {
 	t.Parallel()
+	checkRouteBesideUntickedFile(t, "channel 16")
+}
+
+func TestWebPageChecksALargeFileBeforeAnUntickedOne(t *testing.T) {
+	t.Parallel()
+	checkRouteBesideUntickedFile(t, strings.Repeat("y", 2_100_000))
+}
+
+// checkRouteBesideUntickedFile publishes content, which is no map, while the check of an unticked large file is stalled.
+func checkRouteBesideUntickedFile(t *testing.T, content string) {
+	t.Helper()
 	u := startSingleNode(t)
 	u.withStdin(makeGridMap(3)).runCeres(0, "publish", "roads", "-")
 	page, proxy := openPageThroughProxy(t, u)
@@ -51,7 +62,7 @@ func TestWebPageChecksASmallFileBesideAnUntickedLargeOne(t *testing.T) {
 	page.enterTrip()
 	page.waitForText("#shared-list", "survey")
 	page.runActions(chromedp.Click("#shared-list [value=survey]"))
-	u.withStdin("channel 16").runCeres(0, "publish", "contacts", "-")
+	u.withStdin(content).runCeres(0, "publish", "contacts", "-")
 	page.pressButton("Submit")
 	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
 }

@@ -24,8 +24,10 @@ let selectsMaps = false;
 let readTime;
 /** @type {Map<string, boolean>} whether content matches MAP_CONTENT, by its digest */
 const sniffResults = new Map();
-/** @type {Record<"small" | "large", Map<string, Promise<void>>>} the running and queued calls of sniffContent by digest, in order */
+/** @type {Record<"small" | "large", Map<string, {promise: Promise<void>, controller: AbortController}>>} the running and queued calls of sniffContent by digest, in order */
 const sniffQueues = { small: new Map(), large: new Map() };
+/** @type {Set<string>} the digests of the large files that a route has waited for. No other route aborts their calls of sniffContent. */
+const awaitedDigests = new Set();
 /** Changes with the form, so that pressing Publish again after an error publishes once. */
 let publicationId = generateId();
 
@@ -93,9 +95,10 @@ export async function refreshSharedFiles(isPolling = false) {
   }
 }
 
-/** @param {SharedFile} file @returns {Promise<void>} */
-async function sniffContent({ digest }) {
-  const { body } = await sendRequest(`/v1/shared/${digest}`, { signal: AbortSignal.timeout(SNIFF_TIMEOUT_MS) });
+/** @param {SharedFile} file @param {AbortController} controller @returns {Promise<void>} */
+async function sniffContent({ digest }, controller) {
+  setTimeout(() => controller.abort(), SNIFF_TIMEOUT_MS);
+  const { body } = await sendRequest(`/v1/shared/${digest}`, { signal: controller.signal });
   const reader = /** @type {ReadableStream} */ (body).pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   while (text.length < MAX_SNIFFED_SIZE) {
@@ -113,10 +116,13 @@ async function sniffContent({ digest }) {
  * @param {SharedFile} file @returns {Promise<void>} */
 function classifyFile(file) {
   const pendingSniffs = file.size <= MAX_SMALL_FILE_SIZE ? sniffQueues.small : sniffQueues.large;
-  const sniff = pendingSniffs.get(file.digest) ?? Promise.allSettled(pendingSniffs.values()).then(() => sniffContent(file)).finally(() => pendingSniffs.delete(file.digest));
-  pendingSniffs.set(file.digest, sniff);
+  if (!pendingSniffs.has(file.digest)) {
+    const [controller, predecessors] = [new AbortController(), [...pendingSniffs.values()].map(({ promise }) => promise)];
+    const promise = Promise.allSettled(predecessors).then(() => sniffContent(file, controller)).finally(() => pendingSniffs.delete(file.digest));
+    pendingSniffs.set(file.digest, { promise, controller });
+  }
   return new Promise((resolve, reject) => {
-    sniff.then(resolve, reject);
+    pendingSniffs.get(file.digest)?.promise.then(resolve, reject);
     setTimeout(reject, REQUEST_TIMEOUT_MS, new ApiError(0, "its download has not finished"));
   });
 }
@@ -128,10 +134,23 @@ export async function refreshMaps(isPolling) {
   await Promise.allSettled(listInputs().filter(isUnclassified).sort((left, right) => left.size - right.size).map(classifyFile));
 }
 
+/** Aborts the checks of the large files that no route has waited for, if files has a large one. A later refreshMaps repeats them.
+ * @param {SharedFile[]} files @returns {void} */
+function prioritizeFiles(files) {
+  const largeFiles = files.filter(({ size }) => size > MAX_SMALL_FILE_SIZE);
+  if (largeFiles.length === 0) return;
+  for (const { digest } of largeFiles) awaitedDigests.add(digest);
+  for (const [digest, { controller }] of sniffQueues.large) {
+    if (!awaitedDigests.has(digest)) controller.abort();
+  }
+}
+
 /** Removes the unclassifiedInputs that are no maps. While one is unreadable it throws an error that is retried.
  * @param {import("./uploads.js").Upload} upload @returns {Promise<string[][]>} */
 export async function resolveParameters({ parameters = [], unclassifiedInputs = [] }) {
-  await Promise.all(unclassifiedInputs.filter(isUnclassified).map((file) => classifyFile(file).catch((error) => {
+  const uncheckedFiles = unclassifiedInputs.filter(isUnclassified);
+  prioritizeFiles(uncheckedFiles);
+  await Promise.all(uncheckedFiles.map((file) => classifyFile(file).catch((error) => {
     throw new ApiError(error.status ?? 0, `cannot check whether ${file.name} is a map: ${error.message}`);
   })));
   const omittedReferences = unclassifiedInputs.filter((file) => !isMap(file)).flatMap(({ name, digest }) => [name, digest]);
