@@ -8,7 +8,7 @@ Suspected by an independent test of the clients. It is open. On three real nodes
 
 ## Why it is not fixed
 
-Accepting any version for a retry would silently drop a job whose first attempt never arrived, if its ID had run with an older version. A false rejection is the safer error. A fix needs a request ID that the outbox keeps on disk after the entry has gone, which was not built. A caller that passes digests is not affected.
+Accepting any version for a retry would silently drop a job whose first attempt never arrived, if its ID had run with an older version. That was tried and undone: it passes the test, whose repetition equals, byte for byte, a deliberate request for the new version. No rule can accept the one and reject the other, and a false rejection is the safer error. A fix needs a request ID that the outbox keeps on disk after the entry has gone, which was not built. A caller that passes digests is not affected.
 
 ## Test
 

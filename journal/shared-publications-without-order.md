@@ -26,4 +26,6 @@ A record that arrived after the merge was found only by the next list of names. 
 
 **Open.** Until the device has stored the conflict, about a second after it is ready, other devices still read one side's version (`TestKnownBugLookupPrecedesTheConflictOfAReturningDevice`).
 
-A shorter `mergeCheckInterval` only narrows that window. Closing it needs a listing for each lookup, or a returning device that stores the conflict before it serves any shard, which needs a write in a mesh that it has not joined yet. Even then, lookups before its return read one version. Neither was tried.
+A shorter `mergeCheckInterval` only narrows that window. A returning device could store the conflict before it serves any shard, but that needs a write in a mesh that it has not joined yet.
+
+**Tried and undone.** A listing for each lookup after a fork passes that test. It fails `TestBlockedShardStopsLookupsOnlyUntilAForkIsChecked` and `TestPollsAfterAForkShareOneListing`: for the rest of the mesh's life, each job with a named input would ask every shard. It would also leave a window. Until the device's records arrive, the others' state is that of a mesh to which it never returns, and there lookups must work.

@@ -13,3 +13,5 @@
 **Longer gaps.** Each publication has a record in another shard, so a lookup now reads up to four indexes beyond the highest recorded one (`TestBlockedVersionAfterALongGapStopsItsLookup`). This has no run on real nodes, which would have to lose five chosen entries and block a sixth.
 
 **Open.** If those records are missing too, the readable shards equal those of a mesh in which the version was never published. A lookup that fails in the one mesh fails in the other, for every name, which is the bug above. That is a trade-off, not an impossibility (`TestUnrecordedVersionAfterALongGapStopsItsLookup`).
+
+**Tried and undone.** Failing each lookup while the listing is incomplete passes that test, and fails `TestBlockedShardStopsNoLookupAfterTheMildStep`. Any larger `maxProbedGap` misses a gap that is one longer, and stops more names. Keeping a name's log in one shard would avoid both, but moves every stored version.
