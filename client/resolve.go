@@ -21,6 +21,15 @@ func (c *Client) ResolveSubmission(ctx context.Context, submission Submission) (
 	return submission, err
 }
 
+// resolveForSubmit keeps the name of a built-in program that a full node cannot store, because a committed job needs no module.
+func (c *Client) resolveForSubmit(ctx context.Context, submission Submission) (Submission, error) {
+	submission, err := c.ResolveSubmission(ctx, submission)
+	if errors.Is(err, CodeDiskFull) && submission.Program.Digest == submission.Program.builtinName && submission.Program.builtinName != "" {
+		return submission, nil
+	}
+	return submission, err
+}
+
 func (c *Client) resolveProgram(ctx context.Context, program Program) (Program, error) {
 	name := program.Digest
 	if name == "" || strings.Contains(name, ":") { // The node explains an invalid digest.
@@ -35,6 +44,7 @@ func (c *Client) resolveProgram(ctx context.Context, program Program) (Program, 
 	}
 	installed, err := c.InstallBuiltinProgram(ctx, name)
 	if err != nil {
+		program.builtinName = name
 		return program, err
 	}
 	return Program{Digest: installed.Digest, builtinName: name}, nil

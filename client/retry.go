@@ -44,7 +44,7 @@ func Retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 // until ctx ends. It resolves names once, and ignores submission.Wait.
 func (c *Client) Run(ctx context.Context, submission Submission) (*Job, error) {
 	submission.Wait = longPollDuration
-	submission, err := Retry(ctx, func() (Submission, error) { return c.ResolveSubmission(ctx, submission) })
+	submission, err := Retry(ctx, func() (Submission, error) { return c.resolveForSubmit(ctx, submission) })
 	if err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ func (c *Client) InstallBuiltinProgram(ctx context.Context, name string) (*Progr
 // Concurrent calls with small inputs share one connection, and each returns as soon as its own job has an answer.
 func (c *Client) Submit(ctx context.Context, submission Submission) (*Job, error) {
 	// The transport repeats a request whose connection closes.
-	submission, err := c.ResolveSubmission(ctx, submission)
+	submission, err := c.resolveForSubmit(ctx, submission)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,7 +10,6 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 func TestFullDeviceRefusesJobsUntilItsFormerShardsAreDropped(t *testing.T) {
@@ -101,15 +101,40 @@ func TestFullDeviceAnswersTheResubmissionOfACommittedJob(t *testing.T) {
 	}
 }
 
-// Resolving the name of a program stores its module.
-func TestKnownBugFullDeviceRefusesAResubmissionByProgramName(t *testing.T) {
+func TestFullDeviceAnswersAResubmissionByProgramName(t *testing.T) {
 	t.Parallel()
 	node := startConfiguredCluster(t, harness.Config{NodeCount: 1, GroupSize: 1, Workers: 1, NodeArguments: []string{"--disk-budget=64"}}).ListNodes()[0]
-	runChecksum(t, node, "job", "input")
+	committed := runChecksum(t, node, "job", "input")
 	fillDiskBudget(t, node, loadProgram(t, "checksum"))
-	_, err := node.GetEndpoint().Client.Submit(t.Context(), client.Submission{ID: "job", Program: client.Program{Digest: "checksum"}, Input: []byte("input")})
-	if !errors.Is(err, client.CodeDiskFull) {
-		requireNoError(t, err)
+	nodeClient, submission := node.GetEndpoint().Client, client.Submission{ID: "job", Program: client.Program{Digest: "checksum"}, Input: []byte("input")}
+	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout) // Run retries after disk_full.
+	defer cancel()
+	for _, submit := range []func(context.Context, client.Submission) (*client.Job, error){nodeClient.Submit, nodeClient.Run} {
+		if job, err := submit(ctx, submission); err != nil || job.Outcome.ExecutionID != committed.Outcome.ExecutionID {
+			t.Errorf("the resubmission returned %+v, %v; expected execution %s", job, err, committed.Outcome.ExecutionID)
+		}
 	}
-	knownbug.Expect(t, err)
+	otherProgram, otherID := submission, submission
+	otherProgram.Program.Digest, otherID.ID = "spin", "new"
+	if _, err := nodeClient.Submit(t.Context(), otherProgram); !errors.Is(err, client.CodeSpecMismatch) {
+		t.Errorf("another program returned %v; expected %s", err, client.CodeSpecMismatch)
+	}
+	if _, err := nodeClient.Submit(t.Context(), otherID); !errors.Is(err, client.CodeDiskFull) {
+		t.Errorf("a new ID returned %v; expected %s", err, client.CodeDiskFull)
+	}
+}
+
+func TestFullDeviceAnswersTheResubmissionOfASheet(t *testing.T) {
+	t.Parallel()
+	node := startConfiguredCluster(t, harness.Config{NodeCount: 1, GroupSize: 1, Workers: 1, NodeArguments: []string{"--disk-budget=64"}}).ListNodes()[0]
+	nodeClient := node.GetEndpoint().Client
+	today, err := nodeClient.GetToday(t.Context())
+	requireNoError(t, err)
+	submission := client.SheetSubmission{Content: []byte("site,item,quantity,unit\nA,Rice,100,kg\n"), Wait: conditionTimeout, SubmittedOn: today.Day}
+	first, err := client.Retry(t.Context(), func() (*client.Sheet, error) { return nodeClient.SendSheet(t.Context(), submission) })
+	requireNoError(t, err)
+	fillDiskBudget(t, node, loadProgram(t, "tally"))
+	if repeated, err := nodeClient.SendSheet(t.Context(), submission); err != nil || repeated.ID != first.ID || repeated.State != client.SheetCounted {
+		t.Errorf("the resubmission returned %+v, %v; expected %q as counted", repeated, err, first.ID)
+	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -28,6 +29,9 @@ func parseParameters(request request) (client.Parameters, error) {
 // resolveNames sets the program and the parameters of submission.
 func (s *Server) resolveNames(ctx context.Context, submission *node.Submission, program string, parameters *client.Parameters) (err error) {
 	submission.Program, err = s.shared.ResolveProgram(ctx, program)
+	if errors.Is(err, node.ErrDiskFull) && submission.Program != (model.Digest{}) {
+		submission.InstallationError, err = err, nil // The resubmission of a committed job needs only the digest (P3).
+	}
 	if err == nil {
 		err = s.shared.SetParameters(ctx, submission, parameters)
 	}

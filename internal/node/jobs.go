@@ -30,6 +30,8 @@ type Submission struct {
 	Time     time.Time
 	// AllowsLookup lets a device that lacks disk space answer for a committed ID without storing any blob. It needs Input.
 	AllowsLookup bool
+	// InstallationError is why the device could not store Program. It replaces ErrUnknownProgram.
+	InstallationError error
 }
 
 // Submit submits a job. If the answer is saved or committed with another spec
@@ -45,6 +47,9 @@ func (n *Node) Submit(ctx context.Context, submission Submission) (model.Answer,
 		return answer, spec, err
 	}
 	program, err := d.findProgram(ctx, submission.Program)
+	if submission.InstallationError != nil && errors.Is(err, ErrUnknownProgram) {
+		err = submission.InstallationError
+	}
 	if err != nil {
 		return model.Answer{}, model.Spec{}, err
 	}

@@ -11,7 +11,7 @@ from functools import cache, lru_cache
 from typing import Literal, NamedTuple, TypeVar, Unpack, cast
 
 from . import models
-from .errors import IncompleteSumError, NodeError, UnreachableError
+from .errors import CeresError, IncompleteSumError, NodeError, UnreachableError
 from .transport import Query, Request, Transport, format_duration, format_path, is_transient_error
 
 # The node reads at least this many lines of a job stream while the client reads no answer.
@@ -101,13 +101,23 @@ class Endpoints:
         digests = {file["name"]: file["digest"] for file in self._find_published_files(list(filter(is_name, references)))}
         return [digests.get(reference, reference) for reference in references]
 
+    def _resolve_builtin_program(self, name: str) -> ResolvedProgram:
+        """Keeps `name` if the node is full, because a committed job needs no module."""
+        try:
+            digest = self._request_json(models.Program, Request("POST", "/v1/programs", {"builtin": name}, is_retried=False))["digest"]
+        except CeresError as error:
+            if isinstance(error, NodeError) and error.code == "disk_full":
+                return ResolvedProgram(name, None)
+            digest = self.install_builtin_program(name)
+        return ResolvedProgram(digest, lambda: self.install_builtin_program(name))
+
     def _resolve_program(self, program: bytes | str) -> ResolvedProgram:
         if not isinstance(program, str):
             return ResolvedProgram(compute_digest(program), lambda: self.upload_program(program))
         if not is_name(program):
             return ResolvedProgram(program, None)
         if any(builtin["name"] == program for builtin in self.list_programs()):
-            return ResolvedProgram(self.install_builtin_program(program), lambda: self.install_builtin_program(program))
+            return self._resolve_builtin_program(program)
         [file] = self._find_published_files([program])
         if file["kind"] != "program":
             raise NodeError(400, "invalid_program", f"{program!r} is published as an input, not as a program", [])

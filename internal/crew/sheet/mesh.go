@@ -158,6 +158,7 @@ func (s *Service) submitJob(ctx context.Context, submission node.Submission, pro
 	if err != nil {
 		return nil, false, err
 	}
+	submission.AllowsLookup = true
 	submit := func() (model.Answer, model.Spec, error) {
 		submission.Program, submission.Input, submission.InputSize = module.Digest, bytes.NewReader(input), int64(len(input))
 		return s.device.Submit(ctx, submission)
