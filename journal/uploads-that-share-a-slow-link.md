@@ -12,4 +12,4 @@ The Go client's 2 minutes for a program first grew with its size. An independent
 
 **Cost.** A client with a token can hold a request for hours at 0.4 KiB/s, if it never stalls for 5 s.
 
-**Tests.** `TestUploadTimesOutOnlyWithoutProgress`, `test_upload_that_advances_outlasts_its_timeout`. The command's limit was checked only on real nodes, because a test would take over 4 minutes.
+**Tests.** `TestUploadTimesOutOnlyWithoutProgress`, `test_upload_that_advances_outlasts_its_timeout`. `TestRequestTimeoutAllowsForConcurrentUploads` checks the command's limit on a simulated clock.
