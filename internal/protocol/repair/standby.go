@@ -69,10 +69,10 @@ func (r *Repair) runStandbyPass() {
 	var offers handoverQueries
 	for _, id := range slices.Sorted(maps.Keys(state.uncopiedUntil)) {
 		maps.DeleteFunc(state.uncopiedUntil[id], isExpired)
-		missingCount := r.countMissingCopies(id)
-		r.restorer.SetAuditOfHeldOutputs(id, missingCount > 0)
-		if missingCount > 0 {
-			r.addStandbyOffers(&offers, id, missingCount)
+		needsCopies := r.needsStandbyCopies(id)
+		r.restorer.SetAuditOfHeldOutputs(id, needsCopies)
+		if needsCopies {
+			r.addStandbyOffers(&offers, id)
 		}
 		if len(state.uncopiedUntil[id]) == 0 {
 			delete(state.uncopiedUntil, id)
@@ -107,30 +107,30 @@ func (r *Repair) reportUncopiedShards() {
 	}
 }
 
-// countMissingCopies returns how many devices the members with space lack for a majority, or 0 if this device has nothing to offer.
-func (r *Repair) countMissingCopies(id model.Shard) int {
-	if !r.env.IsMember || !r.hasShardCopy(id) || r.ledger.GetNextSequence(id) == 0 {
-		return 0
-	}
-	members := r.env.View.GetGroup(id).Members
-	missingCount := len(members)/2 + 1
-	for _, member := range members {
+// listSitesWithSpace returns the site of each member of the group that has space for the shard.
+func (r *Repair) listSitesWithSpace(id model.Shard) (sites []model.SiteID) {
+	for _, member := range r.env.View.GetGroup(id).Members {
 		if _, isUncopied := r.standby.uncopiedUntil[id][member.Device]; !isUncopied && (member.Device != r.env.Self.Device || !r.LacksSpace(id)) {
-			missingCount--
+			sites = append(sites, member.GetSiteID())
 		}
 	}
-	return missingCount
+	return sites
+}
+
+// needsStandbyCopies reports whether the members with space are no majority, and this device has records to offer.
+func (r *Repair) needsStandbyCopies(id model.Shard) bool {
+	return r.env.IsMember && r.hasShardCopy(id) && r.ledger.GetNextSequence(id) != 0 && 2*len(r.listSitesWithSpace(id)) <= len(r.env.View.GetGroup(id).Members)
 }
 
 // addStandbyOffers follows the ranking, so that all holders choose the same devices.
-func (r *Repair) addStandbyOffers(offers *handoverQueries, id model.Shard, missingCount int) {
+func (r *Repair) addStandbyOffers(offers *handoverQueries, id model.Shard) {
 	view := r.env.View
+	group, copySites := view.GetGroup(id), r.listSitesWithSpace(id)
+	quota, targetCount := view.MakeSiteQuota(group), len(group.Members)/2+1
 	for _, member := range view.ListRankedMembers(id, view.GroupSize+maxStandbyCandidates) {
 		_, hasConsented := r.standby.consentUntil[member.Device]
 		switch {
-		case missingCount == 0:
-			return
-		case view.GetGroup(id).FindDevice(member.Device) >= 0:
+		case group.FindDevice(member.Device) >= 0 || !quota.NeedsCopyAt(copySites, member.GetSiteID(), targetCount):
 			continue
 		case member.Device == r.env.Self.Device:
 			hasConsented = r.acceptsStandbyCopies()
@@ -138,7 +138,7 @@ func (r *Repair) addStandbyOffers(offers *handoverQueries, id model.Shard, missi
 			offers.addShard(member, id, false)
 		}
 		if hasConsented {
-			missingCount--
+			copySites = append(copySites, member.GetSiteID())
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/placement"
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
@@ -54,7 +55,7 @@ type auditPass struct {
 	remaining []wire.JobOutput
 	// candidates holds the group's other memberCount members, the former holders, and then the next devices in the ranking.
 	candidates               []*model.Member
-	quota                    siteQuota
+	quota                    placement.SiteQuota
 	memberCount, targetCount int
 	needsCheck               bool
 
@@ -177,7 +178,7 @@ func (r *Restorer) startAudit(a *shardAudit) {
 	for _, member := range group.Members {
 		addCandidate(member.Device)
 	}
-	pass.memberCount, pass.targetCount, pass.quota = len(pass.candidates), len(group.Members)/2+1, makeSiteQuota(view, group)
+	pass.memberCount, pass.targetCount, pass.quota = len(pass.candidates), len(group.Members)/2+1, view.MakeSiteQuota(group)
 	if a.isDeparting {
 		pass.targetCount = pass.memberCount/2 + 1
 	}
@@ -310,7 +311,7 @@ func (r *Restorer) finishBatch(a *shardAudit) {
 	// If no further device has space, a departure leaves one copy more than the failures of a minority can destroy.
 	minDepartureCount := min(pass.targetCount, max(minDepartureCopies, (pass.memberCount+1)/2))
 	for _, output := range pass.batch {
-		isInGroup, copyCount := output.recordedCount >= pass.targetCount, pass.quota.countCopies(output.copySites)
+		isInGroup, copyCount := output.recordedCount >= pass.targetCount, pass.quota.CountCopies(output.copySites)
 		pass.isIncomplete = pass.isIncomplete || copyCount < pass.targetCount
 		pass.hasPendingCopy = pass.hasPendingCopy || len(output.pendingSites) > 0 && !isInGroup
 		pass.isUnsafeToLeave = pass.isUnsafeToLeave || copyCount < minDepartureCount && !r.lacksBlobFile(output.Ref)

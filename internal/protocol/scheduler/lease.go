@@ -100,7 +100,12 @@ func (t *task) retryLater(retryAfter time.Duration) {
 // OnGroupFull implements register.Driver. An origin that is declined learns the cause from its own proposal.
 func (t *task) OnGroupFull(full []model.DeviceID) {
 	if waiters := t.scheduler.waiters[t.key]; waiters != nil && !t.saving.isConfirmed {
-		waiters.refuseSubmitters(model.Answer{Cause: model.CauseGroupFull, AwaitedDevices: full})
+		refusal := model.Answer{Cause: model.CauseGroupFull, AwaitedDevices: full}
+		if t.env.LowDiskDevice == (model.DeviceID{}) {
+			waiters.refuseSubmitters(refusal) // The members have copied the shard, so they would have sent a committed record.
+		} else {
+			waiters.refuseSubmittersAfterRead(refusal)
+		}
 	}
 	if t.role != roleRemoteWorker || t.saving.isConfirmed {
 		t.retryLater(t.env.Tuning.LeaseDuration)

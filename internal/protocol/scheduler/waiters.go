@@ -15,6 +15,8 @@ const (
 	rereadDelay = 100 * time.Millisecond
 	// pollInterval is how often a waiting reader asks again, in case the notice of the commit is lost.
 	pollInterval = time.Second
+	// refusalReadTimeout bounds the delay that refuseSubmittersAfterRead adds to a refusal.
+	refusalReadTimeout = 2 * time.Second
 )
 
 // client is one waiting request.
@@ -33,7 +35,9 @@ type client struct {
 	evidence  *model.Answer
 	// timeoutCause, if set, replaces the most likely cause when the request times out.
 	timeoutCause model.Cause
-	timer        machine.Timer
+	// refusal, if set, replaces every answer but the committed one.
+	refusal *model.Answer
+	timer   machine.Timer
 }
 
 // waiterSet holds the clients of one job ID, which share their reads.
@@ -85,6 +89,9 @@ func (w *waiterSet) endWait(c *client, remaining time.Duration) {
 
 func (w *waiterSet) answer(c *client, answer model.Answer) {
 	c.timer.Stop()
+	if c.refusal != nil && answer.State != model.StateCommitted {
+		answer = *c.refusal
+	}
 	if !c.isOwner {
 		answer.Phases = nil
 	}
@@ -110,6 +117,18 @@ func (w *waiterSet) refuseSubmitters(answer model.Answer) {
 	for _, c := range slices.Clone(w.clients) {
 		if c.spec != nil && c.evidence == nil {
 			w.answer(c, answer)
+		}
+	}
+}
+
+// refuseSubmittersAfterRead turns the submissions that have no evidence of a saved job into reads, which end with
+// the committed job or else with refusal. Only a read asks the former holders of a group without a copy (P3).
+func (w *waiterSet) refuseSubmittersAfterRead(refusal model.Answer) {
+	for _, c := range w.clients {
+		if c.spec != nil && c.evidence == nil {
+			c.spec, c.refusal, c.isOwner, c.isDue, c.needsRead = nil, &refusal, false, true, true
+			w.env.StartTimer(&c.timer, refusalReadTimeout, func() { w.answer(c, refusal) })
+			w.startRead()
 		}
 	}
 }

@@ -13,8 +13,12 @@ import (
 
 // growWithLowDisks commits jobs on founderCount devices, and adds joiners that accept new jobs but have no space to copy a shard.
 func (s *simulation) growWithLowDisks(founderCount, joinerCount int) (founders, joiners []*device) {
+	return s.growGroupsWithLowDisks(7, founderCount, joinerCount)
+}
+
+func (s *simulation) growGroupsWithLowDisks(groupSize, founderCount, joinerCount int) (founders, joiners []*device) {
 	const capacity = 64 << 20
-	s.tuning.ShardCount, s.groupSize = 32, 7
+	s.tuning.ShardCount, s.groupSize = 32, groupSize
 	s.formMesh(founderCount)
 	for range 160 {
 		s.commitNewJob(clientWait)
@@ -266,13 +270,31 @@ func (s *simulation) findFullGroupRefusal(requestAnswer func(*trackedJob) model.
 	return violation
 }
 
-func TestKnownBugGroupOfOnlyLowDisksRefusesAResubmission(t *testing.T) {
+func TestGroupOfOnlyLowDisksAnswersAResubmission(t *testing.T) {
 	t.Parallel()
 	requireNoFailure(t, func(s *simulation) {
 		_, joiners := s.growWithLowDisks(3, 16)
-		knownbug.Expect(t, s.findFullGroupRefusal(func(job *trackedJob) model.Answer {
+		violation := s.findFullGroupRefusal(func(job *trackedJob) model.Answer {
 			return s.requestAnswer(joiners[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
-		}))
+		})
+		if violation != nil {
+			s.fail("no-progress", "%v", violation)
+		}
+	})
+}
+
+// The read before the refusal gets no answer if a member of a group without voters is silent.
+func TestFullGroupWithoutAVoterIsNamedBesideASilentMember(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 4)
+		s.restartAllDevices()
+		s.crashDevice(founders[1])
+		job, startTime := s.createJob(), s.now
+		answer := s.requestAnswer(joiners[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait)
+		if duration := s.now - startTime; answer.Cause != model.CauseGroupFull || len(answer.AwaitedDevices) != len(joiners) || duration > 5*time.Second {
+			s.fail("wrong-status", "a new job has cause %d and %d awaited devices after %v; expected the %d low disks within 5s", answer.Cause, len(answer.AwaitedDevices), duration, len(joiners))
+		}
 	})
 }
 
