@@ -180,7 +180,8 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body io.
 	if err != nil {
 		return nil, err
 	}
-	if timer, hasTimer := ctx.Value(uploadTimerKey{}).(*time.Timer); hasTimer && request.ContentLength > 0 {
+	// A small body fits in the socket's buffer. Wrapping it would make the transport send the headers separately.
+	if timer, hasTimer := ctx.Value(stallTimerKey{}).(*stallTimer); hasTimer && request.ContentLength > MaxStreamInputSize {
 		request.Body = timerResettingBody{request.Body, timer}
 	}
 	token := *c.token.Load()

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from http.client import HTTPException
 from io import BytesIO
 from ssl import SSLEOFError
@@ -123,6 +124,8 @@ class Transport:
                     return self._exchange_messages(self._idle_connections.pop(), request)
             return self._exchange_messages(self._connector.open_connection(), request)
         except (OSError, HTTPException) as error:
+            # A NAT or firewall that has dropped this connection has dropped the idle ones too, and each would take a whole timeout.
+            self.close()
             raise UnreachableError(f"no response from the node: {error}") from error
 
     def _exchange_messages(self, connection: Connection, request: Request) -> Response:
@@ -142,7 +145,8 @@ class Transport:
                 is_sent = True
             http_response = http.getresponse()
             # http.client takes the end of the connection for the end of the headers, and then of the body.
-            if http_response.length is None and not http_response.chunked:
+            # The node's HTTP library sends its 431 without a length.
+            if http_response.length is None and not http_response.chunked and http_response.status != HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE:
                 raise HTTPException("the response has neither a length nor chunks, so it may be truncated")
             response = Response(http_response.status, http_response.read())
         except BaseException:

@@ -4,9 +4,11 @@ import os
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 from ceres_client import Client
+from ceres_client.connection import Connection
+from ceres_client.transport import Request, Transport
 
 
 class PortHandler(BaseHTTPRequestHandler):
@@ -38,3 +40,15 @@ class PoolTest(unittest.TestCase):
         port = self.client.get_metrics()
         self.client.resize_field()
         self.assertEqual(self.client.get_metrics(), port)
+
+
+class DroppedConnectionTest(unittest.TestCase):
+    def test_retry_after_a_timeout_opens_a_new_connection(self) -> None:
+        def make_connection() -> Connection:
+            return Connection(Mock(**{"getresponse.return_value": Mock(status=200, will_close=False)}), "token")
+
+        transport = Transport(Mock(open_connection=make_connection), retry_timeout_seconds=600)
+        dropped_connections = [Mock(**{"getresponse.side_effect": TimeoutError}) for _ in range(3)]
+        transport._idle_connections.extend(Connection(http, "token") for http in dropped_connections)
+        self.assertEqual(transport.send_request(Request("GET", "/")).status, 200)
+        self.assertEqual([http.request.call_count for http in dropped_connections], [0, 0, 1])

@@ -118,6 +118,11 @@ class TransportTest(unittest.TestCase):
             with self.subTest(prefix):
                 self.assertEqual(self.start_server((0, prefix), (200, "content")).read_shared_file("floods"), b"content")
 
+    def test_does_not_retry_a_431_without_a_length(self) -> None:
+        client = self.start_server((0, "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\n\r\nToo Large"), COMMITTED)
+        with self.assertRaisesRegex(NodeError, "Too Large"):
+            client.run_job(SUBMISSION)
+
     def test_unavailable_output_delays_no_other_followed_job(self) -> None:
         page = (200, json.dumps({"jobs": [{"id": job_id, "state": "committed"} for job_id in "ba"], "failed_shards": []}))
         restored = (200, json.dumps({"id": "b", "outcome": {}}))
