@@ -2,7 +2,10 @@
 // command is a thin wrapper around it.
 //
 // Jobs run in subprocesses of the program's own executable, so its main function
-// must call [RunExecutorIfRequested] before anything else.
+// must call [RunExecutorIfRequested] before anything else. Each subprocess also
+// runs the program's package initializers, without the environment variables,
+// which can hold secrets. Initializers must therefore need no variable, allocate
+// little, and start no goroutine that writes to stdout.
 package embedded
 
 import (

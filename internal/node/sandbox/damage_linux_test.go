@@ -14,7 +14,7 @@ import (
 func makeDyingExecutor(message string, isStarted bool) func([]string) (*exec.Cmd, error) {
 	script := "sleep 0.05" // The pool could write its request meanwhile.
 	if isStarted {
-		script = fmt.Sprintf("head -c %d /dev/zero; head -c 1 >/dev/null", binary.Size(responseHeader{}))
+		script = fmt.Sprintf("printf %q; head -c %d /dev/zero; head -c 1 >/dev/null", startMarker, binary.Size(responseHeader{}))
 	}
 	return func([]string) (*exec.Cmd, error) {
 		return &exec.Cmd{Path: "/bin/sh", Args: []string{"sh", "-c", script + `; echo "$0" >&2; exit 2`, message}}, nil

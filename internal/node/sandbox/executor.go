@@ -63,7 +63,7 @@ func serveRequests(version string, arguments []string) error {
 	announcement := executorResponse{responseHeader: responseHeader{Confinement: restrictAccess(settings)}}
 	state := executor{cache: diskCache{settings.cacheDirectory}, programs: map[model.Digest]*loadedProgram{}, guest: guest}
 	stream := frameStream{reader: bufio.NewReaderSize(os.Stdin, maxRetainedFrameSize), writer: os.Stdout}
-	if err := stream.writeResponse(&announcement); err != nil {
+	if err := stream.writeAnnouncement(&announcement); err != nil {
 		return err
 	}
 	for {

@@ -197,7 +197,7 @@ func (p *executorProcess) callBatch(ctx context.Context, requests []executorRequ
 // waitForStart reports whether the executor has announced its start.
 func (p *executorProcess) waitForStart() bool {
 	if !p.hasStarted {
-		announcement, err := p.stream.readResponse()
+		announcement, err := p.stream.readAnnouncement()
 		p.hasStarted = err == nil
 		if p.hasStarted {
 			p.config.confinement.Store(&announcement.Confinement)

@@ -20,8 +20,12 @@ import (
 // because an upgrade can replace the binary under a running pool.
 const (
 	executorVariable = "CERES_SANDBOX_EXECUTOR"
-	protocolVersion  = "6"
+	protocolVersion  = "7"
 )
+
+// startMarker precedes an executor's first frame. The package initializers of a
+// program that embeds a node run earlier, and may have written to stdout.
+const startMarker = "CERES_SANDBOX_FRAMES\n"
 
 // executorSettings is the command line of an executor.
 type executorSettings struct {
@@ -164,6 +168,26 @@ func (s *frameStream) readResponse() (response executorResponse, err error) {
 		response.message = body[response.InlineSize:]
 	}
 	return response, err
+}
+
+func (s *frameStream) writeAnnouncement(announcement *executorResponse) error {
+	s.buffer = append(s.buffer, startMarker...)
+	return s.writeResponse(announcement)
+}
+
+// readAnnouncement discards the bytes before startMarker.
+func (s *frameStream) readAnnouncement() (executorResponse, error) {
+	for {
+		prefix, err := s.reader.Peek(len(startMarker))
+		if err != nil {
+			return executorResponse{}, err
+		}
+		if string(prefix) == startMarker {
+			_, _ = s.reader.Discard(len(startMarker)) // cannot fail for buffered bytes
+			return s.readResponse()
+		}
+		_, _ = s.reader.Discard(1)
+	}
 }
 
 func (s *frameStream) appendFrame(header any, first, second []byte) {
