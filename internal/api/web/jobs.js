@@ -60,6 +60,12 @@ function refreshNodeFields(form) {
 /** @param {Form} form @returns {boolean} */
 const hasInput = ({ files, selection, trip, jobArguments }) => files.length + listSelectedInputs(selection).length + (trip ? 0 : jobArguments.length) > 0;
 
+/** A browser refuses to read a file that has changed since it was chosen.
+ * @param {File} file @returns {Promise<unknown>} */
+const checkReadable = (file) => file.slice(0, 1).arrayBuffer().catch(() => {
+  throw new Error(`${file.name} has changed or cannot be read. Choose the files again.`);
+});
+
 /** Each file is one job, except that the files of a route are the layers of one map. Without a file there is one job, if it has parameters.
  * @returns {Promise<void>} */
 async function submitFiles() {
@@ -73,6 +79,8 @@ async function submitFiles() {
   if (!hasInput(form)) {
     throw new Error(trip && !isListCurrent() ? "The published maps cannot be read now. Try again when the node is connected, or send your own map." : "Choose a file.");
   }
+  // A route's form keeps its files, and sendBlob checks only the first of those that are joined.
+  if (trip && files.length > 0) await Promise.all(files.map(checkReadable));
   for (const content of contents) addUpload({ ...content, ...computeNodeFields(form), program, id, module, answers: { day, add: String(isDelivery) } }, refreshedFields);
   showText("form-error", "");
   if (getInput("job-id").value.trim() === id) getInput("job-id").value = "";

@@ -32,7 +32,7 @@ let outbox = { entries: new Map(), startTime: -Infinity, endTime: -Infinity };
 const enqueueTimes = new Map();
 
 /** @template T @param {string} method @param {string} path @returns {Promise<T>} */
-const callNode = (method, path) => requestJson(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+export const callNode = (method, path) => requestJson(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
 
 /** @param {string} id @returns {Promise<Sheet>} */
 export const getSheet = (id) => callNode("GET", `/v1/sheets/${formatIdQuery(id)}`);

@@ -1,5 +1,5 @@
 // The list of uploads. Each is stored before it is sent, and is sent until it has a result.
-import { ApiError, formatIdQuery, requestJson } from "./api.js";
+import { ApiError, formatIdQuery } from "./api.js";
 import { getElement, showText } from "./dom.js";
 import { createDurationRecorder, isRecent, PAUSE_FACTOR } from "./freshness.js";
 import { createLimiter } from "./limiter.js";
@@ -8,7 +8,7 @@ import { clearFilter, hasResult, initializeList, isFinished, needsAttention, sho
 import { createPreview, showPhotos } from "./photos.js";
 import { loadNames } from "./sheet.js";
 import { deleteUpload, loadUpload, loadUploads, storeUpload } from "./storage.js";
-import { advanceUpload, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
+import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
 /** @typedef {object} Upload
@@ -105,7 +105,7 @@ function removeUpload(upload) {
 /** @param {Upload} upload @param {Sheet} result @returns {Promise<Upload["photo"]>} */
 async function readPhoto({ name, program, content }, { id, state }) {
   if (program !== PHOTO_PROGRAM || state !== "committed" || !content) return undefined;
-  return { name, scores: await requestJson(`/v1/jobs//output${formatIdQuery(id)}`), preview: await createPreview(content) };
+  return { name, scores: await callNode("GET", `/v1/jobs//output${formatIdQuery(id)}`), preview: await createPreview(content) };
 }
 
 /** @param {Upload} upload @returns {Promise<void>} */
