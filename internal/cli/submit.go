@@ -83,8 +83,13 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	areSheets, err := c.selectsSheets(c.getBuiltinName(), c.Prefix != nil, &parameters)
 	var program client.Program
+	var programErr error
 	if err == nil && !areSheets { // The node reads a sheet with its own tally.
 		program, err = c.loadMeshProgram(ctx, &c.meshFlags)
+		// A cut-off node cannot read the published programs, but may have the module.
+		if digest, isDigest := model.ParseDigest(c.Program); isDigest && c.Queue && client.IsRetryable(err) {
+			program, programErr, err = client.Program{Digest: digest.String()}, err, nil
+		}
 	}
 	if err != nil {
 		return err
@@ -109,7 +114,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	warnOutsideDay(console, c.getBuiltinName(), items[0].id)
 	batch := &batch{console: console, session: session, program: program, parameters: parameters, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
-	batch.sharedNames = c.Shared
+	batch.sharedNames, batch.programErr = c.Shared, programErr
 	if areSheets {
 		batch.makeSheetOptions = c.makeSheetOptions
 	}

@@ -40,6 +40,8 @@ type batch struct {
 	builtinName string
 	queues      bool
 	isSingle    bool
+	// programErr is why the module of program could not be read. It matters only if the node lacks the module.
+	programErr error
 	// makeSheetOptions is set if the inputs are sheets.
 	makeSheetOptions func(path string) client.SheetOptions
 	// today is read once, so that all sheets of the batch have one day.
@@ -98,10 +100,19 @@ func (b *batch) submitItem(ctx context.Context, result *submitResult) error {
 
 func (b *batch) submitJob(ctx context.Context, result *submitResult, submission client.Submission) error {
 	job, err := saveItem(b, len(submission.Input), func(timeout time.Duration) (*client.Job, error) {
+		// With --queue the names may be unresolved. All attempts and the outbox must get the same digests.
+		var err error
+		submission.Parameters, err = b.session.resolveParameters(ctx, submission.Parameters, timeout)
+		if err != nil {
+			return nil, err
+		}
 		return b.session.submitJob(ctx, submission, b.builtinName, timeout)
 	})
 	if b.queues && client.IsRetryable(err) {
 		job, err = b.enqueueJob(ctx, submission)
+	}
+	if b.programErr != nil && errors.Is(err, client.CodeProgramMissing) {
+		return b.programErr
 	}
 	if err != nil {
 		return err
