@@ -70,7 +70,7 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 	isPartial := known.IsPartial || len(v.Policy.Forks) > 0 && v.Policy.Forks[len(v.Policy.Forks)-1].Epoch == v.Epoch
 	isSevere := change.FieldSizeLimit == 1 && v.Policy.AbandonedBefore != previous.Policy.AbandonedBefore
 	switch {
-	case change.FieldSizeLimit <= 1 && !isSevere: // A resize has given up all other devices.
+	case change.FieldSizeLimit == 0 || previous.isResizedBy(change): // A resize has given up all other devices.
 		devices, isPartial = nil, false
 	case !isSevere && previous.removesOnlyDepartures(change):
 	default:
@@ -85,6 +85,24 @@ func (v *View) updateMissingDevices(previous *View, change *model.ViewChange) {
 		return isListed || v.Policy.IsRevoked(missing.Device) || isSevere && v.Policy.IsAbandoned(missing.Device)
 	})
 	v.setMissingDevices(model.MakeMissingDevices(v.Epoch, devices, isPartial))
+}
+
+// isResizedBy reports whether change is that of a resize, which has a FieldSizeLimit of 1 and repeats the policy.
+// The severe recovery step has that limit too, as has every change of a view whose FieldSize is 1.
+func (v *View) isResizedBy(change *model.ViewChange) bool {
+	if change.FieldSizeLimit != 1 {
+		return false
+	}
+	old, next := &v.Policy, change.Policy
+	if next == nil {
+		return v.FieldSize > 1
+	}
+	// Extensions may differ, because an earlier release forwards those of its snapshot.
+	return next.TrustedBefore == old.TrustedBefore && next.AbandonedBefore == old.AbandonedBefore &&
+		next.InviteGeneration == old.InviteGeneration && len(next.RevokedKeys) == len(old.RevokedKeys) &&
+		slices.EqualFunc(next.Forks, old.Forks, func(left, right model.ForkRecord) bool {
+			return left.ID == right.ID && (left.Rank == nil) == (right.Rank == nil)
+		})
 }
 
 // FindLastIncarnation returns the incarnation of the last entry of a member or missing device, or 0.

@@ -54,6 +54,40 @@ func TestMissingDevices(t *testing.T) {
 	}
 }
 
+func TestOnlyAResizeClearsTheMissingDevicesOfASoleMember(t *testing.T) {
+	full := makeView(3, 1)
+	cutOff, abandoned := full.Members[1].Device, full.Members[2].Device
+	severe := &model.Policy{TrustedBefore: full.Epoch + 1, AbandonedBefore: full.Epoch + 1, AbandonedDevices: []model.DeviceID{abandoned}}
+	view := full.ApplyChange(&model.ViewChange{Policy: severe, Removed: []model.DeviceID{cutOff, abandoned}, FieldSizeLimit: 1})
+	if view.FieldSize != 1 {
+		t.Fatalf("FieldSize is %d; expected 1", view.FieldSize)
+	}
+	amendPolicy := func(amend func(*model.Policy)) model.ViewChange {
+		policy := view.Policy
+		amend(&policy)
+		return model.ViewChange{Policy: &policy}
+	}
+	for name, test := range map[string]struct {
+		change        model.ViewChange
+		expectedCount int
+	}{
+		"restart":                      {model.ViewChange{Admitted: []*model.Member{view.Members[0]}}, 1},
+		"joiner":                       {model.ViewChange{Admitted: []*model.Member{makeMember(99, 1)}}, 1},
+		"return":                       {model.ViewChange{Admitted: []*model.Member{full.Members[1]}}, 0},
+		"mild step":                    {amendPolicy(func(p *model.Policy) { p.TrustedBefore++ }), 1},
+		"new invite":                   {amendPolicy(func(p *model.Policy) { p.InviteGeneration = 2 }), 1},
+		"revocation of another device": {amendPolicy(func(p *model.Policy) { p.RevokedKeys = []model.KeyFingerprint{cutOff.GetKeyFingerprint() + 1} }), 1},
+		"fork":                         {amendPolicy(func(p *model.Policy) { p.Forks = []model.ForkRecord{{Epoch: view.Epoch + 1}} }), 2},
+		"resize":                       {amendPolicy(func(*model.Policy) {}), 0},
+		"resize by an earlier release": {amendPolicy(func(p *model.Policy) { *p = view.MakeSnapshot().Policy }), 0},
+	} {
+		test.change.FieldSizeLimit = 1
+		if missing := view.ApplyChange(&test.change).Missing; missing.CountDevices() != test.expectedCount {
+			t.Errorf("%s: Missing is %v; expected %d devices", name, missing, test.expectedCount)
+		}
+	}
+}
+
 func TestDroppedMissingDevicesStillCount(t *testing.T) {
 	const memberCount, removedCount = 3 * model.MaxMissingDevices, model.MaxMissingDevices + 1
 	view := makeView(memberCount, 1)
