@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
 )
@@ -18,6 +19,15 @@ func convertOutboxEntry(entry outbox.Entry) client.OutboxEntry {
 		converted.State = client.StateRejected
 	}
 	return converted
+}
+
+// checkSumsAwaitOutbox returns an error if the sums of the other devices may be complete without a sheet that is queued now.
+func (s *Server) checkSumsAwaitOutbox() error {
+	if s.config.Device.GetStatus().MayHaveLeft {
+		return newError(client.CodeNotMember, "`ceres leave` has failed here but may have taken effect, and sums would then not wait for a queued sheet; "+
+			"keep the file, and submit it through another device, or once this one has a majority again")
+	}
+	return nil
 }
 
 // putOutboxEntry derives the job ID if the path has none.
@@ -43,7 +53,14 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 	if job.ID == "" {
 		job.ID = parameters.DeriveJobID(program.String(), input)
 	}
-	entry, err := addToOutbox(s, func() (outbox.Entry, error) { return s.config.Outbox.Add(job) })
+	entry, err := addToOutbox(s, func() (outbox.Entry, error) {
+		if sheet.IsResolverInput(job.ID, program.String()) {
+			if err := s.checkSumsAwaitOutbox(); err != nil {
+				return outbox.Entry{}, err
+			}
+		}
+		return s.config.Outbox.Add(job)
+	})
 	if errors.Is(err, outbox.ErrSpecMismatch) {
 		existing := convertOutboxEntry(entry)
 		return newSpecMismatch(&client.Job{ID: existing.ID, State: existing.State, Spec: existing.Spec}, client.Spec{Program: program.String()}, describeParameterDifference(entry.Parameters, parameters))

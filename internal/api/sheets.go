@@ -67,7 +67,12 @@ func (s *Server) postSheet(writer http.ResponseWriter, request request) error {
 	}
 	defer release()
 	if isQueued {
-		queued, err := addToOutbox(s, func() (client.Sheet, error) { return s.config.Outbox.AddSheet(options, content, submittedOn) })
+		queued, err := addToOutbox(s, func() (client.Sheet, error) {
+			if err := s.checkSumsAwaitOutbox(); err != nil {
+				return client.Sheet{}, err
+			}
+			return s.config.Outbox.AddSheet(options, content, submittedOn)
+		})
 		if err != nil {
 			return err
 		}
