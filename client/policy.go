@@ -16,6 +16,8 @@ const AdministratorKeyFileName = identity.AdministratorFileName
 type Policy struct {
 	MeshID           string `json:"mesh_id"`
 	InviteGeneration uint32 `json:"invite_generation"`
+	// NextInviteGeneration is the one to use for a replacement. It is 0 from a node of 0.2.0.
+	NextInviteGeneration uint32 `json:"next_invite_generation,omitempty"`
 	// RevokedKeys holds the last 16 digits of each revoked device ID.
 	RevokedKeys      []string `json:"revoked_keys"`
 	AbandonedDevices []string `json:"abandoned_devices"`
@@ -26,7 +28,7 @@ type Policy struct {
 // PolicyCommand is a change that needs the administrator's signature.
 type PolicyCommand struct {
 	Challenge string `json:"challenge"`
-	// InviteGeneration, if set, must be the policy's plus one. It ends the older invites.
+	// InviteGeneration, if set, must be above the policy's, and at most its NextInviteGeneration. It ends the older invites.
 	InviteGeneration uint32   `json:"invite_generation,omitempty"`
 	Revoke           []string `json:"revoke,omitempty"` // device IDs
 }
@@ -88,7 +90,7 @@ func (c *Client) ReplaceInvite(ctx context.Context, administrator *Administrator
 	if err != nil {
 		return nil, err
 	}
-	command := PolicyCommand{Challenge: policy.Challenge, InviteGeneration: policy.InviteGeneration + 1}
+	command := PolicyCommand{Challenge: policy.Challenge, InviteGeneration: max(policy.InviteGeneration+1, policy.NextInviteGeneration)}
 	if _, err := c.sendCommand(ctx, administrator, command); err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (u user) getPolicy() client.Policy {
 	defer nodeClient.Close()
 	policy, err := nodeClient.GetPolicy(u.t.Context())
 	requireNoError(u.t, err)
-	policy.Challenge = ""
+	policy.Challenge, policy.NextInviteGeneration = "", 0 // Neither is stored.
 	return *policy
 }
 

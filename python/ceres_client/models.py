@@ -288,6 +288,8 @@ class Policy(TypedDict):
     """Valid for one command to this node."""
     invite_generation: int
     mesh_id: str
+    next_invite_generation: NotRequired[int]
+    """For a replacement. After a recovery, it skips the generations that lost views may have used."""
     revoked_keys: list[str]
 
 
@@ -429,7 +431,7 @@ class SignIn(TypedDict):
 
 class SignedCommand(TypedDict):
     command: str
-    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (the current one plus 1) or \"revoke\" (device IDs)."""
+    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one, and at most next_invite_generation) or \"revoke\" (device IDs)."""
     signature: str
     """Base64. Ed25519 by the administrator key, over \"ceres command v1\", a zero byte and command."""
 
