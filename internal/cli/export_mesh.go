@@ -29,11 +29,20 @@ type meshExport struct {
 
 	mutex       sync.Mutex
 	exportedIDs map[string]bool
+	// unsavedCount counts the outbox entries under the prefix that the mesh lacks. It is set only if an entry is rejected.
+	unsavedCount int
 }
 
 // Export implements exportSource.
 func (e *meshExport) Export(ctx context.Context, prefix string, writer *export.Writer) ([]export.Gap, []string, error) {
 	e.exportedIDs = map[string]bool{}
+	if slices.ContainsFunc(e.status.Problems, func(problem client.Problem) bool { return problem.Code == "outbox_rejected" }) {
+		unsaved, err := (&listRun{session: e.session}).listUnsavedJobs(ctx, prefix)
+		if err != nil {
+			return nil, e.listProblems(), fmt.Errorf("read this device's outbox: %w", err)
+		}
+		e.unsavedCount = len(unsaved)
+	}
 	for {
 		startTime := time.Now()
 		gaps, err := e.exportListing(ctx, prefix, writer)
@@ -62,8 +71,8 @@ func (e *meshExport) SumDay(ctx context.Context, day string) (*client.Sum, error
 
 // listProblems names the jobs that this device knew at the start and a listing may lack.
 func (e *meshExport) listProblems() (problems []string) {
-	if e.status.QueuedJobs > 0 {
-		problems = append(problems, fmt.Sprintf("this device's outbox held %d jobs that were not saved; see `ceres outbox`", e.status.QueuedJobs))
+	if count := max(e.status.QueuedJobs, e.unsavedCount); count > 0 {
+		problems = append(problems, fmt.Sprintf("this device's outbox held %d jobs that were not saved; see `ceres outbox`", count))
 	}
 	if e.status.HasFork {
 		problems = append(problems, "this device reports a fork, so another history may have further outcomes; once all devices are members, restart this node")

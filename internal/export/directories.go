@@ -58,6 +58,7 @@ type Directories struct {
 	// outboxes has the devices of which a directory may have an unsent sheet.
 	outboxes      map[model.DeviceID]model.OutboxState
 	problems      []string
+	gaps          []Gap // the result of Export
 	sheets        *sheet.Records
 	resolveSheets func() *sheet.Resolution
 }
@@ -196,7 +197,8 @@ func (d *Directories) Export(ctx context.Context, prefix string, writer *Writer)
 		}
 	}
 	err := cmp.Or(group.Wait(), ctx.Err())
-	return proof.gaps.ListGaps(), d.problems, err
+	d.gaps = proof.gaps.ListGaps()
+	return d.gaps, d.problems, err
 }
 
 // addResolverInput keeps a job that a sum depends on. With a nil outcome that sum is incomplete.
@@ -266,7 +268,18 @@ func (d *Directories) SumDay(_ context.Context, day string) (*client.Sum, error)
 	if d.view != nil {
 		conditions = sheet.Conditions{Outboxes: d.view.MakeOutboxSurvey(d.collectOutboxStates()), Members: d.view.Members, RecoveryEpoch: d.view.Policy.AbandonedBefore}
 	}
-	return d.resolveSheets().SumDay(day, conditions)
+	sum, err := d.resolveSheets().SumDay(day, conditions)
+	if err != nil {
+		return nil, err
+	}
+	// A missing shard may hold a committed sheet, which no acceptance of unreachable devices covers.
+	for _, gap := range d.gaps {
+		sum.Complete = false
+		for _, shard := range gap.Shards {
+			sum.FailedShards = append(sum.FailedShards, client.ShardFailure{Shard: shard, Code: client.CodeShardBlocked, AwaitedDevices: []string{}, IsMerging: gap.Cause == CauseFork})
+		}
+	}
+	return sum, nil
 }
 
 // readShard returns the copies of each job, and the replicas whose records of shard were all read.

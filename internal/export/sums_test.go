@@ -41,6 +41,23 @@ func TestSumUsesOnlyTheCommittedOutcomeOfADecision(t *testing.T) {
 	}
 }
 
+func TestSumFromDirectoriesListsTheMissingShards(t *testing.T) {
+	directories, err := OpenDirectories(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := directories.Export(t.Context(), "", nil); err != nil {
+		t.Fatal(err)
+	}
+	sum, err := directories.SumDay(t.Context(), "2026-03-01")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sum.Complete || len(sum.FailedShards) != model.ShardCount {
+		t.Errorf("Complete is %t with %d FailedShards; expected false and %d", sum.Complete, len(sum.FailedShards), model.ShardCount)
+	}
+}
+
 func TestOldBackupProvesNoEmptyOutbox(t *testing.T) {
 	view, _ := makeReplicas()
 	view.Epoch += 5
