@@ -131,7 +131,7 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 		reason = "the job ID is saved with another input"
 	case answer.Spec.Parameters != submission.Parameters.Encode():
 		reason = "the job ID is saved with other arguments, environment variables or versions of its shared inputs"
-	case answer.Spec.Program != entry.Spec.Program:
+	case !isSameProgram(answer.Spec.Program, entry.Spec.Program):
 		reason = "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing"
 	default:
 		return o.finishEntry(entry)

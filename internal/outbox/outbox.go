@@ -178,8 +178,10 @@ func (o *Outbox) Add(job Job) (Entry, error) {
 			return Entry{}, err
 		}
 		return o.storeEntry(entry, module, input)
-	case existing.Spec != spec || !existing.hasSameParameters(entry):
+	case existing.Spec.Input != spec.Input || existing.Spec.Parameters != spec.Parameters || !isSameProgram(existing.Spec.Program, programRef) || !existing.hasSameParameters(entry):
 		return *existing, fmt.Errorf("%w: %q", ErrSpecMismatch, id)
+	case existing.Spec.Program != programRef:
+		module = nil // The entry keeps the release with which it was queued.
 	}
 	return o.repairEntry(existing, module, input)
 }
