@@ -43,6 +43,9 @@ var (
 	nameKeys = makeSet("name title")
 	// assessmentKeys hold what a crew has seen.
 	assessmentKeys = makeSet("comments info notes remark remarks state")
+	// noteStems are parts of other keys of free text. roadParts precede "state" in a key that names no province.
+	noteStems = []string{"comment", "complain", "descr", "message", "note", "observ", "remark", "statement"}
+	roadParts = []string{"bridge", "road", "route", "street", "surface", "traffic"}
 	// closingKeys can close a road. With an unknown suffix, such as "ford:wet_season", no rule interprets them.
 	closingKeys = makeSet("barrier dry_weather_only ford ice_road locked seasonal tidal winter_road")
 	// unrelatedKeys restrict no profile, whatever note or condition is added to them.
@@ -70,6 +73,9 @@ func isUnderstood(candidate tag, tags tagList) bool {
 	if nameKeys[key] {
 		return isPlainName(candidate.value)
 	}
+	if strings.HasPrefix(candidate.value, nestedWarningPrefix) {
+		return false
+	}
 	if candidate.isRoutine() || roadKeys[key] || key[0] == '@' {
 		return true
 	}
@@ -89,14 +95,29 @@ func isUnderstood(candidate tag, tags tagList) bool {
 	switch {
 	case state != markingAbsent, excludesVehicles(candidate), openStatuses[normalizeWord(candidate.value)] && !trueValues[candidate.value]:
 		return true
-	case noteKeys[name]:
+	case noteKeys[name], isNoteKey(key), reportsClosure(candidate):
 		return false
 	case suffix != "" && (!roadKeys[name] || name == "bridge"): // an import's namespace, unless it is like "temporary:access"
 		_, isRule := parseRule(tag{suffix, candidate.value})
 		return !hasWord(suffix, noteKeys, assessmentKeys) && (!isRule || name == "bridge")
 	}
-	return suffix != "" || strings.HasSuffix(key, "_id") || !hasWord(key, assessmentKeys) && containsAny(key, referenceKeys) || containsAny(normalizeWord(key), permanentStems) ||
+	return suffix != "" || strings.HasSuffix(key, "_id") || !hasWord(key, assessmentKeys) && containsAny(key, referenceKeys) ||
+		containsAny(normalizeWord(key), permanentStems) && (containsAny(key, floodStems) || len(strings.Fields(candidate.value)) == 1) ||
 		usabilityKeys[key] || warningKeys[key] || mentionsObstacle(key) // these close the road unless their value is harmless
+}
+
+// isNoteKey reports whether key holds what a crew has seen, although it may contain one of referenceKeys or permanentStems.
+func isNoteKey(key string) bool {
+	return !strings.Contains(key, ":") && (containsAny(key, noteStems) || strings.HasSuffix(key, "state") && containsAny(key, roadParts))
+}
+
+// reportsClosure reports whether a value names damage or a flood under a key that usually holds a reference or a permanent risk.
+func reportsClosure(candidate tag) bool {
+	key, value := candidate.key, candidate.value
+	name, suffix, _ := strings.Cut(key, ":")
+	isReport := hasWord(value, damageWords) || strings.ContainsAny(value, " _") && containsAny(value, obstaclePhrases) ||
+		containsAny(value, floodAdjectives) && !containsAny(key, floodStems)
+	return isReport && !roadKeys[key] && !strings.Contains(key, "histor") && !strings.Contains(key, "name") && (suffix == "" || !containsAny(name, textKeys))
 }
 
 // isSpeedSign matches one national sign whose value is the road's "maxspeed", such as "de:274.1:30".
@@ -130,7 +151,8 @@ func (r *request) addAnnotations(f *feature, s shape) error {
 
 // isFreeText reports whether a tag can say something else on each road, however many roads have its key.
 func isFreeText(candidate tag) bool {
-	return candidate.key != "state" && hasWord(candidate.key, noteKeys, assessmentKeys, nameKeys) && !isMappingNote(candidate)
+	return candidate.key != "state" && hasWord(candidate.key, noteKeys, assessmentKeys, nameKeys) && !isMappingNote(candidate) ||
+		strings.HasPrefix(candidate.value, nestedWarningPrefix) || reportsClosure(candidate)
 }
 
 // isMappingNote reports whether a note is about the map: a "fixme" of mappingWords, a note on another key such as "note:name", a date or a link.
@@ -150,7 +172,7 @@ func (r *request) checkAnnotations(b *blocker) (notes []string, err error) {
 		isColumn, quotedKey := r.annotationCounts[next.key] == minColumnRoadCount && !isFreeText(next.tag), fmt.Sprintf("%.60q", next.key)
 		switch {
 		case r.ignoredKeys[next.key] && !noteKeys[name], slices.Contains(keys, quotedKey):
-		case isColumn && !mayRestrict(next.key) && *next.isExported, !isColumn && !b.usesRoad(next):
+		case isColumn && !mayRestrict(next.key) && *next.isExported, !isColumn && !r.usesRoad(b, next):
 		case noteKeys[name] && (r.ignoredKeys[next.key] || *next.isExported && isMappingNote(next.tag)):
 			if !slices.Contains(notes, next.value) {
 				notes = append(notes, next.value)
@@ -168,8 +190,15 @@ func (r *request) checkAnnotations(b *blocker) (notes []string, err error) {
 	return notes, nil
 }
 
-// usesRoad reports whether the indexed route has a segment of the road, or passes a drawn one, which may be a copy.
-func (b *blocker) usesRoad(a annotation) bool {
+// usesRoad reports whether the indexed route has a segment of the road or of a copy, or passes a drawn one, which may be a copy.
+func (r *request) usesRoad(b *blocker, a annotation) bool {
+	original := r.findRoad(a.vertices.first)
+	getWidth := func(target *road, _ vertexFlags, _ bool) float64 {
+		if haveDifferentIDs(original, target) || areSiblings(original, target) {
+			return 0
+		}
+		return copyTolerance
+	}
 	return slices.ContainsFunc(b.flags[a.vertices.first:a.vertices.end], func(flags vertexFlags) bool { return flags&segmentRoad != 0 }) ||
-		!*a.isExported && b.touchesMarker(marker{flood: flood{vertices: a.vertices, kind: shapeLine}})
+		!*a.isExported && b.touchesMarker(marker{flood: flood{vertices: a.vertices, kind: shapeLine}}) || r.followsCopy(b, original, getWidth)
 }

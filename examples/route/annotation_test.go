@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"cepheid.example/ceres/examples/internal/guesttest"
@@ -72,5 +73,27 @@ func TestWarningsInNames(t *testing.T) {
 		"Broken Hill Road", "Rue Saint Maxime", "Ring Road North (N6)", "Beira - Dondo Road", "Old Road to Buzi", "Hoher Markt; Ringstraße", "Avenida 25 de Setembro", "Road 7",
 	} {
 		expectSteps(t, name, encodeAnnotatedMap(fmt.Sprintf(`"name":%q`, name), 0, ""), directSteps)
+	}
+}
+
+func TestWarningUnderAReferenceKeyIsRefused(t *testing.T) {
+	for _, test := range []struct{ key, value string }{
+		{"user_comment", `"bridge washed out"`}, {"admin_note", `"daraja limevunjika"`}, {"BridgeState", `"cracked"`}, {"traffic_control", `"no trucks"`},
+		{"risk", `"collapsed"`}, {"complaint", `"mbaya"`}, {"operator_info2", `"road closed"`}, {"survey:risk", `"bridge collapsed"`},
+		{"reports", `[{"flooded":true}]`}, {"reports", `[{"text":"daraja limevunjika"}]`}, {"survey", `[{"visits":[{"passable":false}]}]`},
+	} {
+		properties := fmt.Sprintf(`"@id":"way/1",%q:%s`, test.key, test.value)
+		input, option := encodeAnnotatedMap(properties, 0, ""), fmt.Sprintf(`{"ignore_properties":[%q]}`, strings.ToLower(test.key))
+		guesttest.ExpectFailure(t, input, 1, option)
+		expectSteps(t, properties+" ignored", append(input, option...), directSteps)
+	}
+	guesttest.ExpectFailure(t, encodeAnnotatedMap(`"risk":"bridge collapsed"`, minColumnRoadCount, `"risk":"low","rd_cls":1`), 1, `the property "risk"`)
+	guesttest.ExpectFailure(t, encodeAnnotatedMap(`"@id":"way/1","reports":[{"flooded":true}]`, minColumnRoadCount, `"reports":[{"day":1}]`), 1, `the property "reports"`)
+	expectSteps(t, "damage in an array", encodeAnnotatedMap(`"reports":[{"reason":"bridge collapsed"}]`, 0, ""), detourSteps)
+	for _, properties := range []string{
+		`"osm_user":"Ana Costa"`, `"admin1Name":"Sofala"`, `"adm2_pcode":"MZ0701"`, `"flood_risk":"very high"`, `"risk":"low"`, `"BridgeState":"good"`,
+		`"flood_history":"flooded in 2019"`, `"tiger:county":"Closed Creek, NV"`, `"links":[{"rel":"self"}]`, `"reports":[]`,
+	} {
+		expectSteps(t, properties, encodeAnnotatedMap(properties, 0, ""), directSteps)
 	}
 }

@@ -198,3 +198,10 @@ func TestCircleIncludesItsRadius(t *testing.T) {
 	expectSteps(t, "the circle's own radius", encodeInput(350), directSteps)
 	guesttest.ExpectFailure(t, encodeInput(200), 1, "reaches the route")
 }
+
+func TestBlockedCollectionIsRefused(t *testing.T) {
+	for _, member := range []string{`"blocked":true`, `"properties":{"closed":"yes"}`, `"passable":false`} {
+		input := fmt.Appendf(encodeRequest(west, east, directRoad), `{%s,"features":[%s]}`, member, directRoad)
+		guesttest.ExpectFailure(t, input, 1, "the collection is marked")
+	}
+}

@@ -115,6 +115,9 @@ func (r *request) splitSegment(vertex int32, p position) {
 	for index := range r.floods {
 		shiftRange(&r.floods[index].vertices)
 	}
+	for index := range r.roads {
+		shiftRange(&r.roads[index].vertices)
+	}
 	for index := range r.markers {
 		shiftRange(&r.markers[index].vertices)
 	}

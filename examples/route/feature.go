@@ -86,7 +86,11 @@ func (r *request) addLine(f *feature, s shape, state marking, kind markerKind) e
 		r.network.markLine(s.vertices, flags, getLayer(f.tags))
 		r.addWay(f, s)
 	}
-	if isOpen && flags&segmentRoad != 0 && (flags&segmentUnclassified == 0 || !f.tags.hasOSMID()) {
+	isRoad := flags&segmentRoad != 0 && s.vertices.end > s.vertices.first+1
+	if isRoad {
+		r.addRoad(f, s, flags)
+	}
+	if isOpen && isRoad && (flags&segmentUnclassified == 0 || !f.tags.hasOSMID()) {
 		err = r.addAnnotations(f, s)
 		if err != nil {
 			return err

@@ -169,28 +169,20 @@ func (b *blocker) matchCorridor(line []position, lineLength float64, strip corri
 	offset := 0.0 // along the line
 	for index, to := range line[1:] {
 		from := line[index]
-		plane := newLocalPlane(from)
-		x, y := plane.projectPosition(to)
-		length, arcLength := math.Sqrt(x*x+y*y), measureDistance(from, to)
+		reference := newAxis(from, to)
+		length, arcLength := reference.length, measureDistance(from, to)
 		low, high := max(0, strip.trims[0]-offset), length-max(0, offset+arcLength+strip.trims[1]-lineLength)
 		offset += arcLength
 		if low >= high {
 			continue
 		}
-		// rotatePosition returns the coordinates of p along and across this segment of the line.
-		rotatePosition := func(p position) (along, across float64) {
-			pointX, pointY := plane.projectPosition(p)
-			return (pointX*x + pointY*y) / length, (pointY*x - pointX*y) / length
-		}
-		margin := plane.convertMargin(strip.width)
+		margin := reference.plane.convertMargin(strip.width)
 		bounds := computeSegmentBounds(from, to).expand(margin)
 		b.index.visitNear(from, to, margin, func(vertex int32) {
 			if !bounds.overlaps(b.getSegmentBounds(vertex)) {
 				return
 			}
-			var segment rotatedSegment
-			segment.along[0], segment.across[0] = rotatePosition(b.positions[vertex])
-			segment.along[1], segment.across[1] = rotatePosition(b.positions[vertex+1])
+			segment := reference.rotateSegment(b.positions[vertex], b.positions[vertex+1])
 			parallelLength := segment.measureParallelLength(low, high, strip.width)
 			if parallelLength > 0 || segment.touchesAxis(low, high) {
 				b.flags[vertex] |= flags
@@ -202,6 +194,26 @@ func (b *blocker) matchCorridor(line []position, lineLength float64, strip corri
 		})
 	}
 	return match
+}
+
+// axis is a segment from the origin of plane to (x, y).
+type axis struct {
+	plane        localPlane
+	x, y, length float64
+}
+
+func newAxis(from, to position) axis {
+	plane := newLocalPlane(from)
+	x, y := plane.projectPosition(to)
+	return axis{plane, x, y, math.Sqrt(x*x + y*y)}
+}
+
+func (a axis) rotateSegment(from, to position) (segment rotatedSegment) {
+	for end, p := range [...]position{from, to} {
+		x, y := a.plane.projectPosition(p)
+		segment.along[end], segment.across[end] = (x*a.x+y*a.y)/a.length, (y*a.x-x*a.y)/a.length
+	}
+	return segment
 }
 
 // rotatedSegment has the coordinates of its two ends relative to an axis.

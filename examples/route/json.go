@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -76,7 +77,10 @@ func (j jsonReader) finishCollection(members tagList, hasExplicitFeature bool) e
 	name := members.getValue("name")
 	isNamedAsFlood := containsAny(name, floodAdjectives) || hasWord(name, damageWords) || (mentionsFlood(name) || mentionsObstacle(name)) && j.collectionRoadCount == 0
 	j.resetCollection()
-	isMarked := slices.ContainsFunc(members, func(member tag) bool { return floodWords[normalizeWord(member.key)] && trueValues[member.value] })
+	isMarked := slices.ContainsFunc(members, func(member tag) bool {
+		key := normalizeWord(member.key)
+		return (floodWords[key] || closureWords[key]) && trueValues[member.value] || passableWords[key] && falseValues[member.value]
+	})
 	if isMarked || isNamedAsFlood && !hasExplicitFeature {
 		return errors.New(`the collection is marked or named as a flood or an obstacle; give each of its features "flooded": true or false`)
 	}
@@ -145,7 +149,7 @@ func (j jsonReader) readScalar() (string, error) {
 }
 
 // readTag adds a value to tags. The members of an object become tags of their own, and the
-// scalars of an array are joined by semicolons, as in OpenStreetMap.
+// scalars of an array are joined by semicolons, as in OpenStreetMap. An object in an array becomes "{}" or a nested warning.
 func (j jsonReader) readTag(tags *tagList, key string) error {
 	var value string
 	var err error
@@ -160,15 +164,24 @@ func (j jsonReader) readTag(tags *tagList, key string) error {
 			return j.readMemberships()
 		}
 		var values []string
+		var warning string
 		err = j.readArray(func(int) error {
-			if kind := j.decoder.PeekKind(); kind == '[' || kind == '{' || len(values) == maxTagCount {
+			if len(values) == maxTagCount {
 				return j.decoder.SkipValue()
+			}
+			if kind := j.decoder.PeekKind(); kind == '[' || kind == '{' {
+				nested, err := j.readNestedWarning(key)
+				warning = cmp.Or(warning, nested)
+				if kind == '{' && key != "links" { // OGC API Features adds these
+					values = append(values, "{}")
+				}
+				return err
 			}
 			element, err := j.readScalar()
 			values = append(values, element)
 			return err
 		})
-		value = strings.Join(slices.Compact(values), ";")
+		value = cmp.Or(warning, strings.Join(slices.Compact(values), ";"))
 	default:
 		value, err = j.readScalar()
 	}
@@ -176,4 +189,25 @@ func (j jsonReader) readTag(tags *tagList, key string) error {
 		return err
 	}
 	return tags.addTag(key, value)
+}
+
+// nestedWarningPrefix starts the value of an array that has an object which may close a road.
+const nestedWarningPrefix = "[{"
+
+// readNestedWarning reads an element of the array key, and returns its first member that may close a road, as text, or "".
+func (j jsonReader) readNestedWarning(key string) (string, error) {
+	var members tagList
+	err := j.readTag(&members, key)
+	for _, member := range members {
+		if mayCloseRoad(member) {
+			return nestedWarningPrefix + member.key + ": " + member.value + "}]", err
+		}
+	}
+	return "", err
+}
+
+// mayCloseRoad reports whether a member marks a flood, is ambiguous, or describes an obstacle.
+func mayCloseRoad(member tag) bool {
+	state, err := parseMarking(tagList{member})
+	return err != nil || state == markingFlooded || describesObstacle(member) || strings.HasPrefix(member.value, nestedWarningPrefix)
 }

@@ -40,6 +40,8 @@ var (
 	kindKeys = makeSet("category class type")
 	// labelKeys are those that drawing tools give to a marker.
 	labelKeys = makeSet("comment desc description label marker-color marker-size marker-symbol name note notes title")
+	// exclusionPhrases forbid entering an area.
+	exclusionPhrases = []string{"no-go", "no go ", "keep out", "off limits", "off-limits"}
 )
 
 // isMapFeature reports whether the tags are those of a map export, and not of a feature that a crew added.
@@ -83,10 +85,33 @@ func classifyMarker(tags tagList, state marking, isPoint, isArea bool) (markerKi
 		return 0, fmt.Errorf(`the property %.40q is %.60q, which may mean an obstacle; add "blocked": true or false`, obstacle.key, obstacle.value)
 	case hasObstacle && (isArea || !tags.isUploaded() || tags.getValue("barrier")+tags.getRoadClass() == ""): // a mapped gate closes only its own road
 		return markerObstacle, nil
-	case !isMapFeature && state == markingAbsent:
+	case !isMapFeature && (state == markingAbsent || mayBeDryObstacle(tags, isPoint)):
 		return markerUnknown, nil
 	}
 	return markerNone, nil
+}
+
+// mayBeDryObstacle reports whether a feature that is marked as not flooded has a restriction or text that may describe
+// another obstacle. The name of an area counts only with a warning, because a survey names every ward that a route crosses.
+func mayBeDryObstacle(tags tagList, isPoint bool) bool {
+	isOpen := func(candidate tag) bool {
+		return closureWords[normalizeWord(candidate.key)] && falseValues[candidate.value]
+	}
+	if tags.isDeclaredPassable() || slices.ContainsFunc(tags, isOpen) {
+		return false
+	}
+	return getBlockedProfiles(tags) != 0 || slices.ContainsFunc(tags, func(candidate tag) bool {
+		key, value := candidate.key, candidate.value
+		switch word := normalizeWord(value); {
+		case word == "" || dryWords[word] || openStatuses[word] || key == "state":
+			return false
+		case hasWord(key, noteKeys, assessmentKeys) || isNoteKey(key) || strings.HasPrefix(value, nestedWarningPrefix):
+			return !isMappingNote(candidate)
+		case isPoint && hasWord(key, labelKeys, kindKeys):
+			return true
+		}
+		return hasWord(value, warningWords) && !mentionsFlood(value) || containsAny(value, restrictionPhrases) || containsAny(value, exclusionPhrases)
+	})
 }
 
 func (r *request) addMarker(f *feature, s shape, kind markerKind, barrierMask uint8) error {
@@ -144,20 +169,20 @@ func (r *request) removeExportedMarkers(roadTags tagList) {
 	}
 }
 
-// checkMarkers returns an error if path or a connector passes a marker, an annotation or the radius of a flooded area, and otherwise
-// the notes of its roads. It removes all other roads from the network.
+// checkMarkers returns an error if path or a connector passes a marker, an annotation, a restricted copy or the radius of a flooded
+// area, and otherwise the notes of its roads. It leaves only the segments and directions of path in the network.
 func (r *request) checkMarkers(path []int32) (notes []string, err error) {
-	if len(r.markers)+len(r.annotations)+len(r.floods) == 0 {
+	if len(r.markers)+len(r.annotations)+len(r.floods) == 0 && !slices.ContainsFunc(r.roads, road.isRestricted) {
 		return nil, nil
 	}
 	n := r.network
 	for vertex, flags := range n.flags {
-		if flags&segmentConnector == 0 {
-			n.flags[vertex] &^= segmentRoad
+		if flags&(segmentRoad|segmentConnector) == segmentRoad {
+			n.flags[vertex] = flags&^(segmentRoad|segmentOpen) | segmentOutline
 		}
 	}
 	for _, segment := range path {
-		n.flags[segment/2] |= segmentRoad
+		n.flags[segment/2] |= segmentRoad | segmentForward<<(segment%2)
 	}
 	b := &blocker{network: n, index: buildIndex(n)}
 	for _, next := range r.markers {
@@ -166,7 +191,7 @@ func (r *request) checkMarkers(path []int32) (notes []string, err error) {
 				"or export the map with IDs (osmium export -a id) if it is part of it", next.source.formatPath(), n.positions[next.vertices.first].appendJSON(nil))
 		}
 	}
-	err = r.checkBuffers(b)
+	err = cmp.Or(r.checkBuffers(b), r.checkInexactCopies(b))
 	if err != nil {
 		return nil, err
 	}

@@ -105,3 +105,26 @@ func TestUnreachableEndpoints(t *testing.T) {
 		<relation id="1"><member type="way" ref="1" role="outer"/><tag k="type" v="multipolygon"/><tag k="natural" v="water"/></relation></osm>`
 	expectSteps(t, "shore of a relation", append(encodeRequest(west, camp, directRoad), lake...), noRoute)
 }
+
+func TestDryMarkerIsRefused(t *testing.T) {
+	encodePoint := func(properties string) []byte {
+		return encodeRequest(west, east, directRoad, encodeFeature("Point", "[0.001,0]", `"flooded":false,`+properties))
+	}
+	encodeArea := func(properties string) []byte {
+		return encodeRequest(west, east, directRoad, encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,`+properties))
+	}
+	for _, properties := range []string{`"note":"half of the road is gone"`, `"name":"Ponte partida"`, `"type":"power line down"`} {
+		guesttest.ExpectFailure(t, encodePoint(properties), 1, "the route passes")
+		expectSteps(t, properties, encodePoint(properties+`,"blocked":false`), directSteps)
+	}
+	for _, properties := range []string{`"name":"No-go zone"`, `"access":"no"`, `"remarks":"hakuna njia"`} {
+		guesttest.ExpectFailure(t, encodeArea(properties), 1, "the route passes")
+		expectSteps(t, properties, encodeArea(properties+`,"blocked":false`), directSteps)
+	}
+	for _, properties := range []string{`"id":7,"date":"2027-01-09"`, `"name":"Clinic","closed":false`, `"note":"dry"`} {
+		expectSteps(t, properties, encodePoint(properties), directSteps)
+	}
+	for _, properties := range []string{`"name":"Ward 4, Buzi","population":1200`, `"class":"not flooded land"`} {
+		expectSteps(t, properties, encodeArea(properties), directSteps)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// The low bits have these two directions for each profile, until selectProfile.
 	segmentForward vertexFlags = 1 << iota
 	segmentBackward
+	// segmentCopied has the positions of another segment, exact or rounded. It reuses a bit that selectProfile clears.
+	segmentCopied
 	segmentOpen = segmentForward | segmentBackward
 )
 
@@ -159,40 +161,6 @@ func (n *network) linkJunctions() []int32 {
 		order = order[count:]
 	}
 	return links
-}
-
-// closeDuplicateSegments closes each segment with the positions of a closed street, so that a restricted copy of a road has effect.
-func (n *network) closeDuplicateSegments() {
-	getKeys := func(vertex int32) (low, high int64) {
-		a, b := n.positions[vertex].getSortKey(), n.positions[vertex+1].getSortKey()
-		return min(a, b), max(a, b)
-	}
-	compareSegments := func(a, b int32) int {
-		lowA, highA := getKeys(a)
-		lowB, highB := getKeys(b)
-		return cmp.Or(cmp.Compare(lowA, lowB), cmp.Compare(highA, highB))
-	}
-	// hasClosedHash spares most segments the binary search.
-	hasClosedHash := make([]bool, 1<<18)
-	getHash := func(vertex int32) uint64 {
-		low, high := getKeys(vertex)
-		return uint64(low+high) * 0x9e3779b97f4a7c15 >> (64 - 18)
-	}
-	var closed []int32
-	for vertex := range n.countVertices() {
-		if n.flags[vertex]&(segmentStreet|segmentOpen) == segmentStreet {
-			closed, hasClosedHash[getHash(vertex)] = append(closed, vertex), true
-		}
-	}
-	slices.SortFunc(closed, compareSegments)
-	for vertex := range n.countVertices() {
-		if len(closed) == 0 || n.flags[vertex]&segmentOpen == 0 || !hasClosedHash[getHash(vertex)] {
-			continue
-		}
-		if _, isFound := slices.BinarySearchFunc(closed, vertex, compareSegments); isFound {
-			n.flags[vertex] &^= segmentOpen
-		}
-	}
 }
 
 // isGradeSeparated reports whether, among vertices at one position, two lines on different layers both continue.

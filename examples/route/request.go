@@ -19,6 +19,8 @@ type request struct {
 	barriers    []barrier
 	markers     []marker
 	dividers    []divider
+	roads       []road
+	roadCounts  map[int32]int // by road.getCollection
 	ways        []osmWay
 	relations   []relation
 	memberCount int // of all relations
@@ -49,7 +51,7 @@ type request struct {
 func newRequest() *request {
 	return &request{
 		network: newNetwork(), relationIndexes: map[string]int{}, endpoints: [...]endpoint{{role: "start"}, {role: "end"}},
-		isCollectionExported: new(bool), annotationCounts: map[string]int{}, ignoredKeys: map[string]bool{},
+		isCollectionExported: new(bool), annotationCounts: map[string]int{}, ignoredKeys: map[string]bool{}, roadCounts: map[int32]int{},
 	}
 }
 
@@ -131,6 +133,13 @@ func (f *feature) wrapError(err error) error {
 
 // selectRoads decides whether the lines of unknown kind are roads or markers, and applies the profile.
 func (r *request) selectRoads() {
+	for index := range r.roads {
+		next := &r.roads[index]
+		next.directions = next.directions >> (2 * r.profileIndex) & uint8(segmentOpen)
+		if next.isUnclassified && r.hasRoadClasses { // it is no road, so it restricts none
+			next.directions = uint8(segmentOpen)
+		}
+	}
 	if r.hasRoadClasses {
 		r.network.selectProfile(r.profileIndex, segmentUnclassified)
 		return
