@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 func (d *fakeDevice) PrepareDeparture(context.Context) (int, error) {
@@ -67,6 +69,20 @@ func TestLeaveWaitsForShardsBeforeAndAfterTheViewChange(t *testing.T) {
 	}
 	f.device.update(func() { f.device.status.DepartingShards = 0 })
 	f.sendRequest("POST", "/v1/leave", "", 200)
+}
+
+func TestLeaveNamesADeviceWithoutSpace(t *testing.T) {
+	f, device := newFixture(t), model.DeviceID{0xab, 0xcd, 0xef, 0x01}
+	for _, hasLeft := range []bool{false, true} {
+		f.device.update(func() {
+			f.device.status.HasLeft, f.device.status.DepartingShards, f.device.status.DepartureLowDiskDevices = hasLeft, 1, []model.DeviceID{device}
+		})
+		const expected = "too few have disk space (device abcdef01,"
+		obstacle, err := f.server.advanceLeave(t.Context())
+		if obstacle == nil || err != nil || !strings.Contains(obstacle.Message, expected) {
+			t.Errorf("with HasLeft %t, advanceLeave returned %v and %v; expected an obstacle with %q", hasLeft, obstacle, err, expected)
+		}
+	}
 }
 
 func TestStalledOutboxUploadDoesNotDelayLeave(t *testing.T) {

@@ -90,6 +90,8 @@ type Status struct {
 	MayHaveLeft bool
 	// IsLeavingFullGroup means that the departure has found a group of which half, this device included, has no space for the shard.
 	IsLeavingFullGroup bool
+	// DepartureLowDiskDevices holds the members without space of one group that cannot approve the departure without them.
+	DepartureLowDiskDevices []DeviceID
 	// MeshBlockedShards holds those of all members, as of the latest heartbeats.
 	MeshBlockedShards []Shard
 	// AwaitedDevices must return to restore the majority or to unblock a shard.

@@ -223,6 +223,24 @@ func (r *Repair) addUncopiedMember(id model.Shard, from *model.Peer, senderEpoch
 	}
 }
 
+// listDepartureLowDiskDevices returns the members without space for the first unapproved shard whose other members they leave no majority.
+func (r *Repair) listDepartureLowDiskDevices() []model.DeviceID {
+	for _, id := range r.departure.queue {
+		state, group := r.departure.unapproved[id], r.env.View.GetGroup(id)
+		if state == nil || state.uncopied == 0 || state.intervalStart != group.IntervalStart {
+			continue
+		}
+		otherCount := len(group.Members)
+		if r.env.IsInGroup(id) {
+			otherCount--
+		}
+		if 2*state.uncopied.Count() >= otherCount {
+			return state.uncopied.SelectDevices(group.ListDevices())
+		}
+	}
+	return nil
+}
+
 // settleDepartingShard removes a shard from the unapproved ones if no group depends on this device's copy.
 func (r *Repair) settleDepartingShard(id model.Shard) {
 	state := r.findDepartingShard(id)

@@ -180,6 +180,7 @@ func (r *Repair) FillStatus(status *model.Status) {
 	status.MissingOutputs, status.OutputsAwaitingSpace = missing.Count, missing.AwaitingSpaceCount
 	if d := r.departure; d != nil {
 		status.HasLeft, status.DepartingShards, status.IsLeavingFullGroup = d.hasLeft, len(d.unapproved), d.isInFullGroup
+		status.DepartureLowDiskDevices = r.listDepartureLowDiskDevices()
 	}
 	for _, id := range r.restorer.ListShardsCopyingBlobs() {
 		if s := r.shards[id]; s != nil && s.isHeld() {

@@ -177,6 +177,22 @@ func TestMajorityOfLowDisksLeavesOneAfterAnother(t *testing.T) {
 	})
 }
 
+func TestDepartureNamesTheLowDisksThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 3, func(s *simulation) {
+		founders, joiners := s.growWithLowDisks(3, 2)
+		if len(s.runDepartures(10*time.Second, founders[0])) == 0 {
+			s.fail("lost-job", "%s has left, although half of the other members have no copy", founders[0].name)
+		}
+		devices := founders[0].process.core.GetStatus().DepartureLowDiskDevices
+		if len(devices) != len(joiners) || slices.ContainsFunc(joiners, func(d *device) bool { return !slices.Contains(devices, d.id) }) {
+			s.fail("wrong-status", "DepartureLowDiskDevices is %v; expected the %d low disks", devices, len(joiners))
+		}
+		s.requireDepartures(joiners...)
+		s.requireDepartures(founders[0])
+	})
+}
+
 func TestGroupsOfOnlyLowDisksReadFromFormerHoldersAndLeave(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
