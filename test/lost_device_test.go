@@ -140,7 +140,9 @@ func checkMergeWithUnknownClones(t *testing.T, cloneCount int, onCampStopped fun
 	headquarters, camp, original := nodes[:4], nodes[4:6], nodes[6]
 	originalID := original.GetDeviceID()
 	original.Kill()
-	waitForMemberCount(t, headquarters[0], 6)
+	for _, node := range nodes[:6] {
+		waitForMemberCount(t, node, 6) // Shards keep waiting for the original if the camp forks before it has this view.
+	}
 	clones := createClones(t, cluster, original, cloneCount)
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(headquarters, harness.DropBothWays, 0)))
 	// The first step finds that some shards still await the original.

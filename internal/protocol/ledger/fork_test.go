@@ -102,6 +102,12 @@ func TestFormerDeviceHasOnlyCoverageFromBeforeTheFork(t *testing.T) {
 	}
 	l.PutBranchCoverage(testSharedEpoch+1, nil)
 	requirePrefixes("without an own branch", wire.CoveredPrefix{Shard: 0, End: testSharedEpoch}, wire.CoveredPrefix{Shard: 1, End: testSharedEpoch})
+	decision := &model.Decision{Change: &model.ViewChange{}}
+	l.PutDecision(testSharedEpoch, decision)
+	requirePrefixes("after a decision by restarted disks", wire.CoveredPrefix{Shard: 0, End: testSharedEpoch}, wire.CoveredPrefix{Shard: 1, End: testSharedEpoch})
+	decision.SetByRunningMajority()
+	l.PutDecision(testSharedEpoch, decision)
+	requirePrefixes("after a decision by a running majority", wire.CoveredPrefix{Shard: 0, End: testSharedEpoch + 1}, wire.CoveredPrefix{Shard: 1, End: testSharedEpoch + 1})
 	l.PutBranchCoverage(testSharedEpoch+2, []wire.CoveredPrefix{{Shard: 0, End: 7}, {Shard: 2, End: 7}})
 	requirePrefixes("after an own branch", wire.CoveredPrefix{Shard: 0, End: 7})
 	for offset := range model.Epoch(maxBranchCoverages) {

@@ -42,9 +42,14 @@ func (l *Ledger) PutBranchCoverage(epoch model.Epoch, prefixes []wire.CoveredPre
 // computeSharedCoverage returns the coverage that is true in every history with the view of sharedEpoch.
 func (l *Ledger) computeSharedCoverage(sharedEpoch model.Epoch) (prefixes []wire.CoveredPrefix) {
 	forkEpoch, isDropped := sharedEpoch+model.ForkEpochMargin, map[model.Shard]bool{}
+	// If disk images have closed sharedEpoch, their originals may have confirmed further writes in it.
+	endEpoch := sharedEpoch
+	if decision := l.GetDecision(sharedEpoch); decision != nil && decision.IsByRunningMajority() {
+		endEpoch++
+	}
 	l.LoadShardStates(func(shard model.Shard, state *wire.ShardState) {
-		if state.InSyncSince != 0 && state.InSyncSince < sharedEpoch {
-			state.Coverage = state.Coverage.Add(model.EpochRange{From: state.InSyncSince, To: sharedEpoch})
+		if state.InSyncSince != 0 && state.InSyncSince < endEpoch {
+			state.Coverage = state.Coverage.Add(model.EpochRange{From: state.InSyncSince, To: endEpoch})
 		}
 		isDropped[shard] = state.DroppedBefore > forkEpoch
 		prefixes = append(prefixes, wire.CoveredPrefix{Shard: shard, End: state.Coverage.GetPrefixEnd()})
@@ -57,7 +62,7 @@ func (l *Ledger) computeSharedCoverage(sharedEpoch model.Epoch) (prefixes []wire
 		prefixes = *getValue(l, wire.CoveredPrefixesFormat, makeBranchCoverageKey(epochs[index]))
 	}
 	for index := range prefixes {
-		prefixes[index].End = min(prefixes[index].End, sharedEpoch)
+		prefixes[index].End = min(prefixes[index].End, endEpoch)
 	}
 	return slices.DeleteFunc(prefixes, func(prefix wire.CoveredPrefix) bool { return prefix.End <= 1 || isDropped[prefix.Shard] })
 }
