@@ -52,6 +52,8 @@ type joiner struct {
 
 	stalledCount int // answered polls since the last installed view
 	skipCount    int // polls to omit before the next one
+	// polledAddresses has the receivers of those polls. A hint from any other address is a probe, and no answer.
+	polledAddresses map[string]bool
 
 	isLeaving        bool
 	isLeavePermanent bool
@@ -232,7 +234,15 @@ func (j *joiner) getJoinInterval() time.Duration {
 	return j.env.Tuning.HeartbeatInterval * time.Duration(factor)
 }
 
-func (j *joiner) resetBackoff() { j.stalledCount, j.skipCount = 0, 0 }
+func (j *joiner) resetBackoff() { j.stalledCount, j.skipCount, j.polledAddresses = 0, 0, nil }
+
+func (j *joiner) sendPoll(to *model.Peer, message wire.Message) {
+	if j.polledAddresses == nil {
+		j.polledAddresses = map[string]bool{}
+	}
+	j.polledAddresses[to.Address] = true
+	j.env.Send(to, message)
+}
 
 // skipPoll backs off an unlisted device that gets answers but no view, because the joiners' own requests may be the cause.
 func (j *joiner) skipPoll() bool {
@@ -240,7 +250,7 @@ func (j *joiner) skipPoll() bool {
 		j.skipCount--
 		return true
 	}
-	if j.env.SelfIndex < 0 && j.responsive != nil {
+	if j.env.SelfIndex < 0 && j.responsive != nil && j.polledAddresses[j.responsive.Address] {
 		j.stalledCount++
 	}
 	j.skipCount = 1<<min(max(j.stalledCount-maxStalledPolls, 0), maxPollDoublings) - 1
@@ -285,19 +295,19 @@ func (j *joiner) poll() {
 	if isForwarded && j.joinCount%widePollPeriod != 0 {
 		// The device is only queued. Its requests and the views that answer them then stay within its site.
 		if neighbour := j.findNeighbour(); neighbour != nil {
-			env.Send(&neighbour.Peer, message)
+			j.sendPoll(&neighbour.Peer, message)
 			return
 		}
 	}
 	if j.responsive != nil {
-		env.Send(j.responsive, message)
+		j.sendPoll(j.responsive, message)
 		// The responsive peer may itself be outside the mesh and poll only this device, so keep looking.
 		if isForwarded || env.View == nil || env.View.FindPresentMember(j.responsive.Device) != nil {
 			fanOut = 1
 		}
 		j.responsive = nil
 		if leader := j.leader.knownLeader; leader != nil {
-			env.Send(&leader.Peer, message)
+			j.sendPoll(&leader.Peer, message)
 		}
 	}
 	contactCount := fanOut
@@ -307,24 +317,24 @@ func (j *joiner) poll() {
 	}
 	for _, index := range env.Random.Perm(len(j.contacts))[:min(contactCount, len(j.contacts))] {
 		contact := j.contacts[index]
-		env.Send(&contact, message)
+		j.sendPoll(&contact, message)
 	}
 	if sources := j.viewSync.sources; env.View != nil && len(sources) > 0 && !j.viewSync.fetchTimer.IsRunning() {
 		// The fetch has failed. These peers may be the only reachable ones, and the installed view may not list them.
-		env.Send(sources[env.Random.IntN(len(sources))].peer, &wire.ViewRequest{})
+		j.sendPoll(sources[env.Random.IntN(len(sources))].peer, &wire.ViewRequest{})
 	}
 	if env.View != nil {
 		first := env.Random.IntN(len(env.View.Members))
 		for rank := range min(fanOut, len(env.View.Members)) {
 			if member := env.View.GetMemberByRank(first + rank); member.Device != env.Self.Device {
-				env.Send(&member.Peer, message)
+				j.sendPoll(&member.Peer, message)
 			}
 		}
 		// A joiner that gets answers is probably just queued, and each further request loads the leader.
 		isStalled := j.joinCount > maxNamedJoins && (fanOut == pollFanOut || j.joinCount%maxNamedJoins == 0)
 		if address := env.View.GetMemberByRank(first).Address; isStalled && address != env.Self.Address {
 			// The address may have passed to another device of the mesh, which cannot read a message for the listed one.
-			env.Send(&model.Peer{Address: address}, message)
+			j.sendPoll(&model.Peer{Address: address}, message)
 		}
 	}
 }
