@@ -9,7 +9,7 @@ import (
 )
 
 // A change of the protocol moves the failures to other seeds, so a case searches on from one that has failed.
-// About one seed in 16 fails behind the satellite, and every one with the deep queue.
+// About one seed in 100 fails behind the satellite, and every one with the deep queue.
 func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 	t.Parallel()
 	const maxSeedCount = 100
@@ -18,7 +18,7 @@ func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 		burstFactor float64
 		configure   func(*simulation)
 	}{
-		"a site behind a satellite": {9, 4, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
+		"a site behind a satellite": {105, 4, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
 		"delay without loss":        {1, 16, func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }},
 	} {
 		t.Run(name, func(t *testing.T) {
