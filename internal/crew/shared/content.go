@@ -36,7 +36,7 @@ const (
 	versionLogPrefix  = sheet.SharedFilePrefix + "version/"
 	nameLog           = sheet.SharedFilePrefix + "name/"
 	requestPrefix     = sheet.SharedFilePrefix + "request/"
-	repairPrefix      = sheet.SharedFilePrefix + "repair/"
+	repairPrefix      = model.RepairMarkerPrefix
 	publicationPrefix = sheet.SharedFilePrefix + "publication/"
 )
 

@@ -16,7 +16,7 @@ import (
 )
 
 // lostValue is the only value of an entry that takes the place of a lost one. It is no valid name.
-const lostValue = "?"
+const lostValue = model.LostEntryValue
 
 func (e *entry) isLost() bool { return e.joinValues() == lostValue }
 

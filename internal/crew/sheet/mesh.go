@@ -106,7 +106,7 @@ func NewService(device Device) *Service {
 }
 
 // SharedFilePrefix starts the IDs of the jobs that store published files.
-const SharedFilePrefix = indexPrefix + "shared/"
+const SharedFilePrefix = model.SharedFilePrefix
 
 // IsHidden reports whether a listing of prefix omits a job: a record, or a published file unless prefix selects only those.
 func IsHidden(id string, spec model.Spec, prefix string) bool {

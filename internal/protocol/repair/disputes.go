@@ -127,7 +127,7 @@ func (r *Repair) checkDisputes() {
 			r.records.MergeRecord(key, makeUncommitted(record))
 		case committed == nil:
 			r.hasWithheldRecord = r.hasWithheldRecord || r.records.NeedsRecord(key, makeUncommitted(record))
-		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID):
+		case committed.Spec == record.Spec && (!record.IsDone() || committed.Outcome.ExecutionID == record.Outcome.ExecutionID), record.IsPlaceholder():
 			r.endDispute(record)
 		case !needsSearch || r.restorer.HasRemoteCopy(makeJobOutput(record)) || r.hasSearchFailed(record):
 			superseded = append(superseded, record)

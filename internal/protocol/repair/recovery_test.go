@@ -247,3 +247,35 @@ func TestDisputeWithALostOutputIsKeptButNotAwaited(t *testing.T) {
 		}
 	}
 }
+
+func TestPlaceholderOfASharedFileIsNotSuperseded(t *testing.T) {
+	for _, testCase := range []struct {
+		id           string
+		arguments    []string
+		isSuperseded bool
+	}{
+		{"ceres/shared/repair/7/1", nil, false},
+		{"ceres/shared/name/2", []string{"?"}, false},
+		{"ceres/shared/version/roads/2", []string{"?"}, false},
+		{"ceres/shared/name/2", []string{"roads"}, true},
+		{"repair/7/1", []string{"?"}, true},
+	} {
+		m := newTestMesh(t, 1, 1, nil)
+		d, key := m.devices[0], model.HashJobID(testCase.id)
+		makeRecord := func(executionByte byte) *model.Record {
+			record := ledgertest.MakeCommitted(testCase.id, 0, 10)
+			record.Input, record.Spec.Input = nil, model.MakeBlobRef(nil)
+			record.Spec.Parameters = (&model.ParameterValues{Arguments: testCase.arguments}).Encode()
+			record.Outcome.ExecutionID[0] = executionByte
+			return record
+		}
+		d.storeRecord(makeRecord(0))
+		d.ledger.DisputeCommitted(key, makeRecord(0))
+		d.storeRecord(makeRecord(1))
+		d.scheduleDisputeCheck()
+		m.runFor(time.Minute)
+		if isSuperseded := len(d.supersededIDs) > 0; isSuperseded != testCase.isSuperseded || d.ledger.HasDisputed(key.GetShard()) {
+			t.Errorf("%+v: superseded is %t, and disputed is %t", testCase, isSuperseded, d.ledger.HasDisputed(key.GetShard()))
+		}
+	}
+}
