@@ -113,6 +113,9 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 		return newError(client.CodeInvalidRequest, "%d members answer and %d that are not abandoned do not, which is no majority; start or abandon at least %d more. Nothing was changed",
 			len(answering), len(silent), len(silent)-len(answering)+1)
 	}
+	if len(amendment.Abandoned) > 0 {
+		amendment.Silent, amendment.Answering = silent, answering
+	}
 	s.config.Logger.Warn("recovering the mesh", "epoch", survey.Epoch, "abandoned", recovery.Abandon)
 	if err := s.config.Device.Amend(request.Context(), amendment); err != nil {
 		return err

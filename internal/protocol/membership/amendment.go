@@ -43,8 +43,14 @@ type Amendment struct {
 	Abandoned []model.DeviceID
 	// ResizesField lowers the field size to the connected members (V6).
 	ResizesField bool
-	// Silent, with ResizesField or InviteGeneration, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
+	// Silent, with ResizesField, InviteGeneration or Abandoned, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
 	Silent []*model.Member
+	// Answering, with Abandoned, holds the other members of that survey. None is evicted before EvictionTimeout.
+	Answering []*model.Member
+}
+
+func (a *Amendment) listsAsAnswering(device model.DeviceID) bool {
+	return slices.ContainsFunc(a.Answering, func(member *model.Member) bool { return member.Device == device })
 }
 
 // IsRecovery reports whether the amendment weakens the quorum rules.

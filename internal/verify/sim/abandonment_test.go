@@ -2,11 +2,13 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The cut-off device abandons all others but one, so it has no quorum until the partition heals.
@@ -52,5 +54,89 @@ func TestSevereRecoveryKeepsAProposerWithASlowDisk(t *testing.T) {
 		if actual != nil {
 			t.Errorf("the recovery returned %v; expected no error", actual)
 		}
+	})
+}
+
+// Phase 1 ends at a bare majority, before the other members have answered.
+func TestSevereStepOfAMajorityKeepsEveryConnectedMember(t *testing.T) {
+	t.Parallel()
+	const deviceCount, survivorCount = 14, 11
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(deviceCount)
+		devices := s.listDevices()
+		s.crashDevices(devices[survivorCount:])
+		s.runFor(20 * time.Second)
+		var amendment membership.Amendment
+		for _, d := range devices[survivorCount:] {
+			amendment.Abandoned = append(amendment.Abandoned, d.id)
+		}
+		devices[0].process.amend(amendment)
+		if !s.runUntil(time.Minute, func() bool { return s.latestView.Policy.AbandonedBefore > 0 }) {
+			s.fail("set-up", "the severe step has decided no view")
+		}
+		if view := s.latestView; view.PresentCount != survivorCount || view.FieldSize != survivorCount {
+			t.Errorf("%d members are present at a field size of %d; expected %d for both", view.PresentCount, view.FieldSize, survivorCount)
+		}
+	})
+}
+
+// A member has answered the operator's survey, but its reply to phase 1 is late.
+func TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed(t *testing.T) {
+	t.Parallel()
+	const deviceCount, survivorCount = 14, 5
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(deviceCount)
+		devices := s.listDevices()
+		s.crashDevices(devices[survivorCount:])
+		s.runFor(20 * time.Second)
+		var amendment membership.Amendment
+		for _, member := range s.latestView.Members {
+			if s.findReachableProcess(member.Device) == nil {
+				amendment.Abandoned = append(amendment.Abandoned, member.Device)
+			} else {
+				amendment.Answering = append(amendment.Answering, member)
+			}
+		}
+		s.abandonLostState()
+		late := s.selectDevices(devices[2])
+		s.dropMessages(late, late.invert(), classAll)
+		devices[0].process.amend(amendment)
+		if !s.runUntil(time.Minute, func() bool { return s.latestView.Policy.AbandonedBefore > 0 }) {
+			s.fail("set-up", "the severe step has decided no view")
+		}
+		if s.latestView.FieldSize != survivorCount {
+			t.Errorf("the field size is %d; expected %d", s.latestView.FieldSize, survivorCount)
+		}
+	})
+}
+
+// The groups of the old views list replaced devices, which the survey of the last view does not name.
+func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
+	t.Parallel()
+	const deviceCount, survivorCount, replacementCount = 14, 5, 12
+	runOnSeedCount(t, 1, func(s *simulation) {
+		s.tuning.ShardCount = 256
+		s.formMesh(deviceCount)
+		survivors := s.listDevices()[:survivorCount]
+		for range replacementCount {
+			s.crashDevice(s.listReachableDevices()[survivorCount])
+			s.startNewDevice(s.addSlot())
+			s.runFor(20 * time.Second)
+		}
+		s.crashDevices(s.listReachableDevices()[survivorCount:])
+		s.runFor(10 * time.Second)
+		s.abandonLostState()
+		s.recoverMesh(true, false)
+		s.runFor(time.Minute)
+		if s.latestView.PresentCount != survivorCount || s.latestView.Policy.AbandonedBefore == 0 {
+			s.fail("set-up", "the severe step has left %d members; expected %d", s.latestView.PresentCount, survivorCount)
+		}
+		var violation error
+		if awaited := s.listMissingDevices(survivors[0].process); len(awaited) > 0 {
+			violation = fmt.Errorf("shards await %d further devices after the severe step; expected 0", len(awaited))
+		}
+		knownbug.Expect(t, violation)
 	})
 }
