@@ -111,6 +111,11 @@ func (b browser) pressButton(label string) {
 		[...document.querySelectorAll("button")].find(button => button.checkVisibility() && button.textContent === %q).click(), true)`, label))
 }
 
+// clickInList is chromedp.Click for a list that a poll may redraw. It finds and clicks the visible element in one task of the page.
+func clickInList(selector string) chromedp.Action[chromedp.Void] {
+	return chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`void [...document.querySelectorAll(%q)].find(element => element.checkVisibility()).click()`, selector))
+}
+
 // checkLayout requires that the page fits a phone and a laptop without horizontal scrolling.
 func (b browser) checkLayout(name string) {
 	b.t.Helper()
