@@ -89,7 +89,7 @@ type Sheet struct {
 	LastDecision *Decision `json:"last_decision,omitempty"`
 	// UndoneDecision is set if no decision has followed its cancellation.
 	UndoneDecision *Decision `json:"undone_decision,omitempty"`
-	// DecisionCount grows with each decision about the sheet and each cancellation.
+	// DecisionCount grows with each decision about the sheet, each cancellation, and each question that a queued copy raises.
 	DecisionCount int `json:"decision_count,omitempty"`
 	// Totals is omitted in a Sum, and so is VersionIDs: the other versions, which an assignment moves too.
 	Totals     []Total  `json:"totals,omitempty"`

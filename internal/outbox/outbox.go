@@ -70,6 +70,9 @@ type Outbox struct {
 	// Changing entries, or the progress or Failure of one, needs both mutexes, and reading either.
 	mutex   sync.Mutex
 	entries map[string]*Entry
+
+	// unattemptedIDs holds the IDs of the sheets' entries that this process has added since the start of its latest flush.
+	unattemptedIDs sync.Map
 }
 
 // Open loads the outbox in directory, which it creates if necessary.

@@ -27,7 +27,10 @@ func (o *Outbox) recordRepetition(entry *Entry, request repetition, content []by
 	repeated := *entry
 	repeated.Repetition = &request
 	_, err := o.writeEntry(&repeated, nil, content)
-	return err
+	if _, isUnattempted := o.unattemptedIDs.Load(entry.ID); err == nil || isUnattempted {
+		return nil // no flush has saved the sheet, so the entry has the whole effect of request
+	}
+	return fmt.Errorf("sheet %q is still queued, but its repetition was not stored, which matters only if that is another sheet with equal content: %w", entry.getQueuedID(), err)
 }
 
 // requeueRepetition replaces entry with one for entry.Repetition, and returns that.

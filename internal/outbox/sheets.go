@@ -69,6 +69,7 @@ func (o *Outbox) AddSheet(options client.SheetOptions, content []byte, submitted
 		ID: id, Spec: model.Spec{Input: ref}, Sheet: &options, fileName: formatJobFileName(id), sequence: o.lastSequence,
 		queueTime: time.Now(), dayDoubt: day.Doubt, epoch: o.device.GetView().Epoch,
 	}
+	o.unattemptedIDs.Store(id, true)
 	_, err = o.storeEntry(entry, nil, content)
 	return queued, err
 }
@@ -126,7 +127,9 @@ func (o *Outbox) repairSheets(sheetID string, ref model.BlobRef, content []byte)
 func (o *Outbox) flushSheets(ctx context.Context, includesUnsettled bool) {
 	group, ctx := errgroup.WithContext(markSheetFlush(ctx))
 	group.SetLimit(maxConcurrentSubmissions)
-	for _, entries := range o.groupSheets(includesUnsettled) {
+	groups := o.groupSheets(includesUnsettled)
+	o.unattemptedIDs.Clear() // after groupSheets, so that it keeps no entry of groups
+	for _, entries := range groups {
 		group.Go(func() error {
 			for _, entry := range entries {
 				hasResult, err := o.flushSheet(ctx, entry)

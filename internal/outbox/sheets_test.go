@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -333,4 +334,27 @@ func TestKnownBugRepetitionBeforeAnAssignmentBecomesASecondSheet(t *testing.T) {
 		violation = fmt.Errorf("the repetition is saved as %q; expected no other sheet than %q", entries[0].SavedID, id)
 	}
 	knownbug.Expect(t, violation)
+}
+
+func TestRepetitionThatCannotBeStored(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		directory, device := t.TempDir(), newMeshDevice()
+		outbox, options := openOutbox(t, directory, device), client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+		id := addSheet(t, outbox, options, "A,Rice,500,kg")
+		if isRestarted { // the previous process may have saved the sheet
+			outbox = openOutbox(t, directory, device)
+		}
+		entry := outbox.entries[id]
+		unwritable := *entry
+		unwritable.fileName = filepath.Join(entry.fileName, "child")
+		err := outbox.recordRepetition(&unwritable, repetition{Options: options}, []byte(sheettest.Header+"A,Rice,500,kg\n"))
+		if (err != nil) != isRestarted || err != nil && !strings.Contains(err.Error(), "is still queued") {
+			t.Errorf("with isRestarted=%t, the error is %v; expected one only after a restart, which says that the sheet is queued", isRestarted, err)
+		}
+		outbox.flushSheets(t.Context(), false)
+		requireSums(t, outbox, id, "0", "500")
+		if outbox.recordRepetition(&unwritable, repetition{Options: options}, nil) == nil {
+			t.Error("a repetition that was not stored is accepted after a flush; expected an error")
+		}
+	}
 }

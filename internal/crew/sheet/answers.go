@@ -92,7 +92,9 @@ func (r *sending) applyCorrection() {
 	})
 	intent := r.makeDecision(actionReplace, "", r.Replaces)
 	intent.IsImplicit = true
-	r.replaceSheets(intent, func(target *version) bool { return !isOutdated && (r.ChangesSites || r.keepsTotals(target)) })
+	r.replaceSheets(intent, func(target *version) bool {
+		return !isOutdated && !r.hasAmbiguousTarget(target) && (r.ChangesSites || r.keepsTotals(target))
+	})
 }
 
 // listLaterIDs returns id and the sheets that have replaced it, directly or not. A correction's first sending may have named any of them.

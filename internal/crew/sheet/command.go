@@ -62,9 +62,11 @@ func (r *request) writeDecision(log string, entry record) error {
 		isCorrection := other.Action == actionReplaced && successor != nil && successor.correctedID == r.id
 		return other.Token != entry.Token && (entry.Action != actionAssign || !isCorrection)
 	}
-	if decisions := r.getSheet().listDecisions(); r.seenCount != AnyCount && (r.seenCount > len(decisions) || slices.ContainsFunc(decisions[r.seenCount:], isOverridden)) {
-		return newError(client.CodeInvalidRequest, "sheet %q has changed since it was read (decision_count is %d, not %d); check its state, and decide again",
-			r.id, len(decisions), r.seenCount)
+	if r.seenCount != AnyCount { // otherwise the request may have no sheet yet
+		if decisions := r.getSheet().listDecisions(); r.seenCount > len(decisions) || slices.ContainsFunc(decisions[r.seenCount:], isOverridden) {
+			return newError(client.CodeInvalidRequest, "sheet %q has changed since it was read (decision_count is %d, not %d); check its state, and decide again",
+				r.id, len(decisions), r.seenCount)
+		}
 	}
 	_, isOwn, err := r.submitRecord(r.ctx, log+strconv.Itoa(entry.index), entry, outcomeTimeout)
 	if err == nil && !isOwn {

@@ -71,7 +71,9 @@ func (s *Service) Confirm(ctx context.Context, id string, seenCount int, answer 
 }
 
 func (r *request) confirmAddition(entry record) {
-	if v := r.getSheet(); slices.ContainsFunc(entry.Others, func(id string) bool { return !slices.Contains(v.answeredIDs, id) }) {
+	v := r.getSheet()
+	answersStoredQuestion := v.question != nil && v.question.isDecision() && slices.Contains(entry.Others, anySheet)
+	if answersStoredQuestion || slices.ContainsFunc(entry.Others, func(id string) bool { return !slices.Contains(v.answeredIDs, id) }) {
 		r.appendToSheet(r.id, entry)
 	}
 }
@@ -155,6 +157,9 @@ func (r *request) replaceSheets(intent record, isAllowed func(target *version) b
 		return // it was undone before the request was repeated
 	}
 	for _, id := range replacedIDs {
+		if intent.IsImplicit {
+			r.copyStoredQuestion(id)
+		}
 		r.appendToSheet(id, record{Action: actionReplaced, Token: intent.Token, Others: []string{r.id}})
 	}
 }

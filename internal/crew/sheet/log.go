@@ -100,9 +100,10 @@ type record struct {
 	legacyGroup string
 }
 
-// isDecision reports whether a person's request has stored the entry. That includes a cancellation.
+// isDecision reports whether a person's request has stored the entry. That includes a cancellation,
+// and the question of a queued copy, so that a command with an earlier DecisionCount cannot answer it.
 func (e *record) isDecision() bool {
-	return e.ID != "" && slices.Contains([]string{actionReplace, actionReplaced, actionConfirm, actionWithdraw, actionAssign, actionDelivery, actionUndo}, e.Action)
+	return e.ID != "" && slices.Contains([]string{actionReplace, actionReplaced, actionConfirm, actionWithdraw, actionAssign, actionDelivery, actionUndo, actionAsk}, e.Action)
 }
 
 // listEffective omits the entries that are undone, and the empty ones of foreign jobs.

@@ -81,11 +81,14 @@ func formatCopyToken(queuedID string) string { return hashKey("copy", queuedID) 
 // linkQueuedCopy records that the sender knows the sheet copyID as queuedID, which would otherwise name the sheet firstID.
 func (r *request) linkQueuedCopy(firstID, queuedID, copyID string) {
 	r.appendToSheet(firstID, record{Action: actionName, Token: formatCopyToken(queuedID), Others: []string{copyID}})
-	r.questionCorrections(firstID, queuedID, copyID)
+	r.isLoaded[firstID] = false // the link may follow entries that the request has not read
+	r.loadSheets(firstID)
+	r.repeatOnConflict(func() { r.questionCorrections(firstID, queuedID, copyID) })
 }
 
 // questionCorrections asks about the corrections of firstID between its assignment and the link to the copy.
 // Their requests may have named queuedID, unless they preceded the queueing. Only one device's times compare.
+// Each later version gets the question too, because it may have an earlier confirmation, and 0.2.0 inherits no question.
 func (r *request) questionCorrections(firstID, queuedID, copyID string) {
 	if r.err != nil {
 		return
@@ -98,13 +101,30 @@ func (r *request) questionCorrections(firstID, queuedID, copyID string) {
 		if entry.Token == formatCopyToken(queuedID) && entry.Action == actionName {
 			return
 		}
-		isAssigned = isAssigned || entry.Action == actionAssign
+		isAssigned = isAssigned || entry.Day != "" // of actionAssign, or of the actionSend of a correction of an assigned sheet
 		successor := r.versions[cmp.Or(entry.Others...)]
 		isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
 		if isAssigned && !isEarlier && entry.Action == actionReplaced && successor != nil && successor.correctedID == firstID {
-			r.appendToSheet(successor.id, *question)
+			for _, id := range r.listLaterIDs(successor.id) {
+				if id != firstID && r.versions[id] != nil {
+					r.appendToSheet(id, *question)
+				}
+			}
 		}
 	}
+}
+
+// copyStoredQuestion stores the open question of questionCorrections about targetID for the request's sheet, if that corrects it.
+func (r *request) copyStoredQuestion(targetID string) {
+	if asked := r.versions[targetID].question; asked != nil && asked.isDecision() && r.getSheet().correctedID == targetID {
+		r.appendToSheet(r.id, record{Action: actionAsk, Reason: asked.Reason, Token: asked.Token})
+	}
+}
+
+// hasAmbiguousTarget reports whether a flush has linked a copy to the ID that the sender has named, since the request has resolved that ID to target.
+func (r *sending) hasAmbiguousTarget(target *version) bool {
+	return r.namedTargetID != "" && !strings.HasSuffix(r.namedTargetID, movedSuffix) &&
+		cmp.Or(findCopyID(target.entries, r.namedTargetID), findCopyID(target.entries, deriveUndatedID(r.namedTargetID))) != ""
 }
 
 // findQueuedCopy returns the sheet that linkQueuedCopy has linked to queuedID, or "". The log of queuedID must be loaded.

@@ -1,7 +1,9 @@
 package sheet
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -131,5 +133,77 @@ func TestCorrectionOnAnotherDeviceOvertakesAQueuedCopy(t *testing.T) {
 		"it names the sheet after the flush": start + queueCopy + "device 1\nmoved: get a+/moved\nsend A=450 replaces=moved\ndevice 0\n" + flushCopy + "confirm b\nsum day0 -> 450",
 	} {
 		t.Run(name, func(t *testing.T) { newScriptWithTwoDevices(t).runLines(lines) })
+	}
+}
+
+func TestQuestionOfAQueuedCopyNeedsItsOwnAnswer(t *testing.T) {
+	const (
+		start     = "a: send A=500 add\nassign a day0\n"
+		queueCopy = "device 0\nb: send A=500 add again queued=day1 after=1h -> undecided other_day\nconfirm b\n"
+		conflict  = "o: send A=450,A:Oil=5 add day=day0 name=other.csv\n" + start + "device 1\nc: send A=450 replaces=a -> undecided same_site\n"
+	)
+	for name, lines := range map[string]string{
+		"the first sheet corrects an assigned one": "z: send A=50 add\nassign z day0\na: send A=500 replaces=z\ndevice 1\nc: send A=450 replaces=a\n" + queueCopy + `sum day0 -> 0 undecided
+			confirm c
+			sum day0 -> 450`,
+		"a confirmation has an earlier count": conflict + queueCopy + `confirm c o seen=1 -> invalid_request
+			sum day0 -> 450 undecided
+			confirm c o seen=2
+			sum day0 -> 900`,
+		"a confirmed correction is corrected before the flush": conflict + "confirm c o\nd: send A=440 replaces=c\n" + queueCopy + `sum day0 -> 450 undecided
+			confirm d
+			sum day0 -> 890`,
+		"a confirmed correction is corrected after the flush": conflict + "confirm c o\n" + queueCopy + `d: send A=440 replaces=c -> undecided
+			confirm d
+			sum day0 -> 890`,
+		"the correction adds to every sheet": start + "device 1\nc: send A=450 replaces=a\nconfirm c *\n" + queueCopy + `sum day0 -> 0 undecided
+			confirm c *
+			sum day0 -> 450`,
+	} {
+		t.Run(name, func(t *testing.T) { newScriptWithTwoDevices(t).runLines(lines) })
+	}
+}
+
+// 0.2.0 reads only the question in the log of the current version.
+func TestQuestionOfAQueuedCopyIsStoredForEachVersion(t *testing.T) {
+	s := newScriptWithTwoDevices(t)
+	s.runLines(`a: send A=500 add
+		assign a day0
+		device 1
+		c: send A=45 replaces=a
+		d: send A=450 replaces=c
+		device 0
+		b: send A=500 add again queued=day1 after=1h -> undecided other_day
+		e: send A=440 replaces=d -> undecided`)
+	for _, label := range []string{"c", "d", "e"} {
+		if r := s.service.newRequest(t.Context()).openSheet(s.values[label]); r.err != nil || r.getSheet().question == nil {
+			t.Errorf("the log of %q has no question; the error is %v", s.values[label], r.err)
+		}
+	}
+	s.runLines("confirm b\nconfirm e\nsend A=440 replaces=d -> counted repeated\nsend A=430 replaces=e\nsum day0 -> 430")
+}
+
+// One request runs completely before each write of the other.
+func TestCorrectionOverlapsTheFlushOfAQueuedCopy(t *testing.T) {
+	const correct, flush = "send A=450 replaces=a", "send A=500 add again queued=day1 after=1h"
+	for outer, inner := range map[string]string{correct: flush, flush: correct} {
+		for innerIndex, hasOverlapped := int64(1), true; hasOverlapped; innerIndex++ {
+			s := newScriptWithTwoDevices(t)
+			s.runLines("a: send A=500 add\nassign a day0")
+			other := &script{t, s.mesh, newNode(s.mesh, firstNoon.Add(2*time.Hour)), s.values}
+			s.service = newNode(s.mesh, firstNoon.Add(2*time.Hour)) // the correction follows the queueing
+			var writeCount atomic.Int64
+			s.service.device = &observedMesh{Mesh: s.mesh, beforeSubmit: func(string) {
+				if writeCount.Add(1) == innerIndex {
+					other.runCommand(inner)
+				}
+			}}
+			s.runCommand(outer)
+			hasOverlapped = writeCount.Load() >= innerIndex
+			sum, _, err := other.service.Sum(t.Context(), formatDay(0), "")
+			if err != nil || hasOverlapped && sum.Complete && sum.Items[0].Quantity != "500" {
+				t.Errorf("with %q before write %d of %q, the sum is %+v, %v; expected 500 or an incomplete one", inner, innerIndex, outer, sum.Items, err)
+			}
+		}
 	}
 }

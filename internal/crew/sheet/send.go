@@ -32,10 +32,15 @@ type sending struct {
 	rerunOf *version
 	// isCorrection means that the sender has set Replaces, and not rerunSheet.
 	isCorrection bool
+	// namedTargetID is Replaces as the sender has set it.
+	namedTargetID string
 }
 
 func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
-	return &sending{request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content), isCorrection: submission.Replaces != ""}
+	return &sending{
+		request: s.newRequest(ctx), SheetSubmission: submission, fingerprint: computeFingerprint(submission.Content),
+		isCorrection: submission.Replaces != "", namedTargetID: submission.Replaces,
+	}
 }
 
 // isLate reports whether the request has waited in an outbox or a client, and so may be older than a decision.

@@ -149,8 +149,9 @@ func (r *Resolution) findMissingSuccessor(v *version, visited map[*version]bool)
 func (r *Resolution) findImportedQuestion(v *version) *record {
 	isConfirmed := false
 	for _, member := range v.origins {
-		isConfirmed = isConfirmed || slices.Contains(member.confirmedQuestions, client.QuestionSameSite)
 		question := member.importedQuestion
+		isAskedLater := question != nil && question.isDecision() && member.question == question // it follows the confirmations of member
+		isConfirmed = isConfirmed || !isAskedLater && slices.Contains(member.confirmedQuestions, client.QuestionSameSite)
 		if question == nil {
 			continue
 		}
