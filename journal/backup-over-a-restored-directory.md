@@ -1,11 +1,9 @@
-# A backup extracted over a restored directory destroyed both stores
+# A backup extracted over a restored directory damages the store (open)
 
-**Found by** an independent test of the operator's tools. Three devices were restored from Monday's backups and started three times. After Wednesday's were extracted over them, two stores were damaged, and the mesh did not return.
+**Found by** an independent test of the operator's tools. Three devices were restored from Monday's backups and started three times. After Wednesday's were extracted over them, two stores were set aside as damaged, and the mesh did not return. The archives still open in empty directories.
 
 **Cause.** A restored store uses the same file numbers again. The extraction overwrote one of its tables, but its own manifest marker stayed the newest.
 
-**Fix.** If a store fails its check and has several markers, each is tried read-only, with as few logs as possible. The first state that has no gap and every commit that `COMMITS` counts is kept, as a restored backup. Pebble deletes older markers when it opens, so plain damage does not take this path.
+**Tried and undone.** Each marker was tried with as few logs as possible, and the first state with every commit that `COMMITS` counts was kept. An independent test of that change lost confirmed jobs in 15 of 18 trials: `COMMITS` lags by 0.5 s, so the backup's own newest log was deleted. Keeping the most logs can instead replay one of the overwritten store, which has the same numbers. A refusal that loses nothing is safer than either guess.
 
-**Cost.** The rest of the overwritten store is deleted, as in [the simpler case](restore-over-directory.md).
-
-**Tests.** `TestBackupExtractedOverAnotherTimelineOpens`, `TestIncompleteBackupOverAnotherTimelineIsDamage`.
+**Tests.** `TestKnownBugBackupExtractedOverAnotherTimelineIsDamage` is expected to fail. `TestIncompleteBackupOverAnotherTimelineIsDamage`.

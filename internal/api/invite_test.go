@@ -19,6 +19,8 @@ func TestNextInviteGenerationSkipsLostGenerationsAfterARecovery(t *testing.T) {
 		"no recovery":             {model.Policy{}, origin.Add(time.Hour), 2},
 		"recovery":                {model.Policy{TrustedBefore: 5}, origin.Add(time.Hour), 3600},
 		"clock behind the policy": {model.Policy{TrustedBefore: 5, InviteGeneration: 7200}, origin.Add(time.Hour), 8200},
+		"20 s after the last one": {model.Policy{TrustedBefore: 5, InviteGeneration: 3580}, origin.Add(time.Hour), 3600},
+		"third in one second":     {model.Policy{TrustedBefore: 5, InviteGeneration: 3601}, origin.Add(time.Hour), 3602},
 		"clock at 1970":           {model.Policy{TrustedBefore: 5}, time.Unix(0, 0), 1001},
 		"clock at 2200":           {model.Policy{TrustedBefore: 5}, origin.AddDate(174, 0, 0), 1<<31 - 1},
 	} {

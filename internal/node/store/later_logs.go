@@ -28,13 +28,6 @@ func (f filteredFileSystem) List(directory string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(f.hiddenNames, name) }), err
 }
 
-// selectSortedLogs returns the logs among names, oldest first. It modifies names.
-func selectSortedLogs(names []string) []string {
-	logs := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
-	slices.SortFunc(logs, func(left, right string) int { return cmp.Or(len(left)-len(right), strings.Compare(left, right)) })
-	return logs
-}
-
 // discardLaterLogs follows cause, an error of verifyDatabase. If the directory holds a whole backup,
 // it deletes the later logs and returns the backup's number of commits. Otherwise it returns cause.
 func (s *Store) discardLaterLogs(directory string, cause error) (commitCount uint64, err error) {
@@ -43,7 +36,8 @@ func (s *Store) discardLaterLogs(directory string, cause error) (commitCount uin
 	if _, isSystemError := errors.AsType[syscall.Errno](cause); isSystemError || err != nil || s.watermark.readCount() == 0 {
 		return 0, cause
 	}
-	logs := selectSortedLogs(names)
+	logs := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	slices.SortFunc(logs, func(left, right string) int { return cmp.Or(len(left)-len(right), strings.Compare(left, right)) })
 	for keptCount := len(logs) - 1; keptCount > 0; keptCount-- {
 		commitCount, isBackup := s.verifyBackup(directory, logs[keptCount:])
 		if !isBackup {
