@@ -4,6 +4,8 @@
 
 **Cause.** A route's form keeps its files, and Chromium refuses to read one that has changed. `sendBlob` reads one byte to tell that from a lost connection, which checks only the first of the joined files.
 
-**Fix.** Submit reads one byte of each file of a route, and names the one that fails. Afterwards the page sends the browser's stored copy. If the browser cannot store one, a later change of a file is still taken for a lost connection.
+**Fix.** Submit reads one byte of each file of a route, and names the one that fails. Afterwards the page sends the browser's stored copy. If the browser cannot store one, a file can still change later. So after a request without a response, `sendBlob` reads all of a joined blob, and the upload is refused with the browser's error if that fails.
 
-**Test.** `TestWebPageNamesAChangedFileOfARoute`.
+**Cost.** Each such failed request copies the route's files once.
+
+**Tests.** `TestWebPageNamesAChangedFileOfARoute` and `TestWebPageRefusesAnUnstoredRouteWhoseFileChanges`.

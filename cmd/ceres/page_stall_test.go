@@ -43,3 +43,18 @@ func TestWebPageRetriesAStalledReadOfPhotoScores(t *testing.T) {
 	page.pressButton("Photos")
 	page.waitForText("#ranking", "river.jpg")
 }
+
+func TestWebPageRefusesAnUnstoredRouteWhoseFileChanges(t *testing.T) {
+	t.Parallel()
+	page, proxy := openPageThroughProxy(t, startSingleNode(t))
+	proxy.setFault("/v1/jobs", dropRequest)
+	page.runScript(`void (IDBObjectStore.prototype.put = () => { throw new Error("the storage is full") })`)
+	directory := t.TempDir()
+	roads, floods := writeFile(t, directory, "roads.osm", makeGridMap(3)), writeFile(t, directory, "floods.geojson", formatFlood("2.001,1.002"))
+	page.enterTrip()
+	page.submitPaths("route", roads, floods)
+	page.waitForText("#storage-error", "Leave the page open")
+	page.waitForText(newestCard, "trying again")
+	requireNoError(t, os.Chtimes(floods, time.Time{}, time.Now().Add(time.Hour)))
+	page.waitForText(newestCard, "could not be read")
+}

@@ -81,6 +81,8 @@ export async function sendBlob(method, path, blob, onProgress) {
   request.send(blob && new Blob([blob]));
   await new Promise((resolve) => request.addEventListener("loadend", resolve));
   clearTimeout(timer);
+  // The first byte of a blob that joins files checks only the first file.
+  if (!request.response && !(blob instanceof File)) await blob?.arrayBuffer();
   if (!request.response) throwConnectionError();
   if (request.status >= 400) throw new ApiError(request.status, request.response.error.message);
   return request.response;

@@ -79,7 +79,7 @@ async function submitFiles() {
   if (!hasInput(form)) {
     throw new Error(trip && !isListCurrent() ? "The published maps cannot be read now. Try again when the node is connected, or send your own map." : "Choose a file.");
   }
-  // A route's form keeps its files, and sendBlob checks only the first of those that are joined.
+  // A route's form keeps its files, and sendBlob cannot name the one that has changed.
   if (trip && files.length > 0) await Promise.all(files.map(checkReadable));
   for (const content of contents) addUpload({ ...content, ...computeNodeFields(form), program, id, module, answers: { day, add: String(isDelivery) } }, refreshedFields);
   showText("form-error", "");
