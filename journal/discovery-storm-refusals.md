@@ -11,4 +11,4 @@ Every miss was a 429 from congestion control on a node that had been a member be
 
 **Cause, inferred.** All processes share the machine's cores. The first large view changes delay the replies, and the controller cannot tell that from a queue on a link. The simulator, which gives each device a processor, meets the target.
 
-**Open.** Ignoring delay around a view change would also ignore the backhauls that such a change fills, so I did not try it. No test shows this, because it takes 1,000 processes. `TestSaturatedProcessorsKeepTheGoodputOnEverySeed` shows the related weakness: on shared processors, 3 of 24 seeds commit less in a burst than before it, one of them 4 jobs a second instead of 44.
+**Open.** Ignoring delay around a view change would also ignore the backhauls that such a change fills, so I did not try it. `TestKnownBugDiscoveryStormOnSharedProcessorsRefusesJobs` is expected to fail. It models the inferred cause: 100 simulated devices join 100 others, all share one queue, and a load that is accepted before and afterwards is refused meanwhile. Its queue is nearly full, so it refuses far more than the real runs did. `TestSaturatedProcessorsKeepTheGoodputOnEverySeed` shows the related weakness: on shared processors, 3 of 24 seeds commit less in a burst than before it, one of them 4 jobs a second instead of 44.

@@ -102,6 +102,8 @@ The audit was repeated with those changes, on fresh seeds: 1,009,463 requests in
 
 At `b297313`, two runs missed 96 jobs on a saturated host, and none. At `a8718f0`, three runs missed 0 of 12,571, 0 of 12,474 and 291 of 12,736. All 291 were refusals. Their reason was not recorded, and the machine ran only one simulation beside them, at a load average near 100.
 
+The simulator did not show them: six runs of 40 s with 200 or 600 devices, 8 sites, backhauls of 10 Mbit/s and no history missed no job. With one queue of 8,000 messages a second for 200 devices, four runs refused 6 to 22%, but any overload does that, so it traces nothing.
+
 ## Six simulated hours
 
 `ceres-sim run churn --devices 4000 --duration 6h --rate 42 --seed 9` at `2d9d591`: 18,501 views, and all 907,962 saved jobs committed, with no violation, exemption or blocked shard. p99 was 248 ms, and 0.028% of the samples were misses. Repair's p99 was 6.3 s, above T11's 6 s.

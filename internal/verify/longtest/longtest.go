@@ -1,4 +1,4 @@
-// Package longtest keeps a package's tests within the default timeout of `go test` on a small machine.
+// Package longtest skips a package's longest tests on a machine with few cores, to shorten `go test ./...` there.
 package longtest
 
 import (
@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// minCoreCount is the least GOMAXPROCS with which all tests of a package fit in 10 minutes.
+// minCoreCount is the least GOMAXPROCS with which the long tests run by default.
 const minCoreCount = 8
 
 // SkipOnFewCores skips the tests in names below minCoreCount, unless -run or -skip selects the tests. TestMain calls it before m.Run.

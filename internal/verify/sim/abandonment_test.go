@@ -91,14 +91,7 @@ func TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed(t *testing.T) {
 		devices := s.listDevices()
 		s.crashDevices(devices[survivorCount:])
 		s.runFor(20 * time.Second)
-		var amendment membership.Amendment
-		for _, member := range s.latestView.Members {
-			if s.findReachableProcess(member.Device) == nil {
-				amendment.Abandoned = append(amendment.Abandoned, member.Device)
-			} else {
-				amendment.Answering = append(amendment.Answering, member)
-			}
-		}
+		amendment := s.makeSurveyedAmendment()
 		s.abandonLostState()
 		late := s.selectDevices(devices[2])
 		s.dropMessages(late, late.invert(), classAll)
@@ -139,4 +132,49 @@ func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
 		}
 		knownbug.Expect(t, violation)
 	})
+}
+
+// A RecoveryRequest carries no survey, so the delegate evicts a member whose reply to phase 1 is late.
+func TestKnownBugDelegatedSevereStepEvictsASurveyedMember(t *testing.T) {
+	t.Parallel()
+	const deviceCount, survivorCount = 14, 5
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount = 2
+		s.formMesh(deviceCount)
+		unlisted := s.listDevices()[0]
+		cut := s.startPartition(s.selectDevices(unlisted), false, time.Hour)
+		s.runFor(time.Minute)
+		s.crashDevices(s.listDevices()[1+survivorCount:])
+		s.healPartition(cut)
+		s.runFor(20 * time.Second)
+		if _, member := unlisted.process.core.GetView().FindMember(unlisted.id); member != nil {
+			s.fail("set-up", "the view of %s lists it; expected its eviction", unlisted.name)
+		}
+		amendment := s.makeSurveyedAmendment()
+		s.abandonLostState()
+		// The delegate is the first member that answers.
+		late := s.findReachableProcess(amendment.Answering[survivorCount-1].Device).device
+		s.dropMessages(s.selectDevices(late), s.selectDevices(late, unlisted).invert(), classAll)
+		unlisted.process.amend(amendment)
+		if !s.runUntil(time.Minute, func() bool { return s.latestView.Policy.AbandonedBefore > 0 }) {
+			s.fail("set-up", "the severe step has decided no view")
+		}
+		var violation error
+		if _, member := s.latestView.FindMember(late.id); member == nil || member.IsAbsent() {
+			violation = fmt.Errorf("the severe step has evicted %s, which answered the survey", late.name)
+		}
+		knownbug.Expect(t, violation)
+	})
+}
+
+// makeSurveyedAmendment abandons the unreachable members of the latest view, and lists the others as answering.
+func (s *simulation) makeSurveyedAmendment() (amendment membership.Amendment) {
+	for _, member := range s.latestView.Members {
+		if s.findReachableProcess(member.Device) == nil {
+			amendment.Abandoned = append(amendment.Abandoned, member.Device)
+		} else {
+			amendment.Answering = append(amendment.Answering, member)
+		}
+	}
+	return amendment
 }

@@ -59,3 +59,43 @@ func TestSaturatedProcessorsKeepTheGoodputOnEverySeed(t *testing.T) {
 	}
 	knownbug.Expect(t, violation)
 }
+
+// One queue models processors that all devices share. A seed counts only if that queue carries the load before the joins and after them.
+func TestKnownBugDiscoveryStormOnSharedProcessorsRefusesJobs(t *testing.T) {
+	t.Parallel()
+	const deviceCount, messageRate, maxRefusedShare, maxSeedCount = 100, 13_000, 0.01, 20
+	var before, storm, after float64
+	scenario := Scenario{run: func(s *simulation) {
+		s.formMesh(deviceCount)
+		s.link.sharedMessageTime = time.Second / messageRate
+		before = s.measureRefusedShare(5 * time.Second)
+		s.startJoinStorm(deviceCount, 6*time.Second)
+		storm = s.measureRefusedShare(20 * time.Second)
+		after = s.measureRefusedShare(10 * time.Second)
+	}}
+	var violation error
+	for seed := uint64(1); violation == nil && seed <= maxSeedCount; seed++ {
+		if failure := scenario.simulate(Options{Seed: seed, JobRate: 100, TuningOverrides: map[string]string{"ShardCount": "1024"}}).Failure; failure != nil {
+			t.Fatal(failure)
+		}
+		t.Logf("seed %d: the refused share is %.3f before, %.3f in and %.3f after the storm", seed, before, storm, after)
+		if storm > maxRefusedShare && max(before, after) <= maxRefusedShare {
+			violation = fmt.Errorf("seed %d: %.1f%% of the jobs in the storm were refused; expected at most %g%%", seed, 100*storm, 100*maxRefusedShare)
+		}
+	}
+	knownbug.Expect(t, violation)
+}
+
+// measureRefusedShare offers the headline load for duration, and returns the share of its jobs that were refused meanwhile.
+func (s *simulation) measureRefusedShare(duration time.Duration) float64 {
+	firstIndex, refusedCount := len(s.statistics.samples), 0
+	s.startLoad(s.getHeadlineLoad(), duration)
+	s.runFor(duration)
+	samples := s.statistics.samples[firstIndex:]
+	for _, measured := range samples {
+		if measured.isRefused {
+			refusedCount++
+		}
+	}
+	return float64(refusedCount) / float64(len(samples))
+}
