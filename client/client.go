@@ -62,7 +62,7 @@ func WithRoundTripper(wrap func(base *http.Transport) http.RoundTripper) Option 
 // New returns a client of the node at address, which is HOST:PORT or a base URL.
 // It sends token to any server there, which may be a tunnel or a proxy. Across a network, use [NewPinned].
 func New(address, token string, options ...Option) *Client {
-	return newClient(address, token, new(net.Dialer).DialContext, options)
+	return newClient(address, token, newDialer().DialContext, options)
 }
 
 func newClient(address, token string, dial dialFunc, options []Option) *Client {
@@ -180,8 +180,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, body io.
 	if err != nil {
 		return nil, err
 	}
-	// A small body fits in the socket's buffer. Wrapping it would make the transport send the headers separately.
-	if timer, hasTimer := ctx.Value(stallTimerKey{}).(*stallTimer); hasTimer && request.ContentLength > MaxStreamInputSize {
+	if timer, hasTimer := ctx.Value(uploadTimerKey{}).(*time.Timer); hasTimer && request.ContentLength > 0 {
 		request.Body = timerResettingBody{request.Body, timer}
 	}
 	token := *c.token.Load()

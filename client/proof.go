@@ -43,7 +43,7 @@ func makeVerifyingDialer(token string) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 		defer cancel()
-		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		socket, err := newDialer().DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

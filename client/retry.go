@@ -42,15 +42,14 @@ func Retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 
 // Run submits the job and waits for its outcome, retrying under the same ID
 // until ctx ends. It resolves names once, and ignores submission.Wait.
-// An attempt that makes no progress for 2 minutes is retried.
 func (c *Client) Run(ctx context.Context, submission Submission) (*Job, error) {
 	submission.Wait = longPollDuration
-	submission, err := Retry(ctx, limitAttempts(ctx, func(ctx context.Context) (Submission, error) { return c.resolveForSubmit(ctx, submission) }))
+	submission, err := Retry(ctx, func() (Submission, error) { return c.resolveForSubmit(ctx, submission) })
 	if err != nil {
 		return nil, err
 	}
 	isSaved := false
-	return pollJob(ctx, func(ctx context.Context) (job *Job, err error) {
+	return pollJob(ctx, func() (job *Job, err error) {
 		if isSaved {
 			job, err = c.GetJob(ctx, submission.ID, longPollDuration)
 			isSaved = !errors.Is(err, CodePayloadLost) // Only a resubmission restores the payload.
@@ -64,12 +63,12 @@ func (c *Client) Run(ctx context.Context, submission Submission) (*Job, error) {
 
 // WaitForJob returns the job once it is committed, retrying until ctx ends.
 func (c *Client) WaitForJob(ctx context.Context, id string) (*Job, error) {
-	return pollJob(ctx, func(ctx context.Context) (*Job, error) { return c.GetJob(ctx, id, longPollDuration) })
+	return pollJob(ctx, func() (*Job, error) { return c.GetJob(ctx, id, longPollDuration) })
 }
 
-func pollJob(ctx context.Context, attempt func(context.Context) (*Job, error)) (*Job, error) {
+func pollJob(ctx context.Context, attempt func() (*Job, error)) (*Job, error) {
 	for {
-		job, err := Retry(ctx, limitAttempts(ctx, attempt))
+		job, err := Retry(ctx, attempt)
 		if err != nil || job.State == StateCommitted {
 			return job, err
 		}

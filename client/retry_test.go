@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestRunResolvesNamesOnce(t *testing.T) {
@@ -127,4 +130,32 @@ func TestRunRetriesAfterTheErrorsOfAProxy(t *testing.T) {
 			t.Errorf("Run after status %d returned %v", statusCode, err)
 		}
 	}
+}
+
+// slowTransport answers each request after delay, as a node behind a slow link does.
+type slowTransport struct {
+	delay        time.Duration
+	requestCount int
+}
+
+func (s *slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	s.requestCount++
+	select {
+	case <-request.Context().Done():
+		return nil, context.Cause(request.Context())
+	case <-time.After(s.delay):
+	}
+	recorder := httptest.NewRecorder()
+	writeResponse(recorder, http.StatusOK, `{"state":"committed"}`)
+	return recorder.Result(), nil
+}
+
+func TestRunDoesNotRepeatASlowAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &slowTransport{delay: 10 * time.Minute}
+		nodeClient := New("127.0.0.1:1", "token", WithRoundTripper(func(*http.Transport) http.RoundTripper { return transport }))
+		if _, err := nodeClient.Run(t.Context(), Submission{ID: "a", Program: NewProgram([]byte("module"))}); err != nil || transport.requestCount != 1 {
+			t.Errorf("Run returned %v after %d requests; expected 1 request", err, transport.requestCount)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,6 +13,9 @@ import (
 
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// uploadTimeout ends an upload that several submissions share if it has sent nothing for this long.
+const uploadTimeout = 2 * time.Minute
 
 // Program names a WASI command module.
 type Program struct {
@@ -167,21 +171,31 @@ func sendWithProgram[T any](ctx context.Context, c *Client, program Program, sen
 // uploadShared coalesces concurrent uploads of one program.
 func (c *Client) uploadShared(ctx context.Context, program Program) error {
 	upload := c.uploads.DoChan(program.Digest, func() (any, error) {
-		ctx, cancel := withStallTimeout(context.WithoutCancel(ctx), stallTimeout)
-		defer cancel()
-		return nil, c.installProgram(ctx, program)
+		ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+		defer cancel(nil)
+		timer := time.AfterFunc(uploadTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer timer.Stop()
+		return nil, c.installProgram(context.WithValue(ctx, uploadTimerKey{}, timer), program)
 	})
-	// The upload has a timer of its own, and its progress does not restart the caller's.
-	if stall, hasTimer := ctx.Value(stallTimerKey{}).(*stallTimer); hasTimer {
-		stall.timer.Stop()
-		defer stall.restart()
-	}
 	select {
 	case result := <-upload:
 		return result.Err
 	case <-ctx.Done():
 		return &ConnectionError{Err: ctx.Err()}
 	}
+}
+
+// uploadTimerKey is the context key of a *time.Timer that each read of a request's body resets to uploadTimeout.
+type uploadTimerKey struct{}
+
+type timerResettingBody struct {
+	io.ReadCloser
+	timer *time.Timer
+}
+
+func (b timerResettingBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(uploadTimeout)
+	return b.ReadCloser.Read(buffer)
 }
 
 // escapeJobID also escapes dots, so that no intermediary resolves the IDs "." and "..".

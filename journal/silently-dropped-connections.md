@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the clients. After a firewall had silently dropped a client's pooled connections, Python's `run_job` failed after 360 s and Go's `Run` used up its context, although every new connection worked at once.
 
-**Cause.** Python took a pooled connection for each attempt, and the second timeout ended past the retry deadline. Go's `Run` and `WaitForJob` gave an attempt no timeout.
+**Cause.** Python took a pooled connection for each attempt, and the second timeout ended past the retry deadline. Go waited for TCP, whose keep-alive does not run while data is unacknowledged.
 
-**Fix.** Python closes its idle connections whenever an attempt gets no response. Go ends an attempt after 2 minutes without upload progress, with the timer that program uploads already had. By then its idle connections have expired. Each stall doubles the timeout, so an upload whose progress a proxy hides still ends. I did not use `TCP_USER_TIMEOUT`: it is specific to Linux, and would also end requests that must not be repeated.
+**Fix.** Python closes its idle connections whenever an attempt gets no response. On Linux, Go sets `TCP_USER_TIMEOUT` to 150 s, the time in which the keep-alive already ended a connection without pending data. By then its idle connections have expired.
 
-**Cost.** The first attempt still takes its whole timeout: 2 minutes in Go, and 3 plus the wait in Python. An upload that a buffering proxy holds for over 2 minutes is sent again. Go's single attempts (`Submit`, the reads) are bounded only by their context.
+**What failed.** A [timer for each attempt](stall-timer-in-the-go-client.md).
 
-**Tests.** `TestRunRetriesOnlyAStalledAttempt`, `test_retry_after_a_timeout_opens_a_new_connection`.
+**Cost.** The first attempt still takes its whole timeout: 150 s in Go, and 3 minutes plus the wait in Python. A Go request also fails if the node or a proxy accepts none of its pending bytes for 150 s; `Run` repeats it. On other systems, Go relies on their retransmission timeouts, which I have not measured.
+
+**Tests.** `TestConnectionHasATCPUserTimeout`, `test_retry_after_a_timeout_opens_a_new_connection`. With a real node and nftables, both clients commit their job.
