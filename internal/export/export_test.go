@@ -207,7 +207,7 @@ func TestReportedForkWithoutARecordIsAGap(t *testing.T) {
 	for name, test := range map[string]struct {
 		forks         []model.ForkRecord
 		expectedCount int
-	}{"no record": {nil, 1}, "a record and a resize": {[]model.ForkRecord{{Epoch: 8}}, 0}} {
+	}{"no record": {nil, 1}, "a record of an earlier fork": {[]model.ForkRecord{{Epoch: 8}}, 1}} {
 		view, replicas := makeReplicas()
 		view.Policy.Forks, replicas[1].HasForkReport = test.forks, true
 		p := newProof(view, 0, replicas)

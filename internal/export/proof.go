@@ -24,7 +24,7 @@ type proof struct {
 	unknownMembers []model.DeviceID
 	// unmergedDevices have no directory here, and may hold jobs of a recorded or reported fork. No store shows that a merge has ended.
 	unmergedDevices []model.DeviceID
-	// hasUnnamedDevices means that another history may have devices that no view names: no resize has followed its record, or it has none.
+	// hasUnnamedDevices means that another history may have devices that no view names: no resize has followed its record or its report.
 	hasUnnamedDevices bool
 
 	gaps GapSet
@@ -62,9 +62,9 @@ func newProof(view *placement.View, recoveryEpoch model.Epoch, replicas []*repli
 		}
 	}
 	isRecorded := len(view.Policy.Forks) > 0
-	isUnrecorded := !isRecorded && slices.ContainsFunc(replicas, func(r *replica) bool { return r.HasForkReport && p.isRecent(r) })
-	p.hasUnnamedDevices = isRecorded && view.Missing.IsPartial || isUnrecorded
-	if isRecorded || isUnrecorded {
+	isReported := slices.ContainsFunc(replicas, func(r *replica) bool { return r.HasForkReport && p.isRecent(r) })
+	p.hasUnnamedDevices = isRecorded && view.Missing.IsPartial || isReported
+	if isRecorded || isReported {
 		p.unmergedDevices = slices.Clone(p.unknownMembers)
 		for _, missing := range view.Missing.Devices {
 			p.unmergedDevices = append(p.unmergedDevices, missing.Device)

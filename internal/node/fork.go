@@ -12,7 +12,7 @@ import (
 // errHistoryLost ends a driver whose history has lost (V7).
 var errHistoryLost = errors.New("another history of the mesh goes on in place of this device's")
 
-// forkReportName is an empty file that exists if the latest driver has reported a fork. A contact can be too short for a view to record it.
+// forkReportName is an empty file that exists if the latest driver has reported a fork that no resize has resolved. A contact can be too short for a view to record it.
 const forkReportName = "fork-reported"
 
 func (h host) OnForkReported() {
@@ -21,7 +21,9 @@ func (h host) OnForkReported() {
 	}
 }
 
-// deleteForkReport precedes the state machines, which start without the report.
+func (h host) OnForkResolved() { h.deleteForkReport() }
+
+// deleteForkReport also precedes the state machines, which start without the report.
 func (d *driver) deleteForkReport() {
 	if err := os.RemoveAll(d.node.directory.getPath(forkReportName)); err != nil {
 		d.node.logger.Warn("cannot delete the report of a fork", "error", err)

@@ -19,7 +19,7 @@ type ReplicaPaths struct {
 	AbandonedID string
 	// IsKnownCopy means that a node has found the store restored, relocated or truncated, and no view has admitted it since.
 	IsKnownCopy bool
-	// HasForkReport means that the latest node on the directory has met a peer of another history.
+	// HasForkReport means that the latest node on the directory has met a peer of another history, and no resize has resolved that fork.
 	HasForkReport bool
 }
 

@@ -47,6 +47,16 @@ func TestDirectoryKeepsTheReportOfAForkUntilTheNextStart(t *testing.T) {
 	}
 }
 
+func TestResolvedForkLeavesNoReport(t *testing.T) {
+	mesh := startMesh(t, 1)
+	nodeHost := host{mesh.nodes[0].driver.Load()}
+	nodeHost.OnForkReported()
+	nodeHost.OnForkResolved()
+	if ListReplicas(mesh.stopNode(0).DataDirectory)[0].HasForkReport {
+		t.Error("HasForkReport is true after OnForkResolved; expected false")
+	}
+}
+
 func TestPauseSurvivesARestart(t *testing.T) {
 	mesh := startMesh(t, 1)
 	for _, expected := range []bool{false, true} {

@@ -104,7 +104,10 @@ type Host interface {
 	// driver restarts the state machines on the same storage as a new device.
 	OnDeviceCloned()
 	// OnForkReported precedes the first status of these state machines that reports a peer of another history.
+	// It is called again for the first such peer after OnForkResolved.
 	OnForkReported()
+	// OnForkResolved reports that a resize has followed both OnForkReported and the record of a fork.
+	OnForkResolved()
 	// OnHistoryLost reports that another history goes on, and that Ledger.PutLostFork is durable. The driver stops the
 	// state machines. Whenever it finds that value, it calls Ledger.LeaveHistory and starts them as a new device.
 	OnHistoryLost()

@@ -31,6 +31,8 @@ type forkGuard struct {
 	leader   *leader
 
 	hasFork bool
+	// hasOpenReport means that Host.OnForkReported was called, and Host.OnForkResolved has not followed.
+	hasOpenReport bool
 	// isAbandoned means that a recovery has gone on without this device, which therefore helps to start no mesh.
 	isAbandoned bool
 	// formerAddresses is LostFork.Addresses, until this process is a member and has probed them.
@@ -77,6 +79,15 @@ func (f *forkGuard) onViewInstalled(previous *placement.View) {
 	f.forkEvidence = forkEvidence{}
 	f.observeDeparture(previous)
 	f.observeFixedRanks(previous)
+	f.observeResize(previous)
+}
+
+// observeResize ends the open report if the view is the first resize after the record of a fork, which gives up the other history's remaining devices.
+func (f *forkGuard) observeResize(previous *placement.View) {
+	if f.hasOpenReport && previous != nil && len(previous.Policy.Forks) > 0 && previous.Missing.IsPartial && !f.env.View.Missing.IsPartial {
+		f.hasOpenReport = false
+		f.env.Host.OnForkResolved()
+	}
 }
 
 // refuseDecision follows a decision for the installed epoch that has another parent.
@@ -218,6 +229,9 @@ func (f *forkGuard) reportFork(peer *model.Peer) {
 	if !f.hasFork {
 		f.env.Logger.Error("a peer belongs to another history of this mesh; its messages are refused",
 			"address", peer.Address, "member_count", len(f.env.View.Members))
+	}
+	if !f.hasOpenReport {
+		f.hasOpenReport = true
 		f.env.Host.OnForkReported()
 	}
 	f.hasFork = true

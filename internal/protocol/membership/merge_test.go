@@ -74,3 +74,26 @@ func TestMessageOfAnotherBranchIsReportedToTheHostOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAResizeAfterARecordResolvesTheReportOfAFork(t *testing.T) {
+	for name, test := range map[string]struct {
+		forks                   []model.ForkRecord
+		wasPartial, isPartial   bool
+		expectedResolutionCount int
+	}{
+		"a resize after the record":   {[]model.ForkRecord{{Epoch: 1}}, true, false, 1},
+		"no resize":                   {[]model.ForkRecord{{Epoch: 1}}, true, true, 0},
+		"a record of an earlier fork": {[]model.ForkRecord{{Epoch: 1}}, false, false, 0},
+		"no record":                   {nil, true, false, 0},
+	} {
+		s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
+		s.membership.forks.reportFork(s.GetPeer(4))
+		previous := *s.Env.View
+		previous.Policy.Forks, previous.Missing.IsPartial, s.Env.View.Missing.IsPartial = test.forks, test.wasPartial, test.isPartial
+		s.membership.forks.onViewInstalled(&previous)
+		s.membership.forks.reportFork(s.GetPeer(4))
+		if s.ForkResolutionCount != test.expectedResolutionCount || s.ForkReportCount != test.expectedResolutionCount+1 {
+			t.Errorf("%s: %d resolutions and %d reports; expected %d, and one more report", name, s.ForkResolutionCount, s.ForkReportCount, test.expectedResolutionCount)
+		}
+	}
+}

@@ -82,6 +82,8 @@ func (p *process) OnHistoryLost() { p.scheduleExit(p.simulation.restartDevice) }
 
 func (*process) OnForkReported() {}
 
+func (*process) OnForkResolved() {}
+
 // leaveHistory replaces d, which is stopped, by a new device with its key and its converted disk, as the driver does.
 func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 	s.checkYield(d, lost)

@@ -34,6 +34,8 @@ type Device struct {
 	Deliver func(from *model.Peer, envelope wire.Envelope)
 	// ForkReportCount counts the calls of OnForkReported.
 	ForkReportCount int
+	// ForkResolutionCount counts the calls of OnForkResolved.
+	ForkResolutionCount int
 
 	now  time.Duration
 	sent []Sent[wire.Message]
@@ -142,6 +144,9 @@ func (d *Device) Send(to *model.Peer, envelope wire.Envelope) {
 
 // OnForkReported implements machine.Host.
 func (d *Device) OnForkReported() { d.ForkReportCount++ }
+
+// OnForkResolved implements machine.Host.
+func (d *Device) OnForkResolved() { d.ForkResolutionCount++ }
 
 // HasBlob implements machine.Host.
 func (*Device) HasBlob(model.BlobRef) bool { return true }
