@@ -358,3 +358,14 @@ func TestRepetitionThatCannotBeStored(t *testing.T) {
 		}
 	}
 }
+
+// The previous process may have saved the sheet, so the repetition may be an equal delivery, which needs a write.
+func TestKnownBugRepetitionFailsOnAFullDiskAfterARestart(t *testing.T) {
+	directory, device := t.TempDir(), newMeshDevice()
+	options := client.SheetOptions{Name: "waybill.csv", IsDelivery: true}
+	id := addSheet(t, openOutbox(t, directory, device), options, "A,Rice,500,kg")
+	outbox := openOutbox(t, directory, device)
+	unwritable := *outbox.entries[id]
+	unwritable.fileName = filepath.Join(unwritable.fileName, "child")
+	knownbug.Expect(t, outbox.recordRepetition(&unwritable, repetition{Options: options}, []byte(sheettest.Header+"A,Rice,500,kg\n")))
+}

@@ -3,8 +3,11 @@ package sheet
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -67,6 +70,59 @@ func TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy(t *testing.T) {
 	var violation error
 	if sum := s.runCommand("sum day0"); sum != "500" && !strings.Contains(sum, " ") {
 		violation = fmt.Errorf("the complete sum of the assigned day is %s; expected 500 or an incomplete one", sum)
+	}
+	knownbug.Expect(t, violation)
+}
+
+// The flush of a queued copy runs completely before one write of a queued correction, whose outbox then sends it again.
+func TestKnownBugQueuedCorrectionThatOverlapsAFlushIsSavedTwice(t *testing.T) {
+	const correct, flush = "send A=450 replaces=a queued=day1 after=90m", "send A=500 add again queued=day1 after=1h"
+	var violation error
+	for flushIndex, hasOverlapped := int64(1), true; hasOverlapped && violation == nil; flushIndex++ {
+		s := newScriptWithTwoDevices(t)
+		s.runLines("a: send A=500 add\nassign a day0")
+		other := &script{t, s.mesh, newNode(s.mesh, firstNoon.Add(2*time.Hour)), s.values}
+		s.service = newNode(s.mesh, firstNoon.Add(2*time.Hour))
+		var writeCount atomic.Int64
+		s.service.device = &observedMesh{Mesh: s.mesh, beforeSubmit: func(string) {
+			if writeCount.Add(1) == flushIndex {
+				other.runCommand(flush)
+			}
+		}}
+		first := s.runCommand("c: " + correct)
+		hasOverlapped = writeCount.Load() >= flushIndex
+		if !hasOverlapped || first == "counted" { // the outbox does not send a counted sheet again
+			continue
+		}
+		s.runCommand("d: " + correct + " saved=c")
+		if s.values["c"] != "" && s.values["d"] != s.values["c"] {
+			violation = fmt.Errorf("with the flush before write %d, the correction is saved as %q (%s) and as %q; expected one sheet", flushIndex, s.values["c"], first, s.values["d"])
+		}
+	}
+	knownbug.Expect(t, violation)
+}
+
+// 0.2.0 copies no question to a correction, and its sum reads only the question in the log of the current version.
+func TestKnownBugCorrectionThroughAnEarlierReleaseLacksTheQuestion(t *testing.T) {
+	s := newScriptWithTwoDevices(t)
+	s.runLines("a: send A=500 add\nassign a day0\ndevice 1\nc: send A=45 replaces=a\ndevice 0\nb: send A=500 add again queued=day1 after=1h -> undecided other_day\nconfirm b")
+	openSheet := func(label string) *request {
+		r := newNode(s.mesh, firstNoon.Add(2*time.Hour)).newRequest(t.Context()).openSheet(s.values[label])
+		if r.err != nil {
+			t.Fatal(r.err)
+		}
+		return r
+	}
+	// Without the question during the correction, this release writes no copy of it, like 0.2.0.
+	question := openSheet("c").getSheet().question
+	s.mesh.DeleteJob(formatSheetLog(s.values["c"]) + strconv.Itoa(question.index))
+	s.service = newNode(s.mesh, firstNoon.Add(2*time.Hour))
+	s.runLines("d: send A=450 replaces=c")
+	openSheet("c").appendToSheet(s.values["c"], record{Action: actionAsk, Reason: question.Reason, Token: question.Token})
+	s.runLines("sum day0 -> 0 undecided")
+	var violation error
+	if openSheet("d").getSheet().question == nil {
+		violation = fmt.Errorf("the log of %q has no question, so a sum of 0.2.0 counts it unasked", s.values["d"])
 	}
 	knownbug.Expect(t, violation)
 }
