@@ -14,7 +14,7 @@
 
 **An entry whose flush was interrupted** before its result absorbed it too, as a review of that fix found. An unsaved entry now stores its latest repetition. If its result shows an assigned sheet, the repetition is sent as its own request, and otherwise dropped (`TestInterruptedFlushAbsorbsNoEqualDelivery`, `TestResultEndsTheRepetitionOfAnEntry`). With a real node killed during its flush, f466d58 lost the delivery, and the sum now asks. Each repetition costs a write of the entry's file, and one that precedes another device's assignment is asked about too. A second entry was rejected on paper: removing the printed ID from the outbox would leave it.
 
-**On a full disk** that write made a repetition fail with `disk_full`, although the sheet was queued, as an independent test of the fix showed. The write matters only if a flush may have saved the sheet. So its failure is ignored if the running process has added the entry and not flushed since (`TestRepetitionThatCannotBeStored`, and a real node with a full disk). After a flush or a restart, success could lose a delivery, so the request fails, and says that the sheet is still queued.
+**On a full disk** that write made a repetition fail with `disk_full`, although the sheet was queued, as an independent test of the fix showed. The write matters only if a flush may have saved the sheet. So its failure is ignored if the running process has added the entry and not flushed since (`TestRepetitionThatCannotBeStored`, and a real node with a full disk). After a flush or a restart, success could lose a delivery, so the request fails, and says that the sheet is still queued (`TestKnownBugRepetitionFailsOnAFullDiskAfterARestart`).
 
 **Two more cases.** An independent test of that fix found them on real nodes. No design avoids the second.
 

@@ -38,10 +38,10 @@ Another device cannot know of the copy before it has left the outbox. On three r
 
 **Four gaps** gave a wrong complete sum in an independent test of that fix. Each case now asks on real nodes.
 
-- The correction and the flush overlapped, and neither saw the other. The flush now rereads the log after its link, and a correction that finds the link before its own write stays undecided (`TestCorrectionOverlapsTheFlushOfAQueuedCopy`). If that correction is queued, its outbox may then also save it without a day, which needs another answer.
+- The correction and the flush overlapped, and neither saw the other. The flush now rereads the log after its link, and a correction that finds the link before its own write stays undecided (`TestCorrectionOverlapsTheFlushOfAQueuedCopy`). If that correction is queued, its outbox may then also save it without a day, which needs another answer (`TestKnownBugQueuedCorrectionThatOverlapsAFlushIsSavedTwice`).
 - The earlier sheet had its day as a correction of an assigned one, and no assignment in its own log. Any entry with a day now counts (`TestQuestionOfAQueuedCopyNeedsItsOwnAnswer`).
 - An answer to another question ended this one. The question now raises `decision_count`, and earlier confirmations do not answer it (the same test).
-- 0.2.0 missed the question after a second correction. Each later version now has its own record (`TestQuestionOfAQueuedCopyIsStoredForEachVersion`). A later correction copies it, unless it is sent through 0.2.0.
+- 0.2.0 missed the question after a second correction. Each later version now has its own record (`TestQuestionOfAQueuedCopyIsStoredForEachVersion`). A later correction copies it, unless it is sent through 0.2.0. On real nodes, a sum on 0.2.0 then gave 457 instead of 507 and exited with 0, while an upgraded node asked. That is open, and no fix was tried (`TestKnownBugCorrectionThroughAnEarlierReleaseLacksTheQuestion`, which models the records of 0.2.0).
 
 **Open.** `withdraw`, `assign` and `undo` still change the assigned sheet unasked (`TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy`). The stored question has no effect on a withdrawn sheet, and after an `undo` the entry is a repetition, so no copy is linked.
 
