@@ -4,7 +4,7 @@
 
 **Cause.** Copies needed equal positions. The fallback covered only words for damage, on lines without an OpenStreetMap ID.
 
-**Fix.** A route that runs along a restricted line, on a road that it may be a copy of, is an error. The width is 1 m, or 20 m for a closed line of an added layer that matches no other road.
+**Fix.** A route that runs along a restricted line, on a road that it may be a copy of, is an error. The width is 1 m, or 20 m for a closed line of an added layer that matches no other road and has [no other class](route-sidewalk-as-copy.md).
 
 **Test.** `TestInexactRestrictedCopyIsRefused`, `TestRoundedCopyOfAParallelRoadIsNotRefused`
 

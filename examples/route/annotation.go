@@ -44,7 +44,7 @@ var (
 	// assessmentKeys hold what a crew has seen.
 	assessmentKeys = makeSet("comments info notes remark remarks state")
 	// noteStems are parts of other keys of free text. roadParts precede "state" in a key that names no province.
-	noteStems = []string{"comment", "complain", "descr", "message", "note", "observ", "remark", "statement"}
+	noteStems = []string{"comment", "complain", "descr", "message", "note", "observa", "remark", "statement"}
 	roadParts = []string{"bridge", "road", "route", "street", "surface", "traffic"}
 	// closingKeys can close a road. With an unknown suffix, such as "ford:wet_season", no rule interprets them.
 	closingKeys = makeSet("barrier dry_weather_only ford ice_road locked seasonal tidal winter_road")
@@ -72,9 +72,6 @@ func isUnderstood(candidate tag, tags tagList) bool {
 	key := candidate.key
 	if nameKeys[key] {
 		return isPlainName(candidate.value)
-	}
-	if strings.HasPrefix(candidate.value, nestedWarningPrefix) {
-		return false
 	}
 	if candidate.isRoutine() || roadKeys[key] || key[0] == '@' {
 		return true
@@ -128,8 +125,10 @@ func isSpeedSign(sign string, tags tagList) bool {
 
 // addAnnotations records the tags of an open road that are not understood.
 func (r *request) addAnnotations(f *feature, s shape) error {
-	for _, candidate := range f.tags {
-		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount && !isFreeText(candidate) || isUnderstood(candidate, f.tags) || f.tags.isDeclaredPassable() {
+	for index, candidate := range append(f.tags, r.arrayTags...) {
+		isArray := index >= len(f.tags)
+		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount && !isFreeText(candidate) ||
+			isUnderstood(candidate, f.tags) && (!isArray || !isNestedWarning(candidate) && !describesObstacle(candidate)) || f.tags.isDeclaredPassable() {
 			continue
 		}
 		if len(r.annotations) == maxMarkerCount {
@@ -152,7 +151,7 @@ func (r *request) addAnnotations(f *feature, s shape) error {
 // isFreeText reports whether a tag can say something else on each road, however many roads have its key.
 func isFreeText(candidate tag) bool {
 	return candidate.key != "state" && hasWord(candidate.key, noteKeys, assessmentKeys, nameKeys) && !isMappingNote(candidate) ||
-		strings.HasPrefix(candidate.value, nestedWarningPrefix) || reportsClosure(candidate)
+		isNestedWarning(candidate) || reportsClosure(candidate)
 }
 
 // isMappingNote reports whether a note is about the map: a "fixme" of mappingWords, a note on another key such as "note:name", a date or a link.

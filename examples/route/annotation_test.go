@@ -81,6 +81,7 @@ func TestWarningUnderAReferenceKeyIsRefused(t *testing.T) {
 		{"user_comment", `"bridge washed out"`}, {"admin_note", `"daraja limevunjika"`}, {"BridgeState", `"cracked"`}, {"traffic_control", `"no trucks"`},
 		{"risk", `"collapsed"`}, {"complaint", `"mbaya"`}, {"operator_info2", `"road closed"`}, {"survey:risk", `"bridge collapsed"`},
 		{"reports", `[{"flooded":true}]`}, {"reports", `[{"text":"daraja limevunjika"}]`}, {"survey", `[{"visits":[{"passable":false}]}]`},
+		{"reports", `[{"reason":"bridge collapsed"}]`}, {"closures", `[{"day":1}]`},
 	} {
 		properties := fmt.Sprintf(`"@id":"way/1",%q:%s`, test.key, test.value)
 		input, option := encodeAnnotatedMap(properties, 0, ""), fmt.Sprintf(`{"ignore_properties":[%q]}`, strings.ToLower(test.key))
@@ -89,11 +90,28 @@ func TestWarningUnderAReferenceKeyIsRefused(t *testing.T) {
 	}
 	guesttest.ExpectFailure(t, encodeAnnotatedMap(`"risk":"bridge collapsed"`, minColumnRoadCount, `"risk":"low","rd_cls":1`), 1, `the property "risk"`)
 	guesttest.ExpectFailure(t, encodeAnnotatedMap(`"@id":"way/1","reports":[{"flooded":true}]`, minColumnRoadCount, `"reports":[{"day":1}]`), 1, `the property "reports"`)
-	expectSteps(t, "damage in an array", encodeAnnotatedMap(`"reports":[{"reason":"bridge collapsed"}]`, 0, ""), detourSteps)
 	for _, properties := range []string{
 		`"osm_user":"Ana Costa"`, `"admin1Name":"Sofala"`, `"adm2_pcode":"MZ0701"`, `"flood_risk":"very high"`, `"risk":"low"`, `"BridgeState":"good"`,
 		`"flood_history":"flooded in 2019"`, `"tiger:county":"Closed Creek, NV"`, `"links":[{"rel":"self"}]`, `"reports":[]`,
 	} {
 		expectSteps(t, properties, encodeAnnotatedMap(properties, 0, ""), directSteps)
 	}
+}
+
+func TestArrayOfObjectsClosesNoRoad(t *testing.T) {
+	for key, value := range map[string]string{
+		"condition": `[{"value":"good"}]`, "status": `[{"value":"open"}]`, "work_orders": `[{"id":1,"status":"closed"}]`,
+		"photos": `[{"url":"https://example.org/flood2027/a.jpg"}]`, "maxweight": `[{"value":40}]`,
+	} {
+		input := encodeAnnotatedMap(fmt.Sprintf(`%q:%s`, key, value), 0, "")
+		expectSteps(t, key, fmt.Appendf(input, `{"ignore_properties":[%q]}`, key), directSteps)
+	}
+	road := encodeFeature("LineString", "[[1,1],[1,2]]", `"highway":"service","inspections":[{"status":"done"}]`)
+	input := encodeRequest(west, east, directRoad, strings.Repeat(road+",", maxMarkerCount)+road)
+	expectSteps(t, "a column of arrays", input, directSteps)
+}
+
+func TestNestedArraysAreSkipped(t *testing.T) {
+	samples := `"samples":[` + strings.Repeat("[1,2],", 2400) + "[1,2]]"
+	expectSteps(t, "720,000 pairs", encodeAnnotatedMap(`"lanes":2`, 300, samples), directSteps)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -10,6 +11,8 @@ type road struct {
 	vertices vertexRange
 	source   featureLocation
 	id       uint32 // the low bits of the OpenStreetMap ID, or 0
+	// classHash identifies the class.
+	classHash uint16
 	// directions has those of all profiles until selectRoads, like the low bits of vertexFlags.
 	directions uint8
 	// classMask has the profiles that the class suits.
@@ -21,6 +24,9 @@ func (r *request) addRoad(f *feature, s shape, flags vertexFlags) {
 	class := f.tags.getRoadClass()
 	added := road{vertices: s.vertices, source: f.location, directions: uint8(flags & (segmentRoad - 1)), hasClass: class != "" || flags&segmentStreet == 0}
 	added.isArea, added.isUnclassified = s.kind == shapePolygon, flags&segmentUnclassified != 0
+	for index := range len(class) {
+		added.classHash = 31*added.classHash + uint16(class[index])
+	}
 	if f.tags.isUploaded() {
 		added.id = uint32(f.tags.getOSMID())
 	}
@@ -40,7 +46,8 @@ func (r *request) addRoad(f *feature, s shape, flags vertexFlags) {
 		r.roads = append(make([]road, 0, max(1, 2*len(r.roads))), r.roads...)
 	}
 	r.roads = append(r.roads, added)
-	r.roadCounts[added.getCollection()]++
+	count := r.roadCounts[added.getCollection()] + 1
+	r.roadCounts[added.getCollection()], r.maxRoadCount = count, max(r.maxRoadCount, count)
 }
 
 func (a road) isRestricted() bool { return vertexFlags(a.directions) != segmentOpen }
@@ -77,6 +84,19 @@ func (r *request) isOverlay(a, b *road) bool {
 	return a.id != 0 && a.id == b.id || !r.isInExport(a) && r.roadCounts[a.getCollection()] <= r.roadCounts[b.getCollection()]
 }
 
+// getMapRank orders lines with the same positions: only one of higher rank can be the map's road that a closed line refers to.
+// So a second copy of the closure does not count, nor does a survey line without a class.
+func (r *request) getMapRank(a *road) int {
+	count := r.roadCounts[a.getCollection()]
+	switch {
+	case a.hasClass && !r.isClosedByTags(a):
+		return math.MaxInt
+	case !a.hasClass && count < r.maxRoadCount:
+		return 0
+	}
+	return 2*count + int(min(a.id, 1))
+}
+
 // isInExport is not inlined, for the same reason as getValue.
 //
 //go:noinline
@@ -92,7 +112,7 @@ func (r *request) isClosedByTags(a *road) bool {
 // canRestrict reports whether the closed directions of a apply to b where the two coincide.
 func (r *request) canRestrict(a, b *road) bool {
 	switch {
-	case !a.isRestricted() || haveDifferentIDs(a, b):
+	case !a.isRestricted() || haveDifferentIDs(a, b) || a.isUnclassified && a.id != b.id:
 		return false
 	case r.isClosedByTags(a):
 		return true

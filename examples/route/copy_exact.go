@@ -58,10 +58,16 @@ func (r *request) mergeSegments(group []int32) {
 	}
 	n := r.network
 	var originals []original
-	hasClasslessSegment := slices.ContainsFunc(group, func(vertex int32) bool { return !r.findRoad(vertex).hasClass })
+	hasClasslessSegment, maxRank := false, 0
 	for _, vertex := range group {
-		n.flags[vertex] |= segmentCopied
+		next := r.findRoad(vertex)
+		hasClasslessSegment, maxRank = hasClasslessSegment || !next.hasClass, max(maxRank, r.getMapRank(next))
+	}
+	for _, vertex := range group {
 		next := original{*r.findRoad(vertex), n.positions[vertex].getSortKey(), n.positions[vertex+1].getSortKey(), n.flags[vertex]&segmentStreet != 0}
+		if !r.isClosedByTags(&next.road) || r.getMapRank(&next.road) < maxRank {
+			n.flags[vertex] |= segmentCopied
+		}
 		// Copies that differ only in these fields have one effect, so the loop below is not quadratic in their number.
 		next.road.vertices, next.road.source = vertexRange{}, featureLocation{document: next.road.getCollection()}
 		if (next.road.isRestricted() || next.road.hasClass && hasClasslessSegment) && !slices.Contains(originals, next) {

@@ -25,7 +25,7 @@ func (r *request) markRoundedCopies() {
 				b.index = buildIndex(r.network)
 			}
 			b.visitWithin(b.positions[vertex], copyTolerance, func(other int32, _ float64) {
-				if r.findRoad(other).getCollection() != next.getCollection() &&
+				if match := r.findRoad(other); match.getCollection() != next.getCollection() && r.getMapRank(match) > r.getMapRank(next) &&
 					(areNear(vertex, other) && areNear(vertex+1, other+1) || areNear(vertex, other+1) && areNear(vertex+1, other)) {
 					b.flags[vertex] |= segmentCopied
 				}
@@ -47,7 +47,7 @@ func (r *request) checkInexactCopies(b *blocker) error {
 		}
 		if next.isRestricted() && r.violatesCopy(b, next) {
 			return fmt.Errorf(`%s, at %s: the route runs along this line, which is closed or one-way for the profile %q and may be a copy of the route's road; `+
-				`give both the same positions, or add "blocked": true, or false if it is another road over %d m away`,
+				`give both the same positions and "highway", or add "blocked": true, or false if it is another road over %d m away`,
 				next.source.formatPath(), b.positions[next.vertices.first].appendJSON(nil), profiles[r.profileIndex].name, copyTolerance)
 		}
 	}
@@ -62,6 +62,7 @@ func (r *request) violatesCopy(b *blocker, a *road) bool {
 			return 0
 		case a.directions != 0 && (isCopied || target.isRestricted()): // it may be one direction of a directed graph
 			return 0
+		case a.hasClass && target.hasClass && a.classHash != target.classHash && (a.id == 0 || a.id != target.id): // such as a street and its sidewalk
 		case r.isClosedByTags(a) && !isCopied && !a.isDeclaredPassable && r.isOverlay(a, target):
 			return positionTolerance
 		}

@@ -97,19 +97,48 @@ func TestRoundedCopyOfAParallelRoadIsNotRefused(t *testing.T) {
 	expectSteps(t, "parallel road", append(input, encodeCollection(encodeCopy(0.0001004, `"highway":"service","access":"no"`))...), directSteps)
 }
 
+func TestRepeatedInexactCopyIsRefused(t *testing.T) {
+	closure, survey := encodeCopy(0.00005, `"highway":"primary","access":"no"`), encodeCopy(0.00005, `"flooded":false`)
+	for _, input := range [][]byte{
+		encodeLayers("truck", `"highway":"primary"`, closure, closure),
+		append(encodeLayers("truck", `"highway":"primary"`, closure), encodeCollection(closure)...),
+		append(encodeLayers("truck", `"highway":"primary"`, survey), encodeCollection(closure)...),
+	} {
+		guesttest.ExpectFailure(t, input, 1, "may be a copy")
+	}
+}
+
+func TestRestrictedCopyWithAnIDAndNoClassIsRefused(t *testing.T) {
+	for _, restriction := range []string{`"access":"no"`, `"maxweight":"3"`, `"hgv":"no","flooded":false`, `"oneway":"-1"`} {
+		guesttest.ExpectFailure(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(0, `"osm_id":"1",`+restriction)), 1, "may be a copy")
+	}
+	for _, properties := range []string{`"osm_id":"1","flooded":false`, `"osm_id":"1","oneway":"yes"`, `"osm_id":"1","maxweight":"30"`, `"osm_id":"3","access":"no"`} {
+		expectSteps(t, properties, encodeLayers("truck", `"highway":"primary"`, encodeCopy(0, properties)), directSteps)
+	}
+}
+
+func TestSidewalkIsNoCopyOfItsStreet(t *testing.T) {
+	street := encodeCopy(0.0001, `"highway":"primary","foot":"use_sidepath"`)
+	expectSteps(t, "sidewalk", encodeLayers("foot", `"highway":"footway"`, street), directSteps)
+}
+
 func TestCopyDoesNotHideANote(t *testing.T) {
 	export := encodeAnnotatedMap(`"note":"daraja limevunjika"`, minExportRoadCount, `"lanes":2`)
 	input := append([]byte(encodeCollection(encodeCopy(0, `"flooded":false`))), export...)
 	guesttest.ExpectFailure(t, input, 1, `the property "note"`)
 }
 
-// The same bytes could be a ward's name, a user's name, and the other carriageway of the road.
+// The same bytes could be a ward's name, a user's name, the other carriageway, or a parallel road.
 func TestKnownBugRestrictionThatResemblesMapDataIsIgnored(t *testing.T) {
 	area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,"name":"Hakuna njia"`)
 	for _, input := range [][]byte{
 		encodeLayers("truck", `"highway":"primary"`, area),
 		encodeLayers("truck", `"highway":"primary","user_text":"hakuna njia"`),
 		encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary","oneway":"-1"`)),
+		encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"service","access":"no"`)),
+		append(encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary"`)), encodeCollection(encodeCopy(0.00005, `"highway":"primary","access":"no"`))...),
+		encodeAnnotatedMap(`"@id":"way/1","reports":[{"text":"hakuna njia"}]`, minColumnRoadCount, `"reports":[{"day":1}]`),
+		encodeLayers("truck", `"highway":"primary","reports":[[{"flooded":true}]]`),
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, input); result.ExitCode == 0 {

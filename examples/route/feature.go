@@ -31,6 +31,9 @@ func (r *request) addFeature(f *feature) error {
 		if err != nil {
 			return err
 		}
+		if kind == markerNone && slices.ContainsFunc(r.arrayTags, isNestedWarning) && !f.tags.isMapFeature(isPoint) && !f.tags.isDeclaredPassable() {
+			kind = markerUnknown
+		}
 	}
 	markerCount, isUsed := len(r.markers), false
 	for _, next := range f.shapes {

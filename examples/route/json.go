@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -149,7 +148,7 @@ func (j jsonReader) readScalar() (string, error) {
 }
 
 // readTag adds a value to tags. The members of an object become tags of their own, and the
-// scalars of an array are joined by semicolons, as in OpenStreetMap. An object in an array becomes "{}" or a nested warning.
+// scalars of an array are joined by semicolons, as in OpenStreetMap. An array of objects is added to arrayTags.
 func (j jsonReader) readTag(tags *tagList, key string) error {
 	var value string
 	var err error
@@ -164,24 +163,25 @@ func (j jsonReader) readTag(tags *tagList, key string) error {
 			return j.readMemberships()
 		}
 		var values []string
-		var warning string
+		var summary string
 		err = j.readArray(func(int) error {
-			if len(values) == maxTagCount {
+			kind := j.decoder.PeekKind()
+			if kind == '[' || len(values) == maxTagCount || kind == '{' && len(summary) > len(objectSummary) {
 				return j.decoder.SkipValue()
 			}
-			if kind := j.decoder.PeekKind(); kind == '[' || kind == '{' {
-				nested, err := j.readNestedWarning(key)
-				warning = cmp.Or(warning, nested)
-				if kind == '{' && key != "links" { // OGC API Features adds these
-					values = append(values, "{}")
-				}
+			if kind == '{' {
+				var err error
+				summary, err = j.summarizeObject(tags)
 				return err
 			}
 			element, err := j.readScalar()
 			values = append(values, element)
 			return err
 		})
-		value = cmp.Or(warning, strings.Join(slices.Compact(values), ";"))
+		value = strings.Join(slices.Compact(values), ";")
+		if summary != "" && key != "links" && len(j.arrayTags) < maxTagCount { // OGC API Features adds "links"
+			j.arrayTags = append(j.arrayTags, tag{strings.TrimSpace(key), summary})
+		}
 	default:
 		value, err = j.readScalar()
 	}
@@ -191,23 +191,35 @@ func (j jsonReader) readTag(tags *tagList, key string) error {
 	return tags.addTag(key, value)
 }
 
-// nestedWarningPrefix starts the value of an array that has an object which may close a road.
-const nestedWarningPrefix = "[{"
+// These are the values of request.arrayTags. No value of a tagList starts with nestedWarningPrefix, because it is not in lowercase.
+const (
+	objectSummary       = "{}"
+	nestedWarningPrefix = "An array with "
+)
 
-// readNestedWarning reads an element of the array key, and returns its first member that may close a road, as text, or "".
-func (j jsonReader) readNestedWarning(key string) (string, error) {
-	var members tagList
-	err := j.readTag(&members, key)
+// summarizeObject reads an object in an array. It returns a member that marks a flood or reports a closure, as text, or objectSummary.
+// It stores the members temporarily after the end of tags, to avoid an allocation for each object.
+func (j jsonReader) summarizeObject(tags *tagList) (string, error) {
+	tagCount, arrayCount := len(*tags), len(j.arrayTags)
+	err := j.readObject(func(name string) error { return j.readTag(tags, name) })
+	members := append(*tags, j.arrayTags[arrayCount:]...)[tagCount:]
+	*tags, j.arrayTags = (*tags)[:tagCount], j.arrayTags[:arrayCount]
 	for _, member := range members {
-		if mayCloseRoad(member) {
-			return nestedWarningPrefix + member.key + ": " + member.value + "}]", err
+		if isNestedWarning(member) {
+			return member.value, err
+		}
+		// Most members are numbers, and only a key that is longer than 4 bytes can mark a flood with one.
+		isNumber := member.value[0] <= '9' && member.value[len(member.value)-1] <= '9' && !strings.Contains(member.value, " ")
+		if isNumber && len(member.key) <= 4 {
+			continue
+		}
+		if state, _ := parseTagMarking(member, nil); state == markingFlooded || !isNumber && reportsClosure(member) {
+			return nestedWarningPrefix + member.key + ": " + member.value, err
 		}
 	}
-	return "", err
+	return objectSummary, err
 }
 
-// mayCloseRoad reports whether a member marks a flood, is ambiguous, or describes an obstacle.
-func mayCloseRoad(member tag) bool {
-	state, err := parseMarking(tagList{member})
-	return err != nil || state == markingFlooded || describesObstacle(member) || strings.HasPrefix(member.value, nestedWarningPrefix)
+func isNestedWarning(candidate tag) bool {
+	return strings.HasPrefix(candidate.value, nestedWarningPrefix)
 }

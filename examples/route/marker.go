@@ -105,9 +105,9 @@ func mayBeDryObstacle(tags tagList, isPoint bool) bool {
 		switch word := normalizeWord(value); {
 		case word == "" || dryWords[word] || openStatuses[word] || key == "state":
 			return false
-		case hasWord(key, noteKeys, assessmentKeys) || isNoteKey(key) || strings.HasPrefix(value, nestedWarningPrefix):
-			return !isMappingNote(candidate)
-		case isPoint && hasWord(key, labelKeys, kindKeys):
+		case hasWord(key, noteKeys, assessmentKeys) && !strings.Contains(key, "state") || isNoteKey(key):
+			return !isMappingNote(candidate) && strings.Trim(value, "0123456789-:.+tz ") != "" // nor a timestamp
+		case isPoint && hasWord(key, labelKeys, kindKeys) && !strings.Contains(key, "state"):
 			return true
 		}
 		return hasWord(value, warningWords) && !mentionsFlood(value) || containsAny(value, restrictionPhrases) || containsAny(value, exclusionPhrases)

@@ -117,14 +117,15 @@ func TestDryMarkerIsRefused(t *testing.T) {
 		guesttest.ExpectFailure(t, encodePoint(properties), 1, "the route passes")
 		expectSteps(t, properties, encodePoint(properties+`,"blocked":false`), directSteps)
 	}
-	for _, properties := range []string{`"name":"No-go zone"`, `"access":"no"`, `"remarks":"hakuna njia"`} {
+	for _, properties := range []string{`"name":"No-go zone"`, `"access":"no"`, `"remarks":"hakuna njia"`, `"observation":"hakuna njia"`, `"reports":[{"passable":false}]`} {
 		guesttest.ExpectFailure(t, encodeArea(properties), 1, "the route passes")
 		expectSteps(t, properties, encodeArea(properties+`,"blocked":false`), directSteps)
 	}
 	for _, properties := range []string{`"id":7,"date":"2027-01-09"`, `"name":"Clinic","closed":false`, `"note":"dry"`} {
 		expectSteps(t, properties, encodePoint(properties), directSteps)
 	}
-	for _, properties := range []string{`"name":"Ward 4, Buzi","population":1200`, `"class":"not flooded land"`} {
+	for _, properties := range []string{`"name":"Ward 4, Buzi","population":1200`, `"class":"not flooded land"`,
+		`"state_name":"Borno"`, `"STATE_CODE":"BO"`, `"observer":"Ana"`, `"observed_at":"2027-01-09T10:00:00Z"`, `"observation_time":"2027-01-09T10:00:00Z"`} {
 		expectSteps(t, properties, encodeArea(properties), directSteps)
 	}
 }

@@ -111,6 +111,9 @@ func mentionsRoad(candidate tag) bool {
 }
 
 // isDeclaredPassable is false for "flooded": false, because a dry road can be blocked.
+// It is not inlined, for the same reason as getValue.
+//
+//go:noinline
 func (t tagList) isDeclaredPassable() bool {
 	return slices.ContainsFunc(t, func(candidate tag) bool {
 		key := normalizeWord(candidate.key)

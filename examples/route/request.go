@@ -24,6 +24,10 @@ type request struct {
 	ways        []osmWay
 	relations   []relation
 	memberCount int // of all relations
+	// maxRoadCount is the greatest of roadCounts.
+	maxRoadCount int
+	// arrayTags summarize the arrays of objects of the feature that is being read. They can refuse a route, but close no road.
+	arrayTags tagList
 	// memberships are those of the feature that is being read. relationIndexes has their relations by ID.
 	memberships     []membership
 	relationIndexes map[string]int
@@ -120,6 +124,7 @@ func (f *feature) isEdited() bool {
 
 // resetFeature reuses the memory of f for the next feature.
 func (r *request) resetFeature(f *feature, location featureLocation) {
+	r.arrayTags = r.arrayTags[:0]
 	*f = feature{location: location, tags: f.tags[:0], shapes: f.shapes[:0], members: f.members[:0], firstVertex: r.network.countVertices()}
 }
 
@@ -136,7 +141,8 @@ func (r *request) selectRoads() {
 	for index := range r.roads {
 		next := &r.roads[index]
 		next.directions = next.directions >> (2 * r.profileIndex) & uint8(segmentOpen)
-		if next.isUnclassified && r.hasRoadClasses { // it is no road, so it restricts none
+		next.isUnclassified = next.isUnclassified && r.hasRoadClasses
+		if next.isUnclassified && next.id == 0 { // it is no road, and no ID refers to one
 			next.directions = uint8(segmentOpen)
 		}
 	}

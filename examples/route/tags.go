@@ -138,6 +138,9 @@ func (t tagList) isPlain() bool {
 }
 
 // hasOSMID reports whether an export tool has identified the feature as an OpenStreetMap element.
+// It is not inlined, for the same reason as getValue.
+//
+//go:noinline
 func (t tagList) hasOSMID() bool {
 	return slices.ContainsFunc(t, func(candidate tag) bool {
 		switch candidate.key {
