@@ -139,6 +139,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [An assigned delivery counted again on another day](assigned-sheet-content-index.md)
 - [The audit at 40 nodes fails on a busy machine](audit-on-a-starved-machine.md)
 - [Audits waited 7 s for each device of 0.2.0](audits-waited-for-old-devices.md)
+- [A backup extracted over a restored directory damages the store (open)](backup-over-a-restored-directory.md)
 - [A batch gave up while its inputs were uploading](batch-gave-up-during-its-uploads.md)
 - [A batch of small outputs ran each job up to four times](batch-of-small-outputs-ran-again.md)
 - [Copying small blobs livelocked at 1 Mbit/s](blob-livelock-on-slow-links.md)
@@ -146,6 +147,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Busy workers were reported as paused](busy-workers-reported-as-paused.md)
 - [The test cache hid changes to the binary](cached-tests-of-the-binary.md)
 - [An overload starved catch-up, and `status` blamed connected members](catch-up-starved-by-overload.md)
+- [A page test clicked a button that a poll had replaced](click-on-a-redrawn-list.md)
 - [A Go client never reached its restarted node](client-after-node-restart.md)
 - [A running command never reached its node after a token revocation](client-after-token-rotation.md)
 - [Simultaneous departures count each other's copies, and lose nothing](concurrent-departures.md)
@@ -162,10 +164,13 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Repeated dispatches filled a slow uplink, and outcomes were discarded](dispatches-repeated-on-a-full-uplink.md)
 - [`ceres doctor >/dev/full` exited with 0](doctor-on-a-full-stdout.md)
 - [The last intact copy of an output was dropped, or never offered again](dropped-last-intact-copy.md)
+- [The record of an earlier fork made an export ignore a new one](earlier-fork-hid-a-report.md)
 - [A module ran although an element segment exceeded its table](element-segment-bounds.md)
 - [Endless jobs on a shared core run twice](endless-job-handoff.md)
 - [The clients gave up after a proxy's 502](errors-of-a-proxy.md)
+- [An export was complete after a short contact with a fork](export-after-a-short-contact.md)
 - [An export was complete without the jobs of an interrupted merge](export-during-an-interrupted-merge.md)
+- [A live export was complete beside a rejected outbox entry](export-ignored-rejected-entries.md)
 - [An export trusted a restored store that had been started](export-known-copy.md)
 - [An export from abandoned directories claimed to be complete](export-of-abandoned-directories.md)
 - [A live export knew only its own device's superseded jobs](export-other-devices-superseded.md)
@@ -174,16 +179,18 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [An export took an old backup for a missing device's directory](export-took-a-backup-for-a-missing-device.md)
 - [A live export omitted a day's sum](export-unlogged-day.md)
 - [An export called a day complete without a member's outbox](export-unread-outboxes.md)
+- [An exported sum was complete beside missing shards](exported-sum-ignored-missing-shards.md)
 - [table.init trapped on an externref segment](externref-segment.md)
 - [A node that could write no blob reported nothing](failed-blob-writes-unreported.md)
 - [Joiners that died inflated the field size](failed-joiners.md)
+- [Sums did not wait for a device whose `ceres leave` had failed](failed-leave-queued-sheets.md)
 - [A healthy mesh reported a refused fork](false-refused-fork.md)
 - [A job within the time limit committed as over it](false-time-limit.md)
 - [Restarts under 0.1.0 lowered the field size after the upgrade](field-size-after-restarts.md)
 - [Two of seven devices committed alone after an upgrade](field-size-after-upgrade.md)
 - [First jobs are saved before their output size is known](first-outputs-of-a-long-program.md)
 - [One unavailable output stopped `follow_jobs`](follow-jobs-unavailable-output.md)
-- [A fork just after a join leaves shards blocked (open)](fork-after-a-join-blocks-shards.md)
+- [A fork just after a view change left shards blocked](fork-after-a-join-blocks-shards.md)
 - [Fork checks that had become weaker](fork-checks-restored.md)
 - [A minority could win a fork and replace the majority's outcomes](fork-ranking.md)
 - [The warning `fork` outlasted the merge](fork-warning-outlasts-the-merge.md)
@@ -196,10 +203,12 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A guest could use up all shared names](guest-shared-names.md)
 - [Jobs time out if two halves share only the leader](halves-joined-by-the-leader.md)
 - [One run of the headline load refused 9% of its jobs](headline-refusals-on-a-busy-host.md)
+- [Package initializers of an embedding program stopped all jobs](initializers-of-an-embedding-program.md)
 - [i64x2.bitmask read the wrong bit on 32-bit devices](interpreter-bitmask.md)
 - [An integer converted to the wrong float on 32-bit devices](interpreter-float-conversion.md)
 - [32-bit workers ran a module with an invalid alignment](invalid-alignment.md)
 - [An invalid chunk length got status 500](invalid-chunk-status.md)
+- [`invite --replace` repeated a stolen invite after a restore](invite-reused-after-a-restore.md)
 - [A job's argument `--json` changed its output](job-argument-json.md)
 - [One late datagram made the resubmission of a committed job fail with `disk_full`](late-committed-record-beside-small-disks.md)
 - [Long round trips shrank the upload window](latency-counted-as-saturation.md)
@@ -207,6 +216,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [`ceres leave` abandoned the outbox](leave-abandoned-outbox.md)
 - [`ceres leave` just after another device's crash stopped the mesh](leave-after-a-crash.md)
 - [`ceres leave` refused beside a sheet that the mesh had saved](leave-beside-a-saved-sheet.md)
+- [`leave` did not say that it waited for disk space](leave-did-not-name-missing-space.md)
 - [`ceres leave` succeeded without lowering the field size](leave-evicted-instead.md)
 - [`ceres leave` took the last copy of outputs](leave-lost-outputs.md)
 - [`ceres leave` overran its timeout](leave-overran-its-timeout.md)
@@ -220,6 +230,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A lost device stayed admitted after the invite was replaced](lost-device-admission.md)
 - [0 < (a & b) was evaluated with swapped operands](masked-comparison.md)
 - [Outputs of 32 to 256 KiB bypassed admission](medium-outputs-bypassed-admission.md)
+- [The check of a merge demanded a job that no worker could run](merge-check-without-a-capable-worker.md)
 - [A merge that filled small disks hid confirmed jobs](merge-fills-small-disks.md)
 - [A merge lost jobs whose outputs were overflow copies](merge-lost-overflow-outputs.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
@@ -232,6 +243,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A damaged queued sheet vanished from complete sums](outbox-damaged-sheet.md)
 - [The outbox dropped a repair that it reported as queued](outbox-dropped-repair.md)
 - [A restart revived rejected outbox entries](outbox-durable-rejection.md)
+- [The outbox took an earlier release of a built-in program for another program](outbox-earlier-release-mismatch.md)
 - [The outbox rejected jobs that it had saved](outbox-fixed-spec.md)
 - [An outbox that filled the disk was never submitted](outbox-full-disk.md)
 - [One unreadable outbox file blocked the others](outbox-read-error.md)
@@ -273,6 +285,8 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [The wrong result in the 60/40 partition](partition-wrong-result.md)
 - [A paused mesh saved up to 13 jobs instead of six](paused-mesh-saved-too-many.md)
 - [Paused workers counted as surviving capacity](paused-workers-counted-as-capacity.md)
+- [The page read a photo's scores without a timeout](photo-scores-without-a-timeout.md)
+- [Probes slowed an evicted device's join requests](probes-slowed-a-joiner.md)
 - [`ceres run` refused a digest](program-digest-argument.md)
 - [Open variants in `tally` and `route`](programs-open-variants.md)
 - [A guest's input replaced a program](publish-kind-race.md)
@@ -281,11 +295,14 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A stopped node made a published program a usage error](published-program-exit-code.md)
 - [The Python client ran out of file descriptors](python-connection-leak.md)
 - [Forked Python processes got each other's jobs](python-forked-connection.md)
+- [Python retried a request whose URL was too long](python-retried-a-431.md)
 - [Python took a truncated response for an empty one](python-truncated-headers.md)
 - [`submit --shared NAME --queue` gave false mismatches, and failed on an older node](queue-repetition-by-digest.md)
 - [A repeated `submit --queue` reported false mismatches](queue-repetition-by-name.md)
 - [A queued batch overran the node's upload buffer](queued-batch-overran-the-upload-buffer.md)
+- [A batch with `--queue` resolved shared names on each attempt](queued-batch-resolved-names-again.md)
 - [Queued jobs started after `ceres pause` had returned](queued-jobs-started-after-a-pause.md)
+- [A cut-off node did not queue a program by its digest](queueing-a-program-by-digest.md)
 - [Saved jobs read as not found, and committed anew, during a merge](reads-during-a-merge.md)
 - [A full disk could not read other devices' outputs](reads-on-a-full-disk.md)
 - [A recovery that had worked was reported as failed](recovery-check-failure.md)
@@ -293,6 +310,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A replaced invite hid a fork](refused-forks.md)
 - [770 jobs that could not be read back](refused-read-back.md)
 - [A majority that replaced the invite reported no fork](refusing-majority.md)
+- [A merge reported the markers of a repair as superseded](repair-markers-reported-as-superseded.md)
 - [A repaired sheet was announced under the withdrawn sheet's ID](repaired-sheet-announced-id.md)
 - [A repeated enqueue is rejected after a publication](repeated-enqueue-after-a-publication.md)
 - [A repeated `ceres leave` lowered the field size each time](repeated-leave.md)
@@ -312,21 +330,36 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Revoking one device removed its running clones](revoking-clones.md)
 - [The published risk of losing a shard omitted the pacing of repair](risk-omitted-pacing.md)
 - [The radius of a flooded area was ignored](route-area-radius.md)
+- [A harmless array of objects closed its road](route-array-of-objects.md)
+- [`"blocked": true` on a collection was ignored](route-blocked-collection.md)
 - [A closed ward and a radius in kilometres were ignored](route-closed-areas.md)
+- [A closed copy of a footbridge closed nothing](route-copy-of-a-path.md)
+- [A restricted copy with an ID and no `highway` was ignored](route-copy-without-a-class.md)
+- [A dry copy of a road lifted its restrictions](route-dry-copy.md)
+- [A marker with `"flooded": false` was ignored](route-dry-marker.md)
+- [A dry ward with `state_name` refused every route](route-dry-ward-column.md)
 - [Fenced parks, "state" and buffers were ignored](route-fenced-areas-and-buffers.md)
+- [A closed copy with rounded positions was dropped](route-inexact-copy.md)
 - [A route crossed a blocked line](route-line-across-carriageways.md)
 - [A marker with a second key was taken for a part of the map](route-marker-with-other-keys.md)
+- [A column of numeric pairs exceeded the time limit](route-nested-array-time.md)
 - [Trucks took ferries, barriers and conditionally rough roads](route-qualified-road-tags.md)
 - [A radius in kilometres was read as metres](route-radius-unit.md)
+- [A closure that occurred twice was ignored](route-repeated-closure.md)
 - [A guard rail or a muddy sidewalk closed a road](route-roadside-tags.md)
 - [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
+- [A sidewalk was refused as a copy of its street](route-sidewalk-as-copy.md)
 - [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
+- [A warning under `user_comment` or in an array was ignored](route-warning-under-a-reference-key.md)
+- [The page retried a route without end after one of its files had changed](route-with-a-changed-file.md)
 - [Go's `Run` waited for a job whose payload was lost](run-lost-payload.md)
 - [Saved jobs of a fork kept listings incomplete](saved-jobs-kept-a-merge-open.md)
 - [Saved jobs took 140 s after the largest worker stopped](saved-jobs-outlived-their-workers.md)
 - [Saved outputs missed 60 s behind a shared backhaul](saved-outputs-shared-a-backhaul.md)
 - [A minority that could only send delayed the majority's election](send-only-election.md)
+- [The severe step must be repeated after devices were replaced (open)](severe-step-after-replacements.md)
 - [The severe step made the sum forget devices that it had not abandoned](severe-step-forgot-missing-devices.md)
+- [The severe step removed connected members](severe-step-removed-connected-members.md)
 - [An abandoned device's old version replaced a later publication](shared-abandoned-versions.md)
 - [Each publication of unchanged content ran another copy job](shared-content-copied-by-holder.md)
 - [Publishing lost content again did nothing on a device that had cached it](shared-content-only-in-cache.md)
@@ -396,14 +429,18 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A sum counted a sheet whose replacement it had not listed](sheet-unlisted-replacement.md)
 - [A withdrawn copy hid the counted one](sheet-withdrawn-copy.md)
 - [A withdrawn rejection blocked its repair](sheet-withdrawn-rejection.md)
+- [Clients stalled on connections that a NAT had dropped](silently-dropped-connections.md)
 - [One broken path is reported late](single-broken-path.md)
 - [A slow backup had the current marker beside an old store](slow-backup-read-the-marker-last.md)
 - [One slow uplink delayed the transfers of the fast members](slow-member-delays-transfers.md)
 - [Two lost datagrams evicted a slow member, or delayed a return](slow-member-evicted.md)
 - [Members with slow uplinks delayed a fast majority](slow-uplink-in-a-chain.md)
 - [Small disks as a group's majority stopped listings, and hid the cause](small-disks-as-majority.md)
+- [A sole member forgot the missing devices at its next view](sole-member-forgot-missing-devices.md)
+- [The Go client's stall timer retried on a dead stream and slowed slow links](stall-timer-in-the-go-client.md)
 - [Stalled members make healthy nodes refuse jobs with blob outputs](stalled-members-and-blob-outputs.md)
 - [Members that received only heartbeats stalled their group](stalled-verification.md)
+- [All copies of a full group's shard were at one site](standby-copies-at-one-site.md)
 - [A sum waited for its own record while all workers were paused](sum-waited-for-its-own-record.md)
 - [A superseded output was not saved if its holders started late](superseded-output-of-late-holder.md)
 - [Overflow copies of a superseded output were never deleted](superseded-overflow-copies-remain.md)
