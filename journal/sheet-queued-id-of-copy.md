@@ -43,6 +43,14 @@ Another device cannot know of the copy before it has left the outbox. On three r
 - An answer to another question ended this one. The question now raises `decision_count`, and earlier confirmations do not answer it (the same test).
 - 0.2.0 missed the question after a second correction. Each later version now has its own record (`TestQuestionOfAQueuedCopyIsStoredForEachVersion`). A later correction copies it, unless it is sent through 0.2.0. On real nodes, a sum on 0.2.0 then gave 457 instead of 507 and exited with 0, while an upgraded node asked. That is open, and no fix was tried (`TestKnownBugCorrectionThroughAnEarlierReleaseLacksTheQuestion`, which models the records of 0.2.0).
 
+**Three more cases** showed on real nodes in an independent test of those fixes.
+
+- A regression: each retry of the outbox asked every later version, also one that followed the confirmation, so a complete sum became incomplete without a command. The flush now asks the first correction last, and skips one that has the question (`TestRetryOfAQueuedCopyRepeatsNoAnsweredQuestion`).
+- A correction that was undecided at the flush had replaced nothing, and so was not asked. Its printed `replace` gave a complete sum of 457 instead of 507. The flush now also follows the link that a correction writes first (`TestReplacementDoesNotAnswerTheQuestionOfAQueuedCopy`).
+- A correction that restored an earlier file cleared that version's question, with the same sum. A replacement now keeps the stored question (the same test).
+
+They cost one `confirm` after such a `replace`, and one for a restored version, even if a later one was confirmed. By its source, 0.2.0 still clears the question at a replacement. That is open, and no fix was tried (`TestKnownBugReplacementEndsTheQuestionInAnEarlierRelease`, which checks the records). It would need another record after each replacement.
+
 **Open.** `withdraw`, `assign` and `undo` still change the assigned sheet unasked (`TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy`). The stored question has no effect on a withdrawn sheet, and after an `undo` the entry is a repetition, so no copy is linked.
 
 **Failed attempt.** The flush cancelled each withdrawal since the assignment, and stored the question. On the in-memory mesh the test then passed. But an intended withdrawal is cancelled too, and after a second queued copy a withdrawn delivery counted unasked. A token for each question might prevent the latter, but not the former. Asking without cancelling needs a question about a withdrawn sheet, which no release has.

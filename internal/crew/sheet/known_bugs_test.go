@@ -126,3 +126,24 @@ func TestKnownBugCorrectionThroughAnEarlierReleaseLacksTheQuestion(t *testing.T)
 	}
 	knownbug.Expect(t, violation)
 }
+
+// In a sum of 0.2.0, an actionReplace clears the earlier questions in its log.
+func TestKnownBugReplacementEndsTheQuestionInAnEarlierRelease(t *testing.T) {
+	s := newScriptWithTwoDevices(t)
+	s.runLines(`a: send A=500,A:Oil=5 add
+		assign a day0
+		device 1
+		c: send A=450 replaces=a -> undecided other_sites
+		device 0
+		send A=500,A:Oil=5 add again queued=day1 after=1h -> undecided other_day
+		replace c a -> undecided`)
+	r := s.service.newRequest(t.Context()).openSheet(s.values["c"])
+	if r.err != nil {
+		t.Fatal(r.err)
+	}
+	var violation error
+	if r.getSheet().getLastStored().Action != actionAsk {
+		violation = fmt.Errorf("no question follows the replacement in the log of %q, so a sum of 0.2.0 counts it unasked", s.values["c"])
+	}
+	knownbug.Expect(t, violation)
+}

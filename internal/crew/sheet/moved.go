@@ -104,8 +104,13 @@ func (r *request) questionCorrections(firstID, queuedID, copyID string) {
 		isAssigned = isAssigned || entry.Day != "" // of actionAssign, or of the actionSend of a correction of an assigned sheet
 		successor := r.versions[cmp.Or(entry.Others...)]
 		isEarlier := entry.Device == r.getShortDeviceID() && entry.Time.Before(r.startTime)
-		if isAssigned && !isEarlier && entry.Action == actionReplaced && successor != nil && successor.correctedID == firstID {
-			for _, id := range r.listLaterIDs(successor.id) {
+		if !isAssigned || isEarlier || successor == nil || successor.correctedID != firstID || hasEntry(successor.entries, *question) {
+			continue
+		}
+		// An undecided correction has only the entry of linkTargets.
+		if entry.Action == actionReplaced || entry.Action == actionName && entry.Token == hashKey(successor.id) {
+			// successor is last, so its question shows a retry that this loop has finished.
+			for _, id := range slices.Backward(r.listLaterIDs(successor.id)) {
 				if id != firstID && r.versions[id] != nil {
 					r.appendToSheet(id, *question)
 				}

@@ -207,3 +207,34 @@ func TestCorrectionOverlapsTheFlushOfAQueuedCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryOfAQueuedCopyRepeatsNoAnsweredQuestion(t *testing.T) {
+	newScriptWithTwoDevices(t).runLines(`a: send A=500 add
+		assign a day0
+		device 1
+		c: send A=450 replaces=a
+		device 0
+		b: send A=500 add again queued=day1 after=1h -> undecided other_day
+		confirm c
+		send A=440 replaces=c
+		send A=500 add again queued=day1 after=1h -> undecided repeated other_day
+		confirm b
+		sum day0 -> 440`)
+}
+
+func TestReplacementDoesNotAnswerTheQuestionOfAQueuedCopy(t *testing.T) {
+	const (
+		start     = "a: send A=500,A:Oil=5 add\nassign a day0\ndevice 1\n"
+		queueCopy = "device 0\nb: send A=500,A:Oil=5 add again queued=day1 after=1h -> undecided other_day\nconfirm b\n"
+	)
+	for name, lines := range map[string]string{
+		"the second correction":      "d: send A=45,A:Oil=5 replaces=a\nc: send A=450,A:Oil=5 replaces=a -> undecided already_corrected\n" + queueCopy + "replace c d -> undecided",
+		"the correction lacks items": "c: send A=450 replaces=a -> undecided other_sites\n" + queueCopy + "replace c a -> undecided",
+		"the correction is restored": "c: send A=450,A:Oil=5 replaces=a\n" + queueCopy + "d: send A=45,A:Oil=5 replaces=c -> undecided\nsend A=450,A:Oil=5 replaces=d -> undecided repeated",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScriptWithTwoDevices(t)
+			s.runLines(start + lines + "\nsum day0 -> 0 undecided\nconfirm c\nget c -> counted")
+		})
+	}
+}

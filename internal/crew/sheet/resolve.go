@@ -80,7 +80,10 @@ func (v *version) applyDecision(entry *record) {
 	switch entry.Action {
 	case actionReplace:
 		v.targetIDs, v.successorIDs, v.answeredIDs = slices.Concat(v.targetIDs, entry.Others), nil, nil
-		v.isWithdrawn, v.question, v.duplicatedID = false, nil, ""
+		v.isWithdrawn, v.duplicatedID = false, ""
+		if v.question != nil && !v.question.isDecision() { // only actionConfirm answers that of questionCorrections
+			v.question = nil
+		}
 		if entry.ID == "" { // derived from a revision's ID
 			v.correctedID = cmp.Or(entry.Others...)
 		}
