@@ -233,6 +233,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [The check of a merge demanded a job that no worker could run](merge-check-without-a-capable-worker.md)
 - [A merge that filled small disks hid confirmed jobs](merge-fills-small-disks.md)
 - [A merge lost jobs whose outputs were overflow copies](merge-lost-overflow-outputs.md)
+- [Merged disk images stood in for originals that were switched off](merged-images-stood-in-for-originals.md)
 - [A merged table omitted a queued sheet with exit code 0](merged-table-outbox.md)
 - [An upgraded mesh forgot a cut-off device once its older members had left](missing-devices-after-upgrade.md)
 - [A joiner hid a cut-off device from the sum](missing-devices.md)

@@ -12,4 +12,4 @@
 
 **Test.** `TestOverloadEndsCleanlyOnEverySeed` is expected to fail. Its case with the deep queue first searched for such seeds, which took 88 seeds and five minutes after the next change of the protocol. It now uses a burst of 16 times the capacity, after which the latency stays high; that form shows no eviction. Behind the satellite only 1 of the first 140 seeds now fails, so the search starts there.
 
-**A pinned seed.** When decisions [grew by 3 bytes](fork-after-a-join-blocks-shards.md), 3 of the first 36 seeds with the deep queue missed the bound of 135 jobs a second during the burst (81, 128 and 128; the median is 188). One is seed 3 of `TestOverloadedBackhaulsKeepTheirGoodputAndRecover`. No new fix was tried, since each moves the schedules of all these tests. That one bound of that seed is now expected to fail; the workload, the limits and the other checks are unchanged.
+**A pinned seed.** When decisions [grew by 3 bytes](fork-after-a-join-blocks-shards.md), 3 of the first 36 seeds with the deep queue missed the bound of 135 jobs a second during the burst (81, 128 and 128; the median is 188). One is seed 3 of `TestOverloadedBackhaulsKeepTheirGoodputAndRecover`. An independent count gave 4 of 146 seeds, against 2 of 146 before that change. No new fix was tried, since each moves the schedules of all these tests. That one bound of that seed is now expected to fail; the workload, the limits and the other checks are unchanged.

@@ -247,13 +247,22 @@ func (f *forkGuard) loseFork(fork *model.LostFork) {
 		fork.Addresses = append(fork.Addresses, members[index].Address)
 	}
 	formerID := f.env.Self.Device
-	if f.env.RestoredBefore != 0 {
-		formerID = model.DeviceID{} // A known copy is no witness.
+	if f.env.RestoredBefore != 0 || f.mayConsistOfImages(fork) {
+		formerID = model.DeviceID{} // A copy is no witness.
 	}
 	f.ledger.PutFormerDevice(formerID, fork)
 	f.ledger.PutLostFork(fork)
 	f.env.Fence()
 	f.env.Emit(f.env.Host.OnHistoryLost)
+}
+
+// mayConsistOfImages reports whether restarted disks have started this side of fork. They were a majority
+// of the shared view, and so was the other side. A severe step of 0.2.0 has the same class, but needs no majority.
+func (f *forkGuard) mayConsistOfImages(fork *model.LostFork) bool {
+	view, policy := f.env.View, &f.env.View.Policy
+	hasUnclassifiedSevereStep := policy.AbandonedBefore > fork.SharedEpoch && !policy.HasRecoveryClass(policy.AbandonedBefore)
+	return view.Epoch >= fork.SharedEpoch+model.ForkEpochMargin && !hasUnclassifiedSevereStep &&
+		view.GetHistory().ClassifyQuorum(policy, model.History{Lineage: fork.Snapshot.Lineage}, fork.SharedEpoch) == model.QuorumRestarted
 }
 
 // resumeAfterLoss prepares the process that follows loseFork.

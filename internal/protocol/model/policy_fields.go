@@ -104,6 +104,12 @@ func (p *Policy) AddRecoveryClass(epoch Epoch, class QuorumClass) {
 	p.Extensions = p.Extensions.WithField(recoveryClassesTag, string(value[max(0, len(value)-maxRecoveryEntries*recoveryEntrySize):]))
 }
 
+// HasRecoveryClass reports whether AddRecoveryClass has recorded the recovery view of epoch.
+func (p *Policy) HasRecoveryClass(epoch Epoch) bool {
+	_, isRecorded := p.listRecoveryClasses()[epoch]
+	return isRecorded
+}
+
 func (p *Policy) listRecoveryClasses() map[Epoch]QuorumClass {
 	classes := map[Epoch]QuorumClass{}
 	for value := []byte(p.Extensions.Decode()[recoveryClassesTag]); len(value) >= recoveryEntrySize; value = value[recoveryEntrySize:] {

@@ -95,7 +95,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 					s.runBackhaulBurst(testCase.factor)
 				})
 				before, after := phases[0], phases[4]
-				// Behind the deep queue about one seed in 12 misses this bound, and each change of the protocol selects others.
+				// Behind the deep queue about one seed in 36 misses this bound, and each change of the protocol selects others.
 				if minimum := testCase.minShare * testBackhaulCapacity; name == "delay without loss" && seed == 3 {
 					knownbug.Expect(t, checkGoodput(phases[2], minimum))
 				} else {
