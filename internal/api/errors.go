@@ -185,6 +185,9 @@ func (s *Server) writeError(writer http.ResponseWriter, request request, err err
 	if statusCode == http.StatusTooManyRequests {
 		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterSeconds))
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) { // net/http would parse the rest of the body as the next request
+		writer.Header().Set("Connection", "close")
+	}
 	// Closing a socket with unread data resets it, and a client that is still
 	// sending would lose the response. So answer first, then consume the body.
 	controller := http.NewResponseController(writer)

@@ -164,23 +164,29 @@ func TestHalfClosedRequestGetsItsCause(t *testing.T) {
 	}
 }
 
+func newFixtureWithTransferTimeout(t *testing.T, timeout time.Duration) *fixture {
+	t.Helper()
+	f := newFixture(t)
+	requireNoError(t, f.server.Close())
+	limits := f.server.limits
+	limits.transferTimeout = timeout
+	server, err := startServer(f.server.config, limits)
+	requireNoError(t, err)
+	t.Cleanup(func() { server.Close() })
+	f.server = server
+	return f
+}
+
 func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 	t.Parallel()
 	const chunkCount = 12
 	for chunkSize, expectedStatus := range map[int]int{deadlineRenewalSize: http.StatusAccepted, 1: http.StatusServiceUnavailable} {
 		t.Run(fmt.Sprint(chunkSize), func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t)
-			requireNoError(t, f.server.Close())
-			limits := f.server.limits
-			limits.transferTimeout = 4 * time.Second
-			server, err := startServer(f.server.config, limits)
-			requireNoError(t, err)
-			t.Cleanup(func() { server.Close() })
-			f.server = server
+			f := newFixtureWithTransferTimeout(t, 4*time.Second)
 			connection := f.openRequest(false, formatUpload("slow", chunkCount*chunkSize))
 			for range chunkCount {
-				time.Sleep(limits.transferTimeout / 8)
+				time.Sleep(f.server.limits.transferTimeout / 8)
 				if _, err := connection.Write(make([]byte, chunkSize)); err != nil {
 					break
 				}
@@ -189,6 +195,18 @@ func TestUploadTimesOutOnlyWithoutProgress(t *testing.T) {
 				t.Errorf("status is %d; expected %d", status, expectedStatus)
 			}
 		})
+	}
+}
+
+func TestBodyTimeoutClosesTheConnection(t *testing.T) {
+	t.Parallel()
+	f := newFixtureWithTransferTimeout(t, 2*time.Second)
+	connection := f.openRequest(false, formatUpload("stalled", 100))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable || !response.Close {
+		t.Errorf("status is %d and Close is %t; expected 503 and true", response.StatusCode, response.Close)
 	}
 }
 
