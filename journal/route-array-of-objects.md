@@ -8,4 +8,4 @@
 
 **Test.** `TestArrayOfObjectsClosesNoRoad`
 
-**Cost and limit.** `[{"reason": "bridge collapsed"}]` is now an error instead of a detour. Warnings count towards the 10,000 unknown properties even if ignored. Other words pass in a column that 200 roads have (`TestKnownBugRestrictionThatResemblesMapDataIsIgnored`).
+**Cost and limit.** `[{"reason": "bridge collapsed"}]` is now an error instead of a detour. Warnings count towards the 10,000 unknown properties even if ignored (`TestKnownBugValidMapIsRefused`). Other words pass in a column that 200 roads have (`TestKnownBugRestrictionThatResemblesMapDataIsIgnored`).

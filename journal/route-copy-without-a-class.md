@@ -8,4 +8,4 @@
 
 **Test.** `TestRestrictedCopyWithAnIDAndNoClassIsRefused`
 
-**Limit.** The map's road needs the ID too. Otherwise the line may be any mapped feature beside the road.
+**Limit.** The map's road needs the ID too. Otherwise the line may be any mapped feature beside the road (`TestKnownBugRestrictionThatResemblesMapDataIsIgnored`).

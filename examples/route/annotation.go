@@ -67,6 +67,15 @@ func mayRestrict(key string) bool {
 	return name == "dir" || name == "sign" || containsAny(name, []string{"traffic_sign", "direction", "weight", "height", "tonnage"})
 }
 
+// isRestrictionArray reports whether candidate is an array of objects under a key whose scalar value can restrict a road.
+func isRestrictionArray(candidate tag) bool {
+	if candidate.value != objectSummary {
+		return false
+	}
+	_, isRule := parseRule(candidate)
+	return isRule || surfaceKeys[candidate.key] || mayRestrict(candidate.key)
+}
+
 // isUnderstood reports whether a tag of a road is interpreted or is known to restrict nothing.
 func isUnderstood(candidate tag, tags tagList) bool {
 	key := candidate.key
@@ -128,7 +137,7 @@ func (r *request) addAnnotations(f *feature, s shape) error {
 	for index, candidate := range append(f.tags, r.arrayTags...) {
 		isArray := index >= len(f.tags)
 		if candidate.key == "" || r.annotationCounts[candidate.key] == minColumnRoadCount && !isFreeText(candidate) ||
-			isUnderstood(candidate, f.tags) && (!isArray || !isNestedWarning(candidate) && !describesObstacle(candidate)) || f.tags.isDeclaredPassable() {
+			isUnderstood(candidate, f.tags) && (!isArray || !isNestedWarning(candidate) && !describesObstacle(candidate) && !isRestrictionArray(candidate)) || f.tags.isDeclaredPassable() {
 			continue
 		}
 		if len(r.annotations) == maxMarkerCount {
@@ -171,7 +180,7 @@ func (r *request) checkAnnotations(b *blocker) (notes []string, err error) {
 		isColumn, quotedKey := r.annotationCounts[next.key] == minColumnRoadCount && !isFreeText(next.tag), fmt.Sprintf("%.60q", next.key)
 		switch {
 		case r.ignoredKeys[next.key] && !noteKeys[name], slices.Contains(keys, quotedKey):
-		case isColumn && !mayRestrict(next.key) && *next.isExported, !isColumn && !r.usesRoad(b, next):
+		case isColumn && !mayRestrict(next.key) && !isRestrictionArray(next.tag) && *next.isExported, !isColumn && !r.usesRoad(b, next):
 		case noteKeys[name] && (r.ignoredKeys[next.key] || *next.isExported && isMappingNote(next.tag)):
 			if !slices.Contains(notes, next.value) {
 				notes = append(notes, next.value)

@@ -111,6 +111,18 @@ func TestArrayOfObjectsClosesNoRoad(t *testing.T) {
 	expectSteps(t, "a column of arrays", input, directSteps)
 }
 
+func TestArrayOfObjectsUnderARestrictionKeyIsRefused(t *testing.T) {
+	for _, key := range []string{"maxweight", "maxheight", "access", "hgv", "ford", "oneway", "restrictions", "surface"} {
+		properties, option := fmt.Sprintf(`%q:[{"value":3}]`, key), fmt.Sprintf(`{"ignore_properties":[%q]}`, key)
+		for _, roadCount := range []int{0, minColumnRoadCount} {
+			input := encodeAnnotatedMap(properties, roadCount, properties)
+			guesttest.ExpectFailure(t, input, 1, option)
+			expectSteps(t, key+" ignored", append(input, option...), directSteps)
+		}
+		expectSteps(t, key+" on another road", encodeAnnotatedMap(`"lanes":2`, 1, properties), directSteps)
+	}
+}
+
 func TestNestedArraysAreSkipped(t *testing.T) {
 	samples := `"samples":[` + strings.Repeat("[1,2],", 2400) + "[1,2]]"
 	expectSteps(t, "720,000 pairs", encodeAnnotatedMap(`"lanes":2`, 300, samples), directSteps)

@@ -139,12 +139,30 @@ func TestKnownBugRestrictionThatResemblesMapDataIsIgnored(t *testing.T) {
 		append(encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary"`)), encodeCollection(encodeCopy(0.00005, `"highway":"primary","access":"no"`))...),
 		encodeAnnotatedMap(`"@id":"way/1","reports":[{"text":"hakuna njia"}]`, minColumnRoadCount, `"reports":[{"day":1}]`),
 		encodeLayers("truck", `"highway":"primary","reports":[[{"flooded":true}]]`),
+		append(encodeRequest(west, east, encodeCopy(0, `"highway":"primary"`), encodeCopy(0.002, `"highway":"primary"`)), encodeCollection(encodeCopy(0, `"osm_id":"1","access":"no"`))...),
+		encodeLayers("truck", `"highway":"primary"`, encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"@id":"way/3","flooded":[{"value":true}]`)),
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, input); result.ExitCode == 0 {
 			if properties, _ := decodeRoute(t, result.Output); properties.Distance < (directSteps+1)*metresPerStep {
 				violation = fmt.Errorf("the route of %s uses the direct road", input)
 			}
+		}
+		knownbug.Expect(t, violation)
+	}
+}
+
+func TestKnownBugValidMapIsRefused(t *testing.T) {
+	tile := []string{encodeCopy(0, `"highway":"residential"`), encodeCopy(0.0001, `"highway":"residential","access":"private"`)}
+	distantRoad := encodeFeature("LineString", "[[1,1],[1,2]]", `"highway":"service","reports":[{"flooded":true}]`)
+	roads := append(slices.Repeat([]string{distantRoad}, maxMarkerCount+1), directRoad)
+	for name, input := range map[string][]byte{
+		"two tiles with a private street": append(encodeRequest(west, east, tile...), encodeCollection(tile...)...),
+		"ignored warnings in arrays":      append(encodeRequest(west, east, roads...), `{"ignore_properties":["reports"]}`...),
+	} {
+		var violation error
+		if result := guesttest.RunJob(t, input); result.ExitCode != 0 {
+			violation = fmt.Errorf("%s: exit code is %d; expected a route", name, result.ExitCode)
 		}
 		knownbug.Expect(t, violation)
 	}
