@@ -51,6 +51,10 @@ Another device cannot know of the copy before it has left the outbox. On three r
 
 They cost one `confirm` after such a `replace`, and one for a restored version, even if a later one was confirmed. By its source, 0.2.0 still clears the question at a replacement. That is open, and no fix was tried (`TestKnownBugReplacementEndsTheQuestionInAnEarlierRelease`, which checks the records). It would need another record after each replacement.
 
+**A confirmed addition** ended the question too, in an independent test on real nodes. A second correction lacked an item, and was confirmed beside the first before the flush. The flush followed only replacements, so it did not ask that sheet. After `replace`, the earlier confirmation passed for the answer, and the sum was complete with 457 instead of 507.
+
+The flush now also asks the corrections that have replaced nothing (`TestConfirmedAdditionDoesNotAnswerTheQuestionOfAQueuedCopy`). One that is sent after the flush copies the question even if it replaces nothing, so its confirmation follows the question (`TestUndecidedCorrectionCopiesTheQuestionOfAQueuedCopy`). That costs one `confirm` for each such sheet. Copying the question during `replace` was tried and dropped: the command refused its own record as a decision that the sender had not seen.
+
 **Open.** `withdraw`, `assign` and `undo` still change the assigned sheet unasked (`TestKnownBugWithdrawalOnAnotherDeviceOvertakesAQueuedCopy`). The stored question has no effect on a withdrawn sheet, and after an `undo` the entry is a repetition, so no copy is linked.
 
 **Failed attempt.** The flush cancelled each withdrawal since the assignment, and stored the question. On the in-memory mesh the test then passed. But an intended withdrawal is cancelled too, and after a second queued copy a withdrawn delivery counted unasked. A token for each question might prevent the latter, but not the former. Asking without cancelling needs a question about a withdrawn sheet, which no release has.

@@ -156,10 +156,12 @@ func (r *request) replaceSheets(intent record, isAllowed func(target *version) b
 	if r.err != nil || !hasToken(listEffective(r.getSheet().entries), intent.Token) {
 		return // it was undone before the request was repeated
 	}
-	for _, id := range replacedIDs {
-		if intent.IsImplicit {
+	if intent.IsImplicit {
+		for _, id := range intent.Others { // also those that it does not replace yet
 			r.copyStoredQuestion(id)
 		}
+	}
+	for _, id := range replacedIDs {
 		r.appendToSheet(id, record{Action: actionReplaced, Token: intent.Token, Others: []string{r.id}})
 	}
 }

@@ -3,6 +3,7 @@ package sheet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -110,13 +111,26 @@ func (r *request) questionCorrections(firstID, queuedID, copyID string) {
 		// An undecided correction has only the entry of linkTargets.
 		if entry.Action == actionReplaced || entry.Action == actionName && entry.Token == hashKey(successor.id) {
 			// successor is last, so its question shows a retry that this loop has finished.
-			for _, id := range slices.Backward(r.listLaterIDs(successor.id)) {
+			for _, id := range slices.Backward(r.listDerivedIDs(successor.id, firstID)) {
 				if id != firstID && r.versions[id] != nil {
 					r.appendToSheet(id, *question)
 				}
 			}
 		}
 	}
+}
+
+// listDerivedIDs is listLaterIDs, followed by the corrections of those sheets that have not replaced them, except for those of excludedID.
+func (r *Resolution) listDerivedIDs(id, excludedID string) []string {
+	ids, versions := r.listLaterIDs(id), slices.SortedFunc(maps.Values(r.versions), compareOrder)
+	for index := 0; index < len(ids); index++ {
+		for _, v := range versions {
+			if v.correctedID == ids[index] && v.correctedID != excludedID && !slices.Contains(ids, v.id) {
+				ids = append(ids, v.id)
+			}
+		}
+	}
+	return ids
 }
 
 // copyStoredQuestion stores the open question of questionCorrections about targetID for the request's sheet, if that corrects it.

@@ -238,3 +238,35 @@ func TestReplacementDoesNotAnswerTheQuestionOfAQueuedCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmedAdditionDoesNotAnswerTheQuestionOfAQueuedCopy(t *testing.T) {
+	const (
+		start     = "a: send A=500,A:Oil=5 add\nassign a day0\ndevice 1\nc: send A=45,A:Oil=5 replaces=a\n"
+		addition  = "d: send A=450 replaces=c -> undecided other_sites\nconfirm d c\n"
+		queueCopy = "device 0\nb: send A=500,A:Oil=5 add again queued=day1 after=1h -> undecided other_day\nconfirm b\n"
+	)
+	for name, lines := range map[string]string{
+		"before the flush":          addition + queueCopy + "replace d c -> undecided\nsum day0 -> 0 undecided\nconfirm d *\nsum day0 -> 450",
+		"the addition is corrected": addition + "e: send A=440 replaces=d\n" + queueCopy + "replace e c -> undecided\nsum day0 -> 0 undecided\nconfirm e\nsum day0 -> 440",
+	} {
+		t.Run(name, func(t *testing.T) { newScriptWithTwoDevices(t).runLines(start + lines) })
+	}
+}
+
+func TestUndecidedCorrectionCopiesTheQuestionOfAQueuedCopy(t *testing.T) {
+	s := newScriptWithTwoDevices(t)
+	s.runLines(`a: send A=500,A:Oil=5 add
+		assign a day0
+		device 1
+		c: send A=45,A:Oil=5 replaces=a
+		device 0
+		b: send A=500,A:Oil=5 add again queued=day1 after=1h -> undecided other_day
+		confirm b`)
+	s.runCommand("d: send A=450 replaces=c")
+	corrected, _ := s.service.Get(t.Context(), s.values["c"])
+	correction, err := s.service.Get(t.Context(), s.values["d"])
+	if err != nil || correction.Reason == "" || correction.Reason != corrected.Reason {
+		t.Fatalf("the correction has the reason %q and the error %v; expected the reason %q", correction.Reason, err, corrected.Reason)
+	}
+	s.runLines("replace d c -> undecided\nconfirm d\nsum day0 -> 450")
+}
