@@ -12,4 +12,8 @@
 
 **Limit.** A severe step of 0.2.0 records no class, so a side that has taken one cannot be told from images. It keeps its former IDs, since its shards would otherwise stay blocked after every merge.
 
-**Test.** `TestMergedImagesDoNotStandInForTheirOriginals`.
+An independent test of this fix showed that a minority of images which takes the severe step still stands in: 17 and 14 of 500 jobs read as not found. Its disks and messages equal those of devices that take the step after a power cut. Any rule that stops it also blocks the shards of such a camp after every merge, until a second severe step, so it stays.
+
+That test also found shards blocked after a merge without images, if the losing side had taken one severe step on 0.2.0 and another after the upgrade (3 of 3 runs, watched for 36 s). The build before this fix did the same. That is not traced, and has no test.
+
+**Tests.** `TestMergedImagesDoNotStandInForTheirOriginals`. `TestKnownBugMinorityOfImagesStandsInForItsOriginals` is expected to fail.
