@@ -132,6 +132,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [An output was discarded while its transfer advanced](advancing-output-was-discarded.md)
 - [A slow run delayed its handoff past 60 s](advancing-run-delayed-the-handoff.md)
 - [A float select took the wrong operand on amd64](amd64-float-select.md)
+- [The node reused a connection after a body timeout](api-connection-after-body-timeout.md)
 - [i64x2.bitmask lost a lane on arm64](arm64-bitmask.md)
 - [A population count was 32 too large on arm64](arm64-population-count.md)
 - [A remainder was arbitrary on arm64](arm64-remainder.md)
@@ -347,10 +348,12 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [Trucks took ferries, barriers and conditionally rough roads](route-qualified-road-tags.md)
 - [A radius in kilometres was read as metres](route-radius-unit.md)
 - [A closure that occurred twice was ignored](route-repeated-closure.md)
+- [A restriction in an array of objects was ignored](route-restriction-in-an-array.md)
 - [A guard rail or a muddy sidewalk closed a road](route-roadside-tags.md)
 - [The middle of a self-intersecting flood was dry](route-self-intersecting-flood.md)
 - [A sidewalk was refused as a copy of its street](route-sidewalk-as-copy.md)
 - [A crew's text inside an export did not stop a route](route-text-inside-exports.md)
+- [Two small tiles of equal size refuse a route (open)](route-tiles-of-equal-size.md)
 - [A warning under `user_comment` or in an array was ignored](route-warning-under-a-reference-key.md)
 - [The page retried a route without end after one of its files had changed](route-with-a-changed-file.md)
 - [Go's `Run` waited for a job whose payload was lost](run-lost-payload.md)
