@@ -8,7 +8,9 @@
 | `8470540` | All | 35 to 90 | P1 to P3 and the totals held for 95,408 saved jobs. Two of those took 69 and 281 s. Departures, readiness and queued sheets missed their times. `fork report`, `fork read` (ten 404s) and `fork list` failed. This build had [two extensions with one tag](two-extensions-with-one-tag.md). |
 | `a6efdfc` | Both forks | 20 to 60 | No check failed. |
 | `a6efdfc` | `kill-holders`, `leave`, `evening` | 20 to 60 | One of 1,213 cases of `sum outbox` failed: a sum lacked a sheet that had been queued for 65 s. |
+| `cacca95` | All | 40 to 125 | P1 to P3, the forks and the totals held for 86,515 saved jobs. Two took 67 and 88 s. 145 of 21,858 cases of `sum outbox` and 6 of 352 of `health` failed. |
+| `228e3ec` | All | 16 cores of its own | One check of `health` failed: 60 s after `leave`, a restarted node was still copying 34 of its 1,006 shards. All others held, for 56,562 saved jobs; the slowest took 27 s. |
 
-The job of `fork list` was set aside in `superseded/` 78 s after the sides met, probably after the audit had looked. The other failures are not traced, and no test shows them. No run with all faults has had an idle machine.
+The job of `fork list` was set aside in `superseded/` 78 s after the sides met, probably after the audit had looked. The other failures are not traced, and no test shows them. No run with all faults has had a wholly idle machine. At 1,000 nodes, `228e3ec` passed every check that `--seed 2702 --rate 60 --faults churn partition pause kill-holders` tests, for 4,289 saved jobs.
 
-On two cores that other work shared, `TestCorruptBlobsAreRestoredAndInputsAreDeleted` timed out in 16 of 24 runs of its package, and in 2 of 8 at `31a1dc3`. It passed 3 of 3 with two cores of its own, and 293 of 293 by itself.
+On two cores that other work shared, `TestCorruptBlobsAreRestoredAndInputsAreDeleted` timed out in 16 of 24 runs of its package, and in 2 of 8 at `31a1dc3`. It passed 3 of 3 with two cores of its own, and 293 of 293 by itself. With two cores of its own, a fresh clone of `107eddf` passed the demo, and all tests in 21 minutes.
