@@ -317,6 +317,7 @@ One file for each bug since 0.2.0: who found it, how it showed, its cause, its f
 - [A repeated enqueue is rejected after a publication](repeated-enqueue-after-a-publication.md)
 - [A repeated `ceres leave` lowered the field size each time](repeated-leave.md)
 - [A resize during a merge made an export look complete](resize-during-a-merge.md)
+- [A test node lost its port while it restarted](restart-on-an-ephemeral-port.md)
 - [A fresh backup that was copied over its directory went unrecognized](restore-in-place-after-a-crash.md)
 - [A backup extracted over its directory destroyed both stores](restore-over-directory.md)
 - [A returning device reverted a later decision](restored-decisions.md)

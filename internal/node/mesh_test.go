@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,10 +68,18 @@ func startMesh(t testing.TB, nodeCount int) *testMesh {
 	return mesh
 }
 
+var allocatedPortCount atomic.Int64
+
+// allocateAddress returns a port below the ephemeral range, so that no other socket takes it while its node restarts.
+func allocateAddress() string {
+	const firstPort, portCount, portsPerProcess = 8000, 2000, 250
+	return fmt.Sprint("127.0.0.1:", firstPort+(int64(os.Getpid())*portsPerProcess+allocatedPortCount.Add(1))%portCount)
+}
+
 // makeConfig returns the settings of a first start through the first device.
 func (m *testMesh) makeConfig(name string) Config {
 	config := Config{
-		DataDirectory: filepath.Join(m.root, name), Invite: m.invite, ListenAddress: "127.0.0.1:0", DisableDiscovery: true,
+		DataDirectory: filepath.Join(m.root, name), Invite: m.invite, ListenAddress: allocateAddress(), DisableDiscovery: true,
 		Workers: 2, CompileCacheDirectory: sharedCompileCache,
 		Logger: slog.New(slog.NewTextHandler(m.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", name),
 	}
