@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected to fail.
+// Package knownbug marks the tests of docs/known-issues as expected to fail.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("%s passes unexpectedly: make it an ordinary test, and remove its known issue from README.md", t.Name())
+		t.Errorf("%s passes unexpectedly: make it an ordinary test, and remove its row from docs/known-issues", t.Name())
 		return
 	}
 	t.Logf("expected failure: %v", violation)
