@@ -83,7 +83,7 @@ Validation overstated the result by 0.06 to 0.10. A look at the errors afterward
 
 ## Water: permissive sources only
 
-56% of the first weights' training samples came from sources that forbid or do not grant redistribution. [The present sources](../examples/triage/training/README.md) have 852 photos instead of 10,372.
+56% of the first weights' training samples came from sources that forbid or do not grant redistribution. [The present sources](../programs/triage/training/README.md) have 852 photos instead of 10,372.
 
 | Candidate | Decision |
 | --- | --- |

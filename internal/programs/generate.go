@@ -1,6 +1,6 @@
 //go:build ignore
 
-// This program rebuilds embedded/ from examples/. Its arguments, if any, name
+// This program rebuilds embedded/ from programs/. Its arguments, if any, name
 // the programs to rebuild:
 //
 //	go run -C internal/programs generate.go tally
@@ -43,7 +43,7 @@ func main() {
 }
 
 func embedProgram(program programs.Program, goVersion string) error {
-	sourceDirectory := "../../examples/" + program.Name
+	sourceDirectory := "../../programs/" + program.Name
 	module, err := toolchain.CompileModule(sourceDirectory, goVersion)
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
 // Package programs holds the built-in guests and a sample input for each.
 //
-// The sources are in examples/. The compiled modules are committed, so building
+// The sources are in programs/. The compiled modules are committed, so building
 // Ceres needs only Go; regenerating them also needs clang and lld.
 package programs
 
@@ -22,7 +22,7 @@ var embeddedFiles embed.FS
 type Program struct {
 	Name        string
 	Description string
-	// SampleName is the file name of the sample input in examples/<Name>/.
+	// SampleName is the file name of the sample input in programs/<Name>/.
 	SampleName string
 }
 

@@ -24,7 +24,7 @@ func TestEveryProgramIsEmbedded(t *testing.T) {
 			err = sandbox.ValidateModule(module)
 		}
 		sample, sampleErr := programs.LoadSample(program.Name)
-		source, sourceErr := os.ReadFile(filepath.Join("../../examples", program.Name, program.SampleName))
+		source, sourceErr := os.ReadFile(filepath.Join("../../programs", program.Name, program.SampleName))
 		if err != nil || sampleErr != nil || sourceErr != nil || !bytes.Equal(sample, source) {
 			t.Errorf("%s is missing or stale (%v, %v, %v); run go generate", program.Name, err, sampleErr, sourceErr)
 		}
