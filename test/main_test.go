@@ -53,7 +53,10 @@ func buildAndRun(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(directory)
-	executable = filepath.Join(directory, "ceres.exe") // Only Windows needs the suffix.
+	executable = filepath.Join(directory, "ceres")
+	if runtime.GOOS == "windows" {
+		executable += ".exe"
+	}
 	if output, err := exec.Command("go", "build", "-o", executable, "../cmd/ceres").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
 		return 1
@@ -75,11 +78,16 @@ type commandResult struct {
 
 func runCeres(t *testing.T, stdin string, arguments ...string) commandResult {
 	t.Helper()
+	return runCommand(t, exec.CommandContext(t.Context(), executable, arguments...), stdin)
+}
+
+// runCommand may be called from any goroutine. A command that cannot start fails the test, and has exit code -1.
+func runCommand(t *testing.T, command *exec.Cmd, stdin string) commandResult {
+	t.Helper()
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewBufferString(stdin), &stdout, &stderr
-	if err := command.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
-		t.Errorf("ceres %q: %v", arguments, err)
+	if err := command.Run(); command.ProcessState == nil {
+		t.Errorf("run %q: %v", command.Args, err)
 	}
 	return commandResult{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
 }

@@ -24,22 +24,6 @@ import (
 // conditionTimeout bounds every wait. No test depends on finishing sooner.
 const conditionTimeout = 90 * time.Second
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // startGroupedCluster is startCluster with a group size.
 func startGroupedCluster(t *testing.T, nodeCount, groupSize int) (*harness.Cluster, []*harness.Node) {
 	t.Helper()

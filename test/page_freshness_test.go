@@ -1,0 +1,133 @@
+//go:build linux
+
+package test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"cepheid.example/ceres/internal/verify/harness"
+)
+
+func TestWebPageShowsNoStalledSumAsComplete(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	id, _ := u.sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "submit", "tally")
+	page, proxy := openPageThroughProxy(t, u)
+	page.pressButton("Day's sum")
+	page.waitForText("#sum-state", "is complete")
+	stallEnd := make(chan struct{})
+	proxy.setFault("/v1/sum", stallRequests(stallEnd))
+	page.waitForText("#sum-state", "may be out of date")
+	description, _ := page.downloadFile("Download CSV")
+	requireContains(t, description, "-outdated.csv")
+	page.checkLayout("outdated-sum")
+
+	u.sendFile(0, "stock.csv", formatSheet("Hilltop", 10), "correct", id)
+	page.runScript(`for (const clock of [Date, performance]) { const now = clock.now.bind(clock); clock.now = () => now() + 60_000 }`) // lengthens the stall
+	close(stallEnd)
+	page.waitForText("#sum-items", "Rice10 kg")
+	u.sendFile(0, "quarry.csv", formatSheet("Quarry", 5), "submit", "tally")
+	page.waitForText("#sum-items", "Rice15 kg")
+	page.waitForText("#sum-state", "is complete")
+}
+
+func TestWebPageShowsNoUnreadableSheetAsCounted(t *testing.T) {
+	t.Parallel()
+	page, proxy := openPageThroughProxy(t, startSingleNode(t))
+	page.submitFile("stock.csv", "", formatSheet("Hilltop", 100))
+	page.waitForState("Counted for")
+	proxy.setFault("/v1/sheets/", dropRequest)
+	page.waitForState("Its current state is unknown")
+	proxy.setFault("/v1/sheets/", nil)
+	page.waitForState("Counted for")
+}
+
+func TestWebPageRechecksTheMapsOfAnOpenRoute(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	u.withStdin(makeGridMap(3)).runCeres(0, "publish", "roads", "-")
+	page, proxy := openPageThroughProxy(t, u)
+	page.enterTrip()
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "222\u00a0m from A to B")
+	proxy.setFault("/v1/shared", dropRequest)
+	page.runActions(chromedp.Reload())
+	page.waitForText(newestCard+" details", "The published maps cannot be checked now")
+	proxy.setFault("/v1/shared", nil)
+	page.waitForCondition(`document.querySelector(".map-warning").hidden`)
+	u.withStdin(formatFlood("2.001,1")).runCeres(0, "publish", "floods", "-")
+	page.waitForText(newestCard+" .map-warning", "without the latest published version of: floods.")
+}
+
+func TestWebPageRoutesOverLayersWithoutAFileName(t *testing.T) {
+	t.Parallel()
+	u := startSingleNode(t)
+	for name, content := range map[string]string{"district": makeGridMap(3), "closures": formatFlood("2.001,1"), "roster": `{"crews": 3}`} {
+		u.withStdin(content).runCeres(0, "publish", name, "-")
+	}
+	page := openPage(t, u)
+	page.enterTrip()
+	page.pressButton("Submit")
+	page.waitForText(newestCard+" h3", "445\u00a0m from A to B")
+	page.waitForCondition(`!document.querySelector("#shared-list [value=roster]").checked`)
+}
+
+func TestWebPageSaysWhatACutOffNodeCannotKnow(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	users[0].sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
+	isolateNode(t, cluster, cluster.ListNodes()[0])
+	t.Run("find", func(t *testing.T) {
+		page := openPage(t, users[0])
+		page.runActions(chromedp.SendKeys("#lookup-id", "stock.csv\r"))
+		page.waitForText("#lookup-state", "cannot search now")
+		page.waitForCondition(`document.querySelector("#uploads").children.length === 0`)
+	})
+	t.Run("route", func(t *testing.T) {
+		page := openPage(t, users[0])
+		page.enterTrip()
+		page.pressButton("Submit")
+		page.waitForText("#form-error", "The published maps cannot be read now")
+	})
+	t.Run("devices", func(t *testing.T) {
+		page := openPage(t, users[0])
+		page.pressButton("Mesh")
+		page.waitForText("#majority", "No")
+		page.waitForText("#member-count", "unknown")
+		page.waitForCondition(`document.querySelector("#mesh table") === null`)
+	})
+}
+
+func TestWebPageIsNotHealthyWithALostDevice(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 4, Workers: 1, NodeEnvironment: makeNoonEnvironment()})
+	users[0].sendFile(0, "stock.csv", formatSheet("Hilltop", 100), "run", "tally")
+	page := openPage(t, users[0])
+	page.waitForText("#health", "Healthy")
+	isolateNode(t, cluster, cluster.ListNodes()[3])
+	users[3].enqueueSheet("Quarry")
+	cluster.ListNodes()[3].Kill()
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	joiners, err := cluster.CreateNodes(1)
+	requireNoError(t, err)
+	requireNoError(t, cluster.StartNodes(t.Context(), joiners))
+	requireNoError(t, cluster.WaitUntilReady(t.Context()))
+	page.runActions(chromedp.Reload())
+	page.waitForText("#health", "Devices lost: 1")
+	page.pressButton("Day's sum")
+	page.waitForText("#sum-state", "incomplete (unreachable devices: 1)")
+}
+
+func TestWebPageClearsTheFiguresOfAStoppedNode(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 1, Workers: 1})
+	page := openPage(t, users[0])
+	page.pressButton("Mesh")
+	page.waitForText("#majority", "Yes")
+	cluster.ListNodes()[0].Kill()
+	page.waitForText("#majority", "unknown")
+	page.waitForText("#member-count", "unknown")
+	page.checkLayout("stopped-node")
+}
