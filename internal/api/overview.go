@@ -34,7 +34,7 @@ func makeOverview(status *node.Status, view node.View) client.Overview {
 		site := sites[id]
 		host, _, _ := net.SplitHostPort(member.Address) // a member's address has a port
 		site.Address, site.Self = min(cmp.Or(site.Address, host), host), site.Self || member.Device == status.Device
-		if name := member.GetName(); name != "" {
+		if name := member.Name; name != "" {
 			site.DeviceName = min(cmp.Or(site.DeviceName, name), name)
 		}
 		if isLost {
@@ -57,7 +57,7 @@ func makeOverview(status *node.Status, view node.View) client.Overview {
 		addMember(member, true)
 		if len(overview.LostDevices) < maxListedLostDevices {
 			overview.LostDevices = append(overview.LostDevices, client.LostDevice{
-				DeviceID: member.Device.String(), DeviceName: member.GetName(), Address: member.Address, AgeSeconds: int64(age.Seconds()),
+				DeviceID: member.Device.String(), DeviceName: member.Name, Address: member.Address, AgeSeconds: int64(age.Seconds()),
 			})
 		}
 	}

@@ -10,8 +10,8 @@
 //
 // The versions of the stored formats, and where each is recorded:
 //
-//   - The store, with the encoding of its keys and values: 3. The name of the empty file
-//     replica/store/FORMAT-3. A store of version 1 or 2 is opened as it is, and gains that file.
+//   - The store, with the encoding of its keys and values: 4. The name of the empty file
+//     replica/store/FORMAT-4. A store of an earlier version is opened as it is, and gains that file.
 //   - Blobs: 1. The name of the directory replica/blobs/v1.
 //   - Key files, peers, outbox entries: 1; 2 for a queued sheet. Each file's header.
 //   - Invites: 1. The prefix ceres1-.

@@ -79,7 +79,7 @@ func (r *Resolution) addUnreachableDevices(sum *client.Sum, conditions Condition
 		if sender := senders[shortID]; state == model.OutboxHasSheets {
 			sender.Device, sender.HasUnsentSheets = shortID, true
 			if index := slices.IndexFunc(conditions.Members, func(member *model.Member) bool { return member.Device == device }); index >= 0 {
-				sender.DeviceName = conditions.Members[index].GetName()
+				sender.DeviceName = conditions.Members[index].Name
 			}
 			senders[shortID] = sender
 		}

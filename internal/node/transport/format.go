@@ -11,7 +11,7 @@ import (
 )
 
 // WireVersion is the version of the datagrams and of the messages in them. Releases that can share a mesh have the same one.
-const WireVersion = 2
+const WireVersion = 3
 
 // A datagram without a short header starts with its kind and WireVersion. Those two bytes,
 // the offset of a handshake's challenge and the rejection format are the same in

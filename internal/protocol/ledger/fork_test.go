@@ -105,7 +105,7 @@ func TestFormerDeviceHasOnlyCoverageFromBeforeTheFork(t *testing.T) {
 	decision := &model.Decision{Change: &model.ViewChange{}}
 	l.PutDecision(testSharedEpoch, decision)
 	requirePrefixes("after a decision by restarted disks", wire.CoveredPrefix{Shard: 0, End: testSharedEpoch}, wire.CoveredPrefix{Shard: 1, End: testSharedEpoch})
-	decision.SetByRunningMajority()
+	decision.IsByRunningMajority = true
 	l.PutDecision(testSharedEpoch, decision)
 	requirePrefixes("after a decision by a running majority", wire.CoveredPrefix{Shard: 0, End: testSharedEpoch + 1}, wire.CoveredPrefix{Shard: 1, End: testSharedEpoch + 1})
 	l.PutBranchCoverage(testSharedEpoch+2, []wire.CoveredPrefix{{Shard: 0, End: 7}, {Shard: 2, End: 7}})

@@ -44,7 +44,7 @@ func (l *Ledger) computeSharedCoverage(sharedEpoch model.Epoch) (prefixes []wire
 	forkEpoch, isDropped := sharedEpoch+model.ForkEpochMargin, map[model.Shard]bool{}
 	// If disk images have closed sharedEpoch, their originals may have confirmed further writes in it.
 	endEpoch := sharedEpoch
-	if decision := l.GetDecision(sharedEpoch); decision != nil && decision.IsByRunningMajority() {
+	if decision := l.GetDecision(sharedEpoch); decision != nil && decision.IsByRunningMajority {
 		endEpoch++
 	}
 	l.LoadShardStates(func(shard model.Shard, state *wire.ShardState) {

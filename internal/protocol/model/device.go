@@ -73,7 +73,8 @@ type Member struct {
 	Stability uint8
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.
 	AbsentSince Epoch
-	Extensions  Extensions
+	// Version, of the device's program, and Name are only displayed. Either may be empty.
+	Version, Name string
 }
 
 // MaxStability is the Stability of a member that has just proved stable.

@@ -103,11 +103,10 @@ func (s *Spec) ComputePayloadSize() uint32 {
 
 // Job is a submission.
 type Job struct {
-	ID         string
-	Spec       Spec
-	Input      []byte // set if Spec.Input.IsInline(), until the job has an outcome
-	Origin     Origin
-	Extensions Extensions
+	ID     string
+	Spec   Spec
+	Input  []byte // set if Spec.Input.IsInline(), until the job has an outcome
+	Origin Origin
 }
 
 // IsComplete reports whether the job has its input, if that is inline. A job taken from a Done record may not.
@@ -158,6 +157,5 @@ type Outcome struct {
 	// Sequence is about the number of outcomes that the shard held at execution.
 	// It orders a shard's outcomes by age, identically on every replica, so that
 	// repair can skip the prefix that two replicas share.
-	Sequence   uint64
-	Extensions Extensions
+	Sequence uint64
 }

@@ -35,10 +35,9 @@ func (b Ballot) HasSameProposer(other Ballot) bool {
 
 // Receipt is the evidence that a job was saved.
 type Receipt struct {
-	Epoch      Epoch
-	Group      []DeviceID
-	StoredBy   GroupMask
-	Extensions Extensions
+	Epoch    Epoch
+	Group    []DeviceID
+	StoredBy GroupMask
 }
 
 // ListStoredBy returns the group members that stored the job.
@@ -66,7 +65,6 @@ type Record struct {
 	IsCommitted bool
 	// KeepsInput means that an uncommitted Done holds the program and input too, so that its blob output can be computed again.
 	KeepsInput bool
-	Extensions Extensions
 }
 
 // IsDone reports whether the record has an outcome. The record may be nil.

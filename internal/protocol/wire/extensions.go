@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"maps"
 
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -59,4 +60,15 @@ func codeExtendedFlags(c *coder, extensions *model.Extensions, flags ...*bool) {
 	packed := packFlags(flags)
 	codeExtendedUint(c, &packed, len(flags), extensions)
 	unpackFlags(c, packed, flags)
+}
+
+// codeUntypedFields codes the tagged fields below 20.
+func codeUntypedFields(c *coder, extensions *model.Extensions) {
+	if !c.isDecoding {
+		c.data = append(c.data, *extensions...)
+		return
+	}
+	fields := model.Extensions(c.data).Decode()
+	maps.DeleteFunc(fields, func(tag model.ExtensionTag, _ string) bool { return tag >= 20 })
+	*extensions = fields.Encode()
 }

@@ -22,19 +22,19 @@ func codeSpec(c *coder, spec *model.Spec) {
 
 // A job starts with the size of its ID and these bits. Earlier releases stored only the size.
 const (
-	jobIDSizeMask    = 1<<9 - 1
-	jobHasExtensions = 1 << 9
-	jobHasTime       = 1 << 10
-	jobHasDevice     = 1 << 11
-	jobIsFromSender  = 1 << 12 // the device is the sender of the envelope
-	jobHasNames      = 1 << 13
+	jobIDSizeMask   = 1<<9 - 1
+	jobHasFields    = 1 << 9
+	jobHasTime      = 1 << 10
+	jobHasDevice    = 1 << 11
+	jobIsFromSender = 1 << 12 // the device is the sender of the envelope
+	jobHasNames     = 1 << 13
 )
 
 // codeIDAndOrigin adds 5 bytes for an origin without names if the submitter sends it.
-func codeIDAndOrigin(c *coder, id *string, origin *model.Origin, extensions *model.Extensions) {
+func codeIDAndOrigin(c *coder, id *string, origin *model.Origin, hasFields bool, codeFields func()) {
 	packed := uint16(len(*id))
-	if *extensions != "" {
-		packed |= jobHasExtensions
+	if hasFields {
+		packed |= jobHasFields
 	}
 	if origin.UnixSeconds != 0 {
 		packed |= jobHasTime
@@ -49,7 +49,9 @@ func codeIDAndOrigin(c *coder, id *string, origin *model.Origin, extensions *mod
 	}
 	codeUint(c, &packed)
 	c.require(packed < 2*jobHasNames, "no unknown flag")
-	codeIf(c, packed&jobHasExtensions != 0, extensions, codeExtensions)
+	if packed&jobHasFields != 0 {
+		codeFields()
+	}
 	codeStringBytes(c, id, int(packed&jobIDSizeMask))
 	c.require(model.ValidateJobID(*id) == nil, "a valid job ID")
 	if packed&jobHasTime != 0 {
@@ -69,7 +71,8 @@ func codeIDAndOrigin(c *coder, id *string, origin *model.Origin, extensions *mod
 }
 
 func codeJob(c *coder, job *model.Job) {
-	codeIDAndOrigin(c, &job.ID, &job.Origin, &job.Extensions)
+	block := encodeFieldBlock(c, job, codeJobFields)
+	codeIDAndOrigin(c, &job.ID, &job.Origin, block != "", func() { codeFieldBlock(c, block, job, codeJobFields) })
 	codeSpec(c, &job.Spec)
 	codeBytes(c, &job.Input)
 }

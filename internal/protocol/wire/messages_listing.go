@@ -49,7 +49,7 @@ func codeRecordStage(c *coder, stage *model.RecordStage) {
 }
 
 func codeListEntry(c *coder, entry *ListEntry) {
-	codeIDAndOrigin(c, &entry.ID, &entry.Origin, new(model.Extensions))
+	codeIDAndOrigin(c, &entry.ID, &entry.Origin, false, func() { c.require(false, "no tagged fields in a listed job") })
 	codeSpec(c, &entry.Spec)
 	codeRecordStage(c, &entry.Stage)
 	codeOptional(c, &entry.Outcome, codeOutcome)

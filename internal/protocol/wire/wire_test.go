@@ -18,7 +18,7 @@ func fillValue(value reflect.Value) {
 	case reflect.String:
 		value.SetString("text")
 		if value.Type() == reflect.TypeFor[model.Extensions]() {
-			value.SetString(string(model.ExtensionFields{1: "added", 200: ""}.Encode()))
+			value.SetString(string(model.ExtensionFields{1: "added", 19: ""}.Encode()))
 		}
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
