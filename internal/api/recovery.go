@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/protocol/fork"
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -104,7 +105,7 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)
 		}
 	}
-	if count := len(answering) + len(survey.Silent); membership.IsSmallRemnant(len(answering), count) && len(amendment.Abandoned) > 0 && !recovery.Force {
+	if count := len(answering) + len(survey.Silent); fork.IsSmallRemnant(len(answering), count) && len(amendment.Abandoned) > 0 && !recovery.Force {
 		return newError(client.CodeInvalidRequest, "only %d of %d members answer, so this device is probably the one that is cut off, and the others still work. "+
 			"Reconnect it. Only if you know that the others are destroyed, add --force. Nothing was changed", len(answering), count)
 	}

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -152,7 +151,7 @@ func (a *pendingAmendment) checkSharedKeys(view *placement.View, policy *model.P
 	if len(a.Revoked) == 0 {
 		return nil
 	}
-	unnamed := slices.DeleteFunc(mergeSorted(listExpectedDevices(view), view.Policy.AbandonedDevices, model.DeviceID.Compare), func(device model.DeviceID) bool {
+	unnamed := slices.DeleteFunc(model.MergeSorted(listExpectedDevices(view), view.Policy.AbandonedDevices, model.DeviceID.Compare), func(device model.DeviceID) bool {
 		return !policy.IsRevoked(device) || view.Policy.IsRevoked(device) || slices.Contains(a.Revoked, device)
 	})
 	if len(unnamed) == 0 {
@@ -261,22 +260,6 @@ func (a *pendingAmendment) isApplied(view *placement.View) bool {
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
 
-func compareKeys(left, right model.PublicKey) int { return bytes.Compare(left[:], right[:]) }
-
-func mergeSorted[T comparable](left, right []T, compare func(T, T) int) []T {
-	merged := slices.Concat(left, right)
-	slices.SortFunc(merged, compare)
-	return slices.Compact(merged)
-}
-
-// listIdentities returns the keys and the IDs of members, both sorted.
-func listIdentities(members []*model.Member) (keys []model.PublicKey, devices []model.DeviceID) {
-	for _, member := range members {
-		keys, devices = append(keys, member.Key), append(devices, member.Device)
-	}
-	return mergeSorted(keys, nil, compareKeys), devices
-}
-
 // makePolicy returns the policy of view's successor.
 func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	policy := view.Policy
@@ -284,11 +267,11 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	for _, device := range a.Revoked {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
 	}
-	policy.RevokedKeys = mergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
+	policy.RevokedKeys = model.MergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
 	if len(a.Revoked) > 0 {
-		policy.SetRevokedDevices(mergeSorted(policy.ListRevokedDevices(), a.Revoked, model.DeviceID.Compare))
+		policy.SetRevokedDevices(model.MergeSorted(policy.ListRevokedDevices(), a.Revoked, model.DeviceID.Compare))
 	}
-	policy.AbandonedDevices = mergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
+	policy.AbandonedDevices = model.MergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
 	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
 	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
 		policy.AbandonedBefore = view.Epoch + 1
@@ -297,7 +280,7 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		policy.TrustedBefore = view.Epoch + 1
 	}
 	if a.InviteGeneration > policy.InviteGeneration {
-		keys, devices := listIdentities(a.listAnsweringMembers(view))
+		keys, devices := model.ListIdentities(a.listAnsweringMembers(view))
 		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, keys
 		policy.SetRetainedDevices(devices)
 	}

@@ -12,7 +12,7 @@
 //	              lowers the field size, which model/peaks.go keeps    compose.go
 //	              spreads the missing devices after an upgrade         missing.go
 //	joiner        joins, leaves, and searches after a restart (V5)     joiner.go, search.go
-//	forkGuard     refuses other histories, and merges with them (V7)   fork.go, fork_rank.go, merge.go
+//	fork.Guard    refuses other histories, and merges with them (V7)   package fork, fork_adapter.go
 //	slowDetector  this device's slow flag, which affects only speed    slow.go
 //
 // # States

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/fork"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/tree"
@@ -39,7 +40,7 @@ type joiner struct {
 	installer *installer
 	viewSync  *viewSync
 	leader    *leader
-	forks     *forkGuard
+	forks     *fork.Guard
 
 	contacts    []model.Peer
 	responsive  *model.Peer   // answered the last poll
@@ -202,7 +203,7 @@ func (j *joiner) onViewInstalled(transition Transition) {
 	case j.env.IsMember:
 		if !transition.WasMember {
 			j.joinCount = 0
-			j.forks.tellFormerMembers()
+			j.forks.TellFormerMembers()
 		}
 		j.postponePoll()
 	case j.isLeaving:
@@ -311,7 +312,7 @@ func (j *joiner) poll() {
 		}
 	}
 	contactCount := fanOut
-	if j.getSearchTime() > 0 && env.View != nil && !j.forks.isAbandoned {
+	if j.getSearchTime() > 0 && env.View != nil && !j.forks.IsAbandoned() {
 		// The fewer members the stored view has, the fewer old disks are a quorum of it, and the more each must try.
 		contactCount = max(fanOut, maxContacts/len(env.View.Members))
 	}

@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/machine/machinetest"
@@ -30,7 +31,9 @@ func TestV7SevereStepGivesUpUnknownDevicesWithoutAMajority(t *testing.T) {
 		snapshot := machinetest.MakeSnapshot(5, 5, 3)
 		snapshot.Lineage, snapshot.Policy.AbandonedBefore = model.Lineage{{Epoch: branchEpoch, Hash: 1}}, test.abandonedBefore
 		s, notice := newScript(t, snapshot), &wire.HistoryNotice{Kind: test.kind, History: history, HasMajority: test.hasMajority}
-		s.Env.View.Policy.Forks = []model.ForkRecord{{ID: s.membership.forks.findOtherHistory(&extendedNotice{HistoryNotice: notice}).forkID}}
+		own := s.Env.View.GetHistory()
+		sharedEpoch, _ := own.FindFork(history)
+		s.Env.View.Policy.Forks = []model.ForkRecord{{ID: own.ComputeForkID(history, sharedEpoch)}}
 		s.Deliver(&sender, wire.Envelope{Message: notice})
 		if actual := s.Env.MayLackJobs(); actual != test.expected {
 			t.Errorf("%+v: the device waits for the sender's jobs: %t", test, actual)
@@ -53,7 +56,7 @@ func TestMergeThatBeginsRefusesAPendingResize(t *testing.T) {
 		var err error
 		s.membership.Amend(Amendment{ResizesField: true}, func(result error) { err = result })
 		prepare := s.grantRound(s.awaitRound(), wire.Findings{}, 1, 2)
-		s.membership.forks.extendMerge(test.stage, moveHeartbeats)
+		s.Env.Merge.Deadlines[test.stage] = s.Env.Now() + 10*time.Second
 		s.Env.LacksFieldMajority = test.lacksFieldMajority
 		next := s.grantRound(prepare, wire.Findings{}, 1, 2)
 		isProposed := next != nil && next.Call.Kind == wire.CallAccept
@@ -87,11 +90,11 @@ func TestOnlyAResizeAfterARecordResolvesTheReportOfAFork(t *testing.T) {
 		"no record":                   {nil, true, false, 0},
 	} {
 		s := newScript(t, machinetest.MakeSnapshot(5, 5, 3))
-		s.membership.forks.reportFork(s.GetPeer(4))
+		s.membership.forks.RefusePeer(s.GetPeer(4))
 		previous := *s.Env.View
 		previous.Policy.Forks, previous.Missing.IsPartial, s.Env.View.Missing.IsPartial = test.forks, test.wasPartial, test.isPartial
-		s.membership.forks.onViewInstalled(&previous)
-		s.membership.forks.reportFork(s.GetPeer(4))
+		s.membership.forks.OnViewInstalled(&previous)
+		s.membership.forks.RefusePeer(s.GetPeer(4))
 		if s.ForkResolutionCount != test.expectedResolutionCount || s.ForkReportCount != test.expectedResolutionCount+1 {
 			t.Errorf("%s: %d resolutions and %d reports; expected %d, and one more report", name, s.ForkResolutionCount, s.ForkReportCount, test.expectedResolutionCount)
 		}

@@ -24,7 +24,7 @@ const (
 func (j *joiner) getSearchTime() time.Duration {
 	interval, uptime := j.env.Tuning.HeartbeatInterval, j.env.Now()-j.startedAt
 	switch {
-	case j.forks.isAbandoned:
+	case j.forks.IsAbandoned():
 		return searchHeartbeats * interval
 	case j.installer.memberIncarnation != 0 || mutation.IsRemoved(mutation.RestartedSearchesFirst):
 		return 0

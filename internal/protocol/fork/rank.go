@@ -1,4 +1,4 @@
-package membership
+package fork
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type otherHistory struct {
 }
 
 // findOtherHistory returns nil if notice is nil or of this device's history.
-func (f *forkGuard) findOtherHistory(notice *extendedNotice) *otherHistory {
+func (f *Guard) findOtherHistory(notice *extendedNotice) *otherHistory {
 	if notice == nil {
 		return nil
 	}
@@ -40,8 +40,8 @@ func (f *forkGuard) findOtherHistory(notice *extendedNotice) *otherHistory {
 	return &otherHistory{notice, sharedEpoch, own.ComputeForkID(notice.History, sharedEpoch)}
 }
 
-// exchangeConfirmedEpoch learns the value of a heartbeat, and returns this device's for the reply.
-func (f *forkGuard) exchangeConfirmedEpoch(call *wire.Call) model.Epoch {
+// ExchangeConfirmedEpoch learns the value of a heartbeat, and returns this device's for the reply.
+func (f *Guard) ExchangeConfirmedEpoch(call *wire.Call) model.Epoch {
 	f.ledger.RaiseConfirmedEpoch(call.ConfirmedEpoch)
 	if epoch := f.ledger.GetConfirmedEpoch(); call.Kind == wire.CallHeartbeat && epoch > call.ConfirmedEpoch {
 		return epoch
@@ -50,7 +50,7 @@ func (f *forkGuard) exchangeConfirmedEpoch(call *wire.Call) model.Epoch {
 }
 
 // computeRank returns the rank that a view would now record against other.
-func (f *forkGuard) computeRank(other *otherHistory) model.Rank {
+func (f *Guard) computeRank(other *otherHistory) model.Rank {
 	if !f.keepsQuorumWithout(other.RevokedKeys) {
 		return model.Rank{} // No device could move here.
 	}
@@ -62,7 +62,7 @@ func (f *forkGuard) computeRank(other *otherHistory) model.Rank {
 }
 
 // keepsQuorumWithout reports whether the present members are a majority of the view once revokedKeys are removed from it.
-func (f *forkGuard) keepsQuorumWithout(revokedKeys []model.KeyFingerprint) bool {
+func (f *Guard) keepsQuorumWithout(revokedKeys []model.KeyFingerprint) bool {
 	policy, surplus := model.Policy{RevokedKeys: revokedKeys}, 0
 	for _, member := range f.env.View.Members {
 		switch {
@@ -78,12 +78,12 @@ func (f *forkGuard) keepsQuorumWithout(revokedKeys []model.KeyFingerprint) bool 
 
 // canGoOn reports whether devices may move to this history. It has fewer present members than
 // V2 leaves only after it has adopted another history's revocations, and then needs that history's devices.
-func (f *forkGuard) canGoOn() bool {
-	return f.env.HasMajority() || f.env.HasQuorum() && f.env.View.PresentCount < getMinPresentCount(f.env.View.FieldSize)
+func (f *Guard) canGoOn() bool {
+	return f.env.HasMajority() || f.env.HasQuorum() && f.env.View.PresentCount < f.membership.GetMinPresentCount()
 }
 
 // observeFixedRanks follows the installation of a view. previous is the one before, or nil.
-func (f *forkGuard) observeFixedRanks(previous *placement.View) {
+func (f *Guard) observeFixedRanks(previous *placement.View) {
 	for _, record := range f.env.View.Policy.Forks {
 		hasNewRank := record.Rank != nil && previous != nil && previous.Policy.FindForkRank(record.ID) == nil
 		if f.env.IsMember && (hasNewRank || record.Epoch == f.env.View.Epoch) {
@@ -97,7 +97,7 @@ func (f *forkGuard) observeFixedRanks(previous *placement.View) {
 
 // postponeNextRank keeps this history from fixing a different rank while both ranks are fixed and other still works, however
 // slowly the loser moves. That move needs no further rank, so no two histories wait for each other.
-func (f *forkGuard) postponeNextRank(other *otherHistory) {
+func (f *Guard) postponeNextRank(other *otherHistory) {
 	rank := f.env.View.Policy.FindForkRank(other.forkID)
 	if rank != nil && other.HasMajority && other.RecordedRank != nil {
 		f.latestRank, f.nextRankAt = *rank, f.env.Now()+rankIntervalHeartbeats*f.env.Tuning.HeartbeatInterval
@@ -105,7 +105,7 @@ func (f *forkGuard) postponeNextRank(other *otherHistory) {
 }
 
 // recordMovedMember notes the member, if any, that has the key and address of peer, which belongs to another history.
-func (f *forkGuard) recordMovedMember(peer *model.Peer) {
+func (f *Guard) recordMovedMember(peer *model.Peer) {
 	if f.movedMembers == nil {
 		f.movedMembers, f.departedMembers = map[model.DeviceID]bool{}, map[model.DeviceID]bool{}
 	}
@@ -120,16 +120,16 @@ func (f *forkGuard) recordMovedMember(peer *model.Peer) {
 }
 
 // lacksVotesAfterRestart reports whether this device has restarted, and the members that have not departed can form no quorum (V5).
-func (f *forkGuard) lacksVotesAfterRestart() bool {
+func (f *Guard) lacksVotesAfterRestart() bool {
 	view := f.env.View
 	remainingCount := len(view.Members) - len(f.departedMembers)
 	return !f.env.IsMember && f.env.SelfIndex >= 0 && len(f.departedMembers) > 0 && remainingCount <= view.GetMajoritySize()
 }
 
 // findOwnRecord returns the record of the fork with other in the change that this device has accepted, or else in its view, or nil.
-func (f *forkGuard) findOwnRecord(other *otherHistory) *model.ForkRecord {
+func (f *Guard) findOwnRecord(other *otherHistory) *model.ForkRecord {
 	policy := &f.env.View.Policy
-	if accepted := f.voter.vote.Change; accepted != nil && accepted.Policy != nil {
+	if accepted := f.membership.GetAcceptedChange(); accepted != nil && accepted.Policy != nil {
 		policy = accepted.Policy
 	}
 	if index := policy.FindFork(other.forkID); index >= 0 {
@@ -140,7 +140,7 @@ func (f *forkGuard) findOwnRecord(other *otherHistory) *model.ForkRecord {
 
 // needsFixedRank reports whether other must fix its rank even if this side has no majority. A device without a record
 // does not ask for that, because the rank could be long outdated when the rest of its side comes in range.
-func (f *forkGuard) needsFixedRank(other *otherHistory) bool {
+func (f *Guard) needsFixedRank(other *otherHistory) bool {
 	record := f.findOwnRecord(other)
 	return record != nil && (record.Rank != nil || !f.env.HasQuorum()) && !mutation.IsRemoved(mutation.RecordNeedsFixedRank)
 }
@@ -149,7 +149,7 @@ func (f *forkGuard) needsFixedRank(other *otherHistory) bool {
 //
 // Devices of other may be moving here once this side has decided its record. So a device that has accepted that record
 // moves only to a fixed rank above its own, and the quorum that has decided the highest rank, or the only record, stays.
-func (f *forkGuard) isOutrankedBy(other *otherHistory) bool {
+func (f *Guard) isOutrankedBy(other *otherHistory) bool {
 	view := f.env.View
 	if !other.HasMajority || !other.IsRecorded ||
 		other.InviteGeneration < view.Policy.InviteGeneration || !containsKeys(other.RevokedKeys, view.Policy.RevokedKeys) {
@@ -175,11 +175,11 @@ func (f *forkGuard) isOutrankedBy(other *otherHistory) bool {
 }
 
 func containsKeys(sorted, keys []model.KeyFingerprint) bool {
-	return len(mergeSorted(sorted, keys, cmp.Compare)) == len(sorted)
+	return len(model.MergeSorted(sorted, keys, cmp.Compare)) == len(sorted)
 }
 
 // mergePolicy returns policy with a record of the fork and with the exclusions of other, or nil if it has those already or must wait.
-func (f *forkGuard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Policy {
+func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Policy {
 	isRecorded := policy.FindFork(other.forkID) >= 0
 	needsRank := (other.HasMajority || other.NeedsFixedRank) && policy.FindForkRank(other.forkID) == nil &&
 		(f.env.Now() >= f.nextRankAt || f.computeRank(other) == f.latestRank)
@@ -188,8 +188,8 @@ func (f *forkGuard) mergePolicy(policy *model.Policy, other *otherHistory) *mode
 		return nil
 	}
 	merged := *policy
-	merged.RevokedKeys = mergeSorted(policy.RevokedKeys, other.RevokedKeys, cmp.Compare)
-	merged.SetRevokedDevices(mergeSorted(policy.ListRevokedDevices(), other.listRevokedDevices(), model.DeviceID.Compare))
+	merged.RevokedKeys = model.MergeSorted(policy.RevokedKeys, other.RevokedKeys, cmp.Compare)
+	merged.SetRevokedDevices(model.MergeSorted(policy.ListRevokedDevices(), other.listRevokedDevices(), model.DeviceID.Compare))
 	if hasNewerInvite {
 		f.adoptInvite(&merged, other)
 	}
@@ -205,20 +205,20 @@ func (f *forkGuard) mergePolicy(policy *model.Policy, other *otherHistory) *mode
 }
 
 // adoptInvite gives policy the invite of other, and retains the present members besides the devices that other does.
-func (f *forkGuard) adoptInvite(policy *model.Policy, other *otherHistory) {
-	keys, devices := listIdentities(f.env.View.ListPresentMembers())
-	policy.InviteGeneration, policy.RetainedKeys = other.InviteGeneration, mergeSorted(keys, other.RetainedKeys, compareKeys)
+func (f *Guard) adoptInvite(policy *model.Policy, other *otherHistory) {
+	keys, devices := model.ListIdentities(f.env.View.ListPresentMembers())
+	policy.InviteGeneration, policy.RetainedKeys = other.InviteGeneration, model.MergeSorted(keys, other.RetainedKeys, model.CompareKeys)
 	otherPolicy := model.Policy{InviteGeneration: other.InviteGeneration, Extensions: other.extensions}
 	if otherDevices := otherPolicy.ListRetainedDevices(); otherDevices != nil {
-		policy.SetRetainedDevices(mergeSorted(devices, otherDevices, model.DeviceID.Compare))
+		policy.SetRetainedDevices(model.MergeSorted(devices, otherDevices, model.DeviceID.Compare))
 	}
 }
 
 // requestRecord asks the leader for a view with mergePolicy of other, unless the installed one has it.
-func (f *forkGuard) requestRecord(other *otherHistory) {
+func (f *Guard) requestRecord(other *otherHistory) {
 	switch {
 	case f.mergePolicy(&f.env.View.Policy, other) == nil:
-	case f.leader.isLeading:
+	case f.membership.IsLeading():
 		f.unrecorded = other.extendedNotice
 	default:
 		f.forwardNotice(other)
@@ -226,16 +226,16 @@ func (f *forkGuard) requestRecord(other *otherHistory) {
 }
 
 // forwardNotice passes the notice of other to the leader.
-func (f *forkGuard) forwardNotice(other *otherHistory) {
-	if f.leader.knownLeader != nil && other.Kind != wire.NoticeForwarded {
+func (f *Guard) forwardNotice(other *otherHistory) {
+	if f.membership.GetLeader() != nil && other.Kind != wire.NoticeForwarded {
 		forwarded := *other.HistoryNotice
 		forwarded.Kind, forwarded.Snapshot = wire.NoticeForwarded, nil
-		f.env.SendExtended(&f.leader.knownLeader.Peer, &forwarded, other.extensions)
+		f.env.SendExtended(&f.membership.GetLeader().Peer, &forwarded, other.extensions)
 	}
 }
 
-// amendPolicy returns what requestRecord has asked to make of policy, the next view's, or nil.
-func (f *forkGuard) amendPolicy(policy *model.Policy) *model.Policy {
+// AmendPolicy returns what requestRecord has asked to make of policy, the next view's, or nil.
+func (f *Guard) AmendPolicy(policy *model.Policy) *model.Policy {
 	other := f.findOtherHistory(f.unrecorded)
 	if other == nil || f.mergePolicy(&f.env.View.Policy, other) == nil {
 		f.unrecorded = nil

@@ -1,4 +1,4 @@
-package membership
+package fork
 
 import (
 	"time"
@@ -27,7 +27,8 @@ const (
 	maxMergeHeartbeats = 300
 )
 
-func encodeMergeStage(stage machine.MergeStage) model.Extensions {
+// EncodeMergeStage returns the extension of a heartbeat that announces stage.
+func EncodeMergeStage(stage machine.MergeStage) model.Extensions {
 	if stage == machine.MergeFinished {
 		return ""
 	}
@@ -44,23 +45,23 @@ func decodeMergeStage(extensions model.Extensions) machine.MergeStage {
 }
 
 // isMergeRecent reports whether the latest merge has started within heartbeatCount intervals.
-func (f *forkGuard) isMergeRecent(heartbeatCount int) bool {
+func (f *Guard) isMergeRecent(heartbeatCount int) bool {
 	startedAt := f.env.Merge.StartedAt
 	return startedAt != 0 && f.env.Now()-startedAt < time.Duration(heartbeatCount)*f.env.Tuning.HeartbeatInterval
 }
 
-func (f *forkGuard) extendMerge(stage machine.MergeStage, heartbeatCount int) {
+func (f *Guard) extendMerge(stage machine.MergeStage, heartbeatCount int) {
 	deadline := &f.env.Merge.Deadlines[stage]
 	*deadline = max(*deadline, f.env.Now()+time.Duration(heartbeatCount)*f.env.Tuning.HeartbeatInterval)
 }
 
-func (f *forkGuard) startMerge() {
+func (f *Guard) startMerge() {
 	f.env.Merge.StartedAt = max(f.env.Now(), 1)
 	f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
 }
 
 // observeContact starts or extends the merge after a notice of other, and passes the notice to the leader.
-func (f *forkGuard) observeContact(other *otherHistory) {
+func (f *Guard) observeContact(other *otherHistory) {
 	isRecorded := f.env.View.Policy.FindFork(other.forkID) >= 0
 	if isRecorded && f.env.View.Policy.AbandonedBefore > other.sharedEpoch && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest {
 		return // A severe step since the fork has given up the jobs of other, also on its later joiners, and the sender may never move.
@@ -83,14 +84,14 @@ func (f *forkGuard) observeContact(other *otherHistory) {
 	}
 }
 
-// observeRefusal makes this device report MergeRefused for reportHeartbeats.
-func (f *forkGuard) observeRefusal() {
+// ObserveRefusal makes this device report MergeRefused for reportHeartbeats.
+func (f *Guard) ObserveRefusal() {
 	f.extendMerge(machine.MergeRefused, reportHeartbeats)
 	f.refusedUntil = f.env.Now() + reportHeartbeats*f.env.Tuning.HeartbeatInterval
 }
 
-// exchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.
-func (f *forkGuard) exchangeMergeStage(heartbeat *wire.Call) model.Extensions {
+// ExchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.
+func (f *Guard) ExchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 	stage := decodeMergeStage(heartbeat.Extensions)
 	if stage > machine.MergeStalled && !f.env.IsMerging() {
 		f.env.Merge.StartedAt = f.env.Now()
@@ -102,20 +103,20 @@ func (f *forkGuard) exchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 	case stage != machine.MergeFinished:
 		stage = f.env.LocalMergeStage
 	}
-	return encodeMergeStage(stage).Merge(f.exchangeUnmergedJobs(heartbeat))
+	return EncodeMergeStage(stage).Merge(f.exchangeUnmergedJobs(heartbeat))
 }
 
 // exchangeUnmergedJobs learns the unmerged jobs of a heartbeat, and returns this device's for the reply.
-func (f *forkGuard) exchangeUnmergedJobs(heartbeat *wire.Call) model.Extensions {
+func (f *Guard) exchangeUnmergedJobs(heartbeat *wire.Call) model.Extensions {
 	f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(heartbeat.Extensions)
-	if !f.leader.isLeading {
+	if !f.membership.IsLeading() {
 		f.unmergedFindings = [reportHeartbeats]model.UnmergedJobs{f.env.Merge.UnmergedJobs} // in case this device leads next
 	}
 	return wire.EncodeUnmergedJobs(f.env.GetLocalUnmergedJobs())
 }
 
 // updateUnmergedJobs sets the jobs for the next heartbeat to those of the last reportHeartbeats findings.
-func (f *forkGuard) updateUnmergedJobs(findings *wire.Findings) {
+func (f *Guard) updateUnmergedJobs(findings *wire.Findings) {
 	copy(f.unmergedFindings[1:], f.unmergedFindings[:])
 	f.unmergedFindings[0], f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(findings.Extensions), model.UnmergedJobs{}
 	for _, jobs := range f.unmergedFindings {
@@ -123,8 +124,8 @@ func (f *forkGuard) updateUnmergedJobs(findings *wire.Findings) {
 	}
 }
 
-// updateMergeStage follows the end of a heartbeat of this device.
-func (f *forkGuard) updateMergeStage(findings *wire.Findings) {
+// UpdateMergeStage follows the end of a heartbeat of this device.
+func (f *Guard) UpdateMergeStage(findings *wire.Findings) {
 	stage := decodeMergeStage(findings.Extensions)
 	if stage != machine.MergeRefused && !f.isMergeRecent(maxMergeHeartbeats) {
 		stage = min(stage, machine.MergeStalled)

@@ -1,4 +1,4 @@
-package membership
+package fork
 
 import (
 	"maps"
@@ -26,7 +26,7 @@ func (n *extendedNotice) listRevokedDevices() []model.DeviceID {
 
 // revokesUnnamedDevice reports whether other has revoked a present member by naming only other IDs with its key.
 // An ID that has not been present during the wait may be a former one of a named device, and is in no group.
-func (f *forkGuard) revokesUnnamedDevice(other *otherHistory) bool {
+func (f *Guard) revokesUnnamedDevice(other *otherHistory) bool {
 	isNamed, hasNamedID := map[model.DeviceID]bool{}, map[model.KeyFingerprint]bool{}
 	for _, device := range other.listRevokedDevices() {
 		isNamed[device], hasNamedID[device.GetKeyFingerprint()] = true, true
@@ -42,7 +42,7 @@ func (f *forkGuard) revokesUnnamedDevice(other *otherHistory) bool {
 }
 
 // observeDeparture follows the installation of a view. previous is the one before, or nil.
-func (f *forkGuard) observeDeparture(previous *placement.View) {
+func (f *Guard) observeDeparture(previous *placement.View) {
 	maps.DeleteFunc(f.restartDeadlines, func(_ model.DeviceID, deadline time.Duration) bool { return f.env.Now() >= deadline })
 	if previous == nil || f.env.GetMergeStage() != machine.MergeRefused {
 		return
@@ -61,6 +61,6 @@ func (f *forkGuard) observeDeparture(previous *placement.View) {
 }
 
 // awaitsClones reports whether this history may not adopt the revocations of other yet.
-func (f *forkGuard) awaitsClones(other *otherHistory) bool {
+func (f *Guard) awaitsClones(other *otherHistory) bool {
 	return f.revokesUnnamedDevice(other) || f.env.Now() < f.handoverUntil && !containsKeys(f.env.View.Policy.RevokedKeys, other.RevokedKeys)
 }

@@ -1,4 +1,4 @@
-package membership
+package fork
 
 import (
 	"errors"
@@ -20,17 +20,19 @@ func makeRevokingHistory(clone *model.Member, named ...model.DeviceID) *otherHis
 }
 
 func (s *script) adoptsRevocations(other *otherHistory) bool {
-	return s.membership.forks.mergePolicy(&s.Env.View.Policy, other) != nil
+	return s.guard.mergePolicy(&s.Env.View.Policy, other) != nil
 }
 
 func (s *script) removeMember(member *model.Member, fieldSizeLimit uint32) {
 	change := &model.ViewChange{Removed: []model.DeviceID{member.Device}, FieldSizeLimit: fieldSizeLimit}
-	s.membership.installer.applyDecision(&model.Decision{ParentHash: s.Env.View.GetShortHash(), Change: change})
+	previous := s.Env.View
+	s.Env.View = previous.ApplyChange(change)
+	s.guard.OnViewInstalled(previous)
 }
 
 // A missing ID with the revoked key is usually a former ID of the named device, which can never leave.
 func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
-	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	s := newScript(machinetest.MakeSnapshot(7, 7, 3))
 	clone := s.Env.View.Members[6]
 	original := model.DeriveDeviceID(clone.Key, 1)
 	for _, state := range []string{"member", "missing"} {
@@ -50,7 +52,7 @@ func TestV7MergeAwaitsOnlyUnnamedClones(t *testing.T) {
 
 // The view does not record whether a missing ID is a clone that is off, or a former ID of the named device.
 func TestKnownBugMergeShutsOutACloneThatIsOff(t *testing.T) {
-	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	s := newScript(machinetest.MakeSnapshot(7, 7, 3))
 	clone := s.Env.View.Members[6]
 	s.removeMember(clone, 7)
 	var violation error
@@ -61,10 +63,10 @@ func TestKnownBugMergeShutsOutACloneThatIsOff(t *testing.T) {
 }
 
 func TestV7MergeAwaitsTheHandoverOfTheLastClone(t *testing.T) {
-	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	s := newScript(machinetest.MakeSnapshot(7, 7, 3))
 	clone := s.Env.View.Members[6]
 	other := makeRevokingHistory(clone, model.DeriveDeviceID(clone.Key, 1))
-	s.membership.ObserveRefusal()
+	s.guard.ObserveRefusal()
 	s.removeMember(clone, 6)
 	s.RunFor(10 * time.Second)
 	if s.adoptsRevocations(other) {
@@ -77,10 +79,10 @@ func TestV7MergeAwaitsTheHandoverOfTheLastClone(t *testing.T) {
 }
 
 func TestV7MergeAwaitsACloneThatRestarts(t *testing.T) {
-	s := newScript(t, machinetest.MakeSnapshot(7, 7, 3))
+	s := newScript(machinetest.MakeSnapshot(7, 7, 3))
 	clone := s.Env.View.Members[6]
 	other := makeRevokingHistory(clone, model.DeriveDeviceID(clone.Key, 1))
-	s.membership.ObserveRefusal()
+	s.guard.ObserveRefusal()
 	s.removeMember(clone, 7)
 	s.RunFor(110 * time.Second)
 	if s.adoptsRevocations(other) {

@@ -1,4 +1,4 @@
-package membership
+package fork
 
 import (
 	"time"
@@ -21,14 +21,27 @@ const (
 // IsSmallRemnant reports whether remnantCount devices are fewer than a third of memberCount. Those are more likely cut off than the only survivors.
 func IsSmallRemnant(remnantCount, memberCount int) bool { return 3*remnantCount < memberCount }
 
-// forkGuard keeps the messages of other histories out, and decides which history goes on (V7).
-type forkGuard struct {
-	env      *machine.Env
-	ledger   *ledger.Ledger
-	voter    *voter
-	viewSync *viewSync
-	joiner   *joiner
-	leader   *leader
+// Membership is what a Guard needs of the state machines that agree on the views.
+type Membership interface {
+	// GetAcceptedChange returns the successor of the installed view that this device has accepted, or nil.
+	GetAcceptedChange() *model.ViewChange
+	// GetLeader returns the origin of the latest heartbeats, or nil.
+	GetLeader() *model.Member
+	IsLeading() bool
+	// GetMinPresentCount returns the number of present members that evictions leave in the installed view (V2).
+	GetMinPresentCount() int
+	// ReserveTransfer reports whether device, whose view has epoch, may get a snapshot now.
+	ReserveTransfer(device model.DeviceID, epoch model.Epoch) bool
+	ComputeSnapshotTimeout(memberCount int) time.Duration
+	AddContact(contact model.Peer)
+	ProbeAddress(address string)
+}
+
+// Guard keeps the messages of other histories out, and decides which history goes on (V7).
+type Guard struct {
+	env        *machine.Env
+	ledger     *ledger.Ledger
+	membership Membership
 
 	hasFork bool
 	// hasOpenReport means that Host.OnForkReported was called, and Host.OnForkResolved has not followed.
@@ -68,14 +81,30 @@ type forkEvidence struct {
 	departedMembers map[model.DeviceID]bool
 }
 
-func (f *forkGuard) start(origin Origin) {
-	f.isAbandoned = origin.IsAbandoned
-	if origin.LostFork != nil {
-		f.resumeAfterLoss(origin.LostFork)
+// NewGuard returns a guard that does nothing until Start.
+func NewGuard(env *machine.Env, store *ledger.Ledger, membership Membership) *Guard {
+	return &Guard{env: env, ledger: store, membership: membership}
+}
+
+// Start takes the device's stored abandonment, and the fork that its previous process has lost, or nil.
+func (f *Guard) Start(isAbandoned bool, lostFork *model.LostFork) {
+	f.isAbandoned = isAbandoned
+	if lostFork != nil {
+		f.resumeAfterLoss(lostFork)
 	}
 }
 
-func (f *forkGuard) onViewInstalled(previous *placement.View) {
+// HasFork reports whether this process has met another history.
+func (f *Guard) HasFork() bool { return f.hasFork }
+
+// IsAbandoned reports whether a recovery has gone on without this device.
+func (f *Guard) IsAbandoned() bool { return f.isAbandoned }
+
+// SuspectsFork reports whether a peer has presented a later branch, so that this side needs a view of its own.
+func (f *Guard) SuspectsFork() bool { return f.suspectsFork }
+
+// OnViewInstalled follows the installation of a view. previous is the one before, or nil.
+func (f *Guard) OnViewInstalled(previous *placement.View) {
 	f.forkEvidence = forkEvidence{}
 	f.observeDeparture(previous)
 	f.observeFixedRanks(previous)
@@ -83,21 +112,21 @@ func (f *forkGuard) onViewInstalled(previous *placement.View) {
 }
 
 // observeResize ends the open report if the view is the first resize after the record of a fork, which gives up the other history's remaining devices.
-func (f *forkGuard) observeResize(previous *placement.View) {
+func (f *Guard) observeResize(previous *placement.View) {
 	if f.hasOpenReport && previous != nil && len(previous.Policy.Forks) > 0 && previous.Missing.IsPartial && !f.env.View.Missing.IsPartial {
 		f.hasOpenReport = false
 		f.env.Host.OnForkResolved()
 	}
 }
 
-// refuseDecision follows a decision for the installed epoch that has another parent.
-func (f *forkGuard) refuseDecision(from *model.Peer, decision *model.Decision) {
+// RefuseDecision follows a decision for the installed epoch that has another parent.
+func (f *Guard) RefuseDecision(from *model.Peer, decision *model.Decision) {
 	f.hasDiverged = f.hasDiverged || !decision.Change.StartsBranch
-	f.refusePeer(from)
+	f.RefusePeer(from)
 }
 
-// admitEnvelope reports whether envelope may belong to this device's history. One of a later epoch is checked again with its view.
-func (f *forkGuard) admitEnvelope(from *model.Peer, envelope wire.Envelope) bool {
+// AdmitEnvelope reports whether envelope may belong to this device's history. One of a later epoch is checked again with its view.
+func (f *Guard) AdmitEnvelope(from *model.Peer, envelope wire.Envelope) bool {
 	view := f.env.View
 	notice, isNotice := envelope.Message.(*wire.HistoryNotice)
 	switch {
@@ -109,13 +138,13 @@ func (f *forkGuard) admitEnvelope(from *model.Peer, envelope wire.Envelope) bool
 		f.handleNotice(from, &extendedNotice{notice, envelope.Extensions})
 		return false
 	case view.Policy.IsAbandoned(from.Device) || f.isOtherBranch(envelope):
-		f.refusePeer(from)
+		f.RefusePeer(from)
 		return false
 	}
 	return true
 }
 
-func (f *forkGuard) isOtherBranch(envelope wire.Envelope) bool {
+func (f *Guard) isOtherBranch(envelope wire.Envelope) bool {
 	if envelope.Epoch > f.env.View.Epoch || mutation.IsRemoved(mutation.ForkIsRefused) {
 		return false
 	}
@@ -123,17 +152,17 @@ func (f *forkGuard) isOtherBranch(envelope wire.Envelope) bool {
 	return isKnown && hash != envelope.BranchHash && envelope.Epoch != 0
 }
 
-// challengeBranch reports whether this member must ignore a later branch for which it has not voted, and then asks for a view. If images
+// ChallengeBranch reports whether this member must ignore a later branch for which it has not voted, and then asks for a view. If images
 // have decided that branch, this side decides another, and the fork shows. Otherwise this member soon has no quorum, and follows.
-func (f *forkGuard) challengeBranch() bool {
-	accepted := f.voter.vote.Change
+func (f *Guard) ChallengeBranch() bool {
+	accepted := f.membership.GetAcceptedChange()
 	f.suspectsFork = f.env.HasQuorum() && (accepted == nil || !accepted.StartsBranch)
 	return f.suspectsFork
 }
 
-// refusePeer starts the exchange of notices with a peer whose message was dropped. It reports
+// RefusePeer starts the exchange of notices with a peer whose message was dropped. It reports
 // a fork at once, because a peer that loses stops after a single reply, which may be lost.
-func (f *forkGuard) refusePeer(peer *model.Peer) {
+func (f *Guard) RefusePeer(peer *model.Peer) {
 	if !f.env.View.Policy.IsAbandoned(peer.Device) {
 		f.reportFork(peer)
 	}
@@ -144,7 +173,7 @@ func (f *forkGuard) refusePeer(peer *model.Peer) {
 }
 
 // getHistory lists a view that has diverged as a branch, because its side may never get a quorum for the deferred one.
-func (f *forkGuard) getHistory() model.History {
+func (f *Guard) getHistory() model.History {
 	history := f.env.View.GetHistory()
 	if f.hasDiverged && f.env.View.GetBranchHash() != history.Hash {
 		history.Lineage = history.Lineage.Append(model.Branch{Epoch: history.Epoch, Hash: history.Hash})
@@ -153,7 +182,7 @@ func (f *forkGuard) getHistory() model.History {
 }
 
 // sendNotice describes this history to a peer. received is the peer's latest notice, or nil.
-func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *extendedNotice) {
+func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *extendedNotice) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
@@ -168,7 +197,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 			notice.RetainedKeys, shared.Extensions = policy.RetainedKeys, policy.Extensions
 		}
 	}
-	if received != nil && received.Kind == wire.NoticeSnapshotRequest && f.viewSync.reserveTransfer(to.Device, received.History.Epoch) {
+	if received != nil && received.Kind == wire.NoticeSnapshotRequest && f.membership.ReserveTransfer(to.Device, received.History.Epoch) {
 		notice.Snapshot = view.MakeSnapshot()
 	}
 	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
@@ -177,7 +206,7 @@ func (f *forkGuard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *e
 	f.env.SendExtended(to, notice, shared.Extensions)
 }
 
-func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
+func (f *Guard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
 		f.observeContact(other)
@@ -198,7 +227,7 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 	case notice.IsReceiverAbandoned && (IsSmallRemnant(int(notice.FieldSize), view.FieldSize) || f.env.HasMajority()):
 		f.reportFork(from)
 	case notice.IsReceiverAbandoned:
-		f.setAbandoned(true)
+		f.SetAbandoned(true)
 		if notice.HasMajority && notice.History.Epoch > view.Epoch {
 			// This history ends in a view of the other. History.FindFork would give this epoch if it had one more.
 			f.moveToHistory(from, notice, view.Epoch+1-model.ForkEpochMargin)
@@ -207,7 +236,7 @@ func (f *forkGuard) handleNotice(from *model.Peer, notice *extendedNotice) {
 }
 
 // resolveFork moves this device to other if that outranks it. It queries peer again for as long as that answers from another history.
-func (f *forkGuard) resolveFork(peer *model.Peer, other *otherHistory) {
+func (f *Guard) resolveFork(peer *model.Peer, other *otherHistory) {
 	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
 	if f.isOutrankedBy(other) {
 		f.moveToHistory(peer, other.extendedNotice, other.sharedEpoch)
@@ -215,17 +244,17 @@ func (f *forkGuard) resolveFork(peer *model.Peer, other *otherHistory) {
 }
 
 // moveToHistory leaves this history for that of notice, or first asks peer for a snapshot.
-func (f *forkGuard) moveToHistory(peer *model.Peer, notice *extendedNotice, sharedEpoch model.Epoch) {
+func (f *Guard) moveToHistory(peer *model.Peer, notice *extendedNotice, sharedEpoch model.Epoch) {
 	switch now := f.env.Now(); {
 	case notice.Snapshot != nil:
 		f.loseFork(&model.LostFork{SharedEpoch: sharedEpoch, Snapshot: notice.Snapshot, Addresses: []string{peer.Address}})
 	case now >= f.nextRequestAt:
-		f.nextRequestAt = now + computeSnapshotTimeout(int(notice.FieldSize))
+		f.nextRequestAt = now + f.membership.ComputeSnapshotTimeout(int(notice.FieldSize))
 		f.sendNotice(peer, wire.NoticeSnapshotRequest, notice)
 	}
 }
 
-func (f *forkGuard) reportFork(peer *model.Peer) {
+func (f *Guard) reportFork(peer *model.Peer) {
 	if !f.hasFork {
 		f.env.Logger.Error("a peer belongs to another history of this mesh; its messages are refused",
 			"address", peer.Address, "member_count", len(f.env.View.Members))
@@ -236,11 +265,11 @@ func (f *forkGuard) reportFork(peer *model.Peer) {
 	}
 	f.hasFork = true
 	// The peer's side may gain a majority or more members later, so stay in contact.
-	f.joiner.addContact(model.Peer{Address: peer.Address})
+	f.membership.AddContact(model.Peer{Address: peer.Address})
 }
 
 // loseFork ends this process. It handles no further message, so it casts no vote after its decision.
-func (f *forkGuard) loseFork(fork *model.LostFork) {
+func (f *Guard) loseFork(fork *model.LostFork) {
 	f.hasLost = true
 	members := f.env.View.Members
 	for _, index := range f.env.Random.Perm(len(members))[:min(len(members), maxFormerAddresses)] {
@@ -258,7 +287,7 @@ func (f *forkGuard) loseFork(fork *model.LostFork) {
 
 // mayConsistOfImages reports whether restarted disks have started this side of fork. They were a majority
 // of the shared view, and so was the other side. A severe step of 0.2.0 has the same class, but needs no majority.
-func (f *forkGuard) mayConsistOfImages(fork *model.LostFork) bool {
+func (f *Guard) mayConsistOfImages(fork *model.LostFork) bool {
 	view, policy := f.env.View, &f.env.View.Policy
 	hasUnclassifiedSevereStep := policy.AbandonedBefore > fork.SharedEpoch && !policy.HasRecoveryClass(policy.AbandonedBefore)
 	return view.Epoch >= fork.SharedEpoch+model.ForkEpochMargin && !hasUnclassifiedSevereStep &&
@@ -266,25 +295,26 @@ func (f *forkGuard) mayConsistOfImages(fork *model.LostFork) bool {
 }
 
 // resumeAfterLoss prepares the process that follows loseFork.
-func (f *forkGuard) resumeAfterLoss(fork *model.LostFork) {
+func (f *Guard) resumeAfterLoss(fork *model.LostFork) {
 	f.hasFork, f.formerAddresses = true, fork.Addresses
 	f.env.Merge.StartedAt, f.env.Merge.AnnouncedStage = f.env.Now(), machine.MergingOutcomes // until the first heartbeat
 	for _, address := range fork.Addresses {
-		f.joiner.addContact(model.Peer{Address: address})
+		f.membership.AddContact(model.Peer{Address: address})
 	}
 }
 
-func (f *forkGuard) setAbandoned(isAbandoned bool) {
+// SetAbandoned tells the host of each change.
+func (f *Guard) SetAbandoned(isAbandoned bool) {
 	if isAbandoned != f.isAbandoned {
 		f.isAbandoned = isAbandoned
 		f.env.Host.OnAbandonmentChanged(isAbandoned)
 	}
 }
 
-// tellFormerMembers brings the history that lost in contact with the one that this device has now joined.
-func (f *forkGuard) tellFormerMembers() {
+// TellFormerMembers brings the history that lost in contact with the one that this device has now joined.
+func (f *Guard) TellFormerMembers() {
 	for _, address := range f.formerAddresses {
-		f.joiner.probeAddress(address)
+		f.membership.ProbeAddress(address)
 	}
 	f.formerAddresses = nil
 }
