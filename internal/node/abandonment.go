@@ -13,7 +13,7 @@ import (
 const abandonedName = "abandoned"
 
 func (d *driver) loadAbandonment() (isAbandoned bool, err error) {
-	content, err := os.ReadFile(d.node.directory.getPath(abandonedName))
+	content, err := os.ReadFile(d.node.directory.GetPath(abandonedName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("check for an abandonment: %w", err)
 	}
@@ -21,7 +21,7 @@ func (d *driver) loadAbandonment() (isAbandoned bool, err error) {
 }
 
 func (h host) OnAbandonmentChanged(isAbandoned bool) {
-	path := h.node.directory.getPath(abandonedName)
+	path := h.node.directory.GetPath(abandonedName)
 	var err error
 	if isAbandoned {
 		h.node.logger.Error("a recovery has abandoned this device; see `ceres status`", "file", path)

@@ -11,13 +11,14 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // findBlobFile returns the path of the blob on node, or "".
 func findBlobFile(t *testing.T, node *Node, ref model.BlobRef) string {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(node.config.DataDirectory, blobsName, "v1", hex.EncodeToString(ref.Digest[:])+"*"))
+	paths, err := filepath.Glob(filepath.Join(node.config.DataDirectory, datadir.BlobsName, "v1", hex.EncodeToString(ref.Digest[:])+"*"))
 	requireNoError(t, err)
 	return strings.Join(paths, "")
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/store"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -156,10 +157,12 @@ func TestDamagedDirectoryRejoinsWithoutAnInvite(t *testing.T) {
 		isSetAside   bool
 	}{
 		"key file":   {damage: func(t *testing.T, path string) { invertBytes(t, path, identity.DeviceFileName) }, isSameDevice: true},
-		"peers file": {damage: func(t *testing.T, path string) { invertBytes(t, path, peersName) }, isSameDevice: true},
-		"tables":     {damage: func(t *testing.T, path string) { invertBytes(t, path, storeName, "*.sst") }, isSetAside: true},
-		"manifest":   {damage: func(t *testing.T, path string) { invertBytes(t, path, storeName, "MANIFEST-*") }, isSetAside: true},
-		"no store":   {damage: func(t *testing.T, path string) { requireNoError(t, os.RemoveAll(filepath.Join(path, storeName))) }},
+		"peers file": {damage: func(t *testing.T, path string) { invertBytes(t, path, datadir.PeersName) }, isSameDevice: true},
+		"tables":     {damage: func(t *testing.T, path string) { invertBytes(t, path, datadir.StoreName, "*.sst") }, isSetAside: true},
+		"manifest":   {damage: func(t *testing.T, path string) { invertBytes(t, path, datadir.StoreName, "MANIFEST-*") }, isSetAside: true},
+		"no store": {damage: func(t *testing.T, path string) {
+			requireNoError(t, os.RemoveAll(filepath.Join(path, datadir.StoreName)))
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -173,7 +176,7 @@ func TestDamagedDirectoryRejoinsWithoutAnInvite(t *testing.T) {
 			if isSameDevice := mesh.nodes[0].GetStatus().Device == device; isSameDevice != test.isSameDevice {
 				t.Errorf("isSameDevice = %t", isSameDevice)
 			}
-			if copies := listPaths(t, config.DataDirectory, damagedPrefix+"*", "store"); (len(copies) == 1) != test.isSetAside {
+			if copies := listPaths(t, config.DataDirectory, datadir.DamagedPrefix+"*", "store"); (len(copies) == 1) != test.isSetAside {
 				t.Errorf("damaged copies: %v", copies)
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // diskMonitor caches the space that is left above the reserve and below the budget.
 type diskMonitor struct {
-	directory  *dataDirectory
+	directory  *datadir.Directory
 	blobs      *blob.Store
 	budget     int64
 	onPressure func()
@@ -85,7 +86,7 @@ func (m *diskMonitor) claimLocked(size int64, canUseReserve bool) error {
 	}
 	if size > max(availableSize, 0) {
 		m.onPressure()
-		return fmt.Errorf("%w in %s: %d bytes are needed and %d are available", ErrDiskFull, m.directory.path, size, max(availableSize, 0))
+		return fmt.Errorf("%w in %s: %d bytes are needed and %d are available", ErrDiskFull, m.directory.Path, size, max(availableSize, 0))
 	}
 	m.freeSize, m.physicalFreeSize = m.freeSize-size, m.physicalFreeSize-size
 	return nil
@@ -138,7 +139,7 @@ func (m *diskMonitor) claimExecution(ctx context.Context) (release func(), err e
 		case hasSpace:
 			return m.releaseExecution, nil
 		case runningCount == 0:
-			return nil, fmt.Errorf("%w in %s: a job may write an output of %d bytes", ErrDiskFull, m.directory.path, model.MaxOutputSize)
+			return nil, fmt.Errorf("%w in %s: a job may write an output of %d bytes", ErrDiskFull, m.directory.Path, model.MaxOutputSize)
 		}
 		select {
 		case <-ctx.Done():
@@ -183,7 +184,7 @@ func (m *diskMonitor) refresh() {
 	}
 	m.measuredAt, m.freeSize, m.reserve = time.Now(), math.MaxInt64-maxDiskReserve, maxDiskReserve
 	// A file system that reports no size is limited by the budget alone.
-	if usage, err := vfs.Default.GetDiskUsage(m.directory.path); err == nil && usage.TotalBytes > 0 {
+	if usage, err := vfs.Default.GetDiskUsage(m.directory.Path); err == nil && usage.TotalBytes > 0 {
 		m.reserve = int64(min(maxDiskReserve, usage.TotalBytes/4))
 		m.freeSize = int64(usage.AvailBytes) - m.reserve
 	}
@@ -198,8 +199,8 @@ func (m *diskMonitor) refresh() {
 		m.reserve = min(m.reserve, m.budget/4)
 		usedSize := m.blobs.GetTotalSize()
 		// A damaged store does not count, because its replacement would then have no space to rejoin.
-		for _, name := range []string{storeName, compiledName, OutboxPath} {
-			usedSize += sumFileSizes(m.directory.getPath(name))
+		for _, name := range []string{datadir.StoreName, datadir.CompiledName, OutboxPath} {
+			usedSize += sumFileSizes(m.directory.GetPath(name))
 		}
 		m.freeSize = min(m.freeSize, m.budget-m.reserve-usedSize)
 	}

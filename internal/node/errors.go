@@ -1,6 +1,10 @@
 package node
 
-import "errors"
+import (
+	"errors"
+
+	"cepheid.example/ceres/internal/node/datadir"
+)
 
 // Errors of the package, for errors.Is. The wrapping error names the values.
 var (
@@ -14,9 +18,9 @@ var (
 	// ErrClosed means that the device has stopped, or is restarting as a new device.
 	ErrClosed = errors.New("device is stopped")
 
-	ErrInvalidConfig  = errors.New("invalid configuration")
+	ErrInvalidConfig  = datadir.ErrInvalidConfig
 	ErrMeshExists     = errors.New("data directory already belongs to a mesh")
-	ErrInviteRequired = errors.New("the first start of a device needs an invite")
+	ErrInviteRequired = datadir.ErrInviteRequired
 	// ErrJoinRefused stops a device that has never joined and that every contact refuses.
 	ErrJoinRefused = errors.New("the mesh refused this device")
 )

@@ -16,7 +16,7 @@ var errHistoryLost = errors.New("another history of the mesh goes on in place of
 const forkReportName = "fork-reported"
 
 func (h host) OnForkReported() {
-	if err := atomicfile.Write(h.node.directory.getPath(forkReportName), nil); err != nil {
+	if err := atomicfile.Write(h.node.directory.GetPath(forkReportName), nil); err != nil {
 		h.node.logger.Error("cannot store the report of a fork", "error", err)
 	}
 }
@@ -25,7 +25,7 @@ func (h host) OnForkResolved() { h.deleteForkReport() }
 
 // deleteForkReport also precedes the state machines, which start without the report.
 func (d *driver) deleteForkReport() {
-	if err := os.RemoveAll(d.node.directory.getPath(forkReportName)); err != nil {
+	if err := os.RemoveAll(d.node.directory.GetPath(forkReportName)); err != nil {
 		d.node.logger.Warn("cannot delete the report of a fork", "error", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/store"
 	"cepheid.example/ceres/internal/protocol/core"
@@ -22,24 +23,24 @@ func Init(path string, groupSize int, administratorKeyPath string) (invite strin
 	if groupSize < 1 || groupSize > model.MaxGroupSize {
 		return "", fmt.Errorf("%w: group size is %d; expected 1 to %d", ErrInvalidConfig, groupSize, model.MaxGroupSize)
 	}
-	directory, err := openDataDirectory(path)
+	directory, err := datadir.Open(path)
 	if err != nil {
 		return "", err
 	}
-	defer func() { err = errors.Join(err, directory.lock.Close()) }()
-	for _, name := range []string{identity.AdministratorFileName, identity.DeviceFileName, peersName} {
-		if directory.hasEntry(name) {
-			return "", fmt.Errorf("%w: %s exists", ErrMeshExists, directory.getPath(name))
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	for _, name := range []string{identity.AdministratorFileName, identity.DeviceFileName, datadir.PeersName} {
+		if directory.HasEntry(name) {
+			return "", fmt.Errorf("%w: %s exists", ErrMeshExists, directory.GetPath(name))
 		}
 	}
-	storage, err := directory.openStore(store.Options{})
+	storage, err := directory.OpenStore(store.Options{})
 	if err != nil {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, storage.Close()) }()
 	defer recoverFailure(&err)
-	if hasJoined(directory, storage) {
-		return "", fmt.Errorf("%w: %s is not empty", ErrMeshExists, directory.getPath(storeName))
+	if datadir.HasJoined(directory, storage) {
+		return "", fmt.Errorf("%w: %s is not empty", ErrMeshExists, directory.GetPath(datadir.StoreName))
 	}
 
 	administrator := identity.NewAdministrator()
@@ -48,27 +49,27 @@ func Init(path string, groupSize int, administratorKeyPath string) (invite strin
 	if err := saveAdministratorKey(directory, administrator, administratorKeyPath); err != nil {
 		return "", err
 	}
-	if err := device.Save(directory.getPath(identity.DeviceFileName)); err != nil {
+	if err := device.Save(directory.GetPath(identity.DeviceFileName)); err != nil {
 		return "", err
 	}
 	// The founder has no address yet. Its first start admits a new incarnation with one.
 	founder := model.Peer{Device: device.ID, Key: device.Key, Incarnation: identity.NewIncarnation()}
 	core.CreateMesh(storage, model.Member{Peer: founder}, groupSize)
-	if err := saveDeviceRecord(directory, storage, device); err != nil {
+	if err := datadir.SaveDeviceRecord(directory, storage, device); err != nil {
 		return "", err
 	}
 	return firstInvite.Encode(), nil
 }
 
 // saveAdministratorKey overwrites no file. With an empty path it uses directory, unless every user could read the key there.
-func saveAdministratorKey(directory *dataDirectory, administrator *identity.Administrator, path string) error {
+func saveAdministratorKey(directory *datadir.Directory, administrator *identity.Administrator, path string) error {
 	if path != "" {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: the administrator key needs a new file, and %s: %w", ErrInvalidConfig, path, cmp.Or(err, fs.ErrExist))
 		}
 		return administrator.Save(path)
 	}
-	path = directory.getPath(identity.AdministratorFileName)
+	path = directory.GetPath(identity.AdministratorFileName)
 	if err := administrator.Save(path); err != nil || !isWorldReadable(path) {
 		return err
 	}

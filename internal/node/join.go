@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/transport"
 )
 
@@ -88,8 +89,8 @@ func (d *driver) explainJoinFailure() string {
 	}
 	view := d.view.Load()
 	const relocationHint = "the data directory comes from another machine or path, so pass --moved if the original will never run again"
-	if d.node.counters.messagesReceived.Load() > 0 || view != nil && !d.isRelocated {
-		if d.isRelocated && d.node.directory.hasEntry(knownCopyName) {
+	if d.node.counters.messagesReceived.Load() > 0 || view != nil && !d.loaded.IsRelocated {
+		if d.loaded.IsRelocated && d.node.directory.HasEntry(datadir.KnownCopyName) {
 			return relocationHint // The peers that answer may be copies too.
 		}
 		return "" // The core's status names the awaited devices.
@@ -110,7 +111,7 @@ func (d *driver) explainJoinFailure() string {
 	if advertised, _ := netip.ParseAddrPort(d.getAddress()); advertised.Addr().IsLoopback() && d.transport.LocalAddress().Addr().IsUnspecified() {
 		reason += "; no network interface is known to be connected"
 	}
-	if d.isRelocated {
+	if d.loaded.IsRelocated {
 		reason += "; " + relocationHint
 	}
 	return reason

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/sandbox"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -72,7 +73,7 @@ func TestFullDiskReadsAnOutputOfAnotherDevice(t *testing.T) {
 func TestFailedBlobWriteIsReportedUntilWritesSucceed(t *testing.T) {
 	t.Parallel()
 	node := startMesh(t, 1).nodes[0]
-	d, directory := node.driver.Load(), node.directory.getPath(blobsName)
+	d, directory := node.driver.Load(), node.directory.GetPath(datadir.BlobsName)
 	requireNoError(t, errors.Join(os.Rename(directory, directory+".moved"), os.WriteFile(directory, nil, 0o600)))
 	for _, isFailing := range []bool{true, false} {
 		waitUntil(t, func() string {

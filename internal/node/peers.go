@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -34,7 +35,7 @@ func decodePeers(content []byte) ([]string, error) {
 // peerFile keeps some members' addresses outside the store, so that a device
 // that loses its store still finds the mesh.
 type peerFile struct {
-	directory *dataDirectory
+	directory *datadir.Directory
 	logger    *slog.Logger
 
 	mutex     sync.Mutex
@@ -45,14 +46,14 @@ type peerFile struct {
 	writer    sync.WaitGroup
 }
 
-func loadPeerFile(directory *dataDirectory, logger *slog.Logger) *peerFile {
+func loadPeerFile(directory *datadir.Directory, logger *slog.Logger) *peerFile {
 	file := &peerFile{directory: directory, logger: logger}
-	content, err := os.ReadFile(directory.getPath(peersName))
+	content, err := os.ReadFile(directory.GetPath(datadir.PeersName))
 	if err == nil {
 		file.addresses, err = decodePeers(content)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("ignoring the remembered peers", "path", directory.getPath(peersName), "error", err)
+		logger.Warn("ignoring the remembered peers", "path", directory.GetPath(datadir.PeersName), "error", err)
 	}
 	file.isValid = err == nil
 	return file
@@ -87,7 +88,7 @@ func (f *peerFile) writeChanges() {
 		content := encodePeers(f.addresses)
 		f.isDirty = false
 		f.mutex.Unlock()
-		err := atomicfile.Write(f.directory.getPath(peersName), content)
+		err := atomicfile.Write(f.directory.GetPath(datadir.PeersName), content)
 		f.mutex.Lock()
 		f.isValid = err == nil
 		if err != nil {

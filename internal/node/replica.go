@@ -5,10 +5,17 @@ import (
 	"os"
 	"path/filepath"
 
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// StorePath is the path of the record store within a data directory.
+const StorePath = datadir.StoreName
+
+// OutboxPath is the path of the outbox within a data directory.
+const OutboxPath = datadir.OutboxName
 
 // ReplicaPaths locates a store and its blobs.
 type ReplicaPaths struct {
@@ -25,18 +32,18 @@ type ReplicaPaths struct {
 
 // ListReplicas returns the current replica of a data directory, which may not exist, and then those that were set aside.
 func ListReplicas(path string) []ReplicaPaths {
-	directory := dataDirectory{path: path}
-	replicas := []ReplicaPaths{{Store: directory.getPath(storeName), Blobs: directory.getPath(blobsName)}}
-	replicas[0].IsKnownCopy = directory.hasEntry(knownCopyName) || directory.hasEntry(truncatedStoreName)
-	replicas[0].HasForkReport = directory.hasEntry(forkReportName)
-	abandonedID, _ := os.ReadFile(directory.getPath(abandonedName)) // Most directories have no such file.
+	directory := datadir.Directory{Path: path}
+	replicas := []ReplicaPaths{{Store: directory.GetPath(datadir.StoreName), Blobs: directory.GetPath(datadir.BlobsName)}}
+	replicas[0].IsKnownCopy = directory.HasEntry(datadir.KnownCopyName) || directory.HasEntry(datadir.TruncatedStoreName)
+	replicas[0].HasForkReport = directory.HasEntry(forkReportName)
+	abandonedID, _ := os.ReadFile(directory.GetPath(abandonedName)) // Most directories have no such file.
 	replicas[0].AbandonedID = string(abandonedID)
-	for _, prefix := range []string{forkedPrefix, damagedPrefix} {
+	for _, prefix := range []string{datadir.ForkedPrefix, datadir.DamagedPrefix} {
 		names, _ := fs.Glob(os.DirFS(path), prefix+"*") // fails only on a bad pattern
 		for _, name := range names {
-			aside := directory.getPath(name)
+			aside := directory.GetPath(name)
 			replicas = append(replicas, ReplicaPaths{
-				Store: filepath.Join(aside, filepath.Base(storeName)), Blobs: filepath.Join(aside, filepath.Base(blobsName)), IsSetAside: true,
+				Store: filepath.Join(aside, filepath.Base(datadir.StoreName)), Blobs: filepath.Join(aside, filepath.Base(datadir.BlobsName)), IsSetAside: true,
 			})
 		}
 	}
@@ -50,7 +57,7 @@ func ReadIdentity(path string, storage machine.Storage) (mesh identity.MeshID, i
 	if err != nil {
 		return mesh, id, err
 	}
-	record, err := loadDeviceRecord(storage)
+	record, err := datadir.LoadDeviceRecord(storage)
 	if record != nil {
 		id = model.DeriveDeviceID(device.Key, record.Instance)
 	}
@@ -59,8 +66,7 @@ func ReadIdentity(path string, storage machine.Storage) (mesh identity.MeshID, i
 
 // ListSupersededOutcomes describes the outcomes in a data directory that the mesh has replaced.
 func ListSupersededOutcomes(path string) SupersededOutcomes {
-	directory := dataDirectory{path: path}
-	return directory.listSupersededOutcomes()
+	return listSupersededOutcomes(&datadir.Directory{Path: path})
 }
 
 // CatchReadFailure calls read, and returns the error with which a store or a ledger has panicked.

@@ -20,16 +20,16 @@ const (
 // loadRetainedInstance reads the file. It first renames it if isCopy: a copy of a directory does not inherit the admission of its original.
 func (d *driver) loadRetainedInstance(isCopy bool) (err error) {
 	directory := d.node.directory
-	path, originalPath := directory.getPath(retainedName), directory.getPath(originalRetainedName)
+	path, originalPath := directory.GetPath(retainedName), directory.GetPath(originalRetainedName)
 	if isCopy {
 		err = os.Rename(path, originalPath)
-	} else if d.node.config.IsMoved && !directory.hasEntry(retainedName) {
+	} else if d.node.config.IsMoved && !directory.HasEntry(retainedName) {
 		err = os.Rename(originalPath, path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("move the retained instance: %w", err)
 	}
-	if isCopy && !d.isRelocated {
+	if isCopy && !d.loaded.IsRelocated {
 		return os.RemoveAll(originalPath) // The original runs.
 	}
 	content, err := os.ReadFile(path)
@@ -47,7 +47,7 @@ func (d *driver) saveRetainedInstance() {
 		return
 	}
 	d.savedRetainedInstance = d.device.Instance
-	if err := atomicfile.Write(d.node.directory.getPath(retainedName), strconv.AppendUint(nil, d.device.Instance, 10)); err != nil {
+	if err := atomicfile.Write(d.node.directory.GetPath(retainedName), strconv.AppendUint(nil, d.device.Instance, 10)); err != nil {
 		d.node.logger.Warn("cannot save the retained instance, so this device needs the current invite if its ID changes", "error", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/reachability"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -140,8 +141,8 @@ func (n *Node) GetStatus() Status {
 	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
 	status.IsExclusionRecent, status.Exclusion = d.transport.HasRecentExclusion(recentExclusionAge), d.join.getExclusion()
 	status.RefusedAbandonedDevice = d.transport.FindRejectedAbandonedDevice(recentExclusionAge)
-	status.Superseded = n.directory.listSupersededOutcomes()
-	status.MissesRestores = d.lacksFileIdentity
+	status.Superseded = listSupersededOutcomes(n.directory)
+	status.MissesRestores = d.loaded.LacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()
 	status.Address, status.Uptime = d.getAddress(), d.getTime()
 	status.Workers, status.RunningJobs, status.IsAcceptingJobs = n.config.Workers, int(d.runningCount.Load()), !n.isRejectingJobs.Load()
@@ -198,9 +199,9 @@ func (n *Node) SetAcceptingJobs(isAccepting bool) error {
 
 func (n *Node) storePause(isPaused bool) error {
 	if isPaused {
-		return atomicfile.Write(n.directory.getPath(pausedName), nil)
+		return atomicfile.Write(n.directory.GetPath(datadir.PausedName), nil)
 	}
-	return errors.Join(os.RemoveAll(n.directory.getPath(pausedName)), atomicfile.SyncDirectory(n.directory.path))
+	return errors.Join(os.RemoveAll(n.directory.GetPath(datadir.PausedName)), atomicfile.SyncDirectory(n.directory.Path))
 }
 
 // DropFilter simulates a partition in tests.

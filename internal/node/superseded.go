@@ -14,6 +14,7 @@ import (
 
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/blob"
+	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -23,7 +24,7 @@ const (
 	unlistedJobsInterval    = time.Second
 )
 
-// supersededJob is the content of a JSON file in supersededName. The file beside it holds the output, or the
+// supersededJob is the content of a JSON file in datadir.SupersededName. The file beside it holds the output, or the
 // input of a job that was only saved, unless this device lacked that.
 type supersededJob struct {
 	JobID        string            `json:"id"`
@@ -69,8 +70,8 @@ func (h host) KeepSupersededOutput(jobID string, output model.BlobRef, done func
 }
 
 func (d *driver) createSupersededDirectory() (string, error) {
-	directory := d.node.directory.getPath(supersededName)
-	return directory, errors.Join(os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.node.directory.path))
+	directory := d.node.directory.GetPath(datadir.SupersededName)
+	return directory, errors.Join(os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(d.node.directory.Path))
 }
 
 // writeSupersededOutput links the blob, which needs no space. Without hard links it copies the blob if canCopy is true.
@@ -156,7 +157,7 @@ func copyFileAtomically(sourcePath, path string) error {
 // runUnlistedJobReports polls, because the operator deletes the superseded jobs without telling the node.
 func (d *driver) runUnlistedJobReports() {
 	for {
-		hasSuperseded := len(d.node.directory.listSupersededFiles()) > 0
+		hasSuperseded := len(listSupersededFiles(d.node.directory.GetPath(datadir.SupersededName))) > 0
 		d.loop.post(func() { d.core.UpdateUnlistedJobs(hasSuperseded) })
 		select {
 		case <-d.context.Done():
@@ -166,17 +167,14 @@ func (d *driver) runUnlistedJobReports() {
 	}
 }
 
-func (d *dataDirectory) listSupersededFiles() []string {
-	return listSupersededFiles(d.getPath(supersededName))
-}
-
 func listSupersededFiles(directory string) []string {
 	names, _ := fs.Glob(os.DirFS(directory), "*.json") // fails only on a bad pattern
 	return names
 }
 
-func (d *dataDirectory) listSupersededOutcomes() SupersededOutcomes {
-	directory, names := d.getPath(supersededName), d.listSupersededFiles()
+func listSupersededOutcomes(d *datadir.Directory) SupersededOutcomes {
+	directory := d.GetPath(datadir.SupersededName)
+	names := listSupersededFiles(directory)
 	outcomes := SupersededOutcomes{Directory: directory, Count: len(names)}
 	for _, name := range names[:min(len(names), maxListedSupersededJobs)] {
 		if description, isReadable := readSupersededJob(directory, name); isReadable { // Count still reports an unreadable file.

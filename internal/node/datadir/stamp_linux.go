@@ -1,6 +1,6 @@
 //go:build !android
 
-package node
+package datadir
 
 import (
 	"errors"
@@ -12,11 +12,11 @@ import (
 	"cepheid.example/ceres/internal/node/android"
 )
 
-func isIdentityBirthTime() bool { return !android.IsHost() }
+func IsIdentityBirthTime() bool { return !android.IsHost() }
 
-// readFileIdentity returns the birth time, which no call can set. Unlike the change time
+// ReadFileIdentity returns the birth time, which no call can set. Unlike the change time
 // it survives chown, and unlike the inode number it is not reused and is stable on FAT.
-func readFileIdentity(path string) (uint64, error) {
+func ReadFileIdentity(path string) (uint64, error) {
 	if android.IsHost() {
 		return readInodeNumber(path)
 	}

@@ -1,6 +1,6 @@
 //go:build !android
 
-package node
+package datadir
 
 import (
 	"golang.org/x/sys/unix"

@@ -1,5 +1,5 @@
 //go:build !linux || android
 
-package node
+package datadir
 
 func isFileTransient(string) bool { return false }

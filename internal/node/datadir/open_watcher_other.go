@@ -1,6 +1,6 @@
 //go:build !linux
 
-package node
+package datadir
 
 // openWatcher cannot observe other processes on this system, so it takes every file for opened.
 type openWatcher struct{}

@@ -1,9 +1,7 @@
-package node
+package datadir
 
 import (
 	"encoding/json"
-	"os"
-	"runtime"
 	"testing"
 	"time"
 )
@@ -28,9 +26,9 @@ func TestIsRelocated(t *testing.T) {
 		"format 1 at another path":    {formatOne, makeLocation("/b", "id1", "", false), false, true},
 		"format 1 on another machine": {formatOne, makeLocation("/a\xe9\xe8", "id2", "", true), false, true},
 	} {
-		encoded, err := json.Marshal(deviceRecord{location: test.recorded})
+		encoded, err := json.Marshal(DeviceRecord{location: test.recorded})
 		requireNoError(t, err)
-		var record deviceRecord
+		var record DeviceRecord
 		requireNoError(t, json.Unmarshal(encoded, &record))
 		if actual := record.isRelocated(test.current, test.isCopy); actual != test.expected {
 			t.Errorf("%s: isRelocated = %t; expected %t", name, actual, test.expected)
@@ -57,41 +55,5 @@ func TestIsSameFileIdentity(t *testing.T) {
 		if actual := isSameFileIdentity(test.recorded+uint64(test.change), test.recorded); actual != test.expected {
 			t.Errorf("%s: isSameFileIdentity = %t; expected %t", name, actual, test.expected)
 		}
-	}
-}
-
-func TestRenamedDirectoryKeepsItsID(t *testing.T) {
-	t.Parallel()
-	mesh := startMesh(t, 1)
-	outcomes, device := commitJobs(t, mesh.nodes[0], "job", 3), mesh.nodes[0].GetStatus().Device
-	suffix := "-renamed"
-	if runtime.GOOS == "linux" {
-		suffix += "\xe9" // Latin-1
-	}
-	for _, suffix := range []string{suffix, ""} {
-		config := mesh.stopNode(0)
-		if suffix != "" {
-			requireNoError(t, os.Rename(config.DataDirectory, config.DataDirectory+suffix))
-		}
-		config.DataDirectory += suffix
-		mesh.nodes[0] = mesh.startNode(config)
-		if status := mesh.nodes[0].GetStatus(); status.Device != device || status.IsCopy {
-			t.Fatalf("status in %q is %+v; expected device %s and no copy", config.DataDirectory, status, device)
-		}
-		mesh.waitUntilReady()
-		mesh.checkOutcomes(outcomes)
-	}
-}
-
-// Hard links keep the birth times, as a snapshot of the file system does.
-func TestSnapshotBesideItsOriginalIsANewDevice(t *testing.T) {
-	t.Parallel()
-	mesh := startMesh(t, 1)
-	device, config := mesh.nodes[0].GetStatus().Device, mesh.stopNode(0)
-	original := config.DataDirectory
-	config.DataDirectory += "-snapshot"
-	linkDirectory(t, original, config.DataDirectory)
-	if mesh.startNode(config).GetStatus().Device == device {
-		t.Errorf("the snapshot has the original's ID %s", device)
 	}
 }

@@ -1,14 +1,14 @@
-package node
+package datadir
 
 import (
 	"os"
 	"syscall"
 )
 
-func isIdentityBirthTime() bool { return true }
+func IsIdentityBirthTime() bool { return true }
 
-// readFileIdentity returns the creation time, which copying a file does not keep by default.
-func readFileIdentity(path string) (uint64, error) {
+// ReadFileIdentity returns the creation time, which copying a file does not keep by default.
+func ReadFileIdentity(path string) (uint64, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return 0, err

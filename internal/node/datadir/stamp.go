@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"crypto/rand"
@@ -16,13 +16,13 @@ import (
 const (
 	stampPrefix = "stamp-"
 	// copiedStoreName has stampPrefix, so that the admission of the device deletes it.
-	copiedStoreName = replicaName + "/" + stampPrefix + "copied"
-	// truncatedStoreName marks a store that has lost synced commits, until the same admission.
-	truncatedStoreName = replicaName + "/" + stampPrefix + "truncated"
-	// knownCopyName marks any restored or relocated directory until the same admission. An export reads it, from a copy of the files too.
-	knownCopyName = replicaName + "/" + stampPrefix + "known-copy"
-	// stampInterval bounds the age of a running node's backup that only the commit marker reveals.
-	stampInterval = time.Minute
+	copiedStoreName = ReplicaName + "/" + stampPrefix + "copied"
+	// TruncatedStoreName marks a store that has lost synced commits, until the same admission.
+	TruncatedStoreName = ReplicaName + "/" + stampPrefix + "truncated"
+	// KnownCopyName marks any restored or relocated directory until the same admission. An export reads it, from a copy of the files too.
+	KnownCopyName = ReplicaName + "/" + stampPrefix + "known-copy"
+	// StampInterval bounds the age of a running node's backup that only the commit marker reveals.
+	StampInterval = time.Minute
 	// fatTimeUnit is the resolution of birth times on FAT and exFAT.
 	fatTimeUnit = 10 * time.Millisecond
 	// fatTimeTolerance covers the two readings of the clock from which Linux sets an exFAT file's stored and cached birth time.
@@ -33,14 +33,14 @@ const (
 	// fatModificationTimeUnit is the coarsest resolution of modification times.
 	fatModificationTimeUnit = 2 * time.Second
 	// manifestMarkerPattern matches an empty file that pebble replaces whenever it opens the store.
-	manifestMarkerPattern = storeName + "/marker.manifest.*"
+	manifestMarkerPattern = StoreName + "/marker.manifest.*"
 )
 
-// stamp names an empty file of the replica and a property of it that copying does not
+// Stamp names an empty file of the replica and a property of it that copying does not
 // preserve. A restored backup has the store's record of the stamp, but another file.
-// The stamp is replaced at each start and stop and every stampInterval, so that a restore cannot skip it as unchanged.
+// The stamp is replaced at each start and stop and every StampInterval, so that a restore cannot skip it as unchanged.
 // A replaced stamp is extended before its deletion, which invalidates its hard links.
-type stamp struct {
+type Stamp struct {
 	Name string
 	fileIdentity
 	// Subvolume tells a Btrfs snapshot, which keeps FileIdentity. It is 0 elsewhere, and in disk format 2.
@@ -61,7 +61,7 @@ type fileIdentity struct {
 }
 
 func identifyFile(path string) (identity fileIdentity, err error) {
-	identity.FileIdentity, err = readFileIdentity(path)
+	identity.FileIdentity, err = ReadFileIdentity(path)
 	if err == nil && readSubvolumeID(path) != 0 {
 		identity.InodeNumber, err = readInodeNumber(path)
 	}
@@ -71,7 +71,7 @@ func identifyFile(path string) (identity fileIdentity, err error) {
 	return identity, err
 }
 
-// matchesFile takes the result of readFileIdentity for path.
+// matchesFile takes the result of ReadFileIdentity for path.
 func (f fileIdentity) matchesFile(path string, identity uint64) bool {
 	if f.InodeNumber != 0 {
 		number, err := readInodeNumber(path)
@@ -83,12 +83,12 @@ func (f fileIdentity) matchesFile(path string, identity uint64) bool {
 	return isSameFileIdentity(identity, f.FileIdentity)
 }
 
-func (d *dataDirectory) getStampPath(name string) string {
-	return filepath.Join(d.getPath(replicaName), name)
+func (d *Directory) getStampPath(name string) string {
+	return filepath.Join(d.GetPath(ReplicaName), name)
 }
 
-func (d *dataDirectory) createStamp() (*stamp, error) {
-	created := &stamp{Name: stampPrefix + strings.ToLower(rand.Text()), HasCommitMarker: true}
+func (d *Directory) CreateStamp() (*Stamp, error) {
+	created := &Stamp{Name: stampPrefix + strings.ToLower(rand.Text()), HasCommitMarker: true}
 	path := d.getStampPath(created.Name)
 	err := atomicfile.Write(path, nil)
 	if err == nil {
@@ -112,14 +112,14 @@ func inspectFile(path string) (info fs.FileInfo, identity uint64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	identity, err = readFileIdentity(path)
+	identity, err = ReadFileIdentity(path)
 	return info, identity, err
 }
 
-// isRestored reports whether the file of recorded is missing, replaced or a copy, or its commit marker restored. Disk format 1 has no stamp, so recorded may be nil.
-func (d *dataDirectory) isRestored(recorded *stamp, commitCount uint64) (bool, error) {
+// IsRestored reports whether the file of recorded is missing, replaced or a copy, or its commit marker restored. Disk format 1 has no stamp, so recorded may be nil.
+func (d *Directory) IsRestored(recorded *Stamp, commitCount uint64) (bool, error) {
 	if recorded == nil {
-		return d.hasEntry(copiedStoreName), nil
+		return d.HasEntry(copiedStoreName), nil
 	}
 	path := d.getStampPath(recorded.Name)
 	info, identity, err := inspectFile(path)
@@ -138,19 +138,19 @@ func (d *dataDirectory) isRestored(recorded *stamp, commitCount uint64) (bool, e
 	return d.isCommitMarkerRestored(commitCount)
 }
 
-// markCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:
+// MarkCopiedStore creates copiedStoreName if the store was copied since its last start, for a record without a stamp:
 // a copy that keeps an empty file's modification time gives it another birth time.
 // It must precede the opening of the store, which replaces that file.
-func (d *dataDirectory) markCopiedStore() error {
-	markers, _ := fs.Glob(os.DirFS(d.path), manifestMarkerPattern) // fails only on a bad pattern
-	if len(markers) == 0 || !isIdentityBirthTime() {
+func (d *Directory) MarkCopiedStore() error {
+	markers, _ := fs.Glob(os.DirFS(d.Path), manifestMarkerPattern) // fails only on a bad pattern
+	if len(markers) == 0 || !IsIdentityBirthTime() {
 		return nil
 	}
-	info, birthTime, err := inspectFile(d.getPath(markers[len(markers)-1]))
+	info, birthTime, err := inspectFile(d.GetPath(markers[len(markers)-1]))
 	if err != nil || birthTime == 0 || info.ModTime().Sub(time.Unix(0, int64(birthTime))).Abs() <= fatModificationTimeUnit+fatTimeTolerance {
 		return err
 	}
-	return atomicfile.Write(d.getPath(copiedStoreName), nil)
+	return atomicfile.Write(d.GetPath(copiedStoreName), nil)
 }
 
 // isSameFileIdentity compares exactly, unless both values are times with the resolution of FAT.
@@ -163,9 +163,9 @@ func isSameFileIdentity(first, second uint64) bool {
 	return shift.Abs() <= maxTimeZoneShift && (difference-shift).Abs() <= fatTimeTolerance
 }
 
-// deleteOtherStamps must follow the sync of the record that names current.
-func (d *dataDirectory) deleteOtherStamps(current *stamp) error {
-	entries, err := os.ReadDir(d.getPath(replicaName))
+// DeleteOtherStamps must follow the sync of the record that names current.
+func (d *Directory) DeleteOtherStamps(current *Stamp) error {
+	entries, err := os.ReadDir(d.GetPath(ReplicaName))
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), stampPrefix) && entry.Name() != current.Name {
 			path := d.getStampPath(entry.Name())
@@ -181,48 +181,4 @@ func invalidateStamp(path string) error {
 		return err
 	}
 	return errors.Join(file.Truncate(1), file.Sync(), file.Close())
-}
-
-// runStampRotation logs only the first of consecutive failures.
-func (d *driver) runStampRotation() {
-	rotations := time.NewTicker(stampInterval)
-	defer rotations.Stop()
-	for hasFailed := false; ; {
-		select {
-		case <-d.context.Done():
-			return
-		case <-rotations.C:
-		}
-		err := d.rotateStamp()
-		if err != nil && !hasFailed && d.context.Err() == nil {
-			d.node.logger.Warn("the stamp of the data directory was not replaced", "error", err)
-		}
-		hasFailed = err != nil
-	}
-}
-
-// rotateStamp replaces the stamp of a running device. A copy keeps its wrong one until a view admits it.
-func (d *driver) rotateStamp() error {
-	isAdmitted, err := call(d.context, d, func(done func(bool)) { done(d.unsavedRecord == nil) })
-	if err != nil || !isAdmitted {
-		return err
-	}
-	created, err := d.node.directory.createStamp()
-	if err != nil {
-		return err
-	}
-	loadErr, err := call(d.context, d, func(done func(error)) {
-		record, err := loadDeviceRecord(d.storage)
-		if err != nil {
-			done(err)
-			return
-		}
-		record.Stamp = created
-		record.save(d.storage)
-		d.storage.Sync(func() { done(nil) })
-	})
-	if err != nil || loadErr != nil {
-		return errors.Join(err, loadErr)
-	}
-	return d.node.directory.deleteOtherStamps(created)
 }

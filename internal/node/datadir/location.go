@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"bytes"
@@ -50,12 +50,12 @@ func makeLocation(path, machineID, otherIDs string, isMachineIDTransient bool) l
 
 // isRelocated reports whether the directory at current may be a second instance of the one that wrote r.
 // Another mount point or transient machine ID is no reason, as long as the files are the same.
-func (r *deviceRecord) isRelocated(current location, isCopy bool) bool {
+func (r *DeviceRecord) isRelocated(current location, isCopy bool) bool {
 	return r.Location != current.Location && (isCopy || r.Machine != current.Machine || r.hasOriginalBeside(current))
 }
 
 // hasOriginalBeside recognizes a snapshot or a mounted image, whose stamp equals the original's.
-func (r *deviceRecord) hasOriginalBeside(current location) bool {
+func (r *DeviceRecord) hasOriginalBeside(current location) bool {
 	keyFile, err := os.ReadFile(filepath.Join(string(r.Path), identity.DeviceFileName))
 	if err != nil || !bytes.Equal(keyFile, r.KeyFile) {
 		return false
