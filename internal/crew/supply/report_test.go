@@ -1,0 +1,29 @@
+package supply
+
+import "testing"
+
+func TestCheckDay(t *testing.T) {
+	const (
+		day     = "2027-01-09"
+		twoDays = "tally: the rows are dated 2027-01-08 to 2027-01-09\n"
+	)
+	for _, test := range []struct {
+		stderr                 string
+		isDelivery, isAccepted bool
+	}{
+		{"", true, true},
+		{twoDays, false, true},
+		{twoDays, true, false},
+		{string(KindStock) + twoDays, true, true},
+		{string(KindReceived) + twoDays, false, false},
+		{string(KindReceived) + twoDays + "tally: read for the day 2027-01-09\n", false, true},
+		{string(KindReceived) + twoDays + "tally: read for the day 2027-01-08\n", false, false},
+		{"tally: the rows are dated 2027-01-09 to 2027-01-09\n", true, true},
+		{"tally: the earliest expiry is 2027-01-09\n", false, true},
+		{"tally: the earliest expiry is 2027-01-08\n", false, false},
+	} {
+		if reason := ParseReport(test.stderr).CheckDay(day, test.isDelivery); (reason == "") != test.isAccepted {
+			t.Errorf("stderr %q with isDelivery %v gave the reason %q; expected isAccepted %v", test.stderr, test.isDelivery, reason, test.isAccepted)
+		}
+	}
+}
