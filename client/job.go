@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 // State is the progress of a job.
@@ -123,6 +125,8 @@ func DescribeFailure(limit string, exitCode uint32, stderr string) string {
 	switch {
 	case limit != "":
 		reason = "the job exceeded its " + limit + " limit"
+	case exitCode == model.ExitCodeSelfCheck:
+		reason = "the job's self-check failed"
 	case exitCode != 0:
 		reason = fmt.Sprintf("the job exited with code %d", exitCode)
 	default:

@@ -72,6 +72,8 @@ type Config struct {
 	CompileCacheDirectory string
 	// EmulateLink shapes outgoing mesh traffic, in the syntax of --emulate-link.
 	EmulateLink string
+	// EmulatesFaultyWorker flips one bit of each input of up to 32 KiB that the device runs. It is for tests.
+	EmulatesFaultyWorker bool
 	// AllowFaultInjection enables [client.Client.SetDropFilter].
 	AllowFaultInjection bool
 	// CPUProfilePath, if set, receives a CPU profile from Start until Close.
@@ -114,6 +116,7 @@ func Start(config Config) (*Node, error) {
 		DisableDiscovery:      config.DisableDiscovery,
 		Workers:               config.Workers,
 		EmulateLink:           config.EmulateLink,
+		EmulatesFaultyWorker:  config.EmulatesFaultyWorker,
 		IsMoved:               config.IsMoved,
 		DiskBudget:            config.DiskBudget,
 		HasQueuedSheets:       outbox.HasUnsentSheets(config.DataDirectory),

@@ -32,6 +32,7 @@ type nodeCommand struct {
 	LogFormat       string        `env:"CERES_LOG_FORMAT" default:"text" enum:"text,json" help:"text or json."`
 	EmulateLink     string        `env:"CERES_EMULATE_LINK" placeholder:"SPEC" help:"For tests: shape all outgoing mesh traffic, for example delay=25ms,jitter=5ms,loss=1%,rate=20mbit."`
 	FaultInjection  bool          `env:"CERES_FAULT_INJECTION" hidden:"" help:"For tests: serve the drop filter endpoint."`
+	FaultyWorker    bool          `name:"emulate-faulty-worker" hidden:"" help:"For tests: flip one bit of each small input that this device runs."`
 	CPUProfile      string        `env:"CERES_CPU_PROFILE" type:"path" hidden:"" help:"Write a CPU profile to this file."`
 }
 
@@ -113,6 +114,7 @@ func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
 		IsMoved:               c.Moved,
 		CompileCacheDirectory: c.CompileCacheDir,
 		EmulateLink:           c.EmulateLink,
+		EmulatesFaultyWorker:  c.FaultyWorker,
 		AllowFaultInjection:   c.FaultInjection || c.EmulateLink != "",
 		CPUProfilePath:        c.CPUProfile,
 		Logger:                logger,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"cepheid.example/ceres/internal/node/blob"
@@ -102,6 +103,10 @@ func (d *driver) makeRequests(jobs []*model.Job) ([]sandbox.Request, error) {
 	requests := make([]sandbox.Request, len(jobs))
 	for index, job := range jobs {
 		requests[index] = sandbox.Request{Program: job.Spec.Program, ProgramPath: programPath, Input: job.Input, InputRef: job.Spec.Input, Parameters: job.Spec.Parameters}
+		if d.node.config.EmulatesFaultyWorker && len(job.Input) > 0 {
+			requests[index].Input = slices.Clone(job.Input)
+			requests[index].Input[len(job.Input)-1] ^= 1
+		}
 		for _, ref := range job.Spec.Parameters.Decode().SharedInputs {
 			path, err := d.blobs.GetPath(ref)
 			if err != nil {

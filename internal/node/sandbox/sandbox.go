@@ -60,7 +60,7 @@ const (
 	FailureSourceJob FailureSource = iota
 	// FailureSourceEngine is an overflow of the call stack, which is far smaller in the interpreter.
 	FailureSourceEngine
-	// FailureSourceDevice is a failure of the compiler or the runtime, which a module and a damaged device can both cause.
+	// FailureSourceDevice is a failure of the compiler, the runtime or a self-check, which a module and a damaged device can both cause.
 	FailureSourceDevice
 )
 

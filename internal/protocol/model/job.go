@@ -144,6 +144,10 @@ func (l Limit) String() string { return [...]string{"", "time", "memory", "outpu
 // ExitCodeTrap is the exit code of a guest that trapped.
 const ExitCodeTrap = 134
 
+// ExitCodeSelfCheck is the exit code by which a guest reports that its device has computed wrongly (O2).
+// It is far outside the range of 0 to 255 that programs use.
+const ExitCodeSelfCheck = 0x5E1FC4EC
+
 // Outcome is the product of one execution.
 type Outcome struct {
 	Limit       Limit

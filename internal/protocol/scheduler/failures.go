@@ -133,9 +133,11 @@ func (f *failureTable) canRetry(job *model.Job) bool {
 
 // classifyFailure returns the outcome of unconfirmed if it is the job's own, and otherwise records it and returns nil.
 func (f *failureTable) classifyFailure(key model.JobKey, spec model.Spec, unconfirmed *machine.UnconfirmedFailureError) *model.Outcome {
+	// The interpreter can cause a crash or a stack overflow, but no failed self-check.
+	isEngineSuspect := isSlow(f.env.Self) && unconfirmed.Outcome.ExitCode != model.ExitCodeSelfCheck
 	own := wire.Witness{
 		Device: f.env.Self.Device, Spec: spec, Limit: unconfirmed.Outcome.Limit, ExitCode: unconfirmed.Outcome.ExitCode,
-		IsSlow: isSlow(f.env.Self) && !mutation.IsRemoved(mutation.SlowWorkerDefers),
+		IsSlow: isEngineSuspect && !mutation.IsRemoved(mutation.SlowWorkerDefers),
 	}
 	isConfirmed := !unconfirmed.NeedsWitness || mutation.IsRemoved(mutation.CrashNeedsWitness)
 	if known := f.jobs[key].witness; known != nil && (known.Device != own.Device || mutation.IsRemoved(mutation.WitnessIsOtherDevice)) {

@@ -10,6 +10,21 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
+// A mesh of interpreters has no fast worker that could take the job instead.
+func TestFailedSelfCheckNeedsNoFastWorker(t *testing.T) {
+	s, _ := makeScheduler(model.Member{Workers: 1, Speed: 10})
+	failures, job := &s.executor.failures, &model.Job{ID: "a"}
+	key := model.HashJobID(job.ID)
+	failure := &machine.UnconfirmedFailureError{Outcome: &model.Outcome{ExitCode: model.ExitCodeSelfCheck}, NeedsWitness: true}
+	if failures.classifyFailure(key, job.Spec, failure) != nil || failures.needsFastWorker(job) {
+		t.Fatal("the first failed self-check is an outcome, or excludes slow workers")
+	}
+	failures.recordWitness(key, &wire.Witness{Device: model.DeviceID{1}, ExitCode: model.ExitCodeSelfCheck})
+	if failures.classifyFailure(key, job.Spec, failure) == nil {
+		t.Error("a self-check that has failed on two devices is no outcome")
+	}
+}
+
 func TestUnconfirmedFailureIsKeptOnlyIfItIsTheJobs(t *testing.T) {
 	other := model.DeviceID{1}
 	for name, test := range map[string]struct {
