@@ -89,9 +89,6 @@ func (d *driver) handleMessages(messages []transport.Message) {
 	events := d.receivedEvents[:0]
 	for _, message := range messages {
 		envelope, err := wire.DecodeEnvelope(message.From, message.Payload)
-		if errors.Is(err, wire.ErrUnknownMessage) {
-			continue
-		}
 		if err != nil {
 			counters.malformedMessages.Add(1)
 			continue

@@ -13,9 +13,7 @@ type view struct {
 	epoch   uint32
 	members []*model.Member
 	policy  model.Policy
-	// retainedDevices is policy.ListRetainedDevices.
-	retainedDevices []model.DeviceID
-	hasSelf         bool // lists the local device with its current incarnation
+	hasSelf bool // lists the local device with its current incarnation
 }
 
 func (v *view) findMember(device model.DeviceID) *model.Member {
@@ -41,14 +39,14 @@ func (v *view) checkPolicy(device *remoteDevice) error {
 		return identity.ErrKeyRevoked
 	case v.findMember(device.id) != nil:
 		return nil
-	case device.generation < v.policy.InviteGeneration && v.retainedDevices != nil && !v.isRetained(device.id) && !v.isRetained(device.retainedID):
+	case device.generation < v.policy.InviteGeneration && v.policy.RetainedDevices != nil && !v.isRetained(device.id) && !v.isRetained(device.retainedID):
 		return identity.ErrInviteReplaced
 	}
 	return identity.CheckGeneration(device.key, device.generation, &v.policy)
 }
 
 func (v *view) isRetained(device model.DeviceID) bool {
-	_, isFound := slices.BinarySearchFunc(v.retainedDevices, device, model.DeviceID.Compare)
+	_, isFound := slices.BinarySearchFunc(v.policy.RetainedDevices, device, model.DeviceID.Compare)
 	return isFound
 }
 
@@ -65,11 +63,8 @@ func (t *Transport) IsRetained() bool {
 func (t *Transport) SetMembers(epoch model.Epoch, members []*model.Member, policy model.Policy) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous, retainedDevices := t.view.policy, t.view.retainedDevices
-	if policy.InviteGeneration != previous.InviteGeneration {
-		retainedDevices = policy.ListRetainedDevices()
-	}
-	t.view = view{epoch: uint32(min(epoch, math.MaxUint32)), members: members, policy: policy, retainedDevices: retainedDevices}
+	previous := t.view.policy
+	t.view = view{epoch: uint32(min(epoch, math.MaxUint32)), members: members, policy: policy}
 	t.view.hasSelf = t.view.isMember(processID{t.device.ID, t.incarnation})
 
 	// RetainedKeys changes only together with InviteGeneration.

@@ -20,15 +20,11 @@ const (
 	restartHeartbeats = 120
 )
 
-func (n *extendedNotice) listRevokedDevices() []model.DeviceID {
-	return (&model.Policy{Extensions: n.extensions}).ListRevokedDevices()
-}
-
 // revokesUnnamedDevice reports whether other has revoked a present member by naming only other IDs with its key.
 // An ID that has not been present during the wait may be a former one of a named device, and is in no group.
 func (f *Guard) revokesUnnamedDevice(other *otherHistory) bool {
 	isNamed, hasNamedID := map[model.DeviceID]bool{}, map[model.KeyFingerprint]bool{}
-	for _, device := range other.listRevokedDevices() {
+	for _, device := range other.RevokedDevices {
 		isNamed[device], hasNamedID[device.GetKeyFingerprint()] = true, true
 	}
 	isUnnamedClone := func(device model.DeviceID) bool { return hasNamedID[device.GetKeyFingerprint()] && !isNamed[device] }

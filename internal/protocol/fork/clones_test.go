@@ -13,10 +13,8 @@ import (
 
 // makeRevokingHistory returns a history that has revoked the key of clone by naming the IDs in named.
 func makeRevokingHistory(clone *model.Member, named ...model.DeviceID) *otherHistory {
-	var policy model.Policy
-	policy.SetRevokedDevices(named)
-	notice := &wire.HistoryNotice{RevokedKeys: []model.KeyFingerprint{clone.Device.GetKeyFingerprint()}}
-	return &otherHistory{extendedNotice: &extendedNotice{notice, policy.Extensions}, forkID: 1}
+	notice := &wire.HistoryNotice{RevokedKeys: []model.KeyFingerprint{clone.Device.GetKeyFingerprint()}, RevokedDevices: named}
+	return &otherHistory{HistoryNotice: notice, forkID: 1}
 }
 
 func (s *script) adoptsRevocations(other *otherHistory) bool {

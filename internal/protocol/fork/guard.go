@@ -52,7 +52,7 @@ type Guard struct {
 	formerAddresses []string
 	hasLost         bool
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
-	unrecorded                                 *extendedNotice
+	unrecorded                                 *wire.HistoryNotice
 	nextNoticeAt, nextRequestAt, nextForwardAt time.Duration
 	// latestRank is the last rank that a view has fixed. No different one is fixed before nextRankAt.
 	latestRank model.Rank
@@ -135,7 +135,7 @@ func (f *Guard) AdmitEnvelope(from *model.Peer, envelope wire.Envelope) bool {
 	case view == nil:
 		return !isNotice
 	case isNotice:
-		f.handleNotice(from, &extendedNotice{notice, envelope.Extensions})
+		f.handleNotice(from, notice)
 		return false
 	case view.Policy.IsAbandoned(from.Device) || f.isOtherBranch(envelope):
 		f.RefusePeer(from)
@@ -182,19 +182,18 @@ func (f *Guard) getHistory() model.History {
 }
 
 // sendNotice describes this history to a peer. received is the peer's latest notice, or nil.
-func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *extendedNotice) {
+func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *wire.HistoryNotice) {
 	view, policy := f.env.View, &f.env.View.Policy
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
+		RevokedDevices: policy.RevokedDevices,
 	}
-	var shared model.Policy
-	shared.SetRevokedDevices(policy.ListRevokedDevices())
 	if other := f.findOtherHistory(received); other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
 		notice.NeedsFixedRank = f.needsFixedRank(other)
 		if other.InviteGeneration < policy.InviteGeneration {
-			notice.RetainedKeys, shared.Extensions = policy.RetainedKeys, policy.Extensions
+			notice.RetainedKeys, notice.RetainedDevices = policy.RetainedKeys, policy.RetainedDevices
 		}
 	}
 	if received != nil && received.Kind == wire.NoticeSnapshotRequest && f.membership.ReserveTransfer(to.Device, received.History.Epoch) {
@@ -203,10 +202,10 @@ func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *exten
 	if _, listed := view.FindMember(to.Device); to.Device == f.env.Self.Device || listed != nil && listed.Address != to.Address {
 		to = &model.Peer{Address: to.Address} // The device ID may have a process in each history.
 	}
-	f.env.SendExtended(to, notice, shared.Extensions)
+	f.env.Send(to, notice)
 }
 
-func (f *Guard) handleNotice(from *model.Peer, notice *extendedNotice) {
+func (f *Guard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 	view, other := f.env.View, f.findOtherHistory(notice)
 	if other != nil {
 		f.observeContact(other)
@@ -239,12 +238,12 @@ func (f *Guard) handleNotice(from *model.Peer, notice *extendedNotice) {
 func (f *Guard) resolveFork(peer *model.Peer, other *otherHistory) {
 	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
 	if f.isOutrankedBy(other) {
-		f.moveToHistory(peer, other.extendedNotice, other.sharedEpoch)
+		f.moveToHistory(peer, other.HistoryNotice, other.sharedEpoch)
 	}
 }
 
 // moveToHistory leaves this history for that of notice, or first asks peer for a snapshot.
-func (f *Guard) moveToHistory(peer *model.Peer, notice *extendedNotice, sharedEpoch model.Epoch) {
+func (f *Guard) moveToHistory(peer *model.Peer, notice *wire.HistoryNotice, sharedEpoch model.Epoch) {
 	switch now := f.env.Now(); {
 	case notice.Snapshot != nil:
 		f.loseFork(&model.LostFork{SharedEpoch: sharedEpoch, Snapshot: notice.Snapshot, Addresses: []string{peer.Address}})

@@ -15,8 +15,6 @@ import (
 // Disputed records can outlast a merge, as when their groups are full. Heartbeats then name their shards, which alone prove nothing.
 
 const (
-	// mergeStageTag is the extension of a heartbeat and of its findings that holds a machine.MergeStage. Findings keep the highest.
-	mergeStageTag model.ExtensionTag = 8
 	// moveHeartbeats is the time from a device's last notice until it is a member here, and reports its records.
 	moveHeartbeats = 10
 	// reportHeartbeats is how long such a report lasts, so that lost replies do not end the merge.
@@ -27,21 +25,8 @@ const (
 	maxMergeHeartbeats = 300
 )
 
-// EncodeMergeStage returns the extension of a heartbeat that announces stage.
-func EncodeMergeStage(stage machine.MergeStage) model.Extensions {
-	if stage == machine.MergeFinished {
-		return ""
-	}
-	return model.ExtensionFields{mergeStageTag: string([]byte{byte(stage)})}.Encode()
-}
-
-func decodeMergeStage(extensions model.Extensions) machine.MergeStage {
-	if extensions != "" {
-		if value := extensions.Decode()[mergeStageTag]; value != "" {
-			return min(machine.MergeStage(value[0]), machine.MergeRefused)
-		}
-	}
-	return machine.MergeFinished
+func getMergeStage(state *wire.HeartbeatState) machine.MergeStage {
+	return min(machine.MergeStage(state.MergeStage), machine.MergeRefused)
 }
 
 // isMergeRecent reports whether the latest merge has started within heartbeatCount intervals.
@@ -91,8 +76,8 @@ func (f *Guard) ObserveRefusal() {
 }
 
 // ExchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.
-func (f *Guard) ExchangeMergeStage(heartbeat *wire.Call) model.Extensions {
-	stage := decodeMergeStage(heartbeat.Extensions)
+func (f *Guard) ExchangeMergeStage(heartbeat *wire.Call) wire.HeartbeatState {
+	stage := getMergeStage(&heartbeat.State)
 	if stage > machine.MergeStalled && !f.env.IsMerging() {
 		f.env.Merge.StartedAt = f.env.Now()
 	}
@@ -103,22 +88,22 @@ func (f *Guard) ExchangeMergeStage(heartbeat *wire.Call) model.Extensions {
 	case stage != machine.MergeFinished:
 		stage = f.env.LocalMergeStage
 	}
-	return EncodeMergeStage(stage).Merge(f.exchangeUnmergedJobs(heartbeat))
+	return wire.HeartbeatState{MergeStage: uint8(stage), UnmergedJobs: f.exchangeUnmergedJobs(heartbeat)}
 }
 
 // exchangeUnmergedJobs learns the unmerged jobs of a heartbeat, and returns this device's for the reply.
-func (f *Guard) exchangeUnmergedJobs(heartbeat *wire.Call) model.Extensions {
-	f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(heartbeat.Extensions)
+func (f *Guard) exchangeUnmergedJobs(heartbeat *wire.Call) model.UnmergedJobs {
+	f.env.Merge.UnmergedJobs = heartbeat.State.UnmergedJobs
 	if !f.membership.IsLeading() {
 		f.unmergedFindings = [reportHeartbeats]model.UnmergedJobs{f.env.Merge.UnmergedJobs} // in case this device leads next
 	}
-	return wire.EncodeUnmergedJobs(f.env.GetLocalUnmergedJobs())
+	return f.env.GetLocalUnmergedJobs()
 }
 
 // updateUnmergedJobs sets the jobs for the next heartbeat to those of the last reportHeartbeats findings.
 func (f *Guard) updateUnmergedJobs(findings *wire.Findings) {
 	copy(f.unmergedFindings[1:], f.unmergedFindings[:])
-	f.unmergedFindings[0], f.env.Merge.UnmergedJobs = wire.DecodeUnmergedJobs(findings.Extensions), model.UnmergedJobs{}
+	f.unmergedFindings[0], f.env.Merge.UnmergedJobs = findings.State.UnmergedJobs, model.UnmergedJobs{}
 	for _, jobs := range f.unmergedFindings {
 		f.env.Merge.UnmergedJobs = f.env.Merge.UnmergedJobs.Union(jobs)
 	}
@@ -126,7 +111,7 @@ func (f *Guard) updateUnmergedJobs(findings *wire.Findings) {
 
 // UpdateMergeStage follows the end of a heartbeat of this device.
 func (f *Guard) UpdateMergeStage(findings *wire.Findings) {
-	stage := decodeMergeStage(findings.Extensions)
+	stage := getMergeStage(&findings.State)
 	if stage != machine.MergeRefused && !f.isMergeRecent(maxMergeHeartbeats) {
 		stage = min(stage, machine.MergeStalled)
 	}

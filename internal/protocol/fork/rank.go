@@ -14,21 +14,15 @@ import (
 // With two ranks at once it could win against one history and lose to a lower one, and three could each move to the next.
 const rankIntervalHeartbeats = 15
 
-// extendedNotice is a notice with the extensions of its envelope. Those are extensions of the sender's policy: its revoked devices, and with RetainedKeys all.
-type extendedNotice struct {
-	*wire.HistoryNotice
-	extensions model.Extensions
-}
-
 // otherHistory is another history, as a notice describes it.
 type otherHistory struct {
-	*extendedNotice
+	*wire.HistoryNotice
 	sharedEpoch model.Epoch
 	forkID      uint64
 }
 
 // findOtherHistory returns nil if notice is nil or of this device's history.
-func (f *Guard) findOtherHistory(notice *extendedNotice) *otherHistory {
+func (f *Guard) findOtherHistory(notice *wire.HistoryNotice) *otherHistory {
 	if notice == nil {
 		return nil
 	}
@@ -189,7 +183,7 @@ func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Po
 	}
 	merged := *policy
 	merged.RevokedKeys = model.MergeSorted(policy.RevokedKeys, other.RevokedKeys, cmp.Compare)
-	merged.SetRevokedDevices(model.MergeSorted(policy.ListRevokedDevices(), other.listRevokedDevices(), model.DeviceID.Compare))
+	merged.RevokedDevices = model.MergeSorted(policy.RevokedDevices, other.RevokedDevices, model.DeviceID.Compare)
 	if hasNewerInvite {
 		f.adoptInvite(&merged, other)
 	}
@@ -208,9 +202,9 @@ func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Po
 func (f *Guard) adoptInvite(policy *model.Policy, other *otherHistory) {
 	keys, devices := model.ListIdentities(f.env.View.ListPresentMembers())
 	policy.InviteGeneration, policy.RetainedKeys = other.InviteGeneration, model.MergeSorted(keys, other.RetainedKeys, model.CompareKeys)
-	otherPolicy := model.Policy{InviteGeneration: other.InviteGeneration, Extensions: other.extensions}
-	if otherDevices := otherPolicy.ListRetainedDevices(); otherDevices != nil {
-		policy.SetRetainedDevices(model.MergeSorted(devices, otherDevices, model.DeviceID.Compare))
+	policy.RetainedDevices = nil
+	if other.RetainedDevices != nil {
+		policy.RetainedDevices = model.MergeSorted(devices, other.RetainedDevices, model.DeviceID.Compare)
 	}
 }
 
@@ -219,7 +213,7 @@ func (f *Guard) requestRecord(other *otherHistory) {
 	switch {
 	case f.mergePolicy(&f.env.View.Policy, other) == nil:
 	case f.membership.IsLeading():
-		f.unrecorded = other.extendedNotice
+		f.unrecorded = other.HistoryNotice
 	default:
 		f.forwardNotice(other)
 	}
@@ -230,7 +224,7 @@ func (f *Guard) forwardNotice(other *otherHistory) {
 	if f.membership.GetLeader() != nil && other.Kind != wire.NoticeForwarded {
 		forwarded := *other.HistoryNotice
 		forwarded.Kind, forwarded.Snapshot = wire.NoticeForwarded, nil
-		f.env.SendExtended(&f.membership.GetLeader().Peer, &forwarded, other.extensions)
+		f.env.Send(&f.membership.GetLeader().Peer, &forwarded)
 	}
 }
 

@@ -249,7 +249,7 @@ func (l *leader) checkAmendment(heartbeat *tree.Round) {
 // recordDecision ends the backoff. It also ends the resize once a view has made one, so that no ballot with it can be decided after the answer.
 func (a *pendingAmendment) recordDecision(decision *model.Decision) {
 	a.retryAt = 0
-	if decision != nil && decision.Change.Policy != nil && decision.Change.FieldSizeLimit == 1 {
+	if decision != nil && decision.Change.Kind.ResetsFieldSize() {
 		a.ResizesField = false
 	}
 }
@@ -268,9 +268,7 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
 	}
 	policy.RevokedKeys = model.MergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
-	if len(a.Revoked) > 0 {
-		policy.SetRevokedDevices(model.MergeSorted(policy.ListRevokedDevices(), a.Revoked, model.DeviceID.Compare))
-	}
+	policy.RevokedDevices = model.MergeSorted(policy.RevokedDevices, a.Revoked, model.DeviceID.Compare)
 	policy.AbandonedDevices = model.MergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
 	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
 	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
@@ -280,11 +278,21 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 		policy.TrustedBefore = view.Epoch + 1
 	}
 	if a.InviteGeneration > policy.InviteGeneration {
-		keys, devices := model.ListIdentities(a.listAnsweringMembers(view))
-		policy.InviteGeneration, policy.RetainedKeys = a.InviteGeneration, keys
-		policy.SetRetainedDevices(devices)
+		policy.InviteGeneration = a.InviteGeneration
+		policy.RetainedKeys, policy.RetainedDevices = model.ListIdentities(a.listAnsweringMembers(view))
 	}
 	return &policy
+}
+
+// getChangeKind returns the kind of the change of view to policy, the result of makePolicy.
+func (a *pendingAmendment) getChangeKind(view *placement.View, policy *model.Policy) model.ChangeKind {
+	switch {
+	case policy.AbandonedBefore != view.Policy.AbandonedBefore:
+		return model.ChangeSevereRecovery
+	case a.ResizesField:
+		return model.ChangeResize
+	}
+	return model.ChangeRoutine
 }
 
 // countAbandoned counts once for each view, because every reply to a round asks, and 4,000 members take milliseconds.

@@ -31,7 +31,7 @@ func (l *leader) restoreEarlierPeak(change *model.ViewChange) {
 		peak = max(peak, len(isCounted))
 	}
 	if peak > view.FieldSize {
-		change.SetEarlierPeak(peak)
+		change.EarlierPeak = uint32(peak)
 	}
 }
 

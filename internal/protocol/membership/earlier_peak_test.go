@@ -66,7 +66,7 @@ func replayRestartsBeforeUpgrade(t *testing.T) *script {
 func checkEarlierPeak(s *script, expected int) error {
 	var change model.ViewChange
 	s.membership.leader.restoreEarlierPeak(&change)
-	if actual := change.GetEarlierPeak(); actual != expected {
+	if actual := int(change.EarlierPeak); actual != expected {
 		return fmt.Errorf("the earlier peak is %d; expected %d", actual, expected)
 	}
 	return nil

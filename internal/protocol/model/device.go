@@ -93,8 +93,13 @@ type Policy struct {
 	// RetainedKeys, sorted, belong to the devices that were members when the
 	// invite was last replaced. Their older certificates stay valid.
 	RetainedKeys []PublicKey
+	// RetainedDevices, sorted, restricts RetainedKeys to these IDs, because copies of a data directory share a key.
+	// It changes with InviteGeneration, and is nil if release 0.2.0 or an earlier one has replaced the invite.
+	RetainedDevices []DeviceID
 	// RevokedKeys, sorted, are refused permanently.
 	RevokedKeys []KeyFingerprint
+	// RevokedDevices, sorted, are the IDs that those revocations have named. Releases up to 0.2.0 did not store them.
+	RevokedDevices []DeviceID
 	// AbandonedDevices, sorted, were given up by the severe recovery step.
 	AbandonedDevices []DeviceID
 	// TrustedBefore is set by recovery: for earlier epochs a restarted disk
@@ -103,8 +108,9 @@ type Policy struct {
 	// AbandonedBefore is the first epoch after the latest severe recovery step, or 0.
 	AbandonedBefore Epoch
 	// Forks has a record for each other history that this one has met, oldest first.
-	Forks      []ForkRecord
-	Extensions Extensions
+	Forks []ForkRecord
+	// Recoveries has the latest recoveries by a minority or by a running majority, oldest first.
+	Recoveries []Recovery
 }
 
 // IsRevoked reports whether the key of device is revoked.

@@ -63,3 +63,10 @@ func (e Extensions) Merge(other Extensions) Extensions {
 	}
 	return fields.Encode()
 }
+
+// WithField returns e with value under tag.
+func (e Extensions) WithField(tag ExtensionTag, value string) Extensions {
+	fields := e.Decode()
+	fields[tag] = value
+	return fields.Encode()
+}

@@ -25,8 +25,8 @@ type Rank struct {
 	BranchHash uint64
 }
 
-// WithClass moves r above all ranks of the lower classes and below those of the higher ones. The class has no field of its own,
-// because devices of earlier releases must compare two recorded ranks in the same way, or each side could move to the other.
+// WithClass moves r above all ranks of the lower classes and below those of the higher ones. Stored policies hold
+// ranks in this form, and both sides must compare them in the same way, or each could move to the other.
 func (r Rank) WithClass(class QuorumClass) Rank {
 	const sizeBits, hashBits, droppedHashBits = 23, 40, 16 // BranchHash has 56 bits.
 	order := r.FieldSize

@@ -16,19 +16,16 @@ func TestDepartedDeviceIsListedUntilTheFieldSizeCountsItAgain(t *testing.T) {
 	view = view.ApplyChange(&model.ViewChange{Evicted: []model.DeviceID{stopped.Device}, FieldSizeLimit: memberCount})
 	left := view.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{departing.Device}, FieldSizeLimit: memberCount - 1})
 	rejoined := admitMember(left, departing)
-	forwarded := admitMember(rejoined, stopped).MakeSnapshot()
-	forwarded.Policy = left.MakeSnapshot().Policy
 	for name, test := range map[string]struct {
 		view     *View
 		expected bool
 	}{
-		"leave":                           {left, true},
-		"rejoin":                          {rejoined, true},
-		"growth without it":               {admitMember(admitMember(left, stopped), makeMember(99, 1)), true},
-		"growth with it":                  {admitMember(rejoined, stopped), false},
-		"resize":                          {rejoined.ApplyChange(&model.ViewChange{FieldSizeLimit: 1}), false},
-		"removal":                         {view.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{departing.Device}, FieldSizeLimit: memberCount}), false},
-		"forwarded by an earlier release": {BuildView(forwarded, 1), false},
+		"leave":             {left, true},
+		"rejoin":            {rejoined, true},
+		"growth without it": {admitMember(admitMember(left, stopped), makeMember(99, 1)), true},
+		"growth with it":    {admitMember(rejoined, stopped), false},
+		"resize":            {rejoined.ApplyChange(&model.ViewChange{FieldSizeLimit: 1}), false},
+		"removal":           {view.ApplyChange(&model.ViewChange{Removed: []model.DeviceID{departing.Device}, FieldSizeLimit: memberCount}), false},
 	} {
 		restored := BuildView(test.view.MakeSnapshot(), 1)
 		if test.view.HasDeparted(departing.Device) != test.expected || restored.HasDeparted(departing.Device) != test.expected {

@@ -27,8 +27,6 @@ func TestMissingDevices(t *testing.T) {
 		policy := &model.Policy{AbandonedBefore: view.Epoch + 1, AbandonedDevices: []model.DeviceID{device}}
 		return view.ApplyChange(&model.ViewChange{Policy: policy, Removed: []model.DeviceID{view.Members[0].Device}, FieldSizeLimit: 1})
 	}
-	forwarded := admit(lost).MakeSnapshot()
-	forwarded.Policy = view.MakeSnapshot().Policy
 	for name, test := range map[string]struct {
 		view          *View
 		expectedCount int
@@ -43,7 +41,6 @@ func TestMissingDevices(t *testing.T) {
 		"severe step for a member":        {abandon(view.Members[0].Device), 1},
 		"revocation":                      {view.ApplyChange(&model.ViewChange{Policy: revocation, FieldSizeLimit: memberCount}), 0},
 		"leave":                           {left, 0},
-		"forwarded by an earlier release": {BuildView(forwarded, 1), 0},
 	} {
 		if test.view.Missing.CountDevices() != test.expectedCount {
 			t.Errorf("%s: Missing is %v; expected %d devices", name, test.view.Missing, test.expectedCount)
@@ -79,7 +76,6 @@ func TestOnlyAResizeClearsTheMissingDevicesOfASoleMember(t *testing.T) {
 		"revocation of another device": {amendPolicy(func(p *model.Policy) { p.RevokedKeys = []model.KeyFingerprint{cutOff.GetKeyFingerprint() + 1} }), 1},
 		"fork":                         {amendPolicy(func(p *model.Policy) { p.Forks = []model.ForkRecord{{Epoch: view.Epoch + 1}} }), 2},
 		"resize":                       {amendPolicy(func(*model.Policy) {}), 0},
-		"resize by an earlier release": {amendPolicy(func(p *model.Policy) { *p = view.MakeSnapshot().Policy }), 0},
 	} {
 		test.change.FieldSizeLimit = 1
 		if missing := view.ApplyChange(&test.change).Missing; missing.CountDevices() != test.expectedCount {
@@ -102,28 +98,5 @@ func TestDroppedMissingDevicesStillCount(t *testing.T) {
 	view = view.ApplyChange(&model.ViewChange{Admitted: append([]*model.Member{makeMember(memberCount, 1)}, removed[1:]...), FieldSizeLimit: memberCount})
 	if survey := BuildView(view.MakeSnapshot(), 1).MakeOutboxSurvey(map[model.DeviceID]model.OutboxState{}); survey.UnnamedCount != 1 {
 		t.Errorf("UnnamedCount is %d; expected 1", survey.UnnamedCount)
-	}
-}
-
-func TestSharedMissingDevicesConvergeAboveTheLimit(t *testing.T) {
-	const memberCount = 3 * model.MaxMissingDevices
-	var views [2]*View
-	for index := range views {
-		views[index] = makeView(3, 1)
-		var devices []model.MissingDevice
-		for number := range model.MaxMissingDevices {
-			devices = append(devices, model.MissingDevice{Device: makeMember(memberCount+2*number+index, 1).Device, AbsentSince: model.Epoch(number % 7)})
-		}
-		views[index].setMissingDevices(model.MakeMissingDevices(views[index].Epoch, devices, false))
-	}
-	change := &model.ViewChange{FieldSizeLimit: memberCount}
-	views[0].ShareMissingDevices(change, views[1].Missing)
-	left, right := views[0].ApplyChange(change), views[1].ApplyChange(change)
-	if left.MissingChecksum != right.MissingChecksum || !left.Missing.IsPartial || len(left.Missing.Devices) != model.MaxMissingDevices {
-		t.Errorf("the lists are %v and %v; expected equal, full and partial ones", left.Missing, right.Missing)
-	}
-	change.FieldSizeLimit = 1
-	if count := views[1].ApplyChange(change).Missing.CountDevices(); count != 0 {
-		t.Errorf("%d devices are missing after a resize; expected 0", count)
 	}
 }

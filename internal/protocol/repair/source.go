@@ -51,7 +51,7 @@ func (r *Repair) serveRequest(nextHop, to *model.Peer, request *wire.SyncRequest
 		budget -= pageOverhead + gapSize*len(page.State.Gaps)
 		reply.Pages = append(reply.Pages, page)
 	}
-	r.sendThrough(nextHop, to, reply, needsExpeditedReply(request))
+	r.sendThrough(nextHop, to, reply, request.NeedsExpeditedReply)
 }
 
 // fillPage adds records until the budget is spent, and advances the page's cursor.

@@ -1,13 +1,9 @@
 package repair
 
-import (
-	"time"
-
-	"cepheid.example/ceres/internal/protocol/wire"
-)
+import "time"
 
 // An uplink that quorum traffic fills carries no bulk message. A link that may be starved in that way sends its requests
-// as quorum traffic. It asks for an odd page size, which tells the source to do the same with the reply.
+// as quorum traffic. NeedsExpeditedReply tells the source to do the same with the reply.
 
 const (
 	// starvedPageDivisor bounds the pages of a starved link, and with them its share of the source's uplink.
@@ -27,15 +23,6 @@ type starvationBackoff struct{ remainingPageCount, nextPageCount int }
 func (b *starvationBackoff) recordStarvation() {
 	b.remainingPageCount, b.nextPageCount = b.nextPageCount, min(maxStarvedPageCount, starvedPageCountFactor*max(1, b.nextPageCount))
 }
-
-func (l *link) getRequestedPageSize() uint32 {
-	if l.isStarved {
-		return uint32(l.pageSize) | 1
-	}
-	return uint32(l.pageSize)
-}
-
-func needsExpeditedReply(request *wire.SyncRequest) bool { return request.PageSize%2 == 1 }
 
 // detectStarvation precedes each attempt. The last one is always expedited, so that a busy source does not count as silent.
 func (r *Repair) detectStarvation(l *link) {

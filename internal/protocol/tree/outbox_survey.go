@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"strconv"
 
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -10,38 +9,24 @@ import (
 	"cepheid.example/ceres/internal/protocol/wire"
 )
 
-const (
-	// outboxQueryTag is the extension of a barrier round that asks every member for its unsent sheets.
-	outboxQueryTag model.ExtensionTag = 16
-	// A member that has some adds the empty extension firstMemberTag plus its index to the findings, which merge by union.
-	firstMemberTag model.ExtensionTag = 1 << 20
-	// missingCountTag holds the highest decimal count of a member's placement.View.Missing. A device that
-	// has its snapshot from an earlier release lacks the devices that were removed before it.
-	missingCountTag model.ExtensionTag = 16
-	// refusedForkTag is an empty extension of the findings of a member with machine.Env.HasRefusedFork.
-	refusedForkTag model.ExtensionTag = 17
-	// outboxPollCount is the number of half heartbeat intervals for which a survey waits for replies, and for outboxes to drain.
-	outboxPollCount = 6
-)
-
-var outboxQuery = model.ExtensionFields{outboxQueryTag: ""}.Encode()
+// outboxPollCount is the number of half heartbeat intervals for which a survey waits for replies, and for outboxes to drain.
+const outboxPollCount = 6
 
 // needsEveryMember reports whether a majority of replies is too few for call.
 func needsEveryMember(call *wire.Call) bool {
-	return call.Kind != wire.CallBarrier || call.Extensions == outboxQuery
+	return call.Kind != wire.CallBarrier || call.IsOutboxSurvey
 }
 
-func (t *Tree) describeOutbox() model.Extensions {
-	missingCount, fields := t.env.View.Missing.CountDevices(), model.ExtensionFields{}
+func (t *Tree) describeOutbox() wire.OutboxFindings {
+	findings := wire.OutboxFindings{MissingCount: uint32(t.env.View.Missing.CountDevices())}
 	if t.env.HasRefusedFork != nil && t.env.HasRefusedFork() {
-		missingCount++
-		fields[refusedForkTag] = ""
+		findings.MissingCount++
+		findings.HasRefusedFork = true
 	}
-	fields[missingCountTag] = strconv.Itoa(missingCount)
 	if t.env.HasQueuedSheets {
-		fields[firstMemberTag+model.ExtensionTag(t.env.SelfIndex)] = ""
+		findings.MemberIndexes = []uint32{uint32(t.env.SelfIndex)}
 	}
-	return fields.Encode()
+	return findings
 }
 
 // outboxSurvey repeats a round until every present member has reported that it has no unsent sheet. It outlives view changes.
@@ -75,7 +60,7 @@ func (s *outboxSurvey) startRound() {
 	t := s.tree
 	s.round.Stop()
 	s.view, s.subtrees = t.env.View, t.GetLayout().Subtrees
-	s.round = t.StartRound(wire.Call{Kind: wire.CallBarrier, Extensions: outboxQuery}, PresentMembers, func(round *Round) {
+	s.round = t.StartRound(wire.Call{Kind: wire.CallBarrier, IsOutboxSurvey: true}, PresentMembers, func(round *Round) {
 		if round.Counts.Present.Total >= s.view.PresentCount {
 			s.recordReplies()
 			if s.isComplete() {
@@ -87,12 +72,9 @@ func (s *outboxSurvey) startRound() {
 
 // recordReplies reports whether a member that has answered the round still has sheets.
 func (s *outboxSurvey) recordReplies() (hasSheets bool) {
-	findings := s.round.Findings.Extensions.Decode()
-	missingCount, _ := strconv.Atoi(findings[missingCountTag]) // 0 before the first reply
-	s.unnamedCount = max(s.unnamedCount, missingCount-len(s.view.Missing.Devices))
-	if _, isFound := findings[refusedForkTag]; isFound {
-		s.hasRefusedFork = true
-	}
+	findings := &s.round.Findings.Outboxes
+	s.unnamedCount = max(s.unnamedCount, int(findings.MissingCount)-len(s.view.Missing.Devices))
+	s.hasRefusedFork = s.hasRefusedFork || findings.HasRefusedFork
 	for subtree, indexes := range s.subtrees {
 		for offset, index := range indexes {
 			device := s.view.Members[index].Device
@@ -100,8 +82,7 @@ func (s *outboxSurvey) recordReplies() (hasSheets bool) {
 				continue
 			}
 			s.states[device] = model.OutboxHasNoSheets
-			// A member of an earlier release reports its sheets only to heartbeats.
-			if _, isFound := findings[firstMemberTag+model.ExtensionTag(index)]; isFound || device == s.tree.env.QueueingDevice {
+			if _, isFound := slices.BinarySearch(findings.MemberIndexes, uint32(index)); isFound {
 				s.states[device], hasSheets = model.OutboxHasSheets, true
 			}
 		}

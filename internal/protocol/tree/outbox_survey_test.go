@@ -14,8 +14,8 @@ func TestSurveyCountsDevicesThatOnlyOthersMiss(t *testing.T) {
 	s.tree.SurveyOutboxes(func(result model.OutboxSurvey) { survey = result })
 	s.RunFor(0)
 	roundID := s.tree.rounds[0].request.ID
-	for index, count := range []string{"0", "12", "9", "0"} {
-		findings := wire.Findings{Extensions: model.ExtensionFields{missingCountTag: count}.Encode()}
+	for index, count := range []uint32{0, 12, 9, 0} {
+		findings := wire.Findings{Outboxes: wire.OutboxFindings{MissingCount: count}}
 		s.Receive(index+1, &wire.RoundReply{ID: roundID, Votes: wire.Votes{Present: s.getBit(index + 1)}, Findings: findings})
 	}
 	if survey.UnnamedCount != 12 {
@@ -26,8 +26,8 @@ func TestSurveyCountsDevicesThatOnlyOthersMiss(t *testing.T) {
 func TestSurveyCountsARefusedFork(t *testing.T) {
 	s := newScript()
 	s.Env.HasRefusedFork = func() bool { return true }
-	s.Receive(1, &wire.RoundRequest{ID: 7, Origin: 2, Call: &wire.Call{Extensions: outboxQuery}})
-	if count := machinetest.TakeLast[*wire.RoundReply](t, s.Device).Findings.Extensions.Decode()[missingCountTag]; count != "1" {
-		t.Errorf("the reply counts %q missing devices; expected 1", count)
+	s.Receive(1, &wire.RoundRequest{ID: 7, Origin: 2, Call: &wire.Call{IsOutboxSurvey: true}})
+	if count := machinetest.TakeLast[*wire.RoundReply](t, s.Device).Findings.Outboxes.MissingCount; count != 1 {
+		t.Errorf("the reply counts %d missing devices; expected 1", count)
 	}
 }

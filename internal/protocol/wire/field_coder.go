@@ -138,3 +138,10 @@ func codeUintAndFields[T unsigned, V any](c *coder, value *T, bitCount int, owne
 		*value = T(packed &^ blockBit)
 	}
 }
+
+// codeFlagsAndFields is codeFlags, followed by the field block of owner. The number of flags is part of the format.
+func codeFlagsAndFields[V any](c *coder, owner *V, codeFields func(*coder, *V), flags ...*bool) {
+	packed := packFlags(flags)
+	codeUintAndFields(c, &packed, len(flags), owner, codeFields)
+	unpackFlags(c, packed, flags)
+}

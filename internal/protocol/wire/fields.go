@@ -19,19 +19,25 @@ func codeMemberFields(c *coder, member *model.Member) {
 	codeStringField(c, 2, &member.Name)
 }
 
-// Tags below 20 are reserved.
+// Tags 16 and 17 belong to decodeFormat3ViewState.
 func codePolicyFields(c *coder, policy *model.Policy) {
-	codeUntypedFields(c, &policy.Extensions)
+	codeFieldIf(c, 1, len(policy.RetainedDevices) > 0, policy, codeRetainedDevices)
+	codeListField(c, 2, &policy.Recoveries, codeRecovery)
+	codeListField(c, 3, &policy.RevokedDevices, codeDevice)
 }
 
-// Tags below 20 are reserved.
+// Tag 16 is retired.
 func codeViewChangeFields(c *coder, change *model.ViewChange) {
-	codeUntypedFields(c, &change.Extensions)
+	codeField(c, 1, &change.Kind, codeUint)
+	codeField(c, 2, &change.EarlierPeak, codeUint)
+	codeField(c, 3, &change.RepeatedDepartureCount, codeUint)
 }
 
 func codeDecisionFields(c *coder, decision *model.Decision) {
 	codeFlagField(c, 18, &decision.IsByRunningMajority)
 }
 
-// Tags below 20 are reserved.
-func codeSnapshotFields(*coder, *model.Snapshot) {}
+func codeSnapshotFields(c *coder, snapshot *model.Snapshot) {
+	codePointerField(c, 1, &snapshot.Missing, codeMissingDevices)
+	codeListField(c, 2, &snapshot.Departed, codeDevice)
+}

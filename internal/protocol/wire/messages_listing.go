@@ -65,7 +65,7 @@ type ListSegment struct {
 	ScannedCount   uint32           // records read, matching or not
 	Entries        []ListEntry
 	// LacksSpace means that the member is no voter because the shard does not fit on its disk. Entries
-	// then holds the records that it has, without their flags (J7). It travels in an extension.
+	// then holds the records that it has, without their flags (J7).
 	LacksSpace bool
 }
 
@@ -80,7 +80,7 @@ func (m *ListReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeList(c, &m.Segments, func(c *coder, segment *ListSegment) {
 		codeListQuery(c, &segment.ListQuery)
-		codeBool(c, &segment.IsVoter)
+		codeFlags(c, &segment.IsVoter, &segment.LacksSpace)
 		codeList(c, &segment.AwaitedDevices, codeDevice)
 		codeOptionalKey(c, &segment.Until)
 		codeUint(c, &segment.ScannedCount)

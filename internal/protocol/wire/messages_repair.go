@@ -58,7 +58,9 @@ type SyncRequest struct {
 	ID uint64
 	// PageSize is about how many bytes of records the reply may hold.
 	PageSize uint32
-	Queries  []ShardQuery
+	// NeedsExpeditedReply asks the source to send the reply as quorum traffic.
+	NeedsExpeditedReply bool
+	Queries             []ShardQuery
 	// ComparedShards asks in which shards the source has nothing to add.
 	ComparedShards ShardSet
 	Fingerprints   []BatchFingerprint // one for each ComparisonBatchSize of them
@@ -67,6 +69,7 @@ type SyncRequest struct {
 func (m *SyncRequest) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.PageSize)
+	codeBool(c, &m.NeedsExpeditedReply)
 	codeList(c, &m.Queries, func(c *coder, query *ShardQuery) {
 		codeShard(c, &query.Shard)
 		codeCursor(c, &query.Cursor)
@@ -116,7 +119,7 @@ type SyncReply struct {
 	// FormerMemberEpoch is the last epoch before MemberSince in which that process was a member, or 0.
 	// It does not count as restarted in the interval of that epoch either.
 	FormerMemberEpoch model.Epoch
-	// FormerMemberSince is the value that MemberSince had in FormerMemberEpoch. It is an extension, and 0 from an earlier release.
+	// FormerMemberSince is the value that MemberSince had in FormerMemberEpoch.
 	FormerMemberSince model.Epoch
 	// RestoredBefore is the source's machine.Env.RestoredBefore.
 	RestoredBefore model.Epoch
@@ -131,6 +134,7 @@ func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.ID)
 	codeUint(c, &m.MemberSince)
 	codeUint(c, &m.FormerMemberEpoch)
+	codeUint(c, &m.FormerMemberSince)
 	codeUint(c, &m.RestoredBefore)
 	codeFormerDevice(c, &m.Former)
 	var previous ShardPage
@@ -217,7 +221,7 @@ func (m *HandoverQuery) code(c *coder) { codeShardSet(c, &m.Shards) }
 type HandoverReply struct {
 	CompleteShards   ShardSet // whose records have all their blobs
 	IncompleteShards []HeldShard
-	// UncopiedShards holds those in which the sender is no voter because they do not fit on its disk. It travels in an extension.
+	// UncopiedShards holds those in which the sender is no voter because they do not fit on its disk.
 	UncopiedShards ShardSet
 }
 
@@ -233,6 +237,7 @@ func (m *HandoverReply) code(c *coder) {
 		codeShard(c, &held.Shard)
 		codeList(c, &held.MissingBlobs, codeBlobRef)
 	})
+	codeShardSet(c, &m.UncopiedShards)
 }
 
 // CheckedHandoverQuery is a HandoverQuery from a device that will give up its copy. The receiver first reads its blobs of the shards (C6).

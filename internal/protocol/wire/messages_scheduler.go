@@ -18,12 +18,11 @@ func codeLoad(c *coder, load *Load) {
 
 // Witness reports that a job failed on Device in a way that the job and the device can both cause.
 type Witness struct {
-	Device     model.DeviceID
-	Spec       model.Spec
-	Limit      model.Limit
-	ExitCode   uint32
-	IsSlow     bool // the device may interpret, so its failure confirms nothing
-	Extensions model.Extensions
+	Device   model.DeviceID
+	Spec     model.Spec
+	Limit    model.Limit
+	ExitCode uint32
+	IsSlow   bool // the device may interpret, so its failure confirms nothing
 }
 
 func codeWitness(c *coder, witness *Witness) {
@@ -31,7 +30,7 @@ func codeWitness(c *coder, witness *Witness) {
 	codeSpec(c, &witness.Spec)
 	codeUint(c, &witness.Limit)
 	codeUint(c, &witness.ExitCode)
-	codeExtendedFlags(c, &witness.Extensions, &witness.IsSlow)
+	codeFlags(c, &witness.IsSlow)
 }
 
 // Dispatch asks a worker to take a job's lease, run it and commit it.

@@ -2,8 +2,7 @@ package wire
 
 import "cepheid.example/ceres/internal/protocol/model"
 
-// The formats of stored values. They are part of the disk format: changing one,
-// or any function in values.go, needs a new disk format version and a migration.
+// The formats of stored values. Their layouts are fixed, and only the tagged fields of fields.go extend them.
 var (
 	RecordFormat          = Format[model.Record]{"record", codeRecord}
 	BlobRefFormat         = Format[model.BlobRef]{"blob reference", codeBlobRef}
@@ -19,7 +18,6 @@ var (
 	FormerDeviceFormat    = Format[StoredFormerDevice]{"former device", codeStoredFormerDevice}
 	CoveredPrefixesFormat = Format[[]CoveredPrefix]{"covered prefixes", codeCoveredPrefixes}
 	VersionFormat         = Format[StoredVersion]{"record version", codeStoredVersion}
-	MissingDevicesFormat  = Format[model.MissingDevices]{"missing devices", codeMissingDevices}
 )
 
 func codeMissingDevices(c *coder, missing *model.MissingDevices) {

@@ -17,9 +17,6 @@ func fillValue(value reflect.Value) {
 		value.SetBool(true)
 	case reflect.String:
 		value.SetString("text")
-		if value.Type() == reflect.TypeFor[model.Extensions]() {
-			value.SetString(string(model.ExtensionFields{1: "added", 19: ""}.Encode()))
-		}
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(value.Elem())
@@ -31,8 +28,10 @@ func fillValue(value reflect.Value) {
 			fillValue(value.Index(index))
 		}
 	case reflect.Struct:
-		for _, field := range value.Fields() {
-			fillValue(field)
+		for description, field := range value.Fields() {
+			if description.Name != "OriginalEncoding" { // It would replace the other fields.
+				fillValue(field)
+			}
 		}
 	default:
 		value.SetUint(1)
@@ -52,19 +51,6 @@ func listFilledEnvelopes() []Envelope {
 	for _, prototype := range messagePrototypes {
 		message := reflect.New(reflect.TypeOf(prototype).Elem())
 		fillValue(message.Elem())
-		// An envelope is whole without these extensions.
-		switch reply := message.Interface().(type) {
-		case *SyncReply:
-			reply.FormerMemberSince = 0
-		case *ReadReply:
-			reply.LacksSpace, reply.FormerHolders = false, nil
-		case *ListReply:
-			reply.Segments[0].LacksSpace = false
-		case *HandoverReply:
-			reply.UncopiedShards = nil
-		case *CheckedHandoverReply:
-			reply.UncopiedShards = nil
-		}
 		envelopes = append(envelopes, Envelope{Epoch: 412, BranchHash: 1 << 55, Message: message.Interface().(Message)})
 	}
 	return envelopes
@@ -97,8 +83,8 @@ func TestOmittingOneFieldKeepsTheOthers(t *testing.T) {
 	for _, message := range []Message{&Prepare{}, &Promise{}, &Accept{}, &Accepted{}, &RoundRequest{}, &RoundReply{}} {
 		fillValue(reflect.ValueOf(message).Elem())
 		visitFields(reflect.ValueOf(message), func(name string, field reflect.Value) {
-			if field.Kind() == reflect.Pointer {
-				return // Some are required.
+			if field.Kind() == reflect.Pointer || name == "OriginalEncoding" {
+				return // Some pointers are required, and fillValue would not restore the empty encoding.
 			}
 			field.SetZero()
 			defer fillValue(field)
@@ -123,9 +109,8 @@ func TestPagesWithoutRecordsTakeTwoBytes(t *testing.T) {
 	}
 }
 
-func TestTruncatedEnvelopesAndExtensionsAreRefused(t *testing.T) {
+func TestTruncatedEnvelopesAreRefused(t *testing.T) {
 	for _, envelope := range listFilledEnvelopes() {
-		envelope.Extensions = "" // An envelope is whole without them.
 		data := AppendEnvelope(nil, testSender, envelope)
 		for length := range data {
 			if _, err := DecodeEnvelope(testSender, data[:length]); err == nil {
@@ -135,14 +120,6 @@ func TestTruncatedEnvelopesAndExtensionsAreRefused(t *testing.T) {
 		if _, err := DecodeEnvelope(testSender, append(data, 0)); err == nil {
 			t.Errorf("%T: a trailing byte was ignored", envelope.Message)
 		}
-	}
-}
-
-func TestSyncReplyCarriesItsExtension(t *testing.T) {
-	sent := Envelope{Message: &SyncReply{FormerMemberEpoch: 400, FormerMemberSince: 300}, Extensions: model.ExtensionFields{1: "a", 200: "b"}.Encode()}
-	received, err := DecodeEnvelope(testSender, AppendEnvelope(nil, testSender, sent))
-	if err != nil || !reflect.DeepEqual(received, sent) {
-		t.Errorf("received %+v with error %v; expected %+v", received.Message, err, sent.Message)
 	}
 }
 
