@@ -233,7 +233,7 @@ func (c *collector) listPage(ctx context.Context, filter model.ListFilter, from 
 	page, err := c.device.ListPage(ctx, filter, from)
 	<-c.pageSlots
 	if err != nil || page.Cause != model.CauseNone {
-		return from, cmp.Or[error](err, &UnavailableError{model.Answer{Cause: page.Cause}})
+		return from, cmp.Or[error](err, &UnavailableError{Answer: model.Answer{Cause: page.Cause}})
 	}
 	c.records.mutex.Lock()
 	c.failures = append(c.failures, page.Failures...)

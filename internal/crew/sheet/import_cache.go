@@ -32,7 +32,7 @@ func (r *request) loadImports(day string, isCurrent func(importedDay) bool) (imp
 	c := &collector{Service: r.Service, records: NewRecords()}
 	err := c.addDays(r.ctx, []string{day})
 	if err == nil && len(c.failures) > 0 {
-		err = &UnavailableError{model.Answer{Cause: c.failures[0].Cause, AwaitedDevices: c.failures[0].AwaitedDevices}}
+		err = &UnavailableError{Answer: model.Answer{Cause: c.failures[0].Cause, AwaitedDevices: c.failures[0].AwaitedDevices}}
 	}
 	imported, isComplete := importedDay{c.records.importJobs(""), map[string]string{}, map[siteKey][]string{}}, err == nil
 	for id, v := range c.records.resolveWithImports(imported.entries, "").versions {

@@ -3,7 +3,6 @@ package sheet
 import (
 	"bytes"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -28,10 +28,7 @@ const (
 	maxConcurrentRequests = 32
 )
 
-//go:generate wat2wasm record.wat -o record.wasm
-
-//go:embed record.wasm
-var recordModule []byte
+var recordModule = event.GetModule()
 
 var (
 	recordDigest  = model.MakeBlobRef(recordModule).Digest
@@ -54,9 +51,7 @@ type Device interface {
 }
 
 // UnavailableError reports an answer that proves nothing. Repeating the request is safe.
-type UnavailableError struct{ Answer model.Answer }
-
-func (e *UnavailableError) Error() string { return "the mesh is unavailable" }
+type UnavailableError = event.UnavailableError
 
 func newError(code client.Code, format string, arguments ...any) error {
 	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
@@ -133,7 +128,7 @@ func convertAnswer(answer model.Answer, err error) (*model.Answer, error) {
 	case err != nil:
 		return nil, err
 	case answer.State == model.StateUnavailable:
-		return nil, &UnavailableError{answer}
+		return nil, &UnavailableError{Answer: answer}
 	case answer.State == model.StateNotFound:
 		return nil, nil
 	}
