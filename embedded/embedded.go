@@ -78,7 +78,7 @@ type Config struct {
 	AllowFaultInjection bool
 	// CPUProfilePath, if set, receives a CPU profile from Start until Close.
 	CPUProfilePath string
-	// Logger defaults to slog.Default().
+	// Logger defaults to slog.Default(). The node waits for each call of its handler.
 	Logger *slog.Logger
 }
 

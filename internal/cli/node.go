@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"cepheid.example/ceres/embedded"
@@ -37,7 +41,7 @@ type nodeCommand struct {
 }
 
 func (*nodeCommand) Help() string {
-	return `The node logs to stderr. SIGTERM or Ctrl-C leaves the mesh gracefully.
+	return `The node logs to stderr, and goes on if that is blocked or closed. SIGTERM or Ctrl-C leaves the mesh gracefully.
 
 Examples:
 
@@ -59,7 +63,11 @@ func (c *nodeCommand) Validate() error {
 
 func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 	tuneRuntime()
-	logger := c.newLogger(console)
+	// A write to a closed stderr now fails instead of ending the process. Executors would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	log := startLogQueue(console.Stderr, c.newLogger)
+	defer log.close()
+	logger := c.newLogger(log)
 	logger.Info("starting", "version", version.Get())
 	running, err := c.startNode(logger)
 	if err != nil {
@@ -81,12 +89,12 @@ func (c *nodeCommand) Run(ctx context.Context, console *Console) error {
 	return err
 }
 
-func (c *nodeCommand) newLogger(console *Console) *slog.Logger {
+func (c *nodeCommand) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(jsonLineWriter{console.Stderr}, options))
+		return slog.New(slog.NewJSONHandler(jsonLineWriter{output}, options))
 	}
-	return slog.New(slog.NewTextHandler(console.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }
 
 func (c *nodeCommand) startNode(logger *slog.Logger) (*embedded.Node, error) {
