@@ -18,8 +18,8 @@ func applyCPUQuota(speed uint32, cpuQuota float64) uint32 {
 	if cpuQuota >= 1 {
 		return speed
 	}
-	elapsedTime := time.Duration(float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, speed, speed)) / cpuQuota)
-	for speed > 1 && model.ComputeCPUTimeLimit(model.MaxCPUTime, speed, speed) < elapsedTime {
+	elapsedTime := time.Duration(float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, speed)) / cpuQuota)
+	for speed > 1 && model.ComputeCPUTimeLimit(model.MaxCPUTime, speed) < elapsedTime {
 		speed--
 	}
 	return speed

@@ -26,8 +26,8 @@ func TestCPUQuotaLimitsTheWorkersAndTheSpeed(t *testing.T) {
 		}
 		for _, speed := range []uint32{60, 130, 500, 2000} {
 			announced := applyCPUQuota(speed, quota)
-			elapsedTime := time.Duration(float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, speed, speed)) / min(1, quota))
-			if model.ComputeCPUTimeLimit(model.MaxCPUTime, announced, announced) < elapsedTime || quota >= 1 && announced != speed {
+			elapsedTime := time.Duration(float64(model.ComputeCPUTimeLimit(model.MaxCPUTime, speed)) / min(1, quota))
+			if model.ComputeCPUTimeLimit(model.MaxCPUTime, announced) < elapsedTime || quota >= 1 && announced != speed {
 				t.Errorf("applyCPUQuota(%d, %v) = %d; expected a score whose time limit covers %v", speed, quota, announced, elapsedTime)
 			}
 		}

@@ -71,9 +71,7 @@ type Pool struct {
 
 	// measureSpeed is runSpeedExecutor, except in tests.
 	measureSpeed func(context.Context) (uint32, error)
-	// firstSpeed is the score that the node announces.
-	firstSpeed  atomic.Uint32
-	latestSpeed atomic.Uint32
+	latestSpeed  atomic.Uint32
 
 	compilationCount, executorStartCount atomic.Uint64
 

@@ -11,12 +11,16 @@ import (
 // It allows for compiling, and two starved workers in a row still leave time for a third within P4.
 const maxRunDelay = 15 * time.Second
 
+// minRunDelay is the same with the margin, which exceeds maxRunDelay on a weak core. An endless job then runs only once (P5).
+const minRunDelay = 3 * time.Second
+
 // getRunTimeout returns the elapsed time after which a run on worker is offered to another device.
 func getRunTimeout(worker *model.Member) time.Duration {
 	if isSlow(worker) {
 		return model.MaxCPUTime // The rest may take minutes.
 	}
-	return model.ScaleCPUTime(model.MaxCPUTime, worker.Speed) + maxRunDelay
+	return max(model.ScaleCPUTime(model.MaxCPUTime, worker.Speed)+maxRunDelay,
+		model.ComputeCPUTimeLimit(model.MaxCPUTime, worker.Speed)+minRunDelay)
 }
 
 // isHedging reports whether a run on this fast device goes on while another worker has the job. The task then

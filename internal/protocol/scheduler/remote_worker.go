@@ -68,7 +68,7 @@ func (s *Scheduler) handleDispatch(from *model.Peer, message *wire.Dispatch) {
 func (s *Scheduler) canAcceptDispatch(message *wire.Dispatch) bool {
 	hasLargeOutput := s.uploads.isLarge(s.executor.outputSizes[message.Job.Spec.Program.Digest])
 	hasPermit := s.executor.hasFreeSavePermit() && (!hasLargeOutput || !s.isAtOutputLimit(message.Job))
-	if message.MaxWaitMillis == urgentWaitMillis || isSlow(s.env.Self) {
+	if message.MaxWaitMillis == urgentWaitMillis || getSavePermitsPerWorker(s.env.Self) == 0 {
 		hasPermit = s.executor.hasFreeUrgentPermit()
 	}
 	// A job whose lease another device has held may be saved.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// minFastSpeed is the lowest speed at which a worker reaches the time limit within
-	// maxSavedWorkTime. Compiled code is above it on any current core, and the interpreter far below.
+	// minFastSpeed is the lowest speed at which a worker finishes any job that is within the time limit
+	// in maxSavedWorkTime. Compiled code is above it on any current core, and the interpreter far below.
 	minFastSpeed = uint32(model.ReferenceSpeed * model.MaxCPUTime / maxSavedWorkTime)
 	// maxShortRunTime is the longest run on a slow device for which a program earns credit.
 	maxShortRunTime = time.Second

@@ -15,7 +15,7 @@ func runBurst(s *simulation) {
 	s.startLoad(load, s.options.Duration)
 	s.runFor(s.options.Duration + 5*time.Second)
 
-	timeLimit := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+	timeLimit := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed)
 	s.executor.minRunTime, s.executor.maxRunTime = timeLimit, timeLimit
 	jobCount := s.options.DeviceCount * s.executor.workerCount * int(burstWork/model.MaxCPUTime)
 	load.rate, load.readerProbability = float64(jobCount)/s.options.Duration.Seconds(), 0.5

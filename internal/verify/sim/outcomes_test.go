@@ -22,6 +22,8 @@ func TestUnequalWorkersKeepThePromises(t *testing.T) {
 		"rare endless loops":  {executorProfile{speeds: mostlySlow, kinds: append(make([]jobKind, 63), kindEndlessLoop), maxRunTime: time.Millisecond}, 50},
 		"rare deep recursion": {executorProfile{speeds: mostlySlow, kinds: append(make([]jobKind, 7), kindDeepRecursion), maxRunTime: time.Millisecond}, 50},
 		"small cores":         {executorProfile{speeds: []uint32{speedSmallCore, speedSmallCore, model.ReferenceSpeed}, kinds: failingKinds, minRunTime: 4 * time.Second, maxRunTime: 5 * time.Second}, 4},
+		"weak cores":          {executorProfile{speeds: []uint32{speedWeakCore, speedWeakCore, model.ReferenceSpeed}, kinds: failingKinds, minRunTime: 4 * time.Second, maxRunTime: 5 * time.Second}, 4},
+		"only weak cores":     {executorProfile{speeds: []uint32{speedWeakCore}, kinds: failingKinds, maxRunTime: 5 * time.Second}, 1},
 		"only interpreters":   {executorProfile{speeds: []uint32{speedInterpreter}, minRunTime: 10 * time.Millisecond, maxRunTime: 2 * time.Second}, 0.5},
 	} {
 		scenario := &Scenario{JobRate: test.jobRate, run: func(s *simulation) {

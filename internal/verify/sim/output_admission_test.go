@@ -204,7 +204,7 @@ func (s *simulation) formMeshForEndlessJobs(workerCounts ...int) []*device {
 		job := s.createJob()
 		s.requestAnswer(d.process, job, s.createPayload(job, sharedProgram, 8), time.Minute)
 	}
-	timeLimit := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+	timeLimit := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed)
 	s.executor.minRunTime, s.executor.maxRunTime = timeLimit, timeLimit
 	return s.listDevices()
 }

@@ -37,7 +37,7 @@ func TestStarvedRunsCommitInTime(t *testing.T) {
 		"one device, just before a slow run ends, and then another": func(s *simulation) {
 			s.executor.minRunTime, s.executor.maxRunTime = 34*time.Second, 34*time.Second
 			s.onExecution = func(worker *process, first *model.Job) {
-				runTime := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+				runTime := model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed)
 				s.executor.minRunTime, s.executor.maxRunTime = runTime, runTime
 				s.schedule(33*time.Second, func() { worker.executorPausedUntil = s.now + time.Hour })
 				s.onExecution = func(successor *process, job *model.Job) {
@@ -91,7 +91,7 @@ func findRepeatedEndlessJobs(t *testing.T, jobsPerCore int) (violation error) {
 	scenario := &Scenario{JobRate: 2, run: func(s *simulation) {
 		s.tuning.ShardCount, s.executor.workerCount = 16, jobsPerCore
 		s.formMesh(7)
-		runTime := time.Duration(jobsPerCore) * model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed, model.ReferenceSpeed)
+		runTime := time.Duration(jobsPerCore) * model.ComputeCPUTimeLimit(model.MaxCPUTime, model.ReferenceSpeed)
 		s.executor.minRunTime, s.executor.maxRunTime = runTime, runTime
 		s.startLoad(s.getMixedLoad(), 5*time.Second)
 		s.runFor(2 * time.Minute)
