@@ -184,7 +184,7 @@ func testSharedRefusals(t *testing.T, u, _ user) {
 		"each KEY once":            {"run", "checksum", "--env", "A=1", "--env", "A=2"},
 		"the limits are":           {"run", "checksum", "--", strings.Repeat("x", 4096)},
 		"tally takes no":           {"submit", "tally", "--shared", "notes"},
-		"put the input before":     {"submit", "checksum", "--", "main.go"},
+		"put the input before":     {"submit", "checksum", "--", "main_test.go"},
 		"`ceres shared` the publi": {"run", "missing"},
 	} {
 		requireContains(t, u.withStdin("text").runCeres(2, arguments...).stderr, message)
