@@ -23,6 +23,7 @@ func TestMain(m *testing.M) {
 	// Each takes half a minute or more, and two cores run only two tests at once.
 	longtest.SkipOnFewCores(
 		"TestAbandonedDeviceJoinsASmallRemnantAfterItsOwnSevereStep",
+		"TestAbandonedMajorityRejoinsWithItsJobs",
 		"TestCampAndConvoyKeepAllJobs",
 		"TestClearMajorityResumesAfterEveningShutdown",
 		"TestForkBehindAReplacedInviteIsReportedAndMergesWithTheInvite",
@@ -32,6 +33,7 @@ func TestMain(m *testing.M) {
 		"TestRecoveryOfBlockedShards",
 		"TestRemnantCannotDisableTheMajority",
 		"TestReplacedInviteRetainsDirectoriesAndNotKeys",
+		"TestRevocationAcrossAForkAwaitsACloneThatRestarts",
 		"TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone",
 		"TestRevocationOutlastsTheRestoreOfAllDevices",
 		"TestRevokedDeviceCannotReturn",

@@ -1,4 +1,4 @@
-// Package longtest skips a package's longest tests on a machine with few cores, to shorten `go test ./...` there.
+// Package longtest skips a package's longest tests with -short, and on a machine with few cores.
 package longtest
 
 import (
@@ -7,19 +7,20 @@ import (
 	"log"
 	"runtime"
 	"strings"
+	"testing"
 )
 
 // minCoreCount is the least GOMAXPROCS with which the long tests run by default.
 const minCoreCount = 8
 
-// SkipOnFewCores skips the tests in names below minCoreCount, unless -run or -skip selects the tests. TestMain calls it before m.Run.
+// SkipOnFewCores skips the tests in names with -short or below minCoreCount, unless -run or -skip selects the tests. TestMain calls it before m.Run.
 func SkipOnFewCores(names ...string) {
 	flag.Parse()
 	isSelected := flag.Lookup("test.run").Value.String() != "" || flag.Lookup("test.skip").Value.String() != ""
-	if isSelected || runtime.GOMAXPROCS(0) >= minCoreCount {
+	if isSelected || !testing.Short() && runtime.GOMAXPROCS(0) >= minCoreCount {
 		return
 	}
-	fmt.Printf("skipping %d long tests on fewer than %d cores; `-run . -timeout 1h` includes them\n", len(names), minCoreCount)
+	fmt.Printf("skipping %d long tests with -short or on fewer than %d cores; `-run . -timeout 1h` includes them\n", len(names), minCoreCount)
 	err := flag.Set("test.skip", "^("+strings.Join(names, "|")+")$")
 	if err != nil {
 		log.Fatal(err)
