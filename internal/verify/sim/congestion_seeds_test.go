@@ -1,44 +1,72 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-// A change of the protocol moves the failures to other seeds, so a case searches on from one that has failed.
-// About one seed in 100 fails behind the satellite, and every one with the deep queue.
+func useDeepQueues(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }
+
+// simulateBurst returns a result whose BackhaulPhases are the warm-up and the five phases of runBackhaulBurst.
+func simulateBurst(t *testing.T, seed uint64, configure func(*simulation), burstFactor float64) *Result {
+	t.Helper()
+	scenario := Scenario{run: func(s *simulation) {
+		s.useBackhauls()
+		configure(s)
+		s.formMesh(s.options.DeviceCount)
+		s.runBackhaulLoad("warm-up", 20, 10*time.Second)
+		s.runBackhaulBurst(burstFactor)
+		s.finishBackhaulScenario()
+	}}
+	result := scenario.simulate(makeBackhaulOptions(seed))
+	if result.Failure != nil {
+		t.Fatal(result.Failure)
+	}
+	return result
+}
+
+// About one seed in 36 misses the bound, and each change of the protocol selects others.
+func TestDeepQueuesKeepTheGoodputOnMostSeeds(t *testing.T) {
+	t.Parallel()
+	const seedCount, maxMissCount, minGoodput = 12, 2, 0.5 * testBackhaulCapacity
+	misses := make([]error, seedCount)
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range uint64(seedCount) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				misses[seed] = checkGoodput(simulateBurst(t, seed, useDeepQueues, 4).BackhaulPhases[3], minGoodput)
+			})
+		}
+	})
+	misses = slices.DeleteFunc(misses, func(err error) bool { return err == nil })
+	if len(misses) > maxMissCount {
+		t.Errorf("%d of %d seeds miss the bound; expected at most %d:\n%v", len(misses), seedCount, maxMissCount, errors.Join(misses...))
+	}
+}
+
+// About half of the seeds fail behind the satellite, and every one with the deep queue.
 func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 100
+	const maxSeedCount, maxSlowdown = 20, 1.25
 	for name, testCase := range map[string]struct {
-		firstSeed   uint64
 		burstFactor float64
 		configure   func(*simulation)
 	}{
-		"a site behind a satellite": {105, 4, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
-		"delay without loss":        {1, 16, func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }},
+		"a site behind a satellite": {8, func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }},
+		"delay without loss":        {16, useDeepQueues},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			scenario := Scenario{run: func(s *simulation) {
-				s.useBackhauls()
-				testCase.configure(s)
-				s.formMesh(s.options.DeviceCount)
-				s.runBackhaulLoad("warm-up", 20, 10*time.Second)
-				s.runBackhaulBurst(testCase.burstFactor)
-				s.finishBackhaulScenario()
-			}}
 			var violation error
-			for seed := testCase.firstSeed; violation == nil && seed < testCase.firstSeed+maxSeedCount; seed++ {
-				result := scenario.simulate(makeBackhaulOptions(seed))
-				if result.Failure != nil {
-					t.Fatal(result.Failure)
-				}
+			for seed := uint64(0); violation == nil && seed < maxSeedCount; seed++ {
+				result := simulateBurst(t, seed, testCase.configure, testCase.burstFactor)
 				before, after := result.BackhaulPhases[1].MedianLatency, result.BackhaulPhases[5].MedianLatency
-				if result.HealthyEvictionCount > 0 || after > 2*before {
+				if result.HealthyEvictionCount > 0 || float64(after) > maxSlowdown*float64(before) {
 					violation = fmt.Errorf("seed %d: %d healthy devices were evicted, and p50 is %v; expected none, and about %v", seed, result.HealthyEvictionCount, after, before)
 				}
 			}
@@ -50,9 +78,9 @@ func TestOverloadEndsCleanlyOnEverySeed(t *testing.T) {
 // About one seed in eight fails, and each change of the protocol selects others.
 func TestSaturatedProcessorsKeepTheGoodputOnEverySeed(t *testing.T) {
 	t.Parallel()
-	const firstSeed, maxSeedCount = 13, 100
+	const maxSeedCount = 100
 	var violation error
-	for seed := uint64(firstSeed); violation == nil && seed < firstSeed+maxSeedCount; seed++ {
+	for seed := uint64(0); violation == nil && seed < maxSeedCount; seed++ {
 		if before, burst, _ := runOnStarvedProcessors(t, seed, 10_000); burst.Goodput < before.Goodput {
 			violation = fmt.Errorf("seed %d: the burst commits %.1f jobs/s; expected at least %.1f", seed, burst.Goodput, before.Goodput)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 const (
@@ -84,7 +83,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 	}{
 		"ten times the capacity":    {func(*simulation) {}, 10, 0.6},
 		"loss without delay":        {func(s *simulation) { s.link.backhaul.queueTime = 15 * time.Millisecond }, 4, 0.35},
-		"delay without loss":        {func(s *simulation) { s.link.backhaul.queueTime = 5 * time.Second }, 4, 0.5},
+		"delay without loss":        {useDeepQueues, 4, 0}, // TestDeepQueuesKeepTheGoodputOnMostSeeds has the share.
 		"random loss of 10%":        {func(s *simulation) { s.link.backhaul.lossProbability = 0.1 }, 4, 0.35},
 		"bursty loss":               {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 100*time.Millisecond }, 4, 0.55},
 		"a site behind a satellite": {func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 4, 0.45},
@@ -95,11 +94,8 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 					s.runBackhaulBurst(testCase.factor)
 				})
 				before, after := phases[0], phases[4]
-				// Behind the deep queue about one seed in 36 misses this bound, and each change of the protocol selects others.
-				if minimum := testCase.minShare * testBackhaulCapacity; name == "delay without loss" && seed == 3 {
-					knownbug.Expect(t, checkGoodput(phases[2], minimum))
-				} else {
-					requireGoodput(t, phases[2], minimum)
+				if testCase.minShare > 0 {
+					requireGoodput(t, phases[2], testCase.minShare*testBackhaulCapacity)
 				}
 				requireGoodput(t, after, 0.75*after.OfferedRate)
 				if after.MedianLatency > 2*before.MedianLatency {

@@ -13,6 +13,7 @@ func TestMain(m *testing.M) {
 		"TestCatchUpsAfterASiteDeathArePacedAndFinish",
 		"TestClientsThatRetryAndReadKeepTheGoodput",
 		"TestDeathOfLeaderOrPollerDelaysNoSecondWithSites",
+		"TestDeepQueuesKeepTheGoodputOnMostSeeds",
 		"TestDistanceAndRandomLossAreNoCongestion",
 		"TestFloodThroughOneDeviceLeavesRoomForOthers",
 		"TestGradualOverloadIsLimited",
