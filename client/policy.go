@@ -16,11 +16,12 @@ const AdministratorKeyFileName = identity.AdministratorFileName
 type Policy struct {
 	MeshID           string `json:"mesh_id"`
 	InviteGeneration uint32 `json:"invite_generation"`
-	// NextInviteGeneration is the one to use for a replacement. It is 0 from a node of 0.2.0.
+	// NextInviteGeneration is the one to use for a replacement.
 	NextInviteGeneration uint32 `json:"next_invite_generation,omitempty"`
 	// RevokedKeys holds the last 16 digits of each revoked device ID.
 	RevokedKeys      []string `json:"revoked_keys"`
 	AbandonedDevices []string `json:"abandoned_devices"`
+	FeatureLevel     uint32   `json:"feature_level"`
 	// Challenge is valid for one [PolicyCommand] to this node.
 	Challenge string `json:"challenge"`
 }
@@ -31,6 +32,8 @@ type PolicyCommand struct {
 	// InviteGeneration, if set, must be above the policy's, and at most its NextInviteGeneration. It ends the older invites.
 	InviteGeneration uint32   `json:"invite_generation,omitempty"`
 	Revoke           []string `json:"revoke,omitempty"` // device IDs
+	// FeatureLevel, if set, becomes the active one. It must not be below the policy's.
+	FeatureLevel uint32 `json:"feature_level,omitempty"`
 }
 
 // SignedCommand holds the JSON encoding of a [PolicyCommand], and the signature of those bytes.
@@ -104,6 +107,16 @@ func (c *Client) RevokeDevices(ctx context.Context, administrator *Administrator
 		return nil, err
 	}
 	return c.sendCommand(ctx, administrator, PolicyCommand{Challenge: policy.Challenge, Revoke: devices})
+}
+
+// RaiseFeatureLevel makes the mesh use level, which every listed member must support. It cannot be undone:
+// a device whose release lacks the level is refused until it is upgraded.
+func (c *Client) RaiseFeatureLevel(ctx context.Context, administrator *Administrator, level uint32) (*Policy, error) {
+	policy, err := c.getAdministeredPolicy(ctx, administrator)
+	if err != nil || policy.FeatureLevel == level {
+		return policy, err
+	}
+	return c.sendCommand(ctx, administrator, PolicyCommand{Challenge: policy.Challenge, FeatureLevel: level})
 }
 
 func (c *Client) sendCommand(ctx context.Context, administrator *Administrator, command PolicyCommand) (*Policy, error) {

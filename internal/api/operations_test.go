@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node/admission"
 	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -19,9 +20,10 @@ import (
 var testAdministrator = identity.NewAdministrator()
 
 type fakeOperations struct {
-	failures   []model.ShardFailure
-	silent     []*model.Member
-	amendments []membership.Amendment
+	failures     []model.ShardFailure
+	silent       []*model.Member
+	amendments   []membership.Amendment
+	incompatible []admission.IncompatibleDevice
 }
 
 func makeMember(id byte) *model.Member {

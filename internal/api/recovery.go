@@ -105,6 +105,9 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)
 		}
 	}
+	if err := s.checkAbandonedVersions(request.Context(), amendment.Abandoned, survey.Silent); err != nil {
+		return err
+	}
 	if count := len(answering) + len(survey.Silent); fork.IsSmallRemnant(len(answering), count) && len(amendment.Abandoned) > 0 && !recovery.Force {
 		return newError(client.CodeInvalidRequest, "only %d of %d members answer, so this device is probably the one that is cut off, and the others still work. "+
 			"Reconnect it. Only if you know that the others are destroyed, add --force. Nothing was changed", len(answering), count)

@@ -28,7 +28,7 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		return console.PrintJSON(view)
 	}
 	console.printNotice("epoch %d, %d members, and %d absent", view.Epoch, len(view.Peers), len(view.AbsentPeers))
-	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "STATE", "NAME"}}
+	rows := [][]string{{"DEVICE", "ADDRESS", "WORKERS", "SPEED", "VERSION", "LEVEL", "STATE", "NAME"}}
 	for _, peer := range slices.Concat(view.Peers, view.AbsentPeers) {
 		state := "member"
 		switch {
@@ -37,7 +37,10 @@ func (c *peersCommand) Run(ctx context.Context, console *Console) error {
 		case peer.Absent:
 			state = "absent"
 		}
-		rows = append(rows, []string{peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed), cmp.Or(peer.Version, "unknown"), state, peer.Name})
+		rows = append(rows, []string{
+			peer.DeviceID, peer.Address, strconv.Itoa(peer.Workers), strconv.Itoa(peer.Speed),
+			cmp.Or(peer.Version, "unknown"), strconv.Itoa(int(peer.MaxFeatureLevel)), state, peer.Name,
+		})
 	}
 	return console.printTable(rows)
 }

@@ -63,8 +63,8 @@ func (d *driver) handleRejection(address netip.AddrPort, reason error) {
 
 // checkExclusion stops this device's history while another one that commits refuses it (V7).
 func (d *driver) checkExclusion() {
-	d.transport.SetHasMajority(d.core.HasMajority())
-	if d.transport.HasProvenExclusion(recentExclusionAge) {
+	d.gate.SetHasMajority(d.core.HasMajority())
+	if d.gate.HasProvenExclusion(recentExclusionAge) {
 		d.core.ObserveRefusal()
 	}
 }

@@ -41,9 +41,9 @@ func (d *driver) loadRetainedInstance(isCopy bool) (err error) {
 	return nil
 }
 
-// saveRetainedInstance updates the file if the transport's view retains this device's ID.
+// saveRetainedInstance updates the file if the installed view retains this device's ID.
 func (d *driver) saveRetainedInstance() {
-	if d.savedRetainedInstance == d.device.Instance || !d.transport.IsRetained() {
+	if d.savedRetainedInstance == d.device.Instance || !d.gate.IsRetained() {
 		return
 	}
 	d.savedRetainedInstance = d.device.Instance

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cepheid.example/ceres/internal/node/admission"
 	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/node/datadir"
 	"cepheid.example/ceres/internal/node/reachability"
@@ -85,6 +86,8 @@ type Status struct {
 	MergeStage machine.MergeStage
 	// RefusedAbandonedDevice is the address, if valid, of a recently refused device that is abandoned or of another history.
 	RefusedAbandonedDevice netip.AddrPort
+	// IncompatibleDevices have lately failed a handshake because they or this device need an upgrade.
+	IncompatibleDevices []admission.IncompatibleDevice
 	// ExecutorFailure is the latest error of a sandbox that fails repeatedly, or nil.
 	ExecutorFailure error
 	// BlobWriteFailure is why blobs cannot be written, or nil.
@@ -139,8 +142,9 @@ func (n *Node) GetStatus() Status {
 	status.BlobWriteFailure = d.blobs.GetWriteError()
 	confinement := d.sandbox.GetConfinement()
 	status.IsUnconfined = n.config.Workers > 0 && confinement != nil && !confinement.HasLandlock && !confinement.HasSeccomp
-	status.IsExclusionRecent, status.Exclusion = d.transport.HasRecentExclusion(recentExclusionAge), d.join.getExclusion()
-	status.RefusedAbandonedDevice = d.transport.FindRejectedAbandonedDevice(recentExclusionAge)
+	status.IsExclusionRecent, status.Exclusion = d.gate.HasRecentExclusion(recentExclusionAge), d.join.getExclusion()
+	status.RefusedAbandonedDevice = d.gate.FindRejectedAbandonedDevice(recentExclusionAge)
+	status.IncompatibleDevices = d.gate.ListIncompatibleDevices(recentExclusionAge)
 	status.Superseded = listSupersededOutcomes(n.directory)
 	status.MissesRestores = d.loaded.LacksFileIdentity
 	status.BlobBytesSent, status.BlobBytesReceived = d.exchange.GetTraffic()

@@ -286,6 +286,8 @@ class Policy(TypedDict):
     abandoned_devices: list[str]
     challenge: str
     """Valid for one command to this node."""
+    feature_level: NotRequired[int]
+    """The level that the mesh uses. It never falls."""
     invite_generation: int
     mesh_id: str
     next_invite_generation: NotRequired[int]
@@ -431,7 +433,7 @@ class SignIn(TypedDict):
 
 class SignedCommand(TypedDict):
     command: str
-    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one, and at most next_invite_generation) or \"revoke\" (device IDs)."""
+    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one, and at most next_invite_generation), \"revoke\" (device IDs) or \"feature_level\" (which every listed member supports)."""
     signature: str
     """Base64. Ed25519 by the administrator key, over \"ceres command v1\", a zero byte and command."""
 
@@ -463,11 +465,15 @@ class Status(TypedDict):
     blocked_shard_ids: list[int]
     blocked_shards: int
     """The number of this device's shards that wait for awaited_devices."""
+    common_feature_level: NotRequired[int]
+    """The highest level that all listed members support, or 0 without a view."""
     device_id: str
     device_name: NotRequired[str]
     epoch: int
     executions: int
     """Sandbox runs started by this process."""
+    feature_level: NotRequired[int]
+    """The level that the mesh uses."""
     field_size: int
     """The most members that were present at once in the last 24 hours. Jobs need more than half of it."""
     free_disk_bytes: int
@@ -477,6 +483,8 @@ class Status(TypedDict):
     held_shards: int
     leader: bool
     """Runs the heartbeat rounds of this epoch."""
+    max_feature_level: NotRequired[int]
+    """The highest level of the node's release."""
     member: bool
     member_count: int
     mesh_address: str
@@ -579,6 +587,8 @@ class Peer(TypedDict):
     """Unresponsive, but counted in the view's size."""
     address: str
     device_id: str
+    max_feature_level: NotRequired[int]
+    """The highest level of that program."""
     name: NotRequired[str]
     self: bool
     speed: int

@@ -10,7 +10,7 @@ const FEW_DEVICES = "The mesh stops if it loses more devices. Keep all of them c
 const ADVICE = {
   node_unreachable: "The node does not answer. Check that this phone is on its Wi-Fi, and move closer. Your files wait here, and are sent while this page is open.",
   no_majority: CUT_OFF, no_field_majority: CUT_OFF, not_member: CUT_OFF, restored: CUT_OFF,
-  abandoned: UNUSABLE, revoked: UNUSABLE, invite_replaced: UNUSABLE, disk_full: UNUSABLE,
+  abandoned: UNUSABLE, revoked: UNUSABLE, invite_replaced: UNUSABLE, disk_full: UNUSABLE, upgrade_needed: UNUSABLE,
   thin_majority: FEW_DEVICES, no_redundancy: FEW_DEVICES,
   shard_blocked: "Some jobs wait for devices that are missing. Find them under Mesh, and switch them on or bring them in range.",
   load_limited: "The mesh is congested. Send sheets before photos. This node queues what the mesh cannot take yet.",

@@ -43,7 +43,7 @@ func startSocketDevices(tb testing.TB, deviceCount int, link string) []*socketDe
 	}
 	slices.SortFunc(members, func(a, b *model.Member) int { return a.Device.Compare(b.Device) })
 	for _, device := range devices {
-		device.transport.SetMembers(1, members, model.Policy{})
+		device.transport.SetMembers(1, members)
 	}
 	return devices
 }

@@ -18,8 +18,6 @@ const (
 	kindChunk
 	kindChunkAckNow
 	kindCancel
-	// kindExtensions precedes another message with a length (1) and the model.Extensions of a later release.
-	kindExtensions
 )
 
 const (
@@ -191,7 +189,6 @@ type messageHandler interface {
 
 // dispatchMessage decodes data and passes it to handler, or returns errMalformedMessage.
 func dispatchMessage(handler messageHandler, from *model.Peer, data []byte) error {
-	data = skipExtensions(data)
 	if len(data) < cancelSize || data[0]>>4 != wireVersion {
 		return errMalformedMessage
 	}
@@ -219,13 +216,6 @@ func dispatchMessage(handler messageHandler, from *model.Peer, data []byte) erro
 		}
 	}
 	return errMalformedMessage
-}
-
-func skipExtensions(data []byte) []byte {
-	if len(data) < 2 || data[0] != wireVersion<<4|kindExtensions {
-		return data
-	}
-	return data[min(2+int(data[1]), len(data)):]
 }
 
 func decodeRequest(id transferID, data []byte) (message *request, isValid bool) {

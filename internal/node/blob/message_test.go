@@ -59,23 +59,10 @@ func TestMessagesRoundTripInOneDatagram(t *testing.T) {
 	}
 }
 
-func TestExtensionsOfLaterReleasesAreSkipped(t *testing.T) {
-	extensions := model.ExtensionFields{1: "added"}.Encode()
-	for _, message := range listSampleMessages(model.BlobRef{Size: MaxSize}) {
-		var recorder messageRecorder
-		prefix := append([]byte{wireVersion<<4 | kindExtensions, byte(len(extensions))}, extensions...)
-		requireNoError(t, dispatchMessage(&recorder, nil, message.appendTo(prefix)))
-		if !reflect.DeepEqual(recorder.message, message) {
-			t.Errorf("decoded %+v; expected %+v", recorder.message, message)
-		}
-	}
-}
-
 func TestMalformedMessagesAreRejected(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"empty":                  nil,
 		"other version":          {(wireVersion+1)<<4 | kindCancel, 0, 0, 0, 0},
-		"truncated extensions":   cancel{}.appendTo([]byte{wireVersion<<4 | kindExtensions, 200}),
 		"unknown kind":           appendHeader(nil, 15, 1),
 		"truncated request":      (&request{ref: model.BlobRef{Size: 1}}).appendTo(nil)[:requestHeaderSize-1],
 		"oversized blob":         (&request{ref: model.BlobRef{Size: MaxSize + 1}}).appendTo(nil),

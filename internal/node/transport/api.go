@@ -53,9 +53,11 @@ type Config struct {
 	ListenAddress string
 	// Link shapes all sent traffic. The zero value shapes nothing.
 	Link LinkProfile
+	// Gatekeeper decides about admission. Without one, every device with a certificate of the mesh is admitted.
+	Gatekeeper Gatekeeper
 	// OnRejected, if set, reports that the peer at address refused a handshake of
-	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrUnknownReason or one of the admission
-	// errors of package identity. It is not authenticated: it may explain a failed join,
+	// this device. The reason is ErrOtherMesh, ErrWireVersion, ErrFeatureLevel, ErrUnknownReason or one of the
+	// admission errors of package identity. It is not authenticated: it may explain a failed join,
 	// but must never stop a node that has joined. It runs on the receive goroutine.
 	OnRejected func(address netip.AddrPort, reason error)
 }

@@ -104,7 +104,7 @@ func BenchmarkFirstContact(b *testing.B) {
 	e := startDevice(b, newInvite())
 	e.SetDropFilter(dropEverything)
 	members := generateMembers(e, peerCount)
-	e.SetMembers(1, members, model.Policy{})
+	e.SetMembers(1, members)
 	before := measureHeapBytes()
 	for b.Loop() {
 		e.dropAllSessions()
@@ -125,7 +125,7 @@ func BenchmarkSetMembers(b *testing.B) {
 	e := startDevice(b, newInvite())
 	members := generateMembers(e, 4000)
 	for b.Loop() {
-		e.SetMembers(1, members, model.Policy{})
+		e.SetMembers(1, members)
 	}
 }
 

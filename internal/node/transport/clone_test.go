@@ -11,7 +11,7 @@ func TestClonesSendInOppositeDirections(t *testing.T) {
 	original := startDevice(t, newInvite())
 	installView(1, original)
 	clone := startEndpoint(t, original.device, "127.0.0.1:0", "")
-	clone.SetMembers(1, listMembers(original), model.Policy{})
+	clone.SetMembers(1, listMembers(original))
 	clone.sendText(&model.Peer{Address: original.peer.Address}, "request")
 	original.expectText(t, clone, "request")
 	original.sendText(&model.Peer{Address: clone.peer.Address}, "reply")

@@ -42,7 +42,7 @@ func startEndpoint(t testing.TB, device *identity.Device, address, link string) 
 	e := &endpoint{messages: make(chan receivedMessage, 8192), rejections: make(chan error, 64)}
 	incarnation := identity.NewIncarnation()
 	e.Transport, err = Listen(Config{
-		Device: device, Incarnation: incarnation, ListenAddress: address, Link: profile,
+		Device: device, Incarnation: incarnation, ListenAddress: address, Link: profile, Gatekeeper: new(testGatekeeper),
 		OnRejected: func(_ netip.AddrPort, reason error) { e.rejections <- reason },
 	})
 	if err != nil {
@@ -76,7 +76,7 @@ func listMembers(endpoints ...*endpoint) []*model.Member {
 
 func installView(epoch model.Epoch, endpoints ...*endpoint) {
 	for _, e := range endpoints {
-		e.SetMembers(epoch, listMembers(endpoints...), model.Policy{})
+		e.SetMembers(epoch, listMembers(endpoints...))
 	}
 }
 

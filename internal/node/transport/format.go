@@ -13,9 +13,8 @@ import (
 // WireVersion is the version of the datagrams and of the messages in them. Releases that can share a mesh have the same one.
 const WireVersion = 3
 
-// A datagram without a short header starts with its kind and WireVersion. Those two bytes,
-// the offset of a handshake's challenge and the rejection format are the same in
-// all versions, so that a version mismatch can be reported.
+// A datagram without a short header starts with its kind and WireVersion. Those two bytes, the long data header,
+// a handshake up to certificateEnd and the rejection format are the same in all versions; see version.go.
 const (
 	kindData      = 0xC1
 	kindHandshake = 0xC2
@@ -32,7 +31,7 @@ const (
 	dataHeaderSize = prefixSize + meshTagSize + 16 + 8 + 4 + 8
 	challengeSize  = 32
 	certificateEnd = prefixSize + challengeSize + 16 + 32 + 8 + 8 + identity.CertificateSize
-	helloSize      = certificateEnd + 1 // without extensions
+	helloSize      = certificateEnd + 2 // without a statement
 	proofSize      = challengeSize + 8 + tagSize
 	rejectionSize  = prefixSize + challengeSize + 1
 )
@@ -92,8 +91,9 @@ type handshake struct {
 	instance    uint64
 	incarnation model.Incarnation
 	certificate identity.Certificate
-	extensions  model.Extensions // of a later release; at most 255 bytes
-	answered    challenge        // zero if there is no proof
+	reasonCode  byte      // of a proven rejection
+	statement   string    // see Gatekeeper.GetStatement
+	answered    challenge // zero if there is no proof
 	sequence    uint64
 }
 
@@ -106,30 +106,35 @@ func (h *handshake) append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, h.instance)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.incarnation))
 	buffer = h.certificate.Append(buffer)
-	buffer = append(append(buffer, byte(len(h.extensions))), h.extensions...)
+	buffer = append(append(buffer, h.reasonCode, byte(len(h.statement))), h.statement...)
 	if h.answered.isZero() {
 		return buffer
 	}
 	return binary.BigEndian.AppendUint64(append(buffer, h.answered[:]...), h.sequence)
 }
 
-func decodeHandshake(data []byte) (h handshake, isValid bool) {
-	if len(data) < helloSize {
-		return handshake{}, false
-	}
-	proofStart := helloSize + int(data[certificateEnd])
-	if len(data) != proofStart && len(data) != proofStart+proofSize {
-		return handshake{}, false
-	}
-	h = handshake{
+// decodeHandshakeIdentity decodes the first certificateEnd bytes.
+func decodeHandshakeIdentity(data []byte) handshake {
+	return handshake{
 		challenge:   challenge(data[2:34]),
 		mesh:        identity.MeshID(data[34:50]),
 		key:         model.PublicKey(data[50:82]),
 		instance:    binary.BigEndian.Uint64(data[82:]),
 		incarnation: model.Incarnation(binary.BigEndian.Uint64(data[90:])),
 		certificate: identity.DecodeCertificate([identity.CertificateSize]byte(data[98:certificateEnd])),
-		extensions:  model.Extensions(data[helloSize:proofStart]),
 	}
+}
+
+func decodeHandshake(data []byte) (h handshake, isValid bool) {
+	if len(data) < helloSize {
+		return handshake{}, false
+	}
+	proofStart := helloSize + int(data[helloSize-1])
+	if len(data) != proofStart && len(data) != proofStart+proofSize {
+		return handshake{}, false
+	}
+	h = decodeHandshakeIdentity(data)
+	h.reasonCode, h.statement = data[certificateEnd], string(data[helloSize:proofStart])
 	if proof := data[proofStart:]; len(proof) > 0 {
 		h.answered, h.sequence = challenge(proof), binary.BigEndian.Uint64(proof[challengeSize:])
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"net/netip"
@@ -24,8 +23,6 @@ const (
 	maxHeldDatagrams   = 256
 	// unsolicitedHandshakeID marks the challenges of challengeSource. No pending handshake has it.
 	unsolicitedHandshakeID = math.MaxUint64
-	// retainedInstanceTag is the extension of a handshake that holds identity.Device.RetainedInstance.
-	retainedInstanceTag model.ExtensionTag = 2
 )
 
 var addressHashSeed = maphash.MakeSeed()
@@ -46,9 +43,7 @@ type handshakeTable struct {
 	pendingBytes    int
 	lastHandshakeID uint64
 
-	// exclusionTimes holds when each peer's policy last rejected this device, until an authentic datagram arrives from that address.
-	exclusionTimes map[netip.AddrPort]exclusionTime
-	forkTable
+	refusalTable
 }
 
 // heldDatagram waits for its sender's proof.
@@ -78,15 +73,11 @@ func (t *Transport) allowHandshake() bool {
 
 // sendHandshake sends the local certificate, with a proof for answered if prover is set.
 func (t *Transport) sendHandshake(path route, issued challenge, prover *session, answered challenge) {
-	var extensions model.Extensions
-	if len(t.exclusionTimes) > 0 {
-		extensions = t.encodeHistoryClaim()
-	}
-	t.sendCertificate(kindHandshake, path, issued, prover, answered, extensions)
+	t.sendCertificate(path, issued, prover, answered, nil)
 }
 
-// sendCertificate sends a datagram of kind in the format of a handshake.
-func (t *Transport) sendCertificate(kind byte, path route, issued challenge, prover *session, answered challenge, extensions model.Extensions) {
+// sendCertificate sends a handshake, or a proven rejection if reason is not nil.
+func (t *Transport) sendCertificate(path route, issued challenge, prover *session, answered challenge, reason error) {
 	message := handshake{
 		challenge:   issued,
 		mesh:        t.meshID,
@@ -94,10 +85,11 @@ func (t *Transport) sendCertificate(kind byte, path route, issued challenge, pro
 		instance:    t.device.Instance,
 		incarnation: t.incarnation,
 		certificate: t.device.Certificate,
-		extensions:  extensions,
+		statement:   t.gatekeeper.GetStatement(),
 	}
-	if instance := t.device.RetainedInstance; instance != 0 && instance != t.device.Instance {
-		message.extensions = message.extensions.WithField(retainedInstanceTag, string(binary.AppendUvarint(nil, instance)))
+	kind := byte(kindHandshake)
+	if reason != nil {
+		kind, message.reasonCode = kindProvenRejection, encodeRejectionReason(reason)
 	}
 	if prover != nil {
 		message.answered, message.sequence = answered, t.allocateSequence(prover)
@@ -117,8 +109,7 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 		return
 	}
 	if d.data[1] != WireVersion && len(d.data) >= rejectionSize {
-		t.counters.countDrop(dropWireVersion)
-		t.sendRejection(d.route, challenge(d.data[prefixSize:]), ErrWireVersion)
+		t.rejectOtherVersion(d, now)
 		return
 	}
 	message, isValid := decodeHandshake(d.data)
@@ -130,10 +121,15 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	if process == (processID{t.device.ID, t.incarnation}) {
 		return // a contact address is this process
 	}
-	device, err := t.admitDevice(process.device, &message)
+	device, err := t.verifyCertificate(&message)
 	if err != nil {
 		t.counters.countDrop(dropNotAdmitted)
-		t.rejectHandshake(device, &message, d.route, err, now)
+		t.sendRejection(d.route, message.challenge, err)
+		return
+	}
+	if err := t.gatekeeper.CheckAdmission(message.getCredentials(device)); err != nil {
+		t.counters.countDrop(dropNotAdmitted)
+		t.excludeDevice(device, &message, makeRefusal(device, &message, d, err, now), d.route)
 		return
 	}
 	// A session enters the table only with a proof, so replayed hellos displace nothing.
@@ -147,6 +143,8 @@ func (t *Transport) handleHandshake(d datagram, now time.Duration) {
 	if !t.verifyProof(s, &message, d, now) {
 		return
 	}
+	device.statement = message.statement
+	delete(t.refusedDevices, device.id)
 	if !isKnown {
 		delete(t.candidates, device.id)
 		t.addSession(s, now)
@@ -167,11 +165,12 @@ func (t *Transport) findOrDeriveSession(device *remoteDevice, incarnation model.
 	return s, isKnown
 }
 
-// admitDevice returns the sender's record, or an element of rejectionReasons.
-func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteDevice, error) {
+// verifyCertificate returns the sender's record, or an element of rejectionReasons.
+func (t *Transport) verifyCertificate(message *handshake) (*remoteDevice, error) {
 	if message.mesh != t.meshID {
 		return nil, ErrOtherMesh
 	}
+	id := model.DeriveDeviceID(message.key, message.instance)
 	device := t.devices[id]
 	if device == nil {
 		device = t.candidates[id]
@@ -193,10 +192,14 @@ func (t *Transport) admitDevice(id model.DeviceID, message *handshake) (*remoteD
 		t.candidates[id] = device
 	}
 	device.generation = max(device.generation, message.certificate.Generation)
-	if instance, size := binary.Uvarint([]byte(message.extensions.Decode()[retainedInstanceTag])); size > 0 {
-		device.retainedID = model.DeriveDeviceID(message.key, instance)
-	}
-	return device, t.view.checkPolicy(device)
+	return device, nil
+}
+
+// getCredentials returns those of device, the sender, with the statement of this handshake.
+func (h *handshake) getCredentials(device *remoteDevice) Credentials {
+	credentials := device.getCredentials()
+	credentials.Statement = h.statement
+	return credentials
 }
 
 // hasValidTag reports whether the peer of s has sent d, which is the encoding of message and has a proof.

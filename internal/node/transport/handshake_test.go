@@ -26,7 +26,7 @@ func TestMemberNewerThanReceiverView(t *testing.T) {
 	invite := newInvite()
 	a, b := startDevice(t, invite), startDevice(t, invite)
 	installView(1, b)
-	a.SetMembers(2, listMembers(a, b), model.Policy{})
+	a.SetMembers(2, listMembers(a, b))
 	a.sendText(b.peer, "first message")
 	b.expectText(t, a, "first message")
 }
@@ -144,16 +144,17 @@ func TestRejectionNamesCause(t *testing.T) {
 	uncertified.Authority = administrator.GetAuthority()
 	for _, test := range []struct {
 		device   *identity.Device
-		policy   model.Policy
+		reason   error // of the Gatekeeper
 		expected error
 	}{
-		{identity.NewDevice(newInvite()), model.Policy{}, ErrOtherMesh},
-		{uncertified, model.Policy{}, identity.ErrInvalidCertificate},
-		{device, model.Policy{InviteGeneration: 2}, identity.ErrInviteReplaced},
-		{device.WithNewInstance(), model.Policy{RevokedKeys: []model.KeyFingerprint{device.ID.GetKeyFingerprint()}}, identity.ErrKeyRevoked},
+		{identity.NewDevice(newInvite()), nil, ErrOtherMesh},
+		{uncertified, nil, identity.ErrInvalidCertificate},
+		{device, identity.ErrInviteReplaced, identity.ErrInviteReplaced},
+		{device.WithNewInstance(), identity.ErrKeyRevoked, identity.ErrKeyRevoked},
 	} {
 		member, joiner := startEndpoint(t, memberDevice, "127.0.0.1:0", ""), startEndpoint(t, test.device, "127.0.0.1:0", "")
-		member.SetMembers(1, listMembers(member), test.policy)
+		member.SetMembers(1, listMembers(member))
+		member.refuseDevice(test.device.ID, test.reason)
 		joiner.sendText(&model.Peer{Address: member.peer.Address}, "join")
 		joiner.expectRejection(t, test.expected)
 		member.expectNoMessage(t)
@@ -201,7 +202,7 @@ func TestRevocationCutsOffAtOnce(t *testing.T) {
 	a.sendText(b.peer, "before")
 	b.expectText(t, a, "before")
 	// The view still lists the revoked device.
-	b.SetMembers(2, listMembers(a, b), model.Policy{RevokedKeys: []model.KeyFingerprint{a.peer.Device.GetKeyFingerprint()}})
+	b.refuseDevice(a.peer.Device, identity.ErrKeyRevoked)
 	b.sendText(a.peer, "to the revoked device")
 	a.sendText(b.peer, "after")
 	a.expectRejection(t, identity.ErrKeyRevoked)
@@ -209,18 +210,6 @@ func TestRevocationCutsOffAtOnce(t *testing.T) {
 	sendDatagrams(t, b)
 	a.expectNoMessage(t)
 	b.expectNoMessage(t)
-}
-
-func TestReplacedInviteKeepsRetainedAndRecertifiedDevices(t *testing.T) {
-	administrator := identity.NewAdministrator()
-	old := administrator.IssueInvite(1)
-	member, retained := startDevice(t, old), startDevice(t, old)
-	recertified := startEndpoint(t, identity.NewDevice(old).WithInvite(administrator.IssueInvite(2)), "127.0.0.1:0", "")
-	member.SetMembers(1, listMembers(member), model.Policy{InviteGeneration: 2, RetainedKeys: []model.PublicKey{retained.peer.Key}})
-	for _, joiner := range []*endpoint{retained, recertified} {
-		joiner.sendText(member.peer, "join")
-		member.expectText(t, joiner, "join")
-	}
 }
 
 func TestCertificateWithoutPrivateKeyIsUseless(t *testing.T) {

@@ -52,7 +52,7 @@ func TestProbeInPiecesUsesNoFullSizeDatagram(t *testing.T) {
 func TestProbeOfWrongListedAddressIsNotEchoed(t *testing.T) {
 	a, b := startMemberPair(t, "")
 	other := startDevice(t, newInvite())
-	b.SetMembers(1, listMembers(&endpoint{peer: withAddress(a.peer, other.peer.Address)}, b), model.Policy{})
+	b.SetMembers(1, listMembers(&endpoint{peer: withAddress(a.peer, other.peer.Address)}, b))
 	a.SendProbe(b.peer, ProbeListedAddress)
 	a.SendProbe(b.peer, 0)
 	a.Flush()

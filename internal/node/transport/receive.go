@@ -98,6 +98,9 @@ func (t *Transport) handleLongData(d datagram, now time.Duration) {
 	switch {
 	case d.data[1] != WireVersion:
 		t.counters.countDrop(dropWireVersion)
+		if isValid && header.mesh == meshTag(t.meshID[:]) {
+			t.challengeSource(d.route, now)
+		}
 		return
 	case !isValid:
 		t.counters.countDrop(dropMalformed)

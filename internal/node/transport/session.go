@@ -33,8 +33,7 @@ type remoteDevice struct {
 	key        model.PublicKey
 	secret     [32]byte
 	generation uint32 // of its certificate; zero if only the view vouched for it
-	// retainedID is an earlier ID of its data directory, from identity.Device.RetainedInstance, or zero.
-	retainedID model.DeviceID
+	statement  string // of its latest proven handshake
 	sessions   []*session
 	// newest answered the most recent challenge, which was issued at provenAt.
 	newest   *session
@@ -98,8 +97,7 @@ func (s *session) getRoute() route { return route{s.address, s.localAddress} }
 // recordReceipt follows the addresses of the newest authenticated datagram.
 func (t *Transport) recordReceipt(s *session, sequence uint64, path route, now time.Duration) {
 	s.lastUsedAt, s.lastReceivedAt, s.unansweredSince = now, now, 0
-	delete(t.exclusionTimes, path.remote)
-	delete(t.provenExclusions, path.remote)
+	delete(t.exclusions, path.remote)
 	if s.peer != nil && sequence != s.window.highest {
 		return
 	}
@@ -172,7 +170,7 @@ func (t *Transport) addSession(s *session, now time.Duration) {
 func (t *Transport) openMemberSession(process processID, now time.Duration) *session {
 	member := t.view.findMember(process.device)
 	if member == nil || member.Incarnation != process.incarnation || member.Device == t.device.ID ||
-		t.view.policy.IsRevoked(member.Device) {
+		t.gatekeeper.CheckAdmission(Credentials{Device: member.Device, Key: member.Key}) != nil {
 		return nil
 	}
 	device := t.devices[member.Device]

@@ -37,7 +37,7 @@ func TestUnresolvedNeighboursDoNotBlockSocket(t *testing.T) {
 		vanished = append(vanished, &endpoint{peer: &model.Peer{Device: device.ID, Key: device.Key, Incarnation: 1, Address: fmt.Sprintf("192.0.2.%d:7420", 10+index)}})
 	}
 	for _, e := range []*endpoint{sender, live} {
-		e.SetMembers(1, listMembers(append(vanished, sender, live)...), model.Policy{})
+		e.SetMembers(1, listMembers(append(vanished, sender, live)...))
 	}
 	for range 50 {
 		for _, e := range vanished {

@@ -154,7 +154,7 @@ func TestConcurrentUse(t *testing.T) {
 		senders.Go(func() {
 			for index := range messageCount {
 				a.sendText(b.peer, fmt.Sprint(sender, index))
-				a.SetMembers(model.Epoch(index), listMembers(a, b), model.Policy{})
+				a.SetMembers(model.Epoch(index), listMembers(a, b))
 			}
 		})
 	}

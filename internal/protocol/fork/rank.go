@@ -145,7 +145,7 @@ func (f *Guard) needsFixedRank(other *otherHistory) bool {
 // moves only to a fixed rank above its own, and the quorum that has decided the highest rank, or the only record, stays.
 func (f *Guard) isOutrankedBy(other *otherHistory) bool {
 	view := f.env.View
-	if !other.HasMajority || !other.IsRecorded ||
+	if !other.HasMajority || !other.IsRecorded || f.hasHigherFeatureLevel(other) ||
 		other.InviteGeneration < view.Policy.InviteGeneration || !containsKeys(other.RevokedKeys, view.Policy.RevokedKeys) {
 		return false
 	}
@@ -178,7 +178,8 @@ func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Po
 	needsRank := (other.HasMajority || other.NeedsFixedRank) && policy.FindForkRank(other.forkID) == nil &&
 		(f.env.Now() >= f.nextRankAt || f.computeRank(other) == f.latestRank)
 	hasNewerInvite := other.InviteGeneration > policy.InviteGeneration && len(other.RetainedKeys) > 0
-	if isRecorded && !needsRank && !hasNewerInvite && containsKeys(policy.RevokedKeys, other.RevokedKeys) || f.awaitsClones(other) {
+	adoptsLevel := f.canAdoptFeatureLevel(policy, other)
+	if isRecorded && !needsRank && !hasNewerInvite && !adoptsLevel && containsKeys(policy.RevokedKeys, other.RevokedKeys) || f.awaitsClones(other) {
 		return nil
 	}
 	merged := *policy
@@ -186,6 +187,9 @@ func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Po
 	merged.RevokedDevices = model.MergeSorted(policy.RevokedDevices, other.RevokedDevices, model.DeviceID.Compare)
 	if hasNewerInvite {
 		f.adoptInvite(&merged, other)
+	}
+	if adoptsLevel {
+		merged.FeatureLevel = other.FeatureLevel
 	}
 	merged.Forks = slices.Clone(policy.Forks)
 	if !isRecorded {

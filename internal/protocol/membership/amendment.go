@@ -34,6 +34,8 @@ type Amendment struct {
 	InviteGeneration uint32
 	// Revoked devices are removed from the view, and their keys refused permanently. It must name every member and abandoned device with one of those keys.
 	Revoked []model.DeviceID
+	// FeatureLevel, if above the policy's, becomes the active one. Every listed member must support it (V8).
+	FeatureLevel model.FeatureLevel
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
 	TrustsRestarted bool
@@ -83,7 +85,7 @@ func (l *leader) amend(amendment Amendment, done func(error)) {
 		return
 	}
 	pending := &pendingAmendment{Amendment: amendment, startEpoch: l.env.View.Epoch, startedAt: l.env.Now(), done: done}
-	if err := pending.checkViewSize(l.env.View); err != nil {
+	if err := cmp.Or(pending.checkViewSize(l.env.View), pending.checkFeatureLevel(l.env.View)); err != nil {
 		done(err)
 		return
 	}
@@ -256,7 +258,8 @@ func (a *pendingAmendment) recordDecision(decision *model.Decision) {
 
 func (a *pendingAmendment) isApplied(view *placement.View) bool {
 	current, amended := &view.Policy, a.makePolicy(view)
-	return !a.ResizesField && amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+	return !a.ResizesField && a.FeatureLevel <= current.GetFeatureLevel() &&
+		amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
 
@@ -273,6 +276,9 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
 	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
 		policy.AbandonedBefore = view.Epoch + 1
+	}
+	if canRaiseFeatureLevel(view, a.FeatureLevel) {
+		policy.FeatureLevel = a.FeatureLevel
 	}
 	if a.IsRecovery() {
 		policy.TrustedBefore = view.Epoch + 1

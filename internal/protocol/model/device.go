@@ -73,8 +73,21 @@ type Member struct {
 	Stability uint8
 	// AbsentSince is the epoch in which the member left or was evicted, or 0.
 	AbsentSince Epoch
+	// MaxFeatureLevel is 0 in an entry of wire version 1 or 2; see GetMaxFeatureLevel.
+	MaxFeatureLevel FeatureLevel
 	// Version, of the device's program, and Name are only displayed. Either may be empty.
 	Version, Name string
+}
+
+// FindMember returns the entry of device in members, which are sorted by device, or nil.
+func FindMember(members []*Member, device DeviceID) *Member {
+	index, isFound := slices.BinarySearchFunc(members, device, func(member *Member, device DeviceID) int {
+		return member.Device.Compare(device)
+	})
+	if !isFound {
+		return nil
+	}
+	return members[index]
 }
 
 // MaxStability is the Stability of a member that has just proved stable.
@@ -88,6 +101,8 @@ func (m *Member) IsAbsent() bool { return m.AbsentSince != 0 }
 
 // Policy is the admission policy, agreed as part of each view.
 type Policy struct {
+	// FeatureLevel never falls. It is 0 in a mesh that an earlier wire version has founded; see GetFeatureLevel.
+	FeatureLevel FeatureLevel
 	// InviteGeneration is the oldest invite generation that still admits devices.
 	InviteGeneration uint32
 	// RetainedKeys, sorted, belong to the devices that were members when the

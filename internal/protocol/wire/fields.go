@@ -17,6 +17,7 @@ func codeRecordFields(*coder, *model.Record) {}
 func codeMemberFields(c *coder, member *model.Member) {
 	codeStringField(c, 1, &member.Version)
 	codeStringField(c, 2, &member.Name)
+	codeField(c, 3, &member.MaxFeatureLevel, codeUint)
 }
 
 // Tags 16 and 17 belong to decodeFormat3ViewState.
@@ -24,6 +25,7 @@ func codePolicyFields(c *coder, policy *model.Policy) {
 	codeFieldIf(c, 1, len(policy.RetainedDevices) > 0, policy, codeRetainedDevices)
 	codeListField(c, 2, &policy.Recoveries, codeRecovery)
 	codeListField(c, 3, &policy.RevokedDevices, codeDevice)
+	codeField(c, 4, &policy.FeatureLevel, codeUint)
 }
 
 // Tag 16 is retired.

@@ -16,7 +16,8 @@ func TestHeartbeatStatesMergeInAnyOrder(t *testing.T) {
 		MergeStage: 2, UnmergedJobs: model.UnmergedJobs{Shards: []model.Shard{1, 2, 4000}, PrefixMask: 5}, LowDiskDevice: model.DeviceID{2},
 	}
 	for index, merged := range states {
-		if merged.Merge(&states[1-index]); !reflect.DeepEqual(merged, expected) {
+		merged.Merge(&states[1-index])
+		if !reflect.DeepEqual(merged, expected) {
 			t.Errorf("the merge into state %d is %+v; expected %+v", index, merged, expected)
 		}
 	}

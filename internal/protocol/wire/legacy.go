@@ -30,14 +30,16 @@ func decodeFormat1Snapshot(c *coder, epoch model.Epoch, snapshot *model.Snapshot
 // has them. Release 0.2.0 copied those fields into later snapshots, so each holds only for the epoch that it names.
 func decodeFormat3ViewState(c *coder, snapshot *model.Snapshot) {
 	codeFieldIf(c, 16, false, new(model.MissingDevices), func(c *coder, missing *model.MissingDevices) {
-		if codeMissingDevices(c, missing); missing.Epoch == snapshot.Epoch && missing.CountDevices() > 0 {
+		codeMissingDevices(c, missing)
+		if missing.Epoch == snapshot.Epoch && missing.CountDevices() > 0 {
 			snapshot.Missing = missing
 		}
 	})
 	codeFieldIf(c, 17, false, new([]model.DeviceID), func(c *coder, devices *[]model.DeviceID) {
 		var epoch model.Epoch
 		codeUint(c, &epoch)
-		if codeTrailingList(c, devices, codeDevice); epoch == snapshot.Epoch {
+		codeTrailingList(c, devices, codeDevice)
+		if epoch == snapshot.Epoch {
 			snapshot.Departed = *devices
 		}
 	})

@@ -37,7 +37,8 @@ func decodeStoredViewChange(c *coder, change *model.ViewChange) {
 	original := c.data[:len(c.data)-len(decoder.data)]
 	c.data = decoder.data
 	encoder := coder{data: make([]byte, 0, len(original))}
-	if codeViewChangeContent(&encoder, change); !bytes.Equal(encoder.data, original) {
+	codeViewChangeContent(&encoder, change)
+	if !bytes.Equal(encoder.data, original) {
 		change.OriginalEncoding = string(original)
 	}
 }

@@ -15,6 +15,8 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.RestoreIsRemembered:     "restarted-backups",
 	mutation.RecoveryVerifiesRecords: "late-return",
 	mutation.BranchVerifiesRecords:   "restored-snapshots",
+	mutation.LevelNeedsAllMembers:    "level-rise",
+	mutation.MergeKeepsHigherLevel:   "level-rise",
 
 	mutation.RecordNeedsFixedRank:       "crossed-moves",
 	mutation.PollFollowsRecovery:        "poll-after-recovery",

@@ -120,9 +120,9 @@ func (w *swarm) trustRestartedDisks() {
 	}
 }
 
-// refuses reports whether the transport of p rejects the key of id.
+// refuses reports whether the transport of p rejects the key or the release of id.
 func (p *process) refuses(id model.DeviceID) bool {
-	return isJoined(p) && p.core.GetView().Policy.IsRevoked(id)
+	return isJoined(p) && (p.core.GetView().Policy.IsRevoked(id) || p.lacksFeatureLevel(id))
 }
 
 // findRecoverableExemption returns the exemption that only a recovery can end, the most severe first, or "".

@@ -1,6 +1,7 @@
-package transport
+package admission
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -13,31 +14,24 @@ var (
 	branchHistory = model.History{Epoch: 11, Lineage: model.Lineage{{Epoch: 10, Hash: 7}}}
 )
 
-func makeRevocation(e *endpoint) model.Policy {
-	return model.Policy{RevokedKeys: []model.KeyFingerprint{e.peer.Device.GetKeyFingerprint()}}
-}
-
 // startRefusedPair returns two devices of different histories with majorities, of which the first has revoked the second.
 func startRefusedPair(t *testing.T) (refusing, refused *endpoint) {
 	t.Helper()
 	invite := newInvite()
-	refusing, refused = startDevice(t, invite), startDevice(t, invite)
-	refusing.SetMembers(branchHistory.Epoch, listMembers(refusing), makeRevocation(refused))
-	refusing.SetHistory(branchHistory)
+	refusing, refused = startEndpoint(t, identity.NewDevice(invite), 1), startEndpoint(t, identity.NewDevice(invite), 1)
+	refusing.setView(branchHistory, makeRevocation(refused.device.ID), refusing)
 	refusing.SetHasMajority(true)
-	refused.SetHistory(trunkHistory)
+	refused.setView(trunkHistory, model.Policy{})
 	refused.SetHasMajority(true)
 	return refusing, refused
 }
 
-// awaitSecondRejection returns once the hello that follows a first rejection has been answered.
-func awaitSecondRejection(t *testing.T, refused *endpoint, address string) {
+func (e *endpoint) setHistory(history model.History) { e.setView(history, e.view.Load().Policy) }
+
+func awaitRejection(t *testing.T, refusing, refused *endpoint) {
 	t.Helper()
-	for range 2 {
-		refused.mutex.Lock()
-		refused.sendHellos(&model.Peer{Address: address}, 1, route{}.remote, refused.clock.now())
-		refused.unlockAndTransmit()
-		refused.expectRejection(t, identity.ErrKeyRevoked)
+	if err := refused.sendText(t, refusing, "refused"); !errors.Is(err, identity.ErrKeyRevoked) {
+		t.Fatalf("the result is %v; expected %v", err, identity.ErrKeyRevoked)
 	}
 }
 
@@ -47,23 +41,23 @@ func TestOnlyAnAdmittedDeviceOfAWorkingForkProvesAnExclusion(t *testing.T) {
 		isProven, isCallerReported bool
 	}{
 		"fork":             {func(_, _ *endpoint) {}, true, true},
-		"revoked refuser":  {func(refusing, refused *endpoint) { refused.SetMembers(12, nil, makeRevocation(refusing)) }, false, true},
-		"outdated invite":  {func(_, refused *endpoint) { refused.SetMembers(12, nil, model.Policy{InviteGeneration: 2}) }, false, true},
+		"revoked refuser":  {func(refusing, refused *endpoint) { refused.setView(trunkHistory, makeRevocation(refusing.device.ID)) }, false, true},
+		"outdated invite":  {func(_, refused *endpoint) { refused.setView(trunkHistory, model.Policy{InviteGeneration: 2}) }, false, true},
 		"no majority":      {func(refusing, _ *endpoint) { refusing.SetHasMajority(false) }, false, false},
-		"outdated refuser": {func(refusing, _ *endpoint) { refusing.SetHistory(model.History{Epoch: 9}) }, false, true},
-		"outdated caller":  {func(_, refused *endpoint) { refused.SetHistory(model.History{Epoch: 9}) }, true, false},
+		"outdated refuser": {func(refusing, _ *endpoint) { refusing.setHistory(model.History{Epoch: 9}) }, false, true},
+		"outdated caller":  {func(_, refused *endpoint) { refused.setHistory(model.History{Epoch: 9}) }, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			refusing, refused := startRefusedPair(t)
 			test.prepare(refusing, refused)
-			awaitSecondRejection(t, refused, refusing.peer.Address)
+			awaitRejection(t, refusing, refused)
 			if isProven := refused.HasProvenExclusion(time.Hour); isProven != test.isProven {
 				t.Errorf("HasProvenExclusion is %v; expected %v", isProven, test.isProven)
 			}
 			if address := refusing.FindRejectedAbandonedDevice(time.Hour); address.IsValid() != test.isCallerReported {
 				t.Errorf("the reported caller is %v; expected one: %v", address, test.isCallerReported)
 			}
-			if count := refusing.GetCounters().Sessions + refused.GetCounters().Sessions; count != 0 {
+			if count := refusing.transport.GetCounters().Sessions + refused.transport.GetCounters().Sessions; count != 0 {
 				t.Errorf("the devices hold %d sessions; expected 0", count)
 			}
 		})
@@ -81,9 +75,9 @@ func TestOnlyAnOutdatedDeviceWithoutAMajorityIsNoRecentExclusion(t *testing.T) {
 		"other branch":                 {branchHistory, false, true},
 	} {
 		refusing, refused := startRefusedPair(t)
-		refusing.SetHistory(test.history)
+		refusing.setHistory(test.history)
 		refusing.SetHasMajority(test.hasMajority)
-		awaitSecondRejection(t, refused, refusing.peer.Address)
+		awaitRejection(t, refusing, refused)
 		if isRecent := refused.HasRecentExclusion(time.Hour); isRecent != test.isRecent {
 			t.Errorf("%s: HasRecentExclusion is %v; expected %v", name, isRecent, test.isRecent)
 		}
@@ -93,34 +87,21 @@ func TestOnlyAnOutdatedDeviceWithoutAMajorityIsNoRecentExclusion(t *testing.T) {
 func TestProvenExclusionEndsWithAdmissionOrRevocation(t *testing.T) {
 	for name, endExclusion := range map[string]func(refusing, refused *endpoint){
 		"admission": func(refusing, refused *endpoint) {
-			refusing.SetMembers(13, listMembers(refusing), model.Policy{})
-			refusing.sendText(refused.peer, "admitted")
+			refusing.setView(branchHistory, model.Policy{}, refusing)
+			if err := refusing.sendText(t, refused, "admitted"); err != nil {
+				t.Fatal(err)
+			}
 		},
-		"revocation": func(refusing, refused *endpoint) { refused.SetMembers(13, nil, makeRevocation(refusing)) },
+		"revocation": func(refusing, refused *endpoint) { refused.setView(trunkHistory, makeRevocation(refusing.device.ID)) },
 	} {
 		refusing, refused := startRefusedPair(t)
-		awaitSecondRejection(t, refused, refusing.peer.Address)
+		awaitRejection(t, refusing, refused)
 		if !refused.HasProvenExclusion(time.Hour) || refused.HasProvenExclusion(0) {
 			t.Fatal("HasProvenExclusion ignores the rejection or maxAge")
 		}
 		endExclusion(refusing, refused)
-		waitUntil(t, "the end of the exclusion by "+name, func() bool { return !refused.HasProvenExclusion(time.Hour) })
-	}
-}
-
-// An outsider sees certificates and challenges, but lacks the pairwise key.
-func TestRejectionWithoutAValidTagProvesNothing(t *testing.T) {
-	refusing, refused := startRefusedPair(t)
-	forged := handshake{
-		mesh: refusing.meshID, key: refusing.device.Key, instance: refusing.device.Instance, incarnation: refusing.incarnation,
-		certificate: refusing.device.Certificate, answered: refused.issueChallenge(1, refused.clock.now()),
-		extensions: refusing.encodeHistoryClaim().WithField(rejectionReasonTag, "\x04"),
-	}
-	data := append(forged.append(nil), make([]byte, tagSize)...)
-	data[0] = kindProvenRejection
-	sendDatagrams(t, refused, data)
-	refused.expectRejection(t, identity.ErrKeyRevoked)
-	if refused.HasProvenExclusion(time.Hour) {
-		t.Error("a rejection with a zero tag is proven; expected it to be ignored")
+		if refused.HasProvenExclusion(time.Hour) {
+			t.Errorf("the exclusion outlasts the %s", name)
+		}
 	}
 }

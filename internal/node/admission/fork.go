@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"cepheid.example/ceres/internal/node/transport"
+)
+
+// HasRecentExclusion reports whether a peer's policy has rejected this device within maxAge, and has not admitted it
+// since. A peer that has no majority, and whose view leads to the installed one, is only outdated and does not count.
+func (g *Gate) HasRecentExclusion(maxAge time.Duration) bool {
+	history := &g.view.Load().History
+	return slices.ContainsFunc(g.transport.ListExclusions(maxAge), func(exclusion transport.Refusal) bool {
+		claim := decodeStatement(exclusion.Statement)
+		return claim.hasMajority || !claim.isWithin(history)
+	})
+}
+
+// HasProvenExclusion reports whether such a peer belongs to another history with a majority.
+// Only a device that the installed policy admits counts, so a revoked one cannot stop this history.
+func (g *Gate) HasProvenExclusion(maxAge time.Duration) bool {
+	history := &g.view.Load().History
+	return history.Epoch != 0 && slices.ContainsFunc(g.transport.ListExclusions(maxAge), func(exclusion transport.Refusal) bool {
+		claim := decodeStatement(exclusion.Statement)
+		return claim.hasMajority && claim.isOutside(history) && g.CheckAdmission(exclusion.Credentials) == nil
+	})
+}
+
+// FindRejectedAbandonedDevice returns the address of an abandoned device, or one of another
+// history, that the policy has rejected within maxAge and still rejects, or the zero value.
+func (g *Gate) FindRejectedAbandonedDevice(maxAge time.Duration) netip.AddrPort {
+	view := g.view.Load()
+	for _, refusal := range g.transport.ListRefusedDevices(maxAge) {
+		claim := decodeStatement(refusal.Statement)
+		isSeparated := view.Policy.IsAbandoned(refusal.Device) || g.hasMajority.Load() && claim.isOutside(&view.History)
+		if isSeparated && transport.IsExclusion(refusal.Reason) && g.CheckAdmission(refusal.Credentials) != nil {
+			return refusal.Address
+		}
+	}
+	return netip.AddrPort{}
+}
