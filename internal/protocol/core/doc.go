@@ -10,6 +10,7 @@
 //	B3                presence
 //	B4, B5            membership issues and stores the marks; register uses them
 //	C1 to C11         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
+//	N1 to N3          catalog; model has its merge
 //	O1 to O3          scheduler
 //
 // # Normal path
@@ -27,6 +28,7 @@
 // # Bounds on state
 //
 //   - Stored views: One checkpoint and at most 320 decisions; 1,024 branches.
+//   - Catalog: 1,024 keys and those of merged forks; 512 queued items and 4,096 requests.
 //   - Marks: One mask per shard; cleared with each view.
 //   - Coverage: Epoch ranges per shard, past groups only for uncovered epochs, and one epoch per held
 //     shard and one ballot per uncommitted record for each of the last 16 branches.

@@ -279,6 +279,7 @@ func (f *Guard) loseFork(fork *model.LostFork) {
 		formerID = model.DeviceID{} // A copy is no witness.
 	}
 	f.ledger.PutFormerDevice(formerID, fork)
+	f.ledger.KeepUnmergedCatalog(f.env.View.Catalog)
 	f.ledger.PutLostFork(fork)
 	f.env.Fence()
 	f.env.Emit(f.env.Host.OnHistoryLost)

@@ -20,6 +20,7 @@
 //	r                     epoch that admitted the directory after its last restore
 //	w                     epoch of the latest write that is known to be confirmed
 //	f                     lost fork, until the ledger has left its history
+//	n                     catalog of a lost fork, until a view has merged it
 //	o                     device ID and coverage from before the last lost fork
 //	g EPOCH               coverage from before a branch or a recovery
 //	e EPOCH KEY VALUE     ballot of a record that was uncommitted at that epoch, or disputed after it

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/protocol/catalog"
 	"cepheid.example/ceres/internal/protocol/fork"
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -37,6 +38,7 @@ const (
 type joiner struct {
 	env       *machine.Env
 	tree      *tree.Tree
+	catalog   *catalog.Catalog
 	installer *installer
 	viewSync  *viewSync
 	leader    *leader
@@ -278,7 +280,7 @@ func (j *joiner) poll() {
 	if !j.isListedCorrectly() {
 		interval, fanOut = j.getJoinInterval(), pollFanOut
 		j.joinCount++
-		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation()}
+		join := &wire.Join{Member: env.Self, Replaces: j.getListedIncarnation(), Unmerged: j.catalog.SelectUnmergedEntries()}
 		if j.staysOutOfGroups() {
 			// No leader admits an absent entry. The answer shows whether the others still have a majority.
 			entry := *env.Self

@@ -33,6 +33,8 @@ func codeViewChangeFields(c *coder, change *model.ViewChange) {
 	codeField(c, 1, &change.Kind, codeUint)
 	codeField(c, 2, &change.EarlierPeak, codeUint)
 	codeField(c, 3, &change.RepeatedDepartureCount, codeUint)
+	codeListField(c, 8, &change.Catalog.Writes, codeCatalogWrite)
+	codeListField(c, 9, &change.Catalog.Entries, codeCatalogEntryPointer)
 }
 
 func codeDecisionFields(c *coder, decision *model.Decision) {
@@ -42,4 +44,5 @@ func codeDecisionFields(c *coder, decision *model.Decision) {
 func codeSnapshotFields(c *coder, snapshot *model.Snapshot) {
 	codePointerField(c, 1, &snapshot.Missing, codeMissingDevices)
 	codeListField(c, 2, &snapshot.Departed, codeDevice)
+	codeListField(c, 8, &snapshot.Catalog, codeCatalogEntryPointer)
 }

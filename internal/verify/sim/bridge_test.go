@@ -86,7 +86,8 @@ func TestIsolatedMembersSupplyTheShardsThatTheyWrote(t *testing.T) {
 					checkedCount++
 				}
 			}}
-			for seed := uint64(1); seed <= 20; seed++ {
+			// Only some seeds reach the set-up, and any change to the protocol draws them anew.
+			for seed := uint64(1); seed <= 20 || checkedCount < 5 && seed <= 100; seed++ {
 				if result := scenario.simulate(Options{Seed: seed}); result.Failure != nil {
 					t.Fatalf("seed %d: %v", seed, result.Failure)
 				}

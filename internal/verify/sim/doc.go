@@ -89,6 +89,9 @@
 //     false-fork: A fork was resolved or reported wrongly.
 //   - fork-lost-job, revocation-lost: The merged mesh lacks a job or a revocation of either side, or no
 //     device lists a conflict.
+//   - stale-name, minority-name, refused-name, false-conflict: A read of the catalog lacks a version that
+//     an earlier answer or a member's lost history had; a write is confirmed while half of the field lacks
+//     it; a refused write takes effect; or ordered versions compete. A quarter of the seeds use the catalog.
 //   - ballot-reused: One ballot and phase carried two values.
 //   - confirmed-value-changed: A version above a confirmed write has another spec or outcome.
 //   - false-coverage, missing-blob, missing-input: A device covers an interval but lacks a write
@@ -164,6 +167,8 @@
 //     B3-poll-follows-recovery.
 //   - crossed-moves: Two histories outrank each other in turn, and their snapshots arrive late; catches
 //     V7-record-needs-fixed-rank.
+//   - names: The headline load without, and then with, a publication and ten lookups each second.
+//   - forked-names, undecided-name: Two histories write the catalog and merge; they catch the N3 rules.
 //   - late-return: A severe recovery gives up a shard, half of its jobs commit again, and a forgotten
 //     holder returns; catches C7-recovery-verifies-records.
 //   - restored-snapshots: Images of the last view run while the originals are off, which then return

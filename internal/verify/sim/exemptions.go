@@ -27,6 +27,7 @@ var (
 	exemptionForked            = defineExemption("forked")
 	exemptionForkedRerun       = defineExemption("forked-rerun")
 	exemptionForkedBallot      = defineExemption("forked-ballot")
+	exemptionForgottenVersion  = defineExemption("forgotten-version")
 	exemptionWithdrawnBallot   = defineExemption("withdrawn-ballot")
 	exemptionWithdrawnInput    = defineExemption("withdrawn-input")
 	exemptionWithdrawnBlob     = defineExemption("withdrawn-blob")

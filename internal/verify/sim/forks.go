@@ -93,6 +93,7 @@ func (s *simulation) leaveHistory(d *device, lost *model.LostFork) *device {
 	content := d.image
 	s.destroyDevice(d)
 	renewed := s.createDeviceInstance(d.slot, content, d.key, s.random.Uint64())
+	s.catalog.recordMove(d, renewed)
 	renewed.isRevoked, renewed.diskCapacity = d.isRevoked, d.diskCapacity
 	s.tracef("%s has lost a fork after epoch %d, and becomes %s", d.name, lost.SharedEpoch, renewed.name)
 	_ = ledger.New(content.disk).LeaveHistory(lost, func() error { // Only this function could fail.

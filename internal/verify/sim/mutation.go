@@ -18,6 +18,12 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.LevelNeedsAllMembers:    "level-rise",
 	mutation.MergeKeepsHigherLevel:   "level-rise",
 
+	mutation.CatalogAwaitsMerge:       "forked-names",
+	mutation.CatalogOutlastsHistory:   "forked-names",
+	mutation.CatalogPrecedesAdmission: "forked-names",
+	mutation.CatalogKeepsUnordered:    "forked-names",
+	mutation.CatalogDetachesVersions:  "undecided-name",
+
 	mutation.RecordNeedsFixedRank:       "crossed-moves",
 	mutation.PollFollowsRecovery:        "poll-after-recovery",
 	mutation.MarkNeedsWitnesses:         "single-witness",

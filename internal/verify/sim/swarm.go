@@ -49,6 +49,7 @@ func runSwarm(s *simulation) {
 	}
 	duration := cmp.Or(s.options.Duration, w.duration)
 	w.startClients(duration)
+	w.startCatalogClients()
 	for _, d := range s.listDevices() {
 		s.backUpDevice(d)
 	}
