@@ -17,7 +17,7 @@ const (
 	leavePollInterval = 100 * time.Millisecond
 
 	remedyLeaving = "keep this node running, and repeat `ceres leave` until it succeeds; if the number does not fall, " +
-		"look for devices that report `outputs_missing`, lack disk space or run an earlier release"
+		"look for devices that report `outputs_missing` or lack disk space"
 )
 
 // postLeave answers 200 only once the other devices hold everything that this one has.

@@ -140,11 +140,7 @@ func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*
 		}
 	}
 	entry, err := callOutbox(ctx, b, len(submission.Input), func(ctx context.Context, nodeClient *client.Client) (*client.OutboxEntry, error) {
-		entry, err := nodeClient.Enqueue(ctx, named)
-		if errors.Is(err, client.CodeInvalidRequest) && !slices.Equal(named.SharedInputs, submission.SharedInputs) {
-			return nodeClient.Enqueue(ctx, submission) // A node of an earlier release refuses NAME@DIGEST.
-		}
-		return entry, err
+		return nodeClient.Enqueue(ctx, named)
 	})
 	switch {
 	case err != nil:

@@ -148,8 +148,6 @@
 //   - 2 chunk, 3 chunk to acknowledge at once: stream (8), send time in µs (4), index (2), data (1,152,
 //     or the remainder)
 //   - 4 cancel
-//   - 5 extensions: no subscription ID; size (1) and bytes of a later release's extensions, then one of
-//     the other messages
 //
 // A request holds the receiver's whole state. It starts, resumes and acknowledges a transfer, and a
 // sender that has lost its state recovers from the next one.

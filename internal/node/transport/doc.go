@@ -47,14 +47,19 @@
 //   - The address is IPv6 link-local. It gets the zone of the last such peer that was heard.
 //   - The device has several addresses. On Linux, datagrams leave from the one that the peer last sent
 //     to.
-//   - The receiver refuses the certificate. It answers with the reason: other mesh, other wire version,
-//     invalid certificate, revoked key or replaced invite.
 //
-// A plain rejection is not authenticated, so it cannot stop a joined node. A device that a policy has
-// rejected adds its epoch and branch to later handshakes. A receiver answers those with a proven
-// rejection instead. That counts only if the rejected device's own policy admits its sender, the sender
-// has a majority, and its view does not lead to the rejected device's; see HasProvenExclusion. If it
-// has no majority and its view does lead there, the rejection is not even reported as a fork.
+// # Refusals
+//
+// The transport verifies a certificate, and then asks Config.Gatekeeper, to which it passes the opaque
+// statement of the peer's handshake. It knows no policy. A refused device is told the reason:
+//
+//   - Another mesh or wire version, or an invalid certificate, gets a plain rejection. That is not
+//     authenticated, so it cannot stop a joined node.
+//   - A device that the Gatekeeper refuses gets a proven rejection, with this device's certificate and
+//     statement. ListRefusedDevices has it on one side, and ListExclusions on the other.
+//
+// Data of another wire version and of this mesh is answered with a hello. version.go explains how both
+// sides then learn which device needs an upgrade.
 //
 // # Replays and nonces
 //
@@ -78,7 +83,7 @@
 // While more than 0.1% of recent fragments were lost or overtaken, a control message of up to 64
 // fragments carries one XOR parity fragment, which repairs a single loss without a round trip.
 //
-// # Wire format, version 2
+// # Wire format, version 3
 //
 // The version also covers the envelopes inside the messages; see package wire. Fixed-size integers are
 // big-endian, and sizes are in bytes.
@@ -96,12 +101,12 @@
 //   - 0xC1 data: mesh ID prefix (4), device ID (16), incarnation (8), view epoch (4), sequence (8),
 //     encrypted frames, tag (16).
 //   - 0xC2 handshake: challenge (32, zero in a confirmation), mesh ID (16), device key (32), instance
-//     (8), incarnation (8), certificate (164), size (1) and bytes of extensions; then optionally a
-//     proof: the peer's challenge (32), sequence (8), tag (16).
+//     (8), incarnation (8), certificate (164), a zero (1), size (1) and bytes of the statement; then
+//     optionally a proof: the peer's challenge (32), sequence (8), tag (16).
 //   - 0xC3 rejection: the peer's challenge (32), reason (1).
 //   - 0xC4 data: as 0xC1, from a sender that asks for pieces.
 //   - 0xC5 piece: ID (8) and size (2) of a data datagram, index (1), up to 499 bytes.
-//   - 0xC6 proven rejection: as 0xC2 with a proof. Extensions hold the reason, epoch and branch.
+//   - 0xC6 proven rejection: as 0xC2 with a proof. The reason replaces the zero.
 //
 // A tag covers the whole datagram. A frame is its kind (4 bits), a last-frame flag (1 bit), its channel
 // (3 bits), the size of its body (2, omitted with the flag) and the body:
@@ -123,6 +128,7 @@
 //   - Messages kept for retransmission: 8 MiB for each channel, 3 s after their last use.
 //   - Reassembly: 16 MiB for each channel.
 //   - Datagrams that lack a piece: 256.
+//   - Refused devices, and exclusions: 1,024 each; a full table is emptied.
 //   - Sent to a host that has not answered: half of the send buffer's free space, because Linux charges
 //     the socket for datagrams that wait for ARP.
 //   - Socket buffers: 4 MiB requested; Linux caps them at net.core.rmem_max and wmem_max.

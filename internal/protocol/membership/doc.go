@@ -10,7 +10,7 @@
 //	leader        heartbeats, and Paxos for the next view (V1, V5)     leader.go, proposal.go, quorum.go
 //	              what that view contains (V2, V6, B4)                 compose.go, field_size.go, amendment.go
 //	              lowers the field size, which model/peaks.go keeps    compose.go
-//	              spreads the missing devices after an upgrade         missing.go
+//	              raises the feature level (V8)                        feature_level.go
 //	joiner        joins, leaves, and searches after a restart (V5)     joiner.go, search.go
 //	fork.Guard    refuses other histories, and merges with them (V7)   package fork, fork_adapter.go
 //	slowDetector  this device's slow flag, which affects only speed    slow.go

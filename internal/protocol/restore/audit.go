@@ -25,7 +25,7 @@ const (
 	maxQueriedHolders = 8
 	queryTimeout      = time.Second
 	maxQueryAttempts  = 3
-	// silentQueryTimeout limits the single attempt for a device that has ignored a query and sent no reply since, such as one of release 0.2.0.
+	// silentQueryTimeout limits the single attempt for a device that has ignored a query and sent no reply since.
 	silentQueryTimeout = 50 * time.Millisecond
 	// minDepartureCopies is the number of copies that a departure leaves at least, if the group has that many other members.
 	minDepartureCopies = 2

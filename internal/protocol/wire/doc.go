@@ -5,47 +5,43 @@
 // values a presence byte. Each type has one function that both encodes and
 // decodes it, so the two directions cannot disagree.
 //
-// Released encodings never change. A later release adds message types and
-// model.Extensions, as described below.
-//
 // # Envelopes
 //
-// An envelope is the message type, the sender's epoch and branch hash, the message's fields in the
-// order in which this package codes them, and its extensions. Most integers are varints, lists carry a
-// length, and frequent messages pack booleans and presence flags into one byte. A ballot or outcome
-// omits the device that the transport has authenticated as the sender. Package transport covers
-// encryption and fragments.
+// An envelope is the message type, the sender's epoch and branch hash, and the message's fields in the
+// order in which this package codes them. Frequent messages pack booleans and presence flags into one
+// byte. A ballot or outcome omits the device that the transport has authenticated as the sender.
+// Package transport covers encryption and fragments, and refuses another wire version in the handshake.
 //
-// # Adding to the format
+// # Stored values
 //
-// Releases with wire version 2 share a mesh, so it is upgraded one device at a time. A handshake with
-// another version is refused with that reason. An extension is a tag, a length and bytes; a value
-// without any costs no byte.
+// The data of every release must open in all later ones, and a view's hash covers the encoding of its
+// change. So the layouts in values.go, job.go and stored.go are fixed. A job, outcome, receipt, record,
+// member, policy, view change, decision or snapshot grows by a tagged field: add it to the type, and
+// one line to fields.go. A field with the zero value takes no byte, so older data decodes as that
+// value, which must mean what the older data meant. A decoder skips a tag that it does not know.
 //
-// What a later release may add, and what an older device does with it:
+// A decoded view change whose bytes the encoder would not reproduce keeps them, and is stored, sent and
+// hashed as those; see view_change.go. legacy.go decodes the layouts that nothing writes any more, and
+// placement.View.GetChangeKind interprets the changes of store formats 1 to 3.
 //
-//   - An extension to an envelope, a handshake or a blob message: Ignores it, and does not forward it.
-//   - An extension to a member, policy, view change, decision, job, outcome, receipt, record, round
-//     call, congestion signal or failure witness: Stores, hashes and forwards it unchanged, also when
-//     it modifies the value. A value that it creates has none: its record for a new ballot keeps only
-//     those of the job and the outcome.
-//   - An extension to a round's findings: Merges replies by keeping the longest, then the bytewise
-//     greatest, value of each tag.
-//   - A message type, datagram kind, frame kind, channel, blob message kind or discovery TXT key: Skips
-//     it without a reply. Other messages in the datagram are delivered.
-//   - A reason for rejecting a handshake: Reports an unknown reason, and advises an upgrade.
+// # Feature levels
 //
-// A later release must keep these rules:
+// A mesh is upgraded one device at a time (V8). A release supports two levels: the highest, which
+// package version defines, and the one before. It follows model.Policy.GetFeatureLevel of the installed
+// view, which every listed member supports. Until the highest level is released, everything that
+// belongs only to it may change freely, and for level 1 that is every message.
 //
-//   - It never adds, removes, reorders or reinterprets a field or flag bit outside extensions, and
-//     never reuses a tag or type number. TestEncodingsAreStable holds a sample of each message. State
-//     of the whole view goes into the policy, because each device builds its own snapshots.
-//   - Every promise holds if any device ignores or omits the addition.
-//   - Anything else is a feature that must be enabled: a new enum value, which an older device refuses
-//     or misreads, or a new rule for quorums, placement or deriving a view. Each device announces
-//     support in an extension of its member entry. Once all listed members have, absent ones included,
-//     a view enables the feature in an extension of the policy. From then on, devices without it are
-//     refused in the handshake and not admitted.
+// After a release, the first change that its devices would refuse, misread or drop starts the next
+// level. That is any of these:
 //
-// TestRollingUpgrade checks this under load.
+//   - A message type, enum value or tagged field. It is sent or stored only in a view of the new level,
+//     and not yet by the change that raises the level. It always decodes, because the sender may
+//     install that view first.
+//   - A rule for quorums, placement, leases or deriving a view. A rule about an epoch goes by the level
+//     of that epoch's view.
+//   - A built-in program's digest, or the format of a record that other devices interpret.
+//
+// A released message keeps its layout and its number, so it gains a field only through a new type, or
+// through a field block as in heartbeat.go. TestReleasedEncodingsAreStable holds the samples of each
+// release, and TestRollingUpgrade raises the level under load.
 package wire
