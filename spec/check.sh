@@ -130,6 +130,11 @@ lineage-without-winner-record           ONE_SIDE_STOPS     -DEPOCHS=1 -DWITHOUT_
 lineage-without-writes-rank             IDLE_NEVER_WINS    -DEPOCHS=1 -DWITHOUT_WRITES_RANK
 lineage-without-winner-majority         WINNER_WORKS       -DEPOCHS=1 -DWITHOUT_WINNER_MAJORITY
 lineage-reach-side-stops                reached            -DEPOCHS=1 -DREACH=SIDE_STOPS
+levels-all                              none
+levels-without-absent-members           MEMBERS_SUPPORT    -DWITHOUT_ABSENT_MEMBERS
+levels-without-joiner-level             MEMBERS_SUPPORT    -DWITHOUT_JOINER_LEVEL
+levels-without-move-level               NEVER_FALLS        -DWITHOUT_MOVE_LEVEL
+levels-reach-merged-higher              reached            -DREACH=MERGED_HIGHER
 
 claims-all                    none
 claims-without-second-claim   FRESH_READ   -DWITHOUT_C3_SECOND_CLAIM
@@ -204,7 +209,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | field-* | lineage-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | levels-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in

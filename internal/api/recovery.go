@@ -96,6 +96,9 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 	if err != nil {
 		return err
 	}
+	if err := s.checkAbandonedVersions(request.Context(), amendment.Abandoned, survey.Silent); err != nil {
+		return err
+	}
 	if len(answering) == 0 {
 		return newError(client.CodeInvalidRequest, "no member answers, and this device is none. Start a member; "+
 			"if its data directory was restored at another path or machine, start it with --moved. Nothing was changed")
@@ -104,9 +107,6 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 		if listsDevice(answering, device) {
 			return newError(client.CodeInvalidRequest, "device %s answers, so it is not abandoned; nothing was changed", device)
 		}
-	}
-	if err := s.checkAbandonedVersions(request.Context(), amendment.Abandoned, survey.Silent); err != nil {
-		return err
 	}
 	if count := len(answering) + len(survey.Silent); fork.IsSmallRemnant(len(answering), count) && len(amendment.Abandoned) > 0 && !recovery.Force {
 		return newError(client.CodeInvalidRequest, "only %d of %d members answer, so this device is probably the one that is cut off, and the others still work. "+

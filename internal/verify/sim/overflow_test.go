@@ -118,7 +118,6 @@ func TestDamagedOverflowCopiesAreReplacedAfterAStart(t *testing.T) {
 	})
 }
 
-// Release 0.2.0 ignores CopyQuery.
 func TestDepartureDoesNotWaitRepeatedlyForSilentCandidates(t *testing.T) {
 	t.Parallel()
 	runOnSeedCount(t, 3, func(s *simulation) {
