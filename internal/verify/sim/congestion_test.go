@@ -83,7 +83,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 	}{
 		"ten times the capacity":    {func(*simulation) {}, 10, 0.6},
 		"loss without delay":        {func(s *simulation) { s.link.backhaul.queueTime = 15 * time.Millisecond }, 4, 0.35},
-		"delay without loss":        {useDeepQueues, 4, 0}, // TestDeepQueuesKeepTheGoodputOnMostSeeds has the share.
+		"delay without loss":        {useDeepQueues, 4, 0.3}, // TestDeepQueuesKeepTheGoodputOnMostSeeds requires more.
 		"random loss of 10%":        {func(s *simulation) { s.link.backhaul.lossProbability = 0.1 }, 4, 0.35},
 		"bursty loss":               {func(s *simulation) { s.link.lossBurstShare, s.link.lossBurstLength = 0.03, 100*time.Millisecond }, 4, 0.55},
 		"a site behind a satellite": {func(s *simulation) { s.link.siteDelays = []time.Duration{0, 0, 300 * time.Millisecond} }, 4, 0.45},
@@ -94,9 +94,7 @@ func TestOverloadedBackhaulsKeepTheirGoodputAndRecover(t *testing.T) {
 					s.runBackhaulBurst(testCase.factor)
 				})
 				before, after := phases[0], phases[4]
-				if testCase.minShare > 0 {
-					requireGoodput(t, phases[2], testCase.minShare*testBackhaulCapacity)
-				}
+				requireGoodput(t, phases[2], testCase.minShare*testBackhaulCapacity)
 				requireGoodput(t, after, 0.75*after.OfferedRate)
 				if after.MedianLatency > 2*before.MedianLatency {
 					t.Errorf("p50 is %v from 5 s after the burst; expected about %v", after.MedianLatency, before.MedianLatency)
