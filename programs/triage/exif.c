@@ -1,6 +1,8 @@
 #include "exif.h"
 
+#include "degrees.h"
 #include "tiff.h"
+#include "xmp.h"
 
 enum {
   TAG_ORIENTATION = 0x112,
@@ -16,13 +18,7 @@ enum {
   TAG_MAP_DATUM = 18,
 };
 
-// read_degrees sums the degrees, minutes and seconds of field. It returns NaN if a part is invalid,
-// if minutes or seconds exceed 60, or if they follow a fraction, which may already include them.
-static double read_degrees(struct field field) {
-  double degrees = read_number(field, 0, 3), minutes = read_number(field, 1, 3), seconds = read_number(field, 2, 3);
-  bool is_ambiguous = (degrees != __builtin_floor(degrees) && minutes + seconds > 0) || (minutes != __builtin_floor(minutes) && seconds > 0);
-  return is_ambiguous || minutes > 60 || seconds > 60 ? __builtin_nan("") : degrees + minutes / 60 + seconds / 3600;
-}
+static double read_degrees(struct field field) { return add_degree_parts(read_number(field, 0, 3), read_number(field, 1, 3), read_number(field, 2, 3)); }
 
 static bool matches_hemisphere(struct field field, const char *name) { return matches_text(field, name) || matches_text(field, (char[]){name[0], 0}); }
 
@@ -53,31 +49,42 @@ static const char *parse_altitude(const struct directory *gps, struct position *
   return NULL;
 }
 
-// parse_position returns a warning, or NULL.
-static const char *parse_position(const struct directory *gps, struct position *position) {
-  if (gps->is_malformed) return "no position: the EXIF data is malformed";
-  struct field latitude = find_field(gps, TAG_LATITUDE), longitude = find_field(gps, TAG_LONGITUDE), datum = find_field(gps, TAG_MAP_DATUM);
-  if (!latitude.is_present && !longitude.is_present) return NULL;
-  position->latitude = read_degrees(latitude) * read_sign(find_field(gps, TAG_LATITUDE_REFERENCE), "NORTH", "SOUTH");
-  position->longitude = read_degrees(longitude) * read_sign(find_field(gps, TAG_LONGITUDE_REFERENCE), "EAST", "WEST");
-  bool has_fix = is_empty_or_equal(find_field(gps, TAG_STATUS), "A") && (position->latitude != 0 || position->longitude != 0);
-  if (!has_fix) return "no position: the camera had no GPS fix";
+// validate_position sets position->is_known, or returns a warning.
+static const char *validate_position(struct position *position, bool is_void, bool is_other_datum) {
+  if (is_void || (position->latitude == 0 && position->longitude == 0)) return "no position: the camera had no GPS fix";
   if (!is_in_range(position->latitude, -90, 90)) return "no position: GPSLatitude or GPSLatitudeRef is missing, malformed or out of range";
   if (!is_in_range(position->longitude, -180, 180)) return "no position: GPSLongitude or GPSLongitudeRef is missing, malformed or out of range";
-  if (!is_empty_or_equal(datum, "WGS84") && !matches_text(datum, "WGS1984")) return "no position: GPSMapDatum is not WGS 84";
+  if (is_other_datum) return "no position: GPSMapDatum is not WGS 84";
   position->is_known = true;
-  return parse_altitude(gps, position);
+  return NULL;
+}
+
+// parse_position returns a warning, or NULL. XMP counts only if EXIF has no coordinate.
+static const char *parse_position(const struct directory *gps, struct metadata xmp, struct position *position) {
+  if (gps->is_malformed) return "no position: the EXIF data is malformed";
+  struct field latitude = find_field(gps, TAG_LATITUDE), longitude = find_field(gps, TAG_LONGITUDE), datum = find_field(gps, TAG_MAP_DATUM);
+  bool is_void = !is_empty_or_equal(find_field(gps, TAG_STATUS), "A");
+  if (!latitude.is_present && !longitude.is_present) {
+    struct xmp_position found = parse_xmp_position(xmp.data, xmp.size);
+    position->latitude = found.latitude;
+    position->longitude = found.longitude;
+    return found.is_present ? validate_position(position, is_void || found.is_void, found.is_other_datum) : NULL;
+  }
+  position->latitude = read_degrees(latitude) * read_sign(find_field(gps, TAG_LATITUDE_REFERENCE), "NORTH", "SOUTH");
+  position->longitude = read_degrees(longitude) * read_sign(find_field(gps, TAG_LONGITUDE_REFERENCE), "EAST", "WEST");
+  const char *warning = validate_position(position, is_void, !is_empty_or_equal(datum, "WGS84") && !matches_text(datum, "WGS1984"));
+  return warning != NULL ? warning : parse_altitude(gps, position);
 }
 
 const struct position *read_position(const struct photo *photo) {
   static struct position position;
-  struct directory root = find_root_directory(photo->exif, photo->exif_size), gps = find_subdirectory(&root, TAG_GPS_DIRECTORY);
-  position.warning = parse_position(&gps, &position);
+  struct directory root = find_root_directory(photo->exif.data, photo->exif.size), gps = find_subdirectory(&root, TAG_GPS_DIRECTORY);
+  position.warning = parse_position(&gps, photo->xmp, &position);
   return &position;
 }
 
 int read_orientation(const struct photo *photo) {
-  struct directory root = find_root_directory(photo->exif, photo->exif_size);
+  struct directory root = find_root_directory(photo->exif.data, photo->exif.size);
   double orientation = read_number(find_field(&root, TAG_ORIENTATION), 0, 1);
   return is_integer_in_range(orientation, 1, 8) ? orientation : 1;
 }

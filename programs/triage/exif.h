@@ -1,4 +1,4 @@
-// Reads the position and orientation of a photo (Exif 3.0).
+// Reads the position and orientation of a photo (Exif 3.0), and the position in its XMP if EXIF has none.
 #pragma once
 #include "jpeg.h"
 

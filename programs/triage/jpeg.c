@@ -12,6 +12,8 @@ enum {
 
 static const char COLOUR_SPACE_ERROR[] = "the JPEG file is RGB or CMYK, not YCbCr or greyscale; save it again as an ordinary JPEG";
 
+static const char XMP_SIGNATURE[] = "http://ns.adobe.com/xap/1.0/";
+
 uint8_t natural_order[64];
 
 static void initialize_natural_order(void) {
@@ -124,12 +126,11 @@ static bool read_huffman_tables(struct decoder *decoder, const uint8_t *segment,
   return true;
 }
 
-static void copy_exif(struct photo *photo, const uint8_t *segment, int size) {
-  enum { HEADER_SIZE = 6 };
-  if (photo->exif != NULL || size < HEADER_SIZE || !has_prefix(segment, size, "Exif")) return;
-  photo->exif = allocate_zeroed(size);
-  photo->exif_size = size - HEADER_SIZE;
-  for (int index = 0; index < photo->exif_size; index++) photo->exif[index] = segment[HEADER_SIZE + index];
+// copy_metadata keeps the first segment that starts with signature. Its header has header_size bytes.
+static void copy_metadata(struct metadata *metadata, const char *signature, int header_size, const uint8_t *segment, int size) {
+  if (metadata->data != NULL || size < header_size || !has_prefix(segment, size, signature)) return;
+  *metadata = (struct metadata){allocate_zeroed(size), size - header_size};
+  for (int index = 0; index < metadata->size; index++) metadata->data[index] = segment[header_size + index];
 }
 
 // handle_segment returns false if segment is malformed.
@@ -152,7 +153,8 @@ static bool handle_segment(struct decoder *decoder, uint8_t marker, const uint8_
     case MARKER_START_OF_SCAN:
       return read_scan(decoder, segment, size);
     case MARKER_EXIF:
-      copy_exif(&decoder->photo, segment, size);
+      copy_metadata(&decoder->photo.exif, "Exif", 6, segment, size);
+      copy_metadata(&decoder->photo.xmp, XMP_SIGNATURE, sizeof XMP_SIGNATURE, segment, size);
       return true;
     case MARKER_ADOBE:
       if (size >= 12 && has_prefix(segment, size, "Adobe")) decoder->is_untransformed = segment[11] == 0;

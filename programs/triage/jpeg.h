@@ -14,6 +14,12 @@ struct component {
   int16_t *coefficients;      // photo.coefficient_count per block, quantized and in zigzag order
 };
 
+// The content of an APP1 segment, after its header.
+struct metadata {
+  uint8_t *data;  // NULL if absent
+  int size;
+};
+
 struct photo {
   int width, height;
   int max_horizontal_sampling, max_vertical_sampling;
@@ -26,8 +32,7 @@ struct photo {
   // A refinement scan cannot be decoded without them.
   uint64_t *nonzero_masks;
   int mask_count;
-  uint8_t *exif;  // NULL if absent
-  int exif_size;
+  struct metadata exif, xmp;
 };
 
 // natural_order maps a zigzag index to 8 * vertical + horizontal frequency.

@@ -2,12 +2,12 @@
 import { createContainer, createElement, getElement, showText } from "./dom.js";
 import { createDownload, formatCsv, formatGpx } from "./download.js";
 
-/** @typedef {{water_fraction: number | null, blur: number, position: {latitude: number, longitude: number} | null, warning?: string}} Scores */
+/** @typedef {{water_fraction: number | null, unreliable_water_fraction?: number, blur: number, position: {latitude: number, longitude: number} | null, warning?: string}} Scores */
 /** @typedef {{name: string, scores: Scores, preview?: Blob}} Photo */
 
 const PAGE_SIZE = 20;
 const PREVIEW_WIDTH = 640;
-// Sharp photos score up to 0.25, and blurred ones from 0.5.
+// BLUR_THRESHOLD of programs/triage. The outcomes of earlier releases have a water_fraction above it too.
 const BLUR_THRESHOLD = 0.4;
 
 /** @type {Photo[]} */
@@ -28,7 +28,14 @@ export async function createPreview(photo) {
 
 /** @param {Scores} scores @returns {string} */
 function describeScores({ water_fraction: waterFraction, blur }) {
-  return `${waterFraction === null ? "Greyscale, so water is unknown" : `About ${Math.round(100 * waterFraction)}% water`}${blur >= BLUR_THRESHOLD ? ", blurred" : ""}`;
+  if (blur >= BLUR_THRESHOLD) return "Blurred or without detail, so water is unknown";
+  return waterFraction === null ? "Greyscale, so water is unknown" : `About ${Math.round(100 * waterFraction)}% water`;
+}
+
+/** A sharp greyscale photo ranks first, because only a person can judge it. Blurred ones rank last, the wettest first.
+ * @param {Photo} photo @returns {number} */
+function getPriority({ scores }) {
+  return scores.blur >= BLUR_THRESHOLD ? (scores.unreliable_water_fraction ?? scores.water_fraction ?? 0) - 2 : scores.water_fraction ?? 2;
 }
 
 /** @param {Photo} photo @returns {HTMLElement[]} */
@@ -55,7 +62,9 @@ const formatRanking = () => formatCsv([
 
 /** @returns {void} */
 function renderRanking() {
-  showText("photo-count", ranking.length > 0 ? `Photos: ${ranking.length.toLocaleString()}, most water first` : "No photos yet. Send them with the program triage.");
+  const blurredCount = ranking.filter(({ scores }) => scores.blur >= BLUR_THRESHOLD).length;
+  const blurredNote = blurredCount > 0 ? `. The last ${blurredCount.toLocaleString()} could not be scored: blurred, or all one surface, which may be water.` : "";
+  showText("photo-count", ranking.length > 0 ? `Photos: ${ranking.length.toLocaleString()}, most water first${blurredNote}` : "No photos yet. Send them with the program triage.");
   getElement("photo-downloads").hidden = ranking.length === 0;
   getElement("more-photos").hidden = ranking.length <= shownCount;
   getElement("ranking").replaceChildren(...ranking.slice(0, shownCount).map((photo, index) => {
@@ -66,10 +75,9 @@ function renderRanking() {
   }));
 }
 
-/** A greyscale photo ranks first, because only a person can judge it.
- * @param {Photo[]} photos @returns {void} */
+/** @param {Photo[]} photos @returns {void} */
 export function showPhotos(photos) {
-  ranking = photos.sort((left, right) => (right.scores.water_fraction ?? 2) - (left.scores.water_fraction ?? 2));
+  ranking = photos.sort((left, right) => getPriority(right) - getPriority(left));
   renderRanking();
 }
 

@@ -82,11 +82,12 @@ func readFixture(tb testing.TB, name string) []byte {
 }
 
 type report struct {
-	Width, Height int
-	WaterFraction *float64 `json:"water_fraction"`
-	Blur          float64
-	Warning       string
-	Position      *struct {
+	Width, Height           int
+	WaterFraction           *float64 `json:"water_fraction"`
+	UnreliableWaterFraction *float64 `json:"unreliable_water_fraction"`
+	Blur                    float64
+	Warning                 string
+	Position                *struct {
 		Latitude, Longitude float64
 		Altitude            *float64 `json:"altitude_m"`
 	}
@@ -154,7 +155,7 @@ func TestWaterFractionMatchesPyTorch(t *testing.T) {
 		t.Fatalf("water_fractions.json has %d entries and error %v; run training/write_fixtures.py", len(expectedFractions), err)
 	}
 	for name, expected := range expectedFractions {
-		actual := *runTriage(t, readFixture(t, "inference/"+name)).WaterFraction
+		actual := getWaterEstimate(runTriage(t, readFixture(t, "inference/"+name)))
 		if math.Abs(actual-expected) > tolerance {
 			t.Errorf("%s: water_fraction is %v; expected %v", name, actual, expected)
 		}
