@@ -72,9 +72,12 @@ class Checker:
             result = device.run_command("run", program, self.mesh.write_file("input", data + b"x"), "--id", job_id)
             self.check_equal(f"the exit code of another input under {job_id}", result.exit_code, 7)
 
+    def wait_until_outboxes_are_empty(self, devices: list[Device]) -> None:
+        wait_until("the outboxes are empty", lambda: [entry for device in devices for entry in device.read_resource("outbox")[1]["entries"]])
+
     def check_unfinished_jobs(self, devices: list[Device]) -> None:
         map_concurrently(lambda device: device.run_command("resume", expected_codes=[0]), devices)
-        wait_until("the outboxes are empty", lambda: [entry for device in devices for entry in device.read_resource("outbox")[1]["entries"]])
+        self.wait_until_outboxes_are_empty(devices)
         for job_id, digest in self.record.unfinished_jobs.items():
             output = random.choice(devices).run_command("get", job_id, "--wait", expected_codes=[0, 5]).stdout
             self.check_equal(f"the output of {job_id}", guest.compute_sha256(output), digest)
@@ -148,8 +151,8 @@ class Checker:
     def check_incomplete_sum(self, device: Device) -> None:
         """Call it while a device with queued sheets of today is missing."""
         total = self.read_sum(device, self.record.today)
-        self.check_equal("the completeness of today's sum without a device that has queued sheets", total["complete"], False)
-        self.check_equal("the report of unreachable devices in today's sum", bool(total.get("unreachable_devices")), True)
+        verdict = {"complete": total["complete"], "unreachable": bool(total.get("unreachable_devices"))}
+        self.check_equal(f"today's sum on {device.directory.name}", verdict, {"complete": False, "unreachable": True})
 
     def check_use_of_old_ids(self, devices: list[Device]) -> None:
         """Withdraw, restore and correct today's sheets by the IDs that the release printed."""

@@ -87,14 +87,21 @@ def check_minority(checker: Checker, device: Device) -> None:
 
 
 def run_late_minority(workload: Workload, old_binary: Path, binary: Path) -> Checker:
-    """Six of nine devices upgrade and go on. Two run the release beside them and queue, and one has long been off."""
+    """Six of nine devices upgrade and go on. Two run the release beside them and queue, and one with an outbox has long been off."""
     mesh = workload.mesh
-    mesh.create_devices(old_binary, 9)
-    devices = list(mesh.devices)
-    upgraded, late, stopped = devices[:6], devices[6:8], devices[8]
-    populate_mesh(workload, devices)
+    mesh.create_devices(old_binary, 8)
+    populate_mesh(workload, mesh.devices)
+    stopped, late, upgraded = mesh.devices[0], mesh.devices[1:3], mesh.devices[3:]
+    mesh.stop_devices(late + upgraded)
+    workload.fill_outbox(stopped, "east", "Meadow")
     mesh.stop_devices([stopped])
+    mesh.start_devices(late + upgraded)
+    mesh.wait_until_ready(late + upgraded)
     advance_views(mesh, late + upgraded, 2)
+    upgraded.append(mesh.add_device(old_binary))  # No view of this device has the stopped one.
+    mesh.start_devices(upgraded[-1:])
+    mesh.wait_until_ready(late + upgraded)
+    workload.record_device_ids()
     mesh.stop_devices(upgraded)
     workload.fill_outbox(late[0], "north", "Hilltop")
     mesh.start_devices(upgraded, binary=binary)
@@ -111,8 +118,15 @@ def run_late_minority(workload: Workload, old_binary: Path, binary: Path) -> Che
     advance_views(mesh, upgraded, 1)
 
     mesh.stop_devices(late, signal.SIGTERM)
-    mesh.start_devices([*late, stopped], binary=binary)
-    checker.check_whole_mesh(devices)
+    mesh.start_devices(late, binary=binary)
+    mesh.wait_until_ready(late + upgraded)
+    checker.stage = "without the device that has been off since before the upgrade"
+    checker.wait_until_outboxes_are_empty(late)
+    # The views of 2bec1dc keep no trace of an evicted device, so an upgrade step asks for a comparison with `ceres peers`.
+    for device in late + upgraded if workload.release.has_sheets else []:
+        checker.check_incomplete_sum(device)
+    mesh.start_devices([stopped], binary=binary)
+    checker.check_whole_mesh(list(mesh.devices))
     return checker
 
 

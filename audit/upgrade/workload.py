@@ -139,7 +139,7 @@ class Workload:
         self.record.today_totals[site], self.record.today_sheet_ids[site] = quantity, job["id"]
 
     def send_today_sheets(self, devices: list[Device]) -> None:
-        for index, site in enumerate(["Hilltop", "Riverside", "Orchard"]):
+        for index, site in enumerate(["Hilltop", "Riverside", "Orchard", "Meadow"]):
             self.send_today_sheet(devices[index % len(devices)], site, 100 + index)
 
     def save_uncommitted_jobs(self, devices: list[Device]) -> None:
