@@ -81,6 +81,7 @@ func checkFixture(t *testing.T, path string) {
 	}
 	requireEqual(t, strings.Count(users[0].runCeres(0, "list").stdout, "\n"), len(manifest.Committed)+len(manifest.Unfinished))
 	if expected := manifest.Administration; expected != nil {
+		expected.Policy.FeatureLevel = max(expected.Policy.FeatureLevel, 1) // Earlier wire versions reported none.
 		if policy := users[0].getPolicy(); !reflect.DeepEqual(policy, expected.Policy) {
 			t.Fatalf("the policy is %+v; expected %+v", policy, expected.Policy)
 		}

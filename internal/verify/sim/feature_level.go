@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/membership"
@@ -55,7 +56,11 @@ func (s *simulation) upgradeDevices(devices []*device) {
 func runLevelRise(s *simulation) {
 	s.tuning.ShardCount = 2
 	s.formMesh(s.options.DeviceCount)
+	shared, _ := s.commitNewJob(clientWait)
+	s.requestAnswer(s.drawProcess(isReachable), shared, nil, clientWait)
+	s.runFor(15 * time.Second)
 	s.releaseAllHistories()
+	s.fork.answers = slices.Clone(s.history.Operations)
 	devices := s.listDevices()
 	raised, others := devices[:len(devices)/2], devices[len(devices)/2:]
 	s.splitHistory(raised, others)
