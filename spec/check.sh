@@ -136,6 +136,12 @@ levels-without-joiner-level             MEMBERS_SUPPORT    -DWITHOUT_JOINER_LEVE
 levels-without-move-level               NEVER_FALLS        -DWITHOUT_MOVE_LEVEL
 levels-reach-merged-higher              reached            -DREACH=MERGED_HIGHER
 
+former-all                     none
+former-without-last-process    SUCCESSOR_CURRENT  -DWITHOUT_LAST_PROCESS
+former-without-listed-process  SUCCESSOR_CURRENT  -DWITHOUT_LISTED_PROCESS
+former-without-branch-epoch    SUCCESSOR_CURRENT  -DWITHOUT_BRANCH_EPOCH
+former-reach-successor         reached            -DREACH=SUCCESSOR_COUNTS
+
 claims-all                    none
 claims-without-second-claim   FRESH_READ   -DWITHOUT_C3_SECOND_CLAIM
 claims-without-marks          FRESH_READ   -DWITHOUT_C3_CLAIM_MARKS
@@ -209,7 +215,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | field-* | lineage-* | levels-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | levels-* | former-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in

@@ -219,7 +219,10 @@ func (e *Evidence) findSuccessorSource(device model.DeviceID) (Source, bool) {
 	if successor.Former.ID != device || e.View.FindPresentMember(device) != nil {
 		return Source{}, false
 	}
-	return Source{Device: device, Epoch: successor.Former.Epoch, DroppedBefore: successor.DroppedBefore, RestoredBefore: successor.RestoredBefore}, true
+	return Source{
+		Device: device, Epoch: successor.Former.Epoch, MemberSince: successor.Former.MemberSince,
+		DroppedBefore: successor.DroppedBefore, RestoredBefore: successor.RestoredBefore,
+	}, true
 }
 
 // CanAbandonUnknownEpochs reports whether the severe recovery step gives up the epochs whose holders no surviving

@@ -51,6 +51,8 @@ type Guard struct {
 	// formerAddresses is LostFork.Addresses, until this process is a member and has probed them.
 	formerAddresses []string
 	hasLost         bool
+	// lastMember is the last incarnation under which this process was a member, or zero.
+	lastMember wire.BranchProcess
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
 	unrecorded                                 *wire.HistoryNotice
 	nextNoticeAt, nextRequestAt, nextForwardAt time.Duration
@@ -60,10 +62,6 @@ type Guard struct {
 	queryTimer machine.Timer
 	// refusedUntil is the end of this device's own report of machine.MergeRefused.
 	refusedUntil time.Duration
-	// handoverUntil is the time before which no revocation is adopted, because a clone may be leaving.
-	handoverUntil time.Duration
-	// restartDeadlines has the members that have stopped while this side was refused, and the time until which each counts as present.
-	restartDeadlines map[model.DeviceID]time.Duration
 	// unmergedFindings holds the findings of this leader's latest heartbeats, newest first.
 	unmergedFindings [reportHeartbeats]model.UnmergedJobs
 	forkEvidence
@@ -106,7 +104,7 @@ func (f *Guard) SuspectsFork() bool { return f.suspectsFork }
 // OnViewInstalled follows the installation of a view. previous is the one before, or nil.
 func (f *Guard) OnViewInstalled(previous *placement.View) {
 	f.forkEvidence = forkEvidence{}
-	f.observeDeparture(previous)
+	f.observeProcess(previous)
 	f.observeFixedRanks(previous)
 	f.observeResize(previous)
 }
@@ -187,7 +185,7 @@ func (f *Guard) sendNotice(to *model.Peer, kind wire.NoticeKind, received *wire.
 	notice := &wire.HistoryNotice{
 		Kind: kind, History: f.getHistory(), FieldSize: uint32(view.FieldSize), HasMajority: f.canGoOn(),
 		IsReceiverAbandoned: policy.IsAbandoned(to.Device), RevokedKeys: policy.RevokedKeys, InviteGeneration: policy.InviteGeneration,
-		RevokedDevices: policy.RevokedDevices, FeatureLevel: policy.GetFeatureLevel(),
+		CommandGeneration: policy.CommandGeneration, FeatureLevel: policy.GetFeatureLevel(),
 	}
 	if other := f.findOtherHistory(received); other != nil {
 		notice.CurrentRank, notice.IsRecorded, notice.RecordedRank = f.computeRank(other), policy.FindFork(other.forkID) >= 0, policy.FindForkRank(other.forkID)
@@ -274,24 +272,11 @@ func (f *Guard) loseFork(fork *model.LostFork) {
 	for _, index := range f.env.Random.Perm(len(members))[:min(len(members), maxFormerAddresses)] {
 		fork.Addresses = append(fork.Addresses, members[index].Address)
 	}
-	formerID := f.env.Self.Device
-	if f.env.RestoredBefore != 0 || f.mayConsistOfImages(fork) {
-		formerID = model.DeviceID{} // A copy is no witness.
-	}
-	f.ledger.PutFormerDevice(formerID, fork)
+	f.storeFormerDevice(fork)
 	f.ledger.KeepUnmergedCatalog(f.env.View.Catalog)
 	f.ledger.PutLostFork(fork)
 	f.env.Fence()
 	f.env.Emit(f.env.Host.OnHistoryLost)
-}
-
-// mayConsistOfImages reports whether restarted disks have started this side of fork. They were a majority
-// of the shared view, and so was the other side. A severe step of 0.2.0 has the same class, but needs no majority.
-func (f *Guard) mayConsistOfImages(fork *model.LostFork) bool {
-	view, policy := f.env.View, &f.env.View.Policy
-	hasUnclassifiedSevereStep := policy.AbandonedBefore > fork.SharedEpoch && !policy.HasRecoveryClass(policy.AbandonedBefore)
-	return view.Epoch >= fork.SharedEpoch+model.ForkEpochMargin && !hasUnclassifiedSevereStep &&
-		view.GetHistory().ClassifyQuorum(policy, model.History{Lineage: fork.Snapshot.Lineage}, fork.SharedEpoch) == model.QuorumRestarted
 }
 
 // resumeAfterLoss prepares the process that follows loseFork.

@@ -10,8 +10,8 @@ import (
 
 // From the meeting of two histories until the loser's records have committed again, a group that lacks a job proves nothing.
 // The leader announces that period in its heartbeats. Contact with the other history starts it, and members with unmerged
-// records extend it. They start none, so a device that returns alone much later delays no new job. Only the history that goes on
-// bounds the wait of new jobs: one that is outranked or refused saves and commits nothing while the contact lasts (V7).
+// records extend it. It has no time limit: any bound would let an ID of a loser that cannot move commit anew. Only the operator
+// ends the wait for such a history, by abandoning it. One that is outranked or refused saves and commits nothing meanwhile (V7).
 // Disputed records can outlast a merge, as when their groups are full. Heartbeats then name their shards, which alone prove nothing.
 
 const (
@@ -19,20 +19,12 @@ const (
 	moveHeartbeats = 10
 	// reportHeartbeats is how long such a report lasts, so that lost replies do not end the merge.
 	reportHeartbeats = 3
-	// maxContactHeartbeats bounds the wait of new jobs for a history that stays in contact and does not move.
-	maxContactHeartbeats = 30
-	// maxMergeHeartbeats bounds a merge. A recorded fork starts no further one within that time.
-	maxMergeHeartbeats = 300
+	// stallHeartbeats is the time after which a history that is still in contact is reported as stalled.
+	stallHeartbeats = 30
 )
 
 func getMergeStage(state *wire.HeartbeatState) machine.MergeStage {
 	return min(machine.MergeStage(state.MergeStage), machine.MergeRefused)
-}
-
-// isMergeRecent reports whether the latest merge has started within heartbeatCount intervals.
-func (f *Guard) isMergeRecent(heartbeatCount int) bool {
-	startedAt := f.env.Merge.StartedAt
-	return startedAt != 0 && f.env.Now()-startedAt < time.Duration(heartbeatCount)*f.env.Tuning.HeartbeatInterval
 }
 
 func (f *Guard) extendMerge(stage machine.MergeStage, heartbeatCount int) {
@@ -45,23 +37,31 @@ func (f *Guard) startMerge() {
 	f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
 }
 
+// isHistoryAbandoned reports whether the operator has given up the jobs of other.
+func (f *Guard) isHistoryAbandoned(other *otherHistory) bool {
+	policy := &f.env.View.Policy
+	index := policy.FindFork(other.forkID)
+	if index < 0 {
+		return false
+	}
+	// A severe step since the fork also covers the later joiners of other, unless those work or are moving.
+	isLeftBehind := policy.AbandonedBefore > other.sharedEpoch && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest
+	return isLeftBehind || policy.Forks[index].Epoch < policy.ForksAbandonedBefore
+}
+
 // observeContact starts or extends the merge after a notice of other, and passes the notice to the leader.
 func (f *Guard) observeContact(other *otherHistory) {
-	isRecorded := f.env.View.Policy.FindFork(other.forkID) >= 0
-	if isRecorded && f.env.View.Policy.AbandonedBefore > other.sharedEpoch && !other.HasMajority && other.Kind != wire.NoticeSnapshotRequest {
-		return // A severe step since the fork has given up the jobs of other, also on its later joiners, and the sender may never move.
-	}
 	switch {
-	case !isRecorded, other.HasMajority && !f.isMergeRecent(maxMergeHeartbeats):
-		f.startMerge()
-	case f.isMergeRecent(maxContactHeartbeats):
-		f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
-	}
-	f.extendMerge(machine.MergeStalled, moveHeartbeats)
-	if f.revokesUnnamedDevice(other) {
-		f.extendMerge(machine.MergeRefused, moveHeartbeats)
-	} else if f.isOutrankedBy(other) {
+	case f.isOutrankedBy(other):
 		f.extendMerge(machine.MergeOutranked, moveHeartbeats)
+	case f.isHistoryAbandoned(other):
+		return
+	case f.env.View.Policy.FindFork(other.forkID) < 0 || !f.env.MayLackJobs():
+		f.startMerge()
+	case f.env.Now() < f.env.Merge.StartedAt+stallHeartbeats*f.env.Tuning.HeartbeatInterval:
+		f.extendMerge(machine.MergingOutcomes, moveHeartbeats)
+	default:
+		f.extendMerge(machine.MergeStalled, moveHeartbeats)
 	}
 	if now := f.env.Now(); now >= f.nextForwardAt {
 		f.nextForwardAt = now + reportHeartbeats*f.env.Tuning.HeartbeatInterval
@@ -78,7 +78,7 @@ func (f *Guard) ObserveRefusal() {
 // ExchangeMergeStage learns the stage of a heartbeat, and returns this device's for the reply.
 func (f *Guard) ExchangeMergeStage(heartbeat *wire.Call) wire.HeartbeatState {
 	stage := getMergeStage(&heartbeat.State)
-	if stage > machine.MergeStalled && !f.env.IsMerging() {
+	if stage != machine.MergeFinished && !f.env.MayLackJobs() {
 		f.env.Merge.StartedAt = f.env.Now()
 	}
 	f.env.Merge.AnnouncedStage = stage
@@ -111,11 +111,7 @@ func (f *Guard) updateUnmergedJobs(findings *wire.Findings) {
 
 // UpdateMergeStage follows the end of a heartbeat of this device.
 func (f *Guard) UpdateMergeStage(findings *wire.Findings) {
-	stage := getMergeStage(&findings.State)
-	if stage != machine.MergeRefused && !f.isMergeRecent(maxMergeHeartbeats) {
-		stage = min(stage, machine.MergeStalled)
-	}
-	f.extendMerge(stage, reportHeartbeats)
+	f.extendMerge(getMergeStage(&findings.State), reportHeartbeats)
 	f.env.Merge.AnnouncedStage = machine.MergeFinished
 	f.updateUnmergedJobs(findings)
 }

@@ -172,19 +172,19 @@ func containsKeys(sorted, keys []model.KeyFingerprint) bool {
 	return len(model.MergeSorted(sorted, keys, cmp.Compare)) == len(sorted)
 }
 
-// mergePolicy returns policy with a record of the fork and with the exclusions of other, or nil if it has those already or must wait.
+// mergePolicy returns policy with a record of the fork and with the exclusions of other, or nil if it has those already.
 func (f *Guard) mergePolicy(policy *model.Policy, other *otherHistory) *model.Policy {
 	isRecorded := policy.FindFork(other.forkID) >= 0
 	needsRank := (other.HasMajority || other.NeedsFixedRank) && policy.FindForkRank(other.forkID) == nil &&
 		(f.env.Now() >= f.nextRankAt || f.computeRank(other) == f.latestRank)
 	hasNewerInvite := other.InviteGeneration > policy.InviteGeneration && len(other.RetainedKeys) > 0
 	adoptsLevel := f.canAdoptFeatureLevel(policy, other)
-	if isRecorded && !needsRank && !hasNewerInvite && !adoptsLevel && containsKeys(policy.RevokedKeys, other.RevokedKeys) || f.awaitsClones(other) {
+	if isRecorded && !needsRank && !hasNewerInvite && !adoptsLevel && containsKeys(policy.RevokedKeys, other.RevokedKeys) {
 		return nil
 	}
 	merged := *policy
 	merged.RevokedKeys = model.MergeSorted(policy.RevokedKeys, other.RevokedKeys, cmp.Compare)
-	merged.RevokedDevices = model.MergeSorted(policy.RevokedDevices, other.RevokedDevices, model.DeviceID.Compare)
+	merged.CommandGeneration = max(policy.CommandGeneration, other.CommandGeneration)
 	if hasNewerInvite {
 		f.adoptInvite(&merged, other)
 	}

@@ -67,6 +67,7 @@ func (l *Ledger) LeaveHistory(fork *model.LostFork, flush func() error) error {
 	for _, prefix := range []byte{prefixDecision, prefixVote, prefixRestore, prefixBranchCoverage, prefixBranchVersion, prefixLostFork} {
 		l.deleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
+	l.storage.Delete(branchProcessesKey)
 	l.PutCheckpoint(fork.Snapshot)
 	l.PutMarks(&wire.StoredMarks{Epoch: fork.Snapshot.Epoch})
 	l.putConfirmedEpoch(0)

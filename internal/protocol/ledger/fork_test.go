@@ -95,7 +95,7 @@ func TestFormerDeviceHasOnlyCoverageFromBeforeTheFork(t *testing.T) {
 	l.PutShardState(2, &wire.ShardState{Coverage: model.EpochSet{{From: 1, To: 20}}, DroppedBefore: testSharedEpoch + 3})
 	requirePrefixes := func(name string, expected ...wire.CoveredPrefix) {
 		t.Helper()
-		l.PutFormerDevice(model.DeviceID{1}, makeLostFork())
+		l.PutFormerDevice(model.DeviceID{1}, 0, makeLostFork())
 		if actual := l.GetFormerDevice().Prefixes; !slices.Equal(actual, expected) {
 			t.Errorf("%s: the coverage is %v; expected %v", name, actual, expected)
 		}

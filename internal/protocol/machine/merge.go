@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/model"
+	"cepheid.example/ceres/internal/protocol/mutation"
 )
 
 // MergeStage says which jobs of another history the groups of this one may still lack (V7).
@@ -12,10 +13,10 @@ type MergeStage uint8
 // The values of MergeStage. Each includes the earlier ones.
 const (
 	MergeFinished MergeStage = iota
-	// MergeStalled means that the other history's devices are in contact but have not moved. New jobs no longer wait for them.
-	MergeStalled
 	MergingSavedJobs
 	MergingOutcomes
+	// MergeStalled means that devices of the other history have long been in contact, and have not moved.
+	MergeStalled
 	// MergeOutranked means that this history must move to the other.
 	MergeOutranked
 	// MergeRefused means that the admission policy of the other history refuses a member of this one, which prevents the merge.
@@ -80,10 +81,20 @@ func (e *Env) AwaitsForkedDevices() bool {
 }
 
 // IsMerging reports whether new jobs wait for the jobs of another history.
-func (e *Env) IsMerging() bool { return e.GetMergeStage() > MergeStalled }
+func (e *Env) IsMerging() bool {
+	stage := e.GetMergeStage()
+	return stage != MergeFinished && (stage != MergeStalled || !mutation.IsRemoved(mutation.NewJobsAwaitLoser))
+}
+
+// AwaitsMergeOf reports whether id, of shard, may belong to a job that is still to be merged, so that it must not be accepted as new.
+func (e *Env) AwaitsMergeOf(id string, shard model.Shard) bool {
+	jobs := &e.Merge.UnmergedJobs
+	return e.IsMerging() ||
+		jobs.ContainsShard(shard) && jobs.MayMatchFilter(&model.ListFilter{Prefix: id}) && !mutation.IsRemoved(mutation.NewJobsAwaitUnmerged)
+}
 
 // DefersOutcomes reports whether no new outcome may be written, because another history may have one for the same job.
 func (e *Env) DefersOutcomes() bool {
 	stage := e.GetMergeStage()
-	return stage > MergingOutcomes || stage == MergingOutcomes && e.Now() < e.Merge.StartedAt+MaxMergeDelay
+	return stage >= MergeOutranked || stage >= MergingOutcomes && e.Now() < e.Merge.StartedAt+MaxMergeDelay
 }

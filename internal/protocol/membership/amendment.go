@@ -36,12 +36,19 @@ type Amendment struct {
 	Revoked []model.DeviceID
 	// FeatureLevel, if above the policy's, becomes the active one. Every listed member must support it (V8).
 	FeatureLevel model.FeatureLevel
+	// RevokedKeys repeats revocations that a restore has lost. It names no IDs, because they were checked the first time.
+	RevokedKeys []model.KeyFingerprint
+	// CommandGeneration, if above the policy's, becomes that, together with Certificates.
+	CommandGeneration uint32
+	Certificates      []model.RenewedCertificate
 	// TrustsRestarted is the mild recovery step: restarted disks count as current,
 	// so a plain majority suffices for this view change and for C3 on past epochs.
 	TrustsRestarted bool
 	// Abandoned is the severe recovery step: these devices count as lost permanently,
 	// and with them every write that only they hold. It implies TrustsRestarted.
 	Abandoned []model.DeviceID
+	// AbandonsForks ends the wait for the histories that the view has recorded. Their IDs can then commit anew (V7).
+	AbandonsForks bool
 	// ResizesField lowers the field size to the connected members (V6).
 	ResizesField bool
 	// Silent, with ResizesField, InviteGeneration or Abandoned, is Survey.Silent. Those that also miss this device's rounds are evicted without EvictionTimeout.
@@ -80,7 +87,8 @@ func (l *leader) amend(amendment Amendment, done func(error)) {
 	case l.amendment != nil:
 		done(fmt.Errorf("%w: another one is in progress on this device", ErrAmendmentRefused))
 		return
-	case slices.ContainsFunc(amendment.Revoked, hasOwnKey) || slices.Contains(amendment.Abandoned, self.Device):
+	case slices.ContainsFunc(amendment.Revoked, hasOwnKey), slices.Contains(amendment.RevokedKeys, self.Device.GetKeyFingerprint()),
+		slices.Contains(amendment.Abandoned, self.Device):
 		done(fmt.Errorf("%w: a device cannot exclude itself or a copy of its data directory; use another device", ErrAmendmentRefused))
 		return
 	}
@@ -260,18 +268,21 @@ func (a *pendingAmendment) isApplied(view *placement.View) bool {
 	current, amended := &view.Policy, a.makePolicy(view)
 	return !a.ResizesField && a.FeatureLevel <= current.GetFeatureLevel() &&
 		amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
+		amended.ForksAbandonedBefore == current.ForksAbandonedBefore && amended.CommandGeneration == current.CommandGeneration &&
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
 }
 
 // makePolicy returns the policy of view's successor.
 func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	policy := view.Policy
-	var revokedKeys []model.KeyFingerprint
+	revokedKeys := slices.Clone(a.RevokedKeys)
 	for _, device := range a.Revoked {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())
 	}
 	policy.RevokedKeys = model.MergeSorted(policy.RevokedKeys, revokedKeys, cmp.Compare)
-	policy.RevokedDevices = model.MergeSorted(policy.RevokedDevices, a.Revoked, model.DeviceID.Compare)
+	if a.CommandGeneration > policy.CommandGeneration {
+		policy.CommandGeneration, policy.Certificates = a.CommandGeneration, a.Certificates
+	}
 	policy.AbandonedDevices = model.MergeSorted(policy.AbandonedDevices, a.Abandoned, model.DeviceID.Compare)
 	// The list need not grow: the zero ID, which stands for unknown holders, may be abandoned again.
 	if len(a.Abandoned) > 0 && view.Policy.AbandonedBefore <= a.startEpoch || len(policy.AbandonedDevices) > len(view.Policy.AbandonedDevices) {
@@ -279,6 +290,9 @@ func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	}
 	if canRaiseFeatureLevel(view, a.FeatureLevel) {
 		policy.FeatureLevel = a.FeatureLevel
+	}
+	if a.AbandonsForks && policy.ForksAbandonedBefore <= a.startEpoch {
+		policy.ForksAbandonedBefore = a.startEpoch + 1
 	}
 	if a.IsRecovery() {
 		policy.TrustedBefore = view.Epoch + 1

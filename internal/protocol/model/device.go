@@ -113,7 +113,7 @@ type Policy struct {
 	RetainedDevices []DeviceID
 	// RevokedKeys, sorted, are refused permanently.
 	RevokedKeys []KeyFingerprint
-	// RevokedDevices, sorted, are the IDs that those revocations have named. Releases up to 0.2.0 did not store them.
+	// RevokedDevices has no use. One earlier release has stored it, and the hashes of its views cover it.
 	RevokedDevices []DeviceID
 	// AbandonedDevices, sorted, were given up by the severe recovery step.
 	AbandonedDevices []DeviceID
@@ -126,6 +126,21 @@ type Policy struct {
 	Forks []ForkRecord
 	// Recoveries has the latest recoveries by a minority or by a running majority, oldest first.
 	Recoveries []Recovery
+	// ForksAbandonedBefore is set by the operator: nothing waits for the history of a record of Forks with an earlier epoch.
+	ForksAbandonedBefore Epoch
+	// CommandGeneration orders the administrator's commands across histories. It is that of the latest one, on the scale of InviteGeneration.
+	CommandGeneration uint32
+	// Certificates are those that the latest command has issued to members. They prove to another history that it was the later one.
+	Certificates []RenewedCertificate
+}
+
+// MaxRenewedCertificates bounds Policy.Certificates to 5.5 KB. One holder in range of another history suffices.
+const MaxRenewedCertificates = 32
+
+// RenewedCertificate is an encoded certificate for the device key Key, which only the driver interprets.
+type RenewedCertificate struct {
+	Key      KeyFingerprint
+	Encoding string
 }
 
 // IsRevoked reports whether the key of device is revoked.

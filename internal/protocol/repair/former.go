@@ -7,7 +7,7 @@ import (
 )
 
 // A device that has lost a fork has a new ID, but shards of the other history may wait for its former one.
-// As that device's successor, it supplies the coverage from before the fork, and counts as its restarted disk (C3).
+// As that device's successor, it supplies the coverage from before the fork, and may count for that device in C3.
 
 // storeBranchCoverage keeps the coverage of previous, which may be nil, if the installed view has a later branch or recovery.
 func (r *Repair) storeBranchCoverage(previous *placement.View) {

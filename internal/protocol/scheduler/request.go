@@ -30,7 +30,7 @@ func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.A
 		s.refuseClient(c, s.getUnavailableCause())
 	case s.tasks[key] != nil:
 		s.addClient(key, c, wait, timeout)
-	case s.env.IsMerging():
+	case s.env.AwaitsMergeOf(job.ID, key.GetShard()):
 		s.lookUpJob(key, c, wait)
 	case !s.env.Host.HasDiskSpace():
 		s.refuseClient(c, model.CauseDiskFull)

@@ -26,6 +26,9 @@ func codePolicyFields(c *coder, policy *model.Policy) {
 	codeListField(c, 2, &policy.Recoveries, codeRecovery)
 	codeListField(c, 3, &policy.RevokedDevices, codeDevice)
 	codeField(c, 4, &policy.FeatureLevel, codeUint)
+	codeField(c, 24, &policy.ForksAbandonedBefore, codeUint)
+	codeField(c, 25, &policy.CommandGeneration, codeUint)
+	codeListField(c, 26, &policy.Certificates, codeRenewedCertificate)
 }
 
 // Tag 16 is retired.
@@ -45,4 +48,9 @@ func codeSnapshotFields(c *coder, snapshot *model.Snapshot) {
 	codePointerField(c, 1, &snapshot.Missing, codeMissingDevices)
 	codeListField(c, 2, &snapshot.Departed, codeDevice)
 	codeListField(c, 8, &snapshot.Catalog, codeCatalogEntryPointer)
+}
+
+func codeRenewedCertificate(c *coder, certificate *model.RenewedCertificate) {
+	codeUint(c, &certificate.Key)
+	codeString(c, &certificate.Encoding)
 }

@@ -6,6 +6,8 @@ import "cepheid.example/ceres/internal/protocol/model"
 type FormerDevice struct {
 	ID    model.DeviceID
 	Epoch model.Epoch // 0 if there is none
+	// MemberSince is the first epoch from which this disk has every write that ID has accepted, or 0. It is stored separately.
+	MemberSince model.Epoch
 }
 
 func codeFormerDevice(c *coder, former *FormerDevice) {
@@ -13,6 +15,20 @@ func codeFormerDevice(c *coder, former *FormerDevice) {
 	if former.Epoch != 0 {
 		codeDevice(c, &former.ID)
 	}
+}
+
+// BranchProcess says that the process of Incarnation, a member from MemberSince on, has installed the branch of BranchEpoch.
+type BranchProcess struct {
+	Incarnation              model.Incarnation
+	MemberSince, BranchEpoch model.Epoch
+}
+
+func codeBranchProcesses(c *coder, processes *[]BranchProcess) {
+	codeList(c, processes, func(c *coder, process *BranchProcess) {
+		codeUint(c, &process.Incarnation)
+		codeUint(c, &process.MemberSince)
+		codeUint(c, &process.BranchEpoch)
+	})
 }
 
 // CoveredPrefix says that a copy of Shard covers all epochs before End.

@@ -137,6 +137,7 @@ func (m *SyncReply) code(c *coder) {
 	codeUint(c, &m.FormerMemberSince)
 	codeUint(c, &m.RestoredBefore)
 	codeFormerDevice(c, &m.Former)
+	codeUint(c, &m.Former.MemberSince)
 	var previous ShardPage
 	codeList(c, &m.Pages, func(c *coder, page *ShardPage) {
 		codeShardPage(c, page, &previous)

@@ -15,6 +15,7 @@ var (
 	ShardStateFormat      = Format[ShardState]{"shard state", codeStoredShardState}
 	ShardSummaryFormat    = Format[ShardSummary]{"shard summary", codeShardSummary}
 	LostForkFormat        = Format[model.LostFork]{"lost fork", codeLostFork}
+	BranchProcessesFormat = Format[[]BranchProcess]{"branch processes", codeBranchProcesses}
 	FormerDeviceFormat    = Format[StoredFormerDevice]{"former device", codeStoredFormerDevice}
 	CoveredPrefixesFormat = Format[[]CoveredPrefix]{"covered prefixes", codeCoveredPrefixes}
 	VersionFormat         = Format[StoredVersion]{"record version", codeStoredVersion}

@@ -109,7 +109,8 @@ func TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed(t *testing.T) {
 func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
 	t.Parallel()
 	const deviceCount, survivorCount, replacementCount = 14, 5, 12
-	runOnSeedCount(t, 1, func(s *simulation) {
+	var violation error
+	runOnSeedCount(t, 6, func(s *simulation) {
 		s.tuning.ShardCount = 256
 		s.formMesh(deviceCount)
 		survivors := s.listDevices()[:survivorCount]
@@ -126,12 +127,11 @@ func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
 		if s.latestView.PresentCount != survivorCount || s.latestView.Policy.AbandonedBefore == 0 {
 			s.fail("set-up", "the severe step has left %d members; expected %d", s.latestView.PresentCount, survivorCount)
 		}
-		var violation error
 		if awaited := s.listMissingDevices(survivors[0].process); len(awaited) > 0 {
 			violation = fmt.Errorf("shards await %d further devices after the severe step; expected 0", len(awaited))
 		}
-		knownbug.Expect(t, violation)
 	})
+	knownbug.Expect(t, violation)
 }
 
 // A RecoveryRequest carries no survey, so the delegate evicts a member whose reply to phase 1 is late.

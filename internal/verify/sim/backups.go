@@ -75,7 +75,7 @@ func (w *swarm) restoreOldImages() {
 	}
 	devices := w.listReachableDevices()
 	maxCount := len(devices) - getClearMajoritySize(len(w.latestView.Members))
-	devices = slices.DeleteFunc(devices, func(d *device) bool { return d.firstImage == nil })
+	devices = slices.DeleteFunc(devices, func(d *device) bool { return d.firstImage == nil || d.isRevoked }) // No member answers a revoked image.
 	if maxCount < 1 || len(devices) == 0 {
 		return
 	}

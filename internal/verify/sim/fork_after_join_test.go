@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The last view before the fork admits a device, and the losing side is the whole group of some shards.
@@ -46,9 +44,9 @@ func TestForkDuringACatchUpLeavesNoShardBlocked(t *testing.T) {
 }
 
 // The losing side installs no view without the destroyed device, and is the rest of some of its groups.
-func TestKnownBugMergedDevicesAwaitAThirdThatWasDestroyedAtTheFork(t *testing.T) {
+func TestMergedDevicesAwaitNoThirdThatWasDestroyedAtTheFork(t *testing.T) {
 	t.Parallel()
-	runOnSeedCount(t, 1, func(s *simulation) {
+	runOnSeedCount(t, 4, func(s *simulation) {
 		s.tuning.ShardCount, s.groupSize = 256, 3
 		s.formMesh(7)
 		s.runFor(time.Minute)
@@ -56,7 +54,9 @@ func TestKnownBugMergedDevicesAwaitAThirdThatWasDestroyedAtTheFork(t *testing.T)
 		s.releaseAllHistories()
 		devices := s.listDevices()
 		s.destroyDevice(devices[6])
-		knownbug.Expect(t, s.checkShardsAfterFork(devices[:4], devices[4:6], devices[6:]))
+		if err := s.checkShardsAfterFork(devices[:4], devices[4:6], devices[6:]); err != nil {
+			s.fail("no-progress", "%v", err)
+		}
 	})
 }
 

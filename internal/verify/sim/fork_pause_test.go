@@ -1,35 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/machine"
+	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/protocol/wire"
 	"cepheid.example/ceres/internal/verify/history"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
-
-// meetSecondHistory heals the fork, and returns once the view of d has recorded it.
-func (s *simulation) meetSecondHistory(d *device) {
-	s.healFork()
-	if !s.runUntil(history.CommitTimeout, func() bool { return len(d.process.core.GetView().Policy.Forks) > 0 }) {
-		s.fail("set-up", "the histories have not met")
-	}
-}
-
-// delaySnapshots holds the snapshots for devices that move to another history, for duration.
-func (s *simulation) delaySnapshots(duration time.Duration) {
-	delay := &linkFault{receivers: allSlots, classes: classAll, isDelay: true, endTime: s.now + duration}
-	s.linkFaults = append(s.linkFaults, delay)
-	s.onSend = func(sent sentMessage) {
-		notice, isNotice := sent.message.(*wire.HistoryNotice)
-		delay.senders = slotFilter{isInverted: isNotice && notice.Snapshot != nil && s.now < delay.endTime}
-	}
-}
 
 func TestNoJobIsMissingOrCommitsAnewOnceHistoriesHaveMet(t *testing.T) {
 	t.Parallel()
@@ -101,6 +81,7 @@ func TestRunThatEndsAfterHistoriesHaveMetIsNoSecondOutcome(t *testing.T) {
 	})
 }
 
+// If the loser cannot move, the pause ends only with the operator's command.
 func TestMergePausesNewJobsOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	for snapshotDelay, maxPause := range map[time.Duration]time.Duration{0: 20 * time.Second, 2 * time.Minute: 45 * time.Second} {
@@ -110,7 +91,12 @@ func TestMergePausesNewJobsOnlyBriefly(t *testing.T) {
 			s.submitJobsToSecondHistory(s.listDevices()[0], 20, 8, clientWait, history.StatusCommitted)
 			s.delaySnapshots(snapshotDelay)
 			s.meetSecondHistory(others[0])
-			s.runFor(maxPause)
+			endTime := s.now + maxPause
+			if snapshotDelay > 0 {
+				s.runFor(25 * time.Second)
+				s.applyAmendment(others[1], membership.Amendment{AbandonsForks: true})
+			}
+			s.runFor(endTime - s.now)
 			for range 30 {
 				job := s.createJob()
 				if answer := s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.State != model.StateCommitted {
@@ -140,24 +126,6 @@ func TestNoJobIsMissingWhileTheLoserCannotMove(t *testing.T) {
 		if state := s.requestAnswer(others[0].process, s.createJob(), nil, 0).State; state != model.StateNotFound {
 			s.fail("no-progress", "an unused ID has state %d after the merge; expected not found", state)
 		}
-	})
-}
-
-// Waiting without a bound would let one side that cannot move stop the other for good.
-func TestNoJobCommitsAnewWhileTheLoserCannotMove(t *testing.T) {
-	t.Parallel()
-	requireNoFailure(t, func(s *simulation) {
-		others := s.recoverRemnant(12, 4, 8)
-		s.runFor(30 * time.Second)
-		job := s.submitJobsToSecondHistory(s.listDevices()[0], 1, 8, clientWait, history.StatusCommitted)[0]
-		s.delaySnapshots(2 * time.Minute)
-		s.meetSecondHistory(others[0])
-		s.runFor(time.Minute)
-		var violation error
-		if s.requestAnswer(others[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait).State == model.StateCommitted {
-			violation = fmt.Errorf("job %s commits again a minute after the meeting", job.id)
-		}
-		knownbug.Expect(t, violation)
 	})
 }
 
@@ -231,4 +199,42 @@ func TestReturningAbandonedDeviceRestoresItsJobs(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoJobCommitsAnewWhileTheLoserCannotMove(t *testing.T) {
+	t.Parallel()
+	runScenarioOnSeeds(t, &Scenario{run: runStalledLoser}, Options{DeviceCount: 12}, 4)
+}
+
+// The command ends only the wait: the loser stays stopped, even if the operator runs it there too, and brings its jobs once it can move.
+func TestAbandonedForkStaysStoppedAndMergesLater(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		others := s.recoverRemnant(12, 4, 8)
+		remnant := removeDevices(s.listDevices(), others...)
+		s.runFor(30 * time.Second)
+		s.submitJobsToSecondHistory(remnant[0], 5, 8, clientWait, history.StatusCommitted)
+		s.delaySnapshots(2 * time.Minute)
+		s.meetSecondHistory(others[0])
+		endTime := s.now + 2*time.Minute
+		s.runFor(40 * time.Second)
+		for _, d := range []*device{others[0], remnant[0]} {
+			s.applyAmendment(d, membership.Amendment{AbandonsForks: true})
+		}
+		s.runFor(20 * time.Second)
+		if state := s.requestAnswer(others[1].process, s.createJob(), nil, 0).State; state != model.StateNotFound {
+			s.fail("no-progress", "an unused ID has state %d after the command; expected not found", state)
+		}
+		job := s.createJob()
+		if answer := s.requestAnswer(remnant[0].process, job, s.createPayload(job, sharedProgram, 8), clientWait); answer.Cause != model.CauseMerging {
+			s.fail("second-outcome", "the loser answers a new job with state %d and cause %d; expected CauseMerging", answer.State, answer.Cause)
+		}
+		s.runFor(endTime + time.Minute - s.now)
+		s.requireWinners(others)
+	})
+}
+
+func TestNoJobCommitsAnewWhileItsOutcomeCannotBeDelivered(t *testing.T) {
+	t.Parallel()
+	runOnSeedCount(t, 4, runStalledRecords)
 }

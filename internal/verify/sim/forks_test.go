@@ -4,36 +4,7 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"cepheid.example/ceres/internal/protocol/membership"
 )
-
-// requireWinners follows healFork. It requires that all of winners keep their IDs, and that their history alone goes on, with the jobs of both.
-func (s *simulation) requireWinners(winners []*device) {
-	s.verifyOneHistory()
-	s.runFor(time.Minute)
-	if slices.ContainsFunc(winners, func(d *device) bool { return d.isDestroyed }) {
-		s.fail("wrong-winner", "a device of the history that must go on has given up its ID")
-	}
-}
-
-// recoverRemnant cuts off a remnant until the count of the others has fallen, and then lets it abandon some of them.
-func (s *simulation) recoverRemnant(deviceCount, remnantCount, abandonedCount int) (others []*device) {
-	s.tuning.ShardCount = 4
-	s.formMesh(deviceCount)
-	remnant, others := s.listDevices()[:remnantCount], s.listDevices()[remnantCount:]
-	s.startFork(s.selectDevices(remnant...))
-	s.runFor(10 * time.Minute)
-	var amendment membership.Amendment
-	for _, d := range others[:abandonedCount] {
-		amendment.Abandoned = append(amendment.Abandoned, d.id)
-	}
-	remnant[0].process.amend(amendment)
-	if !s.runUntil(time.Minute, func() bool { return remnant[0].isForked }) {
-		s.fail("no-progress", "the recovery has decided no view")
-	}
-	return others
-}
 
 // The remnant's view lists 23 members, the silent ones included, and that of the 18 others lists 21.
 func TestRemnantThatAbandonsFewDevicesLoses(t *testing.T) {

@@ -25,6 +25,9 @@ var catchingScenarios = map[mutation.Rule]string{
 	mutation.CatalogDetachesVersions:  "undecided-name",
 
 	mutation.RecordNeedsFixedRank:       "crossed-moves",
+	mutation.FormerIDNeedsLastProcess:   "minority-of-images",
+	mutation.NewJobsAwaitLoser:          "stalled-loser",
+	mutation.NewJobsAwaitUnmerged:       "stalled-records",
 	mutation.PollFollowsRecovery:        "poll-after-recovery",
 	mutation.MarkNeedsWitnesses:         "single-witness",
 	mutation.SealStopsPolls:             "stale-poller",
