@@ -99,7 +99,7 @@ func (u user) getPolicy() client.Policy {
 	defer nodeClient.Close()
 	policy, err := nodeClient.GetPolicy(u.t.Context())
 	requireNoError(u.t, err)
-	policy.Challenge, policy.NextInviteGeneration = "", 0 // Neither is stored.
+	policy.Challenge, policy.NextInviteGeneration, policy.Generation, policy.RenewalKeys = "", 0, 0, nil // All are derived.
 	return *policy
 }
 

@@ -4,11 +4,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
-	"time"
 
-	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/verify/harness"
 )
 
@@ -30,6 +27,14 @@ func createClones(t *testing.T, cluster *harness.Cluster, original *harness.Node
 	return clones
 }
 
+// createKeyClone returns a new node with the key of original, as earlier releases made of each copy.
+func createKeyClone(t *testing.T, cluster *harness.Cluster, original *harness.Node) *harness.Node {
+	t.Helper()
+	clone := createClones(t, cluster, original, 1)[0]
+	requireNoError(t, os.RemoveAll(filepath.Join(clone.DataDirectory, "replica")))
+	return clone
+}
+
 func TestReplacedInviteRetainsNoSilentMember(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 4, 3)
@@ -47,7 +52,7 @@ func TestReplacedInviteRetainsDirectoriesAndNotKeys(t *testing.T) {
 	cluster, nodes := startGroupedCluster(t, 4, 3)
 	original, justLost := nodes[3], nodes[2]
 	original.Kill()
-	clone := createClones(t, cluster, original, 1)[0]
+	clone := createKeyClone(t, cluster, original)
 	waitForMemberCount(t, nodes[0], 3)
 	requireNoError(t, cluster.StartNode(t.Context(), clone))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
@@ -75,7 +80,7 @@ func TestRevocationRemovesNoUnnamedClone(t *testing.T) {
 	original := nodes[3]
 	originalID := original.GetDeviceID()
 	original.Kill()
-	clone := createClones(t, cluster, original, 1)[0]
+	clone := createKeyClone(t, cluster, original)
 	requireNoError(t, cluster.StartNode(t.Context(), clone))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	runOnNode(t, nodes[0], "", 2, []string{"revoke", originalID}, clone.GetDeviceID())
@@ -90,7 +95,7 @@ func TestRevocationShutsOutNoUnnamedAbandonedClone(t *testing.T) {
 	original := nodes[3]
 	originalID := original.GetDeviceID()
 	original.Kill()
-	clone := createClones(t, cluster, original, 1)[0]
+	clone := createKeyClone(t, cluster, original)
 	requireNoError(t, cluster.StartNode(t.Context(), clone))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[:2], harness.DropBothWays, 0)))
@@ -107,7 +112,7 @@ func TestRevocationShutsOutNoUnnamedMissingClone(t *testing.T) {
 	original := nodes[6]
 	originalID := original.GetDeviceID()
 	original.Kill()
-	clone := createClones(t, cluster, original, 1)[0]
+	clone := createKeyClone(t, cluster, original)
 	requireNoError(t, cluster.StartNode(t.Context(), clone))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	cloneID := clone.GetDeviceID()
@@ -120,22 +125,18 @@ func TestRevocationShutsOutNoUnnamedMissingClone(t *testing.T) {
 // Headquarters cannot know the clones, which are the whole group of some of the camp's jobs.
 func TestRevocationAcrossAForkLosesNoJobOfAnUnknownClone(t *testing.T) {
 	t.Parallel()
-	checkMergeWithUnknownClones(t, 4, func(*harness.Cluster, []*harness.Node) {})
+	checkMergeWithUnknownClones(t, 0)
 }
 
-func TestRevocationAcrossAForkAwaitsACloneThatRestarts(t *testing.T) {
+func TestRevocationAcrossAForkLosesNoJobOfClonesThatAreOff(t *testing.T) {
 	t.Parallel()
-	checkMergeWithUnknownClones(t, 1, func(cluster *harness.Cluster, clones []*harness.Node) {
-		requireNoError(t, clones[0].Shutdown())
-		time.Sleep(15 * time.Second)
-		requireNoError(t, cluster.StartNodes(t.Context(), clones))
-		requireNoError(t, clones[0].WaitForStatus(t.Context(), time.Minute, func(status *client.Status) bool { return status.Member }))
-	})
+	checkMergeWithUnknownClones(t, 4)
 }
 
-// checkMergeWithUnknownClones calls onCampStopped while the camp waits for its clones, and then has those leave.
-func checkMergeWithUnknownClones(t *testing.T, cloneCount int, onCampStopped func(cluster *harness.Cluster, clones []*harness.Node)) {
+// checkMergeWithUnknownClones switches stoppedCount of the camp's four clones off while the sides merge.
+func checkMergeWithUnknownClones(t *testing.T, stoppedCount int) {
 	t.Helper()
+	const cloneCount = 4
 	cluster, nodes := startGroupedCluster(t, 7, 3)
 	headquarters, camp, original := nodes[:4], nodes[4:6], nodes[6]
 	originalID := original.GetDeviceID()
@@ -153,17 +154,15 @@ func checkMergeWithUnknownClones(t *testing.T, cloneCount int, onCampStopped fun
 	expected := commitJobs(t, camp[0].GetEndpoint().Client, "camp/", 100)
 	runOnNode(t, headquarters[0], "", 0, []string{"revoke", originalID})
 
+	harness.KillNodes(clones[:stoppedCount])
 	requireNoError(t, cluster.SetPartition(t.Context(), nil))
-	waitUntil(t, "the camp waits for its clones to leave", func() bool {
-		return strings.Contains(runCeres(t, "", "status", "--data-dir", camp[0].DataDirectory).stdout, "run `ceres leave` on each")
-	})
-	time.Sleep(5 * time.Second)
-	onCampStopped(cluster, clones)
-	for _, clone := range clones {
-		runOnNode(t, clone, "", 0, []string{"leave"})
-	}
+	waitForMemberCount(t, headquarters[0], len(headquarters)+len(camp)+cloneCount-stoppedCount)
+	requireNoError(t, cluster.StartNodes(t.Context(), clones[:stoppedCount]))
 	waitUntil(t, "headquarters lists the camp's jobs", func() bool {
 		result := runCeres(t, "", "list", "--json", "--data-dir", headquarters[0].DataDirectory)
 		return result.exitCode == 0 && maps.Equal(decodeListing(t, result.stdout), expected)
 	})
+	waitForMemberCount(t, headquarters[0], len(headquarters)+len(camp)+cloneCount)
+	requireNoError(t, cluster.StartNode(t.Context(), original))
+	waitUntil(t, "the original is refused", func() bool { return hasProblem(t, original, "revoked") })
 }

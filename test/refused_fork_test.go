@@ -1,13 +1,17 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/verify/harness"
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
@@ -75,25 +79,54 @@ func TestRevokedSideOfAForkStops(t *testing.T) {
 	runChecksum(t, headquarters[0], "contested", "second")
 }
 
-// Each side takes the other's devices for stolen ones, whose refusals must not stop it.
+// Each side takes the other's devices for stolen ones. The administrator's later command decides, on either side.
 func TestSidesThatShutEachOtherOutCommitOneOutcome(t *testing.T) {
 	t.Parallel()
-	cluster, nodes := startGroupedCluster(t, 5, 7)
-	headquarters, camp := nodes[:3], nodes[3:]
-	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
-	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
-	for _, node := range []*harness.Node{headquarters[0], camp[0]} {
-		runOnNode(t, node, "", 0, []string{"invite", "--replace", "--admin-key", filepath.Join(nodes[0].DataDirectory, "admin-key")})
+	for name, test := range map[string]struct{ isRevocation, isCampLater bool }{
+		"later invite at the camp":         {false, true},
+		"later invite at headquarters":     {false, false},
+		"later revocation at the camp":     {true, true},
+		"later revocation at headquarters": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, nodes := startGroupedCluster(t, 5, 7)
+			keyFlag := moveAdministratorKey(t, nodes[0])
+			earlier, later := nodes[3:], nodes[:3]
+			requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(nodes[3:], harness.DropBothWays, 0)))
+			runOnNode(t, nodes[3], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+			if test.isCampLater {
+				earlier, later = later, earlier
+			}
+			earlierJob := runChecksum(t, earlier[0], "before the meeting", "")
+			shutOut := func(node *harness.Node, others []*harness.Node) string {
+				arguments := []string{"invite", "--replace", keyFlag}
+				if test.isRevocation {
+					arguments = []string{"revoke", keyFlag}
+					for _, other := range others {
+						arguments = append(arguments, other.GetDeviceID())
+					}
+				}
+				return runOnNode(t, node, "", 0, arguments).stdout
+			}
+			shutOut(earlier[0], later)
+			invite := shutOut(later[0], earlier)
+			requireNoError(t, cluster.SetPartition(t.Context(), nil))
+			waitForRefusedFork(t, earlier[0], later[0])
+			for _, node := range earlier {
+				requireStopped(t, node)
+			}
+			contested := runChecksum(t, later[0], "contested", "second")
+			if test.isRevocation {
+				return
+			}
+			harness.KillNodes(earlier)
+			requireNoError(t, os.WriteFile(cluster.GetInviteFile(), []byte(invite), 0o600))
+			requireNoError(t, cluster.StartNodes(t.Context(), earlier))
+			requireOutcomeOnAll(t, cluster, contested)
+			requireOutcomeOnAll(t, cluster, earlierJob)
+		})
 	}
-	requireNoError(t, cluster.SetPartition(t.Context(), nil))
-	waitForRefusedFork(t, headquarters[0], camp[0])
-	time.Sleep(5 * time.Second)
-	runChecksum(t, headquarters[0], "contested", "first")
-	var violation error
-	if runCeres(t, "second", "run", "checksum", "-", "--id", "contested", "--data-dir", camp[0].DataDirectory).exitCode == 0 {
-		violation = errors.New("both sides commit one ID while they are in range")
-	}
-	knownbug.Expect(t, violation)
 }
 
 // The refusing side must take the camp for stolen devices, which could claim every ID.
@@ -132,17 +165,33 @@ func waitForRefusedFork(t *testing.T, nodes ...*harness.Node) {
 	}
 }
 
+// replaceInviteWithoutRenewal leaves all members their old certificates, as most of a large mesh keep theirs. It returns the new invite.
+func replaceInviteWithoutRenewal(t *testing.T, node *harness.Node) string {
+	t.Helper()
+	administrator, err := identity.LoadAdministrator(filepath.Join(node.DataDirectory, client.AdministratorKeyFileName))
+	requireNoError(t, err)
+	policy, err := node.GetEndpoint().Client.GetPolicy(t.Context())
+	requireNoError(t, err)
+	command, err := json.Marshal(client.PolicyCommand{Challenge: policy.Challenge, InviteGeneration: policy.NextInviteGeneration})
+	requireNoError(t, err)
+	body, err := json.Marshal(client.SignedCommand{Command: command, Signature: administrator.SignCommand(command)})
+	requireNoError(t, err)
+	statusCode, _ := user{t: t, dataDirectory: node.DataDirectory}.requestHTTP(http.MethodPost, "/v1/policy/commands", string(body))
+	requireEqual(t, statusCode, http.StatusOK)
+	return administrator.IssueInvite(policy.NextInviteGeneration).Encode()
+}
+
 func TestRefusalByAnOutdatedMemberIsNoFork(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 5, 7)
 	renewed, outdated := nodes[3], nodes[4]
-	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	replaceInviteWithoutRenewal(t, nodes[0])
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	harness.KillNodes(nodes[3:])
 	requireNoError(t, os.RemoveAll(filepath.Join(renewed.DataDirectory, "replica")))
 	requireNoError(t, cluster.StartNode(t.Context(), renewed))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
-	invite := runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"}).stdout
+	invite := replaceInviteWithoutRenewal(t, nodes[0])
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	renewed.Kill()
 	requireNoError(t, cluster.StartNode(t.Context(), renewed))
@@ -184,13 +233,13 @@ func TestRefusalByAnExcludedOutdatedDeviceIsNoFork(t *testing.T) {
 	t.Parallel()
 	cluster, nodes := startGroupedCluster(t, 5, 7)
 	renewed, outdated := nodes[3], nodes[4]
-	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	replaceInviteWithoutRenewal(t, nodes[0])
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	harness.KillNodes(nodes[3:])
 	requireNoError(t, os.RemoveAll(filepath.Join(renewed.DataDirectory, "replica")))
 	requireNoError(t, cluster.StartNode(t.Context(), renewed))
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
-	runOnNode(t, nodes[0], "", 0, []string{"invite", "--replace"})
+	replaceInviteWithoutRenewal(t, nodes[0])
 	requireNoError(t, cluster.WaitUntilReady(t.Context()))
 	renewed.Kill()
 	requireNoError(t, cluster.StartNode(t.Context(), renewed))

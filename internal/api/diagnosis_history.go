@@ -15,9 +15,6 @@ const forkCause = "some devices have had another history of this mesh, after a b
 const remedyRefusedFork = "if the devices that are shut out are yours, restart them with --invite-file and the other side's invite, and the sides merge; " +
 	"if they are revoked, stop them, keep their directories for `ceres export`, and send their files again"
 
-const remedyRevokedClones = ". If only some devices of this side are copies of a device that the other side has revoked, " +
-	"run `ceres leave` on each instead, to keep their jobs, or `ceres revoke` on this side to give those up, and the sides merge"
-
 // diagnoseHistory reports the forks that this device has won or lost, and the jobs that a fork or a recovery has put in doubt.
 func diagnoseHistory(status *node.Status) (problems []client.Problem) {
 	problems = diagnoseFork(status)
@@ -62,9 +59,11 @@ func diagnoseFork(status *node.Status) (problems []client.Problem) {
 		})
 	case status.MergeStage == machine.MergeStalled:
 		problems = append(problems, client.Problem{
-			Code: "fork", Severity: client.SeverityWarning,
-			Cause:  forkCause + "; some of them are in range and have not joined this side, so sheets, sums, listings and reads of unknown IDs are refused",
-			Remedy: "start the rest of their side, or follow `ceres status` on them; to go on without their jobs, stop them",
+			Code: "fork", Severity: client.SeverityError,
+			Cause: forkCause + "; some of them are in range and have not joined this side. Any job ID may be in use there, " +
+				"so new jobs, sheets, sums, listings and reads of unknown IDs are refused",
+			Remedy: "improve the link to them, start the rest of their side, or follow `ceres status` on them; " +
+				"to stop waiting, run `ceres recover --abandon-fork`, after which their job IDs can commit a second time",
 		})
 	case status.HasFork && status.MergeStage != machine.MergeRefused:
 		problems = append(problems, client.Problem{
@@ -77,12 +76,11 @@ func diagnoseFork(status *node.Status) (problems []client.Problem) {
 	switch {
 	case status.HasMajority && status.MergeStage == machine.MergeRefused:
 		refusal.Cause = "another history of this mesh has shut out devices of this side, which therefore saves and commits nothing"
-		refusal.Remedy += remedyRevokedClones
 		if status.IsExclusionRecent {
 			refusal.Cause += fmt.Sprintf(": %v", status.Exclusion)
 		}
 	case status.HasMajority && status.IsExclusionRecent:
-		refusal.Cause = fmt.Sprintf("another history of this mesh has shut this side out, so each may commit by itself and lacks the other's jobs and sheets: %v", status.Exclusion)
+		refusal.Cause = fmt.Sprintf("another history of this mesh has shut this side out, and each lacks the other's jobs and sheets; only the side with the administrator's latest command should be used: %v", status.Exclusion)
 	case status.RefusedAbandonedDevice.IsValid():
 		refusal.Severity = client.SeverityWarning
 		refusal.Cause = fmt.Sprintf("a device that a fork or `ceres recover --abandon-missing` has separated from this side runs at %v and is shut out; "+

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -87,7 +88,8 @@ func TestPolicyCommandNeedsFreshAdministratorSignature(t *testing.T) {
 	const path = "/v1/policy/commands"
 	f.sendRequest("POST", path, `{}`, http.StatusForbidden)
 	f.sendRequest("POST", path, signCommand(t, identity.NewAdministrator(), makeCommand(2)), http.StatusForbidden)
-	f.sendRequest("POST", path, signCommand(t, testAdministrator, makeCommand(3)), http.StatusBadRequest)
+	f.sendRequest("POST", path, signCommand(t, testAdministrator, makeCommand(1)), http.StatusBadRequest)
+	f.sendRequest("POST", path, signCommand(t, testAdministrator, makeCommand(math.MaxUint32)), http.StatusBadRequest)
 	f.sendRequest("POST", path, signCommand(t, testAdministrator, makeCommand(0)), http.StatusBadRequest)
 	f.sendRequest("POST", path, signCommand(t, testAdministrator, makeCommand(0, "0c41e7b2")), http.StatusBadRequest)
 	f.sendRequest("POST", path, signCommand(t, testAdministrator, client.PolicyCommand{InviteGeneration: 2}), http.StatusForbidden)

@@ -7,6 +7,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/protocol/fork"
+	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -31,6 +32,7 @@ func (s *Server) getRecoveryPlan(writer http.ResponseWriter, request request) er
 	plan := client.RecoveryPlan{
 		Step: client.StepMild, Epoch: uint64(survey.Epoch), MemberCount: len(answering) + len(survey.Silent), AnsweringCount: len(answering),
 		RestartedCount: len(survey.Restarted), HasQuorum: survey.HasQuorum, MissingDevices: []client.MissingDevice{},
+		ForkStalled: s.config.Device.GetStatus().MergeStage == machine.MergeStalled,
 	}
 	if survey.HasQuorum {
 		if err := s.addBlockedShards(request.Context(), &plan, answering, false); err != nil {
@@ -87,6 +89,9 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 	if err != nil {
 		return err
 	}
+	if recovery.AbandonFork {
+		return s.abandonFork(writer, request, &recovery)
+	}
 	amendment := membership.Amendment{TrustsRestarted: true}
 	amendment.Abandoned, err = parseDeviceIDs(recovery.Abandon)
 	if err != nil {
@@ -122,6 +127,24 @@ func (s *Server) postRecovery(writer http.ResponseWriter, request request) error
 	}
 	s.config.Logger.Warn("recovering the mesh", "epoch", survey.Epoch, "abandoned", recovery.Abandon)
 	if err := s.config.Device.Amend(request.Context(), amendment); err != nil {
+		return err
+	}
+	return s.getPolicy(writer, request)
+}
+
+// abandonFork ends the wait for the devices of another history. It is no recovery step: it weakens no quorum.
+func (s *Server) abandonFork(writer http.ResponseWriter, request request, recovery *client.Recovery) error {
+	status := s.config.Device.GetStatus()
+	switch {
+	case len(recovery.Abandon) > 0:
+		return newError(client.CodeInvalidRequest, "the request has both abandon and abandon_fork; expected one")
+	case !status.HasQuorum:
+		return explainCause(model.CauseNoMajority, nil)
+	case status.MergeStage != machine.MergeStalled:
+		return newError(client.CodeInvalidRequest, "this side is not stalled by the other side of a fork; see `ceres status`. Nothing was changed")
+	}
+	s.config.Logger.Warn("abandoning the other side of a fork", "epoch", status.Epoch)
+	if err := s.config.Device.Amend(request.Context(), membership.Amendment{AbandonsForks: true}); err != nil {
 		return err
 	}
 	return s.getPolicy(writer, request)

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 
+	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -46,7 +48,12 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 		"The invite is a secret: other devices join with `ceres node --invite-file FILE`.\n"+
 		"Separate meshes never merge. To join an existing one, use its invite with an empty data directory.", escapeLine(c.DataDirectory))
 	if c.AdminKey == "" {
-		console.printNotice("Move admin-key from that directory to a safe place: whoever takes it controls the mesh for good.")
+		console.printNotice("\nMove the administrator key off this device now, best to a USB stick that stays at headquarters:\n  %s\n"+
+			"It can never be replaced. Whoever takes this device with it controls the mesh for good, and without it\n"+
+			"nobody can shut out a stolen device. No node needs it; pass it with --admin-key when a command asks.",
+			escapeLine(filepath.Join(c.DataDirectory, client.AdministratorKeyFileName)))
+	} else {
+		console.printNotice("\nKeep %s away from devices that go into the field. It can never be replaced, and no node needs it.", escapeLine(c.AdminKey))
 	}
 	return printSecret(console, invite, map[string]string{"invite": invite}, c.JSON)
 }

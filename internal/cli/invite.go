@@ -1,29 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"path/filepath"
 
 	"rsc.io/qr"
 
 	"cepheid.example/ceres/client"
 )
-
-// administratorFlags are the flags of commands that need the administrator key.
-type administratorFlags struct {
-	AdminKey string `env:"CERES_ADMIN_KEY" type:"path" placeholder:"FILE" help:"The administrator key. The default is admin-key in the data directory."`
-	clientFlags
-}
-
-func (f *administratorFlags) openAdministration(ctx context.Context) (*session, *client.Administrator, error) {
-	administrator, err := client.LoadAdministrator(cmp.Or(f.AdminKey, filepath.Join(f.DataDirectory, client.AdministratorKeyFileName)))
-	if err != nil {
-		return nil, nil, newUsageError("this command needs the administrator key, which `ceres init` wrote; pass it with --admin-key: %v", err)
-	}
-	session, err := f.openSessionWithoutRetries(ctx)
-	return session, administrator, err
-}
 
 type inviteCommand struct {
 	Replace bool `help:"End the current invite and print a new one. Members that answer stay admitted; a device that is off now needs the new invite."`
@@ -60,12 +43,13 @@ func (c *inviteCommand) Run(ctx context.Context, console *Console) error {
 	case !session.status.HasMajority:
 		console.printNotice("This device has no majority, so it cannot tell whether the invite has been replaced.")
 	}
+	warnOfLostCommands(ctx, console, session, administrator)
 	if !c.JSON && (c.QR || isTerminal(console.Stdout)) {
 		code, err := qr.Encode(invite.Text, qr.L)
 		if err != nil {
 			return err
 		}
-		console.printNotice("%sInvite %d is a secret: whoever has it can join, and read every job.", renderQRCode(code), invite.Generation)
+		console.printNotice("%sThe invite is a secret: whoever has it can join, and read every job.", renderQRCode(code))
 	}
 	return printSecret(console, invite.Text, invite, c.JSON)
 }

@@ -18,7 +18,7 @@ import (
 
 type nodeCommand struct {
 	dataDirectoryFlag
-	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on a device's first start, and harmless later."`
+	InviteFile      string        `env:"CERES_INVITE_FILE" type:"path" placeholder:"FILE" help:"The invite. Needed on the first start of a device or of a copied data directory, and harmless later."`
 	Listen          string        `env:"CERES_LISTEN" default:":${default_port}" help:"The UDP address of all mesh traffic, as HOST:PORT."`
 	Advertise       string        `env:"CERES_ADVERTISE" placeholder:"HOST:PORT" help:"The address that peers use, if it differs from --listen."`
 	Peers           []string      `name:"peer" env:"CERES_PEER" placeholder:"HOST:PORT" help:"Any existing device; repeatable. Needed only without local discovery."`

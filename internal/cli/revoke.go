@@ -20,7 +20,7 @@ type revokeCommand struct {
 }
 
 func (*revokeCommand) Help() string {
-	return `The device's key is refused for good, and with it every copy of its data directory, so the command refuses unless it names all members with that key. Jobs go on meanwhile. If you still have the device, run "ceres leave" on it first, which hands over its data. If the device may hold the invite, also run "ceres invite --replace".
+	return `The device's key is refused for good, and with it every copy of its data directory that has not joined as a new device. The command refuses unless it names all known IDs with that key. Jobs go on meanwhile. If you still have the device, run "ceres leave" on it first, which hands over its data. If the device may hold the invite, also run "ceres invite --replace".
 
 Example:
 
@@ -58,6 +58,7 @@ func (c *revokeCommand) Run(ctx context.Context, console *Console) error {
 		}
 	}
 	console.printNotice("Whoever has the invite can still join as a new device. `ceres invite --replace` ends that.")
+	warnOfLostCommands(ctx, console, session, administrator)
 	if c.JSON {
 		return console.PrintJSON(policy)
 	}

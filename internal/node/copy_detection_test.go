@@ -278,7 +278,7 @@ func TestSnapshotBesideItsOriginalIsANewDevice(t *testing.T) {
 	mesh := startMesh(t, 1)
 	device, config := mesh.nodes[0].GetStatus().Device, mesh.stopNode(0)
 	original := config.DataDirectory
-	config.DataDirectory += "-snapshot"
+	config.DataDirectory, config.Invite = original+"-snapshot", mesh.invite
 	linkDirectory(t, original, config.DataDirectory)
 	if mesh.startNode(config).GetStatus().Device == device {
 		t.Errorf("the snapshot has the original's ID %s", device)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,13 +99,32 @@ func TestCopiedDirectoryJoinsAsANewDevice(t *testing.T) {
 	clone.DataDirectory, clone.ListenAddress = filepath.Join(mesh.root, "clone"), "127.0.0.1:0"
 	requireNoError(t, os.CopyFS(clone.DataDirectory, os.DirFS(original.DataDirectory)))
 	mesh.nodes[2] = mesh.startNode(original)
+	if _, err := Start(clone); !errors.Is(err, ErrInviteRequired) || !strings.Contains(err.Error(), "--moved") {
+		t.Fatalf("Start of the copy without an invite = %v; expected ErrInviteRequired, with --moved as the alternative", err)
+	}
+	clone.Invite = mesh.invite
 	mesh.nodes = append(mesh.nodes, mesh.startNode(clone))
 	mesh.waitUntilReady()
 	mesh.checkOutcomes(outcomes)
+	requireDistinctKeys(t, mesh.nodes[2], mesh.nodes[3])
 
-	device := mesh.nodes[3].GetStatus().Device
-	if restarted := mesh.startNode(mesh.stopNode(3)).GetStatus().Device; restarted != device {
+	device, keyPath := mesh.nodes[3].GetStatus().Device, filepath.Join(clone.DataDirectory, identity.DeviceFileName)
+	clone = mesh.stopNode(3)
+	if stored, err := identity.LoadDevice(keyPath); err != nil || stored.ID.GetKeyFingerprint() != device.GetKeyFingerprint() {
+		t.Errorf("the key file of the admitted clone lacks its new key; the error is %v", err)
+	}
+	// A crash may precede the replacement of that file.
+	originalKey, err := os.ReadFile(filepath.Join(original.DataDirectory, identity.DeviceFileName))
+	requireNoError(t, errors.Join(err, os.WriteFile(keyPath, originalKey, 0o600)))
+	if restarted := mesh.startNode(clone).GetStatus().Device; restarted != device {
 		t.Errorf("the admitted clone changed its ID from %s to %s", device, restarted)
+	}
+}
+
+func requireDistinctKeys(t *testing.T, first, second *Node) {
+	t.Helper()
+	if device := first.GetStatus().Device; device.GetKeyFingerprint() == second.GetStatus().Device.GetKeyFingerprint() {
+		t.Errorf("two copies have the key of %s; expected a new one for one of them", device)
 	}
 }
 
@@ -119,9 +139,19 @@ func TestRunningClonesBecomeSeparateDevices(t *testing.T) {
 	requireNoError(t, os.CopyFS(clone.DataDirectory, os.DirFS(original.DataDirectory)))
 	mesh.nodes[2] = mesh.startNode(original)
 	mesh.waitUntilReady()
+	withoutInvite := mesh.startNode(clone)
+	select {
+	case <-withoutInvite.Done():
+	case <-time.After(testTimeout):
+	}
+	if err := withoutInvite.Close(); !errors.Is(err, ErrInviteRequired) {
+		t.Fatalf("Close of the clone without an invite = %v; expected ErrInviteRequired", err)
+	}
+	clone.Invite = mesh.invite
 	mesh.nodes = append(mesh.nodes, mesh.startNode(clone))
 	mesh.waitUntilReady()
 	mesh.checkOutcomes(outcomes)
+	requireDistinctKeys(t, mesh.nodes[2], mesh.nodes[3])
 }
 
 func TestMovedDirectoryKeepsItsIDOnRequest(t *testing.T) {
@@ -131,7 +161,7 @@ func TestMovedDirectoryKeepsItsIDOnRequest(t *testing.T) {
 	config := mesh.stopNode(0)
 	requireNoError(t, os.CopyFS(config.DataDirectory+"-moved", os.DirFS(config.DataDirectory)))
 	requireNoError(t, os.RemoveAll(config.DataDirectory))
-	config.DataDirectory += "-moved"
+	config.DataDirectory, config.Invite = config.DataDirectory+"-moved", mesh.invite
 
 	mesh.nodes[0] = mesh.startNode(config)
 	if status := mesh.nodes[0].GetStatus(); status.Device == device || status.IsMember || status.JoinError == "" {
@@ -235,15 +265,16 @@ func TestKeyFileDamagedWhileRunningIsRestored(t *testing.T) {
 func TestMovedDirectoryKeepsItsRetainedInstanceAfterAStartAsACopy(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 1)
-	config := mesh.stopNode(0)
+	retainedID, config := model.DeriveDeviceID(mesh.nodes[0].driver.Load().device.Key, 4711), mesh.stopNode(0)
 	requireNoError(t, os.WriteFile(filepath.Join(config.DataDirectory, retainedName), []byte("4711"), 0o600))
 	requireNoError(t, os.CopyFS(config.DataDirectory+"-moved", os.DirFS(config.DataDirectory)))
-	config.DataDirectory += "-moved"
+	config.DataDirectory, config.Invite = config.DataDirectory+"-moved", mesh.invite
 	for _, config.IsMoved = range []bool{false, false, true} {
 		mesh.nodes[0] = mesh.startNode(config)
+		device := mesh.nodes[0].driver.Load().device
 		mesh.stopNode(0)
-		if content, _ := os.ReadFile(filepath.Join(config.DataDirectory, retainedName)); (string(content) == "4711") != config.IsMoved {
-			t.Errorf("with IsMoved = %t, the retained instance is %q; expected 4711 only with IsMoved", config.IsMoved, content)
+		if isRetained := model.DeriveDeviceID(device.Key, device.RetainedInstance) == retainedID; isRetained != config.IsMoved {
+			t.Errorf("with IsMoved = %t, the device claims the retained ID: %t", config.IsMoved, isRetained)
 		}
 	}
 }

@@ -14,6 +14,7 @@
 //     replica/store/FORMAT-4. A store of an earlier version is opened as it is, and gains that file.
 //   - Blobs: 1. The name of the directory replica/blobs/v1.
 //   - Key files, peers, outbox entries: 1; 2 for a queued sheet. Each file's header.
+//   - The record beside an administrator key: JSON, without a version.
 //   - Invites: 1. The prefix ceres1-.
 //
 // abandoned, retained and api-token are plain text and web-certificate is PEM, without a version.

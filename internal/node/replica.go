@@ -59,6 +59,9 @@ func ReadIdentity(path string, storage machine.Storage) (mesh identity.MeshID, i
 	}
 	record, err := datadir.LoadDeviceRecord(storage)
 	if record != nil {
+		if recorded, err := identity.DecodeDevice(record.KeyFile); err == nil {
+			device = recorded // The key file of a copy is replaced after the record.
+		}
 		id = model.DeriveDeviceID(device.Key, record.Instance)
 	}
 	return device.Authority.MeshID(), id, err

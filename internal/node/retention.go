@@ -5,34 +5,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 
 	"cepheid.example/ceres/internal/node/atomicfile"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
-const (
-	// retainedName is the file that holds identity.Device.RetainedInstance.
-	retainedName = "retained"
-	// originalRetainedName holds that file in a copied directory, until Config.IsMoved declares that the original never runs again.
-	originalRetainedName = "retained-original"
-)
+// retainedName is the file that holds identity.Device.RetainedInstance. With the new key of a copy, it names no retained ID.
+const retainedName = "retained"
 
-// loadRetainedInstance reads the file. It first renames it if isCopy: a copy of a directory does not inherit the admission of its original.
-func (d *driver) loadRetainedInstance(isCopy bool) (err error) {
-	directory := d.node.directory
-	path, originalPath := directory.GetPath(retainedName), directory.GetPath(originalRetainedName)
-	if isCopy {
-		err = os.Rename(path, originalPath)
-	} else if d.node.config.IsMoved && !directory.HasEntry(retainedName) {
-		err = os.Rename(originalPath, path)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("move the retained instance: %w", err)
-	}
-	if isCopy && !d.loaded.IsRelocated {
-		return os.RemoveAll(originalPath) // The original runs.
-	}
-	content, err := os.ReadFile(path)
+func (d *driver) loadRetainedInstance() error {
+	content, err := os.ReadFile(d.node.directory.GetPath(retainedName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read the retained instance: %w", err)
 	}
@@ -50,4 +34,37 @@ func (d *driver) saveRetainedInstance() {
 	if err := atomicfile.Write(d.node.directory.GetPath(retainedName), strconv.AppendUint(nil, d.device.Instance, 10)); err != nil {
 		d.node.logger.Warn("cannot save the retained instance, so this device needs the current invite if its ID changes", "error", err)
 	}
+}
+
+// adoptRenewedCertificate switches to the certificate that policy has for this device's key, if that is a later one.
+func (d *driver) adoptRenewedCertificate(policy *model.Policy) {
+	index := slices.IndexFunc(policy.Certificates, func(renewed model.RenewedCertificate) bool {
+		return renewed.Key == d.device.ID.GetKeyFingerprint()
+	})
+	if index < 0 || policy.CommandGeneration <= d.certificateGeneration {
+		return
+	}
+	certificate, err := d.device.Authority.ParseCertificate(d.device.Key, []byte(policy.Certificates[index].Encoding))
+	if err == nil && certificate.Generation > d.certificateGeneration {
+		d.certificateGeneration = certificate.Generation
+		d.transport.SetCertificate(certificate)
+		err = d.node.directory.SaveKey(d.device.WithCertificate(certificate))
+	}
+	if err != nil {
+		d.node.logger.Warn("cannot store the renewed certificate of this device", "error", err)
+	}
+}
+
+// saveAdmittedCopy stores the record of a restored or relocated directory, once a view has admitted it.
+func (d *driver) saveAdmittedCopy() {
+	d.loaded.UnsavedRecord.Save(d.storage)
+	d.loaded.UnsavedRecord = nil
+	d.storage.Sync(func() {
+		if !d.loaded.IsRelocated || d.certificateGeneration != d.device.Certificate.Generation {
+			return // The file has this key already.
+		}
+		if err := d.node.directory.SaveKey(d.device); err != nil {
+			d.node.logger.Warn("cannot replace the key file; the next start takes the new key from the store", "error", err)
+		}
+	})
 }

@@ -288,10 +288,14 @@ class Policy(TypedDict):
     """Valid for one command to this node."""
     feature_level: NotRequired[int]
     """The level that the mesh uses. It never falls."""
+    generation: NotRequired[int]
+    """That of the administrator's latest command."""
     invite_generation: int
     mesh_id: str
     next_invite_generation: NotRequired[int]
-    """For a replacement. After a recovery, it skips the generations that lost views may have used."""
+    """For the next command. It follows the clock, and so skips the generations that lost views may have used."""
+    renewal_keys: NotRequired[list[str]]
+    """Public keys of members, in hexadecimal, for the command's certificates."""
     revoked_keys: list[str]
 
 
@@ -310,6 +314,8 @@ class RecoveryPlan(TypedDict):
     """Across the mesh; known only with a quorum."""
     catching_up_shards: int
     epoch: int
+    fork_stalled: NotRequired[bool]
+    """New jobs wait for devices of another history, which are in range and do not join."""
     has_quorum: bool
     member_count: int
     missing_devices: list[RecoveryPlanMissingDevice]
@@ -433,7 +439,7 @@ class SignIn(TypedDict):
 
 class SignedCommand(TypedDict):
     command: str
-    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one, and at most next_invite_generation), \"revoke\" (device IDs) or \"feature_level\" (which every listed member supports)."""
+    """Base64. A JSON object with \"challenge\", and \"invite_generation\" (above the current one), \"revoke\" (device IDs), \"revoke_keys\" (as in revoked_keys) or \"feature_level\" (which every listed member supports). \"generation\" and \"certificates\" order the command across forks; the Go client sets them."""
     signature: str
     """Base64. Ed25519 by the administrator key, over \"ceres command v1\", a zero byte and command."""
 

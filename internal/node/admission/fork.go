@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"cepheid.example/ceres/internal/node/identity"
 	"cepheid.example/ceres/internal/node/transport"
 )
 
@@ -19,12 +20,15 @@ func (g *Gate) HasRecentExclusion(maxAge time.Duration) bool {
 }
 
 // HasProvenExclusion reports whether such a peer belongs to another history with a majority.
-// Only a device that the installed policy admits counts, so a revoked one cannot stop this history.
+// It counts only if the installed policy admits it, or if the administrator has certified it after the last command
+// that this history knows. So a stolen device cannot stop the mesh, and of two sides that exclude each other one stops.
 func (g *Gate) HasProvenExclusion(maxAge time.Duration) bool {
-	history := &g.view.Load().History
+	view := g.view.Load()
+	history := &view.History
 	return history.Epoch != 0 && slices.ContainsFunc(g.transport.ListExclusions(maxAge), func(exclusion transport.Refusal) bool {
 		claim := decodeStatement(exclusion.Statement)
-		return claim.hasMajority && claim.isOutside(history) && g.CheckAdmission(exclusion.Credentials) == nil
+		isTrusted := g.CheckAdmission(exclusion.Credentials) == nil || exclusion.Generation > identity.GetLatestGeneration(&view.Policy)
+		return claim.hasMajority && claim.isOutside(history) && isTrusted
 	})
 }
 

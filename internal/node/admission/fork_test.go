@@ -64,6 +64,25 @@ func TestOnlyAnAdmittedDeviceOfAWorkingForkProvesAnExclusion(t *testing.T) {
 	}
 }
 
+func TestRevokedDeviceProvesAnExclusionOnlyWithALaterCertificate(t *testing.T) {
+	const commandGeneration = 50
+	for generation, expected := range map[uint32]bool{commandGeneration - 1: false, commandGeneration: false, commandGeneration + 1: true} {
+		administrator := identity.NewAdministrator()
+		invite := administrator.IssueInvite(identity.FirstGeneration)
+		refusing, refused := startEndpoint(t, identity.NewDevice(invite), 1), startEndpoint(t, identity.NewDevice(invite), 1)
+		refusing.transport.SetCertificate(administrator.IssueInvite(generation).CertifyKey(refusing.device.Key))
+		refusing.setView(branchHistory, makeRevocation(refused.device.ID), refusing)
+		refusing.SetHasMajority(true)
+		policy := makeRevocation(refusing.device.ID)
+		policy.CommandGeneration = commandGeneration
+		refused.setView(trunkHistory, policy)
+		awaitRejection(t, refusing, refused)
+		if isProven := refused.HasProvenExclusion(time.Hour); isProven != expected {
+			t.Errorf("with a certificate of generation %d, HasProvenExclusion is %v; expected %v", generation, isProven, expected)
+		}
+	}
+}
+
 func TestOnlyAnOutdatedDeviceWithoutAMajorityIsNoRecentExclusion(t *testing.T) {
 	for name, test := range map[string]struct {
 		history               model.History

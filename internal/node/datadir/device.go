@@ -22,7 +22,7 @@ var deviceRecordKey = []byte{store.DriverPrefix, 'd'}
 type DeviceRecord struct {
 	Instance uint64
 	location
-	// KeyFile is a copy of the device key file, to restore a damaged one.
+	// KeyFile is a copy of the device key file. It restores one that is damaged, or that still has the key of a copy's original.
 	KeyFile []byte
 	Stamp   *Stamp
 }
@@ -47,12 +47,8 @@ func (r *DeviceRecord) Save(storage *store.Store) {
 
 // makeDeviceRecord returns the record of device at its present location, with a new stamp.
 func makeDeviceRecord(directory *Directory, device *identity.Device) (*DeviceRecord, error) {
-	keyFile, err := os.ReadFile(directory.GetPath(identity.DeviceFileName))
-	if err != nil {
-		return nil, err
-	}
 	created, err := directory.CreateStamp()
-	return &DeviceRecord{Instance: device.Instance, location: readLocation(directory.Path), KeyFile: keyFile, Stamp: created}, err
+	return &DeviceRecord{Instance: device.Instance, location: readLocation(directory.Path), KeyFile: device.Encode(), Stamp: created}, err
 }
 
 // SaveDeviceRecord replaces the record and the stamp, and flushes storage.
@@ -105,6 +101,8 @@ type DeviceLoader struct {
 	// Invite and IsMoved are the settings of those names in the node's Config.
 	Invite  string
 	IsMoved bool
+	// IsCloned means that another process has this device ID, and HasLostFork that the store is about to leave its history.
+	IsCloned, HasLostFork bool
 }
 
 // LoadedDevice is the identity under which a data directory runs.
@@ -113,54 +111,53 @@ type LoadedDevice struct {
 	// IsRestored means that the directory is a restored backup, and IsRelocated that it comes from another machine or path.
 	IsRestored, IsRelocated bool
 	// UnsavedRecord is set in both cases, and belongs to the batch that is running. It is saved once a
-	// view admits this process. Until then a restart finds the same case, or with IsMoved none.
+	// view admits this process, and SaveKey follows. Until then a restart finds the same case, or with IsMoved none.
 	UnsavedRecord *DeviceRecord
 	// LacksFileIdentity means that the file system cannot tell a stamp from its copy.
 	LacksFileIdentity bool
 }
 
-// LoadDevice draws a new device ID if isCloned.
-func (l DeviceLoader) LoadDevice(isCloned bool) (loaded LoadedDevice, err error) {
+// LoadDevice keeps the device ID unless the directory is new, a copy beside its original, or has lost a fork.
+// Such a copy also draws a new key, so that no revocation of its original, in any history, shuts it out.
+func (l DeviceLoader) LoadDevice() (loaded LoadedDevice, err error) {
 	previous, err := LoadDeviceRecord(l.Storage)
 	if err != nil {
 		return loaded, err
 	}
-	device, err := l.loadKey(previous)
+	device, invite, err := l.loadKey(previous)
 	if err != nil {
 		return loaded, err
 	}
-	device = device.WithNewInstance()
-	if previous != nil && !l.IsMoved && !isCloned {
-		if l.Storage.IsRestoredInPlace {
-			// A restore may skip the stamp as unchanged. Without it, a later start recognizes the backup too.
-			if err := l.Directory.DeleteOtherStamps(&Stamp{}); err != nil {
-				return loaded, err
-			}
-		}
-		loaded.IsRestored, err = l.Directory.IsRestored(previous.Stamp, l.Storage.GetDurableCommitCount())
+	if previous != nil && !l.IsMoved && !l.IsCloned {
+		loaded.IsRestored, err = l.detectRestore(previous)
 		if err != nil {
 			return loaded, err
 		}
-		// Later starts must agree, also once the commit marker has been replaced.
-		if loaded.IsRestored && previous.Stamp != nil {
-			if err := errors.Join(os.RemoveAll(l.Directory.getStampPath(previous.Stamp.Name)), atomicfile.SyncDirectory(l.Directory.GetPath(ReplicaName))); err != nil {
-				return loaded, err
-			}
-		}
 		loaded.IsRelocated = previous.isRelocated(readLocation(l.Directory.Path), loaded.IsRestored)
+		loaded.IsRestored = loaded.IsRestored && !loaded.IsRelocated && !l.HasLostFork
 	}
-	if previous != nil && !loaded.IsRelocated && !isCloned {
+	needsNewKey := loaded.IsRelocated || l.IsCloned
+	switch {
+	case loaded.IsRelocated && invite == nil:
+		return loaded, fmt.Errorf("the data directory comes from another machine or path, so it is a new device, and %w; "+
+			"pass --invite-file, or --moved if the original will never run again", ErrInviteRequired)
+	case l.IsCloned && invite == nil:
+		return loaded, fmt.Errorf("a copy of this data directory runs under the same device ID, so this one is a new device, and %w; "+
+			"start it with --invite-file, and it keeps its jobs", ErrInviteRequired)
+	case needsNewKey:
+		device = identity.NewDevice(invite)
+	case previous == nil || l.HasLostFork:
+		device = device.WithNewInstance()
+	default:
 		device.Instance, device.ID = previous.Instance, model.DeriveDeviceID(device.Key, previous.Instance)
 	}
 	switch {
 	case loaded.IsRelocated:
-		loaded.IsRestored = false
-		l.Logger.Warn("the data directory was copied from another machine or path, so it joins as a new device; "+
-			"if the original will never run again, restart with --moved to keep its ID",
-			"previous_device", model.DeriveDeviceID(device.Key, previous.Instance))
+		l.Logger.Warn("the data directory was copied from another machine or path, so it joins as a new device with a new key; " +
+			"if the original will never run again, restart with --moved to keep its ID")
 	case loaded.IsRestored:
 		l.Logger.Warn("the data directory was restored from a copy, so this device waits for the running mesh")
-	case previous != nil && !isCloned && l.Directory.HasEntry(TruncatedStoreName):
+	case previous != nil && !l.IsCloned && !l.HasLostFork && l.Directory.HasEntry(TruncatedStoreName):
 		loaded.IsRestored = true
 		l.Logger.Warn("the store has lost synced writes, so this device counts as a restored copy and waits for the running mesh")
 	}
@@ -170,34 +167,68 @@ func (l DeviceLoader) LoadDevice(isCloned bool) (loaded LoadedDevice, err error)
 		return loaded, err
 	}
 	loaded.Device, loaded.LacksFileIdentity = device, record.Stamp.FileIdentity == 0 && record.Stamp.InodeGeneration == 0
-	if loaded.IsRelocated || loaded.IsRestored {
+	if loaded.IsRelocated && !l.HasLostFork || loaded.IsRestored {
 		loaded.UnsavedRecord = record
 		return loaded, atomicfile.Write(l.Directory.GetPath(KnownCopyName), nil)
 	}
-	return loaded, record.commit(l.Directory, l.Storage)
+	if err := record.commit(l.Directory, l.Storage); err != nil || !needsNewKey {
+		return loaded, err
+	}
+	return loaded, l.Directory.SaveKey(device)
+}
+
+// SaveKey replaces the key file. A new key must first be in the stored record, from which a start completes the change.
+func (d *Directory) SaveKey(device *identity.Device) error {
+	return device.Save(d.GetPath(identity.DeviceFileName))
+}
+
+// detectRestore reports whether the files are a copy of those that previous describes. Later starts then agree.
+func (l DeviceLoader) detectRestore(previous *DeviceRecord) (bool, error) {
+	if l.Storage.IsRestoredInPlace {
+		// A restore may skip the stamp as unchanged. Without it, a later start recognizes the backup too.
+		if err := l.Directory.DeleteOtherStamps(&Stamp{}); err != nil {
+			return false, err
+		}
+	}
+	isRestored, err := l.Directory.IsRestored(previous.Stamp, l.Storage.GetDurableCommitCount())
+	if err != nil || !isRestored || previous.Stamp == nil {
+		return isRestored, err
+	}
+	// The commit marker is about to be replaced.
+	err = os.RemoveAll(l.Directory.getStampPath(previous.Stamp.Name))
+	return true, errors.Join(err, atomicfile.SyncDirectory(l.Directory.GetPath(ReplicaName)))
+}
+
+// hasKeyOf reports whether the record's KeyFile has the key of device.
+func (r *DeviceRecord) hasKeyOf(device *identity.Device) bool {
+	recorded, err := identity.DecodeDevice(r.KeyFile)
+	return err == nil && recorded.Key == device.Key
 }
 
 // loadKey returns the device's key and certificate, from the key file, its copy or the invite.
-func (l DeviceLoader) loadKey(record *DeviceRecord) (*identity.Device, error) {
+// It also returns the invite, if there is one for the device's mesh.
+func (l DeviceLoader) loadKey(record *DeviceRecord) (*identity.Device, *identity.Invite, error) {
 	path := l.Directory.GetPath(identity.DeviceFileName)
 	device, err := identity.LoadDevice(path)
 	isLost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, identity.ErrCorruptFile)
-	if isLost && record != nil {
+	if record != nil && (isLost || err == nil && !record.hasKeyOf(device)) {
 		l.Logger.Warn("restoring the device key from the store", "error", err)
-		if err := atomicfile.Write(path, record.KeyFile); err != nil {
-			return nil, fmt.Errorf("restore the device key: %w", err)
+		if device, err = identity.DecodeDevice(record.KeyFile); err == nil {
+			err = device.Save(path)
 		}
-		device, err = identity.LoadDevice(path)
+		if err != nil {
+			return nil, nil, fmt.Errorf("restore the device key: %w", err)
+		}
 		isLost = false
 	}
 	if err != nil && !isLost {
-		return nil, err
+		return nil, nil, err
 	}
 	if l.Invite == "" {
 		if isLost {
-			return nil, fmt.Errorf("%w (%w)", ErrInviteRequired, err)
+			return nil, nil, fmt.Errorf("%w (%w)", ErrInviteRequired, err)
 		}
-		return device, nil
+		return device, nil, nil
 	}
 
 	invite, err := identity.ParseInvite(l.Invite)
@@ -207,15 +238,15 @@ func (l DeviceLoader) loadKey(record *DeviceRecord) (*identity.Device, error) {
 	switch {
 	case err != nil && !isLost && HasJoined(l.Directory, l.Storage):
 		l.Logger.Warn("ignoring the invite, because this device has already joined a mesh", "error", err)
-		return device, nil
+		return device, nil, nil
 	case invite == nil:
-		return nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	case isLost || err != nil:
 		device = identity.NewDevice(invite)
 	case invite.Generation > device.Certificate.Generation:
 		device = device.WithInvite(invite)
 	default:
-		return device, nil
+		return device, invite, nil
 	}
-	return device, device.Save(path)
+	return device, invite, device.Save(path)
 }

@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -56,8 +55,8 @@ func (r *DeviceRecord) isRelocated(current location, isCopy bool) bool {
 
 // hasOriginalBeside recognizes a snapshot or a mounted image, whose stamp equals the original's.
 func (r *DeviceRecord) hasOriginalBeside(current location) bool {
-	keyFile, err := os.ReadFile(filepath.Join(string(r.Path), identity.DeviceFileName))
-	if err != nil || !bytes.Equal(keyFile, r.KeyFile) {
+	original, err := identity.LoadDevice(filepath.Join(string(r.Path), identity.DeviceFileName))
+	if err != nil || !r.hasKeyOf(original) {
 		return false
 	}
 	recordedInfo, recordedErr := os.Stat(string(r.Path))

@@ -73,6 +73,20 @@ func (a Authority) VerifyCertificate(key model.PublicKey, certificate *Certifica
 	return nil
 }
 
+// ParseCertificate decodes the result of Certificate.Append, and verifies it for key.
+func (a Authority) ParseCertificate(key model.PublicKey, data []byte) (Certificate, error) {
+	if len(data) != CertificateSize {
+		return Certificate{}, ErrInvalidCertificate
+	}
+	certificate := DecodeCertificate([CertificateSize]byte(data))
+	return certificate, a.VerifyCertificate(key, &certificate)
+}
+
+// GetLatestGeneration returns the highest generation that the administrator is known to have used in the history of policy.
+func GetLatestGeneration(policy *model.Policy) uint32 {
+	return max(policy.CommandGeneration, policy.InviteGeneration, FirstGeneration)
+}
+
 // CheckGeneration returns ErrInviteReplaced if policy no longer accepts a
 // certificate of that generation for key.
 func CheckGeneration(key model.PublicKey, generation uint32, policy *model.Policy) error {

@@ -2,11 +2,11 @@ package identity
 
 import (
 	"crypto/ecdh"
-	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"cepheid.example/ceres/internal/node/atomicfile"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
@@ -38,16 +38,16 @@ func NewDevice(invite *Invite) *Device {
 // whose invite was replaced while it was not a member rejoins this way. The
 // caller checks that invite.Authority is the expected one.
 func (d *Device) WithInvite(invite *Invite) *Device {
-	return assembleDevice(invite.Authority, d.privateKey.Bytes(), d.Instance, Certificate{
-		Generation:      invite.Generation,
-		inviteKey:       invite.getPublicKey(),
-		inviteSignature: invite.signature,
-		deviceSignature: signature(ed25519.Sign(invite.key, encodeDeviceStatement(d.Key))),
-	})
+	return assembleDevice(invite.Authority, d.privateKey.Bytes(), d.Instance, invite.CertifyKey(d.Key))
+}
+
+// WithCertificate returns the same device with certificate, which the caller has verified.
+func (d *Device) WithCertificate(certificate Certificate) *Device {
+	return assembleDevice(d.Authority, d.privateKey.Bytes(), d.Instance, certificate)
 }
 
 // WithNewInstance returns a new device with the same key and certificate, for a
-// cloned or damaged data directory.
+// data directory that is damaged or has lost a fork.
 func (d *Device) WithNewInstance() *Device {
 	return assembleDevice(d.Authority, d.privateKey.Bytes(), generateInstance(), d.Certificate)
 }
@@ -65,10 +65,22 @@ func (d *Device) ComputeSharedSecret(peerKey model.PublicKey) ([32]byte, error) 
 	return [32]byte(secret), nil
 }
 
-// Save writes the identity to path atomically, with mode 0600.
-func (d *Device) Save(path string) error {
+// Encode returns the content of the device's key file, which is secret.
+func (d *Device) Encode() []byte {
 	body := binary.BigEndian.AppendUint64(slices.Concat(d.Authority[:], d.privateKey.Bytes()), d.Instance)
-	return writeKeyFile(path, deviceFileKind, d.Certificate.Append(body))
+	return encodeKeyFile(deviceFileKind, d.Certificate.Append(body))
+}
+
+// Save writes the identity to path atomically, with mode 0600.
+func (d *Device) Save(path string) error { return atomicfile.Write(path, d.Encode()) }
+
+// DecodeDevice reverses Device.Encode.
+func DecodeDevice(data []byte) (*Device, error) {
+	body, err := decodeKeyFile(data, deviceFileKind, deviceBodySize)
+	if err != nil {
+		return nil, err
+	}
+	return decodeDeviceBody(body), nil
 }
 
 // LoadDevice reads a file written by Device.Save. The error wraps
@@ -78,8 +90,12 @@ func LoadDevice(path string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	return decodeDeviceBody(body), nil
+}
+
+func decodeDeviceBody(body []byte) *Device {
 	certificate := DecodeCertificate([CertificateSize]byte(body[72:]))
-	return assembleDevice(Authority(body[:32]), body[32:64], binary.BigEndian.Uint64(body[64:72]), certificate), nil
+	return assembleDevice(Authority(body[:32]), body[32:64], binary.BigEndian.Uint64(body[64:72]), certificate)
 }
 
 // NewIncarnation draws a random nonzero incarnation.

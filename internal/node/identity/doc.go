@@ -17,4 +17,8 @@
 //
 // The invite is derived from the administrator key locally. The node that receives a signed command
 // checks it; the other members trust that node's proposal, as they trust any member.
+//
+// Each command has a generation, above those of all earlier commands and invites. A replacement hands out the invite of
+// its generation. Every command also uses that invite to certify members again, so their handshakes prove its order.
+// The record beside the administrator key keeps the generations apart where no view can: across restores and forks.
 package identity

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
@@ -76,3 +78,11 @@ func ParseInvite(text string) (*Invite, error) {
 }
 
 func (i *Invite) getPublicKey() invitePublicKey { return invitePublicKey(i.key[ed25519.SeedSize:]) }
+
+// CertifyKey returns the certificate that admits the device with key under this invite.
+func (i *Invite) CertifyKey(key model.PublicKey) Certificate {
+	return Certificate{
+		Generation: i.Generation, inviteKey: i.getPublicKey(), inviteSignature: i.signature,
+		deviceSignature: signature(ed25519.Sign(i.key, encodeDeviceStatement(key))),
+	}
+}

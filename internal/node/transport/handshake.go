@@ -76,6 +76,13 @@ func (t *Transport) sendHandshake(path route, issued challenge, prover *session,
 	t.sendCertificate(path, issued, prover, answered, nil)
 }
 
+// SetCertificate replaces the certificate in this device's handshakes.
+func (t *Transport) SetCertificate(certificate identity.Certificate) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.certificate = certificate
+}
+
 // sendCertificate sends a handshake, or a proven rejection if reason is not nil.
 func (t *Transport) sendCertificate(path route, issued challenge, prover *session, answered challenge, reason error) {
 	message := handshake{
@@ -84,7 +91,7 @@ func (t *Transport) sendCertificate(path route, issued challenge, prover *sessio
 		key:         t.device.Key,
 		instance:    t.device.Instance,
 		incarnation: t.incarnation,
-		certificate: t.device.Certificate,
+		certificate: t.certificate,
 		statement:   t.gatekeeper.GetStatement(),
 	}
 	kind := byte(kindHandshake)
