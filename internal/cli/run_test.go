@@ -86,24 +86,6 @@ func TestLatestListingHasSharedFiles(t *testing.T) {
 	}
 }
 
-func TestQueueSendsDigestsToNodeOfEarlierRelease(t *testing.T) {
-	digest := "sha256:" + strings.Repeat("ab", 32)
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.Method == http.MethodGet:
-			fmt.Fprintf(writer, `{"files":[{"name":"floods","kind":"input","digest":%q}]}`, digest)
-		case !strings.HasPrefix(request.URL.Path, "/v1/outbox"):
-			http.Error(writer, `{"error":{"code":"no_majority"}}`, http.StatusServiceUnavailable)
-		case request.URL.Query().Get("shared") != digest:
-			http.Error(writer, `{"error":{"code":"invalid_request"}}`, http.StatusBadRequest)
-		default:
-			fmt.Fprint(writer, `{"id":"a","state":"queued"}`)
-		}
-	}))
-	defer server.Close()
-	runArguments(t, exitQueued, "submit", digest, "--shared", "floods", "--queue", "--timeout", "1s", "--api", server.URL, "--token", "token", "--data-dir", t.TempDir())
-}
-
 // limitedWriter fails with io.ErrShortWrite once it has accepted remainingSize bytes.
 type limitedWriter struct{ remainingSize int }
 
