@@ -25,6 +25,10 @@ func (s *simulation) replaceGroup() {
 		s.startNewDevice(d.slot)
 		s.awaitReadiness("a replacement", history.CommitTimeout)
 	}
+	// The last view may be decided, and not yet installed on the device that it admits.
+	s.runUntil(history.CommitTimeout, func() bool {
+		return !slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool { return !p.core.GetStatus().IsMember })
+	})
 }
 
 func TestShardTakesJobsWhileItsOutputsAreCopied(t *testing.T) {

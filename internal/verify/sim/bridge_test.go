@@ -87,7 +87,7 @@ func TestIsolatedMembersSupplyTheShardsThatTheyWrote(t *testing.T) {
 				}
 			}}
 			// Only some seeds reach the set-up, and any change to the protocol draws them anew.
-			for seed := uint64(1); seed <= 20 || checkedCount < 5 && seed <= 100; seed++ {
+			for seed := uint64(1); seed <= 20 || checkedCount < 5 && seed <= 400; seed++ {
 				if result := scenario.simulate(Options{Seed: seed}); result.Failure != nil {
 					t.Fatalf("seed %d: %v", seed, result.Failure)
 				}

@@ -77,8 +77,8 @@ func TestSavedJobsCommitDuringAFlood(t *testing.T) {
 func TestBusySubmitterIsRarelyRefusedBelowCapacity(t *testing.T) {
 	t.Parallel()
 	var jobCount, refusedCount int
-	// Refusals come in bursts, so the share of 10 seeds varies from 2.5% to 6%.
-	runOnSeedCount(t, 60, func(s *simulation) {
+	// Refusals come in bursts, so the share of 60 seeds varies from 4% to 5.4% around a mean of 4.6%.
+	runOnSeedCount(t, 240, func(s *simulation) {
 		const deviceCount, utilization = 5, 0.7
 		s.tuning.ShardCount = 4
 		s.executor = executorProfile{workerCount: 1, minRunTime: 50 * time.Millisecond, maxRunTime: 3950 * time.Millisecond}
