@@ -56,9 +56,10 @@ type Spec struct {
 	InputSHA256 string `json:"input_sha256"`
 	InputSize   int    `json:"input_size"`
 	// The remaining fields are the job's [Parameters], with each name resolved.
-	Arguments    []string          `json:"arguments,omitempty"`
-	Environment  map[string]string `json:"environment,omitempty"`
-	SharedInputs []Content         `json:"shared,omitempty"`
+	Arguments         []string          `json:"arguments,omitempty"`
+	Environment       map[string]string `json:"environment,omitempty"`
+	SharedInputs      []Content         `json:"shared,omitempty"`
+	NeedsVerification bool              `json:"verify,omitempty"`
 }
 
 // Equal reports whether both specs describe the same job.
@@ -69,7 +70,7 @@ func (s *Spec) Equal(other Spec) bool {
 
 // GetParameters returns the parameters that submit the same job again.
 func (s *Spec) GetParameters() Parameters {
-	parameters := Parameters{Arguments: s.Arguments, Environment: s.Environment}
+	parameters := Parameters{Arguments: s.Arguments, Environment: s.Environment, NeedsVerification: s.NeedsVerification}
 	for _, content := range s.SharedInputs {
 		parameters.SharedInputs = append(parameters.SharedInputs, content.Digest)
 	}
@@ -115,6 +116,7 @@ type Outcome struct {
 	OutputSHA256 string `json:"output_sha256"`
 	Stderr       string `json:"stderr"` // the last 4 KiB
 	Worker       string `json:"worker"`
+	Verifier     string `json:"verifier,omitempty"` // the second device with this result, if Spec.NeedsVerification
 	ExecutionID  string `json:"execution_id"`
 	CPUMillis    uint32 `json:"cpu_ms"`
 }

@@ -12,6 +12,8 @@ import (
 // ListOptions select the jobs of a listing and their content.
 type ListOptions struct {
 	Prefix string
+	// Worker, a device ID, selects only the jobs whose committed outcome that device has computed.
+	Worker string
 	// IncludesOutputs adds the outputs of up to 32 KiB; [Client.ReadListedOutput] returns any output.
 	IncludesOutputs bool
 	// AllowsPartial reports shards that cannot answer in [JobPage.FailedShards], in place of an error.
@@ -67,6 +69,9 @@ func (c *Client) GetJobPage(ctx context.Context, options ListOptions, cursor str
 	query := url.Values{
 		"prefix": {options.Prefix}, "cursor": {cursor}, "records": {strconv.FormatBool(options.IncludesRecords)},
 		"outputs": {strconv.FormatBool(options.IncludesOutputs)}, "partial": {strconv.FormatBool(options.AllowsPartial)},
+	}
+	if options.Worker != "" {
+		query.Set("worker", options.Worker)
 	}
 	return requestJSON[JobPage](ctx, c, http.MethodGet, "/v1/jobs?"+query.Encode(), nil)
 }

@@ -18,6 +18,8 @@ type Parameters struct {
 	Environment map[string]string `json:"environment,omitempty"`
 	// SharedInputs are up to 8 published names or digests. The job's stdin is those files in order, and then its input.
 	SharedInputs []string `json:"shared,omitempty"`
+	// NeedsVerification lets the job commit only after two devices have had the same result. The program cannot observe it.
+	NeedsVerification bool `json:"verify,omitempty"`
 }
 
 // ParseEnvironment returns the variables of KEY=VALUE texts, or nil for none.
@@ -36,13 +38,16 @@ func ParseEnvironment(texts []string) (environment map[string]string, err error)
 }
 
 // HasParameters reports whether any parameter is set.
-func (p *Parameters) HasParameters() bool {
+func (p *Parameters) HasParameters() bool { return p.HasProgramParameters() || p.NeedsVerification }
+
+// HasProgramParameters reports whether any parameter that the program can observe is set.
+func (p *Parameters) HasProgramParameters() bool {
 	return len(p.Arguments)+len(p.Environment)+len(p.SharedInputs) > 0
 }
 
 // EqualsParameters reports whether both have the same values. A name differs from its digest.
 func (p *Parameters) EqualsParameters(other Parameters) bool {
-	return slices.Equal(p.Arguments, other.Arguments) && maps.Equal(p.Environment, other.Environment) &&
+	return slices.Equal(p.Arguments, other.Arguments) && maps.Equal(p.Environment, other.Environment) && p.NeedsVerification == other.NeedsVerification &&
 		slices.Equal(normalizeReferences(p.SharedInputs), normalizeReferences(other.SharedInputs))
 }
 
@@ -52,7 +57,7 @@ func (p *Parameters) DeriveJobID(programDigest string, input []byte) string {
 	if !isDigest(programDigest) || slices.ContainsFunc(p.SharedInputs, func(reference string) bool { return !isDigest(reference) }) {
 		return GenerateJobID()
 	}
-	values := model.ParameterValues{Arguments: p.Arguments, Environment: p.Environment}
+	values := model.ParameterValues{Arguments: p.Arguments, Environment: p.Environment, NeedsVerification: p.NeedsVerification}
 	return hashJob(programDigest, input, string(values.Encode())+strings.Join(normalizeReferences(p.SharedInputs), ""))
 }
 
@@ -80,6 +85,9 @@ func (p *Parameters) formatQuery() string {
 	query := url.Values{"arg": p.Arguments, "shared": p.SharedInputs}
 	for key, value := range p.Environment {
 		query.Add("env", key+"="+value)
+	}
+	if p.NeedsVerification {
+		query.Set("verify", "true")
 	}
 	return "&" + query.Encode()
 }

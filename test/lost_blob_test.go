@@ -61,7 +61,7 @@ func TestOutputLostOnEveryHolderAffectsOnlyItsJob(t *testing.T) {
 	if stored, err := os.ReadFile(makeBlobPath(newcomer, outputs["intact"])); err != nil || !bytes.Equal(stored, outputs["intact"]) {
 		t.Errorf("the ready newcomer lacks the intact output: %v", err)
 	}
-	if result := runOnNode(t, newcomer, "", 6, []string{"get", "lost", "--timeout", "1s"}, "output is unavailable", "the job is committed"); result.stdout != "" {
+	if result := runOnNode(t, newcomer, "", 6, []string{"get", "lost", "--timeout", "1s"}, "output is unavailable", "the job is committed", "submit the same job again"); result.stdout != "" {
 		t.Errorf("get wrote %d bytes of a lost output", len(result.stdout))
 	}
 	_, err = newcomer.GetEndpoint().Client.Submit(t.Context(), client.Submission{ID: "lost", Program: loadProgram(t, "checksum"), Input: []byte("other")})

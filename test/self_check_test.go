@@ -38,7 +38,7 @@ func startClusterWithFaultyWorker(t *testing.T, nodeCount int) (cluster *harness
 
 func TestFailedSelfCheckRunsOnAnotherDevice(t *testing.T) {
 	t.Parallel()
-	_, _, faulty := startClusterWithFaultyWorker(t, 3)
+	cluster, _, faulty := startClusterWithFaultyWorker(t, 3)
 	const healthyExitCode = model.ExitCodeSelfCheck ^ 1<<24 // The faulty worker flips that bit.
 	job, err := faulty.GetEndpoint().Client.Run(t.Context(), client.Submission{ID: "checked", Program: loadBehaviors(t), Input: makeExitInput(healthyExitCode)})
 	requireNoError(t, err)
@@ -50,6 +50,7 @@ func TestFailedSelfCheckRunsOnAnotherDevice(t *testing.T) {
 	if count := counters["execution_failures"]; count != 1 {
 		t.Errorf("the faulty worker counts %v failed executions; expected 1", count)
 	}
+	waitUntilListedAsFaulty(t, cluster.ListNodes(), faulty)
 }
 
 func TestSelfCheckThatFailsOnTwoDevicesCommits(t *testing.T) {

@@ -84,7 +84,7 @@ func convertSpec(spec model.Spec) client.Spec {
 	parameters := spec.Parameters.Decode()
 	converted := client.Spec{
 		Program: spec.Program.Digest.String(), InputSHA256: hex.EncodeToString(spec.Input.Digest[:]), InputSize: int(spec.Input.Size),
-		Arguments: parameters.Arguments, Environment: parameters.Environment,
+		Arguments: parameters.Arguments, Environment: parameters.Environment, NeedsVerification: parameters.NeedsVerification,
 	}
 	for _, ref := range parameters.SharedInputs {
 		converted.SharedInputs = append(converted.SharedInputs, convertContent(ref))
@@ -105,6 +105,9 @@ func convertOutcome(outcome *model.Outcome, output []byte) *client.Outcome {
 		Worker:       outcome.Worker.String(),
 		ExecutionID:  hex.EncodeToString(outcome.ExecutionID[:]),
 		CPUMillis:    outcome.CPUMillis,
+	}
+	if outcome.Verifier != (model.DeviceID{}) {
+		converted.Verifier = outcome.Verifier.String()
 	}
 	switch {
 	case outcome.OutputRef.Size == 0:

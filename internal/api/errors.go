@@ -55,8 +55,10 @@ var statusCodes = map[client.Code]int{
 }
 
 const (
-	remedyDiskFull    = "free disk space on this device, or submit through another"
-	remedyNoMajority  = "restore the network link or start the missing devices"
+	remedyDiskFull   = "free disk space on this device, or submit through another"
+	remedyNoMajority = "restore the network link or start the missing devices"
+	remedyLostOutput = "the job is committed; retry when a device that stores its output is reachable, or submit the same job again under the same ID, " +
+		"which recomputes the output on a worker with the first one's processor architecture"
 	remedyBlockedJobs = "start or reconnect them; jobs in other shards are not affected"
 )
 
@@ -72,7 +74,7 @@ var errorMappings = []struct {
 	{node.ErrUnknownProgram, client.CodeProgramMissing, "upload it with POST /v1/programs and repeat the request"},
 	{node.ErrDiskFull, client.CodeDiskFull, remedyDiskFull},
 	{syscall.ENOSPC, client.CodeDiskFull, remedyDiskFull},
-	{node.ErrOutputUnavailable, client.CodeOutputUnavailable, "the job is committed; retry when a device that stores its output is reachable"},
+	{node.ErrOutputUnavailable, client.CodeOutputUnavailable, remedyLostOutput},
 	{node.ErrClosed, client.CodeShuttingDown, "retry with the same job ID on another node"},
 	{membership.ErrAmendmentRefused, client.CodeInvalidRequest, ""},
 	{membership.ErrAmendmentTimeout, client.CodeTimeout, ""},
@@ -127,6 +129,8 @@ func explainCause(cause model.Cause, awaitedDevices []model.DeviceID) *client.Er
 	switch cause {
 	case model.CauseOverloaded:
 		response = newError(client.CodeOverloaded, "this node or the mesh is overloaded; wait for the Retry-After interval")
+	case model.CauseNoSecondWorker:
+		response = newError(client.CodeOverloaded, "the job asks for verification, and fewer than two devices run jobs; start a second node with workers, or run `ceres resume` on one")
 	case model.CauseNoWorker:
 		response = newError(client.CodeOverloaded, "no device accepts jobs at present; run `ceres resume` on a device with workers")
 	case model.CauseSlowWorker:

@@ -37,6 +37,10 @@ func (s *Server) listJobs(writer http.ResponseWriter, request request) error {
 	if err != nil {
 		return err
 	}
+	filter.Worker, err = parseWorker(query.Get("worker"))
+	if err != nil {
+		return err
+	}
 	allowsPartial, err := parseBoolean(query, "partial")
 	if err != nil {
 		return err

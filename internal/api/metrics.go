@@ -76,7 +76,7 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("outbox_rejected_jobs", "Jobs in the outbox that can never be saved.", float64(rejectedCount))
 	emitCounter("submissions", "Submissions to this device.", status.Submissions)
 	emitCounter("reads", "Reads through this device.", status.Reads)
-	emitCounter("executions", "Sandbox runs started.", status.Executions)
+	emitCounter("executions", "Sandbox runs started, without reruns.", status.Executions)
 	emitCounter("execution_failures", "Sandbox runs in which the device failed, not the job.", status.ExecutionFailures)
 	emitCounter("messages_received", "Protocol messages received.", status.MessagesReceived)
 	emitCounter("malformed_messages", "Authenticated messages that did not decode.", status.MalformedMessages)
@@ -97,6 +97,7 @@ func (c deviceCollector) Collect(output chan<- prometheus.Metric) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value), labelValue)
 		}
 	}
+	emitCounters("reruns", "Sandbox runs that check a result or restore an output, by purpose.", "purpose", status.Reruns)
 	emitCounters("refusals", "Submissions and reads that were not admitted, by reason.", "reason", status.Refusals)
 	emitCounters("messages_sent", "Protocol messages sent, second copies included, by type.", "type", status.MessagesSent)
 	emitCounters("message_bytes_sent", "Encoded size of those messages, by type.", "type", status.MessageBytesSent)

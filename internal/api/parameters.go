@@ -23,7 +23,8 @@ func parseParameters(request request) (client.Parameters, error) {
 	if err != nil {
 		return client.Parameters{}, newError(client.CodeInvalidRequest, "parameter env: %v", err)
 	}
-	return client.Parameters{Arguments: query["arg"], Environment: environment, SharedInputs: query["shared"]}, nil
+	needsVerification, err := parseBoolean(query, "verify")
+	return client.Parameters{Arguments: query["arg"], Environment: environment, SharedInputs: query["shared"], NeedsVerification: needsVerification}, err
 }
 
 // resolveNames sets the program and the parameters of submission.
@@ -63,6 +64,9 @@ func describeParameterDifference(existing, submitted client.Parameters) string {
 	}
 	if !slices.Equal(existing.SharedInputs, submitted.SharedInputs) {
 		kinds = append(kinds, "shared input")
+	}
+	if existing.NeedsVerification != submitted.NeedsVerification {
+		kinds = append(kinds, "setting of verify")
 	}
 	return strings.Join(kinds, " and ")
 }

@@ -47,7 +47,7 @@ type checkReport struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context, console *Console) error {
-	parameters, err := c.makeParameters(c.Input != "", nil)
+	parameters, err := c.makeParameters(c.Input != "", meshParameterFlags{})
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func (c *doctorCommand) checkNode(ctx context.Context, report *doctorReport) boo
 		report.addError("node_unreachable", "start `ceres node`; if it exits, its last log line names the cause", "%v", err)
 	default:
 		report.Passed = append(report.Passed, fmt.Sprintf("node %s answers", status.DeviceID))
-		report.Problems = append(report.Problems, status.Problems...)
+		report.Problems = slices.Concat(report.Problems, status.Problems, listFaultyCommits(ctx, &c.clientFlags, status))
 	}
 	return !report.hasError()
 }

@@ -18,12 +18,15 @@ type idFlags struct {
 
 // selectsSheets reports whether the inputs are sheets, for which the node chooses the IDs.
 func (f *idFlags) selectsSheets(builtinName string, hasPrefix bool, parameters *client.Parameters) (bool, error) {
-	if builtinName == sheet.ProgramName && parameters.HasParameters() {
+	if builtinName == sheet.ProgramName && parameters.HasProgramParameters() {
 		return false, newUsageError("%s takes no --env, --shared or arguments after --", sheet.ProgramName)
 	}
 	areSheets := builtinName == sheet.ProgramName && f.ID == "" && !f.RandomID && !hasPrefix
 	if !areSheets && f.makeSheetOptions("") != (client.SheetOptions{}) {
 		return false, newUsageError("--day, --add, --separate and --again need the built-in %s, without --id, --prefix or --random-id", sheet.ProgramName)
+	}
+	if areSheets && parameters.NeedsVerification {
+		return false, newUsageError("a sheet takes no --verify, because %s checks its own totals", sheet.ProgramName)
 	}
 	return areSheets, nil
 }

@@ -19,6 +19,7 @@ import (
 
 type listCommand struct {
 	Prefix  string `placeholder:"TEXT" help:"List only the jobs whose IDs start with this."`
+	Worker  string `placeholder:"DEVICE" help:"List only the committed jobs that this device has run: its ID, or the first 8 digits."`
 	Format  string `default:"text" enum:"text,jsonl,csv,merged-csv" help:"text, jsonl, csv, or merged-csv: the rows of all jobs' CSV outputs under one header."`
 	Outputs bool   `help:"Include each job's output in jsonl or csv."`
 	Latest  *bool  `negatable:"" help:"Omit each job that is replaced or withdrawn. This is the default for merged-csv, which then counts as 'ceres sum' does."`
@@ -50,6 +51,10 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	worker, err := session.resolveWorker(ctx, c.Worker)
+	if err != nil {
+		return err
+	}
 	if c.JSON {
 		c.Format = "jsonl"
 	}
@@ -74,7 +79,7 @@ func (c *listCommand) Run(ctx context.Context, console *Console) error {
 	for _, state := range unsaved {
 		writer.leaveOut(&state)
 	}
-	options, jobCount := client.ListOptions{Prefix: c.Prefix, IncludesOutputs: c.Outputs || isMerged}, 0
+	options, jobCount := client.ListOptions{Prefix: c.Prefix, Worker: worker, IncludesOutputs: c.Outputs || isMerged}, 0
 	err = run.visitJobs(ctx, options, func(job *client.ListedJob) error {
 		state, isResolved := states[job.ID]
 		delete(states, job.ID)

@@ -20,7 +20,7 @@ type argumentReceiver interface{ setArguments(arguments []string) }
 
 func (f *parameterFlags) setArguments(arguments []string) { f.arguments = arguments }
 
-func (f *parameterFlags) makeParameters(hasInput bool, sharedInputs []string) (client.Parameters, error) {
+func (f *parameterFlags) makeParameters(hasInput bool, mesh meshParameterFlags) (client.Parameters, error) {
 	if !hasInput && len(f.arguments) > 0 {
 		info, err := os.Stat(f.arguments[0])
 		if f.arguments[0] == stdinPath || err == nil && !info.IsDir() {
@@ -35,11 +35,13 @@ func (f *parameterFlags) makeParameters(hasInput bool, sharedInputs []string) (c
 	if err != nil {
 		return client.Parameters{}, newUsageError("%v", err)
 	}
-	return client.Parameters{Arguments: f.arguments, Environment: environment, SharedInputs: sharedInputs}, nil
+	return client.Parameters{Arguments: f.arguments, Environment: environment, SharedInputs: mesh.Shared, NeedsVerification: mesh.Verify}, nil
 }
 
-type sharedFlag struct {
+// meshParameterFlags give a job the parameters that need a mesh.
+type meshParameterFlags struct {
 	Shared []string `sep:"none" placeholder:"NAME" help:"A published name or digest, whose content precedes the input on stdin; repeatable."`
+	Verify bool     `help:"Commit only after two devices have had the same result. It makes another job than the same command without it."`
 }
 
 // resolveParameters pins the shared inputs, so that retries and all jobs of a command use the same versions.

@@ -11,7 +11,7 @@ import (
 type runCommand struct {
 	jobArguments
 	parameterFlags
-	sharedFlag
+	meshParameterFlags
 	idFlags
 	meshFlags
 }
@@ -28,7 +28,7 @@ Examples:
 }
 
 func (c *runCommand) Run(ctx context.Context, console *Console) error {
-	parameters, err := c.makeParameters(c.Input != "", c.Shared)
+	parameters, err := c.makeParameters(c.Input != "", c.meshParameterFlags)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ type submitCommand struct {
 	programArgument
 	Inputs []string `arg:"" optional:"" name:"input" help:"One file per job; - is stdin. The default is one job with empty input."`
 	parameterFlags
-	sharedFlag
+	meshParameterFlags
 	idFlags
 	Prefix      *string `xor:"id" placeholder:"PREFIX" help:"Make each ID from this prefix and the file's base name."`
 	Queue       bool    `help:"If the mesh is unavailable, keep the job in the node's outbox, which submits it later."`
@@ -77,7 +77,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	parameters, err := c.makeParameters(len(c.Inputs) > 0, c.Shared)
+	parameters, err := c.makeParameters(len(c.Inputs) > 0, c.meshParameterFlags)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"cepheid.example/ceres/internal/node/blob"
 	"cepheid.example/ceres/internal/node/sandbox"
@@ -44,8 +45,38 @@ func (c *programPathCache) getPath(blobs *blob.Store, program model.BlobRef) (st
 	return path, nil
 }
 
-// executeJobs implements machine.Host.Execute, and returns when the worker is free.
-func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) {
+// execution is one call of machine.Host.Execute or machine.Host.Rerun.
+type execution struct {
+	jobs    []*model.Job
+	counter *atomic.Uint64 // of the runs that have started
+	// keptOutput, unless it is nil, is the only blob output that is stored.
+	keptOutput *model.BlobRef
+}
+
+// startExecution calls done in a step, once for each job.
+func (d *driver) startExecution(e execution, done func(index int, outcome *model.Outcome, err error)) (cancel func()) {
+	ctx, cancel := context.WithCancel(d.context)
+	d.goroutines.Go(func() {
+		defer cancel()
+		d.executeJobs(ctx, e, func(index int, outcome *model.Outcome, err error) {
+			d.loop.post(func() { done(index, outcome, err) })
+		})
+	})
+	return cancel
+}
+
+func (h host) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
+	return h.startExecution(execution{jobs: jobs, counter: &h.node.counters.executions}, done)
+}
+
+func (h host) Rerun(job *model.Job, purpose model.RerunPurpose, keptOutput model.BlobRef, done func(*model.Outcome, error)) func() {
+	rerun := execution{jobs: []*model.Job{job}, counter: &h.node.counters.reruns[purpose], keptOutput: &keptOutput}
+	return h.startExecution(rerun, func(_ int, outcome *model.Outcome, err error) { done(outcome, err) })
+}
+
+// executeJobs returns when the worker is free.
+func (d *driver) executeJobs(ctx context.Context, e execution, done func(index int, outcome *model.Outcome, err error)) {
+	jobs := e.jobs
 	d.runningCount.Add(1)
 	defer d.runningCount.Add(-1)
 	var requests []sandbox.Request
@@ -61,16 +92,20 @@ func (d *driver) executeJobs(ctx context.Context, jobs []*model.Job, done func(i
 		}
 		return
 	}
-	d.node.counters.executions.Add(1)
+	e.counter.Add(1)
 	d.sandbox.RunBatch(ctx, requests, func(index int, result sandbox.Result, err error) {
 		if errors.Is(err, sandbox.ErrDeferred) {
 			done(index, nil, machine.ErrDeferred)
 			return
 		}
 		if index > 0 {
-			d.node.counters.executions.Add(1)
+			e.counter.Add(1)
 		}
-		if err == nil && !result.OutputRef.IsInline() {
+		switch {
+		case err != nil || result.OutputRef.IsInline():
+		case e.keptOutput != nil && *e.keptOutput != result.OutputRef:
+			err = os.Remove(result.OutputPath)
+		default:
 			err = d.storeOutput(&result)
 		}
 		if err != nil {

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"cepheid.example/ceres/internal/node/sandbox"
+	"cepheid.example/ceres/internal/protocol/model"
 )
 
 const (
@@ -40,15 +43,15 @@ func (l *executorFailureLog) getRepeatedFailure(now time.Duration) error {
 	return fmt.Errorf("%d executions have failed on this device; the latest: %w", l.count, l.latest)
 }
 
-// measureSpeed returns the speed score, or 0, with which the device runs jobs only as a last resort.
-func (d *driver) measureSpeed() uint32 {
+// measureWorker sets the Speed and Platform of self. After a failure both stay 0, and the device runs jobs only as a last resort.
+func (d *driver) measureWorker(self *model.Member) {
 	for range maxSpeedAttempts {
 		speed, err := d.sandbox.MeasureSpeed(d.context)
 		if err == nil {
-			return applyCPUQuota(speed, readCPUQuota())
+			self.Speed, self.Platform = applyCPUQuota(speed, readCPUQuota()), sandbox.ComputePlatform(speed)
+			return
 		}
 		d.node.logger.Warn("cannot measure the speed of the sandbox", "error", err)
 		d.executorFailures.addFailure(d.getTime(), err)
 	}
-	return 0
 }

@@ -23,7 +23,8 @@ type Counters struct {
 	Submissions         uint64
 	Reads               uint64
 	Refusals            map[string]uint64 // of submissions and reads, by model.RefusalReason
-	Executions          uint64            // sandbox runs started
+	Executions          uint64            // sandbox runs started under a lease
+	Reruns              map[string]uint64 // the other sandbox runs, by model.RerunPurpose
 	ExecutionFailures   uint64            // runs in which the device failed, not the job
 	MessagesSent        map[string]uint64 // by type
 	MessageBytesSent    map[string]uint64
@@ -54,7 +55,18 @@ func (c *refusalCounters) makeMap() map[string]uint64 {
 	return values
 }
 
+type rerunCounters [model.RerunPurposeCount]atomic.Uint64
+
+func (c *rerunCounters) makeMap() map[string]uint64 {
+	values := map[string]uint64{}
+	for purpose := range model.RerunPurposeCount {
+		values[purpose.String()] = c[purpose].Load()
+	}
+	return values
+}
+
 type counters struct {
+	reruns                                               rerunCounters
 	refusals                                             refusalCounters
 	submissions, reads, executions, executionFailures    atomic.Uint64
 	sent                                                 messageCounters
@@ -120,6 +132,7 @@ func (n *Node) GetStatus() Status {
 		Reads:               n.counters.reads.Load(),
 		Refusals:            n.counters.refusals.makeMap(),
 		Executions:          n.counters.executions.Load(),
+		Reruns:              n.counters.reruns.makeMap(),
 		ExecutionFailures:   n.counters.executionFailures.Load(),
 		MessagesSent:        n.counters.sent.counts.makeMap(),
 		MessageBytesSent:    n.counters.sent.sizes.makeMap(),

@@ -52,6 +52,8 @@ class Submission:
     """Published names or digests, whose content precedes `input` on stdin."""
     file: str | None = None
     """The file name that the job's origin records."""
+    verify: bool = False
+    """Commit only after two devices have had the same result."""
 
     def make_request(self, collection: Literal["jobs", "outbox"]) -> Request:
         environment = self.environment or {}
@@ -63,6 +65,7 @@ class Submission:
             "env": [f"{key}={value}" for key, value in environment.items()],
             "shared": self.shared,
             "file": self.file,
+            "verify": self.verify,
         }
         if self.id is None:
             # The outbox resolves names later, and gives such a job a random ID.
@@ -204,10 +207,17 @@ class Endpoints:
         return self._request_json(models.Description, Request("GET", format_path("jobs", job_id, "/description")))
 
     def get_job_page(
-        self, prefix: str = "", *, cursor: str | None = None, outputs: bool = False, records: bool = False, partial: bool = False
+        self,
+        prefix: str = "",
+        *,
+        cursor: str | None = None,
+        outputs: bool = False,
+        records: bool = False,
+        partial: bool = False,
+        worker: str | None = None,
     ) -> models.JobPage:
-        """With `partial`, shards that cannot answer are in failed_shards, and are no error."""
-        query: Query = {"prefix": prefix, "cursor": cursor, "outputs": outputs, "records": records, "partial": partial}
+        """With `partial`, shards that cannot answer are in failed_shards, and are no error. `worker` selects the commits of one device."""
+        query: Query = {"prefix": prefix, "cursor": cursor, "outputs": outputs, "records": records, "partial": partial, "worker": worker}
         return self._request_json(models.JobPage, Request("GET", "/v1/jobs", query))
 
     def enqueue_job(self, submission: Submission) -> models.OutboxEntry:
@@ -333,6 +343,10 @@ class Endpoints:
     def resize_field(self) -> models.Status:
         """Lowers the field size to the connected members."""
         return self._request_json(models.Status, Request("POST", "/v1/resize", is_idempotent=False))
+
+    def reinstate_worker(self, device_id: str) -> None:
+        """Lets a faulty worker run jobs again, after its repair."""
+        self._transport.send_request(Request("DELETE", format_path("faulty-workers", device_id)))
 
     def leave_mesh(self) -> models.Status:
         """Removes this device from the mesh until its node restarts."""

@@ -117,6 +117,12 @@ class Execution(TypedDict):
     paused: bool
 
 
+class FaultyWorker(TypedDict):
+    device_id: str
+    job_id: str
+    """The job of that result, which may have committed."""
+
+
 class Origin(TypedDict):
     device_id: str
     device_name: NotRequired[str]
@@ -145,6 +151,8 @@ class Outcome(TypedDict):
     output_size: int
     stderr: str
     """The last 4 KiB, with U+FFFD for invalid UTF-8."""
+    verifier: NotRequired[str]
+    """The second device with this result, if the spec has verify."""
     worker: str
 
 
@@ -161,6 +169,7 @@ class Spec(TypedDict):
     input_size: int
     program: str
     shared: NotRequired[list[Content]]
+    verify: NotRequired[bool]
 
 
 class Job(TypedDict):
@@ -477,7 +486,8 @@ class Status(TypedDict):
     device_name: NotRequired[str]
     epoch: int
     executions: int
-    """Sandbox runs started by this process."""
+    """Sandbox runs started by this process, without spot checks, verifications and recomputations."""
+    faulty_workers: list[FaultyWorker]
     feature_level: NotRequired[int]
     """The level that the mesh uses."""
     field_size: int
@@ -505,6 +515,8 @@ class Status(TypedDict):
     resend_job_ids: list[str]
     """The first 100 jobs that this device held and that the mesh has given another outcome after a fork or a recovery."""
     running_jobs: int
+    spot_checks: int
+    """Runs by which this process has checked other workers."""
     unsynced_shards: int
     uptime_s: int
     version: str
@@ -538,6 +550,7 @@ class StreamRequest(TypedDict):
     program: NotRequired[str]
     """As the parameter of a PUT."""
     shared: NotRequired[list[str]]
+    verify: NotRequired[bool]
     wait: NotRequired[str]
     """As the parameter of a PUT."""
 

@@ -40,6 +40,7 @@ class MeshTest(unittest.TestCase):
         for check in (
             self.check_jobs,
             self.check_large_payloads,
+            self.check_verification,
             self.check_batch,
             self.check_job_stream,
             self.check_sheets,
@@ -203,6 +204,15 @@ class MeshTest(unittest.TestCase):
         self.assertEqual((job["spec"]["arguments"], job["spec"]["environment"], job["origin"]["file"]), (["", "a b"], {"K": "V"}, "trip.txt"))
         self.client.unpublish_file("roads")
         self.assertEqual(self.reader.list_shared_files(), [])
+
+    def check_verification(self) -> None:
+        outcome = self.client.run_job(Submission(BEHAVIORS_MODULE, COPY_TO_STDOUT, "verified", verify=True))["outcome"]
+        self.assertNotEqual(outcome["verifier"], outcome["worker"])
+        self.assertTrue(self.reader.get_job("verified")["spec"]["verify"])
+        for device_id, expected_count in ((outcome["worker"], 1), (outcome["verifier"], 0)):
+            self.assertEqual(len(self.reader.get_job_page("verified", worker=device_id)["jobs"]), expected_count)
+        self.client.reinstate_worker(outcome["worker"])
+        self.assertEqual(self.client.get_status()["faulty_workers"], [])
 
     def check_administration(self) -> None:
         self.assertEqual(self.client.get_policy()["invite_generation"], 1)

@@ -63,7 +63,7 @@ func (s *Service) ResolveContent(ctx context.Context, reference string) (model.B
 
 // CheckParameters makes the checks that need no mesh.
 func CheckParameters(program model.Digest, parameters *client.Parameters) error {
-	if !parameters.HasParameters() {
+	if !parameters.HasProgramParameters() {
 		return nil
 	}
 	values := model.ParameterValues{Arguments: parameters.Arguments, Environment: parameters.Environment, SharedInputs: make([]model.BlobRef, len(parameters.SharedInputs))}
@@ -91,7 +91,7 @@ func (s *Service) SetParameters(ctx context.Context, submission *node.Submission
 	}
 	references := parameters.SharedInputs
 	refs, err := mapConcurrently(len(references), func(index int) (model.BlobRef, error) { return s.ResolveContent(ctx, references[index]) })
-	submission.Parameters = model.ParameterValues{Arguments: parameters.Arguments, Environment: parameters.Environment, SharedInputs: refs}
+	submission.Parameters = model.ParameterValues{Arguments: parameters.Arguments, Environment: parameters.Environment, SharedInputs: refs, NeedsVerification: parameters.NeedsVerification}
 	submission.OpenSharedInput = s.OpenContent
 	return err
 }

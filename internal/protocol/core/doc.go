@@ -11,7 +11,7 @@
 //	B4, B5            membership issues and stores the marks; register uses them
 //	C1 to C11         repair; coverage decides C3, and restore fetches the blobs of C6 and C9
 //	N1 to N3          catalog; model has its merge
-//	O1 to O3          scheduler
+//	O1 to O7          scheduler
 //
 // # Normal path
 //
@@ -38,6 +38,6 @@
 //   - Silent members, suspects, worker candidates: Members of the installed view.
 //   - Waiting joins, deferred messages, contacts: 8,192, 256 and 64.
 //   - Transport sessions: One per member, plus 2,048.
-//   - Policy: The last 64 forks. It otherwise grows only by operator commands: 8 bytes per revoked key
+//   - Policy: The last 64 forks, and 1,024 faulty workers. It otherwise grows only by operator commands: 8 bytes per revoked key
 //     and 16 per abandoned device.
 package core

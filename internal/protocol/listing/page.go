@@ -115,7 +115,7 @@ func (p *page) assembleResult() model.ListPage {
 			result.Failures = append(result.Failures, model.ShardFailure{Shard: s.id, Cause: model.CauseMerging})
 		}
 		for _, job := range s.jobs {
-			if job.ID != "" {
+			if job.ID != "" && p.filter.SelectsOutcome(job.Outcome) {
 				result.Jobs = append(result.Jobs, job)
 			}
 		}

@@ -85,6 +85,8 @@ type Host interface {
 	// any job but the first. At most Member.Workers calls are in progress. Calling
 	// cancel may make the remaining jobs fail early.
 	Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) (cancel func())
+	// Rerun is Execute for one job that runs without a lease. It stores a blob output only if that is keptOutput.
+	Rerun(job *model.Job, purpose model.RerunPurpose, keptOutput model.BlobRef, done func(*model.Outcome, error)) (cancel func())
 
 	// PreloadProgram announces an Execute on a free worker, which may load program meanwhile.
 	PreloadProgram(program model.BlobRef)

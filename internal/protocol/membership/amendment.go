@@ -55,6 +55,9 @@ type Amendment struct {
 	Silent []*model.Member
 	// Answering, with Abandoned, holds the other members of that survey. None is evicted before EvictionTimeout.
 	Answering []*model.Member
+	// FaultyWorker is added to the policy's faulty workers, and RepairedWorkers are removed from them (O5).
+	FaultyWorker    *model.FaultyWorker
+	RepairedWorkers []model.DeviceID
 }
 
 func (a *Amendment) listsAsAnswering(device model.DeviceID) bool {
@@ -266,7 +269,7 @@ func (a *pendingAmendment) recordDecision(decision *model.Decision) {
 
 func (a *pendingAmendment) isApplied(view *placement.View) bool {
 	current, amended := &view.Policy, a.makePolicy(view)
-	return !a.ResizesField && a.FeatureLevel <= current.GetFeatureLevel() &&
+	return !a.ResizesField && a.FeatureLevel <= current.GetFeatureLevel() && slices.Equal(amended.FaultyWorkers, current.FaultyWorkers) &&
 		amended.InviteGeneration == current.InviteGeneration && len(amended.RevokedKeys) == len(current.RevokedKeys) &&
 		amended.ForksAbandonedBefore == current.ForksAbandonedBefore && amended.CommandGeneration == current.CommandGeneration &&
 		len(amended.AbandonedDevices) == len(current.AbandonedDevices) && (!a.IsRecovery() || current.TrustedBefore > a.startEpoch)
@@ -275,6 +278,7 @@ func (a *pendingAmendment) isApplied(view *placement.View) bool {
 // makePolicy returns the policy of view's successor.
 func (a *pendingAmendment) makePolicy(view *placement.View) *model.Policy {
 	policy := view.Policy
+	policy.FaultyWorkers = a.amendFaultyWorkers(view)
 	revokedKeys := slices.Clone(a.RevokedKeys)
 	for _, device := range a.Revoked {
 		revokedKeys = append(revokedKeys, device.GetKeyFingerprint())

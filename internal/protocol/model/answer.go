@@ -17,19 +17,20 @@ type Cause uint8
 
 // The values of Cause.
 const (
-	CauseNone         Cause = iota
-	CauseNotMember          // this device has not joined yet
-	CauseNoMajority         // no majority of the view answers
-	CauseShardBlocked       // the shard waits for Answer.AwaitedDevices
-	CauseTimeout            // the group did not answer in time
-	CauseOverloaded         // refused by admission control, for Answer.RefusalReason
-	CauseDiskFull           // refused because this device has no disk space
-	CauseGroupFull          // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
-	CausePayloadLost        // the job is not committed, and no reachable device has a blob that it needs
-	CauseNoWorker           // refused because no device accepts jobs, and enough saved ones wait for one
-	CauseSlowWorker         // the job runs unsaved on a slow worker
-	CauseMerging            // the job may belong to another history, whose records are still being merged (V7)
-	CauseCount              // the number of causes
+	CauseNone           Cause = iota
+	CauseNotMember            // this device has not joined yet
+	CauseNoMajority           // no majority of the view answers
+	CauseShardBlocked         // the shard waits for Answer.AwaitedDevices
+	CauseTimeout              // the group did not answer in time
+	CauseOverloaded           // refused by admission control, for Answer.RefusalReason
+	CauseDiskFull             // refused because this device has no disk space
+	CauseGroupFull            // Answer.AwaitedDevices have no disk space, and the rest of the group is no majority
+	CausePayloadLost          // the job is not committed, and no reachable device has a blob that it needs
+	CauseNoWorker             // refused because no device accepts jobs, and enough saved ones wait for one
+	CauseSlowWorker           // the job runs unsaved on a slow worker
+	CauseMerging              // the job may belong to another history, whose records are still being merged (V7)
+	CauseNoSecondWorker       // refused because the job asks for verification, and fewer than two devices accept jobs
+	CauseCount                // the number of causes
 )
 
 // Answer is the reply to a submission or a read.

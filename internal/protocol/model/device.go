@@ -65,6 +65,8 @@ type Member struct {
 	Peer
 	Workers uint32 // jobs that the device runs at once
 	Speed   uint32 // sandbox speed score; higher is faster, 0 is unknown
+	// Platform is equal for workers that compute the same bits for every job. 0 is unknown.
+	Platform uint32
 	// Site is a hash of the operator's label for the device's camp, or 0. It takes precedence over the address in finding neighbours.
 	Site uint32
 	// IsSlow ranks the member behind all others for groups, and as leader, relay and poller. It still votes on views.
@@ -122,6 +124,8 @@ type Policy struct {
 	TrustedBefore Epoch
 	// AbandonedBefore is the first epoch after the latest severe recovery step, or 0.
 	AbandonedBefore Epoch
+	// FaultyWorkers, sorted by device, run no jobs until an operator removes them (O5).
+	FaultyWorkers []FaultyWorker
 	// Forks has a record for each other history that this one has met, oldest first.
 	Forks []ForkRecord
 	// Recoveries has the latest recoveries by a minority or by a running majority, oldest first.

@@ -158,6 +158,8 @@ type Outcome struct {
 	CPUMillis   uint32
 	Worker      DeviceID
 	ExecutionID [16]byte
+	// Verifier is the second device with this result if the job asks for verification (O6), and otherwise zero.
+	Verifier DeviceID
 	// Sequence is about the number of outcomes that the shard held at execution.
 	// It orders a shard's outcomes by age, identically on every replica, so that
 	// repair can skip the prefix that two replicas share.

@@ -38,6 +38,8 @@ type ListFilter struct {
 	IncludesOutputs bool   // the inline ones
 	// IsProbe lists no job, and only finds the shards that cannot answer.
 	IsProbe bool
+	// Worker, unless it is zero, selects only the jobs whose committed outcome that device has computed.
+	Worker DeviceID
 	// Programs adds the jobs of these programs outside Prefix, except those under
 	// ExcludedPrefixes, in which '#' stands for any digit.
 	Programs         []Digest
@@ -48,6 +50,11 @@ type ListFilter struct {
 func (f *ListFilter) SelectsJob(id string, program Digest) bool {
 	return strings.HasPrefix(id, f.Prefix) ||
 		slices.Contains(f.Programs, program) && !slices.ContainsFunc(f.ExcludedPrefixes, func(pattern string) bool { return matchPrefix(id, pattern) })
+}
+
+// SelectsOutcome reports whether the listing has a job with this committed outcome, which is nil for a saved job.
+func (f *ListFilter) SelectsOutcome(outcome *Outcome) bool {
+	return f.Worker == DeviceID{} || outcome != nil && outcome.Worker == f.Worker
 }
 
 func matchPrefix(id, pattern string) bool {

@@ -32,12 +32,20 @@ const (
 	sharedInputEntry = "s" // the digest in hexadecimal, a colon and the size in decimal
 )
 
+// verificationEntry is a whole entry, and the first if there is one.
+const verificationEntry = "v\x00"
+
+// NeedsVerification is Decode().NeedsVerification.
+func (p Parameters) NeedsVerification() bool { return strings.HasPrefix(string(p), verificationEntry) }
+
 // ParameterValues is the part of a spec besides the program and the input.
 type ParameterValues struct {
 	Arguments   []string // after the program's name
 	Environment map[string]string
 	// SharedInputs precede the input on stdin. Each is a blob, whatever its size.
 	SharedInputs []BlobRef
+	// NeedsVerification lets the job commit only after two devices have had the same result (O6). The program cannot observe it.
+	NeedsVerification bool
 }
 
 // Validate returns an error if the values exceed a limit, or WASI or JSON cannot represent them.
@@ -70,6 +78,9 @@ var ErrTooManySharedInputs = errors.New("a job may have at most " + strconv.Itoa
 // Encode requires valid values.
 func (v *ParameterValues) Encode() Parameters {
 	var encoded strings.Builder
+	if v.NeedsVerification {
+		encoded.WriteString(verificationEntry)
+	}
 	for _, argument := range v.Arguments {
 		encoded.WriteString(argumentEntry + argument + "\x00")
 	}
@@ -86,6 +97,7 @@ func (v *ParameterValues) Encode() Parameters {
 
 // Decode skips malformed entries, which Encode does not produce.
 func (p Parameters) Decode() (values ParameterValues) {
+	values.NeedsVerification = p.NeedsVerification()
 	for remaining := string(p); remaining != ""; {
 		var entry string
 		entry, remaining, _ = strings.Cut(remaining, "\x00")

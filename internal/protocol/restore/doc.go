@@ -1,6 +1,7 @@
 // Package restore fetches the blobs that stored records need and this device lacks (C6).
 // The records are its durable work list: a new process finds the missing blobs by scanning them.
-// It also reads a shard's blobs for a device that is about to give up its copy (check.go).
+// It also reads a shard's blobs for a device that is about to give up its copy (check.go), and reads or
+// fetches one output for a device that has a resubmission of its job (output_query.go).
 //
 // # Overflow copies
 //

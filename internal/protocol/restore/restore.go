@@ -55,6 +55,9 @@ type Restorer struct {
 	// formerHolders has the devices that have sent or offered a shard with blobs, newest first.
 	formerHolders map[model.Shard][]model.Peer
 
+	// outputQueries holds the queries that this device has yet to answer.
+	outputQueries []outputQuery
+
 	checks     map[checkKey]*blobCheck
 	checkQueue []*blobCheck // the unfinished checks; a batch of the first is being read
 

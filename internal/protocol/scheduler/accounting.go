@@ -24,7 +24,7 @@ func (s *Scheduler) CheckAccounting() error {
 			tasks[t] = struct{}{} // An ended task keeps its slot until its run finishes.
 		}
 	}
-	var expected accounts
+	expected := accounts{SlotCount: e.reruns.unfinishedCount, Backlog: e.reruns.backlog}
 	stalledCount := 0
 	for t := range tasks {
 		if violation := t.findStateViolation(); violation != "" {
@@ -66,6 +66,9 @@ func (s *Scheduler) CheckAccounting() error {
 	}
 	if actual != expected {
 		return fmt.Errorf("the totals are %+v; expected %+v", actual, expected)
+	}
+	if q := &e.reruns; q.unfinishedCount < len(q.queued) || q.unfinishedCount == 0 && q.backlog != 0 {
+		return fmt.Errorf("%d reruns of %v are unfinished, and %d are queued", q.unfinishedCount, q.backlog, len(q.queued))
 	}
 	if stalledCount > 0 {
 		return fmt.Errorf("%d deferred tasks are not queued for a save permit, or one is free (%d in use)", stalledCount, e.permits.count)

@@ -40,12 +40,16 @@ func (w *workerTable) getCapacity() *meshCapacity {
 		if member.IsAbsent() {
 			continue
 		}
+		if w.executor.isFaulty(member.Device) {
+			permitCounts = append(permitCounts, 0)
+			continue
+		}
 		if w.isKnownPaused(member.Device) {
 			permitCounts, validUntil = append(permitCounts, 0), min(validUntil, w.pausedUntil[member.Device])
 			continue
 		}
 		permitCounts = append(permitCounts, getSavePermitsPerWorker(member)*int(member.Workers))
-		if isWorker(member) {
+		if w.isWorker(member) {
 			workerCount++
 			if hasSites && member.GetSiteID() == self.GetSiteID() {
 				siteWorkerCount++

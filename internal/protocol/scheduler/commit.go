@@ -17,6 +17,10 @@ func (t *task) resumeCommit() {
 // commitOutcome writes Done, once the output has its turn on the uplink. It reports
 // false if the outcome is for another spec than the job's.
 func (t *task) commitOutcome() bool {
+	if t.lacksVerification() {
+		t.startVerification()
+		return true
+	}
 	isOriginal := t.outcomeSpec == t.job.Spec && t.role != roleTakeover
 	if isOriginal && !t.outcome.OutputRef.IsInline() && t.scheduler.getUploadSize(t.job) == 0 {
 		t.save() // With the input on the group, a lost output can be recomputed.
@@ -53,7 +57,10 @@ func (t *task) acquireOutputUpload() bool {
 func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *model.Peer) {
 	delete(s.executor.failures.jobs, key)
 	var phases *model.PhaseTimes
+	isNewCommit := false
 	if t := s.tasks[key]; t != nil {
+		isNewCommit = t.outcome != nil || t.saving.isConfirmed || t.phase == phaseDispatched && record.Origin == t.job.Origin && record.Outcome.Worker == t.remote.worker.Device
+		t.sampleCommittedRun(record)
 		phases = s.recordTiming(t)
 		s.workers.recordCommit(record)
 		for _, dispatcher := range t.dispatchers {
@@ -70,6 +77,9 @@ func (s *Scheduler) OnCommitted(key model.JobKey, record *model.Record, source *
 	if waiters := s.waiters[key]; waiters != nil {
 		answer := s.makeCommittedAnswer(key, record, source)
 		answer.Phases = phases
+		for _, c := range waiters.clients {
+			c.precedesCommit = isNewCommit
+		}
 		waiters.answerAll(answer)
 	}
 }

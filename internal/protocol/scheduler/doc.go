@@ -1,7 +1,7 @@
 // Package scheduler takes clients' requests, admits jobs, chooses where they run, and recovers those
 // that nobody drives. It reports only what package register has proven. Its own safety rules are J6
-// (an outcome belongs to one spec), O2 and O3 (which failures are outcomes). docs/protocol.md defines
-// the rules, and docs/guarantees.md the promises such as P4.
+// (an outcome belongs to one spec), O2 and O3 (which failures are outcomes), O5 (which workers are faulty)
+// and O6 (verification). docs/protocol.md defines the rules, and docs/guarantees.md the promises such as P4.
 //
 // For each job ID a device has at most one waiterSet, which holds the waiting clients, and at
 // most one task, which drives the job to its commit.
@@ -27,6 +27,12 @@
 // foreign lease, and to step 4 from a long queue. progress.go ends stalled attempts, handoff.go passes on
 // starved runs, failures.go classifies failed runs, and takeover.go starts at step 7 when a lease has lapsed.
 // pause.go starts a pausing device's saved jobs, and announces the pause.
+//
+// Runs without a lease are reruns, which rerun.go requests and rerun_worker.go serves:
+//
+//	spot_check.go, verification.go   repeat a run after or before its commit, through comparison.go (O4, O6)
+//	faulty.go                        lists the workers that a comparison refutes (O5)
+//	lost_output.go                   restores the output of a resubmitted job (O7)
 //
 // The other files hold the estimates that the steps read:
 //
@@ -57,9 +63,9 @@
 //   - A slot is queued only while proposing. It is reserved only then, or while the task waits for its window.
 //   - A save is postponed or deferred only while proposing. A deferred task with a slot is queued for the next permit.
 //   - A remoteWorker has an origin.
-//   - The totals of permits, slots, backlog and windows equal the sums over the tasks.
+//   - The totals of permits, slots, backlog and windows equal the sums over the tasks and reruns.
 //
-// A run starts only under a lease (J1). Only a job that is neither saved nor started is dropped.
+// A task's run starts only under a lease (J1). Only a job that is neither saved nor started is dropped.
 //
 // # Progress
 //

@@ -13,6 +13,8 @@ type executor struct {
 	env              *machine.Env
 	pause            pauseState
 	failures         failureTable
+	verdicts         verdictQueue
+	reruns           rerunQueue
 	runTimes         map[model.Digest]time.Duration
 	compiledPrograms programList
 	// outputSizes holds the expected output size of each program that has run here.

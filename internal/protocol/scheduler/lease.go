@@ -58,6 +58,9 @@ func (t *task) OnLease(job *model.Job) {
 		t.yieldLease() // The task began from a Done record without the input.
 		return
 	}
+	if t.refuseUnverifiableJob() {
+		return
+	}
 	t.deferToStableWorkers()
 	t.reviewDispatchPermit()
 	if t.saving.isRequested {
@@ -125,7 +128,7 @@ func (t *task) checkAssignment() {
 		t.end()
 		return
 	}
-	if t.checkProgress() || t.handOffLongRun() {
+	if t.checkProgress() || t.handOffLongRun() || t.checkVerification() {
 		return
 	}
 	t.env.StartTimer(&t.phaseTimer, 4*reassignmentInterval, t.checkAssignment)
@@ -138,5 +141,7 @@ func (t *task) checkAssignment() {
 		t.reviewPendingTask()
 	case t.slot.state == slotReserved && !t.isFetching():
 		t.findSlot(true) // It has left the queue because of the uplink.
+	case t.scheduler.executor.isFaulty(t.env.Self.Device):
+		t.findSlot(true)
 	}
 }

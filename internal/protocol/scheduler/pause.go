@@ -87,7 +87,12 @@ func (t *task) isDraining() bool {
 // isAvailable reports whether this device runs further jobs, however busy it is.
 func (e *executor) isAvailable() bool { return e.isHealthy() && !e.pause.isRequested }
 
-func (e *executor) isHealthy() bool { return e.env.Self.Workers > 0 && !e.failures.isSuspended() }
+func (e *executor) isHealthy() bool {
+	return e.env.Self.Workers > 0 && !e.failures.isSuspended() && !e.isFaulty(e.env.Self.Device)
+}
+
+// isStopped reports whether this device starts no new job, not even one that it has queued.
+func (e *executor) isStopped() bool { return e.pause.isRequested || e.isFaulty(e.env.Self.Device) }
 
 // CheckAvailability starts the announcements if this device has become unable to run jobs. It is called at each view and each round.
 func (s *Scheduler) CheckAvailability() {
@@ -99,7 +104,7 @@ func (s *Scheduler) CheckAvailability() {
 // announceAvailability sends this device's load to other workers while it is unavailable or its disk is full, and once afterwards.
 func (s *Scheduler) announceAvailability() {
 	p := &s.executor.pause
-	if s.env.View == nil || s.env.Self.Workers == 0 {
+	if s.env.View == nil || s.env.Self.Workers == 0 || s.env.View.Policy.IsFaultyWorker(s.env.Self.Device) {
 		return
 	}
 	isPaused, remainingCount := !s.executor.isAvailable() || !s.env.Host.HasDiskSpace(), announcementFanOut
@@ -113,7 +118,7 @@ func (s *Scheduler) announceAvailability() {
 	members, reply := s.env.View.Members, &wire.LoadReply{Load: s.executor.getLoad()}
 	for count := 0; count < len(members) && remainingCount > 0; count++ {
 		p.nextMemberIndex = (p.nextMemberIndex + 1) % len(members)
-		if member := members[p.nextMemberIndex]; isWorker(member) && member.Device != s.env.Self.Device {
+		if member := members[p.nextMemberIndex]; s.workers.isWorker(member) && member.Device != s.env.Self.Device {
 			s.env.Send(&member.Peer, reply)
 			remainingCount--
 		}
@@ -122,7 +127,7 @@ func (s *Scheduler) announceAvailability() {
 
 // recordAvailability notes a worker's own report of whether it accepts jobs.
 func (w *workerTable) recordAvailability(device model.DeviceID, isAccepting bool) {
-	if _, member := w.env.View.FindMember(device); member == nil || !isWorker(member) {
+	if _, member := w.env.View.FindMember(device); member == nil || !w.isWorker(member) {
 		return
 	}
 	if w.isKnownPaused(device) == isAccepting {

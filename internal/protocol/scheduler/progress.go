@@ -59,7 +59,7 @@ func (t *task) isGroupUnreachable() bool {
 // Any other might need as long to fetch them.
 func (t *task) handOffToGroupMember() bool {
 	for _, member := range t.env.View.GetGroup(t.key.GetShard()).Members {
-		if isWorker(member) && !isSlow(member) && member.Device != t.env.Self.Device && !slices.Contains(t.excluded, member.Device) {
+		if t.scheduler.workers.isWorker(member) && !isSlow(member) && member.Device != t.env.Self.Device && !slices.Contains(t.excluded, member.Device) {
 			t.handOff(workerChoice{remote: member, isUrgent: true})
 			return true
 		}

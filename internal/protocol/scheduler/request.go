@@ -22,8 +22,15 @@ const (
 // passed, when its ID proves to belong to another spec, or when nothing can be proven.
 // A call of cancel, as a step of its own, says that the client has gone.
 func (s *Scheduler) Submit(job *model.Job, wait time.Duration, done func(model.Answer)) (cancel func()) {
-	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec, done: done}
+	key, c := model.HashJobID(job.ID), &client{spec: &job.Spec}
 	timeout := s.env.Tuning.RequestTimeout + time.Duration(job.Spec.ComputePayloadSize())*time.Second/minUploadRate
+	c.done = func(answer model.Answer) {
+		if c.precedesCommit {
+			done(answer)
+		} else {
+			s.answerSubmitter(job, answer, timeout, done)
+		}
+	}
 	switch {
 	case s.answerLocally(key, c):
 	case !s.env.HasMajority():

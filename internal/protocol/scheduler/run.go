@@ -19,7 +19,9 @@ const (
 	maxBatchTime = 4 * time.Millisecond
 )
 
-// batch is the jobs that occupy one worker.
+var errFaultyWorker = errors.New("this device was found faulty during the run")
+
+// batch is the jobs that occupy one worker. That of a rerun has no queue and no tasks.
 type batch struct {
 	// isProgramKnown means that the elapsed time includes no compilation.
 	isProgramKnown  bool
@@ -32,12 +34,15 @@ type batch struct {
 }
 
 func (e *executor) startRuns() {
-	for (!e.pause.isRequested || e.pause.isDraining()) && len(e.running) < int(e.env.Self.Workers) {
+	for (!e.pause.isRequested || e.pause.isDraining()) && len(e.running) < int(e.env.Self.Workers) && !e.isFaulty(e.env.Self.Device) {
 		var next *runQueue
 		for index := range e.queues {
 			if queue := &e.queues[index]; len(queue.tasks) > 0 && (next == nil || queue.precedes(next, e.env.Now())) {
 				next = queue
 			}
+		}
+		if e.startNextRerun(next != nil) {
+			continue
 		}
 		if next == nil {
 			return
@@ -100,13 +105,17 @@ func (e *executor) startBatch(queue *runQueue, tasks []*task) {
 	})
 }
 
+func (e *executor) removeBatch(b *batch) {
+	e.running = slices.DeleteFunc(e.running, func(other *batch) bool { return other == b })
+}
+
 // finishBatchJob frees the slot of t and updates the estimates. job is what ran, which a later lease may have replaced in t.
 func (e *executor) finishBatchJob(t *task, job *model.Job, outcome *model.Outcome, err error) {
 	b := t.slot.batch
 	b.unfinishedCount--
 	if b.unfinishedCount == 0 {
 		b.queue.usedTime += e.env.Now() - b.startedAt + runOverhead
-		e.running = slices.DeleteFunc(e.running, func(other *batch) bool { return other == b })
+		e.removeBatch(b)
 	}
 	e.freeSlot(t)
 	if err == nil {
@@ -115,7 +124,9 @@ func (e *executor) finishBatchJob(t *task, job *model.Job, outcome *model.Outcom
 		t.scheduler.recordRunTime(job, cpuTime+runOverhead)
 		e.recordContention(cpuTime, b, t)
 		e.recordOutputSize(job, outcome.OutputRef.Size)
-		e.releaseSavePermit(t)
+		if !job.Spec.Parameters.NeedsVerification() { // The permit also covers the second run.
+			e.releaseSavePermit(t)
+		}
 	}
 	t.finishRun(job.Spec, outcome, err)
 	e.startRuns()
@@ -132,19 +143,22 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 		}
 		return
 	}
-	failures := &t.scheduler.executor.failures
+	if t.scheduler.executor.isFaulty(t.env.Self.Device) {
+		outcome, err = nil, errFaultyWorker
+	}
+	failures, result := &t.scheduler.executor.failures, makeRunResult(outcome, err)
 	if unconfirmed, isUnconfirmed := errors.AsType[*machine.UnconfirmedFailureError](err); isUnconfirmed {
 		outcome = failures.classifyFailure(t.key, spec, unconfirmed)
+		if outcome == nil && spec == t.job.Spec && t.job.IsComplete() {
+			t.scheduler.startSpotCheck(t.job, t.scheduler.makeOwnVotes(*result), unconfirmed.Outcome)
+		}
 	} else if err != nil {
 		failures.recordFailure(t.key, nil)
 	}
 	if outcome == nil {
 		delete(t.scheduler.workers.credits, spec.Program.Digest)
 		t.env.Logger.Warn("execution did not finish; the job runs elsewhere", "job_id", t.job.ID, "error", err)
-		t.excluded = append(t.excluded, t.env.Self.Device)
-		if t.phase == phaseProposing {
-			t.findSlot(true)
-		}
+		t.moveToOtherWorker()
 		return
 	}
 	failures.streak = 0
@@ -152,14 +166,24 @@ func (t *task) finishRun(spec model.Spec, outcome *model.Outcome, err error) {
 	t.shortenClaim()
 	finished := *outcome
 	finished.Worker = t.env.Self.Device
-	t.outcome, t.outcomeSpec, t.isOutcomeStored = &finished, spec, false
-	t.saving.timer.Stop()
+	t.outcome, t.outcomeSpec, t.isOutcomeStored, t.result = &finished, spec, false, *result
+	if !t.lacksVerification() {
+		t.saving.timer.Stop()
+	}
 	if t.phase != phaseDispatched {
 		t.resumeCommit()
 		return
 	}
 	t.claimRemoteLease()
 	t.propose()
+}
+
+// moveToOtherWorker follows a run on this device whose result does not count.
+func (t *task) moveToOtherWorker() {
+	t.excluded = append(t.excluded, t.env.Self.Device)
+	if t.phase == phaseProposing {
+		t.findSlot(true)
+	}
 }
 
 // cancelRun stops the run of t, which on a slow device could occupy a worker for minutes, unless other jobs share its batch.

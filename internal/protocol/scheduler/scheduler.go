@@ -11,6 +11,9 @@ import (
 
 // Scheduler is one device's state machine for jobs.
 type Scheduler struct {
+	// ListFaultyWorker adds worker to the policy, and calls done once.
+	ListFaultyWorker func(worker model.FaultyWorker, done func(error))
+
 	env      *machine.Env
 	register *register.Register
 
@@ -27,6 +30,11 @@ type Scheduler struct {
 	dispatchDebtUntil time.Duration
 	dispatchTransfers dispatchTransfers
 
+	// reruns holds the reruns that wait for a worker's answer, by the ID of their request.
+	reruns         map[uint64]*rerun
+	spotChecks     []*spotCheck
+	recomputations map[wire.JobOutput]*recomputation
+
 	compilations []*compilation
 	timings      []timing // oldest first
 
@@ -42,10 +50,11 @@ type Scheduler struct {
 func New(env *machine.Env, jobs *register.Register) *Scheduler {
 	s := &Scheduler{
 		env: env, register: jobs, waiters: make(map[model.JobKey]*waiterSet), tasks: make(map[model.JobKey]*task),
+		reruns: make(map[uint64]*rerun), recomputations: make(map[wire.JobOutput]*recomputation),
 		executor: executor{
 			env: env, failures: failureTable{env: env}, contention: makeContention(env.Now()),
 			runTimes: make(map[model.Digest]time.Duration), outputSizes: make(map[model.Digest]uint32),
-			maxOutputSizes: make(map[model.Digest]uint32),
+			maxOutputSizes: make(map[model.Digest]uint32), reruns: rerunQueue{served: make(map[rerunKey]*servedRerun)},
 		},
 		concurrency:  makeConcurrencyLimiter(env, jobs),
 		uploads:      largeUploads{byteTime: machine.ByteTransferTime, lastByteTime: maxByteTime, outputDeadlines: make(map[model.JobKey]time.Duration)},
@@ -86,6 +95,16 @@ func (s *Scheduler) HandleMessage(from *model.Peer, message wire.Message) {
 		s.notifyUploaders(message.Load.CompiledPrograms)
 	case *wire.CompileRequest:
 		s.handleCompileRequest(from, message)
+	case *wire.RerunRequest:
+		s.handleRerunRequest(from, message)
+	case *wire.RerunPoll:
+		s.executor.handleRerunPoll(from, message)
+	case *wire.RerunStatus:
+		s.handleRerunStatus(message)
+	case *wire.OutputQuery:
+		s.register.Restorer.HandleOutputQuery(from, message)
+	case *wire.OutputReply:
+		s.handleOutputReply(from, message)
 	}
 }
 
@@ -99,15 +118,29 @@ func (s *Scheduler) OnViewInstalled() {
 // GetTaskCount returns the number of jobs that this device drives.
 func (s *Scheduler) GetTaskCount() int { return len(s.tasks) }
 
-// VisitBlobs calls visit for every blob that a task needs.
+// VisitBlobs calls visit for every blob that a task or a rerun needs.
 func (s *Scheduler) VisitBlobs(visit func(model.BlobRef)) {
-	for _, t := range s.tasks {
-		refs := t.job.ListBlobs()
-		if t.outcome != nil {
-			refs = append(refs, t.outcome.OutputRef)
-		}
-		for _, ref := range refs {
+	visitJob := func(job *model.Job) {
+		for _, ref := range job.ListBlobs() {
 			visit(ref)
+		}
+	}
+	for _, t := range s.tasks {
+		visitJob(t.job)
+		if t.outcome != nil {
+			visit(t.outcome.OutputRef)
+		}
+	}
+	for _, check := range s.spotChecks {
+		visitJob(check.job)
+	}
+	for _, r := range s.recomputations {
+		visitJob(r.job)
+		visit(r.Ref)
+	}
+	for _, r := range s.executor.reruns.served {
+		if r.request != nil {
+			visitJob(r.request.Job)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (w *workerTable) getSpeedIndex() *speedIndex {
 	if index := &w.speeds; !index.isCurrent {
 		*index = speedIndex{isCurrent: true, fastWorkers: index.fastWorkers[:0], bestSpeed: 1}
 		for _, member := range w.env.View.Members {
-			if !isWorker(member) {
+			if !w.isWorker(member) {
 				continue
 			}
 			index.bestSpeed = min(max(index.bestSpeed, member.Speed), model.ReferenceSpeed)

@@ -7,6 +7,7 @@ import (
 	"cepheid.example/ceres/internal/protocol/machine"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/protocol/register"
+	"cepheid.example/ceres/internal/protocol/wire"
 )
 
 // role is why a task exists on this device.
@@ -88,6 +89,9 @@ type task struct {
 	outcomeSpec               model.Spec
 	// isOutcomeStored means that outcome comes from a record, and so has its Sequence.
 	isOutcomeStored bool
+	// result is that of the run that gave outcome, unless isOutcomeStored.
+	result       wire.RunResult
+	verification *verification
 }
 
 // formatState returns the task's role, phase, slot and permit, without those that are none.
@@ -155,6 +159,7 @@ func (t *task) isAwaited() bool {
 func (t *task) end() {
 	t.setPhase(phaseEnded)
 	t.scheduler.executor.cancelRun(t)
+	t.stopVerification()
 	t.phaseTimer.Stop()
 	t.releaseUploads()
 	if t.isFetching() {

@@ -32,7 +32,9 @@ type client struct {
 	needsRead bool
 	isInRead  bool // the read in progress began after this client arrived
 	isDue     bool // its wait is over
-	evidence  *model.Answer
+	// precedesCommit means that the job has just committed, so that its group has the output.
+	precedesCommit bool
+	evidence       *model.Answer
 	// timeoutCause, if set, replaces the most likely cause when the request times out.
 	timeoutCause model.Cause
 	// refusal, if set, replaces every answer but the committed one.
@@ -201,6 +203,8 @@ func (t *task) explainTimeout() model.Answer {
 	case t.saving.isConfirmed:
 	case t.slot.state == slotRunning && isSlow(t.env.Self), t.phase == phaseDispatched && t.remote.isAccepted && isSlow(t.remote.worker):
 		return model.Answer{Cause: model.CauseSlowWorker}
+	case t.verification != nil:
+		return model.MakeRefusal(model.RefusalJobInProgress)
 	case t.inputUpload.isWaiting(), t.outputUpload.size != 0 && t.phase == phaseProposing && t.proposal.HoldsLease():
 		return model.MakeRefusal(model.RefusalUploadBacklog)
 	case t.phase == phaseDispatched && t.remote.isAccepted && t.inputUpload.isActive && t.scheduler.getUploadSize(t.job) > 0:

@@ -66,10 +66,8 @@ func (w *workerTable) onViewInstalled() {
 	for _, c := range w.candidates {
 		_, c.member = w.env.View.FindMember(c.member.Device)
 	}
-	w.candidates = slices.DeleteFunc(w.candidates, func(c *candidate) bool { return c.member == nil || !isWorker(c.member) })
+	w.candidates = slices.DeleteFunc(w.candidates, func(c *candidate) bool { return c.member == nil || !w.isWorker(c.member) })
 }
-
-func isWorker(member *model.Member) bool { return member.Workers > 0 && !member.IsAbsent() }
 
 func (w *workerTable) findCandidate(device model.DeviceID) *candidate {
 	for _, c := range w.candidates {
@@ -102,7 +100,7 @@ func (w *workerTable) findOrAddCandidate(member *model.Member) *candidate {
 // recordLoad stores a worker's report. A roundTrip of 0 means that it was not measured.
 func (w *workerTable) recordLoad(device model.DeviceID, load wire.Load, roundTrip time.Duration) {
 	_, member := w.env.View.FindMember(device)
-	if member == nil || !isWorker(member) {
+	if member == nil || !w.isWorker(member) {
 		return
 	}
 	c, now := w.findOrAddCandidate(member), w.env.Now()
@@ -141,7 +139,7 @@ func (w *workerTable) drawUnknownWorkerFrom(members []*model.Member, isFastOnly 
 	first := w.env.Random.IntN(max(1, len(members)))
 	for offset := range members {
 		member := members[(first+offset)%len(members)]
-		if isWorker(member) && (!isFastOnly || !isSlow(member)) && member.Device != w.env.Self.Device && w.findCandidate(member.Device) == nil {
+		if w.isWorker(member) && (!isFastOnly || !isSlow(member)) && member.Device != w.env.Self.Device && w.findCandidate(member.Device) == nil {
 			return member
 		}
 	}
@@ -181,7 +179,7 @@ func (w *workerTable) findBestRemote(job *model.Job, excluded []model.DeviceID, 
 	site := w.findPreferredSite(job)
 	consider := func(c *candidate) {
 		wait := max(0, c.freeAt-now)
-		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || isFastOnly && isSlow(c.member) {
+		if now < c.skippedUntil || wait > maxWait || slices.Contains(excluded, c.member.Device) || !w.isWorker(c.member) || isFastOnly && isSlow(c.member) {
 			return
 		}
 		cost := c.roundTrip + wait + time.Duration(job.Spec.Input.Size+job.Spec.Parameters.ComputeSharedSize())*machine.ByteTransferTime

@@ -8,7 +8,9 @@ import "cepheid.example/ceres/internal/protocol/model"
 
 func codeJobFields(*coder, *model.Job) {}
 
-func codeOutcomeFields(*coder, *model.Outcome) {}
+func codeOutcomeFields(c *coder, outcome *model.Outcome) {
+	codeField(c, 1, &outcome.Verifier, codeDevice)
+}
 
 func codeReceiptFields(*coder, *model.Receipt) {}
 
@@ -18,6 +20,7 @@ func codeMemberFields(c *coder, member *model.Member) {
 	codeStringField(c, 1, &member.Version)
 	codeStringField(c, 2, &member.Name)
 	codeField(c, 3, &member.MaxFeatureLevel, codeUint)
+	codeField(c, 4, &member.Platform, codeUint)
 }
 
 // Tags 16 and 17 belong to decodeFormat3ViewState.
@@ -26,6 +29,7 @@ func codePolicyFields(c *coder, policy *model.Policy) {
 	codeListField(c, 2, &policy.Recoveries, codeRecovery)
 	codeListField(c, 3, &policy.RevokedDevices, codeDevice)
 	codeField(c, 4, &policy.FeatureLevel, codeUint)
+	codeListField(c, 5, &policy.FaultyWorkers, codeFaultyWorker)
 	codeField(c, 24, &policy.ForksAbandonedBefore, codeUint)
 	codeField(c, 25, &policy.CommandGeneration, codeUint)
 	codeListField(c, 26, &policy.Certificates, codeRenewedCertificate)

@@ -28,6 +28,7 @@ func (m *ListRequest) code(c *coder) {
 	codeString(c, &m.Filter.Prefix)
 	codeBool(c, &m.Filter.IncludesOutputs)
 	codeBool(c, &m.Filter.IsProbe)
+	codeDevice(c, &m.Filter.Worker)
 	codeList(c, &m.Filter.Programs, func(c *coder, digest *model.Digest) { codeArray(c, digest[:]) })
 	codeList(c, &m.Filter.ExcludedPrefixes, codeString)
 	codeUint(c, &m.MaxSize)

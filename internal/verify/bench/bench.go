@@ -121,10 +121,12 @@ func (r *runner) measure(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	r.recording.Defects = r.driver.Recorder.GetDefects()
+	counters := r.measureUsage(ctx).Subtract(initialUsage).Counters
 	r.recording.History = history.History{
 		Operations:     r.driver.Recorder.ListOperations(),
 		Processes:      r.listProcesses(ctx),
-		ExecutionCount: uint64(r.measureUsage(ctx).Subtract(initialUsage).Counters[harness.CounterExecutions]),
+		ExecutionCount: uint64(counters[harness.CounterExecutions]),
+		SpotCheckCount: uint64(counters[harness.CounterSpotChecks]),
 		// Other clients may use a given mesh, so its executions are not this run's alone.
 		HasFaults: r.cluster == nil || config.Churn.RatePerMinute > 0 || config.Fault != FaultNone,
 	}

@@ -20,6 +20,7 @@ const finalSampleTimeout = 2 * time.Second
 // Keys of Usage.Counters: the nodes' metric names without "ceres_" and "_total". A metric with one label also has a key NAME/VALUE for each value.
 const (
 	CounterExecutions          = "executions"
+	CounterSpotChecks          = "reruns/spot_check"
 	CounterDatagramsSent       = "datagrams_sent"
 	CounterBytesSent           = "bytes_sent"
 	CounterBlobBytesSent       = "blob_bytes_sent"

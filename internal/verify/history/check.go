@@ -91,17 +91,22 @@ func (c *checker) precedes(first, second *Operation) bool {
 	return first.End+c.options.ClockUncertainty < second.Start
 }
 
+// chanceSpotCheckCount spot checks are not held against P5, which bounds an average: one check in a run of ten jobs is chance.
+// A 1% sample exceeds 5% of any number of jobs by more than this with a probability below 10⁻⁶.
+const chanceSpotCheckCount = 5
+
 func (c *checker) checkExecutions(history *History) {
 	if c.report.SavedJobCount == 0 {
 		return
 	}
-	c.report.ExecutionsPerJob = float64(history.ExecutionCount) / float64(c.report.SavedJobCount)
+	c.report.ExecutionsPerJob = float64(history.ExecutionCount+history.SpotCheckCount) / float64(c.report.SavedJobCount)
 	// Fewer executions than commits means that the recorder could not count them all.
 	if history.HasFaults || history.ExecutionCount < uint64(c.report.CommittedJobCount) {
 		return
 	}
-	c.report.assert(P5, RuleTooManyExecutions, "", c.report.ExecutionsPerJob <= MaxExecutionsPerJob, func() string {
-		return fmt.Sprintf("%d executions for %d saved jobs", history.ExecutionCount, c.report.SavedJobCount)
+	judgedCount := history.ExecutionCount + history.SpotCheckCount - min(history.SpotCheckCount, chanceSpotCheckCount)
+	c.report.assert(P5, RuleTooManyExecutions, "", float64(judgedCount)/float64(c.report.SavedJobCount) <= MaxExecutionsPerJob, func() string {
+		return fmt.Sprintf("%d executions and %d spot checks for %d saved jobs", history.ExecutionCount, history.SpotCheckCount, c.report.SavedJobCount)
 	})
 }
 

@@ -148,6 +148,8 @@ func TestCheckFindsExactlyTheViolatedRules(t *testing.T) {
 		{name: "blocked for good by inspection", operations: operations{saved, makeRead(70, 71, StatusBlocked)}, options: Options{Blockages: map[string][]Interval{"job": {{time.Second, Forever}}}}},
 
 		{name: "two executions without faults", operations: operations{committed}, history: History{ExecutionCount: 2}, expected: []Rule{RuleTooManyExecutions}},
+		{name: "a spot check by chance", operations: operations{committed}, history: History{ExecutionCount: 1, SpotCheckCount: 1}},
+		{name: "too many spot checks", operations: operations{committed}, history: History{ExecutionCount: 1, SpotCheckCount: 6}, expected: []Rule{RuleTooManyExecutions}},
 		{name: "two executions with faults", operations: operations{committed}, history: History{ExecutionCount: 2, HasFaults: true}},
 	}
 	for _, testCase := range testCases {

@@ -136,8 +136,9 @@ type History struct {
 	Outages []Interval
 	// Processes let the checker confirm a "shard blocked" answer. A device without any counts as present.
 	Processes []Process
-	// ExecutionCount is the number of sandbox runs started on all devices.
-	ExecutionCount uint64
+	// ExecutionCount is the number of sandbox runs started on all devices under a lease, and SpotCheckCount that of
+	// the runs that have checked one of them. Verifications and recomputations, which a client has asked for, are in neither.
+	ExecutionCount, SpotCheckCount uint64
 	// HasFaults is set if any fault was injected. P5 is then reported but not judged.
 	HasFaults bool
 }
@@ -149,5 +150,6 @@ func (h *History) Merge(other *History) {
 	h.Outages = append(h.Outages, other.Outages...)
 	h.Processes = append(h.Processes, other.Processes...)
 	h.ExecutionCount += other.ExecutionCount
+	h.SpotCheckCount += other.SpotCheckCount
 	h.HasFaults = h.HasFaults || other.HasFaults
 }

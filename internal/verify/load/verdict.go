@@ -23,7 +23,9 @@ type Verdict struct {
 // driver's operations and the cluster's executions and processes, and checks it.
 func (d *Driver) Judge(ctx context.Context, record *history.History, cluster *harness.Cluster, readBackTimeout time.Duration) Verdict {
 	readBack := d.ReadBack(ctx, math.MaxInt, readBackTimeout)
-	record.Operations, record.ExecutionCount = d.Recorder.ListOperations(), cluster.CountExecutions(ctx)
+	record.Operations = d.Recorder.ListOperations()
+	counters := cluster.MeasureUsage(ctx).Counters
+	record.ExecutionCount, record.SpotCheckCount = uint64(counters[harness.CounterExecutions]), uint64(counters[harness.CounterSpotChecks])
 	record.Processes = cluster.ListProcesses(d.Recorder.GetOrigin())
 	return Verdict{
 		History: history.Check(record, history.Options{MaxGroupSize: cluster.GetGroupSize()}),

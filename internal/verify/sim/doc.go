@@ -28,7 +28,7 @@
 //     errors, found only when the file is opened.
 //   - Executor: A run time, a result, limit or trap, and a unique execution ID. Its faults: Failures,
 //     pauses, slow and damaged devices, devices without workers, outputs that differ between two
-//     architectures.
+//     architectures, time limits that only some devices reach, and one device with wrong results.
 //   - Process: Its own clock. Its faults: Crash, pause with or without the clock, up to 20% rate skew,
 //     graceful leave, total power loss, join storms.
 //   - Operator: The commands' calls into the core. Its faults: Paused workers, revocation, permanent
@@ -48,7 +48,10 @@
 //     bare majority, roll back one voter's disk, and move it to the minority side.
 //
 // A run restores either any number of directories that the driver detects as copies, or undetected
-// images of one device. Fewer copies of a blob are damaged than a majority of a group.
+// images of one device. One kind of fault destroys every copy of an output; the run then ends by
+// resubmitting its job, after which the group must have it again. Some seeds repeat up to all runs as
+// spot checks, or ask for verification. No view may list a healthy worker as faulty, no listed one may
+// start a run, and only its unverified jobs without a self-check may have wrong results.
 //
 // Then 63% of the seeds go on with one episode:
 //

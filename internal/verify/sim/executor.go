@@ -33,6 +33,9 @@ type executorProfile struct {
 	// damageProbability is that of a crash of the runtime on damagedDevice.
 	damageProbability float64
 	damagedDevice     model.DeviceID
+	faulty            faultyWorker
+	// verificationProbability is the share of the jobs of a random run that ask for verification.
+	verificationProbability float64
 }
 
 var (
@@ -60,16 +63,42 @@ func (e *executorProfile) varyOutput(ref model.BlobRef, d *device) model.BlobRef
 	return ref
 }
 
-func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
-	s := p.simulation
+// getPlatform returns the model.Member.Platform of the devices in target.
+func (e *executorProfile) getPlatform(target *slot) uint32 {
+	if e.hasTwoArchitectures {
+		return 1 + uint32(target.index%2)
+	}
+	return 1
+}
+
+func (p *process) occupyWorker() {
+	p.checkMayRun()
 	p.executionCount++
-	if workerCount, _ := s.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
+	if workerCount, _ := p.simulation.executor.getCapacity(p.device.slot); p.executionCount > int(workerCount) {
 		p.fail("too-many-workers", "%s runs %d executions with %d workers", p.device.name, p.executionCount, workerCount)
 	}
+}
+
+func (p *process) Rerun(job *model.Job, purpose model.RerunPurpose, keptOutput model.BlobRef, done func(*model.Outcome, error)) func() {
+	p.occupyWorker()
+	return p.runJob(job, &purpose, func(outcome *model.Outcome, err error) {
+		p.executionCount--
+		if err == nil && outcome.OutputRef == keptOutput {
+			p.storeBlob(keptOutput)
+		}
+		done(outcome, err)
+	})
+}
+
+func (p *process) Execute(jobs []*model.Job, done func(index int, outcome *model.Outcome, err error)) func() {
+	p.occupyWorker()
 	var cancelRun func()
 	var runFrom func(index int)
 	runFrom = func(index int) {
-		cancelRun = p.runJob(jobs[index], func(outcome *model.Outcome, err error) {
+		cancelRun = p.runJob(jobs[index], nil, func(outcome *model.Outcome, err error) {
+			if err == nil && !outcome.OutputRef.IsInline() {
+				p.storeBlob(outcome.OutputRef)
+			}
 			if index+1 < len(jobs) && err == nil && outcome.CPUMillis <= maxBatchedRunMillis {
 				runFrom(index + 1)
 			} else {
@@ -91,7 +120,8 @@ func (*process) PreloadProgram(model.BlobRef) {}
 // maxBatchedRunMillis is the longest run after which a batch goes on.
 const maxBatchedRunMillis = 20
 
-func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (cancel func()) {
+// runJob runs job under a lease if purpose is nil.
+func (p *process) runJob(job *model.Job, purpose *model.RerunPurpose, done func(*model.Outcome, error)) (cancel func()) {
 	s := p.simulation
 	isInputMissing := job.Spec.Input.IsInline() && len(job.Input) != int(job.Spec.Input.Size)
 	missing := slices.DeleteFunc(job.ListBlobs(), p.openBlob)
@@ -102,9 +132,14 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (canc
 		p.scheduleCallback(0, func() { done(nil, errBlobDamaged) })
 		return func() {}
 	}
-	p.runExclusively(func() { s.history.ExecutionCount++ })
 	r := p.drawRun(job.Spec)
-	p.tracef("%s executes %s for %v", p.device.name, job.ID, r.duration)
+	if purpose == nil {
+		p.runExclusively(func() { s.history.ExecutionCount++ })
+		p.tracef("%s executes %s for %v", p.device.name, job.ID, r.duration)
+	} else {
+		p.runExclusively(func() { s.countRerun(*purpose) })
+		p.tracef("%s reruns %s for %v, as a %v", p.device.name, job.ID, r.duration, *purpose)
+	}
 	isCancelled, isFinished := false, false
 	var finish func()
 	finish = func() {
@@ -120,7 +155,7 @@ func (p *process) runJob(job *model.Job, done func(*model.Outcome, error)) (canc
 	} else {
 		p.scheduleCallback(p.startCompilation(job.Spec.Program)+r.duration, finish)
 	}
-	if s.onExecution != nil {
+	if s.onExecution != nil && purpose == nil {
 		s.onExecution(p, job)
 	}
 	return func() {
@@ -145,7 +180,11 @@ func (p *process) finishRun(job *model.Job, r *run, isCancelled bool) (*model.Ou
 	}
 	if !r.outcome.OutputRef.IsInline() {
 		r.outcome.OutputRef = p.simulation.executor.varyOutput(r.outcome.OutputRef, p.device)
-		p.storeBlob(r.outcome.OutputRef)
 	}
 	return &r.outcome, nil
+}
+
+func (s *simulation) countRerun(purpose model.RerunPurpose) {
+	s.rerunCounts[purpose]++
+	s.history.SpotCheckCount = s.rerunCounts[model.RerunSpotCheck]
 }

@@ -26,6 +26,8 @@ var faultKinds = []func(*swarm){
 	func(w *swarm) { w.replaceDevice(w.drawDevice()) },
 	func(w *swarm) { w.damageRandomBlob(w.drawDevice()) },
 	func(w *swarm) { w.reduceMTU(w.drawDevice(), w.drawFaultLength()) },
+	(*swarm).loseRandomOutput,
+	(*swarm).clearFaultyWorkers,
 	(*swarm).addDevices,
 	func(w *swarm) { w.leaveBriefly(w.drawDevice()) },
 	(*swarm).pauseRandomWorkers,

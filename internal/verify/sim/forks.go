@@ -240,9 +240,9 @@ func (s *simulation) isForkReported() bool {
 
 // submitToSecondHistory submits payload through p, which the history checker does not see.
 func (s *simulation) submitToSecondHistory(p *process, payload *model.Job, wait time.Duration) {
-	f, expected := s.fork, s.computeResult(payload.Spec)
+	f := s.fork
 	operation := history.Operation{
-		JobID: payload.ID, Kind: history.KindSubmit, Node: p.device.slot.index, Spec: fingerprintSpec(payload.Spec), ExpectedResult: fingerprintResult(&expected),
+		JobID: payload.ID, Kind: history.KindSubmit, Node: p.device.slot.index, Spec: fingerprintSpec(payload.Spec), ExpectedResult: s.fingerprintExpectedResult(payload.Spec),
 	}
 	f.submissions = append(f.submissions, operation)
 	p.scheduleCallback(0, func() {

@@ -74,9 +74,9 @@ func (s *simulation) findPayloadExemption(job *trackedJob) Exemption {
 
 // canReproduce reports whether a reachable worker computes the blob output ref.
 func (s *simulation) canReproduce(ref model.BlobRef) bool {
-	return !s.executor.hasTwoArchitectures || slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool {
+	return !s.executor.hasTwoArchitectures && s.executor.faulty.errorProbability == 0 || slices.ContainsFunc(s.listReachableProcesses(), func(p *process) bool {
 		_, speed := s.executor.getCapacity(p.device.slot)
-		return speed > speedInterpreter && s.executor.varyOutput(ref, p.device) == ref
+		return speed > speedInterpreter && !p.mayBeExcluded() && s.executor.varyOutput(ref, p.device) == ref
 	})
 }
 

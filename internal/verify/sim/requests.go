@@ -29,8 +29,9 @@ type trackedJob struct {
 // request is a submission or a read that a process has not answered yet.
 type request struct {
 	job            *trackedJob
-	operationIndex int // in history.Operations
-	listIndex      int // in process.requests; -1 once answered
+	payload        *model.Job // nil for a read
+	operationIndex int        // in history.Operations
+	listIndex      int        // in process.requests; -1 once answered
 	done           func(model.Answer)
 }
 
@@ -52,12 +53,11 @@ func (s *simulation) createPayload(job *trackedJob, program model.BlobRef, input
 func (s *simulation) sendRequest(p *process, job *trackedJob, payload *model.Job, wait time.Duration, done func(model.Answer)) (disconnect func()) {
 	operation := history.Operation{JobID: job.id, Kind: history.KindRead, Node: p.device.slot.index, Start: s.now, End: never}
 	if payload != nil {
-		expected := s.computeResult(payload.Spec)
-		operation.Kind, operation.Spec, operation.ExpectedResult = history.KindSubmit, fingerprintSpec(payload.Spec), fingerprintResult(&expected)
+		operation.Kind, operation.Spec, operation.ExpectedResult = history.KindSubmit, fingerprintSpec(payload.Spec), s.fingerprintExpectedResult(payload.Spec)
 		operation.MinRunTime = s.executor.minRunTime
 	}
 	job.firstSlot = cmp.Or(job.firstSlot, p.device.slot)
-	r := &request{job: job, operationIndex: len(s.history.Operations), listIndex: len(p.requests), done: done}
+	r := &request{job: job, payload: payload, operationIndex: len(s.history.Operations), listIndex: len(p.requests), done: done}
 	s.history.Operations, p.requests = append(s.history.Operations, operation), append(p.requests, r)
 	var cancel func()
 	p.scheduleCallback(time.Microsecond, func() {
@@ -106,6 +106,8 @@ func (s *simulation) recordAnswer(p *process, r *request, answer model.Answer) {
 		r.job.isCommitted = true
 		operation.Outcome = fingerprintOutcome(answer.Outcome)
 		s.checkOrigin(r.job, &answer)
+		s.checkWorker(r.job, &answer)
+		s.recordCommittedOutput(r.job, r.payload, &answer)
 	}
 	s.traceHash = mixHash(s.traceHash, uint64(operation.Status)+binary.LittleEndian.Uint64(operation.Outcome.Whole[:]))
 	if s.options.Trace != nil {

@@ -76,6 +76,7 @@ func runSwarm(s *simulation) {
 	}
 	s.verifyRecovery()
 	s.verifyMerge()
+	s.verifyRecomputation()
 	s.checkDisks()
 }
 
@@ -109,6 +110,7 @@ func (w *swarm) drawEnvironment() int {
 		blobOutputThreshold: drawChoice[byte](random, 0, 0, 64), blobSize: drawChoice[uint32](random, 64<<10, 64<<10, 512<<10),
 	}
 	w.drawOutcomeFaults()
+	w.drawWorkerFaults()
 	s.executor.hasTwoArchitectures = random.drawChance(0.3)
 	if s.link.bitsPerSecond == 0 && random.drawChance(0.2) {
 		s.executor.blobSize = 6 << 20
@@ -187,6 +189,7 @@ func (w *swarm) startClients(duration time.Duration) {
 				inputSize = int(s.executor.blobSize)
 			}
 			payload := s.createPayload(job, drawChoice(random, programs...), inputSize)
+			w.drawVerification(payload)
 			s.schedule(min(time.Duration(rank), 1)*random.drawDuration(0, raceLength), func() { w.sendRacingRequest(job, payload, retryProbability) })
 		}
 	})
