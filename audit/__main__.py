@@ -12,9 +12,9 @@ from pathlib import Path
 
 from .checker import Checker, run_checks
 from .crews import Crews
-from .device_faults import DeviceFaultInjector
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
+from .output_faults import OutputFaultInjector
 from .recorder import Recorder
 from .schedule import DEFAULT_FAULTS, OTHER_FAULTS, run_faults
 from .topology import Topology, summarize_backhauls
@@ -66,7 +66,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await crews.publish_first_versions()
         await recorder.measure_executions(options.rate, options.fault_free_duration)
         load = asyncio.create_task(generate_load(crews, options.rate))
-        injector = DeviceFaultInjector(mesh, options.seed, options.partition_duration)
+        injector = OutputFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration, options.max_duration)
         load.cancel()
         counts = await recorder.count_sent_messages()
@@ -79,6 +79,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
         await crews.read_final_sums()
         await injector.check_no_fork()
+        await mesh.check_no_faulty_worker()
         await mesh.stop_nodes(mesh.nodes)
     finally:
         mesh.kill_all()

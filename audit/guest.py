@@ -34,6 +34,7 @@ class Parameters:
     arguments: tuple[str, ...] = ()
     environment: dict[str, str] = field(default_factory=dict)
     shared_inputs: tuple[bytes, ...] = ()
+    is_verified: bool = False
 
     def list_shared_digests(self) -> list[str]:
         return ["sha256:" + compute_sha256(content) for content in self.shared_inputs]
@@ -60,9 +61,10 @@ def format_spec(program: str, input_size: int, input_sha256: str) -> str:
     return f"{program} {input_size} {input_sha256}"
 
 
-def format_parameters(arguments: list[str], environment: dict[str, str], shared_digests: list[str]) -> str:
+def format_parameters(arguments: list[str], environment: dict[str, str], shared_digests: list[str], is_verified: bool) -> str:
     """Return the suffix of a spec, which is empty without parameters."""
-    return json.dumps([arguments, environment, shared_digests], sort_keys=True) if arguments or environment or shared_digests else ""
+    values = [arguments, environment, shared_digests, is_verified]
+    return json.dumps(values, sort_keys=True) if any(values) else ""
 
 
 def format_result(kind: str, limit: str, exit_code: int, output_size: int, output_sha256: str) -> str:
@@ -90,5 +92,5 @@ def add_parameters(job: Job, parameters: Parameters) -> Job:
     stdin = b"".join(parameters.shared_inputs) + job.input
     strings = "".join(text + "\0" for text in (PROGRAM_NAME, *parameters.arguments, *parameters.list_variables()))
     output = stdin[:24] + struct.pack("<I", zlib.adler32(stdin)) + strings.encode()
-    spec = job.spec + format_parameters(list(parameters.arguments), parameters.environment, parameters.list_shared_digests())
+    spec = job.spec + format_parameters(list(parameters.arguments), parameters.environment, parameters.list_shared_digests(), parameters.is_verified)
     return replace(job, spec=spec, expected_result=format_result("result", "", 0, len(output), compute_sha256(output)), parameters=parameters)

@@ -182,6 +182,10 @@ class Mesh:
         for node, status in zip(self.nodes, await self.get_statuses(self.nodes)):
             self.report_health(f"node-{node.index}", "has_fork is true" if status.get("has_fork") else "")
 
+    async def check_no_faulty_worker(self) -> None:
+        for node, status in zip(self.nodes, await self.get_statuses(self.nodes)):
+            self.report_health(f"node-{node.index}", f"faulty_workers is {status['faulty_workers']}" if status.get("faulty_workers") else "")
+
     async def wait_until_ready(self, subject: str, nodes: list[Node], share: float = 1, timeout_s: float = 60) -> bool:
         """Wait until the given share of nodes has reported ready and a majority. A timeout is a health problem."""
         deadline = get_time() + timeout_s

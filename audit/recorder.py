@@ -37,6 +37,7 @@ ODD_ID_SUFFIXES = (
 SIMILAR_PARAMETERS = (
     *(Parameters(arguments) for arguments in [(), ("",), ("", ""), ("ab",), ("a", "b"), ("b", "a"), ("a b",), ("a,b",), ("a=b",), ("\u00e9",), ("e\u0301",)]),
     *(Parameters((), environment) for environment in [{"a": "b"}, {"a": ""}, {"a": "b=c"}, {"a": "b", "c": "d"}, {"a": "b\nc=d"}]),
+    *(Parameters(arguments, is_verified=True) for arguments in [(), ("",), ("ab",)]),
 )
 Client = Callable[[str], Coroutine[None, None, None]]
 
@@ -100,6 +101,7 @@ class Recorder:
         encoded_input = base64.b64encode(job.input).decode()
         request: JSONObject = {"id": call.job_id, "program": job.program_digest, "input": encoded_input, "wait": f"{wait_s}s", "file": call.submitted_file}
         request |= {"arguments": job.parameters.arguments, "environment": job.parameters.environment, "shared": job.parameters.list_shared_digests()}
+        request["verify"] = job.parameters.is_verified
         return self.record_response(call, convert_stream_answer(await self.streams[call.endpoint].submit_job(request, timeout_s)))
 
     def record_response(self, call: Call, response: Response) -> Call:
@@ -124,6 +126,7 @@ class Recorder:
                 await self.record_streamed_call(call, job, wait_s, cancel_delay_s or wait_s + RESPONSE_TIMEOUT_S)
             else:
                 parameters = {"arg": job.parameters.arguments, "env": job.parameters.list_variables()[::-1], "shared": job.parameters.list_shared_digests()}
+                parameters["verify"] = ["true"] if job.parameters.is_verified else []
                 query = urlencode({"program": job.program_digest, "wait": f"{wait_s}s", "file": call.submitted_file, **parameters}, doseq=True)
                 await self.record_call(call, "PUT", f"?{query}", job.input, wait_s)
             if call.status != 422:
@@ -295,7 +298,7 @@ class Recorder:
         statuses = await asyncio.gather(*map(self.get_status, self.tokens))
         if not all(statuses):
             raise RuntimeError(f"{statuses.count({})} endpoints gave no status in the fault-free period")
-        return sum(status["executions"] for status in statuses)
+        return sum(status["executions"] + status["spot_checks"] for status in statuses)
 
     async def measure_executions(self, rate: float, duration_s: float) -> None:
         """Run the load and count its executions. The mesh must have no faults and no other clients meanwhile."""

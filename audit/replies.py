@@ -42,7 +42,8 @@ def decode_summary(call: Call, job: JSONObject, result: JSONObject | None) -> No
         raise ValueError(f"state is {job['state']!r}, and the outcome is {result}")
     spec = job["spec"]
     call.spec = format_spec(spec["program"], spec["input_size"], spec["input_sha256"])
-    call.spec += format_parameters(spec.get("arguments", []), spec.get("environment", {}), [content["digest"] for content in spec.get("shared", [])])
+    shared_digests = [content["digest"] for content in spec.get("shared", [])]
+    call.spec += format_parameters(spec.get("arguments", []), spec.get("environment", {}), shared_digests, spec.get("verify", False))
     if not result:
         return
     size, digest = result["output_size"], result["output_sha256"]
@@ -85,6 +86,8 @@ def decode_body(call: Call, response: Response) -> None:
         # Outcomes must be byte-identical, so the digest covers the JSON text as it was sent.
         call.outcome_sha256 = compute_sha256(extract_object(text, "outcome"))
         call.execution_id, call.cpu_ms = outcome["execution_id"], outcome["cpu_ms"]
+        if document["spec"].get("verify") and outcome.get("verifier", outcome["worker"]) == outcome["worker"]:
+            raise ValueError("the outcome of a verified job names no second device")
         if outcome["output_size"] > 0 and ("output" in outcome) != (outcome["output_size"] <= MAX_INLINE_OUTPUT_SIZE):
             raise ValueError(f"presence of output is wrong for output_size {outcome['output_size']}")
 

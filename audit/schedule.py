@@ -5,11 +5,11 @@ import signal
 import sys
 from collections.abc import Awaitable, Callable
 
-from .device_faults import DeviceFaultInjector
 from .history import get_time
+from .output_faults import OutputFaultInjector
 
 CHURN_ONLY_DURATION_S = 12
-Injection = Callable[[DeviceFaultInjector], Awaitable[None]]
+Injection = Callable[[OutputFaultInjector], Awaitable[None]]
 # These come last, because every earlier report of a fork is then a violation.
 FORK_INJECTIONS: dict[str, Injection] = {
     "fork-images": lambda injector: injector.restore_out_of_range(is_image=True),
@@ -32,6 +32,7 @@ DEFAULT_INJECTIONS: dict[str, Injection] = {
     "evening": lambda injector: injector.switch_off_overnight(),
     "pause-workers": lambda injector: injector.pause_workers(),
     "damage-outputs": lambda injector: injector.damage_outputs(),
+    "lose-outputs": lambda injector: injector.lose_outputs(),
     "leave": lambda injector: injector.leave_mesh(),
     "resize": lambda injector: injector.resize_field(),
     "site-cut": lambda injector: injector.split_by_site(0.4),
@@ -58,7 +59,7 @@ OTHER_INJECTIONS: dict[str, Injection] = {
 DEFAULT_FAULTS, OTHER_FAULTS = tuple(DEFAULT_INJECTIONS), tuple(OTHER_INJECTIONS)
 
 
-async def run_faults(injector: DeviceFaultInjector, names: list[str], duration_s: float, max_duration_s: float) -> None:
+async def run_faults(injector: OutputFaultInjector, names: list[str], duration_s: float, max_duration_s: float) -> None:
     """After a join storm, inject each named fault once in a seeded order, and repeat until duration_s has passed."""
     injections = DEFAULT_INJECTIONS | OTHER_INJECTIONS
     start = get_time()

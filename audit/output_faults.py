@@ -1,0 +1,48 @@
+"""Committed outputs that are lost on every holder."""
+
+import asyncio
+import contextlib
+
+from . import guest
+from .checker import COMMIT_DEADLINE_S
+from .device_faults import DeviceFaultInjector
+from .faults import PAUSE_DURATION_S
+from .history import get_time
+from .mesh import Node, pause_processes
+from .recorder import RETRY_DELAY_S
+
+LOST_OUTPUT_SIZES = (40_000, 70_000, 300_000, 1_000_000, 2_000_000)
+
+
+class OutputFaultInjector(DeviceFaultInjector):
+    def destroy_copies(self, job: guest.Job) -> None:
+        digest = job.expected_result.split()[-1]
+        for node in self.mesh.nodes:
+            with contextlib.suppress(FileNotFoundError):
+                self.damage_blob(node.data_directory / "replica/blobs/v1" / digest)
+
+    async def resubmit_until_readable(self, job_id: str, job: guest.Job, node: Node) -> None:
+        """Resubmit on node and on a random one, beside a submission of another input."""
+        deadline = get_time() + COMMIT_DEADLINE_S
+        while True:
+            rival = guest.create_job(self.generator, guest.Mode.ECHO, 40_000)
+            await asyncio.gather(*(self.recorder.put_job(job_id, *call) for call in [(job, 20, node.endpoint), (job, 20, ""), (rival, 0, "")]))
+            call = await self.recorder.read_job(job_id, operation="output")
+            if call.status == 200 or get_time() > deadline:
+                break
+            await asyncio.sleep(RETRY_DELAY_S)
+        self.mesh.report_health(f"the lost output of {job_id}", "" if call.status == 200 else f"{call.status} {call.error_message} after resubmissions")
+
+    async def lose_outputs(self) -> None:
+        """The final reads show whether a recomputed output has reached its group, because the resubmitter is erased."""
+        jobs = {self.recorder.create_job_id(): guest.create_job(self.generator, guest.Mode.ECHO, size) for size in LOST_OUTPUT_SIZES}
+        async with self.isolate_fault("lose-outputs"):
+            await asyncio.gather(*(self.recorder.submit_with_retries(job_id, job, 20) for job_id, job in jobs.items()))
+            await asyncio.sleep(PAUSE_DURATION_S)  # The last members of each group fetch their copies.
+            with pause_processes(self.mesh.nodes):
+                for job in jobs.values():
+                    self.destroy_copies(job)
+            resubmitter = self.generator.choice(self.mesh.nodes)
+            await asyncio.gather(*(self.resubmit_until_readable(job_id, job, resubmitter) for job_id, job in jobs.items()))
+            await asyncio.sleep(PAUSE_DURATION_S)
+            await self.cycle_node(resubmitter, "empty-disk", 0)
