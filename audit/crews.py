@@ -112,7 +112,13 @@ class Crews:
         digest = "sha256:" + guest.compute_sha256(content)
         self.contents[digest] = content
         access = SharedAccess("publish", name or self.generator.choice(SHARED_NAMES), self.recorder.choose_endpoint(), get_time(), digest=digest)
-        access.status, document = await self.send(access.endpoint, "PUT", f"/v1/shared/{access.name}", content)
+        # A guest token replaces no other's name, and any publication only the versions that it names.
+        listing = (await self.send(access.endpoint, "GET", "/v1/shared"))[1]
+        files = listing.get("files", []) + [file for conflict in listing.get("conflicts", []) for file in conflict["versions"]]
+        query = urlencode({"replaces": ["none", *(file["digest"] for file in files if file["name"] == access.name)]}, doseq=True)
+        token = self.recorder.tokens[access.endpoint]
+        response = await send_request(access.endpoint, token, "PUT", f"/v1/shared/{access.name}?{query}", content, RESPONSE_TIMEOUT_S)
+        access.status, document = response.status, json.loads(response.body) if response.status else {}
         access.end, access.version = get_time(), document.get("version", 0)
         access.is_correct = document.get("digest", digest) == digest
         self.recorder.history.append(access)

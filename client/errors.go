@@ -30,6 +30,7 @@ const (
 	CodeUnknownPath       Code = "unknown_path"       // 404
 	CodeMethodNotAllowed  Code = "method_not_allowed" // 405
 	CodeSpecMismatch      Code = "spec_mismatch"      // 409: see Error.Job
+	CodeVersionMismatch   Code = "version_mismatch"   // 409: the name has a version that the publisher has not seen
 	CodeTooLarge          Code = "too_large"          // 413
 	CodeProgramMissing    Code = "program_missing"    // 422
 	CodeSharedMissing     Code = "shared_missing"     // 422: nothing is published under a name or digest
@@ -67,7 +68,7 @@ func (e *Error) Error() string { return e.Message }
 // Unwrap returns the error's Code.
 func (e *Error) Unwrap() error { return e.Code }
 
-// ErrorResponse is the body of every error response. Job is set for status 409.
+// ErrorResponse is the body of every error response. Job is set for CodeSpecMismatch.
 type ErrorResponse struct {
 	Error *Error `json:"error"`
 	*Job

@@ -54,7 +54,7 @@ func (p *Parameters) EqualsParameters(other Parameters) bool {
 // DeriveJobID is the function DeriveJobID for a job with these parameters. A name may later mean other
 // content, so it returns a random ID unless the program and all shared inputs are digests; see [Client.ResolveParameters].
 func (p *Parameters) DeriveJobID(programDigest string, input []byte) string {
-	if !isDigest(programDigest) || slices.ContainsFunc(p.SharedInputs, func(reference string) bool { return !isDigest(reference) }) {
+	if !isDigest(programDigest) || p.usesLatestClosures() || slices.ContainsFunc(p.SharedInputs, func(reference string) bool { return !isDigest(reference) }) {
 		return GenerateJobID()
 	}
 	values := model.ParameterValues{Arguments: p.Arguments, Environment: p.Environment, NeedsVerification: p.NeedsVerification}

@@ -10,8 +10,11 @@ import (
 )
 
 // ResolveSubmission returns submission with the present digests in place of the names of its program and
-// shared inputs. Resolve a submission once before you retry it, because a name may later mean other content.
+// shared inputs, and with the version of a route's closures. Resolve a submission once before you retry it, because a name may later mean other content.
 func (c *Client) ResolveSubmission(ctx context.Context, submission Submission) (Submission, error) {
+	if submission.Program.Digest == RouteProgram || submission.Program.builtinName == RouteProgram {
+		submission.Parameters = submission.SelectClosures()
+	}
 	parameters, err := c.ResolveParameters(ctx, submission.Parameters)
 	if err != nil {
 		return submission, convertMissingName(err)

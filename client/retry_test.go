@@ -16,12 +16,16 @@ import (
 
 func TestRunResolvesNamesOnce(t *testing.T) {
 	for _, programName := range []string{"route", "resize"} {
-		var lookupCount, attemptCount atomic.Int32
+		var lookupCount, closureCount, attemptCount atomic.Int32
 		makeDigest := func(number int32) string { return fmt.Sprintf("sha256:%064x", number) }
 		nodeClient := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
 			switch query := request.URL.Query(); {
 			case request.URL.Path == "/v1/shared":
 				fmt.Fprintf(writer, `{"files":[{"kind":"program","digest":%q}]}`, makeDigest(lookupCount.Add(1)))
+			case request.URL.Path == "/v1/closures":
+				fmt.Fprintf(writer, `{"version":%q}`, makeDigest(closureCount.Add(1)))
+			case programName == RouteProgram && query.Has("program") && query.Get("env") != ClosuresVariable+"="+makeDigest(1):
+				writeResponse(writer, http.StatusConflict, `{"error":{"code":"spec_mismatch","message":"an attempt lacks the first closures"}}`)
 			case query.Has("builtin"):
 				fmt.Fprintf(writer, `{"digest":%q}`, makeDigest(lookupCount.Add(1)))
 			case request.URL.Path == "/v1/programs":

@@ -146,7 +146,7 @@ func Start(config Config) (*Node, error) {
 	var outboxGroup sync.WaitGroup
 	outboxGroup.Go(func() { jobOutbox.Run(outboxContext) })
 	outboxGroup.Go(func() { jobOutbox.GetSheetService().RunClockChecks(outboxContext) })
-	outboxGroup.Go(func() { shared.NewService(device).RunMerges(outboxContext) })
+	outboxGroup.Go(func() { shared.NewService(device).RunConversions(outboxContext) })
 
 	return &Node{device: device, client: apiClient, close: sync.OnceValue(func() error {
 		apiClient.Close()

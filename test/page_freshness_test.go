@@ -57,8 +57,10 @@ func TestWebPageRechecksTheMapsOfAnOpenRoute(t *testing.T) {
 	page.waitForText(newestCard+" details", "The published maps cannot be checked now")
 	proxy.setFault("/v1/shared", nil)
 	page.waitForCondition(`document.querySelector(".map-warning").hidden`)
-	u.withStdin(formatFlood("2.001,1")).runCeres(0, "publish", "floods", "-")
-	page.waitForText(newestCard+" .map-warning", "without the latest published version of: floods.")
+	u.withStdin(formatFlood("2.001,1")).runCeres(0, "publish", "floods", "-", "--role", "closures")
+	page.waitForText(newestCard+" .map-warning", "without the latest closures.")
+	u.withStdin(makeGridMap(4)).runCeres(0, "publish", "roads", "-")
+	page.waitForText(newestCard+" .map-warning", "without the latest published version of: roads.")
 }
 
 func TestWebPageRoutesOverLayersWithoutAFileName(t *testing.T) {

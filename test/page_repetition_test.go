@@ -132,10 +132,11 @@ func TestWebPageRepeatsRequestsWithTheirFirstContent(t *testing.T) {
 	page.pressButton("Submit")
 	page.waitForText(newestCard, "trying again")
 
+	u.runCeres(0, "shared", "roads")
 	u.runCeres(0, "publish", "roads", writeFile(t, directory, "new.osm", makeGridMap(4)))
 	proxy.setFault("/v1/shared/roads", nil)
 	proxy.setFault("/v1/jobs/", nil)
 	page.waitForState("Committed")
 	page.pressButton("Publish")
-	page.waitForText("#publish-state", "version 1 of roads, and a later version has replaced it")
+	page.waitForText("#publish-state", "was published as roads, and a later version has replaced it")
 }

@@ -170,7 +170,7 @@ func TestWebPageRoutesOverPublishedMaps(t *testing.T) {
 	page.pressButton("Publish")
 	page.waitForText("#publish-state", "map.osm is published as version 1 of district")
 	// The form does not list these yet. Only the first is a map.
-	users[1].runCeres(0, "publish", "floods", writeFile(t, directory, "today.txt", formatFlood("2.001,1")))
+	users[1].runCeres(0, "publish", "floods", writeFile(t, directory, "today.txt", formatFlood("2.001,1")), "--role", "closures")
 	users[1].runCeres(0, "publish", "roster", writeFile(t, directory, "roster.txt", "text"))
 	page.pressButton("Submit")
 	page.waitForText(newestCard+" h3", "445\u00a0m from A to B")
@@ -183,7 +183,7 @@ func TestWebPageRoutesOverPublishedMaps(t *testing.T) {
 	otherPage := openPage(t, users[2])
 	otherPage.addCard(chromedp.SendKeys("#lookup-id", id+"\r"))
 	otherPage.waitForText(newestCard+" h2", "1, 2 to 1, 2.002")
-	otherPage.waitForText(newestCard+" details", "without the latest published version of: floods.")
+	otherPage.waitForText(newestCard+" details", "without the latest closures.")
 	otherPage.waitForText(newestCard+" table", "Route 3222")
 	otherPage.waitForCondition(`document.querySelector(".map .blocked.point") !== null`)
 	page.pressButton("Submit")

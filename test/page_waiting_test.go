@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -74,28 +75,18 @@ func TestWebPageRereadsASheetWithItsOwnID(t *testing.T) {
 	page.waitForState("it was withdrawn")
 }
 
-func TestWebPageClassifiesTheInputsOfAWaitingRoute(t *testing.T) {
+func TestWebPageRoutesWithoutDownloadingAnyPublishedFile(t *testing.T) {
 	t.Parallel()
 	u := startSingleNode(t)
-	for name, content := range map[string]string{"roads": makeGridMap(3), "closures": formatFlood("2.001,1"), "prices": "item,price\nRice,3\n"} {
+	for name, content := range map[string]string{"roads": makeGridMap(3), "closures": formatFlood("2.001,1"), "survey": strings.Repeat("x", 2_100_000)} {
 		u.withStdin(content).runCeres(0, "publish", name, "-")
 	}
-	page, proxy := openPageThroughProxy(t, u)
-	var pollCount atomic.Int32
-	proxy.setFault("/v1/shared", func(node http.Handler, writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Get("poll") == "true" {
-			pollCount.Add(1)
-		}
-		node.ServeHTTP(writer, request)
-	})
+	page := openPage(t, u)
 	page.runScript(`window.originalFetch = fetch;
 		window.fetch = (path, options) => (path.startsWith("/v1/shared/") ? Promise.reject(new TypeError()) : originalFetch(path, options))`)
 	page.enterTrip()
 	page.pressButton("Submit")
-	page.waitForText(newestCard, "is a map: the node does not answer; trying again")
-	page.runScript(`window.fetch = originalFetch`)
 	page.waitForText(newestCard+" h3", "445\u00a0m from A to B")
-	waitUntil(t, "the open route polls", func() bool { return pollCount.Load() > 0 })
 }
 
 func TestWebPageRepairsDamagedOutboxEntries(t *testing.T) {

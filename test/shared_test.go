@@ -138,27 +138,37 @@ func testLargeSharedInputs(t *testing.T, publisher, submitter user) {
 	requireContains(t, submitter.runCeres(5, "sum", "--json").stdout, `"sheets":[]`)
 }
 
+// Each publisher appends its number to what it has read, until it is not refused.
 func testConcurrentPublication(t *testing.T, publisher, submitter user) {
 	const versionCount = 12
 	clients := []*client.Client{publisher.openClient(), submitter.openClient()}
-	files, errs := make([]*client.SharedFile, versionCount), make([]error, versionCount)
+	publisher.withStdin(";").runCeres(0, "publish", "contended", "-")
+	appendNumber := func(index int) (*client.SharedFile, error) {
+		content, err := clients[index%2].ReadShared(t.Context(), "contended")
+		if err != nil {
+			return nil, err
+		}
+		publication := client.Publication{Name: "contended", Replaces: []string{client.NewProgram(content).Digest}, Content: fmt.Append(content, index, ";")}
+		publication.RequestID = string(publication.Content)
+		return client.Retry(t.Context(), func() (*client.SharedFile, error) { return clients[index%2].PublishFile(t.Context(), publication) })
+	}
+	errs := make([]error, versionCount)
 	var group sync.WaitGroup
-	for index := range files {
+	for index := range errs {
 		group.Go(func() {
-			files[index], errs[index] = client.Retry(t.Context(), func() (*client.SharedFile, error) {
-				return clients[index%2].Publish(t.Context(), "contended", fmt.Append(nil, index), "")
-			})
+			for errs[index] = client.CodeVersionMismatch; errors.Is(errs[index], client.CodeVersionMismatch) || client.IsRetryable(errs[index]); {
+				_, errs[index] = appendNumber(index)
+			}
 		})
 	}
 	group.Wait()
 	requireNoError(t, errors.Join(errs...))
-	contents := map[int]string{}
-	for index, file := range files {
-		contents[file.Version] = fmt.Sprint(index)
-	}
-	requireEqual(t, len(contents), versionCount)
 	for _, reader := range []user{publisher, submitter} {
-		requireEqual(t, reader.runCeres(0, "shared", "contended").stdout, contents[versionCount])
+		content := reader.runCeres(0, "shared", "contended").stdout
+		for index := range versionCount {
+			requireEqual(t, strings.Count(content, fmt.Sprint(";", index, ";")), 1)
+		}
+		requireEqual(t, decodeJSON[client.SharedFileList](t, reader.runCeres(0, "shared", "contended", "--json").stdout).Files[0].Version, versionCount+1)
 	}
 }
 
@@ -214,6 +224,7 @@ func TestQueuedJobGetsTheLatestSharedInput(t *testing.T) {
 	isolated.withStdin("old").runCeres(0, "publish", "floods", "-")
 	isolated.runCeres(0, "run", "checksum", "--shared", "floods")
 	isolateNode(t, cluster, isolatedNode)
+	majority.runCeres(0, "shared", "floods", "--timeout", "1m")
 	majority.withStdin("new").runCeres(0, "publish", "floods", "-", "--timeout", "1m")
 	isolated.runCeres(6, "run", "checksum", "--shared", "floods", "--timeout", "0s")
 	path := writeFile(t, t.TempDir(), "points.txt", " points")
@@ -258,7 +269,7 @@ func TestPublishedTableIsNoSheet(t *testing.T) {
 	u.runCeres(0, "run", "tally", "-")
 	requireEqual(t, strings.Count(u.runCeres(0, "list").stdout, "\n"), 1)
 	requireEqual(t, strings.Count(u.runCeres(0, "list", "--format", "merged-csv").stdout, "Camp 7,Rice,100"), 1)
-	requireContains(t, u.runCeres(0, "list", "--prefix", "ceres/shared/").stdout, "ceres/shared/version/table/1")
+	requireContains(t, u.runCeres(0, "list", "--prefix", "ceres/shared/").stdout, "ceres/shared/content/sha256:")
 }
 
 func TestHolderStoresUnchangedContentOnce(t *testing.T) {

@@ -38,6 +38,7 @@ var statusCodes = map[client.Code]int{
 	client.CodeUnknownPath:       http.StatusNotFound,
 	client.CodeMethodNotAllowed:  http.StatusMethodNotAllowed,
 	client.CodeSpecMismatch:      http.StatusConflict,
+	client.CodeVersionMismatch:   http.StatusConflict,
 	client.CodeTooLarge:          http.StatusRequestEntityTooLarge,
 	client.CodeProgramMissing:    http.StatusUnprocessableEntity,
 	client.CodeSharedMissing:     http.StatusUnprocessableEntity,

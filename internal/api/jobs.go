@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -33,9 +34,10 @@ func (s *Server) putJob(writer http.ResponseWriter, request request) error {
 			return err
 		}
 		defer release()
-		for index, ref := range submission.Parameters.SharedInputs {
-			parameters.SharedInputs[index] = ref.Digest.String()
+		for index := range parameters.SharedInputs { // The environment names a route's closures, which follow them.
+			parameters.SharedInputs[index] = submission.Parameters.SharedInputs[index].Digest.String()
 		}
+		parameters.Environment = submission.Parameters.Environment
 		submission.ID, submission.Input = parameters.DeriveJobID(submission.Program.String(), input), bytes.NewReader(input)
 	}
 	job, err := s.runSubmission(request.Context(), submission, request.query.Get("phases") == "true")
@@ -84,7 +86,7 @@ func (s *Server) submitJob(ctx context.Context, submission node.Submission, incl
 	switch {
 	case err != nil:
 		return nil, err
-	case answer.Spec != spec:
+	case answer.Spec != spec && closure.RemoveClosures(answer.Spec) != closure.RemoveClosures(spec):
 		submitted := convertSpec(spec)
 		return nil, newSpecMismatch(job, submitted, describeParameterDifference(job.Spec.GetParameters(), submitted.GetParameters()))
 	case answer.Phases != nil:

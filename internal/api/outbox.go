@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/outbox"
@@ -49,6 +50,9 @@ func (s *Server) putOutboxEntry(writer http.ResponseWriter, request request) err
 		return err
 	}
 	defer release()
+	if closure.IsRoute(program) {
+		parameters = parameters.SelectClosures()
+	}
 	job := outbox.Job{ID: request.jobID, Program: program, Input: input, Parameters: parameters, FileName: node.TrimFileName(request.query.Get("file")), IsDelayed: isDelayed}
 	if job.ID == "" {
 		job.ID = parameters.DeriveJobID(program.String(), input)

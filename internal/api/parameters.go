@@ -34,7 +34,7 @@ func (s *Server) resolveNames(ctx context.Context, submission *node.Submission, 
 		submission.InstallationError, err = err, nil // The resubmission of a committed job needs only the digest (P3).
 	}
 	if err == nil {
-		err = s.shared.SetParameters(ctx, submission, parameters)
+		err = s.closures.SetParameters(ctx, submission, parameters)
 	}
 	if err != nil {
 		s.recordError(err)

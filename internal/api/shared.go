@@ -1,17 +1,34 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/shared"
+	"cepheid.example/ceres/internal/roadmap"
 )
 
 func convertSharedFile(file shared.File) client.SharedFile {
-	return client.SharedFile{Name: file.Name, Kind: file.Kind, Content: convertContent(file.Content), Version: file.Version, Origin: convertOrigin(file.Origin)}
+	kind := client.SharedInput
+	if file.Role == shared.RoleProgram {
+		kind = client.SharedProgram
+	}
+	return client.SharedFile{
+		Name: file.Name, Kind: kind, Role: client.SharedRole(file.Role.String()), Content: convertContent(file.Content), Version: file.Version, Origin: convertOrigin(file.Origin),
+	}
+}
+
+func convertSharedFiles(files []shared.File) []client.SharedFile {
+	converted := make([]client.SharedFile, len(files))
+	for index, file := range files {
+		converted[index] = convertSharedFile(file)
+	}
+	return converted
 }
 
 // convertMissingFile makes a missing file a 404, for the requests that address it.
@@ -22,61 +39,81 @@ func convertMissingFile(err error) error {
 	return err
 }
 
-func (s *Server) listSharedFiles(writer http.ResponseWriter, request request) (err error) {
-	var files []shared.File
-	switch isPolling, parseErr := parseBoolean(request.query, "poll"); {
-	case parseErr != nil:
-		return parseErr
-	case request.query.Has("name"):
-		files, err = s.shared.FindFiles(request.Context(), request.query["name"])
-	case isPolling:
-		files, err = s.shared.PollFiles(request.Context())
-	default:
-		files, err = s.shared.List(request.Context())
+func (s *Server) listSharedFiles(writer http.ResponseWriter, request request) error {
+	if request.query.Has("name") {
+		files, err := s.shared.FindFiles(request.Context(), request.query["name"]...)
+		if err != nil {
+			return convertMissingFile(err)
+		}
+		return writeJSON(writer, http.StatusOK, client.SharedFileList{Files: convertSharedFiles(files)})
 	}
+	table, err := s.shared.ReadTable(request.Context())
 	if err != nil {
-		return convertMissingFile(err)
+		return err
 	}
-	list := client.SharedFileList{Files: make([]client.SharedFile, len(files))}
-	for index, file := range files {
-		list.Files[index] = convertSharedFile(file)
+	names, err := table.ListNames()
+	if err != nil {
+		return err
+	}
+	list := client.SharedFileList{Files: []client.SharedFile{}}
+	for _, versions := range names {
+		if err := versions.CheckConflict(); err != nil {
+			list.Conflicts = append(list.Conflicts, client.SharedConflict{Name: versions[0].Name, Message: err.Error(), Versions: convertSharedFiles(versions.ListPublished())})
+		} else {
+			list.Files = append(list.Files, convertSharedFile(versions[0]))
+		}
 	}
 	return writeJSON(writer, http.StatusOK, list)
 }
 
+func parseMapOptions(query url.Values) roadmap.Options {
+	return roadmap.Options{Ignore: query["ignore"], Closes: query["closes"], Bounds: query.Get("bbox")}
+}
+
 func (s *Server) putSharedFile(writer http.ResponseWriter, request request) error {
-	err := shared.CheckName(request.jobID)
-	if err != nil {
+	query, err := parseStrictQuery(request) // A dropped replaces would allow another version.
+	if err = cmp.Or(err, shared.CheckName(request.jobID)); err != nil {
 		return err
+	}
+	role, isValid := shared.ParseRole(query.Get("role"))
+	if !isValid {
+		return newError(client.CodeInvalidRequest, "role is %.40q; expected roads, closures, data or program", query.Get("role"))
 	}
 	content, release, err := s.readBody(request)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if shared.ClassifyContent(content) == client.SharedProgram && request.credential.role < roleOwner {
-		return newError(client.CodeForbidden, "publishing a program needs the node's own token, not a guest token")
+	publication := shared.Publication{
+		Name: request.jobID, Content: content, FileName: query.Get("file"), Role: role, MapOptions: parseMapOptions(query),
+		Replaces: query["replaces"], RequestID: query.Get("request_id"),
 	}
-	file, err := s.shared.Publish(request.Context(), shared.Publication{
-		Name: request.jobID, Content: content, FileName: request.query.Get("file"), RequestID: request.query.Get("request_id"), IsByGuest: request.credential.role < roleOwner,
-	})
+	if request.credential.role < roleOwner {
+		publication.GuestToken = signGuestToken(s.token, request.credential.expiresAt)
+	}
+	result, err := s.shared.Publish(request.Context(), publication)
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, convertSharedFile(file))
+	file := convertSharedFile(result.File)
+	file.Notices = result.Notices
+	return writeJSON(writer, http.StatusOK, file)
 }
 
 func (s *Server) getSharedFile(writer http.ResponseWriter, request request) error {
-	ref, err := s.shared.ResolveContent(request.Context(), request.jobID)
+	refs, err := s.shared.ResolveContents(request.Context(), request.jobID)
 	if err != nil {
 		return convertMissingFile(err)
 	}
-	content, err := s.shared.OpenContent(request.Context(), ref)
+	content, err := s.shared.OpenContent(request.Context(), refs[0])
 	if err != nil {
 		return convertMissingFile(err)
 	}
 	defer content.Close()
-	writeBytes(writer, content, ref.Size)
+	if request.credential.role == roleOwner && request.Method == http.MethodGet {
+		s.shared.RecordDownload(request.jobID, refs[0])
+	}
+	writeBytes(writer, content, refs[0].Size)
 	return nil
 }
 

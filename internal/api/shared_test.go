@@ -13,6 +13,6 @@ func TestGuestPublishesOnlyInputs(t *testing.T) {
 	f.sendRequest("PUT", "/v1/shared/floods", "input", http.StatusOK)
 	f.sendRequest("POST", "/v1/jobs?program=resize&shared=floods&arg=1&env=A=B&wait=1s", "", http.StatusOK)
 	f.sendRequest("PUT", "/v1/shared/resize", string(testModule)+"2", http.StatusForbidden)
-	f.sendRequest("PUT", "/v1/shared/resize", "input", http.StatusBadRequest)
+	f.sendRequest("PUT", "/v1/shared/resize", "input", http.StatusForbidden)
 	f.sendRequest("DELETE", "/v1/shared/resize", "", http.StatusForbidden)
 }

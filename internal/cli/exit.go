@@ -50,7 +50,7 @@ func chooseExitCode(err error) int {
 	switch code {
 	case client.CodeNotFound, client.CodeSharedMissing:
 		return exitNotFound
-	case client.CodeSpecMismatch:
+	case client.CodeSpecMismatch, client.CodeVersionMismatch:
 		return exitSpecMismatch
 	case client.CodeInvalidRequest, client.CodeInvalidProgram, client.CodeTooLarge, client.CodeUnauthorized, client.CodeForbidden:
 		return exitUsage

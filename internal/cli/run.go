@@ -12,6 +12,7 @@ type runCommand struct {
 	jobArguments
 	parameterFlags
 	meshParameterFlags
+	closuresFlag
 	idFlags
 	meshFlags
 }
@@ -23,7 +24,7 @@ Examples:
 
 	ceres run tally stock.csv
 	ceres run route roads.geojson --id route/camp-7/0900
-	ceres run route --shared roads --shared floods -- --from=-19.61,34.74 --to=-19.59,34.77
+	ceres run route --shared roads -- --from=-19.61,34.74 --to=-19.59,34.77
 	ceres run ./resize.wasm photo.jpg > small.jpg`
 }
 
@@ -44,6 +45,10 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	parameters, err = c.selectClosures(program, parameters)
+	if err != nil {
+		return err
+	}
 	session, err := c.openSession(ctx)
 	if err != nil {
 		return err
@@ -51,7 +56,7 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if isSheet {
 		return c.runSheet(ctx, console, session, input)
 	}
-	parameters, err = session.resolveParameters(ctx, parameters, c.Timeout)
+	parameters, err = session.resolveInputs(ctx, console, parameters, c.Timeout)
 	if err != nil {
 		return err
 	}
@@ -68,6 +73,9 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	}
 	if job.Spec.Program != program.Digest {
 		console.printNotice("%s", describeOtherRelease(c.Program, job))
+	}
+	if warning := describeOtherClosures(job, &parameters); warning != "" {
+		console.printNotice("%s", warning)
 	}
 	return session.printSavedJob(ctx, console, job)
 }

@@ -4,27 +4,73 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"cepheid.example/ceres/client"
 )
 
+// mapFlags answer the questions of the check of a map.
+type mapFlags struct {
+	Ignore []string `sep:"none" placeholder:"KEY[=VALUE]" help:"A property of the map that restricts no road; repeatable."`
+	Closes []string `sep:"none" placeholder:"KEY=VALUE" help:"A property of the map that closes a feature, also KEY=* or KEY>NUMBER; repeatable."`
+	Bounds string   `name:"bbox" placeholder:"W,S,E,N" help:"Keep only this part of the map: west, south, east and north in degrees."`
+}
+
+func (f *mapFlags) makeMapOptions() client.MapOptions {
+	return client.MapOptions{Ignore: f.Ignore, Closes: f.Closes, Bounds: strings.TrimSpace(f.Bounds)}
+}
+
+// publishFlags are those of every command that publishes a file.
+type publishFlags struct {
+	Replaces []string `placeholder:"DIGEST" help:"Overwrite only this content of the name, or with 'none' no content. The default is what this device has published or last read."`
+}
+
+// publishContent sends publication with the flags, and prints the result.
+func (f *publishFlags) publishContent(ctx context.Context, console *Console, mesh *meshFlags, publication client.Publication) error {
+	session, err := mesh.openSession(ctx)
+	if err != nil {
+		return err
+	}
+	publication.Replaces, publication.RequestID = f.Replaces, rand.Text()
+	file, err := callMajority(ctx, session, mesh.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.SharedFile, error) {
+		return nodeClient.PublishFile(ctx, publication)
+	})
+	if err != nil {
+		return err
+	}
+	printNotices(console, file.Notices)
+	if file.Version == 0 {
+		console.printNotice("note: the file was published, and a later version has replaced it")
+	}
+	if mesh.JSON {
+		return console.PrintJSON(file)
+	}
+	return printSharedFiles(console, *file)
+}
+
 type publishCommand struct {
 	Name string `arg:"" help:"1 to 64 of a-z, 0-9, '.', '_' and '-'."`
-	File string `arg:"" help:"An input or a WebAssembly module; - is stdin."`
+	File string `arg:"" help:"A map, another input or a WebAssembly module; - is stdin."`
+	Role string `enum:",roads,closures,data,program" default:"" placeholder:"ROLE" help:"roads, closures (every geometry blocks), data (unchecked) or program. The default is the name's role, or else the file's."`
+	publishFlags
+	mapFlags
 	meshFlags
 }
 
 func (*publishCommand) Help() string {
-	return `Publishing a name again replaces it for the jobs that are sent afterwards, on every device.
+	return `Publishing a name again replaces it for the jobs that are sent afterwards, on every device. That is refused if another
+device has published a version that this one has not read. To report a closure beside those of others, see "ceres closures add".
 
 Examples:
 
 	ceres publish roads district.osm
-	ceres publish floods floods-0900.geojson
-	ceres run route --shared roads --shared floods -- --from=-19.61,34.74 --to=-19.59,34.77
+	ceres publish floods flood-extent.kml --role closures
+	ceres run route --shared roads -- --from=-19.61,34.74 --to=-19.59,34.77
 	ceres publish resize ./resize.wasm
 	ceres run resize photo.jpg -- --width=800`
 }
@@ -34,21 +80,9 @@ func (c *publishCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	session, err := c.openSession(ctx)
-	if err != nil {
-		return err
-	}
-	requestID := rand.Text()
-	file, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*client.SharedFile, error) {
-		return nodeClient.PublishOnce(ctx, requestID, c.Name, content, getFileName(c.File))
+	return c.publishContent(ctx, console, &c.meshFlags, client.Publication{
+		Name: c.Name, Content: content, FileName: getFileName(c.File), Role: client.SharedRole(c.Role), MapOptions: c.makeMapOptions(),
 	})
-	switch {
-	case err != nil:
-		return err
-	case c.JSON:
-		return console.PrintJSON(file)
-	}
-	return printSharedFiles(console, *file)
 }
 
 type unpublishCommand struct {
@@ -116,9 +150,14 @@ func (c *sharedCommand) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		return console.PrintJSON(list)
+		err = console.PrintJSON(list)
+	default:
+		err = printSharedFiles(console, list.Files...)
 	}
-	return printSharedFiles(console, list.Files...)
+	for _, conflict := range list.Conflicts {
+		err = errors.Join(err, newExitError(exitUnavailable, "%s", conflict.Message))
+	}
+	return err
 }
 
 func (s *session) readShared(ctx context.Context, reference string) ([]byte, error) {
@@ -128,9 +167,10 @@ func (s *session) readShared(ctx context.Context, reference string) ([]byte, err
 }
 
 func printSharedFiles(console *Console, files ...client.SharedFile) error {
-	rows := [][]string{{"NAME", "KIND", "VERSION", "BYTES", "SENT"}}
+	rows := [][]string{{"NAME", "ROLE", "VERSION", "BYTES", "DIGEST", "SENT"}}
 	for _, file := range files {
-		rows = append(rows, []string{file.Name, string(file.Kind), strconv.Itoa(file.Version), strconv.Itoa(file.Size), describeJobOrigin(file.Origin)})
+		digest := fmt.Sprintf("%.12s", strings.TrimPrefix(file.Digest, "sha256:"))
+		rows = append(rows, []string{file.Name, string(file.Role), strconv.Itoa(file.Version), strconv.Itoa(file.Size), digest, describeJobOrigin(file.Origin)})
 	}
 	return console.printTable(rows)
 }

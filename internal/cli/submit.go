@@ -13,6 +13,7 @@ type submitCommand struct {
 	Inputs []string `arg:"" optional:"" name:"input" help:"One file per job; - is stdin. The default is one job with empty input."`
 	parameterFlags
 	meshParameterFlags
+	closuresFlag
 	idFlags
 	Prefix      *string `xor:"id" placeholder:"PREFIX" help:"Make each ID from this prefix and the file's base name."`
 	Queue       bool    `help:"If the mesh is unavailable, keep the job in the node's outbox, which submits it later."`
@@ -91,6 +92,9 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 			program, programErr, err = client.Program{Digest: digest.String()}, err, nil
 		}
 	}
+	if err == nil {
+		parameters, err = c.selectClosures(program, parameters)
+	}
 	if err != nil {
 		return err
 	}
@@ -102,7 +106,8 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	if c.Queue {
 		timeout = min(timeout, queueRetryTimeout)
 	}
-	parameters, err = session.resolveParameters(ctx, parameters, timeout)
+	closures := parameters.Environment[client.ClosuresVariable]
+	parameters, err = session.resolveInputs(ctx, console, parameters, timeout)
 	if err != nil && (!c.Queue || !client.IsRetryable(err)) { // The outbox resolves names later.
 		return err
 	}
@@ -114,7 +119,7 @@ func (c *submitCommand) Run(ctx context.Context, console *Console) error {
 	}
 	warnOutsideDay(console, c.getBuiltinName(), items[0].id)
 	batch := &batch{console: console, session: session, program: program, parameters: parameters, builtinName: c.getBuiltinName(), queues: c.Queue, isSingle: len(items) == 1}
-	batch.sharedNames, batch.programErr = c.Shared, programErr
+	batch.sharedNames, batch.closures, batch.programErr = c.Shared, closures, programErr
 	if areSheets {
 		batch.makeSheetOptions = c.makeSheetOptions
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type batch struct {
 	program     client.Program
 	parameters  client.Parameters
 	sharedNames []string // parameters.SharedInputs as they were given
+	closures    string   // client.ClosuresVariable as it was given
 	builtinName string
 	queues      bool
 	isSingle    bool
@@ -121,6 +123,7 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 	if job.State != client.StateQueued && job.Spec.Program != b.program.Digest {
 		result.note = describeOtherRelease(b.builtinName, job)
 	}
+	result.note = cmp.Or(describeOtherClosures(job, &submission.Parameters), result.note)
 	if job.Outcome != nil {
 		result.verdict = checkCounted(job.Outcome)
 	}
@@ -131,6 +134,9 @@ func (b *batch) submitJob(ctx context.Context, result *submitResult, submission 
 }
 
 func (b *batch) enqueueJob(ctx context.Context, submission client.Submission) (*client.Job, error) {
+	if b.closures == client.ClosuresLatest { // The route gets those of the time when it leaves the outbox.
+		submission.Parameters = submission.WithClosures(b.closures)
+	}
 	// The outbox needs the names too, to recognize a repeated command that could not resolve them.
 	named := submission
 	named.SharedInputs = slices.Clone(submission.SharedInputs)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -35,10 +36,11 @@ func (o *Outbox) Run(ctx context.Context) {
 			if includesUnsettled {
 				nextUnsettledTime = time.Now().Add(unsettledRetryInterval)
 			}
+			o.flushEntries(ctx, (*Entry).isClosure)
 			// Sums wait for sheets, so other jobs go last. A correction may name a job with its own ID.
 			o.flushEntries(ctx, (*Entry).IsUnsentSheet)
 			o.flushSheets(ctx, includesUnsettled)
-			o.flushEntries(ctx, func(entry *Entry) bool { return !entry.IsUnsentSheet() })
+			o.flushEntries(ctx, func(entry *Entry) bool { return !entry.IsUnsentSheet() && !entry.isClosure() })
 		}
 		o.reportQueuedSheets()
 		var retry <-chan time.Time
@@ -106,6 +108,11 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if entry.isClosure() {
+		return o.flushClosure(ctx, entry)
+	} else if o.awaitsClosure(entry) {
+		return nil
+	}
 	// An earlier release may have queued a reserved ID.
 	if err := sheet.CheckJobID(entry.ID); err != nil {
 		return o.rejectEntry(entry, progress{Rejection: err.Error()})
@@ -129,7 +136,7 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 		return checkCause(answer)
 	case answer.Spec.Input != entry.Spec.Input:
 		reason = "the job ID is saved with another input"
-	case answer.Spec.Parameters != submission.Parameters.Encode():
+	case closure.RemoveClosures(answer.Spec).Parameters != closure.RemoveClosures(model.Spec{Program: entry.Spec.Program, Parameters: submission.Parameters.Encode()}).Parameters:
 		reason = "the job ID is saved with other arguments, environment variables or versions of its shared inputs"
 	case !isSameProgram(answer.Spec.Program, entry.Spec.Program):
 		reason = "the job ID is saved with this input and another program; if that is another release of the same program, nothing is missing"
@@ -139,16 +146,16 @@ func (o *Outbox) flushEntry(ctx context.Context, entry *Entry) error {
 	return o.rejectEntry(entry, progress{Rejection: reason, IsCorrupt: errors.Is(err, errCorrupt)})
 }
 
-// makeSubmission returns the same spec for every attempt, also after a restart.
+// makeSubmission returns the same spec for every attempt, also after a restart. Only the closures of a route are those of each attempt.
 func (o *Outbox) makeSubmission(ctx context.Context, entry *Entry) (node.Submission, error) {
 	submission := node.Submission{ID: entry.ID, Program: entry.Spec.Program.Digest, FileName: entry.FileName, Time: entry.queueTime}
 	parameters := entry.Parameters
 	if entry.SharedDigests != nil { // Only the entry's own attempts write it.
 		parameters.SharedInputs = entry.SharedDigests
 	}
-	err := o.shared.SetParameters(ctx, &submission, &parameters)
+	err := o.closures.SetParameters(ctx, &submission, &parameters)
 	var digests []string
-	for _, ref := range submission.Parameters.SharedInputs {
+	for _, ref := range submission.Parameters.SharedInputs[:min(len(parameters.SharedInputs), len(submission.Parameters.SharedInputs))] {
 		digests = append(digests, ref.Digest.String())
 	}
 	if err != nil || slices.Equal(digests, parameters.SharedInputs) {

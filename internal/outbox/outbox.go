@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/closure"
 	"cepheid.example/ceres/internal/crew/shared"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
@@ -47,6 +48,7 @@ var (
 // Device is the part of [node.Node] that an outbox uses.
 type Device interface {
 	shared.Device
+	sheet.Device
 	SetHasQueuedSheets(hasQueuedSheets bool)
 	ClaimDiskSpace(size int64) error
 }
@@ -57,6 +59,7 @@ type Outbox struct {
 	device        Device
 	sheets        *sheet.Service
 	shared        *shared.Service
+	closures      *closure.Service
 	logger        *slog.Logger
 	retryInterval time.Duration
 	added         chan struct{}
@@ -84,6 +87,7 @@ func Open(directory string, device Device, logger *slog.Logger) (*Outbox, error)
 		programReferences: map[model.BlobRef]int{},
 		entries:           map[string]*Entry{},
 	}
+	o.closures = closure.NewService(device, o.shared)
 	o.sheets.ListUnsentIDs = o.listUnsentSheetIDs
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err

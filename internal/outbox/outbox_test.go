@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"cepheid.example/ceres/internal/crew/shared/sharedtest"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -29,6 +30,7 @@ var (
 // fakeDevice saves a job unless causes holds its ID, or the empty ID for all jobs.
 type fakeDevice struct {
 	sheet.Device // for the reads, which only sheets need
+	sharedtest.Catalog
 	mutex        sync.Mutex
 	module       []byte
 	causes       map[string]model.Cause

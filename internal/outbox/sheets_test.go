@@ -10,15 +10,21 @@ import (
 	"testing"
 
 	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/shared/sharedtest"
 	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/crew/sheet/sheettest"
 	"cepheid.example/ceres/internal/protocol/model"
 	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
-type meshDevice struct{ *sheettest.SharedMesh }
+type meshDevice struct {
+	*sheettest.SharedMesh
+	*sharedtest.Catalog
+}
 
-func newMeshDevice() meshDevice { return meshDevice{&sheettest.SharedMesh{Mesh: sheettest.NewMesh()}} }
+func newMeshDevice() meshDevice {
+	return meshDevice{&sheettest.SharedMesh{Mesh: sheettest.NewMesh()}, &sharedtest.Catalog{}}
+}
 
 func (meshDevice) SetHasQueuedSheets(bool) {}
 

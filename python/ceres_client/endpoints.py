@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache, lru_cache
-from typing import Literal, NamedTuple, TypeVar, Unpack, cast
+from typing import Literal, NamedTuple, TypedDict, TypeVar, Unpack, cast
 
 from . import models
 from .errors import CeresError, IncompleteSumError, NodeError, UnreachableError
@@ -18,6 +18,9 @@ from .transport import Query, Request, Transport, format_duration, format_path, 
 MAX_STREAM_LINE_COUNT = 128
 # It exceeds the longest wait of a line.
 STREAM_TIMEOUT_SECONDS = 480
+
+ROUTE_PROGRAM = "route"
+CLOSURES_VARIABLE = "CERES_CLOSURES"
 
 Model = TypeVar("Model")
 
@@ -30,6 +33,14 @@ def compute_digest(module: bytes) -> str:
 def is_name(reference: str) -> bool:
     """The node explains an invalid digest."""
     return ":" not in reference
+
+
+class MapOptions(TypedDict, total=False):
+    """Answers to the questions of the check of a map."""
+
+    ignore: Sequence[str]
+    closes: Sequence[str]
+    bbox: str
 
 
 class ResolvedProgram(NamedTuple):
@@ -54,6 +65,20 @@ class Submission:
     """The file name that the job's origin records."""
     verify: bool = False
     """Commit only after two devices have had the same result."""
+    closures: str | None = None
+    """For a route: "off" to ignore the closures, or a version to fix them. The default is "latest"."""
+
+    def select_closures(self) -> "Submission":
+        """Moves `closures`, or the default of a route, into `environment`."""
+        environment = dict(self.environment or {})
+        if self.closures is not None:
+            environment[CLOSURES_VARIABLE] = self.closures
+        elif self.program == ROUTE_PROGRAM:
+            environment.setdefault(CLOSURES_VARIABLE, "latest")
+        return replace(self, environment=environment, closures=None)
+
+    def uses_latest_closures(self) -> bool:
+        return (self.environment or {}).get(CLOSURES_VARIABLE) == "latest"
 
     def make_request(self, collection: Literal["jobs", "outbox"]) -> Request:
         environment = self.environment or {}
@@ -69,7 +94,7 @@ class Submission:
         }
         if self.id is None:
             # The outbox resolves names later, and gives such a job a random ID.
-            has_random_id = collection == "outbox" and bool(self.shared)
+            has_random_id = collection == "outbox" and (bool(self.shared) or self.uses_latest_closures())
             return Request("POST", f"/v1/{collection}", query, self.input, is_idempotent=not has_random_id)
         return Request("PUT", format_path(collection, self.id), query, self.input)
 
@@ -142,6 +167,10 @@ class Endpoints:
 
     def _prepare_job(self, submission: Submission, *, phases: bool = False) -> Callable[[float], models.Job]:
         """Returns a function of wait_seconds that submits the same spec at each call."""
+        submission = submission.select_closures()
+        if submission.uses_latest_closures():
+            version = self._request_json(models.ClosureList, Request("GET", "/v1/closures", {"brief": True}))["version"]
+            submission = replace(submission, closures=version).select_closures()
         program = self._resolve_program(submission.program)
         request = replace(submission, program=program.digest, shared=self._resolve_shared(submission.shared)).make_request("jobs")
         query: Query = {**request.query, "phases": phases}
@@ -222,6 +251,7 @@ class Endpoints:
 
     def enqueue_job(self, submission: Submission) -> models.OutboxEntry:
         """Writes the job to the node's outbox. It is not saved until the mesh is available."""
+        submission = submission.select_closures()
         program = self._resolve_program(submission.program)
         return self._send_with_program(models.OutboxEntry, replace(submission, program=program.digest).make_request("outbox"), program)
 
@@ -231,14 +261,57 @@ class Endpoints:
     def remove_outbox_entry(self, job_id: str) -> None:
         self._transport.send_request(Request("DELETE", format_path("outbox", job_id), is_idempotent=False))
 
-    def publish_file(self, name: str, content: bytes, *, file: str | None = None) -> models.SharedFile:
-        """Makes `content` the latest version of `name`: a program if it is a WASI module, and otherwise an input."""
-        query = {"file": file, "request_id": secrets.token_hex(16)}
+    def publish_file(
+        self,
+        name: str,
+        content: bytes,
+        *,
+        file: str | None = None,
+        role: models.SharedRole | None = None,
+        replaces: Sequence[str] = (),
+        **map_options: Unpack[MapOptions],
+    ) -> models.SharedFile:
+        """Makes `content` the latest version of `name`.
+
+        Raises a `NodeError` with the code version_mismatch if that would overwrite content whose digest is not in `replaces`.
+        The default is what this token has published or last read through this node.
+        """
+        query: Query = {**cast(Query, map_options), "file": file, "role": role, "replaces": replaces, "request_id": secrets.token_hex(16)}
         return self._request_json(models.SharedFile, Request("PUT", format_path("shared", name), query, content))
 
+    def add_closure(
+        self,
+        closure: bytes | tuple[float, float],
+        *,
+        radius_metres: float = 0,
+        note: str | None = None,
+        file: str | None = None,
+        queue: bool = False,
+        **map_options: Unpack[MapOptions],
+    ) -> models.Closure:
+        """Reports a map in which every geometry blocks, or a (latitude, longitude). With `queue`, only the node's outbox gets it."""
+        content, position = (closure, None) if isinstance(closure, bytes) else (b"", f"{closure[0]},{closure[1]}")
+        query: Query = {**cast(Query, map_options), "position": position, "radius": str(radius_metres), "note": note, "file": file, "queue": queue}
+        return self._request_json(models.Closure, Request("POST", "/v1/closures", {**query, "request_id": secrets.token_hex(16)}, content))
+
+    def list_closures(self) -> models.ClosureList:
+        """Returns the closures that a route gets now."""
+        return self._request_json(models.ClosureList, Request("GET", "/v1/closures"))
+
+    def reopen_closures(self, *closure_ids: str) -> None:
+        """Ends these reports, and no others."""
+        self._transport.send_request(Request("POST", "/v1/closures/reopenings", {"id": closure_ids}))
+
+    def rebuild_closures(self) -> None:
+        """Computes the closures anew from the stored reports, after a recovery has lost their index."""
+        self._transport.send_request(Request("POST", "/v1/closures/rebuild"))
+
     def list_shared_files(self, *names: str) -> list[models.SharedFile]:
-        """Without `names`, returns all files."""
-        return self._request_json(models.SharedFileList, Request("GET", "/v1/shared", {"name": names}))["files"]
+        """Without `names`, returns all files. Raises a `NodeError` with the code output_unavailable if one has a conflict."""
+        listed = self._request_json(models.SharedFileList, Request("GET", "/v1/shared", {"name": names}))
+        if conflicts := listed.get("conflicts"):
+            raise NodeError(503, "output_unavailable", "\n".join(conflict["message"] for conflict in conflicts), [])
+        return listed["files"]
 
     def read_shared_file(self, name_or_digest: str) -> bytes:
         return self._transport.send_request(Request("GET", format_path("shared", name_or_digest))).content

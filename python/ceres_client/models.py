@@ -44,6 +44,59 @@ class BuiltinProgramList(TypedDict):
     builtin: list[BuiltinProgram]
 
 
+class Origin(TypedDict):
+    device_id: str
+    device_name: NotRequired[str]
+    file: NotRequired[str]
+    time: str
+    """By that device's clock."""
+
+
+class Closure(TypedDict):
+    bbox: list[float]
+    """West, south, east and north in degrees."""
+    blocked_roads: NotRequired[list[str]]
+    """The first published roads that it blocked when it was reported."""
+    id: str
+    note: NotRequired[str]
+    notices: NotRequired[list[str]]
+    """Only in the answer to a report."""
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
+    state: Literal["active", "queued", "reopened"]
+
+
+SharedRole = Literal["data", "program", "roads", "closures"]
+
+
+class SharedFile(TypedDict):
+    digest: str
+    kind: Literal["input", "program"]
+    name: str
+    notices: NotRequired[list[str]]
+    """Only in the answer to a publication."""
+    origin: NotRequired[Origin]
+    """Who sent a committed or listed job. Jobs of earlier releases have none."""
+    role: SharedRole
+    """What the content of a name must be. Every route gets the files with the role closures."""
+    size: int
+    version: int
+    """Counts from 1. It is 0 for a repeated publication that a later one has replaced."""
+
+
+class ClosureList(TypedDict):
+    layers: list[SharedFile]
+    """The published files with the role closures."""
+    problem: NotRequired[str]
+    """Why no route can be planned now."""
+    report_count: int
+    """Of the active reports."""
+    reports: list[Closure]
+    """The active ones, oldest first, and then those in this node's outbox."""
+    version: NotRequired[str]
+    """The digest of a route's closures, or none. It is missing if there is a problem."""
+
+
 class Content(TypedDict):
     digest: str
     size: int
@@ -100,7 +153,7 @@ class DropFilter(TypedDict):
     destinations: list[str]
 
 
-ErrorCode = Literal["invalid_request", "invalid_program", "unauthorized", "forbidden", "not_found", "unknown_path", "method_not_allowed", "spec_mismatch", "too_large", "program_missing", "shared_missing", "overloaded", "internal", "not_member", "no_majority", "shard_blocked", "timeout", "disk_full", "output_unavailable", "payload_lost", "outbox_full", "shutting_down"]
+ErrorCode = Literal["invalid_request", "invalid_program", "unauthorized", "forbidden", "not_found", "unknown_path", "method_not_allowed", "spec_mismatch", "version_mismatch", "too_large", "program_missing", "shared_missing", "overloaded", "internal", "not_member", "no_majority", "shard_blocked", "timeout", "disk_full", "output_unavailable", "payload_lost", "outbox_full", "shutting_down"]
 
 
 class ErrorDetail(TypedDict):
@@ -121,14 +174,6 @@ class FaultyWorker(TypedDict):
     device_id: str
     job_id: str
     """The job of that result, which may have committed."""
-
-
-class Origin(TypedDict):
-    device_id: str
-    device_name: NotRequired[str]
-    file: NotRequired[str]
-    time: str
-    """By that device's clock."""
 
 
 Kind = Literal["result", "limit_exceeded"]
@@ -333,17 +378,14 @@ class RecoveryPlan(TypedDict):
     """The mildest step that may help."""
 
 
-class SharedFile(TypedDict):
-    digest: str
-    kind: Literal["input", "program"]
+class SharedConflict(TypedDict):
+    message: str
     name: str
-    origin: NotRequired[Origin]
-    """Who sent a committed or listed job. Jobs of earlier releases have none."""
-    size: int
-    version: int
+    versions: list[SharedFile]
 
 
 class SharedFileList(TypedDict):
+    conflicts: NotRequired[list[SharedConflict]]
     files: list[SharedFile]
 
 

@@ -1,10 +1,12 @@
 """Calls every operation of the API on running nodes."""
 
 import base64
+import json
 import re
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -49,6 +51,7 @@ class MeshTest(unittest.TestCase):
             self.check_monitoring,
             self.check_outbox,
             self.check_shared_files,
+            self.check_closures,
             self.check_administration,
         ):
             with self.subTest(check.__name__):
@@ -202,6 +205,10 @@ class MeshTest(unittest.TestCase):
         job = self.reader.run_job(Submission(BEHAVIORS_MODULE, b"trip", arguments=["", "a b"], environment={"K": "V"}, shared=["roads"], file="trip.txt"))
         self.assertEqual(self.reader.read_output(job), b"roads trip")
         self.assertEqual((job["spec"]["arguments"], job["spec"]["environment"], job["origin"]["file"]), (["", "a b"], {"K": "V"}, "trip.txt"))
+        with self.assertRaises(NodeError) as refusal:
+            self.client.publish_file("roads", b"other", replaces=["none"])
+        self.assertEqual(refusal.exception.code, "version_mismatch")
+        self.assertEqual(self.reader.publish_file("roads", b"other", role="data", replaces=[published["digest"]])["version"], 2)
         self.client.unpublish_file("roads")
         self.assertEqual(self.reader.list_shared_files(), [])
 
@@ -213,6 +220,20 @@ class MeshTest(unittest.TestCase):
             self.assertEqual(len(self.reader.get_job_page("verified", worker=device_id)["jobs"]), expected_count)
         self.client.reinstate_worker(outcome["worker"])
         self.assertEqual(self.client.get_status()["faulty_workers"], [])
+
+    def check_closures(self) -> None:
+        road = {"type": "Feature", "properties": {"highway": "primary"}, "geometry": {"type": "LineString", "coordinates": [[2, -1], [2.01, -1]]}}
+        trip = Submission("route", json.dumps(road).encode(), arguments=["--from=-1,2", "--to=-1,2.01"])
+        self.reader.run_job(trip)
+        closure = self.client.add_closure((-1, 2.005), radius_metres=30, note="ford")
+        closures = self.reader.list_closures()
+        self.assertEqual([(report["id"], report["note"]) for report in closures["reports"]], [(closure["id"], "ford")])
+        blocked = self.reader.submit_job(trip, wait_seconds=60)
+        self.assertEqual((blocked["spec"]["environment"], blocked["outcome"]["exit_code"]), ({"CERES_CLOSURES": closures["version"]}, 3))
+        self.assertEqual(self.reader.run_job(replace(trip, closures="off"))["outcome"]["exit_code"], 0)
+        self.client.reopen_closures(closure["id"])
+        self.client.rebuild_closures()
+        self.assertEqual(self.reader.list_closures()["version"], "none")
 
     def check_administration(self) -> None:
         self.assertEqual(self.client.get_policy()["invite_generation"], 1)

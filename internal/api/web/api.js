@@ -2,7 +2,7 @@
 
 /** @typedef {{kind: string, limit?: string, exit_code: number, output?: string, output_size: number, stderr: string, worker: string, cpu_ms: number}} Outcome */
 /** @typedef {{device_id: string, device_name?: string, time: string, file?: string}} JobOrigin */
-/** @typedef {{id: string, state: string, spec: {program: string, input_size: number, shared?: {digest: string}[]}, origin?: JobOrigin, outcome?: Outcome}} Job */
+/** @typedef {{id: string, state: string, spec: {program: string, input_size: number, shared?: {digest: string}[], environment?: Record<string, string>}, origin?: JobOrigin, outcome?: Outcome}} Job */
 /** The states "committed", "failed" and "refused" are the page's own, for a job that is not a sheet or was not saved.
  * So are isResendable, and queuedProgram, the digest in a job's outbox entry.
  * @typedef {Origin & {id: string, state: string, reason?: string, question?: string, other_id?: string, others?: OtherSheet[], repeated?: boolean,

@@ -2,7 +2,7 @@
 import { formatIdQuery, generateId, requestJson } from "./api.js";
 import { getElement, getInput, handleSubmit, showText } from "./dom.js";
 import { formatLimit, programSizes } from "./limits.js";
-import { copySelection, initializeShared, isListCurrent, isUnclassified, listSelectedInputs, refreshMaps, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
+import { copySelection, initializeShared, isListCurrent, listConflictingMaps, listSelectedInputs, refreshSharedFiles, resetChoices, sharedFiles } from "./shared.js";
 import { getSum, matchesQuery } from "./sum.js";
 import { getSubmissionDay, loadToday } from "./today.js";
 import { ROUTE_PROGRAM, SHEET_PROGRAM } from "./transfer.js";
@@ -40,11 +40,10 @@ function computeNodeFields(form) {
   const shared = listSelectedInputs(selection);
   // With digests, every attempt sends the same spec. A route without an ID is safer on the layers that are the latest when it reaches the mesh.
   const usesDigests = isListCurrent() && (id !== "" || !trip);
-  const unclassifiedInputs = shared.filter((file) => !selection.choices.has(file.name) && isUnclassified(file));
+  const references = [...shared.map(({ name, digest }) => (usesDigests ? digest : name)), ...listConflictingMaps(selection)];
   return {
-    parameters: [...shared.map(({ name, digest }) => ["shared", usesDigests ? digest : name]), ...jobArguments.map((argument) => ["arg", argument])],
-    unclassifiedInputs,
-    sharedSize: shared.filter((file) => !unclassifiedInputs.includes(file)).reduce((sum, { size }) => sum + size, 0),
+    parameters: [...references.map((reference) => ["shared", reference]), ...jobArguments.map((argument) => ["arg", argument])],
+    sharedSize: shared.reduce((sum, { size }) => sum + size, 0),
     ...(needsToday(form) && getSubmissionDay()),
     ...((trip || files.length === 0) && { name: trip?.name || [...shared, ...files].map((file) => file.name).join(" + ") || jobArguments.join(" ") }),
   };
@@ -52,13 +51,12 @@ function computeNodeFields(form) {
 
 /** @param {Form} form @returns {Promise<void> | undefined} the request that may change computeNodeFields, if one is needed */
 function refreshNodeFields(form) {
-  if (form.trip) return refreshMaps();
-  if (listSelectedInputs(form.selection).length > 0) return refreshSharedFiles();
+  if (form.trip || listSelectedInputs(form.selection).length > 0) return refreshSharedFiles();
   return needsToday(form) && getSubmissionDay().dayDoubt ? loadToday() : undefined;
 }
 
 /** @param {Form} form @returns {boolean} */
-const hasInput = ({ files, selection, trip, jobArguments }) => files.length + listSelectedInputs(selection).length + (trip ? 0 : jobArguments.length) > 0;
+const hasInput = ({ files, selection, trip, jobArguments }) => files.length + listSelectedInputs(selection).length + listConflictingMaps(selection).length + (trip ? 0 : jobArguments.length) > 0;
 
 /** A browser refuses to read a file that has changed since it was chosen.
  * @param {File} file @returns {Promise<unknown>} */
@@ -105,7 +103,7 @@ function showProgramFields() {
 
 /** @returns {Promise<void>} */
 async function showPublishedFiles() {
-  await (getInput("program").value === ROUTE_PROGRAM ? refreshMaps() : refreshSharedFiles());
+  await refreshSharedFiles();
   for (const { name, size } of sharedFiles.filter(({ kind }) => kind === "program")) {
     if (!programSizes.has(name)) getElement("program").lastChild?.before(new Option(`${name}: published`, name));
     programSizes.set(name, size);

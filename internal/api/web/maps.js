@@ -1,11 +1,16 @@
 // The maps on which a route was planned.
+import { requestJson } from "./api.js";
 import { createElement, getElement, setText } from "./dom.js";
 import { loadShapes } from "./geodata.js";
-import { isListCurrent, isMap, readSharedFile, refreshMaps, sharedFiles } from "./shared.js";
+import { isListCurrent, readSharedFile, refreshSharedFiles, sharedFiles } from "./shared.js";
 
 /** @typedef {import("./geodata.js").Shape} Shape */
 /** @typedef {import("./api.js").Job["spec"]} Spec */
 
+const REQUEST_TIMEOUT_MS = 5000;
+
+/** @type {string | undefined} the version of the closures, unless the last refresh has failed */
+let closureVersion;
 /** @type {Map<string, Shape[]>} the shared inputs of the last route by digest, which the next one probably uses too */
 let cachedShapes = new Map();
 
@@ -20,19 +25,28 @@ export async function loadMaps({ shared = [], input_size: inputSize }, input = n
 /** @returns {NodeListOf<HTMLElement>} those of the routes whose results are open */
 const listWarnings = () => document.querySelectorAll("details[open] .map-warning");
 
+/** @returns {Promise<void>} */
+async function refreshMaps() {
+  const closures = requestJson("/v1/closures?brief=true", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  [closureVersion] = await Promise.all([closures.then(({ version }) => version, () => undefined), refreshSharedFiles()]);
+}
+
 /** @param {HTMLElement} warning @returns {void} */
 function updateWarning(warning) {
-  const names = sharedFiles.filter((file) => isMap(file) && !warning.dataset.digests?.includes(file.digest)).map(({ name }) => name);
+  const names = sharedFiles.filter(({ role, digest }) => role === "roads" && !warning.dataset.digests?.includes(digest)).map(({ name }) => name);
+  const usedVersion = warning.dataset.closures === "off" ? "none" : warning.dataset.closures;
   setText(warning, [
     ...(names.length > 0 ? [`This route was planned without the latest published version of: ${names.join(", ")}.`] : []),
-    ...(isListCurrent() ? [] : ["The published maps cannot be checked now, so this route may cross a new flood or closure."]),
+    ...(closureVersion && closureVersion !== usedVersion ? ["This route was planned without the latest closures. Plan it again."] : []),
+    ...(isListCurrent() && closureVersion ? [] : ["The published maps cannot be checked now, so this route may cross a new flood or closure."]),
   ].join(" "));
 }
 
 /** @param {Spec} spec @returns {Promise<HTMLElement>} an element that showMapWarnings keeps current */
-export async function createMapWarning({ shared = [] }) {
+export async function createMapWarning({ shared = [], environment = {} }) {
   const warning = Object.assign(createElement("p", "", "notice warning map-warning"), { role: "status" });
   warning.dataset.digests = shared.map(({ digest }) => digest).join(" ");
+  warning.dataset.closures = environment.CERES_CLOSURES ?? "none";
   await refreshMaps();
   updateWarning(warning);
   return warning;
@@ -44,6 +58,6 @@ export const showMapWarnings = () => listWarnings().forEach(updateWarning);
 /** @returns {Promise<void>} */
 export async function refreshMapWarnings() {
   if (getElement("send").hidden || listWarnings().length === 0) return;
-  await refreshMaps(true);
+  await refreshMaps();
   showMapWarnings();
 }

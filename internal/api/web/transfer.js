@@ -1,6 +1,5 @@
 // One attempt to bring an upload to its result. Every request may be repeated.
 import { ApiError, formatHex, formatIdQuery, requestJson, sendBlob } from "./api.js";
-import { resolveParameters } from "./shared.js";
 import { storeUpload } from "./storage.js";
 
 /** @typedef {import("./api.js").Job} Job */
@@ -67,7 +66,7 @@ async function sendContent(upload, isQueued, onProgress) {
     return sendBlob("POST", `/v1/sheets?${query}`, upload.content, onProgress);
   }
   const program = upload.program || /** @type {{digest: string}} */ (await sendBlob("POST", "/v1/programs", upload.module)).digest;
-  const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(await resolveParameters(upload))]);
+  const query = new URLSearchParams([["program", program], ["file", upload.name], ["wait", SUBMIT_WAIT], ...(upload.parameters ?? [])]);
   if (isQueued) query.set("delayed", delayed);
   const collection = isQueued ? "/v1/outbox" : "/v1/jobs";
   const [method, target] = upload.id ? ["PUT", `${collection}/${formatIdQuery(upload.id)}&`] : ["POST", `${collection}?`];
@@ -131,14 +130,14 @@ async function isCorrectionOf(saved, targetId) {
 }
 
 /** The outbox has resolved each name once, and the name may have a later version by now.
- * @param {Upload} upload @param {Job["spec"]} spec of the saved job @returns {Promise<Upload>} upload with the versions of spec */
-async function pinSharedInputs(upload, { shared = [] }) {
+ * @param {Upload} upload @param {Job["spec"]} spec of the saved job @returns {Upload} upload with the versions of spec */
+function pinSharedInputs(upload, { shared = [] }) {
   let index = 0;
-  const parameters = (await resolveParameters(upload)).map(([key, value]) => {
+  const parameters = (upload.parameters ?? []).map(([key, value]) => {
     const savedInput = key === "shared" ? shared[index++] : undefined;
     return [key, savedInput && !value.startsWith("sha256:") ? savedInput.digest : value];
   });
-  return { ...upload, parameters, unclassifiedInputs: [] };
+  return { ...upload, parameters };
 }
 
 /** @param {Upload} upload @param {Sheet} queued its result @param {(fraction: number) => void} onProgress @returns {Promise<Sheet>} */
@@ -166,7 +165,7 @@ async function advanceQueuedUpload(upload, queued, onProgress) {
   // Another input may have taken the ID, which only a submission shows. The program's name may resolve to a later release by now.
   /** @type {Job} */
   const { spec } = await callNode("GET", `/v1/jobs/${formatIdQuery(id)}`);
-  return sendContent(entry ? upload : await pinSharedInputs(upload, spec), false, onProgress).catch((error) => {
+  return sendContent(entry ? upload : pinSharedInputs(upload, spec), false, onProgress).catch((error) => {
     if (entry || !error.message.includes(PROGRAM_MISMATCH_REMEDY)) throw error;
     // Earlier releases stored no queuedProgram. Their outbox keeps an entry whose program differs.
     if (spec.program !== (queued.queuedProgram ?? spec.program)) throw error;

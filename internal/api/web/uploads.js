@@ -22,7 +22,6 @@ import { advanceUpload, callNode, getSheet, PHOTO_PROGRAM, ROUTE_PROGRAM } from 
  * @property {boolean} [isDelayed] its next request is not the first since a person asked for it
  * @property {boolean} [mayBeQueued] the node's outbox may have received it
  * @property {string[][]} [parameters] "arg" and "shared" of POST /v1/jobs
- * @property {import("./shared.js").SharedFile[]} [unclassifiedInputs] those of parameters that a route uses only if they prove to be maps
  * @property {number} [sharedSize] of its shared inputs
  * @property {Blob} [module]
  * @property {Blob} [content] kept until the upload has a result that is not resendable, and for the drawing of a route

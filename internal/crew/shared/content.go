@@ -1,14 +1,3 @@
-// Package shared publishes inputs and programs under names, without a protocol of its own.
-//
-// The content of a file is the output of a job that copies its input, and whose ID is the digest.
-// Each name has a log of its versions, and one more log lists the names. A name is
-// resolved anew for each job, so a job never gets a version that was replaced before it was sent.
-//
-// Logs have no gaps: those that a recovery leaves are filled before the next lookup. A version
-// names the one that it replaces, so the entries that a fork's losing side adds to a log replace none of the winner's.
-// Each publication also has a record under an ID of its own, which a merge cannot replace. The records show
-// whether both sides have changed a name, which then has no content until it is published again.
-// So has a name whose last entry may be one that an abandoned device has returned; see versionCursor.
 package shared
 
 import (
@@ -19,89 +8,26 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/sheet"
+	"cepheid.example/ceres/internal/crew/event"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
 
-// The prefixes of job IDs, which sheet.CheckJobID reserves.
 const (
-	contentPrefix     = sheet.SharedFilePrefix + "content/"
-	versionLogPrefix  = sheet.SharedFilePrefix + "version/"
-	nameLog           = sheet.SharedFilePrefix + "name/"
-	requestPrefix     = sheet.SharedFilePrefix + "request/"
-	repairPrefix      = model.RepairMarkerPrefix
-	publicationPrefix = sheet.SharedFilePrefix + "publication/"
-)
-
-const (
+	contentPrefix = model.SharedFilePrefix + "content/"
 	// contentTimeout bounds the wait for the commit of a file's content.
 	contentTimeout = 2 * time.Minute
-	// entryTimeout bounds the wait for the commit of a log entry, which only adds its origin.
-	entryTimeout   = 2 * time.Second
 	maxCachedSizes = 4096
 )
 
-// copyModule has an added custom section, so that no sum takes its jobs for the records of sheets.
+// copyModule has an added custom section, so that its jobs are no events.
 var (
-	copyModule = slices.Concat(sheet.GetRecordModule(), []byte("\x00\x07\x06shared"))
-	copyDigest = model.MakeBlobRef(copyModule).Digest
+	copyModule  = slices.Concat(event.GetModule(), []byte("\x00\x07\x06shared"))
+	copyProgram = event.NewProgram(func() ([]byte, error) { return copyModule, nil })
 )
-
-// Device is the part of [node.Node] that a service uses.
-type Device interface {
-	sheet.Device
-	OpenProgram(digest model.Digest) (io.ReadCloser, error)
-	IsGroupMember(shard model.Shard) bool
-}
-
-// Service is safe for concurrent use.
-type Service struct {
-	device          Device
-	installations   singleflight.Group // by digest
-	repairs         singleflight.Group // by the key of runRepairOnce
-	finishedRepairs sync.Map           // a set of such keys
-	cursors         sync.Map           // a versionCursor by log prefix and history key
-	mergedHeads     sync.Map           // by name, a hash of the heads that mergeHeads has last checked
-	pollCache       listingCache
-
-	mutex        sync.Mutex
-	knownLengths map[string]int // by log prefix
-	sizes        map[model.Digest]uint32
-}
-
-// NewService returns a service with empty caches.
-func NewService(device Device) *Service {
-	return &Service{device: device, knownLengths: map[string]int{}, sizes: map[model.Digest]uint32{}}
-}
-
-func newError(code client.Code, format string, arguments ...any) error {
-	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
-}
-
-func checkAnswer(answer model.Answer, err error) (model.Answer, error) {
-	if err == nil && answer.State == model.StateUnavailable {
-		err = &sheet.UnavailableError{Answer: answer}
-	}
-	return answer, err
-}
-
-// submitCopy runs copyModule on input. It returns the job that holds the ID.
-func (s *Service) submitCopy(ctx context.Context, submission node.Submission, input []byte) (model.Answer, error) {
-	err := s.installProgram(ctx, copyDigest, func(context.Context) ([]byte, error) { return copyModule, nil })
-	if err != nil {
-		return model.Answer{}, err
-	}
-	submission.Program, submission.Input, submission.InputSize = copyDigest, bytes.NewReader(input), int64(len(input))
-	answer, _, err := s.device.Submit(ctx, submission)
-	return checkAnswer(answer, err)
-}
 
 // installProgram stores the module on the device, unless it is there.
 func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadModule func(context.Context) ([]byte, error)) error {
@@ -121,8 +47,9 @@ func (s *Service) installProgram(ctx context.Context, digest model.Digest, loadM
 	return err
 }
 
-// storeContent returns once every device can read content by its digest.
-func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content []byte, fileName string) error {
+// StoreContent returns once every device can read content by its digest.
+func (s *Service) StoreContent(ctx context.Context, content []byte, fileName string) error {
+	ref := model.MakeBlobRef(content)
 	// Any other copy may be read from this device's cache, which no reader asks.
 	reader, copyCount, err := s.openCopy(ctx, ref.Digest, func(answer *model.Answer) bool {
 		return ref.IsInline() || s.device.IsGroupMember(answer.Shard)
@@ -133,7 +60,7 @@ func (s *Service) storeContent(ctx context.Context, ref model.BlobRef, content [
 		return err
 	}
 	id := formatContentID(ref.Digest, copyCount)
-	answer, err := s.submitCopy(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, content)
+	answer, _, err := s.jobs.SubmitJob(ctx, node.Submission{ID: id, FileName: fileName, Wait: contentTimeout}, copyProgram, content)
 	switch {
 	case err != nil:
 		return err
@@ -154,12 +81,28 @@ func formatContentID(digest model.Digest, copyIndex int) string {
 }
 
 // findContent returns a committed job whose output has digest.
-func (s *Service) findContent(ctx context.Context, digest model.Digest, copyIndex int) (model.Answer, error) {
-	answer, err := checkAnswer(s.device.Get(ctx, formatContentID(digest, copyIndex), 0))
-	if err == nil && (answer.Outcome == nil || answer.Outcome.OutputRef.Digest != digest) {
-		err = newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
+func (s *Service) findContent(ctx context.Context, digest model.Digest, copyIndex int) (*model.Answer, error) {
+	answer, err := s.jobs.ReadJob(ctx, formatContentID(digest, copyIndex), 0)
+	if err != nil || answer != nil && answer.Outcome != nil && answer.Outcome.OutputRef.Digest == digest {
+		return answer, err
 	}
-	return answer, err
+	// The versions of a returning device are merged before its jobs.
+	if name := s.findNameOfContent(digest); name != "" {
+		return nil, NewUnavailableError("the mesh lacks the content %s of %q; it is back within a minute if a device that has it has just returned, "+
+			"and otherwise a recovery has lost it, and it must be published again", digest, name)
+	}
+	return nil, newError(client.CodeSharedMissing, "no shared file has the digest %s; publish it with `ceres publish`", digest)
+}
+
+// findNameOfContent returns a name that has digest in the installed view, or "".
+func (s *Service) findNameOfContent(digest model.Digest) string {
+	names, _ := makeCompleteTable(s.device.GetCatalog()).ListNames() // A lookup reports the error.
+	for _, file := range slices.Concat(names...) {
+		if file.Content.Size > 0 && file.Content.Digest == digest || file.Layer.Size > 0 && file.Layer.Digest == digest {
+			return file.Name
+		}
+	}
+	return ""
 }
 
 // OpenContent returns the verified bytes of a published file.
@@ -176,10 +119,10 @@ func (s *Service) openCopy(ctx context.Context, digest model.Digest, isEligible 
 		if err != nil {
 			return nil, copyIndex, cmp.Or(unavailableErr, err)
 		}
-		if !isEligible(&answer) {
+		if !isEligible(answer) {
 			continue
 		}
-		reader, err := s.device.OpenOutput(ctx, &answer)
+		reader, err := s.device.OpenOutput(ctx, answer)
 		if !errors.Is(err, node.ErrOutputUnavailable) {
 			return reader, copyIndex, err
 		}
@@ -187,7 +130,8 @@ func (s *Service) openCopy(ctx context.Context, digest model.Digest, isEligible 
 	}
 }
 
-func (s *Service) readContent(ctx context.Context, ref model.BlobRef) ([]byte, error) {
+// ReadContent is OpenContent for a whole file.
+func (s *Service) ReadContent(ctx context.Context, ref model.BlobRef) ([]byte, error) {
 	reader, err := s.OpenContent(ctx, ref)
 	if err != nil {
 		return nil, err
@@ -196,23 +140,27 @@ func (s *Service) readContent(ctx context.Context, ref model.BlobRef) ([]byte, e
 	return content, errors.Join(err, reader.Close())
 }
 
-// findSize reads the mesh once per digest.
-func (s *Service) findSize(ctx context.Context, digest model.Digest) (uint32, error) {
+// FindContent reads the mesh once per digest, and not at all for the content of a name.
+func (s *Service) FindContent(ctx context.Context, digest model.Digest) (model.BlobRef, error) {
 	s.mutex.Lock()
 	size, isKnown := s.sizes[digest]
 	s.mutex.Unlock()
 	if isKnown {
-		return size, nil
+		return model.BlobRef{Digest: digest, Size: size}, nil
 	}
 	answer, err := s.findContent(ctx, digest, 0)
 	if err != nil {
-		return 0, err
+		return model.BlobRef{}, err
 	}
+	s.rememberSize(answer.Outcome.OutputRef)
+	return answer.Outcome.OutputRef, nil
+}
+
+func (s *Service) rememberSize(ref model.BlobRef) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.sizes) == maxCachedSizes {
 		clear(s.sizes)
 	}
-	s.sizes[digest] = answer.Outcome.OutputRef.Size
-	return answer.Outcome.OutputRef.Size, nil
+	s.sizes[ref.Digest] = ref.Size
 }

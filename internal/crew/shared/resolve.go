@@ -2,14 +2,17 @@ package shared
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"cepheid.example/ceres/client"
-	"cepheid.example/ceres/internal/crew/sheet"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
 )
+
+// sheetProgramName is the built-in program whose jobs are sheets.
+const sheetProgramName = "tally"
 
 // builtinDigests maps the name of a built-in program to its model.Digest.
 var builtinDigests sync.Map
@@ -26,14 +29,14 @@ func (s *Service) ResolveProgram(ctx context.Context, reference string) (model.D
 		return model.Digest{}, newError(client.CodeInvalidRequest,
 			"parameter program is %.256q; expected sha256: and 64 hexadecimal digits, as POST /v1/programs returns, or the name of a built-in or published program", reference)
 	}
-	file, err := s.findFile(ctx, reference)
-	if err == nil && file.Kind != client.SharedProgram {
-		err = newError(client.CodeInvalidProgram, "%q is published as an input, not as a program", reference)
-	}
+	files, err := s.FindFiles(ctx, reference)
 	if err != nil {
 		return model.Digest{}, err
+	} else if files[0].Role != RoleProgram {
+		return model.Digest{}, newError(client.CodeInvalidProgram, "%q is published as an input, not as a program", reference)
 	}
-	return file.Content.Digest, s.installProgram(ctx, file.Content.Digest, func(ctx context.Context) ([]byte, error) { return s.readContent(ctx, file.Content) })
+	ref := files[0].Content
+	return ref.Digest, s.installProgram(ctx, ref.Digest, func(ctx context.Context) ([]byte, error) { return s.ReadContent(ctx, ref) })
 }
 
 // InstallBuiltin stores a built-in program on the device, unless it is there.
@@ -51,14 +54,23 @@ func (s *Service) InstallBuiltin(ctx context.Context, name string) (model.Digest
 	return digest, s.installProgram(ctx, digest, func(context.Context) ([]byte, error) { return programs.Load(name) })
 }
 
-// ResolveContent returns the file for a name or a digest.
-func (s *Service) ResolveContent(ctx context.Context, reference string) (model.BlobRef, error) {
-	if digest, isDigest := model.ParseDigest(reference); isDigest {
-		size, err := s.findSize(ctx, digest)
-		return model.BlobRef{Digest: digest, Size: size}, err
+// ResolveContents returns the file for each name or digest. All names are read at one time.
+func (s *Service) ResolveContents(ctx context.Context, references ...string) ([]model.BlobRef, error) {
+	files, err := s.FindFiles(ctx, slices.DeleteFunc(slices.Clone(references), isDigest)...)
+	if err != nil {
+		return nil, err
 	}
-	file, err := s.findFile(ctx, reference)
-	return file.Content, err
+	return MapConcurrently(references, func(reference string) (model.BlobRef, error) {
+		if digest, isDigest := model.ParseDigest(reference); isDigest {
+			return s.FindContent(ctx, digest)
+		}
+		return files[slices.IndexFunc(files, func(file File) bool { return file.Name == reference })].Content, nil
+	})
+}
+
+func isDigest(reference string) bool {
+	_, isValid := model.ParseDigest(reference)
+	return isValid
 }
 
 // CheckParameters makes the checks that need no mesh.
@@ -72,11 +84,11 @@ func CheckParameters(program model.Digest, parameters *client.Parameters) error 
 		return newError(client.CodeInvalidRequest, "%v", err)
 	}
 	// Sums tell sheets apart by their input alone.
-	if programs.FindName(program.String()) == sheet.ProgramName {
-		return newError(client.CodeInvalidRequest, "%s takes no arguments, environment variables or shared inputs; send the sheet as the input", sheet.ProgramName)
+	if programs.FindName(program.String()) == sheetProgramName {
+		return newError(client.CodeInvalidRequest, "%s takes no arguments, environment variables or shared inputs; send the sheet as the input", sheetProgramName)
 	}
 	for _, reference := range parameters.SharedInputs {
-		if _, isDigest := model.ParseDigest(reference); !isDigest && err == nil {
+		if !isDigest(reference) && err == nil {
 			err = CheckName(reference)
 		}
 	}
@@ -89,8 +101,7 @@ func (s *Service) SetParameters(ctx context.Context, submission *node.Submission
 	if err != nil || !parameters.HasParameters() {
 		return err
 	}
-	references := parameters.SharedInputs
-	refs, err := mapConcurrently(len(references), func(index int) (model.BlobRef, error) { return s.ResolveContent(ctx, references[index]) })
+	refs, err := s.ResolveContents(ctx, parameters.SharedInputs...)
 	submission.Parameters = model.ParameterValues{Arguments: parameters.Arguments, Environment: parameters.Environment, SharedInputs: refs, NeedsVerification: parameters.NeedsVerification}
 	submission.OpenSharedInput = s.OpenContent
 	return err

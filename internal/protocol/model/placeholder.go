@@ -14,7 +14,7 @@ const (
 	LostEntryValue = "?"
 )
 
-// IsPlaceholder reports whether a repair of the shared files has written the job, which then holds no user data.
+// IsPlaceholder reports whether an earlier release's repair of the shared files has written the job, which then holds no user data.
 // Both sides of a fork write such jobs under the same IDs.
 func (j *Job) IsPlaceholder() bool {
 	if !strings.HasPrefix(j.ID, SharedFilePrefix) || j.Spec.Input.Size > 0 {

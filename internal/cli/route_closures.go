@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/crew/closure"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+type closuresFlag struct {
+	NoClosures bool `help:"Plan a route without the reported closures and the published closure layers."`
+}
+
+// selectClosures returns the parameters of a route with the closures that the flag asks for, and any others unchanged.
+func (f *closuresFlag) selectClosures(program client.Program, parameters client.Parameters) (client.Parameters, error) {
+	digest, _ := model.ParseDigest(program.Digest)
+	_, isSelected := parameters.Environment[client.ClosuresVariable]
+	switch isRoute := closure.IsRoute(digest); {
+	case f.NoClosures && (!isRoute || isSelected):
+		return parameters, newUsageError("--no-closures needs the built-in %s, without --env %s", client.RouteProgram, client.ClosuresVariable)
+	case f.NoClosures:
+		return parameters.WithClosures(client.ClosuresOff), nil
+	case isRoute:
+		return parameters.SelectClosures(), nil
+	}
+	return parameters, nil
+}
+
+// resolveInputs is resolveParameters, and also says which closures a route gets. After an error it returns parameters.
+func (s *session) resolveInputs(ctx context.Context, console *Console, parameters client.Parameters, timeout time.Duration) (client.Parameters, error) {
+	if parameters.Environment[client.ClosuresVariable] != client.ClosuresLatest {
+		return s.resolveParameters(ctx, parameters, timeout)
+	}
+	var list *client.ClosureList
+	var lookup errgroup.Group // Both lookups then share one barrier.
+	lookup.Go(func() (err error) {
+		list, err = callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.ClosureList, error) {
+			return nodeClient.GetClosureVersion(ctx)
+		})
+		return err
+	})
+	resolved, err := s.resolveParameters(ctx, parameters.WithClosures(client.ClosuresOff), timeout)
+	if err = cmp.Or(err, lookup.Wait()); err != nil {
+		return parameters, err
+	}
+	console.printNotice("%s", describeClosures(list))
+	for _, queued := range list.Reports {
+		console.printNotice("warning: closure %s is still in this device's outbox, and the route does not avoid it", queued.ID)
+	}
+	return resolved.WithClosures(list.Version), nil
+}
+
+// describeOtherClosures returns a warning if job, which holds the ID of a route with parameters, was planned on other closures, and otherwise "".
+func describeOtherClosures(job *client.Job, parameters *client.Parameters) string {
+	used, expected := job.Spec.Environment[client.ClosuresVariable], parameters.Environment[client.ClosuresVariable]
+	if used == expected || expected == client.ClosuresLatest || job.State == client.StateQueued {
+		return ""
+	}
+	return "warning: this job ID already has a route, which was planned with " + client.ClosuresVariable + "=" + used +
+		"; the closures have changed since, so plan it again under a new ID"
+}

@@ -1,0 +1,103 @@
+package closure
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"slices"
+
+	"cepheid.example/ceres/client"
+	"cepheid.example/ceres/internal/node"
+	"cepheid.example/ceres/internal/programs"
+	"cepheid.example/ceres/internal/protocol/model"
+)
+
+// IsRoute reports whether the jobs of program get the closures.
+func IsRoute(program model.Digest) bool {
+	return programs.FindName(program.String()) == client.RouteProgram
+}
+
+// SetParameters is shared.Service.SetParameters, and also gives a route the closures that its client.ClosuresVariable selects.
+// It sets that variable to their version.
+func (s *Service) SetParameters(ctx context.Context, submission *node.Submission, parameters *client.Parameters) error {
+	if !IsRoute(submission.Program) {
+		return s.files.SetParameters(ctx, submission, parameters)
+	}
+	type selection struct {
+		version string
+		content []byte
+		err     error
+	}
+	selections := make(chan selection, 1)
+	go func() { // Both lookups then share one barrier.
+		version, content, err := s.selectClosures(ctx, parameters.SelectClosures().Environment[client.ClosuresVariable])
+		selections <- selection{version, content, err}
+	}()
+	err := s.files.SetParameters(ctx, submission, parameters)
+	selected := <-selections
+	if err != nil {
+		return err
+	} else if selected.err != nil {
+		return selected.err
+	}
+	values := &submission.Parameters
+	values.Environment = parameters.WithClosures(selected.version).Environment
+	if len(selected.content) > 0 {
+		ref := model.MakeBlobRef(selected.content)
+		values.SharedInputs = append(values.SharedInputs, ref)
+		submission.OpenSharedInput = func(ctx context.Context, requested model.BlobRef) (io.ReadCloser, error) {
+			if requested == ref {
+				return io.NopCloser(bytes.NewReader(selected.content)), nil
+			}
+			return s.files.OpenContent(ctx, requested)
+		}
+	}
+	if err := values.Validate(); err != nil {
+		return newError(client.CodeInvalidRequest, "%v, and the closures of a route are one of them", err)
+	}
+	return nil
+}
+
+// selectClosures returns the version and the bytes for a value of client.ClosuresVariable.
+func (s *Service) selectClosures(ctx context.Context, value string) (version string, content []byte, err error) {
+	digest, isDigest := model.ParseDigest(value)
+	switch {
+	case value == client.ClosuresOff || value == client.ClosuresNone:
+		return value, nil, nil
+	case value != client.ClosuresLatest && !isDigest:
+		return "", nil, newError(client.CodeInvalidRequest, "%s is %.80q; expected %s, %s, %s or a version that `ceres closures list` has printed",
+			client.ClosuresVariable, value, client.ClosuresLatest, client.ClosuresOff, client.ClosuresNone)
+	}
+	set, isCached := s.sets.findValue(digest.String())
+	if !isCached {
+		set, err = s.ReadSet(ctx)
+	}
+	switch {
+	case err == nil && (!isDigest || set.Version == digest.String()):
+		return set.Version, set.content, nil
+	case !isDigest:
+		return "", nil, err
+	}
+	ref, err := s.files.FindContent(ctx, digest)
+	if err == nil {
+		content, err = s.files.ReadContent(ctx, ref)
+	}
+	return digest.String(), content, err
+}
+
+// RemoveClosures returns the parameters of a route as they were before SetParameters chose a version of the closures.
+// Two submissions that are equal without it are one job, so that repeating an ID returns its outcome although the closures have changed.
+func RemoveClosures(spec model.Spec) model.Spec {
+	values := spec.Parameters.Decode()
+	version := values.Environment[client.ClosuresVariable]
+	if !IsRoute(spec.Program.Digest) || version == client.ClosuresOff {
+		return spec
+	}
+	if last := len(values.SharedInputs) - 1; last >= 0 && values.SharedInputs[last].Digest.String() == version {
+		values.SharedInputs = slices.Delete(values.SharedInputs, last, last+1)
+	}
+	maps.DeleteFunc(values.Environment, func(key, _ string) bool { return key == client.ClosuresVariable })
+	spec.Parameters = values.Encode()
+	return spec
+}

@@ -1,0 +1,60 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+
+	"cepheid.example/ceres/internal/crew/closure"
+	"cepheid.example/ceres/internal/crew/event"
+)
+
+// isClosure reports whether the entry's input is a closure.Event.
+func (e *Entry) isClosure() bool {
+	return strings.HasPrefix(e.ID, closure.EventPrefix) && e.Spec.Program.Digest == event.ProgramDigest
+}
+
+func (o *Outbox) readClosure(entry *Entry) (*closure.Event, error) {
+	value, err := readBlob(filepath.Join(o.directory, entry.fileName), entry.Spec.Input)
+	if err != nil {
+		return nil, err
+	}
+	return closure.DecodeEvent(value)
+}
+
+// ListClosures returns the readable reports that wait here, sorted by ID.
+func (o *Outbox) ListClosures() (reports []*closure.Event) {
+	for _, entry := range o.List() {
+		if !entry.isClosure() {
+			continue
+		}
+		if report, err := o.readClosure(&entry); err == nil {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// flushClosure deletes the entry only once every later route has its report. No answer of the mesh rejects it.
+func (o *Outbox) flushClosure(ctx context.Context, entry *Entry) error {
+	report, err := o.readClosure(entry)
+	if err == nil {
+		_, err = o.closures.SaveEvent(ctx, report)
+	}
+	switch unavailable, isUnavailable := errors.AsType[*event.UnavailableError](err); {
+	case errors.Is(err, errCorrupt):
+		return o.rejectEntry(entry, progress{Rejection: err.Error(), IsCorrupt: true})
+	case isUnavailable:
+		return checkCause(unavailable.Answer)
+	case err != nil:
+		return err
+	}
+	return o.finishEntry(entry)
+}
+
+// awaitsClosure reports whether entry is a route that would overtake a report of this device. One with a Failure stops no route.
+func (o *Outbox) awaitsClosure(entry *Entry) bool {
+	return closure.IsRoute(entry.Spec.Program.Digest) &&
+		len(o.listQueuedEntries(func(other *Entry) bool { return other.isClosure() && other.Failure == "" })) > 0
+}
