@@ -11,6 +11,7 @@ import tempfile
 from pathlib import Path
 
 from .checker import Checker, run_checks
+from .closures import Drivers
 from .crews import Crews
 from .history import Entry, HistoryWriter, get_time, read_faults, read_history
 from .mesh import Mesh
@@ -29,18 +30,20 @@ def read_endpoints(path: Path) -> dict[str, str]:
     return dict(rows)
 
 
-async def generate_load(crews: Crews, rate: float) -> None:
-    await asyncio.gather(crews.recorder.generate_load(rate), crews.generate_load())
+async def generate_load(crews: Crews, drivers: Drivers, rate: float) -> None:
+    await asyncio.gather(crews.recorder.generate_load(rate), crews.generate_load(), drivers.generate_load())
 
 
 async def record_remote(options: argparse.Namespace) -> None:
     recorder = Recorder(read_endpoints(options.endpoints), HistoryWriter(options.history), options.seed)
     crews = Crews(recorder, options.seed)
+    drivers = Drivers(crews, options.seed)
     await crews.publish_first_versions()
+    await drivers.publish_map()
     if options.fault_free_duration > 0:
         await recorder.measure_executions(options.rate, options.fault_free_duration)
     print(f"faults may start now, at {get_time():.3f}", file=sys.stderr)
-    load = asyncio.create_task(generate_load(crews, options.rate))
+    load = asyncio.create_task(generate_load(crews, drivers, options.rate))
     deadline = get_time() + options.duration
     while get_time() < deadline:
         await asyncio.sleep(1)
@@ -48,7 +51,7 @@ async def record_remote(options: argparse.Namespace) -> None:
     load.cancel()
     print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
     await recorder.read_back()
-    await crews.read_final_sums()
+    await asyncio.gather(crews.read_final_sums(), drivers.plan_final_route())
 
 
 async def record_local(options: argparse.Namespace, data_directory: Path) -> None:
@@ -63,9 +66,11 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
         start = get_time()
         await mesh.create()
         print(f"{len(recorder.tokens)} nodes ready after {get_time() - start:.1f} s", file=sys.stderr)
+        drivers = Drivers(crews, options.seed)
         await crews.publish_first_versions()
+        await drivers.publish_map()
         await recorder.measure_executions(options.rate, options.fault_free_duration)
-        load = asyncio.create_task(generate_load(crews, options.rate))
+        load = asyncio.create_task(generate_load(crews, drivers, options.rate))
         injector = OutputFaultInjector(mesh, options.seed, options.partition_duration)
         await run_faults(injector, options.faults, options.duration, options.max_duration)
         load.cancel()
@@ -77,7 +82,7 @@ async def record_local(options: argparse.Namespace, data_directory: Path) -> Non
             print(summarize_backhauls(), file=sys.stderr)
         print(f"reading back; {recorder.skipped_client_count} clients were skipped", file=sys.stderr)
         await asyncio.gather(recorder.read_back(), mesh.wait_until_ready("after all faults", mesh.nodes))
-        await crews.read_final_sums()
+        await asyncio.gather(crews.read_final_sums(), drivers.plan_final_route())
         await injector.check_no_fork()
         await mesh.check_no_faulty_worker()
         await mesh.stop_nodes(mesh.nodes)

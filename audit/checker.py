@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
+from .closure_checker import ClosureChecker
 from .crew_checker import Cases, CrewChecker
 from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing
 
@@ -58,6 +59,7 @@ class Checker:
     def __init__(self, entries: list[Entry]) -> None:
         self.entries = entries
         self.crews = CrewChecker(entries)
+        self.closures = ClosureChecker(entries, self.crews)
         self.forks = [entry for entry in entries if isinstance(entry, Fork)]
         self.all_calls = [entry for entry in entries if isinstance(entry, Call)]
         self.void_calls = [call for call in self.all_calls if self.is_void(call)]
@@ -300,6 +302,7 @@ class Checker:
             f"complete listings: {sum(isinstance(entry, Listing) for entry in self.entries)}",
             f"sheets: {dict(Counter(call.state or str(call.status or 'none') for calls in self.crews.calls_by_site.values() for call in calls))}",
             f"sums: {len(self.crews.sums)}, {sum(total.has_all_shards for total in self.crews.sums)} with all shards",
+            f"routes: {len(self.closures.routes)}, past {len(self.closures.calls_by_cell)} reported cells",
             f"longest time from save to commit: {max((job.commit_time - job.save_time for job in polled_jobs), default=0):.1f} s",
             f"saved jobs that met a blocked shard, the exception to P4: {sum(job.was_blocked for job in self.saved_jobs)}",
         ]
@@ -342,6 +345,7 @@ CHECKS: dict[str, Callable[[Checker], Cases]] = {
     "origin": Checker.check_no_invented_jobs,
     "sender": Checker.check_senders,
     "shared files": Checker.check_shared_files,
+    "closures": lambda checker: checker.closures.check_routes(),
     "sum totals": lambda checker: checker.crews.check_sums(),
     "sum outbox": lambda checker: checker.crews.check_outboxes(),
     "sum questions": lambda checker: checker.crews.check_questions(),

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from .history import Entry, Fault, Fork, SharedAccess, SheetCall, SumCall
+from .history import ClosureCall, Entry, Fault, Fork, RouteCall, SharedAccess, SheetCall, SumCall
 
 # A check yields one item per case: None if the promise held, or a description of the violation.
 Cases = Iterator[str | None]
@@ -44,7 +44,7 @@ class CrewChecker:
             if isinstance(entry, SheetCall):
                 self.calls_by_site[entry.site].append(entry)
 
-    def find_fork(self, call: SheetCall | SumCall | SharedAccess) -> Fork | None:
+    def find_fork(self, call: SheetCall | SumCall | SharedAccess | ClosureCall | RouteCall) -> Fork | None:
         return next((fork for fork in self.forks if fork.includes_answer(call.endpoint, call.start, call.end)), None)
 
     def get_effect_time(self, call: SheetCall) -> float:
@@ -55,7 +55,7 @@ class CrewChecker:
             return math.inf
         return max(call.end, fork.end) if fork else call.end
 
-    def get_delivery_deadline(self, call: SheetCall) -> float:
+    def get_delivery_deadline(self, call: SheetCall | ClosureCall) -> float:
         """Return the end of the first 60 s in which the outbox could reach a majority, or infinity if its disk was replaced sooner."""
         start = call.end
         for fault in self.faults:

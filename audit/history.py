@@ -105,6 +105,30 @@ class SharedAccess:
 
 
 @dataclass
+class ClosureCall:
+    """operation is add or reopen. state is that of the answer: active, queued or reopened, or empty after a failure."""
+
+    cell: int
+    operation: str
+    endpoint: str
+    start: float
+    end: float = 0
+    state: str = ""
+
+
+@dataclass
+class RouteCall:
+    """A committed route. failure is the outcome of one that has not exited with 0."""
+
+    endpoint: str
+    start: float
+    end: float = 0
+    avoided_cells: list[int] = field(default_factory=list)
+    failure: str = ""
+    is_final: bool = False
+
+
+@dataclass
 class Fault:
     """audit/README.md defines the kinds that the checker interprets, and their fields."""
 
@@ -148,7 +172,7 @@ class HealthCheck:
     problem: str = ""
 
 
-Entry = Call | Listing | SheetCall | SumCall | SharedAccess | Fault | Fork | ExecutionCount | HealthCheck
+Entry = Call | Listing | SheetCall | SumCall | SharedAccess | ClosureCall | RouteCall | Fault | Fork | ExecutionCount | HealthCheck
 ENTRY_TYPES: dict[str, type[Entry]] = {entry_type.__name__: entry_type for entry_type in get_args(Entry)}
 
 

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from .checker import CHECKS, Checker, run_checks
 from .guest import compute_sha256
-from .history import Call, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing, SharedAccess, SheetCall, SumCall
+from .history import Call, ClosureCall, Entry, ExecutionCount, Fault, Fork, HealthCheck, Listing, RouteCall, SharedAccess, SheetCall, SumCall
 from .replies import JSONObject, convert_stream_answer, decode_response
 from .transport import Response
 
@@ -40,8 +40,15 @@ REPLACEMENT = replace(CORRECTION, role="replacement")
 FIRST_VERSION = SharedAccess("publish", "roads", "a", 1, 2, 200, "first", 1)
 SECOND_VERSION = SharedAccess("publish", "roads", "a", 3, 4, 200, "second", 2)
 JOB_ON_NAME = SharedAccess("job", "roads", "b", 5, 6, 200, "first")
+CLOSURE = ClosureCall(7, "add", "a", 10, 11, "active")
+REOPENING = ClosureCall(7, "reopen", "a", 12, 13, "reopened")
+DETOUR = RouteCall("b", 200, 201, [7], is_final=True)
+DIRECT_ROUTE = replace(DETOUR, avoided_cells=[])
 
 VALID_HISTORIES: dict[str, list[Entry]] = {
+    "closure": [CLOSURE, replace(DIRECT_ROUTE, start=10.5), DETOUR],
+    "reopening": [CLOSURE, REOPENING, replace(DETOUR, start=12.5), replace(DIRECT_ROUTE, start=11.5), DIRECT_ROUTE],
+    "closure beyond a fork": [FORK, replace(CLOSURE, endpoint="small", start=25, end=26), replace(DIRECT_ROUTE, start=30), DETOUR],
     "repeated sheet": [SHEET, SHEET, SUM, replace(EMPTY_SUM, start=10.5), replace(EMPTY_SUM, has_all_shards=False)],
     "unanswered correction": [SHEET, replace(CORRECTION, state=""), SUM, replace(SUM, totals={"Camp": 10})],
     "interrupted correction": [SHEET, replace(CORRECTION, state=""), replace(SUM, undecided_sites=["Camp"])],
@@ -134,6 +141,13 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, name="floods")]),
     ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, status=422, error_code="shared_missing")]),
     ("shared files", [replace(SUBMISSION, status=422, error_code="shared_missing")]),
+    ("closures", [CLOSURE, DIRECT_ROUTE]),
+    ("closures", [replace(CLOSURE, state="queued"), DIRECT_ROUTE]),
+    ("closures", [CLOSURE, REOPENING, DETOUR]),
+    ("closures", [DETOUR]),
+    ("closures", [CLOSURE, replace(DETOUR, is_final=False)]),
+    ("closures", [replace(DIRECT_ROUTE, failure="exit code 1")]),
+    ("closures", [FORK, replace(CLOSURE, endpoint="small", start=25, end=26), DIRECT_ROUTE]),
     ("sum totals", [SHEET, SHEET, replace(SUM, totals={"Camp": 2})]),
     ("sum totals", [SHEET, EMPTY_SUM]),
     ("sum totals", [SHEET, CORRECTION, SUM]),
