@@ -27,11 +27,8 @@ class ClosureChecker:
         calls = [call for call in self.calls_by_cell.get(cell, []) if call.start < route.end]
         started = {call.operation for call in calls}
         effective = {call.operation for call in calls if effect_times[id(call)] < route.start and not self.crews.find_fork(route)}
-        if cell in route.avoided_cells:
-            is_valid = "add" in started and "reopen" not in effective
-        else:
-            is_valid = "add" not in effective or "reopen" in started
-        verb = "avoids" if cell in route.avoided_cells else "crosses"
+        may_be_closed, may_be_open = "add" in started and "reopen" not in effective, "add" not in effective or "reopen" in started
+        is_valid, verb = (may_be_closed, "avoids") if cell in route.avoided_cells else (may_be_open, "crosses")
         return None if is_valid else f"the route at {route.endpoint}, {route.start:.3f} {verb} cell {cell} after {calls}"
 
     def check_routes(self) -> Cases:
