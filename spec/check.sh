@@ -142,6 +142,16 @@ former-without-listed-process  SUCCESSOR_CURRENT  -DWITHOUT_LISTED_PROCESS
 former-without-branch-epoch    SUCCESSOR_CURRENT  -DWITHOUT_BRANCH_EPOCH
 former-reach-successor         reached            -DREACH=SUCCESSOR_COUNTS
 
+catalog-all                    none
+catalog-without-parents        NO_LOST_UPDATE  -DWITHOUT_PARENTS
+catalog-without-read-barrier   FRESH_READ      -DWITHOUT_READ_BARRIER
+catalog-without-write-barrier  FIELD_HOLDS     -DWITHOUT_WRITE_BARRIER
+catalog-fork                   none            -DFORK
+catalog-without-unordered      NO_LOST_HEAD    -DFORK -DWITHOUT_UNORDERED
+catalog-without-detaching      NO_LOST_HEAD    -DFORK -DWITHOUT_DETACHING
+catalog-without-merge-first    MEMBER_MERGED   -DFORK -DWITHOUT_MERGE_FIRST
+catalog-reach-conflict         reached         -DFORK -DREACH=CONFLICT
+
 claims-all                    none
 claims-without-second-claim   FRESH_READ   -DWITHOUT_C3_SECOND_CLAIM
 claims-without-marks          FRESH_READ   -DWITHOUT_C3_CLAIM_MARKS
@@ -215,7 +225,7 @@ check_case() (
 	name=$1 expected=$2
 	shift 2
 	case $name in
-	quorum-* | field-* | lineage-* | levels-* | former-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
+	quorum-* | field-* | lineage-* | levels-* | former-* | catalog-* | claims-* | recovery-* | polls-* | marks-* | witnesses-*) model=${name%%-*}.pml ;;
 	*) model=ceres.pml ;;
 	esac
 	case $expected in

@@ -181,6 +181,39 @@ func TestNamesAndClosuresOfBothSidesOutlastAFork(t *testing.T) {
 	requireEqual(t, camp.runCeres(0, "shared", "both", "--timeout", "1m").stdout, "settled")
 }
 
+// With groups of one, the lost devices take the content of most versions with them.
+func TestNameOutlastsItsContentInASevereRecovery(t *testing.T) {
+	t.Parallel()
+	cluster, users := startMesh(t, harness.Config{NodeCount: 5, GroupSize: 1, Workers: 1})
+	names := []string{"a", "b", "c", "d", "e", "f"}
+	for _, name := range names {
+		for _, content := range []string{"old ", "latest "} {
+			users[0].withStdin(content+name).runCeres(0, "publish", name, "-")
+		}
+	}
+	id := users[0].addClosure(0, directPosition)
+	survivor := users[4]
+	survivor.runCeres(0, "shared")
+	harness.KillNodes(cluster.ListNodes()[:3])
+	waitUntil(t, "the survivors have no majority", func() bool { return !survivor.getStatus().HasMajority })
+	survivor.runCeres(0, "recover", "--abandon-missing", "--yes")
+	for _, name := range names {
+		file := decodeJSON[client.SharedFileList](t, survivor.runCeres(0, "shared", name, "--json", "--timeout", "1m").stdout).Files[0]
+		requireEqual(t, file.Digest, client.NewProgram([]byte("latest "+name)).Digest)
+		survivor.withStdin("new "+name).runCeres(0, "publish", name, "-", "--replaces", file.Digest, "--timeout", "1m")
+		requireEqual(t, users[3].runCeres(0, "shared", name).stdout, "new "+name)
+	}
+	// The closure is still active, or else routes fail until the rebuild.
+	if list, err := survivor.openClient().GetClosureVersion(t.Context()); err == nil {
+		requireEqual(t, list.ReportCount, 1)
+		survivor.runCeres(0, "closures", "reopen", id)
+	} else {
+		requireContains(t, err.Error(), "ceres closures rebuild")
+		survivor.runCeres(0, "closures", "rebuild")
+	}
+	requireContains(t, survivor.runCeres(0, "closures", "list").stderr, "closures: ")
+}
+
 // confirmedState is what clients have been told. Every later answer must have all of it.
 type confirmedState struct {
 	mutex      sync.Mutex
