@@ -70,15 +70,15 @@ class Device:
 
     def run_command(self, command: str, *arguments: object, expected_codes: Iterable[int] | None = None) -> Result:
         """Run a command. If expected_codes lacks the code for an unavailable mesh, repeat it after that code."""
-        line = [str(self.binary), command, f"--data-dir={self.directory}", *map(str, arguments)]
+        line, environment = [str(self.binary), command, *map(str, arguments)], ENVIRONMENT | {"CERES_DATA_DIR": str(self.directory)}
         deadline = time.monotonic() + TIMEOUT_S
         while True:
-            process = subprocess.run(line, env=ENVIRONMENT, stdin=subprocess.DEVNULL, capture_output=True, timeout=TIMEOUT_S)
+            process = subprocess.run(line, env=environment, stdin=subprocess.DEVNULL, capture_output=True, timeout=TIMEOUT_S)
             result = Result(process.returncode, process.stdout, process.stderr.decode(errors="replace"))
             if expected_codes is None or result.exit_code in expected_codes:
                 return result
             if result.exit_code != UNAVAILABLE_EXIT_CODE or time.monotonic() > deadline:
-                raise CheckError(f"{line} exited with {result.exit_code}; expected {expected_codes}: {result.stdout[:500]!r} {result.stderr[:1500]}")
+                raise CheckError(f"{line} on {self.directory.name} exited with {result.exit_code}; expected {expected_codes}: {result.stdout[:500]!r} {result.stderr[:1500]}")
             time.sleep(0.5)
 
     def read_resource(self, collection: str, resource_id: str = "") -> tuple[int, JSONObject]:
