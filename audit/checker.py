@@ -163,6 +163,7 @@ class Checker:
 
     def check_shared_files(self) -> Cases:
         yield from self.crews.check_shared_files()
+        yield from self.crews.check_overwrites()
         yield from (f"{describe_call(call)} {call.error_message}" for call in self.calls if call.error_code == "shared_missing")
 
     def get_commit_deadline(self, job: JobHistory) -> float:

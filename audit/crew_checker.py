@@ -134,6 +134,14 @@ class CrewChecker:
                 if access.endpoint in minority and fault.start < access.start and access.end < fault.end:
                     yield f"{access} after the cut at {fault.start:.3f}" if access.status in (200, 202) else None
 
+    def check_overwrites(self) -> Cases:
+        """Until the first fork, a publication's sender has seen the version before it."""
+        fork_time = min((fork.start for fork in self.forks), default=math.inf)
+        publications = {(access.name, access.version): access for access in self.accesses if access.version and access.end < fork_time}
+        for (name, version), access in publications.items():
+            if previous := publications.get((name, version - 1)):
+                yield None if previous.digest in access.seen_digests else f"{access} has overwritten {previous}"
+
     def check_shared_files(self) -> Cases:
         """A merge of two histories may replace a name's versions, so their order is checked only until the first fork."""
         fork_time = min((fork.start for fork in self.forks), default=math.inf)

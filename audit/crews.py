@@ -115,7 +115,8 @@ class Crews:
         # A guest token replaces no other's name, and any publication only the versions that it names.
         listing = (await self.send(access.endpoint, "GET", "/v1/shared"))[1]
         files = listing.get("files", []) + [file for conflict in listing.get("conflicts", []) for file in conflict["versions"]]
-        query = urlencode({"replaces": ["none", *(file["digest"] for file in files if file["name"] == access.name)]}, doseq=True)
+        access.seen_digests = [file["digest"] for file in files if file["name"] == access.name]
+        query = urlencode({"replaces": ["none", *access.seen_digests]}, doseq=True)
         token = self.recorder.tokens[access.endpoint]
         response = await send_request(access.endpoint, token, "PUT", f"/v1/shared/{access.name}?{query}", content, RESPONSE_TIMEOUT_S)
         access.status, document = response.status, json.loads(response.body) if response.status else {}

@@ -102,6 +102,8 @@ class SharedAccess:
     version: int = 0
     error_code: str = ""
     is_correct: bool = True
+    # The contents that a publication was allowed to overwrite.
+    seen_digests: list[str] = field(default_factory=list)
 
 
 @dataclass

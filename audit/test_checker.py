@@ -38,7 +38,7 @@ WITHDRAWAL = replace(SHEET, role="withdrawal", start=12, end=13, state="withdraw
 RIVALS: list[Entry] = [RIVAL, replace(RIVAL, quantity=10, state="undecided")]
 REPLACEMENT = replace(CORRECTION, role="replacement")
 FIRST_VERSION = SharedAccess("publish", "roads", "a", 1, 2, 200, "first", 1)
-SECOND_VERSION = SharedAccess("publish", "roads", "a", 3, 4, 200, "second", 2)
+SECOND_VERSION = SharedAccess("publish", "roads", "a", 3, 4, 200, "second", 2, seen_digests=["first"])
 JOB_ON_NAME = SharedAccess("job", "roads", "b", 5, 6, 200, "first")
 CLOSURE = ClosureCall(7, "add", "a", 10, 11, "active")
 REOPENING = ClosureCall(7, "reopen", "a", 12, 13, "reopened")
@@ -137,6 +137,7 @@ INVALID_HISTORIES: list[tuple[str, list[Entry]]] = [
     ("sender", [SAVE, replace(FINAL_READ, origin="first", origin_file="unsent")]),
     ("shared files", [FIRST_VERSION, SECOND_VERSION, JOB_ON_NAME]),
     ("shared files", [FIRST_VERSION, replace(SECOND_VERSION, version=1)]),
+    ("shared files", [FIRST_VERSION, replace(SECOND_VERSION, seen_digests=[])]),
     ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, is_correct=False)]),
     ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, name="floods")]),
     ("shared files", [FIRST_VERSION, replace(JOB_ON_NAME, status=422, error_code="shared_missing")]),

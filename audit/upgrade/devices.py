@@ -78,7 +78,9 @@ class Device:
             if expected_codes is None or result.exit_code in expected_codes:
                 return result
             if result.exit_code != UNAVAILABLE_EXIT_CODE or time.monotonic() > deadline:
-                raise CheckError(f"{line} on {self.directory.name} exited with {result.exit_code}; expected {expected_codes}: {result.stdout[:500]!r} {result.stderr[:1500]}")
+                raise CheckError(
+                    f"{line} on {self.directory.name} exited with {result.exit_code}; expected {expected_codes}: {result.stdout[:500]!r} {result.stderr[:1500]}"
+                )
             time.sleep(0.5)
 
     def read_resource(self, collection: str, resource_id: str = "") -> tuple[int, JSONObject]:
