@@ -21,4 +21,6 @@ They do. The wrong guess was that the rule must treat all minorities alike.
 
 **Cost.** Up to 16 entries of about 15 bytes. A camp that restarted between the cut and its severe step cannot be told from images, and neither can a side that forked under an earlier release. Shards that only such a side held need the severe step after the merge, which loses nothing (`TestShardsOfARestartedLoserNeedTheSevereStep`).
 
-**Checks.** The scenario `minority-of-images`, which catches the removal of the rule at its first seed; `TestOriginalsDoNotStandInForTheirImages`; `spec/former.pml`; and `TestMinorityOfImagesDoesNotStandInForItsOriginals` on real processes, where 7 of 300 jobs waited for the originals and none read as not found.
+An independent test met that stall in a form that was avoidable. Seven originals restarted, and images of five had the same field size, so the hash decided, and the images won two runs of three. Their blocked shards then waited for the former IDs of two running originals. The number of present members now ranks before the hash (`TestRestartedOriginalsOutrankFewerImages`). Where the stall remains, `status` says that the awaited devices have rejoined, and names the command.
+
+**Checks.** The scenario `minority-of-images`, which catches the removal of the rule at its first seed; `TestOriginalsDoNotStandInForTheirImages`; `spec/former.pml`; and `TestMinorityOfImagesDoesNotStandInForItsOriginals` on real processes, where 7 of 300 jobs waited for the originals and none read as not found; 9 did before the change.

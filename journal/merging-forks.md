@@ -96,3 +96,5 @@ I first left those to the severe step. With real processes, a camp of 10 then lo
 | Abandon the former IDs automatically | It gives up the epochs of unknown holders without an operator. |
 | Keep the coverage of the shared epochs | The loser's severe step has made it false, and the winner would read "not found" for jobs on devices that are only switched off. |
 | Store the coverage at each branch, and keep the one from before the fork | Chosen. The few epochs from there on are covered by C3, with the new device counting as a restarted disk of its former ID. |
+
+Three histories with slow moves still lost in a cycle in 4 of 1,200 seeds. A member paced its notices to the leader with one timer for all histories, so one could hide the other for 15 s, and the leader then fixed a second rank. The timers are now per history: 0 of 1,200.

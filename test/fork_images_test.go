@@ -91,3 +91,29 @@ func TestStalledForkAcceptsNoJobUntilTheOperatorAbandonsIt(t *testing.T) {
 	runChecksum(t, image[0], "new", "")
 	runOnNode(t, image[0], "", 0, []string{"list"}, "new")
 }
+
+// Nothing tells this camp from images, because it has restarted before its severe step.
+func TestStatusNamesTheRemedyForTheShardsOfARestartedLoser(t *testing.T) {
+	t.Parallel()
+	cluster, nodes := startGroupedCluster(t, 7, 3)
+	camp, others := nodes[:3], nodes[3:]
+	requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	expected := commitJobs(t, others[0].GetEndpoint().Client, "before/", 200)
+	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(camp, harness.DropBothWays, 0)))
+	harness.KillNodes(camp)
+	requireNoError(t, cluster.StartNodes(t.Context(), camp))
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	maps.Copy(expected, commitJobs(t, camp[0].GetEndpoint().Client, "camp/", 100))
+
+	requireNoError(t, cluster.SetPartition(t.Context(), nil))
+	waitUntil(t, "status explains the blocked shards", func() bool {
+		return slices.ContainsFunc(others, func(node *harness.Node) bool {
+			return strings.Contains(runCeres(t, "", "status", "--data-dir", node.DataDirectory).stdout, "rejoined under new IDs")
+		})
+	})
+	runOnNode(t, others[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	waitUntil(t, "the mesh lists every job", func() bool {
+		result := runCeres(t, "", "list", "--json", "--data-dir", others[0].DataDirectory)
+		return result.exitCode == 0 && maps.Equal(decodeListing(t, result.stdout), expected)
+	})
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/sheet"
@@ -100,4 +101,15 @@ func quoteFirstIDs(ids []string) string {
 		return fmt.Sprintf(", among them %q", ids[:maxCount])
 	}
 	return fmt.Sprintf(": %q", ids)
+}
+
+// haveAllRejoined reports whether view has recorded a fork, and has a present member with the key of each of devices.
+func haveAllRejoined(devices []model.DeviceID, view node.View) bool {
+	isPresent := map[model.KeyFingerprint]bool{}
+	for _, member := range view.Members {
+		if !member.IsAbsent() {
+			isPresent[member.Device.GetKeyFingerprint()] = true
+		}
+	}
+	return len(view.Policy.Forks) > 0 && !slices.ContainsFunc(devices, func(device model.DeviceID) bool { return !isPresent[device.GetKeyFingerprint()] })
 }

@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"maps"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/ledger"
@@ -54,17 +55,35 @@ type Guard struct {
 	// lastMember is the last incarnation under which this process was a member, or zero.
 	lastMember wire.BranchProcess
 	// unrecorded is the latest notice for which this device, as the leader, owes a view; or nil.
-	unrecorded                                 *wire.HistoryNotice
-	nextNoticeAt, nextRequestAt, nextForwardAt time.Duration
+	unrecorded                  *wire.HistoryNotice
+	nextNoticeAt, nextRequestAt time.Duration
+	// contacts has an entry for each history that is in contact, by fork ID. With shared timers, one history could hide another from the leader.
+	contacts map[uint64]*contact
 	// latestRank is the last rank that a view has fixed. No different one is fixed before nextRankAt.
 	latestRank model.Rank
 	nextRankAt time.Duration
-	queryTimer machine.Timer
 	// refusedUntil is the end of this device's own report of machine.MergeRefused.
 	refusedUntil time.Duration
 	// unmergedFindings holds the findings of this leader's latest heartbeats, newest first.
 	unmergedFindings [reportHeartbeats]model.UnmergedJobs
 	forkEvidence
+}
+
+// contact paces the notices about one other history.
+type contact struct {
+	queryTimer    machine.Timer
+	nextForwardAt time.Duration
+}
+
+// obtainContact also forgets the histories that have not been in contact lately.
+func (f *Guard) obtainContact(other *otherHistory) *contact {
+	maps.DeleteFunc(f.contacts, func(_ uint64, known *contact) bool {
+		return !known.queryTimer.IsRunning() && f.env.Now() >= known.nextForwardAt
+	})
+	if f.contacts[other.forkID] == nil {
+		f.contacts[other.forkID] = &contact{}
+	}
+	return f.contacts[other.forkID]
 }
 
 // forkEvidence is reset with each view.
@@ -81,7 +100,7 @@ type forkEvidence struct {
 
 // NewGuard returns a guard that does nothing until Start.
 func NewGuard(env *machine.Env, store *ledger.Ledger, membership Membership) *Guard {
-	return &Guard{env: env, ledger: store, membership: membership}
+	return &Guard{env: env, ledger: store, membership: membership, contacts: map[uint64]*contact{}}
 }
 
 // Start takes the device's stored abandonment, and the fork that its previous process has lost, or nil.
@@ -234,7 +253,7 @@ func (f *Guard) handleNotice(from *model.Peer, notice *wire.HistoryNotice) {
 
 // resolveFork moves this device to other if that outranks it. It queries peer again for as long as that answers from another history.
 func (f *Guard) resolveFork(peer *model.Peer, other *otherHistory) {
-	f.env.AdvanceTimer(&f.queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
+	f.env.AdvanceTimer(&f.obtainContact(other).queryTimer, f.env.Tuning.HeartbeatInterval, func() { f.sendNotice(peer, wire.NoticeQuery, nil) })
 	if f.isOutrankedBy(other) {
 		f.moveToHistory(peer, other.HistoryNotice, other.sharedEpoch)
 	}

@@ -55,7 +55,6 @@ func (f *Guard) observeContact(other *otherHistory) {
 	case f.isOutrankedBy(other):
 		f.extendMerge(machine.MergeOutranked, moveHeartbeats)
 	case f.isHistoryAbandoned(other):
-		return
 	case f.env.View.Policy.FindFork(other.forkID) < 0 || !f.env.MayLackJobs():
 		f.startMerge()
 	case f.env.Now() < f.env.Merge.StartedAt+stallHeartbeats*f.env.Tuning.HeartbeatInterval:
@@ -63,8 +62,8 @@ func (f *Guard) observeContact(other *otherHistory) {
 	default:
 		f.extendMerge(machine.MergeStalled, moveHeartbeats)
 	}
-	if now := f.env.Now(); now >= f.nextForwardAt {
-		f.nextForwardAt = now + reportHeartbeats*f.env.Tuning.HeartbeatInterval
+	if now, contact := f.env.Now(), f.obtainContact(other); now >= contact.nextForwardAt {
+		contact.nextForwardAt = now + reportHeartbeats*f.env.Tuning.HeartbeatInterval
 		f.forwardNotice(other)
 	}
 }

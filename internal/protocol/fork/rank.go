@@ -49,10 +49,14 @@ func (f *Guard) computeRank(other *otherHistory) model.Rank {
 		return model.Rank{} // No device could move here.
 	}
 	class := f.getHistory().ClassifyQuorum(&f.env.View.Policy, other.History, other.sharedEpoch)
-	return model.Rank{
+	rank := model.Rank{
 		HasWrites: f.ledger.GetConfirmedEpoch() >= other.sharedEpoch+model.ForkEpochMargin,
 		FieldSize: uint32(f.env.View.FieldSize), BranchHash: f.env.View.GetBranchHash(),
-	}.WithClass(class)
+	}
+	if class != model.QuorumMinority { // whose severe step has lowered the field size to its present members
+		rank = rank.WithPresentCount(f.env.View.PresentCount)
+	}
+	return rank.WithClass(class)
 }
 
 // keepsQuorumWithout reports whether the present members are a majority of the view once revokedKeys are removed from it.

@@ -25,6 +25,14 @@ type Rank struct {
 	BranchHash uint64
 }
 
+// WithPresentCount orders ranks of one field size by count. Images of some devices have the field size of all, and blocked shards.
+// The count replaces the top of BranchHash, because the encoding of a rank is part of the hashes of stored views.
+func (r Rank) WithPresentCount(count int) Rank {
+	const countBits, hashBits = 16, 40 // BranchHash has 56 bits.
+	r.BranchHash = uint64(min(count, 1<<countBits-1))<<hashBits | r.BranchHash>>countBits
+	return r
+}
+
 // WithClass moves r above all ranks of the lower classes and below those of the higher ones. Stored policies hold
 // ranks in this form, and both sides must compare them in the same way, or each could move to the other.
 func (r Rank) WithClass(class QuorumClass) Rank {

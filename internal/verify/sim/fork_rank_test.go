@@ -135,3 +135,30 @@ func TestSevereStepBesideAWorkingMajorityCommitsNoSecondOutcome(t *testing.T) {
 		knownbug.Expect(t, s.checkResubmission(removeDevices(s.listDevices(), others...)[0], job, first))
 	})
 }
+
+// Both sides start from restarted disks, have the same field size and commit. The images lack two devices, and some shards.
+func TestRestartedOriginalsOutrankFewerImages(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, func(s *simulation) {
+		s.tuning.ShardCount, s.link = 2, linkProfile{roundTripTime: 2 * time.Millisecond}
+		s.formMesh(7)
+		s.runFor(30 * time.Second)
+		originals := s.listDevices()
+		for _, d := range originals {
+			s.backUpDevice(d)
+		}
+		s.syncDisks()
+		s.crashDevices(originals)
+		s.startDevices(originals)
+		s.runFor(10 * time.Second)
+		s.commitNewJob(clientWait)
+		s.startFork(s.selectDevices(originals...).invert())
+		for _, d := range originals[:5] {
+			s.cloneImage(d, d.backup)
+		}
+		s.runFor(30 * time.Second)
+		s.submitJobsToSecondHistory(s.listDevices()[len(originals)], 1, 8, clientWait, history.StatusCommitted)
+		s.healFork()
+		s.requireWinners(originals)
+	})
+}
