@@ -26,3 +26,7 @@ A middle way was considered: pause at the first contact until the operator runs 
 ## A restore without the administrator key
 
 *Run A:* backups are made, and all devices are later restored from them. *Run B:* the same, with a revocation in between. No restored disk differs, and the revoked device must be admitted in A. Only something that outlasts the restore can tell: a surviving disk, or [the record beside the key](ordering-administrator-commands.md). `recover` cannot demand the key, which may be among the things that were lost, and restored images need no `recover` at all.
+
+## An abandoned device beside a small remnant
+
+This one is a stall. *Run A:* three of four devices are lost, the fourth takes the severe step, and one of the three turns up. *Run B:* the three were only switched off for the night, the step was a mistake, and the first of them starts. It sees the same in both. If it joins, so will the next, and in B the outcomes of one cut-off device replace those of the majority. So it waits, and its `status` names the command that says which run this is.

@@ -10,4 +10,4 @@
 
 **Cost.** A member that fails between the survey and the step stays in the field size. A step that an unlisted device delegates carries no survey. With a running majority it therefore waits for `EvictionTimeout`, and without one it can still evict a slow member, which rejoins.
 
-**Tests.** `TestSevereStepOfAMajorityKeepsEveryConnectedMember` and `TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed`. On 14 real nodes with 8 survivors, the field size stayed at 8 in both runs. `TestKnownBugDelegatedSevereStepEvictsASurveyedMember` shows the delegated step, and is expected to fail.
+**Tests.** `TestSevereStepOfAMajorityKeepsEveryConnectedMember` and `TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed`. On 14 real nodes with 8 survivors, the field size stayed at 8 in both runs. Since wire version 3, a delegated step names the members that answered too (`TestDelegatedSevereStepKeepsASurveyedMember`).

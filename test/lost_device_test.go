@@ -146,9 +146,7 @@ func checkMergeWithUnknownClones(t *testing.T, stoppedCount int) {
 	}
 	clones := createClones(t, cluster, original, cloneCount)
 	requireNoError(t, cluster.SetPartition(t.Context(), cluster.PlanPartition(headquarters, harness.DropBothWays, 0)))
-	// The first step finds that some shards still await the original.
-	runCeres(t, "", "recover", "--abandon-missing", "--yes", "--force", "--data-dir", camp[0].DataDirectory)
-	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes"})
+	runOnNode(t, camp[0], "", 0, []string{"recover", "--abandon-missing", "--yes", "--force"})
 	requireNoError(t, cluster.StartNodes(t.Context(), clones))
 	waitForMemberCount(t, camp[0], len(camp)+cloneCount)
 	expected := commitJobs(t, camp[0].GetEndpoint().Client, "camp/", 100)

@@ -155,3 +155,21 @@ func TestRecoveryOfBlockedShards(t *testing.T) {
 	commitJobs(t, nodes[3].GetEndpoint().Client, "before/", 400)
 	requireListing(t, nodes[0], "", all)
 }
+
+// The survivors take over shards whose earlier groups consisted of replaced devices, which the first plan cannot name.
+func TestOneSevereRecoveryAfterReplacementsOpensEveryShard(t *testing.T) {
+	t.Parallel()
+	const survivorCount, nodeCount = 3, 8
+	cluster, nodes := startGroupedCluster(t, nodeCount, 3)
+	for range 3 {
+		harness.KillNodes(cluster.ListRunningNodes()[survivorCount:][:1])
+		replacements, err := cluster.CreateNodes(1)
+		requireNoError(t, err)
+		requireNoError(t, cluster.StartNodes(t.Context(), replacements))
+		requireNoError(t, cluster.WaitUntilReplicated(t.Context()))
+	}
+	harness.KillNodes(cluster.ListRunningNodes()[survivorCount:])
+	result := runOnNode(t, nodes[0], "", 0, []string{"recover", "--abandon-missing", "--yes"}, "every shard answers")
+	t.Logf("the command took %d steps", strings.Count(result.stderr, "The severe step abandons"))
+	requireListing(t, nodes[1], "", commitJobs(t, nodes[2].GetEndpoint().Client, "after/", 100))
+}

@@ -133,10 +133,22 @@ func (l *leader) delegateRecovery(pending *pendingAmendment) {
 			l.finishAmendment(makeAnswersAgainError(answering[abandonedIndex].Device))
 			return
 		case !pending.isApplied(l.env.View) && len(answering) > 0:
-			l.env.Send(&answering[0].Peer, &wire.RecoveryRequest{Abandoned: pending.Abandoned})
+			_, devices := model.ListIdentities(slices.Concat(answering, pending.Answering))
+			l.env.Send(&answering[0].Peer, &wire.RecoveryRequest{Abandoned: pending.Abandoned, Answering: model.MergeSorted(devices, nil, model.DeviceID.Compare)})
 		}
 		l.env.StartTimer(new(machine.Timer), l.env.Tuning.HeartbeatInterval, func() { l.delegateRecovery(pending) })
 	})
+}
+
+// handleRecoveryRequest applies the step that delegateRecovery has sent.
+func (l *leader) handleRecoveryRequest(request *wire.RecoveryRequest) {
+	amendment := Amendment{TrustsRestarted: true, Abandoned: request.Abandoned}
+	for _, device := range request.Answering {
+		if _, member := l.env.View.FindMember(device); member != nil {
+			amendment.Answering = append(amendment.Answering, member)
+		}
+	}
+	l.amend(amendment, func(error) {})
 }
 
 // checkViewSize refuses an amendment that would remove a member unasked, or leave fewer present members than eviction does (V2).

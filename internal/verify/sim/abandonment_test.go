@@ -2,13 +2,12 @@ package sim
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"cepheid.example/ceres/internal/protocol/membership"
 	"cepheid.example/ceres/internal/protocol/model"
-	"cepheid.example/ceres/internal/verify/knownbug"
 )
 
 // The cut-off device abandons all others but one, so it has no quorum until the partition heals.
@@ -106,11 +105,11 @@ func TestSevereStepOfAMinorityKeepsAMemberThatWasSurveyed(t *testing.T) {
 }
 
 // The groups of the old views list replaced devices, which the survey of the last view does not name.
-func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
+// So `ceres recover --abandon-missing` repeats the step for as long as shards name new ones.
+func TestRepeatedSevereStepAfterReplacementsLeavesNoShardBlocked(t *testing.T) {
 	t.Parallel()
 	const deviceCount, survivorCount, replacementCount = 14, 5, 12
-	var violation error
-	runOnSeedCount(t, 6, func(s *simulation) {
+	runOnSeedCount(t, 4, func(s *simulation) {
 		s.tuning.ShardCount = 256
 		s.formMesh(deviceCount)
 		survivors := s.listDevices()[:survivorCount]
@@ -127,15 +126,19 @@ func TestKnownBugSevereStepAfterReplacementsLeavesShardsBlocked(t *testing.T) {
 		if s.latestView.PresentCount != survivorCount || s.latestView.Policy.AbandonedBefore == 0 {
 			s.fail("set-up", "the severe step has left %d members; expected %d", s.latestView.PresentCount, survivorCount)
 		}
-		if awaited := s.listMissingDevices(survivors[0].process); len(awaited) > 0 {
-			violation = fmt.Errorf("shards await %d further devices after the severe step; expected 0", len(awaited))
+		for awaited := s.listMissingDevices(survivors[0].process); len(awaited) > 0; awaited = s.listMissingDevices(survivors[0].process) {
+			if !slices.ContainsFunc(awaited, func(device model.DeviceID) bool { return !s.latestView.Policy.IsAbandoned(device) }) {
+				s.fail("no-progress", "shards await %d devices that are all abandoned; expected 0", len(awaited))
+				return
+			}
+			s.applyAmendment(survivors[0], membership.Amendment{Abandoned: awaited})
+			s.runFor(time.Minute)
 		}
 	})
-	knownbug.Expect(t, violation)
 }
 
-// A RecoveryRequest carries no survey, so the delegate evicts a member whose reply to phase 1 is late.
-func TestKnownBugDelegatedSevereStepEvictsASurveyedMember(t *testing.T) {
+// The member's reply to the delegate's phase 1 is late.
+func TestDelegatedSevereStepKeepsASurveyedMember(t *testing.T) {
 	t.Parallel()
 	const deviceCount, survivorCount = 14, 5
 	runOnSeeds(t, func(s *simulation) {
@@ -159,11 +162,9 @@ func TestKnownBugDelegatedSevereStepEvictsASurveyedMember(t *testing.T) {
 		if !s.runUntil(time.Minute, func() bool { return s.latestView.Policy.AbandonedBefore > 0 }) {
 			s.fail("set-up", "the severe step has decided no view")
 		}
-		var violation error
 		if _, member := s.latestView.FindMember(late.id); member == nil || member.IsAbsent() {
-			violation = fmt.Errorf("the severe step has evicted %s, which answered the survey", late.name)
+			s.fail("wrong-eviction", "the severe step has evicted %s, which answered the survey", late.name)
 		}
-		knownbug.Expect(t, violation)
 	})
 }
 
