@@ -6,7 +6,7 @@ import (
 )
 
 // MaxInputSize is the number of bytes that all layers of one job may have beside the module of route.
-const MaxInputSize = 4_400_000
+const MaxInputSize = 4_500_000
 
 // Role is the declared meaning of a layer.
 type Role string
@@ -91,7 +91,9 @@ type QuestionError struct {
 
 func (e *QuestionError) Error() string {
 	lines := make([]string, len(e.Questions))
+	options := ""
 	for index, question := range e.Questions {
+		options += " --ignore " + quoteArgument(question.Key)
 		feature := question.Feature
 		if question.FeatureCount > 1 {
 			feature += fmt.Sprintf(" and %d more", question.FeatureCount-1)
@@ -101,5 +103,6 @@ func (e *QuestionError) Error() string {
 	if len(lines) == 1 {
 		return lines[0]
 	}
-	return fmt.Sprintf("the map has %d open questions:\n- %s", len(lines), strings.Join(lines, "\n- "))
+	return fmt.Sprintf("the map has %d open questions:\n- %s\nIf none of this closes a road, answer with%s",
+		len(lines), strings.Join(lines, "\n- "), options)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"cepheid.example/ceres/internal/verify/knownbug"
@@ -53,35 +54,38 @@ func TestOverlappingRoadsOfOneMapStayOpen(t *testing.T) {
 	forward, backward := encodeCopy(0, `"highway":"primary","oneway":"yes"`), encodeCopy(0, `"highway":"primary","oneway":"-1"`)
 	ring := encodePoints(west, east, point{0.002, -0.001}, west)
 	for name, features := range map[string][]string{
-		"directed graph":       {forward, backward},
-		"footway on a street":  {encodeCopy(0, `"highway":"primary"`), encodeCopy(0, `"highway":"footway"`)},
-		"parallel closed road": {directRoad, encodeCopy(0.00005, `"highway":"service","access":"private"`)},
+		"directed graph":      {forward, backward},
+		"footway on a street": {encodeCopy(0, `"highway":"primary"`), encodeCopy(0, `"highway":"footway"`)},
+		"parallel closed road": {
+			directRoad, encodeFeature("LineString", "[[0,0],[0,0.00005],[0.004,0.00005]]", `"highway":"service","access":"private"`),
+		},
 		"roundabout and its area": {
 			encodeFeature("LineString", ring, `"@id":7,"highway":"primary"`), encodeFeature("MultiPolygon", "[["+ring+"]]", `"@id":7,"highway":"primary"`),
 		},
 	} {
 		input := encodeRequest(west, east, append(features, detourRoad)...)
 		expectSteps(t, name, input, directSteps)
-		export := encodeCollection(append(slices.Repeat([]string{detourRoad}, minExportRoadCount), features...)...)
+		export := encodeCollection(append(slices.Repeat([]string{detourRoad}, exportRoadCount), features...)...)
 		expectSteps(t, name+" in two exports", append(encodeRequest(west, east), export+export...), directSteps)
 	}
 }
 
 func TestInexactRestrictedCopyIsRefused(t *testing.T) {
 	const rounded, traced = 0.0000004, 0.00005
-	const message = "document 2, features[0]"
 	for _, closure := range []string{`"osm_id":"1","status":"collapsed"`, `"@id":"way/1","note":"Bridge washed out"`, `"access":"no"`, `"maxweight":"3"`, `"ford":"yes"`} {
 		for _, offset := range []float64{rounded, traced} {
-			guesttest.ExpectFailure(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(offset, `"highway":"primary",`+closure)), 1, message)
+			expectQuestion(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(offset, `"highway":"primary",`+closure)), "")
 		}
 	}
-	guesttest.ExpectFailure(t, encodeLayers("foot", `"highway":"path"`, encodeCopy(rounded, `"highway":"path","status":"collapsed"`)), 1, message)
-	guesttest.ExpectFailure(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(rounded, `"highway":"primary","oneway":"-1"`)), 1, message)
-	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, encodeCopy(rounded, `"highway":"primary","access":"no"`)), 1, "features[1]")
+	expectQuestion(t, encodeLayers("foot", `"highway":"path"`, encodeCopy(rounded, `"highway":"path","status":"collapsed"`)), "status")
+	expectQuestion(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(rounded, `"highway":"primary","oneway":"-1"`)), "overlap")
+	expectQuestion(t, encodeRequest(west, east, directRoad, encodeCopy(rounded, `"highway":"primary","access":"no"`)), "overlap")
 	surveyed := encodeFeature("LineString", encodePoints(west, point{0.002, rounded}, east), `"flooded":false`)
-	guesttest.ExpectFailure(t, encodeLayers("truck", `"highway":"footway"`, surveyed), 1, "features[0], at")
+	expectQuestion(t, encodeLayers("truck", `"highway":"footway"`, surveyed), "overlap")
+	for _, properties := range []string{`"highway":"primary","oneway":"yes"`, `"highway":"primary","oneway":"-1"`, `"highway":"service","access":"no"`} {
+		expectQuestion(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(traced, properties)), "overlap")
+	}
 	for _, overlay := range []string{
-		encodeCopy(rounded, `"highway":"primary","oneway":"yes"`),
 		encodeCopy(rounded, `"highway":"primary","maxweight":"30"`),
 		encodeCopy(traced, `"highway":"footway"`),
 		encodeCopy(traced, `"highway":"service","access":"no","blocked":false`),
@@ -104,13 +108,13 @@ func TestRepeatedInexactCopyIsRefused(t *testing.T) {
 		append(encodeLayers("truck", `"highway":"primary"`, closure), encodeCollection(closure)...),
 		append(encodeLayers("truck", `"highway":"primary"`, survey), encodeCollection(closure)...),
 	} {
-		guesttest.ExpectFailure(t, input, 1, "may be a copy")
+		expectQuestion(t, input, "overlap")
 	}
 }
 
-func TestRestrictedCopyWithAnIDAndNoClassIsRefused(t *testing.T) {
+func TestRestrictedCopyWithAnIDAndNoClassApplies(t *testing.T) {
 	for _, restriction := range []string{`"access":"no"`, `"maxweight":"3"`, `"hgv":"no","flooded":false`, `"oneway":"-1"`} {
-		guesttest.ExpectFailure(t, encodeLayers("truck", `"highway":"primary"`, encodeCopy(0, `"osm_id":"1",`+restriction)), 1, "may be a copy")
+		expectSteps(t, restriction, encodeLayers("truck", `"highway":"primary"`, encodeCopy(0, `"osm_id":"1",`+restriction)), detourSteps)
 	}
 	for _, properties := range []string{`"osm_id":"1","flooded":false`, `"osm_id":"1","oneway":"yes"`, `"osm_id":"1","maxweight":"30"`, `"osm_id":"3","access":"no"`} {
 		expectSteps(t, properties, encodeLayers("truck", `"highway":"primary"`, encodeCopy(0, properties)), directSteps)
@@ -119,50 +123,50 @@ func TestRestrictedCopyWithAnIDAndNoClassIsRefused(t *testing.T) {
 
 func TestSidewalkIsNoCopyOfItsStreet(t *testing.T) {
 	street := encodeCopy(0.0001, `"highway":"primary","foot":"use_sidepath"`)
-	expectSteps(t, "sidewalk", encodeLayers("foot", `"highway":"footway"`, street), directSteps)
+	expectSteps(t, "sidewalk", encodeLayers("foot", `"highway":"footway"`, strings.Replace(street, `"highway"`, `"@id":"way/3","highway"`, 1)), directSteps)
 }
 
 func TestCopyDoesNotHideANote(t *testing.T) {
-	export := encodeAnnotatedMap(`"note":"daraja limevunjika"`, minExportRoadCount, `"lanes":2`)
+	export := encodeAnnotatedMap(`"note":"daraja limevunjika"`, exportRoadCount, `"lanes":2`)
 	input := append([]byte(encodeCollection(encodeCopy(0, `"flooded":false`))), export...)
 	guesttest.ExpectFailure(t, input, 1, `the property "note"`)
 }
 
-// The same bytes could be a ward's name, a user's name, the other carriageway, or a parallel road.
-func TestKnownBugRestrictionThatResemblesMapDataIsIgnored(t *testing.T) {
+func TestRestrictionThatResemblesMapDataIsNotIgnored(t *testing.T) {
+	for _, input := range [][]byte{
+		encodeLayers("truck", `"highway":"primary","user_text":"hakuna njia"`),
+		encodeAnnotatedMap(`"@id":"way/1","reports":[{"text":"hakuna njia"}]`, exportRoadCount, `"reports":[{"day":1}]`),
+		encodeLayers("truck", `"highway":"primary","reports":[[{"flooded":true}]]`),
+		append(encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary"`)), encodeCollection(encodeCopy(0.00005, `"highway":"primary","access":"no"`))...),
+		append(encodeRequest(west, east, encodeCopy(0, `"highway":"primary"`), encodeCopy(0.002, `"highway":"primary"`)), encodeCollection(encodeCopy(0, `"osm_id":"1","access":"no"`))...),
+		encodeLayers("truck", `"highway":"primary"`, encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"@id":"way/3","flooded":[{"value":true}]`)),
+	} {
+		expectQuestion(t, input, "")
+	}
+}
+
+func TestValidMapIsNotRefused(t *testing.T) {
+	privateStreet := encodeFeature("LineString", "[[0,0],[0,0.0001],[0.004,0.0001]]", `"highway":"residential","access":"private"`)
+	tile := []string{encodeCopy(0, `"highway":"residential"`), privateStreet}
+	expectSteps(t, "two tiles with a private street", append(encodeRequest(west, east, tile...), encodeCollection(tile...)...), directSteps)
+	distantRoad := encodeFeature("LineString", "[[1,1],[1,2]]", `"highway":"service","reports":[{"flooded":true}]`)
+	roads := append(slices.Repeat([]string{distantRoad}, 10_001), directRoad)
+	expectSteps(t, "ignored warnings in arrays", append(encodeRequest(west, east, roads...), `{"ignore_properties":["reports"]}`...), directSteps)
+}
+
+// The same bytes could be the name of a ward or of a road, or a mapper's remark.
+func TestKnownBugWarningInANameOrAnOpenStreetMapNoteIsNotUnderstood(t *testing.T) {
 	area := encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,"name":"Hakuna njia"`)
 	for _, input := range [][]byte{
 		encodeLayers("truck", `"highway":"primary"`, area),
-		encodeLayers("truck", `"highway":"primary","user_text":"hakuna njia"`),
-		encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary","oneway":"-1"`)),
-		encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"service","access":"no"`)),
-		append(encodeLayers("truck", `"highway":"primary"`, encodeCopy(0.00005, `"highway":"primary"`)), encodeCollection(encodeCopy(0.00005, `"highway":"primary","access":"no"`))...),
-		encodeAnnotatedMap(`"@id":"way/1","reports":[{"text":"hakuna njia"}]`, minColumnRoadCount, `"reports":[{"day":1}]`),
-		encodeLayers("truck", `"highway":"primary","reports":[[{"flooded":true}]]`),
-		append(encodeRequest(west, east, encodeCopy(0, `"highway":"primary"`), encodeCopy(0.002, `"highway":"primary"`)), encodeCollection(encodeCopy(0, `"osm_id":"1","access":"no"`))...),
-		encodeLayers("truck", `"highway":"primary"`, encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"@id":"way/3","flooded":[{"value":true}]`)),
+		encodeLayers("truck", `"highway":"primary","name":"Main Road (daraja limevunjika)"`),
+		append(encodeOSM(`<tag k="note" v="daraja limevunjika"/>`, "", ""), encodeRequest(west, east)...),
 	} {
 		var violation error
 		if result := guesttest.RunJob(t, input); result.ExitCode == 0 {
 			if properties, _ := decodeRoute(t, result.Output); properties.Distance < (directSteps+1)*metresPerStep {
 				violation = fmt.Errorf("the route of %s uses the direct road", input)
 			}
-		}
-		knownbug.Expect(t, violation)
-	}
-}
-
-func TestKnownBugValidMapIsRefused(t *testing.T) {
-	tile := []string{encodeCopy(0, `"highway":"residential"`), encodeCopy(0.0001, `"highway":"residential","access":"private"`)}
-	distantRoad := encodeFeature("LineString", "[[1,1],[1,2]]", `"highway":"service","reports":[{"flooded":true}]`)
-	roads := append(slices.Repeat([]string{distantRoad}, maxMarkerCount+1), directRoad)
-	for name, input := range map[string][]byte{
-		"two tiles with a private street": append(encodeRequest(west, east, tile...), encodeCollection(tile...)...),
-		"ignored warnings in arrays":      append(encodeRequest(west, east, roads...), `{"ignore_properties":["reports"]}`...),
-	} {
-		var violation error
-		if result := guesttest.RunJob(t, input); result.ExitCode != 0 {
-			violation = fmt.Errorf("%s: exit code is %d; expected a route", name, result.ExitCode)
 		}
 		knownbug.Expect(t, violation)
 	}

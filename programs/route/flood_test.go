@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -89,7 +88,7 @@ func TestMarkings(t *testing.T) {
 		`"flooded":"partly"`, `"flooded":2`, `"flooded":{"depth":1}`, `"floded":true`, `"flood_level":"high"`, `"status":"partly flooded"`,
 		`"ref":"flooded section"`, `"note":"flooded near the school"`, `"water_depth":"knee"`, `"passable":"4x4 only"`,
 	} {
-		guesttest.ExpectFailure(t, encodeInput(`"name":"low road",`+properties), 1, `features[2] ("low road"): the property`)
+		guesttest.ExpectFailure(t, encodeInput(`"name":"low road",`+properties), 1, `features[2] ("low road") at 0,0: `)
 	}
 }
 
@@ -128,73 +127,18 @@ func TestDisplacedCopies(t *testing.T) {
 	expectSteps(t, "copy displaced along the road", encodeRequest(point{0, 0.001}, point{0.00006, -0.001}, roads, encodeFlood("LineString", "[[0.00009,0],[0.00409,0]]")), noRoute)
 }
 
-func TestAmbiguousFloodPositions(t *testing.T) {
-	for _, test := range []struct{ message, flood string }{
-		{"a flooded Point is more than 20 m", encodeFlood("Point", "[0.001,0.0003]")},
-		{"neither crosses it nor follows it", encodeFlood("LineString", "[[0,-0.0003],[0.004,-0.0003]]")},
-		{"neither crosses it nor follows it", encodeFlood("LineString", "[[0.001,-0.001],[0.001,-0.00003]]")},
+func TestClosureThatMissesItsRoadBlocksIt(t *testing.T) {
+	for name, flood := range map[string]string{
+		"point 33 m aside":           encodeFlood("Point", "[0.001,0.0003]"),
+		"point 220 m aside":          encodeFlood("Point", "[0.001,-0.002]"),
+		"line 33 m aside":            encodeFlood("LineString", "[[0,-0.0003],[0.004,-0.0003]]"),
+		"stroke that ends 3 m short": encodeFlood("LineString", "[[0.001,-0.001],[0.001,-0.00003]]"),
 	} {
-		input := encodeRequest(west, east, directRoad, detourRoad, test.flood)
-		guesttest.ExpectFailure(t, input, 1, test.message)
-		guesttest.ExpectFailure(t, input, 1, "features[2], at [0")
+		expectSteps(t, name, encodeRequest(west, east, directRoad, detourRoad, flood), detourSteps)
 	}
+	expectSteps(t, "point 330 m aside", encodeRequest(west, east, directRoad, detourRoad, encodeFlood("Point", "[0.001,-0.003]")), directSteps)
 	road, swapped := encodeFeature("LineString", "[[34,-19],[34.1,-19]]", ""), encodeFlood("Polygon", "["+encodeBox(-19.1, 34.04, -18.9, 34.06)+"]")
-	guesttest.ExpectFailure(t, encodeRequest(point{34, -19}, point{34.1, -19}, road, swapped), 1, "as [latitude, longitude]")
-}
-
-// TestPolygonsAgainstExhaustiveSearch uses a small integer grid, where most cases are degenerate.
-func TestPolygonsAgainstExhaustiveSearch(t *testing.T) {
-	for seed := range uint64(300) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		n := &network{}
-		appendLine := func(flags vertexFlags, positions ...position) vertexRange {
-			line := vertexRange{n.countVertices(), n.countVertices() + int32(len(positions))}
-			for _, p := range positions {
-				n.insertVertex(n.countVertices(), p, 0, 0)
-			}
-			n.markLine(line, flags, 0)
-			return line
-		}
-		makePosition := func() position { return position{random.Int32N(24), random.Int32N(24)} }
-		const roadCount = 600
-		for range roadCount {
-			from := makePosition()
-			appendLine(segmentRoad, from, position{from.longitude + random.Int32N(3) - 1, from.latitude + random.Int32N(3) - 1})
-		}
-		b := blocker{network: n, index: buildIndex(n)}
-		expected := make([]bool, roadCount)
-		for range 1 + seed%3 {
-			ring := make([]position, 4+random.IntN(8))
-			for index := range ring {
-				ring[index] = makePosition()
-			}
-			ring[len(ring)-1] = ring[0]
-			b.blockPolygon(appendLine(segmentFloodEdge, ring...))
-			for road := range expected {
-				expected[road] = expected[road] || touchesRing(n.positions[2*road], n.positions[2*road+1], ring)
-			}
-		}
-		for road, isExpected := range expected {
-			if isFlooded := n.flags[2*road]&segmentFlooded != 0; isFlooded != isExpected {
-				t.Fatalf("seed %d: segment %v has flooded = %v; expected %v", seed, n.positions[2*road:2*road+2], isFlooded, isExpected)
-			}
-		}
-	}
-}
-
-// touchesRing casts a ray from a to the east, and applies the nonzero winding rule.
-func touchesRing(a, b position, ring []position) bool {
-	crossingCounts := map[bool]int{}
-	for index, to := range ring[1:] {
-		from := ring[index]
-		if doSegmentsTouch(a, b, from, to) {
-			return true
-		}
-		if isRising := to.latitude > a.latitude; isRising != (from.latitude > a.latitude) && isRising == (getSide(a, from, to) > 0) {
-			crossingCounts[isRising]++
-		}
-	}
-	return crossingCounts[true] != crossingCounts[false]
+	expectSteps(t, "swapped axes", encodeRequest(point{34, -19}, point{34.1, -19}, road, swapped), noRoute)
 }
 
 // makeFloodedRows returns 200 rows of 500 segments, a dry detour around them, and floods of one kind on all rows.

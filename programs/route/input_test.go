@@ -73,7 +73,7 @@ func TestMembersInAnyOrder(t *testing.T) {
 func TestEndpointsAsArguments(t *testing.T) {
 	network := []byte(`{"type":"Feature","properties":{"highway":"primary"},"geometry":{"type":"LineString","coordinates":[[34.8,-19.8],[34.81,-19.8]]}}`)
 	var output bytes.Buffer
-	err := planRoute(bytes.NewReader(network), &output, "--from=-19.8, 34.81", "--to=-19.8,34.8", "--profile=truck")
+	err := planRoute(bytes.NewReader(network), &output, "", "--from=-19.8, 34.81", "--to=-19.8,34.8", "--profile=truck")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,8 +81,8 @@ func TestEndpointsAsArguments(t *testing.T) {
 		t.Errorf("the path is %v; expected the road from east to west", path)
 	}
 	for _, argument := range []string{"--from", "--from=91,0", "--to=NaN,0", "--to=1", "--via=1,2"} {
-		err := planRoute(bytes.NewReader(network), &output, argument)
-		if err == nil || !strings.Contains(err.Error(), "expected --from=LATITUDE,LONGITUDE") {
+		err := planRoute(bytes.NewReader(network), &output, "", argument)
+		if err == nil || !strings.Contains(err.Error(), "LATITUDE,LONGITUDE") {
 			t.Errorf("%s gave %v; expected the usage", argument, err)
 		}
 	}

@@ -1,23 +1,20 @@
 // Route finds the shortest passable route on a road network.
 //
-// The input is a concatenation of GeoJSON, Overpass JSON and OSM XML documents
-// with the roads, the obstacles, and two Points whose property "role" is "start"
-// and "end". The output is a FeatureCollection with the route. The exit code is
-// 1 for input that is invalid or ambiguous and 3 if no passable route exists.
+// The input is a concatenation of compiled layers and of GeoJSON, Overpass JSON and OSM XML
+// documents. The output is a FeatureCollection with the route. The exit code is 1 for input
+// that is invalid or ambiguous and 3 if no passable route exists.
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
-	"strings"
+
+	"cepheid.example/ceres/internal/roadmap"
 )
 
 var errNoRoute = errors.New("no passable route")
@@ -25,7 +22,7 @@ var errNoRoute = errors.New("no passable route")
 func main() {
 	// The network's arrays take half of a job's memory, so garbage may not double the heap.
 	debug.SetGCPercent(20)
-	err := planRoute(os.Stdin, os.Stdout, os.Args[1:]...)
+	err := planRoute(os.Stdin, os.Stdout, os.Getenv("CERES_CLOSURES"), os.Args[1:]...)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "route:", err)
 		if errors.Is(err, errNoRoute) {
@@ -35,95 +32,37 @@ func main() {
 	}
 }
 
-type routeProperties struct {
-	profileName string
-	// distance is along roads. The offsets are from each Point to its nearest road.
-	distance, startOffset, endOffset float64
-	floodedSegmentCount              int
-	roadNotes                        []string
-}
-
-func planRoute(input io.Reader, output io.Writer, arguments ...string) error {
-	r, err := readRequest(input, arguments)
+// planRoute repeats closuresVersion in the output, unless it is "".
+func planRoute(input io.Reader, output io.Writer, closuresVersion string, arguments ...string) error {
+	r, err := parseArguments(arguments)
 	if err != nil {
 		return err
 	}
-	r.selectRoads()
-	r.mergeExactCopies()
-	r.markRoundedCopies()
-	turns, err := r.resolveRelations()
+	m, err := roadmap.Load(input, r.options)
 	if err != nil {
 		return err
 	}
-	err = r.network.checkAntimeridianCuts()
+	err = r.completeFromMap(m.Trip)
 	if err != nil {
 		return err
 	}
-	r.snapEndpoints()
-	// Each collection lets the next phase reuse the arrays of the previous one.
-	runtime.GC()
-	junctionLinks := r.network.linkJunctions()
-	runtime.GC()
-	err = r.blockSegments(junctionLinks)
+	if m.Graph == nil {
+		return cmp.Or(m.CheckRoads(), errors.New("the input has no road; give the map as the input, or name a published one with --shared"))
+	}
+	runtime.GC() // lets the search reuse the memory of the check
+	p := newPlanner(m, r.profileIndex, r.stops)
+	start, end := &p.stops[0], &p.stops[1]
+	err = cmp.Or(p.checkStop(start), p.checkStop(end))
 	if err != nil {
 		return err
 	}
-	start, end := r.endpoints[0], r.endpoints[1]
-	err = cmp.Or(r.checkEndpoint(start), r.checkEndpoint(end))
-	if err != nil {
-		return err
-	}
-	r.retainBuffers()
-	r.barriers, r.dividers = nil, nil
-	runtime.GC()
-	path, distance, isFound := r.findShortestPath(junctionLinks, turns)
-	properties := routeProperties{profiles[r.profileIndex].name, distance, start.offset, end.offset, r.network.countSegments(segmentFlooded | segmentFloodLine), nil}
+	path, isFound := p.findPath(start.node, end.node)
 	if !isFound {
-		return fmt.Errorf("%w from start to end for the profile %q, with %d segments flooded; limits and turn restrictions apply, and roads connect only where they share a position", errNoRoute, properties.profileName, properties.floodedSegmentCount)
+		return p.explainFailure(start, end)
 	}
-	runtime.GC()
-	properties.roadNotes, err = r.checkMarkers(path)
+	route, err := p.makeLeg(start, end, path)
 	if err != nil {
 		return err
 	}
-	runtime.GC()
-	return writeRoute(output, r.network.getPathPositions(start.vertex, path), properties)
-}
-
-func formatDistance(metres float64) string {
-	return strconv.FormatFloat(math.Round(metres*10)/10, 'f', -1, 64)
-}
-
-// formatRoadNotes returns a JSON member with its leading comma, or nothing if there is no note.
-func formatRoadNotes(notes []string) []byte {
-	if len(notes) == 0 {
-		return nil
-	}
-	// Go and JSON quote printable text alike.
-	words := strings.FieldsFunc(strings.ToValidUTF8(strings.Join(notes, " | "), ""), func(character rune) bool { return !strconv.IsPrint(character) })
-	return strconv.AppendQuote([]byte(`,"road_notes":`), strings.Join(words, " "))
-}
-
-// writeRoute writes the positions in blocks, because a long route does not fit in memory as text.
-func writeRoute(output io.Writer, path []position, properties routeProperties) error {
-	writer := bufio.NewWriter(output) // Flush reports the first error of any write.
-	fmt.Fprintf(writer, `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"distance_m":%s,"start_offset_m":%s,"end_offset_m":%s,"flooded_segment_count":%d,"profile":%q%s},"geometry":`,
-		formatDistance(properties.distance), formatDistance(properties.startOffset), formatDistance(properties.endOffset), properties.floodedSegmentCount, properties.profileName, formatRoadNotes(properties.roadNotes))
-	lines := cutAtAntimeridian(path)
-	opening, closing := `{"type":"LineString","coordinates":[`, "]}"
-	if len(lines) > 1 {
-		opening, closing = `{"type":"MultiLineString","coordinates":[[`, "]]}"
-	}
-	var text []byte
-	for _, line := range lines {
-		separator := opening
-		for _, point := range line {
-			text = point.appendJSON(append(text[:0], separator...))
-			_, _ = writer.Write(text)
-			separator = ","
-		}
-		opening = "],["
-	}
-	_, _ = writer.WriteString(closing + "}]}\n")
-	return writer.Flush()
+	return p.writeRoute(output, route, closuresVersion)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,10 +11,15 @@ import (
 	"strings"
 	"testing"
 
+	"cepheid.example/ceres/internal/roadmap"
+	"cepheid.example/ceres/internal/roadmap/mapfile"
 	"cepheid.example/ceres/programs/internal/guesttest"
 )
 
 func TestMain(m *testing.M) { guesttest.RunTests(m, "route") }
+
+// exportRoadCount makes a collection as large as the export of a town.
+const exportRoadCount = 220
 
 // metresPerStep is the length of 0.001 degrees on the equator.
 const metresPerStep = 111.19508
@@ -34,10 +40,17 @@ var (
 	detourRoad = encodeFeature("LineString", "[[0,0],[0,0.002],[0.004,0.002],[0.004,0]]", `"highway":"primary"`)
 )
 
-// expectSteps checks the length of the route, or that there is none.
+// expectSteps checks the length of the route, or that there is none. If input can be published,
+// its compiled form must give the same output.
 func expectSteps(t *testing.T, name string, input []byte, expectedSteps float64) {
 	t.Helper()
 	result := guesttest.RunJob(t, input)
+	if layer, err := mapfile.Compile(input, roadmap.Options{}); err == nil {
+		var output bytes.Buffer
+		if err = planRoute(bytes.NewReader(layer.Content), &output, ""); !bytes.Equal(output.Bytes(), result.Output) {
+			t.Errorf("%s: the compiled map gives %.300q and %v; expected %.300q", name, &output, err, result.Output)
+		}
+	}
 	steps := float64(noRoute)
 	if result.ExitCode == 0 {
 		properties, _ := decodeRoute(t, result.Output)
@@ -47,6 +60,31 @@ func expectSteps(t *testing.T, name string, input []byte, expectedSteps float64)
 	}
 	if math.Abs(steps-expectedSteps) > 0.1/metresPerStep {
 		t.Errorf("%s: the route has %.3f steps; expected %v; stderr %.300q", name, steps, expectedSteps, result.Stderr)
+	}
+}
+
+// expectQuestion checks that a job and a publication both refuse input with a question about key.
+func expectQuestion(t *testing.T, input []byte, key string) {
+	t.Helper()
+	guesttest.ExpectFailure(t, input, 1, "--ignore "+key)
+	expectQuestionAtPublication(t, input, key)
+}
+
+// expectAvoided checks that the route takes the detour, or that the job is refused with a question.
+func expectAvoided(t *testing.T, input []byte) {
+	t.Helper()
+	if guesttest.RunJob(t, input).ExitCode == 1 {
+		expectQuestion(t, input, "")
+	} else {
+		expectSteps(t, fmt.Sprintf("%.600s", input), input, detourSteps)
+	}
+}
+
+func expectQuestionAtPublication(t *testing.T, input []byte, key string) {
+	t.Helper()
+	_, err := mapfile.Compile(input, roadmap.Options{})
+	if _, isQuestion := errors.AsType[*roadmap.QuestionError](err); !isQuestion || !strings.Contains(err.Error(), "--ignore "+key) {
+		t.Errorf("the publication of %.300q gave %v; expected a question about %s", input, err, key)
 	}
 }
 
@@ -138,6 +176,7 @@ func TestRoadProperties(t *testing.T) {
 		{"reversed one-way road", `"oneway":-1`, "", west, east, 8},
 		{"within a segment", "", "", point{0.003, 0.0001}, point{0.001, -0.0001}, 2},
 		{"against a one-way segment", `"oneway":1`, "", point{0.003, 0}, point{0.001, 0}, 10},
+		{"unknown direction", `"oneway":"north"`, "", west, east, 8},
 		{"start equals end", "", "", west, west, 0},
 		{"start on a flooded road", `"flooded":true`, "", point{0.002, 0}, east, -1},
 		{"area across a segment", "", encodeBox(0.001, -0.001, 0.002, 0.001), west, east, 8},
@@ -175,31 +214,33 @@ func TestInvalidRequests(t *testing.T) {
 	road := encodeFeature("LineString", "[[0,0],[0,1]]", "")
 	encodeWith := func(feature string) []byte { return encodeRequest(point{0, 0}, point{0, 1}, road, feature) }
 	for message, input := range map[string][]byte{
-		"in two at the antimeridian":                  encodeWith(encodeFeature("LineString", "[[179.9,0],[-179.9,0]]", "")),
-		"spans more than 180 degrees":                 encodeWith(encodeFeature("Polygon", "["+encodeBox(179.9, 0, -179.9, 1)+"]", `"flooded":true`)),
-		"unexpected EOF":                              nil,
-		"expected a FeatureCollection":                []byte("[]"),
-		`no Point with the property "role"`:           []byte(`{"features":[` + road + "]}"),
-		`document 2: it has no "features"`:            append(encodeWith(road), "{}"...),
-		"no LineString":                               encodeRequest(point{0, 0}, point{0, 1}),
-		"the end is 111178 m from":                    encodeRequest(point{0, 0}, point{1, 1}, road),
-		`features[1]: the property "flooded"`:         encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"flooded":"partly"`)),
+		"in two at the antimeridian":                 encodeWith(encodeFeature("LineString", "[[179.9,0],[-179.9,0]]", "")),
+		"spans more than 180 degrees":                encodeWith(encodeFeature("Polygon", "["+encodeBox(179.9, 0, -179.9, 1)+"]", `"flooded":true`)),
+		"unexpected EOF":                             nil,
+		"expected a FeatureCollection":               []byte("[]"),
+		`the route has no start`:                     []byte(`{"features":[` + road + "]}"),
+		`document 2: it has no "features"`:           append(encodeWith(road), "{}"...),
+		"the input has no road":                      encodeRequest(point{0, 0}, point{0, 1}),
+		"the end at 1,1 is 111178 m from":            encodeRequest(point{0, 0}, point{1, 1}, road),
+		`features[1] at 0,0: the property "flooded"`: encodeWith(encodeFeature("LineString", "[[0,0],[0,1]]", `"flooded":"partly"`)),
 		"WGS 84":                                      encodeWith(encodeFeature("LineString", "[[500000,4649776],[1,1]]", "")),
 		"a line has 1 positions":                      encodeWith(encodeFeature("LineString", "[[0,0]]", "")),
-		`needs the property "flooded"`:                encodeWith(encodeFeature("Polygon", "["+encodeBox(0, 0, 1, 1)+"]", "")),
+		"neither part of a map nor marked":            encodeWith(encodeFeature("Polygon", "["+encodeBox(0, 0, 1, 1)+"]", "")),
 		"the last equal to the first":                 encodeWith(encodeFeature("Polygon", "[[[0,0],[1,0],[1,1],[0,1]]]", `"flooded":true`)),
-		"a flooded Point":                             encodeWith(encodeFeature("Point", "[0.001,0.5]", `"flooded":true`)),
 		`one position must have the role "end"`:       encodeWith(encodeFeature("Point", "[0,0]", `"role":"end"`)),
 		"nested more than 32 deep":                    encodeWith(encodeFeature("Point", strings.Repeat("[", 100_000), "")),
 		"nested 2 deep; expected 3":                   encodeWith(encodeFeature("Polygon", encodeBox(0, 0, 1, 1), `"flooded":true`)),
-		`the property "oneway"`:                       encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"oneway":"north"`)),
 		"has no geometry":                             encodeWith(`{"properties":{"flooded":true},"geometry":null}`),
 		`expected "truck", "car" or "foot"`:           append(encodeWith(road), `{"profile":"boat"}`...),
 		`is both "car" and "foot"`:                    append(encodeWith(road), `{"profile":"car"}{"profile":"foot"}`...),
-		"convert PBF with":                            []byte("\x00\x00\x00\x0d\x0a\x09OSMHeader"),
+		"is PBF; convert it with":                     []byte("\x00\x00\x00\x0d\x0a\x09OSMHeader"),
 		`the root element is "kml"`:                   []byte("<kml></kml>"),
 		"XML at line 1 of document 1: unexpected EOF": []byte("<osm><node id='1' lat='0' lon='0'/>"),
 		"the export is incomplete":                    append([]byte(`{"elements":[],"remark":"runtime error: Query timed out"}`), encodeWith(road)...),
+		`"crs" is "urn:ogc:def:crs:epsg::4127"`:       append(encodeWith(road), `{"crs":{"type":"name","properties":{"name":"urn:ogc:def:crs:EPSG::4127"}},"features":[]}`...),
+		`"exceededtransferlimit" is true`:             append(encodeWith(road), `{"features":[],"properties":{"exceededTransferLimit":true}}`...),
+		`it has 0 features, and "numbermatched" is 7`: append(encodeWith(road), `{"features":[],"numberMatched":7}`...),
+		"the compiled map is damaged":                 append(encodeWith(road), compileLayer(t, road, roadmap.Options{})[:30]...),
 		"is truncated":                                encodeWith(encodeFeature("LineString", "[[0,0],[1,1]]", `"other_tags":"\"lanes\"=>\"2\",\"onew"`)),
 		"named as a flood":                            append(encodeWith(road), `{"name":"flooded_roads","features":[`+road+"]}"...),
 		`"GeometryCollection"`:                        encodeWith(encodeFeature("GeometryCollection", "[]", "")),
@@ -287,11 +328,12 @@ func TestRandomNetworks(t *testing.T) {
 }
 
 func TestLargestNetwork(t *testing.T) {
-	// 2 * 56 * 55 roads of 40 positions are just below maxPositionCount.
+	// 2 * 56 * 55 roads of 40 positions are just below the limit of a job's text input.
 	if !checkGrid(t, 1, 56, 40) {
 		t.Error("the network has no route, so the search ended early")
 	}
-	input, _ := makeGrid(1, 56, 41)
+	line := encodeFeature("LineString", "["+strings.Repeat("[0,0],[0,1],", 62_500)+"[1,1]]", "")
+	input := encodeRequest(west, east, line, line)
 	guesttest.ExpectFailure(t, input, 1, "more than 250000 positions")
 }
 
@@ -304,7 +346,7 @@ func FuzzPlanRoute(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var output bytes.Buffer
-		if planRoute(bytes.NewReader(input), &output) != nil {
+		if planRoute(bytes.NewReader(input), &output, "") != nil {
 			return
 		}
 		if properties, path := decodeRoute(t, output.Bytes()); len(path) < 2 || math.Abs(properties.Distance-measurePath(path)) > 1 {

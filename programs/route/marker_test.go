@@ -21,7 +21,7 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 				encodeInput := func(suffix string) []byte {
 					return encodeRequest(west, east, directRoad, detourRoad, encodeFeature(geometryType, coordinates, properties+suffix))
 				}
-				guesttest.ExpectFailure(t, encodeInput(""), 1, "features[2]")
+				expectAvoided(t, encodeInput(""))
 				expectSteps(t, "blocked", encodeInput(`,"blocked":true`), detourSteps)
 				expectSteps(t, "not blocked", encodeInput(`,"blocked":false`), directSteps)
 			})
@@ -34,11 +34,11 @@ func TestUnknownMarkersAreRefused(t *testing.T) {
 		encodeFeature("Point", "[0.002,0]", `"man_made":"bridge","state":"cracked"`),
 		encodeFeature("Point", "[0.002,0]", `"highway":"crossing","note":"mbaya"`),
 		encodeFeature("Point", "[0.002,-0.001]", `"radius":120`),
-		encodeFeature("Polygon", "["+encodeBox(-1, -1, 1, 1)+"]", `"@id":"way/1","hazard":"minefield"`),
+		encodeFeature("Polygon", "["+encodeBox(-1, -1, 1, 1)+"]", `"@id":"way/1","hazard":"contamination"`),
 		encodeFeature("LineString", "[[0.001,0.00005],[0.003,0.00005]]", `"highway":"residential","status":"cortada"`),
 		encodeFeature("LineString", "[[0,0],[0.002,0]]", `"osm_id":1,"type":"restriction","restriction":"no_straight_on"`),
 	} {
-		guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, detourRoad, marker), 1, "the route passes this feature")
+		expectQuestion(t, encodeRequest(west, east, directRoad, detourRoad, marker), "")
 	}
 }
 
@@ -51,23 +51,23 @@ func TestFeaturesThatAreNoMarkers(t *testing.T) {
 
 func TestMarkersInExportWithoutIDs(t *testing.T) {
 	roads := []string{directRoad}
-	for index := range minExportRoadCount {
-		roads = append(roads, encodeFeature("LineString", fmt.Sprintf("[[%d,1],[%[1]d,2]]", index), `"highway":"primary"`))
+	for index := range exportRoadCount {
+		roads = append(roads, encodeFeature("LineString", fmt.Sprintf("[[1.%03d,1],[1.%03[1]d,2]]", index), `"highway":"primary"`))
 	}
 	node, label := []string{encodeFeature("Point", "[0.002,0]", `"fixme":"continue"`)}, []string{encodeFeature("Point", "[0.002,0]", `"name":"?"`)}
 	expectSteps(t, "node of the export", encodeRequest(west, east, slices.Concat(node, roads)...), directSteps)
-	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(label, roads)...), 1, "the route passes")
+	expectQuestion(t, encodeRequest(west, east, slices.Concat(label, roads)...), "")
 	for _, properties := range []string{`"name":"?","source":"crew 3"`, `"hali":"mbaya"`} {
-		guesttest.ExpectFailure(t, encodeRequest(west, east, append([]string{encodeFeature("Point", "[0.002,0]", properties)}, roads...)...), 1, "the route passes")
+		expectQuestion(t, encodeRequest(west, east, append([]string{encodeFeature("Point", "[0.002,0]", properties)}, roads...)...), "")
 	}
-	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(roads[:1], node, roads[1:])...), 1, "the route passes")
-	guesttest.ExpectFailure(t, encodeRequest(west, east, slices.Concat(roads, node)...), 1, "the route passes")
-	guesttest.ExpectFailure(t, append([]byte(encodeCollection(node...)), encodeRequest(west, east, roads...)...), 1, "the route passes")
+	expectQuestion(t, encodeRequest(west, east, slices.Concat(roads[:1], label, roads[1:])...), "")
+	expectQuestion(t, encodeRequest(west, east, slices.Concat(roads, label)...), "")
+	expectQuestion(t, append([]byte(encodeCollection(node...)), encodeRequest(west, east, roads...)...), "")
 }
 
 func TestDistantEndNeedsMaxOffset(t *testing.T) {
 	input := encodeRequest(west, point{0.003, -0.008}, directRoad)
-	guesttest.ExpectFailure(t, input, 3, `give it "max_offset_m": 890`)
+	guesttest.ExpectFailure(t, input, 3, `pass --max-offset=890`)
 	setLimit := func(value string) []byte {
 		return bytes.Replace(input, []byte(`"end"`), []byte(`"end","max_offset_m":`+value), 1)
 	}
@@ -114,14 +114,14 @@ func TestDryMarkerIsRefused(t *testing.T) {
 		return encodeRequest(west, east, directRoad, encodeFeature("Polygon", "["+encodeBox(0.001, -0.001, 0.003, 0.001)+"]", `"flooded":false,`+properties))
 	}
 	for _, properties := range []string{`"note":"half of the road is gone"`, `"name":"Ponte partida"`, `"type":"power line down"`} {
-		guesttest.ExpectFailure(t, encodePoint(properties), 1, "the route passes")
+		expectQuestion(t, encodePoint(properties), "")
 		expectSteps(t, properties, encodePoint(properties+`,"blocked":false`), directSteps)
 	}
 	for _, properties := range []string{`"name":"No-go zone"`, `"access":"no"`, `"remarks":"hakuna njia"`, `"observation":"hakuna njia"`, `"reports":[{"passable":false}]`} {
-		guesttest.ExpectFailure(t, encodeArea(properties), 1, "the route passes")
+		expectQuestion(t, encodeArea(properties), "")
 		expectSteps(t, properties, encodeArea(properties+`,"blocked":false`), directSteps)
 	}
-	for _, properties := range []string{`"id":7,"date":"2027-01-09"`, `"name":"Clinic","closed":false`, `"note":"dry"`} {
+	for _, properties := range []string{`"id":7,"date":"2027-01-09"`, `"name":"Clinic","passable":true`, `"note":"dry"`} {
 		expectSteps(t, properties, encodePoint(properties), directSteps)
 	}
 	for _, properties := range []string{`"name":"Ward 4, Buzi","population":1200`, `"class":"not flooded land"`,

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -141,9 +142,10 @@ func TestAreas(t *testing.T) {
 	expectProfiles(t, "building", "none", encodeFeature("Polygon", square, encodeTags("building=yes")))
 	expectProfiles(t, "clipped boundary", "none", encodeFeature("Polygon", "[[[0,0],[0.004,0]],[]]", encodeTags("boundary=administrative")))
 	unknownArea := encodeFeature("MultiPolygon", "["+square+"]", `"source":"survey"`)
-	expectSteps(t, "area of an osmium export", encodeRequest(west, east, directRoad, unknownArea), directSteps)
-	guesttest.ExpectFailure(t, encodeRequest(west, east, directRoad, encodeFeature("MultiPolygon", "["+square+"]", `"name":"Flood extent"`)), 1, "features[1] (\"flood extent\"): a Polygon needs")
-	guesttest.ExpectFailure(t, append(encodeRequest(west, east, directRoad), encodeCollection(unknownArea)...), 1, `document 2, features[0]: a Polygon needs`)
+	export := append(slices.Repeat([]string{directRoad}, exportRoadCount), unknownArea)
+	expectSteps(t, "area of an osmium export", encodeRequest(west, east, export...), directSteps)
+	expectQuestion(t, encodeRequest(west, east, directRoad, encodeFeature("MultiPolygon", "["+square+"]", `"name":"Flood extent"`)), "geometry=polygon")
+	expectQuestion(t, append(encodeRequest(west, east, directRoad), encodeCollection(unknownArea)...), "geometry=polygon")
 }
 
 func TestBridgesAndTunnels(t *testing.T) {

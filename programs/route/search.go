@@ -1,193 +1,195 @@
 package main
 
 import (
-	"container/heap"
+	"math"
 	"slices"
+
+	"cepheid.example/ceres/internal/roadmap/geo"
+	"cepheid.example/ceres/internal/roadmap/graph"
 )
 
-// A directed segment is 2v from vertex v to v+1, and 2v+1 for the reverse.
-func getSegmentEnds(segment int32) (from, to int32) {
-	return segment/2 + segment%2, segment/2 + 1 - segment%2
-}
-
-// searchState is an arrival by a directed segment, in a state of the turn automaton.
-type searchState struct {
-	segment, turnState int32
-}
-
-// Predecessors that are not states.
+// A state is an arrival by an arc, after the arcs that matter to turn restrictions. The states from firstArcState on
+// are the arcs whose predecessors do not matter, and those after them are search.restrictedStates.
 const (
-	stateUnreached = -1
-	stateStart     = -2
+	stateUnreached = iota
+	stateStart
+	firstArcState
 )
-
-// search is Dijkstra's algorithm on directed segments. All ways into a state add the same
-// length, so the first is the shortest, and only the queue holds distances.
-type search struct {
-	*network
-	endpoints     [2]endpoint
-	junctionLinks []int32
-	turns         *turnAutomaton
-	// predecessors is indexed by state: first the directed segments in turn state 0, then restrictedStates.
-	predecessors      []int32
-	restrictedStates  []restrictedState
-	isRestrictedKnown map[searchState]bool
-	// isExhausted is true of the vertices of a junction where a later arrival can reach nothing new.
-	isExhausted []bool
-	queue       stateQueue
-}
 
 type restrictedState struct {
-	searchState
-	predecessor int32
+	arc  graph.Arc
+	turn graph.TurnState
 }
 
-// findShortestPath returns the directed segments from the start to the end.
-func (r *request) findShortestPath(junctionLinks []int32, turns *turnAutomaton) (path []int32, distance float64, isFound bool) {
-	s := search{
-		network: r.network, endpoints: r.endpoints, junctionLinks: junctionLinks, turns: turns,
-		predecessors:      slices.Repeat([]int32{stateUnreached}, 2*len(junctionLinks)),
-		isRestrictedKnown: map[searchState]bool{},
-		isExhausted:       make([]bool, len(junctionLinks)),
-		queue:             stateQueue{{stateStart, 0}},
+// search is the A* algorithm on arcs. All ways into a state add the same length, so the
+// first is the shortest, and only the queue holds distances.
+type search struct {
+	graph        *graph.Graph
+	profileIndex int
+	access       graph.Access
+	blocked      []graph.SegmentMask
+	// mapNodeCount is the number of nodes without those that split an edge for a stop.
+	mapNodeCount int32
+
+	// predecessors is indexed by state.
+	predecessors      []uint32
+	restrictedStates  []restrictedState
+	isRestrictedKnown map[restrictedState]bool
+	// isExhausted is true of a node where a later arrival can reach nothing new.
+	isExhausted []bool
+	// queue is a binary heap of states, each below its distance plus estimate in centimetres.
+	queue []uint64
+	// goal and the scales, in centimetres per unit, define the estimate. It is 0 if the scales are.
+	goal           geo.Position
+	scaleX, scaleY float64
+}
+
+// findPath returns the arcs of a shortest route.
+func (s *search) findPath(start, end int32) (path []graph.Arc, isFound bool) {
+	// The estimate is a straight line with the shortest degree of longitude on the map. On a map of moderate
+	// size it never exceeds the length of an edge plus the estimate at its end, which the search requires.
+	const maxSpan, slack = 10 * geo.UnitsPerDegree, 0.99
+	bounds := s.graph.GetBounds()
+	s.goal, s.scaleX, s.scaleY = s.graph.Positions[end], 0, 0
+	if width, height := bounds.High.Subtract(bounds.Low); max(width, height) <= maxSpan {
+		s.scaleY = slack * 100 * geo.MetresPerUnit
+		s.scaleX = s.scaleY * math.Cos(float64(max(bounds.High.Latitude, -bounds.Low.Latitude))/geo.UnitsPerDegree*math.Pi/180)
 	}
-	for len(s.queue) > 0 {
-		current := heap.Pop(&s.queue).(queuedState)
-		isEnd := s.expandState(current)
-		if isEnd {
-			return s.tracePath(current.index), current.distance, true
+	s.visitNodes(start, func(node int32, state, _ uint32) bool {
+		if isFound = node == end; isFound {
+			path = s.tracePath(state)
 		}
+		return !isFound
+	})
+	return path, isFound
+}
+
+func (s *search) estimateDistance(node int32) uint64 {
+	if s.scaleY == 0 {
+		return 0
 	}
-	return nil, 0, false
+	p := s.graph.Positions[node]
+	x, y := float64(p.Longitude-s.goal.Longitude)*s.scaleX, float64(p.Latitude-s.goal.Latitude)*s.scaleY
+	return uint64(int64(math.Sqrt(x*x + y*y)))
 }
 
-func (s *search) getState(index int32) restrictedState {
-	if int(index) >= len(s.predecessors) {
-		return s.restrictedStates[int(index)-len(s.predecessors)]
-	}
-	return restrictedState{searchState{index, 0}, s.predecessors[index]}
-}
-
-func (s *search) isReached(state searchState) bool {
-	return s.predecessors[state.segment] != stateUnreached || state.turnState != 0 && s.isRestrictedKnown[state]
-}
-
-func (s *search) pushState(state searchState, predecessor int32, distance float64) {
-	index := state.segment
-	if state.turnState == 0 {
-		s.predecessors[index] = predecessor
+// visitNodes calls visit for each arrival at a node, with its distance in centimetres, until that returns false.
+// The first arrival at a node is by a shortest route.
+func (s *search) visitNodes(start int32, visit func(node int32, state, distance uint32) bool) {
+	stateCount := firstArcState + 2*len(s.graph.Edges)
+	if s.predecessors == nil {
+		s.predecessors, s.isExhausted = make([]uint32, stateCount, stateCount+stateCount/16), make([]bool, len(s.graph.Positions))
 	} else {
-		index = int32(len(s.predecessors) + len(s.restrictedStates))
-		s.restrictedStates = append(s.restrictedStates, restrictedState{state, predecessor})
-		s.isRestrictedKnown[state] = true
+		clear(s.predecessors[:stateCount])
+		clear(s.isExhausted)
 	}
-	heap.Push(&s.queue, queuedState{index, distance})
-}
-
-// isInserted reports whether vertex splits a segment of the map for an endpoint.
-func (s *search) isInserted(vertex int32) bool {
-	start, end := &s.endpoints[0], &s.endpoints[1]
-	return start.isInserted && start.vertex == vertex || end.isInserted && end.vertex == vertex
-}
-
-// getStep returns the segment of the map that contains the one between two adjacent vertices.
-func (s *search) getStep(from, to int32) step {
-	direction := to - from
-	for s.isInserted(from) {
-		from -= direction
-	}
-	for s.isInserted(to) {
-		to += direction
-	}
-	return step{s.positions[from], s.positions[to]}
-}
-
-// expandState queues the segments that may follow current, and reports whether current is at the end.
-func (s *search) expandState(current queuedState) (isEnd bool) {
-	previous, junction, turnState := s.endpoints[0].vertex, s.endpoints[0].vertex, int32(0)
-	isStart, hasRestrictions := current.index == stateStart, len(s.turns.transitions) > 0
-	if !isStart {
-		state := s.getState(current.index)
-		previous, junction = getSegmentEnds(state.segment)
-		turnState = state.turnState
-	}
-	if s.isExhausted[junction] {
-		return false
-	}
-	isExhausted := turnState == 0
-	for vertex, isFirst := junction, true; isFirst || vertex != junction; vertex, isFirst = s.junctionLinks[vertex], false {
-		if vertex == s.endpoints[1].vertex {
-			return true
+	s.predecessors, s.restrictedStates, s.isRestrictedKnown = s.predecessors[:stateCount], s.restrictedStates[:0], map[restrictedState]bool{}
+	for s.queue = append(s.queue[:0], s.estimateDistance(start)<<32|stateStart); len(s.queue) > 0; {
+		entry := s.popEntry()
+		state, node, current := uint32(entry), start, restrictedState{arc: graph.NoArc}
+		if state != stateStart {
+			current = s.getState(state)
+			node = s.graph.GetTarget(current.arc)
 		}
-		if s.flags[vertex]&vertexBarrier != 0 && !isStart {
+		if s.isExhausted[node] {
 			continue
 		}
-		for segment := max(0, 2*vertex-1); segment <= 2*vertex; segment++ {
-			_, target := getSegmentEnds(segment)
-			direction := segmentForward << (segment % 2)
-			if s.flags[segment/2]&(direction|segmentFlooded) != direction || s.isExhausted[target] || s.positions[target] == s.positions[vertex] {
-				continue
-			}
-			next, isPermitted := searchState{segment, turnState}, true
-			if hasRestrictions && (isStart || !s.isInserted(vertex)) {
-				next.turnState, isPermitted = s.turns.advanceState(turnState, s.getStep(vertex, target))
-			}
-			switch {
-			case s.isReached(next):
-			case !isPermitted || hasRestrictions && s.positions[target] == s.positions[previous]: // a U-turn would evade any restriction
-				isExhausted = false
-			default:
-				s.pushState(next, current.index, current.distance+measureDistance(s.positions[vertex], s.positions[target]))
-			}
+		distance := entry>>32 - s.estimateDistance(node)
+		if !visit(node, state, uint32(distance)) {
+			return
+		}
+		if s.graph.Barriers[node]>>s.profileIndex&1 == 0 || state == stateStart {
+			s.expandState(state, current, node, distance)
 		}
 	}
-	for vertex := junction; isExhausted && !s.isExhausted[vertex]; vertex = s.junctionLinks[vertex] {
-		s.isExhausted[vertex] = true
-	}
-	return false
 }
 
-func (s *search) tracePath(last int32) []int32 {
+func (s *search) getState(state uint32) restrictedState {
+	if index := int(state) - firstArcState - 2*len(s.graph.Edges); index >= 0 {
+		return s.restrictedStates[index]
+	}
+	return restrictedState{arc: graph.Arc(state - firstArcState)}
+}
+
+// expandState queues the arcs that may follow current at node.
+func (s *search) expandState(state uint32, current restrictedState, node int32, distance uint64) {
+	g, profiles := s.graph, graph.ProfileMask(1)<<s.profileIndex
+	if state != stateStart && current.turn.Length == 0 && g.StartsTurn(current.arc) {
+		current.turn, _ = g.AdvanceTurnState(current.turn, g.GetOriginalArc(current.arc), profiles)
+	}
+	isExhausted := true
+	for arc := g.FirstArcs[node]; arc != graph.NoArc; {
+		e, direction := &g.Edges[arc>>1], arc&1
+		next, target, nextState := restrictedState{arc: arc}, e.Nodes[direction^1], uint32(firstArcState+arc)
+		arc = e.NextArcs[direction]
+		if e.Access&s.access&(0x15<<direction) == 0 || s.isExhausted[target] || s.blocked[next.arc>>1] != 0 || s.predecessors[nextState] != stateUnreached {
+			continue
+		}
+		isPermitted := state == stateStart || !s.isUTurn(current.arc, next.arc)
+		if current.turn.Length > 0 && node >= s.mapNodeCount {
+			next.turn = current.turn
+		} else if current.turn.Length > 0 && isPermitted {
+			next.turn, isPermitted = g.AdvanceTurnState(current.turn, g.GetOriginalArc(next.arc), profiles)
+		}
+		if next.turn.Length > 1 || !isPermitted {
+			if isExhausted = false; !isPermitted || s.isRestrictedKnown[next] {
+				continue
+			}
+			nextState = uint32(len(s.predecessors))
+			s.predecessors, s.restrictedStates, s.isRestrictedKnown[next] = append(s.predecessors, 0), append(s.restrictedStates, next), true
+		}
+		s.predecessors[nextState] = state
+		s.pushEntry(min(distance+uint64(e.Length)+s.estimateDistance(target), math.MaxUint32)<<32 | uint64(nextState))
+	}
+	s.isExhausted[node] = isExhausted
+}
+
+// isUTurn reports whether next leads back along previous or along another road with its positions. A U-turn would evade any restriction.
+func (s *search) isUTurn(previous, next graph.Arc) bool {
+	g := s.graph
+	if g.GetTarget(next) != g.GetTarget(previous^1) || g.Edges[next>>1].Length != g.Edges[previous>>1].Length {
+		return false
+	}
+	return next == previous^1 || slices.Equal(g.GetPathPositions([]graph.Arc{next}), g.GetPathPositions([]graph.Arc{previous ^ 1}))
+}
+
+func (s *search) tracePath(last uint32) []graph.Arc {
 	count := 0
-	for index := last; index != stateStart; index = s.getState(index).predecessor {
+	for state := last; state != stateStart; state = s.predecessors[state] {
 		count++
 	}
-	path := make([]int32, count)
-	for index := last; index != stateStart; index = s.getState(index).predecessor {
+	path := make([]graph.Arc, count)
+	for state := last; state != stateStart; state = s.predecessors[state] {
 		count--
-		path[count] = s.getState(index).segment
+		path[count] = s.getState(state).arc
 	}
 	return path
 }
 
-// getPathPositions returns the positions of the directed segments that lead from start.
-func (n *network) getPathPositions(start int32, path []int32) []position {
-	positions := append(make([]position, 0, len(path)+2), n.positions[start])
-	for _, segment := range path {
-		from, to := getSegmentEnds(segment)
-		if n.positions[from] != positions[len(positions)-1] { // at the antimeridian
-			positions = append(positions, n.positions[from])
-		}
-		positions = append(positions, n.positions[to])
+// pushEntry and popEntry avoid container/heap, whose calls through an interface take most of a search's time.
+func (s *search) pushEntry(entry uint64) {
+	s.queue = append(s.queue, entry)
+	queue, index := s.queue, len(s.queue)-1
+	for ; index > 0 && queue[(index-1)>>1] > entry; index = (index - 1) >> 1 {
+		queue[index] = queue[(index-1)>>1]
 	}
-	return positions
+	queue[index] = entry
 }
 
-type queuedState struct {
-	index    int32
-	distance float64
-}
-
-// stateQueue is a heap.Interface, nearest state first.
-type stateQueue []queuedState
-
-func (q *stateQueue) Len() int           { return len(*q) }
-func (q *stateQueue) Less(i, j int) bool { return (*q)[i].distance < (*q)[j].distance }
-func (q *stateQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *stateQueue) Push(element any)   { *q = append(*q, element.(queuedState)) }
-
-func (q *stateQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+func (s *search) popEntry() uint64 {
+	first, last := s.queue[0], s.queue[len(s.queue)-1]
+	queue, index := s.queue[:len(s.queue)-1], 0
+	for child := 1; child < len(queue); index, child = child, 2*child+1 {
+		if child+1 < len(queue) && queue[child+1] < queue[child] {
+			child++
+		}
+		if queue[child] >= last {
+			break
+		}
+		queue[index] = queue[child]
+	}
+	if s.queue = queue; len(queue) > 0 {
+		queue[index] = last
+	}
+	return first
 }

@@ -1,4 +1,5 @@
 // Reads the maps that route reads, only to draw them and to name roads. No route depends on this file.
+import { readCompiledLayers } from "./compiled.js";
 
 /** @typedef {number[]} Position longitude and latitude */
 /** @typedef {Record<string, unknown>} Tags */
@@ -78,8 +79,8 @@ export function readShapes(text) {
   return documents.flat();
 }
 
-/** @param {Blob} file in UTF-8, or in UTF-16 with a byte-order mark @returns {Promise<Shape[]>} */
+/** @param {Blob} file compiled layers, and text in UTF-8 or in UTF-16 with a byte-order mark @returns {Promise<Shape[]>} */
 export async function loadShapes(file) {
-  const bytes = new Uint8Array(await file.arrayBuffer());
-  return readShapes(new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]]).decode(bytes));
+  const { shapes, texts } = readCompiledLayers(new Uint8Array(await file.arrayBuffer()));
+  return [shapes, ...texts.map((bytes) => readShapes(new TextDecoder({ 0xff: "utf-16le", 0xfe: "utf-16be" }[bytes[0]]).decode(bytes)))].flat();
 }

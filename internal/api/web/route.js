@@ -52,6 +52,17 @@ function listRoads(route, shapes) {
   return roads;
 }
 
+/** A district has too many roads to draw or search on a phone.
+ * @param {Shape} route @param {Shape[]} shapes @returns {Shape[]} all closures, and the roads that the drawing of route can show */
+function selectNearShapes(route, shapes) {
+  const [origin] = route.parts[0];
+  const reach = 2 * route.parts.flat().reduce((largest, position) => Math.max(largest, Math.hypot(...projectPosition(origin, position))), MIN_EXTENT_METRES);
+  return shapes.filter(({ isBlocked, parts }) => isBlocked || parts.some((part) => {
+    const points = part.map((position) => projectPosition(origin, position));
+    return [0, 1].every((axis) => points.some((point) => point[axis] >= -reach) && points.some((point) => point[axis] <= reach));
+  }));
+}
+
 /** @param {Shape} route @param {Shape[]} shapes @returns {SVGElement} */
 function drawMap(route, shapes) {
   const positions = route.parts.flat();
@@ -86,15 +97,16 @@ function drawMap(route, shapes) {
 /** @param {string} output of route @param {RouteProperties} properties @param {string} stem @param {Shape[]} shapes empty if unknown @returns {Element[]} */
 export function createRoute(output, properties, stem, shapes) {
   const [route] = readShapes(output);
+  const nearShapes = selectNearShapes(route, shapes);
   const track = route.parts.map((part) => part.map(([longitude, latitude]) => ({ latitude, longitude })));
   const offsets = `The road is ${formatDistance(properties.start_offset_m)} from your start, and ${formatDistance(properties.end_offset_m)} from your destination.`;
   const legend = shapes.length > 0 ? "Red is flooded or blocked." : "This browser does not have the map, so it shows no roads or floods.";
   return [
     createElement("h3", `${formatDistance(properties.distance_m)} from A to B${properties.profile ? ` (${properties.profile})` : ""}`),
     ...(properties.road_notes ? [createElement("p", `Notes on these roads: ${properties.road_notes}`, "notice warning")] : []),
-    drawMap(route, shapes),
+    drawMap(route, nearShapes),
     createElement("p", `${legend} ${offsets}`, "hint"),
-    ...(shapes.length > 0 ? [createTable(["Road", "Distance"], listRoads(route, shapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
+    ...(shapes.length > 0 ? [createTable(["Road", "Distance"], listRoads(route, nearShapes).map(({ name, metres }) => [name, formatDistance(metres)]))] : []),
     createContainer("div", "controls", [
       createDownload("Download GPX", `${stem}-route`, "gpx", () => [formatGpx(stem, [], track)]),
       createDownload("GeoJSON", `${stem}-route`, "geojson", () => [output]),
