@@ -16,6 +16,7 @@ import (
 type checkCommand struct {
 	jobArguments
 	parameterFlags
+	answerFlag
 	jsonFlag
 }
 
@@ -25,6 +26,7 @@ func (*checkCommand) Help() string {
 Examples:
 
 	ceres check tally stock.csv
+	ceres check tally stock.csv --answer column:hali=status
 	ceres check ./resize.wasm photo.jpg > small.jpg`
 }
 
@@ -52,6 +54,14 @@ func (c *checkCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	program, input, err := c.loadJob(ctx, console)
+	if err != nil {
+		return err
+	}
+	if c.getBuiltinName() == "tally" {
+		parameters.Arguments, err = c.addAnswers(ctx, newPrompter(console, len(c.Answers) == 0 && !c.JSON), input, parameters.Arguments)
+	} else if len(c.Answers) > 0 {
+		err = newUsageError("--answer is only for the built-in tally")
+	}
 	if err != nil {
 		return err
 	}

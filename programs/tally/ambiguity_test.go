@@ -3,31 +3,12 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"cepheid.example/ceres/internal/verify/knownbug"
 	"cepheid.example/ceres/programs/internal/guesttest"
 )
-
-// expectRefusals takes a part of the expected message for each input.
-func expectRefusals(t *testing.T, messages map[string]string) {
-	t.Helper()
-	for input, message := range messages {
-		guesttest.ExpectFailure(t, []byte(input), 1, message)
-	}
-}
-
-// expectTotals takes the expected output rows for each input.
-func expectTotals(t *testing.T, totals map[string]string) {
-	t.Helper()
-	for input, expected := range totals {
-		if result := guesttest.RunJob(t, []byte(input)); string(result.Output) != outputHeader+expected {
-			t.Errorf("%.200q gave %q, stderr %q; expected %q", input, result.Output, result.Stderr, expected)
-		}
-	}
-}
 
 func TestStatusUnderAnyTitleIsRead(t *testing.T) {
 	const header = "site,item,Stock on hand,"
@@ -75,14 +56,14 @@ func TestItemIsNotSkippedAsATotal(t *testing.T) {
 
 func TestAmbiguousCellsAreRefused(t *testing.T) {
 	expectRefusals(t, map[string]string{
-		"Warehouse,Location,Item,Qty\nNorth,A1,x,1\nHill,A2,x,5\n":                      "can both be the site",
-		"Village,Site,Item,Qty\nNorth,School,x,1\nHill,School,x,5\n":                    "give two sites different names",
-		twoSites + "C,-do-,20\n":                                                        "is not a name",
-		"site;item;qty\nA;x;100,-\n":                                                    "is not an exact number",
-		inputHeader + "A,x,100.-\n":                                                     "is not an exact number",
-		"Date,site,item,qty\n7 Jan,A,x,100\n7 Jan,A,y,10\n8 Jan,A,x,90\n8 Jan,A,y,-2\n": "row 4: row 2 also has",
-		"site,item,qty,Pack size,unit\nA,x,40,25,kg\n":                                  "may count packs",
-		inputHeader + "North,x,130\nSouth,x,210\nEast,x,260\nWhole valley,x,510\n":      "is the sum of other sites",
+		"Warehouse,Location,Item,Qty\nNorth,A1,x,1\nHill,A2,x,5\n":   "can both be the site",
+		"Village,Site,Item,Qty\nNorth,School,x,1\nHill,School,x,5\n": "give two sites different names",
+		twoSites + "C,-do-,20\n":                                     "is not a name",
+		"site;item;qty\nA;x;100,-\n":                                 "is not an exact number",
+		inputHeader + "A,x,100.-\n":                                  "is not an exact number",
+		"Date,site,item,qty\n7 Jan 2027,A,x,100\n7 Jan 2027,A,y,10\n8 Jan 2027,A,x,90\n8 Jan 2027,A,y,-2\n": "row 4: row 2 also has",
+		"site,item,qty,Pack size,unit\nA,x,40,25,kg\n":                                                      "may count packs",
+		inputHeader + "North,x,130\nSouth,x,210\nEast,x,260\nWhole valley,x,510\n":                          "is the sum of other sites",
 	})
 	expectTotals(t, map[string]string{"site,item,Qty (kg),Pack size\nA,x,40,25\n": "A,x,40,kg\n"})
 }
@@ -93,18 +74,18 @@ func TestRepeatedRowsAreRefused(t *testing.T) {
 		datedRows   = "2027-01-09 08:10,A,x,500\n2027-01-09 15:40,A,x,70\n"
 	)
 	expectRefusals(t, map[string]string{
-		datedHeader + datedRows + datedRows:                                                  "row 4: it may repeat row 2",
-		strings.Repeat(datedHeader+datedRows, 2):                                             "row 5: it may repeat row 2",
-		deliveryHeader + "A,x,1\nA,x,500\nA,y,5\nA,x,500\nA,y,5\nA,y,7\n":                    "row 6: it may repeat row 4",
-		deliveryHeader + "A,x,500\nA,x,70\nA,x,70\n":                                         "row 4: it may repeat row 3",
-		"Waybill,site,item,Qty received\nWB-17,A,x,500\nwb 017,A,x,500\n":                    "row 3: it may repeat row 2",
-		"Date received,Waybill,site,item,Qty received\n8 Jan,W1,A,x,500\n9 Jan,W1,A,x,500\n": "row 3: it may repeat row 2",
-		"Batch,site,item,Stock on hand\nB-17,A,x,500\nB17,A,x,480\n":                         "row 3: row 2 also has",
+		datedHeader + datedRows + datedRows:                                                            "row 4: it may repeat row 2",
+		strings.Repeat(datedHeader+datedRows, 2):                                                       "row 5: it may repeat row 2",
+		deliveryHeader + "A,x,1\nA,x,500\nA,y,5\nA,x,500\nA,y,5\nA,y,7\n":                              "row 6: it may repeat row 4",
+		deliveryHeader + "A,x,500\nA,x,70\nA,x,70\n":                                                   "row 4: it may repeat row 3",
+		"Waybill,site,item,Qty received\nWB-17,A,x,500\nwb 017,A,x,500\n":                              "row 3: it may repeat row 2",
+		"Date received,Waybill,site,item,Qty received\n8 Jan 2027,W1,A,x,500\n9 Jan 2027,W1,A,x,500\n": "row 3: it may repeat row 2",
+		"Batch,site,item,Stock on hand\nB-17,A,x,500\nB17,A,x,480\n":                                   "row 3: row 2 also has",
 	})
 	expectTotals(t, map[string]string{
-		"Date,Batch,site,item,Qty received\n8 Jan,B1,A,x,5\n9 Jan,B1,A,x,5\n": "A,x,10,\n",
-		deliveryHeader + "A,x,50\nA,x,70\nA,x,50\n":                           "A,x,170,\n",
-		deliveryHeader + strings.Repeat("A,x,25\n", 4) + "A,x,12\n":           "A,x,112,\n",
+		"Date,Batch,site,item,Qty received\n8 Jan 2027,B1,A,x,5\n9 Jan 2027,B1,A,x,5\n": "A,x,10,\n",
+		deliveryHeader + "A,x,50\nA,x,70\nA,x,50\n":                                     "A,x,170,\n",
+		deliveryHeader + strings.Repeat("A,x,25\n", 4) + "A,x,12\n":                     "A,x,112,\n",
 	})
 }
 
@@ -113,7 +94,7 @@ func TestLargestDatedSheetFitsInMemory(t *testing.T) {
 	for index := 0; len(input) < 4_150_000; index++ {
 		input = fmt.Appendf(input, "%d,C%d,I%d,%d\n", index/maxGroupCount+1, index%maxGroupCount/100, index%100, index%7+1)
 	}
-	guesttest.RequireOutput(t, input)
+	requireOutput(t, input)
 }
 
 func TestSubmissionQualifiesItsRepeatGroup(t *testing.T) {
@@ -138,9 +119,10 @@ func TestExpiryDatesInAnyFormatAreCompared(t *testing.T) {
 		expectRefusals(t, map[string]string{header + dates: `row 2: column 5 ("Expiry")`})
 	}
 	expectRefusals(t, map[string]string{string(makeWorkbook(header + "46396,31/12/2026").encodeFile(t)): "is earlier"})
-	for _, dates := range []string{"09/01/2027,31/01/2027", "9 Jan 2027,Jan 2027", "09/01/2027,N/A", "2027,2027-06-01", "2027-01,2027-01-15", "09/01/2027,03/06/2028", "Jan 28,2027-06-01"} {
+	for _, dates := range []string{"09/01/2027,31/01/2027", "9 Jan 2027,Jan 2027", "09/01/2027,N/A", "2027,2027-06-01", "2027-01,2027-01-15", "09/01/2027,03/06/2028"} {
 		expectTotals(t, map[string]string{header + dates: "A,x,5,\n"})
 	}
+	expectOutput(t, header+"Jan 28,2027-06-01", "A,x,5,\n", "--for-day=2027-01-28", "--answers=year=nearest")
 	expectTotals(t, map[string]string{header + "08/01/2027,03/06/2027\nA,y,1,08/01/2027,30/06/2027\n": "A,x,5,\nA,y,1,\n"})
 }
 
@@ -152,11 +134,11 @@ func TestFunctionResultsAreChecked(t *testing.T) {
 	for _, formula := range []string{
 		"IF(D2=0,0,D2*25)", "IF(D2&gt;=4,100,0)", `IF(A2="","",D2*25)`, `IFERROR(400/D2,"")`, "MAX(0,MIN(100,D2*99))", "ROUND(D2*26,-1)", "D2*2500%", "Stock[[#This Row],[other]]*25",
 	} {
-		guesttest.RequireOutput(t, encodeWorkbook(formula, 100))
-		guesttest.ExpectFailure(t, encodeWorkbook(formula, 5000), 1, "is not the result of its formula")
+		requireOutput(t, encodeWorkbook(formula, 100))
+		expectQuestionOrError(t, encodeWorkbook(formula, 5000), "is not the result of its formula")
 	}
 	for _, formula := range []string{"VLOOKUP(B2,B2:D2,3,FALSE)", `SUMIF(B:B,"x",D:D)`, "E2*0+100", "Sheet2!C2"} {
-		guesttest.ExpectFailure(t, encodeWorkbook(formula, 100), 1, "as values")
+		expectQuestionOrError(t, encodeWorkbook(formula, 100), "as values")
 	}
 }
 
@@ -169,62 +151,47 @@ func TestMostTotalsWithAPhotoFitInMemory(t *testing.T) {
 	workbook, photo := makeWorkbook(inputHeader+rows.String()), make([]byte, 3_850_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(photo) // it never fails
 	workbook["xl/media/photo.jpg"], workbook["xl/strings.xml"] = string(photo), "<sst>"+sharedStrings.String()+"</sst>"
-	guesttest.RequireOutput(t, workbook.encodeFile(t))
+	requireOutput(t, workbook.encodeFile(t))
 }
 
-// expectKnownBug takes a sheet that is counted although it should be refused.
-func expectKnownBug(t *testing.T, input string) {
+// expectQuestion checks that a sheet has an open question with this key.
+func expectQuestion(t *testing.T, input, key string, arguments ...string) {
 	t.Helper()
-	var violation error
-	if result := guesttest.RunJob(t, []byte(input)); result.ExitCode == 0 {
-		violation = fmt.Errorf("%.200q gave %q; expected a refusal", input, result.Output)
-	}
-	knownbug.Expect(t, violation)
+	expectRefusal(t, []byte(input), "  "+key+"=", arguments...)
 }
 
-// expectKnownRefusal takes a sheet that is refused although it should be counted.
-func expectKnownRefusal(t *testing.T, input string) {
-	t.Helper()
-	var violation error
-	if result := guesttest.RunJob(t, []byte(input)); result.ExitCode != 0 {
-		violation = fmt.Errorf("%.200q gave exit code %d; expected its total", input, result.ExitCode)
-	}
-	knownbug.Expect(t, violation)
-}
-
-// The same bytes are a correct sheet of four sites.
+// The same bytes are a correct sheet of four sites, so only the sum's list of sites can object.
 func TestKnownBugMiscalculatedTotalUnderUnknownLabelCounts(t *testing.T) {
-	expectKnownBug(t, inputHeader+"North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n")
+	var violation error
+	if result := guesttest.RunJob(t, []byte(inputHeader+"North,x,130\nSouth,x,210\nEast,x,260\nBonde zima,x,510\n")); result.ExitCode == 0 {
+		violation = fmt.Errorf("the output is %q; expected a question", result.Output)
+	}
+	knownbug.Expect(t, violation)
 }
 
-// "mbovu" is "rotten". The same bytes are a correct sheet of a crew that has a category of that name.
-func TestKnownBugUnknownStatusInADescriptiveColumnCounts(t *testing.T) {
-	expectKnownBug(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n")
+// "mbovu" is "rotten".
+func TestUnknownStatusInADescriptiveColumnIsAskedAbout(t *testing.T) {
+	expectQuestion(t, "site,item,Stock on hand,Category\nA,x,5,mbovu\n", "column:category")
 }
 
 // "Hali" is "condition", and "imeharibika" is "spoiled". Only a dictionary tells them from "Mkoa" (region) and "Morogoro".
-func TestKnownBugUnknownStatusUnderAnUnknownTitleCounts(t *testing.T) {
-	for _, cells := range []string{"Hali\nA,x,5,imeharibika", "Zustand\nA,x,1,Verdorben", "Assessment\nA,x,1,Beyond repair", "Maoni\nA,x,1,mbovu 20"} {
-		expectKnownBug(t, "site,item,Stock on hand,"+cells)
+func TestUnknownStatusUnderAnUnknownTitleIsAskedAbout(t *testing.T) {
+	for title, value := range map[string]string{"Hali": "imeharibika", "Zustand": "Verdorben", "Assessment": "Beyond repair", "Maoni": "mbovu 20"} {
+		expectQuestion(t, "site,item,Stock on hand,"+title+"\nA,x,5,"+value, "column:"+strings.ToLower(title))
 	}
 }
 
 // "HS" is "hors service", and also the prefix of a customs code.
-func TestKnownBugUnknownWordJoinedToANumberCounts(t *testing.T) {
-	for _, remark := range []string{"HS:20", "20mbovu"} {
-		expectKnownBug(t, "site,item,Stock on hand,Remarks\nA,x,100,"+remark)
+func TestUnknownWordJoinedToANumberIsAskedAbout(t *testing.T) {
+	for remark, key := range map[string]string{"HS:20": "hs20", "20mbovu": "20mbovu"} {
+		expectQuestion(t, "site,item,Stock on hand,Remarks\nA,x,100,"+remark, "note:remarks:"+key)
 	}
 }
 
-// The same bytes are a correct log with two equal deliveries.
-func TestKnownBugRowEnteredTwiceInUndatedLogCounts(t *testing.T) {
-	rows := generateDeliveries(0)
-	expectKnownBug(t, deliveryHeader+strings.Join(slices.Insert(rows, 20, rows[20]), ""))
-}
-
-// The row has expired if it is of 2027. A job has no clock, and the sum, which knows the sheet's day, does not receive the expiry.
-func TestKnownBugExpiredRowWithoutYearCounts(t *testing.T) {
-	expectKnownBug(t, "site,item,qty,Date,Expiry\nA,x,5,9-Jan,2026-12-31\n")
+func TestExpiredRowWithoutYearIsAskedAbout(t *testing.T) {
+	const input = "site,item,qty,Date,Expiry\nA,x,5,9-Jan,2026-12-31\n"
+	expectRefusal(t, []byte(input), "has no year")
+	expectQuestion(t, input, "expired", "--for-day=2027-01-09", "--answers=year=nearest")
 }
 
 func TestUnrecognizableRowsAreRefused(t *testing.T) {
@@ -268,8 +235,9 @@ func TestShortfallWithoutAnOpeningIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugClosingBalanceWithoutAnOpeningIsRefused(t *testing.T) {
-	expectKnownRefusal(t, "Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n")
+func TestClosingBalanceWithoutAnOpeningCounts(t *testing.T) {
+	const input = "Site,Item,Unit,Received,Issued,Closing balance,Qty to order\nA,Rice,kg,50,30,120,200\n"
+	expectOutput(t, input, "A,Rice,120,kg\n", "--answers=column:qtytoorder=ignore,balance=count")
 }
 
 func TestDefectCountUnderAnUnknownTitleIsRefused(t *testing.T) {
@@ -322,7 +290,7 @@ func TestRemarkIsToldFromACode(t *testing.T) {
 }
 
 func TestAnyDocumentNumberIdentifiesADelivery(t *testing.T) {
-	const rows = ",Date,site,item,Qty received\nS-17,8 Jan,A,x,5\nS-17,9 Jan,A,x,5\n"
+	const rows = ",Date,site,item,Qty received\nS-17,8 Jan 2027,A,x,5\nS-17,9 Jan 2027,A,x,5\n"
 	for _, title := range []string{
 		"Transfer reference", "Our ref", "Receipt no", "Dispatch ID", "Voucher number", "Tracking code",
 		"Goods receipt no", "Warehouse receipt no", "Stock transfer ref", "Delivery order no", "Número de guía",

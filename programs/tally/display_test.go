@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"html"
 	"testing"
-
-	"cepheid.example/ceres/programs/internal/guesttest"
 )
 
 // makeFormattedWorkbook formats value with formatCode, and substitutes that cell into rowTemplate.
@@ -28,8 +26,8 @@ func TestQuantityIsCountedOnlyIfDisplayedAsStored(t *testing.T) {
 		input := makeFormattedWorkbook("A,x,%s", test.formatCode, test.value).encodeFile(t)
 		t.Run(test.formatCode, func(t *testing.T) {
 			if test.message != "" {
-				guesttest.ExpectFailure(t, input, 1, test.message)
-			} else if output := guesttest.RequireOutput(t, input); string(output) != outputHeader+"A,x,"+test.value+",\n" {
+				expectQuestionOrError(t, input, test.message)
+			} else if output := requireOutput(t, input); string(output) != outputHeader+"A,x,"+test.value+",\n" {
 				t.Errorf("output is %q; expected the quantity %s", output, test.value)
 			}
 		})
@@ -57,7 +55,7 @@ func makeCommentedWorkbook(comment string) testWorkbook {
 }
 
 func TestHarmlessFormattingIsCounted(t *testing.T) {
-	for index, test := range []struct {
+	for _, test := range []struct {
 		workbook testWorkbook
 		expected string
 	}{
@@ -68,9 +66,7 @@ func TestHarmlessFormattingIsCounted(t *testing.T) {
 		{makeWorkbook(twoSites).replaceText("xl/Sheet1.xml", "<sheetData>", `<cols><col min="4" max="16384" hidden="1"/></cols><sheetData>`), twoTotals},
 		{makeCommentedWorkbook("weighed"), twoTotals},
 	} {
-		if result := guesttest.RunJob(t, test.workbook.encodeFile(t)); string(result.Output) != outputHeader+test.expected {
-			t.Errorf("workbook %d gave %q, stderr %q; expected %q", index, result.Output, result.Stderr, test.expected)
-		}
+		expectOutput(t, string(test.workbook.encodeFile(t)), test.expected, "--answers=comment:weighed=count")
 	}
 }
 
@@ -117,6 +113,6 @@ func TestCellsThatMayDisplayOtherwiseAreRefused(t *testing.T) {
 		{newWorkbook(makeWorksheet(submissionRows), makeWorksheet(repeatRows)).replaceText("xl/Sheet1.xml", ">B<", ">A<"), `row 3: row 2 also has "rice" at "A"`},
 		{newWorkbook(makeWorksheet("site,_index,_validation_status\nA,1,Approved\nB,2,Not Approved"), makeWorksheet(repeatRows)), `says "Not Approved"`},
 	} {
-		guesttest.ExpectFailure(t, test.workbook.encodeFile(t), 1, test.message)
+		expectQuestionOrError(t, test.workbook.encodeFile(t), test.message)
 	}
 }

@@ -134,26 +134,28 @@ func TestDateOfAnotherEventDoesNotExpireARow(t *testing.T) {
 
 func TestPastRowsOfALogDoNotExpire(t *testing.T) {
 	expectTotals(t, map[string]string{
-		"site,item,Qty received,Date,Expiry\nA,x,5,Mar 3,2026-12-31\nA,y,5,2027-01-09,2027-12-31":                           "A,x,5,\nA,y,5,\n",
+		"site,item,Qty received,Date,Expiry\nA,x,5,Mar 3 2026,2026-12-31\nA,y,5,2027-01-09,2027-12-31":                      "A,x,5,\nA,y,5,\n",
 		"Stock report 9 January 2027\nsite,item,qty,Date,Expiry\nA,x,5,2026-03-01,2026-12-31\nA,x,-5,2026-04-01,2026-12-31": "A,x,0,\n",
 		"site,item,qty,Date,Best before\nA,x,5,2026-03-01,2026-12-31\nA,x,-5,2027-01-03,2026-12-31":                         "A,x,0,\n",
 	})
 }
 
 // "Mwisho wa matumizi" is "end of use". Under "Siku ya kufika" (day of arrival), the same cells are a correct sheet.
-func TestKnownBugExpiredRowUnderAnUnknownTitleCounts(t *testing.T) {
-	expectKnownBug(t, stockHeader+"Date,Mwisho wa matumizi\nA,x,5,2027-01-09,2026-06-30")
+func TestExpiredRowUnderAnUnknownTitleIsAskedAbout(t *testing.T) {
+	const input = stockHeader + "Date,Mwisho wa matumizi\nA,x,5,2027-01-09,2026-06-30"
+	expectQuestion(t, input, "column:mwishowamatumizi")
+	expectQuestion(t, input, "expired", "--answers=column:mwishowamatumizi=expiry")
 }
 
-func TestKnownBugOnlyDateOfALaterEventExpiresARow(t *testing.T) {
+func TestOnlyDateOfALaterEventDoesNotExpireARow(t *testing.T) {
 	for _, cells := range []string{"Next count date,Expiry\nA,x,5,2027-07-01,2027-06-30", "Date,Expiry,Project end date\nA,x,5,09Jan2027,30Jun2027,31Dec2027"} {
-		expectKnownRefusal(t, stockHeader+cells)
+		expectTotals(t, map[string]string{stockHeader + cells: "A,x,5,\n"})
 	}
 }
 
-func TestKnownBugFirstDateOfAnotherEventExpiresARow(t *testing.T) {
+func TestFirstDateOfAnotherEventDoesNotExpireARow(t *testing.T) {
 	for _, cells := range []string{"Next count date,Date,Expiry\nA,x,5,2027-07-01,2027-01-09,2027-06-30", "Date,Contract expiry,Expiry\nA,x,5,2027-01-09,2026-12-31,2027-06-30"} {
-		expectKnownRefusal(t, stockHeader+cells)
+		expectTotals(t, map[string]string{stockHeader + cells: "A,x,5,\n"})
 	}
 }
 
@@ -177,12 +179,12 @@ func TestTitleDateDoesNotExpireALog(t *testing.T) {
 	})
 }
 
-func TestKnownBugExpiredDeliveryCounts(t *testing.T) {
+func TestExpiredDeliveryIsAskedAbout(t *testing.T) {
 	for _, input := range []string{
 		"site,item,Qty received,Delivery date,Expiry\nA,x,5,2027-01-08,2026-09-30",
 		"site,item,Qty received,Date delivered,Expiry\nA,x,5,2027-01-08,2026-09-30",
 		"Date received: 2027-01-09\nsite,item,Qty received,Expiry\nA,x,5,2026-09-30",
 	} {
-		expectKnownBug(t, input)
+		expectQuestion(t, input, "expired")
 	}
 }

@@ -120,8 +120,8 @@ func TestNameFromINDEXOrAnErrorCellIsChecked(t *testing.T) {
 	expectRefusals(t, map[string]string{encodeFormulaRow(t, encodeFormula(`IFERROR(G2,"rice")`, "oil"), "5", ""): staleMessage})
 }
 
-func TestKnownBugStaleNameOfAnUnknownFunctionCounts(t *testing.T) {
-	expectKnownBug(t, encodeFormulaRow(t, encodeFormula("LEFT(F2,4)", "oil"), "5", ""))
+func TestNameOfAnUnknownFunctionIsAskedAbout(t *testing.T) {
+	expectQuestion(t, encodeFormulaRow(t, encodeFormula("LEFT(F2,4)", "oil"), "5", ""), "file:formulas")
 }
 
 func TestLargeWorksheetOfNameFormulasIsCounted(t *testing.T) {
@@ -157,8 +157,8 @@ func TestStaleTextOfALargeWorkbookIsRefused(t *testing.T) {
 }
 
 // The rows exceed maxTextCheckSize of package sheet.
-func TestKnownBugStaleTextOfTheLargestWorkbooksCounts(t *testing.T) {
-	expectKnownBug(t, encodeUnitFormulas(t, 20_000, "L"))
+func TestTextFormulasOfTheLargestWorkbooksAreAskedAbout(t *testing.T) {
+	expectQuestion(t, encodeUnitFormulas(t, 20_000, "L"), "file:formulas")
 }
 
 // A total over discarded rows is checked by a second pass if a quantity refers to it.

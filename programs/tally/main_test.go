@@ -2,8 +2,8 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"math/rand/v2"
 	"os"
@@ -14,15 +14,8 @@ import (
 
 	"cepheid.example/ceres/internal/crew/supply"
 	"cepheid.example/ceres/programs/internal/guesttest"
+	"cepheid.example/ceres/programs/tally/count"
 )
-
-const (
-	inputHeader    = "site,item,quantity\n"
-	deliveryHeader = "site,item,quantity received\n"
-	outputHeader   = "site,item,quantity,unit\n"
-)
-
-func TestMain(m *testing.M) { guesttest.RunTests(m, "tally") }
 
 func TestSample(t *testing.T) {
 	expected, err := os.ReadFile("expected.csv")
@@ -39,16 +32,14 @@ func TestValidSheets(t *testing.T) {
 		}
 		// Tallying a tally changes nothing, so headquarters can sum the results.
 		for _, input := range []string{test.input, inUTF16, outputHeader + test.expected} {
-			if output := guesttest.RequireOutput(t, []byte(input)); string(output) != outputHeader+test.expected {
-				t.Errorf("%s: %q gave %q; expected %q", test.name, input, output, test.expected)
-			}
+			expectTotals(t, map[string]string{input: test.expected})
 		}
 	}
 }
 
 func TestInvalidSheets(t *testing.T) {
 	for _, test := range invalidSheets {
-		guesttest.ExpectFailure(t, []byte(test.input), 1, test.message)
+		expectQuestionOrError(t, []byte(test.input), test.message)
 	}
 }
 
@@ -66,10 +57,10 @@ func TestLargestSheet(t *testing.T) {
 		total := strings.TrimSuffix(strings.TrimRight(totals[index].FloatString(2), "0"), ".")
 		expected = fmt.Appendf(expected, "Camp %03d,Item %02d,%s,\n", index/100, index%100, total)
 	}
-	if output := guesttest.RequireOutput(t, input); !bytes.Equal(output, expected) {
+	if output := requireOutput(t, input); !bytes.Equal(output, expected) {
 		t.Errorf("output starts with %.200q; expected %.200q", output, expected)
 	}
-	guesttest.ExpectFailure(t, append(input, "Another camp;x;1\n"...), 1, "more than 20000 combinations")
+	expectQuestionOrError(t, append(input, "Another camp;x;1\n"...), "more than 20000 combinations")
 }
 
 func TestLargestFormExportFitsInMemory(t *testing.T) {
@@ -77,10 +68,10 @@ func TestLargestFormExportFitsInMemory(t *testing.T) {
 	for index := range maxIdentifierCount {
 		input = fmt.Appendf(input, "Camp %d,Rice,%d,%036d,D%d\n", index%maxGroupCount, maxIdentifierCount+index, index, index%5)
 	}
-	if rowCount := bytes.Count(guesttest.RequireOutput(t, input), []byte("\n")); rowCount != maxGroupCount+1 {
+	if rowCount := bytes.Count(requireOutput(t, input), []byte("\n")); rowCount != maxGroupCount+1 {
 		t.Errorf("the output has %d rows; expected %d", rowCount, maxGroupCount+1)
 	}
-	guesttest.ExpectFailure(t, append(input, "Camp 0,Rice,1,u,D0\n"...), 1, "more than 50000 submissions")
+	expectQuestionOrError(t, append(input, "Camp 0,Rice,1,u,D0\n"...), "more than 50000 submissions")
 }
 
 func TestSheetsPastALimitAreRefused(t *testing.T) {
@@ -89,12 +80,12 @@ func TestSheetsPastALimitAreRefused(t *testing.T) {
 		fmt.Fprintf(&longNames, "%0100d,%0100d,1\n", index, index)
 	}
 	for input, message := range map[string]string{
-		inputHeader + longNames.String():                        "the distinct names need more than 3 MiB",
+		inputHeader + longNames.String():                        "the distinct names need more than 5 MiB",
 		twoSites + `A,x,"` + strings.Repeat("A,x,1\n", 690_000): "row 4: it is longer than 256 KiB",
 		twoSites + strings.Repeat(",", 4_000_000):               "row 4: it is longer than 256 KiB",
 		"site,item,qty" + strings.Repeat(",", 3_000):            "row 1: it has 2000 or more columns",
 	} {
-		guesttest.ExpectFailure(t, []byte(input), 1, message)
+		expectQuestionOrError(t, []byte(input), message)
 	}
 }
 
@@ -108,21 +99,33 @@ func FuzzTallySupplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input string) { checkOutput(t, []byte(input)) })
 }
 
-// checkOutput checks that input gives either an error alone or output that is valid input.
+// checkOutput checks that a sheet that counts, after any answers, passes its self-check, gives the same
+// output with only the options that it has used, and that this output is valid input.
 func checkOutput(t *testing.T, input []byte) {
-	var output bytes.Buffer
-	if err := tallySupplies(bytes.NewReader(input), &output, io.Discard); err != nil {
-		if output.Len() > 0 {
-			t.Fatalf("output %q precedes the error %v", output.Bytes(), err)
+	options := supply.Options{Answers: map[string]string{}, Day: "2027-01-09"}
+	result := count.ReadSheet(bytes.NewReader(input), options)
+	for round := 0; round < 8 && listOpenQuestions(result) != nil; round++ {
+		for _, question := range listOpenQuestions(result) {
+			choice := question.Choices[(len(input)+round+len(question.Text))%len(question.Choices)]
+			options.Answers[choice.Key] = choice.Value
 		}
+		result = count.ReadSheet(bytes.NewReader(input), options)
+	}
+	repeated := count.ReadSheet(bytes.NewReader(input), supply.ParseOptions(result.UsedOptions.FormatArguments()))
+	if failure := result.DescribeFailure(); failure != repeated.DescribeFailure() && (result.IsCounted() || repeated.IsCounted()) {
+		t.Fatalf("the failure is %q with %v, and %q with the used options", failure, options, repeated.DescribeFailure())
+	} else if failure != "" {
 		return
+	}
+	var output, repeatedOutput bytes.Buffer
+	if err := errors.Join(result.WriteTotals(&output), repeated.WriteTotals(&repeatedOutput)); err != nil || output.String() != repeatedOutput.String() {
+		t.Fatalf("the output is %q with %v, and %q with the used options; error %v", output.Bytes(), options, repeatedOutput.Bytes(), err)
 	}
 	if _, err := supply.ParseTotals(output.Bytes()); err != nil {
 		t.Fatalf("the output cannot be parsed: %v", err)
 	}
-	// The apostrophe before a formula can push a name over the limit, and sorting can put "Total station" below an equal sum.
-	err := tallySupplies(&output, io.Discard, io.Discard)
-	if err != nil && !strings.Contains(err.Error(), "the limit is") && !strings.Contains(err.Error(), "may mark a total") && !strings.Contains(err.Error(), "sum of other sites") {
+	// The apostrophe before a formula can push a name over the limit.
+	if err := count.ReadSheet(&output, supply.Options{}).Err; err != nil && !strings.Contains(err.Error(), "the limit is") {
 		t.Fatalf("the output is not valid input: %v", err)
 	}
 }

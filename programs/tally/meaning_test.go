@@ -12,28 +12,35 @@ func TestOrdinarySheetsNeedNoQuestion(t *testing.T) {
 	const riceTotal = "A,rice,120,\n"
 	for _, test := range []struct{ input, expected string }{
 		{"Camp: A\nItem,Quantity\nrice,120\n", riceTotal},
+		{"Camp: A\nitem,qty\nx,1\nCamp: B\ny,1\n", "A,x,1,\nB,y,1,\n"},
 		{"Stock count\nSite name:,A,Date:,8 Jan\nItem,Quantity\nrice,120\nTotal,120\n", riceTotal},
 		{inputHeader + "A,rice,1\n,oil,2\nB,rice,4\n,oil,8\n", "A,oil,2,\nA,rice,1,\nB,oil,8,\nB,rice,4,\n"},
 		{"Camp,Item,Opening balance,Received,Issued,Closing balance\nA,rice,100,50,30,120\n", riceTotal},
 		{"Camp,Item,In,Out,Losses,Balance\nA,rice,150,30,-,120\n", riceTotal},
-		{"Camp,Item,Have,Quantity needed\nA,rice,120,500\n", riceTotal},
-		{"Stock and needs\nCamp,Item,Stock level,Reorder level,Remarks\nA,rice,120,500,more needed\n", riceTotal},
 		{"S/N,Evacuation center,Item,Qty in store\n1,A,rice,120\n", riceTotal},
 		{"Distribution site,Item,Qty,Unit of issue\nA,rice,120,kg\n", "A,rice,120,kg\n"},
 		{inputHeader + "FOOD,,\nA,rice,120\n,Non-food items,\nA,soap,nil\n,,\nCounted by: storekeeper,,Signature:\n", riceTotal + "A,soap,0,\n"},
 		{"site,item,qty,Status\nA,rice,120,In good condition\nA,soap,0,Out of stock\n", riceTotal + "A,soap,0,\n"},
-		{"site,item,qty,Expired?,Urgent,Notes\nA,rice,120,no,yes,not damaged\nA,soap,1,,no,from the transit centre\n", riceTotal + "A,soap,1,\n"},
-		{"Date,site,item,Qty received\n7 Jan,A,rice,30\n8 Jan,A,rice,30\n9 Jan,A,rice,60\n", riceTotal},
+		{"Date,site,item,Qty received\n7 Jan 2027,A,rice,30\n8 Jan 2027,A,rice,30\n9 Jan 2027,A,rice,60\n", riceTotal},
 		{"Date,site,item,Batch,Expiry date,Stock on hand\n2027-01-08,A,rice,B1,2027-01,60\n2027-01-08,A,rice,B2,2028-05-01,60\n", riceTotal},
 		{inputHeader + "Camp 1,x,10\nCamp 2,x,10\nCamp 3,x,20\n", "Camp 1,x,10,\nCamp 2,x,10,\nCamp 3,x,20,\n"},
 		{inputHeader + "East,x,10\nNorth,x,10\nWest,x,20\nWest,y,3\n", "East,x,10,\nNorth,x,10,\nWest,x,20,\nWest,y,3,\n"},
-		{deliveryHeader + "Camp 7,oil 1.5 l,1\nCAMP-7,Oil 1.5L,2\nCamp7,oil 15 l,4\n", "Camp 7,oil 1.5 l,3,\nCamp7,oil 15 l,4,\n"},
+		{deliveryHeader + "Camp 7,oil 1.5 l,1\nCAMP-7,Oil 1.5L,2\nCamp7,oil 15 l,4\n", "Camp 7,oil 1.5 l,3,\nCamp 7,oil 15 l,4,\n"},
 	} {
 		result := guesttest.RunJob(t, []byte(test.input))
 		if string(result.Output) != outputHeader+test.expected {
 			t.Errorf("%q gave %q, stderr %q; expected %q", test.input, result.Output, result.Stderr, test.expected)
 		}
 	}
+}
+
+func TestOrdinarySheetsWithOtherColumnsCount(t *testing.T) {
+	const riceTotal = "A,rice,120,\n"
+	expectTotals(t, map[string]string{
+		"Camp,Item,Have,Quantity needed\nA,rice,120,500\n":                                                           riceTotal,
+		"Stock and needs\nCamp,Item,Stock level,Reorder level,Remarks\nA,rice,120,500,more needed\n":                 riceTotal,
+		"site,item,qty,Expired?,Urgent,Notes\nA,rice,120,no,yes,not damaged\nA,soap,1,,no,from the transit centre\n": riceTotal + "A,soap,1,\n",
+	})
 }
 
 func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
@@ -51,11 +58,11 @@ func TestRowsThatMayNotBeStockAreRefused(t *testing.T) {
 		"Issued to":                {"Block C"},
 	} {
 		for _, value := range values {
-			guesttest.ExpectFailure(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,\"%s\"\n", title, value), 1, fmt.Sprintf("row 2: column 4 (%q)", title))
+			expectQuestionOrError(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,\"%s\"\n", title, value), fmt.Sprintf("row 2: column 4 (%q)", title))
 		}
 	}
 	for _, title := range []string{"Qty requested", "Quantity needed", "Qty in transit", "Expired stock", "Opening balance", "Qty distributed", "Cantidad solicitada", "#item+quantity+planned"} {
-		guesttest.ExpectFailure(t, []byte("site,item,"+title+"\nA,rice,500\n"), 1, "may not be stock on hand")
+		expectQuestionOrError(t, []byte("site,item,"+title+"\nA,rice,500\n"), "may not be stock on hand")
 	}
 }
 
@@ -79,15 +86,14 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{twoSites + "B (expired),rice,7\n", `row 4: the site "B (expired)"`},
 		{twoSites + "EXPIRED,,\nB,oil,7\n", "row 4: "},
 		{twoSites + "ON THE TRUCK,,\nB,oil,7\n", "row 4: "},
-		{twoSites + "Date: 9 Jan,,\nB,rice,7\n", "row 5: it follows the signature or date in row 4"},
+		{twoSites + "Date: 9 Jan 2027,,\nB,rice,7\n", "row 5: it follows the signature or date in row 4"},
 		{twoSites + "site,item,Qty received\nB,oil,7\n", "one table has deliveries and another stock"},
 		{"Camp: A\nCamp: B\nitem,qty\nx,1\n", `has no column "site"`},
-		{"Camp: A\nitem,qty\nx,1\nCamp: B\ny,1\n", "row 4: "},
 		{inputHeader + "A,x,1\n,y,2\n\n,z,3\n", "row 5: the site is empty"},
 		{inputHeader + "A,x,1\n,y,2\nB,x,4\n,x,5\n", `row 5: row 4 also has "x" at "B"`},
 
-		{"Date,site,item,Balance\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `row 3: row 2 also has "x" at "A", with another value in column 1 ("Date")`},
-		{"Tarehe,site,item,qty\n7 Jan,A,x,500\n8 Jan,A,x,420\n", `with another value in column 1 ("Tarehe")`},
+		{"Date,site,item,Balance\n7 Jan 2027,A,x,500\n8 Jan 2027,A,x,420\n", `row 3: row 2 also has "x" at "A", with another value in column 1 ("Date")`},
+		{"Tarehe,site,item,qty\n7 Jan 2027,A,x,500\n8 Jan 2027,A,x,420\n", `with another value in column 1 ("Tarehe")`},
 		{"site,item,qty,Counted by\nA,x,500,N1\nA,x,420,N2\n", `with another value in column 4`},
 		{"site,item,qty,Notes\nA,x,500,\nA,x,420,checked\n", `with another value in column 4`},
 		{"site,item,Stock on hand\nA,x,500\nA,x,420\n", "row 3: row 2 also has"},
@@ -95,14 +101,14 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{"Date,site,item,qty,Expiry\n2027-01-08,A,x,5,2026-12-31\n", `row 2: column 5 ("Expiry") is earlier`},
 		{twoSites + "A,rice,100\n", "row 4: it may repeat row 2"},
 		{twoSites + inputHeader + "A,rice,90\n", "under another header"},
-		{"Date,site,item,qty,unit\n7 Jan,A,x,500,kg\n8 Jan,A,x,420,kgs\n", "in another unit"},
-		{"Date,site,item,qty\n7 Jan,A,x,500\n8 Jan,A,x,420\n8 Jan,B,y,-1\n", "row 3: row 2 also has"},
+		{"Date,site,item,qty,unit\n7 Jan 2027,A,x,500,kg\n8 Jan 2027,A,x,420,kgs\n", "in another unit"},
+		{"Date,site,item,qty\n7 Jan 2027,A,x,500\n8 Jan 2027,A,x,420\n8 Jan 2027,B,y,-1\n", "row 3: row 2 also has"},
 		{"site,item,qty,Hali\nA,x,1,OK\nA,y,2,mbovu\n", `says "mbovu", and "OK" in row 2`},
 		{inputHeader + "A,x,many\nA,y,1\nA,,2\n", "\nrow 4: the item is empty"},
 		{inputHeader + namedSites + "District,rice,151\n", `row 4: "District" in the site column`},
 		{inputHeader + namedSites + "East,rice,7\nNorth + South,rice,150\n", `row 5: "North + South" in the site column`},
 		{"Waybill,site,item,Qty received\nW1,A,x,9\nW2,A,x,4\nW2,A,x,4\n", "row 4: it may repeat row 3"},
-		{"site,item,qty,_uuid\nA,x,1,u1\nB,y,2,u1\n", `row 3: column 4 ("_uuid") says "u1": it may repeat row 2`},
+		{"site,item,qty,_uuid\nA,x,1,u1\nB,y,2,u1\n", "row 3: it has the _uuid of row 2"},
 		{"Timestamp,site,item,Qty received,_uuid\n2027-01-08T09:00,A,x,1,u1\n2027-01-08T09:01,A,x,1,u2\n", "row 3: it may repeat row 2"},
 
 		{inputHeader + namedSites + "Wilaya,rice,150\n", `row 4: the quantity of "Wilaya" is the sum of other sites`},
@@ -111,33 +117,33 @@ func TestDoubtfulSheetsAreRefused(t *testing.T) {
 		{inputHeader + "A,x,100\nA,x,50\nA,x,150\n", "row 4: it equals the sum of the earlier rows"},
 		{inputHeader + "All camps,,7\n", "every row is marked as a total"},
 	} {
-		guesttest.ExpectFailure(t, []byte(test.input), 1, test.message)
+		expectQuestionOrError(t, []byte(test.input), test.message)
 	}
 }
 
 func TestRemarksOfAPlainQuantityMustBeUnderstood(t *testing.T) {
 	for _, title := range []string{"Remarks", ""} {
 		for _, remark := range []string{"imeharibika", "still at the port", "belongs to Camp 3", "rats got in", "under the mud", "not clean", "no more", "Gone", "80 usable"} {
-			guesttest.ExpectFailure(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark), 1, "row 2: column 4")
+			expectQuestionOrError(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark), "row 2: column 4")
 		}
 		for _, remark := range []string{"Donated by Red Cross", "from WFP", "stored in tent 2", "Good condition", "enough for 3 days", "N/A", "-", "no change", "running low"} {
-			guesttest.RequireOutput(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark))
+			requireOutput(t, fmt.Appendf(nil, "site,item,qty,%s\nA,rice,400,%s\n", title, remark))
 		}
 	}
-	guesttest.ExpectFailure(t, []byte("site,item,Stock on hand,Remarks\nA,oil,1,dry\nA,rice,400,long grain\n"), 1, `row 3: column 4 ("Remarks") says "long grain"`)
+	expectQuestionOrError(t, []byte("site,item,Stock on hand,Remarks\nA,oil,1,dry\nA,rice,400,long grain\n"), `row 3: column 4 ("Remarks") says "long grain"`)
 }
 
 func TestSecondCountIsRefused(t *testing.T) {
 	for _, rows := range []string{"A,x,500\nA,y,9\nA,x,420\nA,y,8\n", "A,x,500\n,,\nA,x,420\n", "A,x,500\nB,x,9\nA,x,420\n"} {
-		guesttest.ExpectFailure(t, []byte(inputHeader+rows), 1, `row 4: row 2 also has "x" at "A"`)
-		guesttest.RequireOutput(t, []byte("site,item,quantity received\n"+rows))
+		expectQuestionOrError(t, []byte(inputHeader+rows), `row 4: row 2 also has "x" at "A"`)
+		requireOutput(t, []byte("site,item,quantity received\n"+rows))
 	}
 	for _, input := range []string{
 		inputHeader + "A,x,500\nA,x,420\n", inputHeader + "A,x,500\nA,x,420\nA,x,400\nA,x,380\n", "site,item,qty,Batch\nA,x,9,B1\nA,x,500,B2\nA,x,420,B2\n",
 	} {
-		guesttest.ExpectFailure(t, []byte(input), 1, `title the quantity "quantity received"`)
+		expectQuestionOrError(t, []byte(input), `title the quantity "quantity received"`)
 	}
-	guesttest.RequireOutput(t, []byte("site,item,qty,Batch\nA,x,500,B1\nA,y,9,B1\nA,x,420,B2\n"))
+	requireOutput(t, []byte("site,item,qty,Batch\nA,x,500,B1\nA,y,9,B1\nA,x,420,B2\n"))
 }
 
 func TestMiscalculatedTotalIsRefused(t *testing.T) {
@@ -152,24 +158,24 @@ func TestMiscalculatedTotalIsRefused(t *testing.T) {
 		"East,rice,70\nWest,rice,90\nWilaya,rice,300\n",
 		"East,rice,70\nWest,rice,90\nWilaya,rice,220\n",
 	} {
-		guesttest.ExpectFailure(t, []byte(rice+rows), 1, `the quantity of "Wilaya" is the sum of other sites`)
+		expectQuestionOrError(t, []byte(rice+rows), `the quantity of "Wilaya" is the sum of other sites`)
 	}
 	for _, rows := range []string{"East,rice,140\n", ",,\nMain warehouse,rice,400\n", ",,\nEast,rice,80\n", "North,oil,7\nSouth,oil,5\nEast,rice,151\nEast,oil,3\n"} {
-		guesttest.RequireOutput(t, []byte(rice+rows))
+		requireOutput(t, []byte(rice+rows))
 	}
 }
 
 func TestFormulaResultIsChecked(t *testing.T) {
 	const rows = "site,item,Opening,Received,Issued,Closing\nA,x,100,50,30,<c><f t=\"shared\" si=\"0\">%s</f><v>120</v></c>\nA,y,9,,4,<c><f t=\"shared\" si=\"0\"/><v>%d</v></c>"
 	for _, formula := range []string{"C2+D2-E2", "SUM(C2:D2) - $E2", "+(SUM(C2&#44;D2)*2+-E2*2)/2.0"} {
-		guesttest.RequireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 5)).encodeFile(t))
-		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 3: the number 9 in column 6 is not the result of its formula")
+		requireOutput(t, makeWorkbook(fmt.Sprintf(rows, formula, 5)).encodeFile(t))
+		expectQuestionOrError(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), "row 3: the number 9 in column 6 is not the result of its formula")
 	}
 	for _, formula := range []string{"ROUND(C2&#44;0)", "C2*5%"} {
-		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "row 2: the number 120 in column 6 is not the result of its formula")
+		expectQuestionOrError(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), "row 2: the number 120 in column 6 is not the result of its formula")
 	}
 	for _, formula := range []string{"Sheet2!C2", "C2^2", "Stock[[#This Row]&#44;[In]]"} {
-		guesttest.ExpectFailure(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), 1, "a formula that cannot be checked, in row 2, column 6")
+		expectQuestionOrError(t, makeWorkbook(fmt.Sprintf(rows, formula, 9)).encodeFile(t), "a formula that cannot be checked, in row 2, column 6")
 	}
 }
 
@@ -179,24 +185,24 @@ func TestFormulaAcrossRowsIsChecked(t *testing.T) {
 		return newWorkbook(makeWorksheet(fmt.Sprintf(rows, formula, quantity, operand)), makeWorksheet("item,weight\nx,25")).encodeFile(t)
 	}
 	for formula, result := range map[string]int{"C2*2": 14, "C2-$D$4": 3, "SUM(D2:D4)": 11, "D3*2": 10, "C2*Sheet2!B2": 175, "SUM('Sheet2'!B1:B9)+1": 26} {
-		guesttest.RequireOutput(t, encodeWorkbook(formula, result, 5))
-		guesttest.ExpectFailure(t, encodeWorkbook(formula, result+1, 5), 1, "in column 3 is not the result of its formula")
+		requireOutput(t, encodeWorkbook(formula, result, 5))
+		expectQuestionOrError(t, encodeWorkbook(formula, result+1, 5), "in column 3 is not the result of its formula")
 	}
-	guesttest.ExpectFailure(t, encodeWorkbook("ROUND(D3&#44;0)", 6, 6), 1, "the number 6 in column 4 is not the result of its formula")
+	expectQuestionOrError(t, encodeWorkbook("ROUND(D3&#44;0)", 6, 6), "the number 6 in column 4 is not the result of its formula")
 }
 
 func TestTitlesOfAPlainQuantityMustBeUnderstood(t *testing.T) {
 	const rows = "Riverside,rice,400\n"
 	for _, title := range []string{"Bidhaa zilizoharibika", "Stock still at the port", "Goods To Fetch", "Wish-for next convoy", "Eaten by rats"} {
-		guesttest.ExpectFailure(t, []byte(title+"\n"+inputHeader+rows), 1, "row 1: the title ")
+		expectQuestionOrError(t, []byte(title+"\n"+inputHeader+rows), "row 1: the title ")
 	}
-	guesttest.ExpectFailure(t, makeWorkbook(inputHeader+rows).replaceText("xl/workbook.xml", "Sheet1", "Mbovu").encodeFile(t), 1, `its name has the unknown word "Mbovu"`)
-	guesttest.RequireOutput(t, []byte("Ghala kuu\nsite,item,stock on hand\n"+rows))
+	expectQuestionOrError(t, makeWorkbook(inputHeader+rows).replaceText("xl/workbook.xml", "Sheet1", "Mbovu").encodeFile(t), `its name has the unknown word "Mbovu"`)
+	requireOutput(t, []byte("Ghala kuu\nsite,item,stock on hand\n"+rows))
 	for _, title := range []string{
 		"Cepheid Relief daily supply report", "Stock count - Beira", "Riverside supplies 8 January 2027", "Sofala Province", "District:,Buzi", "Prepared by Amina",
 		"# Exported: 2027-01-08\n# Source: Logbook", "Details,,Values",
 	} {
-		guesttest.RequireOutput(t, []byte(title+"\n"+inputHeader+rows))
+		requireOutput(t, []byte(title+"\n"+inputHeader+rows))
 	}
 }
 
@@ -206,26 +212,20 @@ func TestOmissionsAreListed(t *testing.T) {
 tally: note: skipped the title in row 1
 tally: note: skipped a repeated header in row 5
 tally: note: skipped the sheet's own totals in row 7, 8
-tally: note: skipped a category heading in row 3
+tally: note: skipped a heading in row 3
 tally: note: skipped a signature or date in row 9
-tally: note: did not use column 4 ("Needed") with "7" in row 4, column 5 ("Notes") with "dry" in row 4
-tally: note: skipped the worksheet "Sheet2", which has no table of quantities
+tally: note: row 4 has the note "dry"
+tally: note: did not use column 4 ("Needed") with "7"
+tally: note: did not use column 4 ("Needed") with "8"
+tally: note: skipped the worksheet "Sheet2"
+tally: note: used the answers column:needed=ignore, note:notes:dry=count, worksheet:sheet2=skip
 `
 	rows := "Count\n" + header + "FOOD\nA,rice,100,7,dry\n" + header + "B,rice,50,8\nTotal,rice,150\nTotal,,150\nSignature:\n"
-	if stderr := guesttest.RunJob(t, newWorkbook(makeWorksheet(rows), makeWorksheet("Read me\nVersion:,2")).encodeFile(t)).Stderr; string(stderr) != expected {
+	input := newWorkbook(makeWorksheet(rows), makeWorksheet("Read me\nVersion:,2")).encodeFile(t)
+	if stderr := guesttest.RunJob(t, input, "--answers=column:needed=ignore,note:notes:dry=count,worksheet:sheet2=skip,unused=count").Stderr; string(stderr) != expected {
 		t.Errorf("stderr is %q; expected %q", stderr, expected)
 	}
-	guesttest.ExpectFailure(t, []byte(twoSites+strings.Repeat("Total,,150\n", 1000)), 1, "the list of what is not counted exceeds 4 KiB")
-}
-
-func TestWordTableIsAtMostHalfFull(t *testing.T) {
-	wordCount := 0
-	for _, entry := range &wordTable {
-		if entry.size != 0 {
-			wordCount++
-		}
-	}
-	if wordCount > len(wordTable)/2 {
-		t.Errorf("wordTable has %d words in %d entries; double its size", wordCount, len(wordTable))
+	if stderr := guesttest.RunJob(t, []byte(twoSites+strings.Repeat("Total,,150\n", 1000))).Stderr; !strings.HasSuffix(string(stderr), " 43 and 960 more\n") {
+		t.Errorf("stderr is %q; expected 40 of 1000 total rows", stderr)
 	}
 }

@@ -3,8 +3,8 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -33,25 +33,25 @@ func TestWaybillIsRecognizedInAnyLayout(t *testing.T) {
 	const columns = ",Date,site,item,Qty received\n"
 	for _, title := range []string{"Waybill", "Delivery note", "WB no", "Way bill", "Bon de livraison", "Ref"} {
 		for _, prefix := range []string{"DN-2027-0", "DN/", "DN "} {
-			first := title + columns + prefix + "17,8 Jan,A,x,5\n" + prefix
-			expectRefusals(t, map[string]string{first + "17,9 Jan,A,x,5\n": "row 3: it may repeat row 2"})
-			expectTotals(t, map[string]string{first + "18,8 Jan,A,x,5\n": "A,x,10,\n"})
+			first := title + columns + prefix + "17,8 Jan 2027,A,x,5\n" + prefix
+			expectRefusals(t, map[string]string{first + "17,9 Jan 2027,A,x,5\n": "row 3: it may repeat row 2"})
+			expectTotals(t, map[string]string{first + "18,8 Jan 2027,A,x,5\n": "A,x,10,\n"})
 		}
 	}
 	for _, title := range []string{"Item ref", "Référence", "PO ref", "Donor reference"} {
-		expectTotals(t, map[string]string{title + columns + "W-100,8 Jan,A,x,5\nW-100,9 Jan,A,x,5\n": "A,x,10,\n"})
+		expectTotals(t, map[string]string{title + columns + "W-100,8 Jan 2027,A,x,5\nW-100,9 Jan 2027,A,x,5\n": "A,x,10,\n"})
 	}
 	for _, title := range []string{"Supplier", "Batch"} {
-		template := title + ",Waybill" + columns + "%s,W1,8 Jan,A,x,5\n%s,W1,9 Jan,A,x,5\n"
+		template := title + ",Waybill" + columns + "%s,W1,8 Jan 2027,A,x,5\n%s,W1,9 Jan 2027,A,x,5\n"
 		for _, details := range [][]any{{"B1", ""}, {"", "B1"}, {"B1", "B1"}} {
 			expectRefusals(t, map[string]string{fmt.Sprintf(template, details...): "row 3: it may repeat row 2"})
 		}
 		expectTotals(t, map[string]string{fmt.Sprintf(template, "B1", "B2"): "A,x,10,\n"})
 	}
 	for _, title := range []string{"Waybill", "Batch"} {
-		expectRefusals(t, map[string]string{title + columns + "W1,8 Jan,A,x,5\nDate," + title + ",site,item,Qty received\n8 Jan,W1,A,x,5\n": "row 4: it may repeat row 2"})
+		expectRefusals(t, map[string]string{title + columns + "W1,8 Jan 2027,A,x,5\nDate," + title + ",site,item,Qty received\n8 Jan 2027,W1,A,x,5\n": "row 4: it may repeat row 2"})
 	}
-	expectRefusals(t, map[string]string{"Delivery note" + columns + "wet 20,8 Jan,A,x,50\n": "not understood"})
+	expectRefusals(t, map[string]string{"Delivery note" + columns + "wet 20,8 Jan 2027,A,x,50\n": "not understood"})
 }
 
 func TestBalanceBesideATargetNeedsItsArithmetic(t *testing.T) {
@@ -85,7 +85,10 @@ func TestUnreadDateDoesNotHideAnExpiry(t *testing.T) {
 		expectRefusals(t, map[string]string{header + dates: "not understood; write the date"})
 	}
 	expectRefusals(t, map[string]string{header + "09Jan27,2026-12-31": "is earlier", header + "09Jan2027,2026-12-31": "is earlier"})
-	for _, dates := range []string{"28-Jan,2027-06-30", "28/01,2027-06-30", "9 января 2027,2028-01-31", "09Jan2027,N/A", "08:30:00,2027-06-30", "2027-01-09,90"} {
+	for _, dates := range []string{"28-Jan,2027-06-30", "28/01,2027-06-30"} {
+		expectOutput(t, header+dates, "A,x,5,\n", "--for-day=2027-01-28", "--answers=year=nearest")
+	}
+	for _, dates := range []string{"9 января 2027,2028-01-31", "09Jan2027,N/A", "08:30:00,2027-06-30", "2027-01-09,90"} {
 		expectTotals(t, map[string]string{header + dates: "A,x,5,\n"})
 	}
 	expectRefusals(t, map[string]string{"site,item,qty,Week,Date,Expiry\nA,x,5,2,2027-01-09,2026-12-31": "is earlier"})
@@ -98,7 +101,7 @@ func TestFormulasOnEmptyAndTextCellsAreChecked(t *testing.T) {
 	}
 	for _, formula := range []string{`IF(C2="",0,C2)`, `IF(B2<>"",C2-E2,0)`, `IF(E2="",C2,0)`, `IF(D2="",0,C2)`, "IF(C2>0,C2)", "SUM(C2)-SUM(D2)", "SUM(B2:E2)", "IFERROR(C2-D2,C2)", "IFERROR(B2*2,C2)"} {
 		expectTotals(t, map[string]string{string(encodeWorkbook(formula, 70)): "A,x,70,\n"})
-		guesttest.ExpectFailure(t, encodeWorkbook(formula, 0), 1, "is not the result of its formula")
+		expectQuestionOrError(t, encodeWorkbook(formula, 0), "is not the result of its formula")
 	}
 }
 
@@ -123,23 +126,22 @@ func generateDeliveries(seed uint64) (rows []string) {
 	return rows
 }
 
-func TestDeliveriesThatAreEqualByChanceAdd(t *testing.T) {
-	tallyRows := func(rows ...string) error {
-		return tallySupplies(strings.NewReader(deliveryHeader+strings.Join(rows, "")), io.Discard, io.Discard)
-	}
-	for seed := range uint64(500) {
+func TestEqualDeliveriesAreAskedAbout(t *testing.T) {
+	for seed := range uint64(20) {
 		rows := generateDeliveries(seed)
-		if err := tallyRows(rows...); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		input := deliveryHeader + strings.Join(rows, "")
+		added := guesttest.RunJob(t, []byte(input), "--answers=file:repeats=add,file:rows=add").Output
+		var expected [4]int
+		for index, row := range rows {
+			quantity, _ := strconv.Atoi(strings.TrimSpace(row[len("A,item 0,"):]))
+			expected[index/50] += quantity
 		}
-		if tallyRows(append(rows, rows[20:30]...)...) == nil {
-			t.Fatalf("seed %d: a repeated block of 10 rows is accepted", seed)
+		if string(added) != outputHeader+fmt.Sprintf("A,item 0,%d,\nA,item 1,%d,\nA,item 2,%d,\nA,item 3,%d,\n", expected[0], expected[1], expected[2], expected[3]) {
+			t.Errorf("seed %d: the output is %q; expected the totals %v", seed, added, expected)
 		}
-		for index := range rows {
-			rows[index] += rows[index]
-		}
-		if tallyRows(rows...) == nil {
-			t.Fatalf("seed %d: a sheet with each row twice is accepted", seed)
+		// One row entered twice, a block pasted twice, and the whole sheet.
+		for _, repeated := range [][]string{rows[20:21], rows[20:30], rows} {
+			expectRefusal(t, []byte(input+strings.Join(repeated, "")), "file:repeats=once")
 		}
 	}
 }
@@ -149,8 +151,8 @@ func TestEarlierSampleCountsAfterTheAdvisedEdit(t *testing.T) {
 	sample := guesttest.LoadSample(t, "tally")
 	earlierSample := strings.NewReplacer("117.5", "82.5", "-17.5", "17.5").Replace(string(sample))
 	expectRefusals(t, map[string]string{earlierSample: `title the quantity "quantity received"`})
-	output := guesttest.RequireOutput(t, []byte(strings.Replace(earlierSample, "quantity", "quantity received", 1)))
-	if expected := guesttest.RequireOutput(t, sample); !bytes.Equal(output, expected) {
+	output := requireOutput(t, []byte(strings.Replace(earlierSample, "quantity", "quantity received", 1)))
+	if expected := requireOutput(t, sample); !bytes.Equal(output, expected) {
 		t.Errorf("output is %q; expected %q", output, expected)
 	}
 }

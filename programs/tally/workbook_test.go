@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-
-	"cepheid.example/ceres/programs/internal/guesttest"
 )
 
 // testWorkbook maps the names of an xlsx file's parts to their content.
@@ -138,7 +136,7 @@ var validWorkbooks = []struct {
 func TestValidWorkbooks(t *testing.T) {
 	for _, test := range validWorkbooks {
 		t.Run(test.name, func(t *testing.T) {
-			if output := guesttest.RequireOutput(t, test.workbook.encodeFile(t)); string(output) != outputHeader+test.expected {
+			if output := requireOutput(t, test.workbook.encodeFile(t)); string(output) != outputHeader+test.expected {
 				t.Errorf("output is %q; expected %q", output, test.expected)
 			}
 		})
@@ -177,7 +175,7 @@ var invalidWorkbooks = []struct {
 
 func TestInvalidWorkbooks(t *testing.T) {
 	for _, test := range invalidWorkbooks {
-		guesttest.ExpectFailure(t, test.workbook.encodeFile(t), 1, test.message)
+		expectQuestionOrError(t, test.workbook.encodeFile(t), test.message)
 	}
 }
 
@@ -197,16 +195,16 @@ func TestWorkbooksPastALimitAreRefused(t *testing.T) {
 		"more than 100 worksheets":          newWorkbook(make([]string, 101)...),
 		"the workbook has more than 8 MiB ": makeWorkbook(inputHeader + strings.Repeat(`A,x,1,<c r="XFD1" t="str"><v> </v></c>`+"\n", 10_000)),
 	} {
-		guesttest.ExpectFailure(t, workbook.encodeFile(t), 1, message)
+		expectQuestionOrError(t, workbook.encodeFile(t), message)
 	}
 }
 
 func TestDamagedWorkbookIsRefused(t *testing.T) {
 	file := makeWorkbook(twoSites).encodeFile(t)
-	guesttest.ExpectFailure(t, file[:len(file)-30], 1, "not a complete xlsx workbook")
+	expectQuestionOrError(t, file[:len(file)-30], "not a complete xlsx workbook")
 	// The directory entry has the checksum 30 bytes before the name.
 	file[bytes.LastIndex(file, []byte("xl/Sheet1.xml"))-30] ^= 1
-	guesttest.ExpectFailure(t, file, 1, "checksum error")
+	expectQuestionOrError(t, file, "checksum error")
 }
 
 func TestLargeWorkbookWithAPhoto(t *testing.T) {
@@ -219,7 +217,7 @@ func TestLargeWorkbookWithAPhoto(t *testing.T) {
 	workbook, photo := makeWorkbook(deliveryHeader+rows.String()), make([]byte, 4_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(photo) // it never fails
 	workbook["xl/media/photo.jpg"] = string(photo)
-	if output := guesttest.RequireOutput(t, workbook.encodeFile(t)); string(output) != outputHeader+expected.String() {
+	if output := requireOutput(t, workbook.encodeFile(t)); string(output) != outputHeader+expected.String() {
 		t.Errorf("output starts with %.200q; expected %.200q", output, expected.String())
 	}
 }

@@ -326,6 +326,24 @@ class Endpoints:
             query["submitted_on"] = today["day"]  # for a retry after midnight
         return self._request_json(models.Sheet, Request("POST", "/v1/sheets", query, content, wait_seconds))
 
+    def answer_questions(
+        self,
+        *answers: str,
+        sheet_id: str | None = None,
+        content: bytes = b"",
+        seen: Sequence[str] = (),
+        day: str | None = None,
+        add: bool = False,
+        recount: bool = False,
+    ) -> models.Questionnaire:
+        """Stores `answers`, each KEY=VALUE, and returns what tally then asks about a sent sheet or a file.
+
+        Pass the `seen` of the questionnaire that they reply to, or they dispute a different earlier answer.
+        With `recount`, the sheet is counted again once no question is open.
+        """
+        query: Query = {"sheet": sheet_id, "answer": answers, "seen": seen, "day": day, "add": add, "recount": recount}
+        return self._request_json(models.Questionnaire, Request("POST", "/v1/questions", query, content, 20 if recount else 0))
+
     def get_sheet(self, sheet_id: str) -> models.Sheet:
         return self._request_json(models.Sheet, Request("GET", format_path("sheets", sheet_id)))
 

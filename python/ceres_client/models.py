@@ -44,6 +44,14 @@ class BuiltinProgramList(TypedDict):
     builtin: list[BuiltinProgram]
 
 
+class Choice(TypedDict):
+    answer: str
+    """KEY=VALUE"""
+    for_file: NotRequired[bool]
+    """It holds only for this file, and not for its template."""
+    text: str
+
+
 class Origin(TypedDict):
     device_id: str
     device_name: NotRequired[str]
@@ -357,36 +365,13 @@ class Program(TypedDict):
     digest: str
 
 
-class RecoveryPlanMissingDevice(TypedDict):
-    address: NotRequired[str]
-    device_id: str
-
-
-class RecoveryPlan(TypedDict):
-    answering_count: int
-    blocked_shards: int
-    """Across the mesh; known only with a quorum."""
-    catching_up_shards: int
-    epoch: int
-    fork_stalled: NotRequired[bool]
-    """New jobs wait for devices of another history, which are in range and do not join."""
-    has_quorum: bool
-    member_count: int
-    missing_devices: list[RecoveryPlanMissingDevice]
-    restarted_count: int
-    step: Literal["none", "mild", "severe"]
-    """The mildest step that may help."""
-
-
-class SharedConflict(TypedDict):
-    message: str
-    name: str
-    versions: list[SharedFile]
-
-
-class SharedFileList(TypedDict):
-    conflicts: NotRequired[list[SharedConflict]]
-    files: list[SharedFile]
+class TallyQuestion(TypedDict):
+    answer: NotRequired[str]
+    """That of the chosen choice. It is absent while the question is open."""
+    choices: list[Choice]
+    disputed_answers: NotRequired[list[str]]
+    """Given by people who had not seen each other's. None of them holds."""
+    text: str
 
 
 class SheetLastDecision(TypedDict):
@@ -474,6 +459,50 @@ class Sheet(TypedDict):
     undone_decision: NotRequired[SheetUndoneDecision]
     version_ids: NotRequired[list[str]]
     """The other versions, which an assignment moves too. Absent in a sum."""
+
+
+class Questionnaire(TypedDict):
+    error: NotRequired[str]
+    """Why the sheet cannot count although no question is open."""
+    questions: list[TallyQuestion]
+    """The open and the answered ones. An answer can reveal further questions."""
+    seen: NotRequired[list[str]]
+    """Identifies the answers so far. Pass it with the next ones."""
+    sheet: NotRequired[Sheet]
+    template: NotRequired[str]
+    """A hash of the sheet's column titles."""
+
+
+class RecoveryPlanMissingDevice(TypedDict):
+    address: NotRequired[str]
+    device_id: str
+
+
+class RecoveryPlan(TypedDict):
+    answering_count: int
+    blocked_shards: int
+    """Across the mesh; known only with a quorum."""
+    catching_up_shards: int
+    epoch: int
+    fork_stalled: NotRequired[bool]
+    """New jobs wait for devices of another history, which are in range and do not join."""
+    has_quorum: bool
+    member_count: int
+    missing_devices: list[RecoveryPlanMissingDevice]
+    restarted_count: int
+    step: Literal["none", "mild", "severe"]
+    """The mildest step that may help."""
+
+
+class SharedConflict(TypedDict):
+    message: str
+    name: str
+    versions: list[SharedFile]
+
+
+class SharedFileList(TypedDict):
+    conflicts: NotRequired[list[SharedConflict]]
+    files: list[SharedFile]
 
 
 class SignIn(TypedDict):

@@ -46,6 +46,7 @@ class MeshTest(unittest.TestCase):
             self.check_batch,
             self.check_job_stream,
             self.check_sheets,
+            self.check_questions,
             self.check_sites,
             self.check_https,
             self.check_monitoring,
@@ -156,6 +157,15 @@ class MeshTest(unittest.TestCase):
         self.assertEqual(get_quantities(), ["20"])
         self.client.assign_sheet(second["id"], "none")
         self.assertEqual(get_quantities(), [])
+
+    def check_questions(self) -> None:
+        sheet = self.client.send_sheet(b"site,item,quantity,Hali\nCamp 8,Rice,5,mbovu\n", name="unknown.csv")
+        self.assertEqual(sheet["state"], "rejected")
+        asked = self.reader.answer_questions(sheet_id=sheet["id"])
+        self.assertIn("column:hali=ignore", [choice["answer"] for choice in asked["questions"][0]["choices"]])
+        counted = self.reader.answer_questions("column:hali=ignore", sheet_id=sheet["id"], seen=asked.get("seen", ()), recount=True)["sheet"]
+        self.assertEqual((counted["state"], counted["totals"][0]["quantity"]), ("counted", "5"))
+        self.client.assign_sheet(counted["id"], "none")
 
     def check_sites(self) -> None:
         def get_site_state() -> str:

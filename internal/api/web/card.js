@@ -52,7 +52,7 @@ export function renderCard(card, upload, actions) {
   const ignoresDelivery = upload.answers.add === "true" && result?.sent_at && !result.delivery;
   card.replaceChildren(
     createElement("h2", upload.name || result?.name || upload.id),
-    ...createState(result, (request) => actions.decide(upload, request)),
+    ...createState(result, (request) => actions.decide(upload, request), upload.key),
     ...(ignoresDelivery ? [createElement("p", "The delivery tick had no effect: this file stays a stock count.", "notice warning")] : []),
     ...(upload.sentFraction ? [Object.assign(document.createElement("progress"), { value: upload.sentFraction, ariaLabel: "Sent so far" })] : []),
     ...(upload.problem ? [createElement("p", `Error: ${upload.problem}`, "notice error")] : []),

@@ -1,6 +1,7 @@
 // A sheet's state, its question and the buttons that decide about it, for an upload's card and for the day's sum.
 import { createButton, createContainer, createElement, createTable, setText } from "./dom.js";
 import { describeDevice, describeSender } from "./format.js";
+import { createQuestionForm, hasOpenQuestions, isAnswerList } from "./questions.js";
 import { decideSheet, getSheet } from "./transfer.js";
 
 /** @typedef {import("./api.js").Sheet} Sheet */
@@ -65,7 +66,7 @@ function describeState(sheet, isSheet, isCurrent) {
       return [`${sheet.repeated ? "Already counted" : "Counted"} for ${sheet.day}${reason ? `; ${reason}` : ""}.`, reason ? "warning" : "ok"];
     case "replaced": case "withdrawn": case "duplicate": return [`${sheet.repeated ? "Already sent, and not counted" : "No longer counted"}: ${reason}.`, ""];
     case "undecided": return [`Not counted yet: ${reason}.`, "warning"];
-    case "rejected": return [`Not counted: ${reason}`, "error"];
+    case "rejected": return hasOpenQuestions(sheet) ? ["Not counted yet: Ceres has questions about this sheet.", "warning"] : [`Not counted: ${reason}`, "error"];
     default: return [`${sheet?.other_id ? "Not corrected" : notDone}: ${reason}`, "error"];
   }
 }
@@ -100,15 +101,17 @@ export function updateState(card, sheet, isSheet, isCurrent) {
   setText(/** @type {HTMLElement} */ (card.querySelector(".state")), text, `notice state ${severity}`);
 }
 
-/** @param {Sheet | undefined} sheet @param {Decide} decide @returns {HTMLElement[]} */
-export function createState(sheet, decide) {
+/** @param {Sheet | undefined} sheet @param {Decide} decide @param {string} [cardKey] tells the cards of one sheet apart @returns {HTMLElement[]} */
+export function createState(sheet, decide, cardKey = "") {
   const state = Object.assign(createElement("p", "", "state"), { role: "status" });
   if (!sheet) return [state];
   const others = sheet.others ?? [];
   return [
     createElement("p", sheet.origin ? describeSender(sheet.origin) : describeOrigin(sheet), "hint origin"),
     state,
-    ...(sheet.omissions ?? []).map((omission) => createElement("p", `Left out: ${omission}`, "notice warning")),
+    ...(sheet.omissions ?? []).filter((omission) => !isAnswerList(omission)).map((omission) => (
+      createElement("p", /^(skipped|did not use) /.test(omission) ? `Left out: ${omission}` : `Note: ${omission}`, "notice warning"))),
+    ...createQuestionForm(sheet, decide, cardKey),
     ...others.map((other) => createComparison(sheet, other, decide)),
     ...(others.length > 1 ? [createAnswers(sheet, others, "all of them", decide)] : []),
   ];

@@ -17,6 +17,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/event"
+	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/programs"
 	"cepheid.example/ceres/internal/protocol/model"
@@ -61,6 +62,8 @@ func newError(code client.Code, format string, arguments ...any) error {
 type Service struct {
 	// ListUnsentIDs returns the printed IDs of the unsaved sheets in the device's outbox. It must be set before the first request.
 	ListUnsentIDs func() []string
+	// Templates gives the job of a sheet its arguments.
+	Templates *template.Service
 
 	device              Device
 	tally, record       *program
@@ -89,6 +92,7 @@ func newProgram(loadModule func() ([]byte, error)) *program {
 func NewService(device Device) *Service {
 	return &Service{
 		ListUnsentIDs: func() []string { return nil },
+		Templates:     template.NewService(device),
 		device:        device,
 		getTime:       time.Now,
 		days:          cachedLog{name: dayLog, lifetime: time.Second},

@@ -12,6 +12,7 @@ import (
 
 	"cepheid.example/ceres/client"
 	"cepheid.example/ceres/internal/crew/supply"
+	"cepheid.example/ceres/internal/crew/template"
 	"cepheid.example/ceres/internal/node"
 	"cepheid.example/ceres/internal/protocol/model"
 )
@@ -34,6 +35,8 @@ type sending struct {
 	isCorrection bool
 	// namedTargetID is Replaces as the sender has set it.
 	namedTargetID string
+	// arguments are those of tally, with the answers about the sheet.
+	arguments []string
 }
 
 func (s *Service) newSending(ctx context.Context, submission client.SheetSubmission) *sending {
@@ -111,6 +114,9 @@ func (r *sending) sendCorrection() (client.Sheet, error) {
 
 // saveSheet writes the first entry of the sheet's log, the job, the site index and the sender's answers, in this order.
 func (r *sending) saveSheet(sent record) (client.Sheet, error) {
+	if r.err == nil && r.rerunOf == nil {
+		r.arguments, r.err = r.Templates.Prepare(r.ctx, template.Sheet{Content: r.Content, Day: cmp.Or(sent.Day, GetDay(sent.ID)), IsDelivery: r.IsDelivery})
+	}
 	r.claimContent(sent)
 	r.linkRerun()
 	isRepeated := r.records.jobs[r.id] != nil
@@ -246,7 +252,8 @@ func (r *sending) runTally() {
 	if known := r.records.jobs[r.id]; r.err != nil || known != nil && known.state != client.SheetPending {
 		return
 	}
-	saved, _, err := r.submitJob(r.ctx, node.Submission{ID: r.id, Wait: r.Wait, FileName: r.Name, Time: r.startTime}, r.tally, r.Content)
+	submission := node.Submission{ID: r.id, Wait: r.Wait, FileName: r.Name, Time: r.startTime, Parameters: model.ParameterValues{Arguments: r.arguments}}
+	saved, _, err := r.submitJob(r.ctx, submission, r.tally, r.Content)
 	if err == nil && (r.Replaces != "" || r.IsSeparate || saved.Spec.Input != model.MakeBlobRef(r.Content)) {
 		saved, err = r.requireOutcome(r.ctx, r.id, saved)
 	}
@@ -262,10 +269,15 @@ func (r *sending) runTally() {
 func (r *sending) chooseRerunFingerprint(v *version) string {
 	tally, _ := r.tally.getReference() // sendSheet has checked the error
 	hasOtherInput := v.spec.InputSHA256 != r.computeInputDigest()
-	if !hasOtherInput && v.spec.Program == tally.Digest.String() {
+	arguments := strings.Join(r.arguments, "\x00")
+	hasOtherAnswers := template.HasAnswers(r.arguments) && !strings.Contains(strings.ReplaceAll(strings.Join(v.spec.Arguments, "\x00"), "\x00a--", "\x00--"), arguments)
+	if !hasOtherInput && !hasOtherAnswers && v.spec.Program == tally.Digest.String() {
 		return ""
 	}
 	byProgram, byInput := hashKey(r.fingerprint, v.spec.Program), hashKey(r.fingerprint, v.spec.InputSHA256)
+	if hasOtherAnswers {
+		byProgram = hashKey(r.fingerprint, arguments)
+	}
 	isRejected, isCurrent := v.state == client.SheetRejected, !v.isWithdrawn && v.head == nil
 	for _, fingerprint := range []string{byProgram, byInput} {
 		rerunID, _ := formatID(client.SheetOptions{Replaces: v.id}, fingerprint)

@@ -2,6 +2,7 @@ package supply
 
 import (
 	"cmp"
+	"sort"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -16,17 +17,29 @@ type Name struct {
 
 // Fold returns the key under which all spellings of the name are summed.
 func (n Name) Fold() Name {
-	return Name{FoldName(n.Site), FoldName(n.Item), FoldName(n.Unit)}
+	unit, _ := FoldUnit(n.Unit)
+	return Name{FoldName(n.Site), FoldName(n.Item), unit}
 }
 
 // FoldName returns the comparison key of a site, item or unit. It ignores letter
 // case, Unicode form, spaces and punctuation, except where these are part of a
 // number: 1.5, 15, 1/5, .5, 5%, 5" and 5' all differ.
-func FoldName(name string) string {
-	key := make([]byte, 0, 64)
+func FoldName(name string) string { return string(AppendFoldedName(make([]byte, 0, 64), name)) }
+
+// AppendFoldedName is FoldName without an allocation for an ASCII name.
+func AppendFoldedName(key []byte, name string) []byte {
+	if IsASCII(name) {
+		name = strings.TrimRight(name, ".:")
+	} else {
+		name = FoldText(name)
+	}
 	// separator stands for the ignored characters since lastKept, and is 0 if there are none.
 	var previous, lastKept, separator rune
-	for _, character := range FoldText(name) {
+	for _, character := range name {
+		if lower := character | 0x20; lower >= 'a' && lower <= 'z' { // the usual case
+			key, previous, lastKept, separator = append(key, byte(lower)), lower, lower, 0
+			continue
+		}
 		character = normalizePunctuation(character)
 		isDigit := unicode.IsDigit(character)
 		switch {
@@ -48,7 +61,7 @@ func FoldName(name string) string {
 		}
 		previous = character
 	}
-	return string(key)
+	return key
 }
 
 // FoldSite returns the key under which a site has one sheet a day. Beyond FoldName, it ignores accents
@@ -91,6 +104,11 @@ func normalizePunctuation(character rune) rune {
 // CompareNames orders names by site, item and unit.
 func CompareNames(a, b Name) int {
 	return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Item, b.Item), cmp.Compare(a.Unit, b.Unit))
+}
+
+// SortStrings uses the sort that tally links already. slices.Sort would take 16 KB from its largest input.
+func SortStrings(texts []string) {
+	sort.Sort(sort.StringSlice(texts)) //nolint:staticcheck // See above.
 }
 
 // FoldText maps the spellings that differ in letter case, Unicode form or final punctuation to one.

@@ -1,9 +1,9 @@
 package supply
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
-	"strings"
 )
 
 // The precision and range of a Quantity.
@@ -27,20 +27,22 @@ func (q Quantity) Add(other Quantity) (Quantity, error) {
 	return sum, nil
 }
 
-// String writes a decimal point and never exactly three decimals, so that the
+func (q Quantity) String() string { return string(q.AppendDigits(nil)) }
+
+// AppendDigits writes a decimal point and never exactly three decimals, so that the
 // text cannot be read as grouped thousands.
-func (q Quantity) String() string {
-	magnitude := int64(max(q, -q))
-	text := strconv.FormatInt(magnitude/quantityScale, 10)
-	fraction := strings.TrimRight(strconv.FormatInt(quantityScale+magnitude%quantityScale, 10)[1:], "0")
-	if len(fraction) == 3 {
-		fraction += "0"
-	}
-	if fraction != "" {
-		text += "." + fraction
-	}
+func (q Quantity) AppendDigits(text []byte) []byte {
 	if q < 0 {
-		return "-" + text
+		text, q = append(text, '-'), -q
+	}
+	text = strconv.AppendInt(text, int64(q/quantityScale), 10)
+	if q%quantityScale == 0 {
+		return text
+	}
+	pointIndex := len(text)
+	text = bytes.TrimRight(strconv.AppendInt(text, int64(quantityScale+q%quantityScale), 10), "0")
+	if text[pointIndex] = '.'; len(text)-pointIndex == len(".125") {
+		text = append(text, '0')
 	}
 	return text
 }

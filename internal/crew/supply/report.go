@@ -1,5 +1,3 @@
-//go:build !wasm
-
 package supply
 
 import (
@@ -14,7 +12,28 @@ const (
 	datesSeparator   = " to "
 	expiryPrefix     = "tally: the earliest expiry is "
 	referencesPrefix = "tally: the references are "
+	omissionPrefix   = "tally: note: "
 )
+
+const (
+	// MaxStderrSize is the size of the stderr that an outcome keeps.
+	MaxStderrSize = 4 << 10
+	// MaxReferencesSize bounds the references of a Report, each with a separator.
+	MaxReferencesSize = 1 << 10
+)
+
+// Kind is what the title of a sheet's quantities says that they are. It is the first line of stderr, and empty for a neutral title.
+type Kind string
+
+// The values of Kind.
+const (
+	KindStock    Kind = "tally: the quantities are stock on hand\n"
+	KindReceived Kind = "tally: the quantities were received\n"
+)
+
+// Omission is one line for a person, which names rows, columns or a worksheet
+// that tally did not count, and the reason. It can quote the sheet's text.
+type Omission string
 
 // Report is what a successful run of tally says about a sheet besides its totals. Dates have the form YYYY-MM-DD, or are empty.
 type Report struct {
@@ -26,6 +45,31 @@ type Report struct {
 	// References are the folded waybill numbers, sorted. They are empty unless each counted row has one and all fit stderr.
 	References []string
 	Omissions  []Omission
+}
+
+// FormatStderr returns at most MaxStderrSize bytes. It replaces the omissions that do not fit with their number.
+func (r Report) FormatStderr() string {
+	stderr := string(r.Kind)
+	addLine := func(prefix, text string) {
+		if text != "" {
+			stderr += prefix + text + "\n"
+		}
+	}
+	addLine(dayPrefix, r.Day)
+	if r.FirstDate != "" {
+		addLine(datesPrefix, r.FirstDate+datesSeparator+r.LastDate)
+	}
+	addLine(expiryPrefix, r.EarliestExpiry)
+	addLine(referencesPrefix, strings.Join(r.References, " "))
+	const lastLineSize = 100
+	for index, omission := range r.Omissions {
+		if len(stderr)+len(omission) > MaxStderrSize-lastLineSize {
+			addLine(omissionPrefix, fmt.Sprintf("%d more notes do not fit here", len(r.Omissions)-index))
+			break
+		}
+		addLine(omissionPrefix, string(omission))
+	}
+	return stderr
 }
 
 // ParseReport parses the stderr of a successful run of any version of tally.
@@ -57,4 +101,24 @@ func (r Report) CheckDay(day string, isDelivery bool) string {
 		return fmt.Sprintf("it counts goods that expired on %s, before %s", r.EarliestExpiry, day)
 	}
 	return ""
+}
+
+// ParseKind returns the kind that [Report.FormatStderr] has written.
+func ParseKind(stderr string) Kind {
+	for _, kind := range []Kind{KindStock, KindReceived} {
+		if strings.HasPrefix(stderr, string(kind)) {
+			return kind
+		}
+	}
+	return ""
+}
+
+// ParseOmissions parses the stderr of a successful run of any version of tally.
+func ParseOmissions(stderr string) (omissions []Omission) {
+	for line := range strings.Lines(stderr) {
+		if text, isOmission := strings.CutPrefix(line, omissionPrefix); isOmission {
+			omissions = append(omissions, Omission(strings.TrimSuffix(text, "\n")))
+		}
+	}
+	return omissions
 }

@@ -76,11 +76,25 @@ func TestFoldName(t *testing.T) {
 
 func TestOmissionsRoundTrip(t *testing.T) {
 	const releasedStderr = "tally: note: skipped the sheet's own totals in row 4, 5\ntally: note: skipped the worksheet \"A\"\n"
-	omissions := ParseOmissions(releasedStderr)
-	if stderr, err := FormatStderr(omissions, ""); len(omissions) != 2 || stderr != releasedStderr || err != nil {
-		t.Errorf("%q gave %q, %v; expected %q", omissions, stderr, err, releasedStderr)
+	if report := ParseReport(releasedStderr); len(report.Omissions) != 2 || report.FormatStderr() != releasedStderr {
+		t.Errorf("%+v gave %q; expected %q", report, report.FormatStderr(), releasedStderr)
 	}
-	if _, err := FormatStderr([]Omission{Omission(strings.Repeat("a", model.MaxStderrSize-len(omissionPrefix)))}, ""); err == nil {
-		t.Error("a list above model.MaxStderrSize gave no error")
+	long := Report{Kind: KindStock, Omissions: []Omission{"short", Omission(strings.Repeat("a", model.MaxStderrSize-len(omissionPrefix)))}}
+	if stderr := long.FormatStderr(); len(stderr) > model.MaxStderrSize || !strings.HasSuffix(stderr, "short\ntally: note: 1 more notes do not fit here\n") {
+		t.Errorf("a list above model.MaxStderrSize gave %.200q", stderr)
+	}
+}
+
+func TestListedSpellingsOfAUnitHaveOneKey(t *testing.T) {
+	for _, unit := range strings.Fields(unitSpellings) {
+		spellings := strings.Split(unit, "/")
+		for _, spelling := range spellings {
+			if key, isListed := FoldUnit(strings.ToUpper(spelling) + "."); key != spellings[0] || !isListed {
+				t.Errorf("%q has the key %q; expected %q", spelling, key, spellings[0])
+			}
+		}
+	}
+	if (Name{Unit: "bags"}).Fold() == (Name{Unit: "sacks"}).Fold() || (Name{Unit: "L"}).Fold() != (Name{Unit: "litres"}).Fold() {
+		t.Error("Name.Fold does not follow the list of units")
 	}
 }

@@ -1,5 +1,5 @@
-// Package supply defines the output of the tally program: how names compare,
-// how quantities add and how totals are written. The tally guest compiles it in,
+// Package supply defines the arguments and the output of the tally program: its questions, how
+// names compare, how quantities add and how totals are written. The tally guest compiles it in,
 // so a change here needs `go run -C internal/programs generate.go tally`.
 package supply
 
@@ -19,6 +19,18 @@ var header = []string{"site", "item", "quantity", "unit"}
 type Total struct {
 	Name
 	Quantity Quantity
+}
+
+// OutputHeader is the first line of tally's output.
+const OutputHeader = "site,item,quantity,unit\n"
+
+// FormatField returns a name without line breaks as a field of tally's output.
+func FormatField(name string) string {
+	name = EscapeFormula(name)
+	if strings.ContainsAny(name, `,"`) {
+		return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	}
+	return name
 }
 
 // WriteTotals writes a header and the totals, in the given order, as CSV.

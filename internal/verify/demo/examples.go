@@ -51,14 +51,14 @@ func loadSampleJob(programName string, expectedOutput []byte) (*load.Job, error)
 // generateTallyJob returns random deliveries, with totals that are computed here.
 func generateTallyJob(tally client.Program) *load.Job {
 	const deliveryCount = 50
-	input, expected := []byte("site,item,quantity received,unit\n"), []byte("site,item,quantity,unit\n")
+	input, expected := []byte("waybill,site,item,quantity received,unit\n"), []byte("site,item,quantity,unit\n")
 	for _, site := range []string{"Camp 3", "Camp 7"} {
 		for _, supply := range []struct{ item, unit string }{{"Rice", "kg"}, {"Water", "L"}} {
 			total := 0
-			for range deliveryCount {
+			for waybill := range deliveryCount {
 				quantity := 1 + rand.IntN(200)
 				total += quantity
-				input = fmt.Appendf(input, "%s,%s,%d,%s\n", site, supply.item, quantity, supply.unit)
+				input = fmt.Appendf(input, "WB-%d,%s,%s,%d,%s\n", waybill, site, supply.item, quantity, supply.unit)
 			}
 			expected = fmt.Appendf(expected, "%s,%s,%d,%s\n", site, supply.item, total, supply.unit)
 		}

@@ -94,7 +94,7 @@ func exitOnError(err error) {
 
 // RunJob returns the result for input, with Output set whatever its size. It
 // fails the test if the job is too large to submit or exceeds a limit.
-func RunJob(tb testing.TB, input []byte) sandbox.Result {
+func RunJob(tb testing.TB, input []byte, arguments ...string) sandbox.Result {
 	tb.Helper()
 	if size := len(input) + int(template.Program.Size); size > model.MaxPayloadSize {
 		tb.Fatalf("program and input have %d bytes; the limit is %d", size, model.MaxPayloadSize)
@@ -107,7 +107,7 @@ func RunJob(tb testing.TB, input []byte) sandbox.Result {
 		}
 	}
 	request := template
-	request.Input = input
+	request.Input, request.Parameters = input, (&model.ParameterValues{Arguments: arguments}).Encode()
 	result, err := pool.Run(tb.Context(), request)
 	if err == nil && result.OutputPath != "" {
 		result.Output, err = os.ReadFile(result.OutputPath)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
 )
 
@@ -80,8 +79,8 @@ type archive struct {
 	parts []part
 	// isLarge means that the XML parts together exceed maxSmallWorkbookSize.
 	isLarge bool
-	// trustsSavedText means that they exceed maxTextCheckSize.
-	trustsSavedText bool
+	// skipsTextFormulas means that they exceed maxTextCheckSize.
+	skipsTextFormulas bool
 	// remainingWorkSize is what is left of maxWorkSize.
 	remainingWorkSize int
 	buffer            [16 << 10]byte
@@ -110,9 +109,9 @@ func openArchive(input io.Reader) (*archive, error) {
 		}
 	}
 	if file.size > 1<<20 {
-		runtime.GC() // a job's memory never shrinks, so the rows must reuse the released chunks
+		CollectGarbage() // a job's memory never shrinks, so the rows must reuse the released chunks
 	}
-	return &archive{file: file, parts: parts, isLarge: xmlSize > maxSmallWorkbookSize, trustsSavedText: xmlSize > maxTextCheckSize, remainingWorkSize: maxWorkSize}, nil
+	return &archive{file: file, parts: parts, isLarge: xmlSize > maxSmallWorkbookSize, skipsTextFormulas: xmlSize > maxTextCheckSize, remainingWorkSize: maxWorkSize}, nil
 }
 
 // openPart refuses a part by its declared size, which partReader enforces.

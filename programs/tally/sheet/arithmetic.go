@@ -209,12 +209,8 @@ func (e *evaluator) sumRange(worksheet *Worksheet, firstIndex, lastIndex, firstR
 }
 
 func (e *evaluator) addSource(source *numberColumn) {
-	sources := &e.column.sources
-	if !e.isOperand {
-		sources = &e.column.textSources
-	}
-	if !slices.Contains(*sources, source) {
-		*sources = append(*sources, source)
+	if !slices.Contains(e.column.sources, source) {
+		e.column.sources = append(e.column.sources, source)
 		e.recalculation.cellCount++
 	}
 }

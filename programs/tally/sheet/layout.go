@@ -154,9 +154,9 @@ func (w *Worksheet) visitAnnotations(visit func(location, text string) error) er
 			break
 		}
 		err = w.workbook.archive.visitPart(part.partName, func(scanner *xmlScanner, element tag) error {
-			location := "a text box"
+			location := "A text box"
 			if element.name == "comment" {
-				location = fmt.Sprintf("the comment on cell %.10q", element.getAttribute("ref"))
+				location = fmt.Sprintf("Cell %.10q", element.getAttribute("ref"))
 			} else if element.name != "txBody" {
 				return nil
 			}

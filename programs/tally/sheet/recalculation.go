@@ -1,11 +1,11 @@
 package sheet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 	"slices"
 	"strings"
 )
@@ -15,6 +15,7 @@ const (
 	maxRecalculatedCellCount = 150_000
 	// maxConcurrentCellCount replaces it while the rows of a large workbook are counted, which needs most of that memory.
 	maxConcurrentCellCount = 4_000
+	largeWorkbookFormulas  = "all formulas of a workbook of this size"
 )
 
 // numberCell is a number of a column. sum covers the column up to this cell, so a range needs two searches.
@@ -35,30 +36,27 @@ type numberColumn struct {
 	indexedRunCount int
 	// keptRunCount is the length of textRuns after discardUnhashedText.
 	keptRunCount int
-	// sources are the columns that its formulas refer to, and textSources those of the formulas that are no operands.
-	sources, textSources []*numberColumn
-	// isVisited and isVisitedAsOperand end findError on a cycle.
-	isVisited, isVisitedAsOperand bool
-	// err reports its first formula that cannot be evaluated, and staleError its first result that its cells contradict.
-	err, staleError error
+	// sources are the columns that its formulas refer to.
+	sources []*numberColumn
+	// isVisited ends findProblem on a cycle.
+	isVisited bool
+	// unverified describes its first formula that cannot be evaluated.
+	unverified string
+	// staleError reports its first result that its cells contradict.
+	staleError error
 }
 
-// findError returns an error of c or of a column that it depends on. Only an operand of a quantity must be evaluable.
-func (c *numberColumn) findError(isOperand bool) error {
-	if c.isVisitedAsOperand || c.isVisited && !isOperand {
-		return nil
+// findProblem returns the first unverified formula and the first stale result of c and of the columns that it depends on.
+func (c *numberColumn) findProblem() (unverified string, err error) {
+	if c.isVisited {
+		return "", nil
 	}
-	c.isVisited, c.isVisitedAsOperand = true, isOperand
-	err := c.staleError
-	if err == nil && isOperand {
-		err = c.err
+	c.isVisited, unverified, err = true, c.unverified, c.staleError
+	for _, source := range c.sources {
+		sourceUnverified, sourceErr := source.findProblem()
+		unverified, err = cmp.Or(unverified, sourceUnverified), cmp.Or(err, sourceErr)
 	}
-	for index, source := range slices.Concat(c.sources, c.textSources) {
-		if err == nil {
-			err = source.findError(isOperand && index < len(c.sources))
-		}
-	}
-	return err
+	return unverified, err
 }
 
 // CountedCells describes the cells of a worksheet whose formulas must all be evaluated.
@@ -135,7 +133,7 @@ func newRecalculation(w *Worksheet, counted *CountedCells) *recalculation {
 		tables: map[*Worksheet]*numberTable{}, maxCellCount: maxRecalculatedCellCount, remainingTextRunCount: maxTextRunCount,
 		remainingWorkSize: maxWorkSize, worksheet: w, counted: counted,
 	}
-	if archive := w.workbook.archive; archive.trustsSavedText {
+	if archive := w.workbook.archive; archive.skipsTextFormulas {
 		r.remainingTextRunCount = 0
 	} else if archive.isLarge {
 		r.remainingTextRunCount = maxLargeTextRunCount
@@ -148,30 +146,34 @@ func (r *recalculation) needsSecondPass() bool {
 	return r.isIncomplete && r.maxCellCount < maxRecalculatedCellCount && len(r.counted.Indexes) > 0
 }
 
-// CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to,
-// or if the counted cells depend on a formula that cannot be evaluated.
-func (w *Worksheet) CheckFormulas() error {
+// CheckFormulas returns an error if a saved result contradicts its formula, in w or a worksheet that it refers to.
+// Otherwise unverified describes a formula that the counted cells depend on and that was not evaluated, or is empty.
+func (w *Worksheet) CheckFormulas() (unverified string, err error) {
 	r := w.recalculation
 	w.recalculation = nil
+	if len(r.counted.NameIndexes) > 0 && w.workbook.archive.skipsTextFormulas {
+		unverified = largeWorkbookFormulas
+	}
 	if r.tables[w] == nil {
-		return nil
+		return unverified, nil
 	}
 	r.checkDeferredCells(w)
 	if r.needsSecondPass() {
 		r = newRecalculation(w, r.counted)
-		runtime.GC()
+		CollectGarbage()
 		r.loadTable(w)
 	}
-	err := r.err
+	err = r.err
 	if err == nil && len(r.counted.Indexes) > 0 {
 		err = r.numberError
 	}
-	for position, index := range slices.Concat(r.counted.Indexes, r.counted.NameIndexes) {
-		if columns := r.tables[w].columns; err == nil && index < len(columns) {
-			err = columns[index].findError(position < len(r.counted.Indexes))
+	for _, index := range slices.Concat(r.counted.Indexes, r.counted.NameIndexes) {
+		if columns := r.tables[w].columns; index < len(columns) {
+			columnUnverified, columnErr := columns[index].findProblem()
+			unverified, err = cmp.Or(unverified, columnUnverified), cmp.Or(err, columnErr)
 		}
 	}
-	return err
+	return unverified, err
 }
 
 // startRow takes a row of r.worksheet as it is stored.
@@ -188,7 +190,7 @@ func (r *recalculation) finishRow(row *Row) {
 	}
 	if r.tables[r.worksheet] != nil {
 		r.checkRow(r.worksheet, row)
-	} else if len(r.counted.Indexes) > 0 || len(r.counted.NameIndexes) > 0 && !r.worksheet.workbook.archive.trustsSavedText {
+	} else if len(r.counted.Indexes) > 0 || len(r.counted.NameIndexes) > 0 && !r.worksheet.workbook.archive.skipsTextFormulas {
 		r.readTable(r.worksheet, row.Number)
 	}
 }
@@ -241,6 +243,7 @@ func (r *recalculation) checkRow(w *Worksheet, row *Row) {
 		if r.isOperand(w, &cell) {
 			r.addCellCount(table, size)
 		} else if r.deferredTextSize += size; r.deferredTextSize > r.maxCellCount/4 {
+			table.getColumn(cell.columnIndex).unverified = largeWorkbookFormulas
 			continue
 		}
 		cell.formula.text = strings.Clone(cell.formula.text)
@@ -256,6 +259,9 @@ func (r *recalculation) checkRow(w *Worksheet, row *Row) {
 	for _, column := range table.columns {
 		column.cells = column.cells[:0]
 		column.discardUnhashedText()
+	}
+	for _, cell := range table.deferredCells {
+		table.getColumn(cell.columnIndex).unverified = largeWorkbookFormulas
 	}
 	r.cellCount -= table.cellCount
 	r.isIncomplete = r.isIncomplete || len(table.deferredCells) > 0
@@ -344,6 +350,9 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 		} else if e.isOperand {
 			r.isIncomplete = true
 		}
+		if !isSkipped {
+			e.column.unverified = largeWorkbookFormulas
+		}
 		return false
 	}
 	isStale := cell.contradicts(result, e.text) && (e.isOperand || !e.hasReadError)
@@ -359,9 +368,9 @@ func (r *recalculation) checkCell(w *Worksheet, cell formulaCell) (isDeferred bo
 		e.column.staleError = fmt.Errorf("the saved value in row %d, column %d of %.40q is not the result of its formula; recalculate the workbook and save it, or type the value",
 			cell.rowNumber, cell.columnIndex+1, w.Name)
 	}
-	if !isFinite(result) && e.text <= unknownText && e.isOperand && e.column.err == nil {
-		e.column.err = fmt.Errorf("the quantities depend on a formula that cannot be checked, in row %d, column %d of %.40q; recalculate the workbook, and paste the quantities as values",
-			cell.rowNumber, cell.columnIndex+1, w.Name)
+	isUnknown := !isFinite(result) && e.text <= unknownText || e.hasReadError && !e.isOperand
+	if isUnknown && e.column.unverified == "" {
+		e.column.unverified = fmt.Sprintf("the formula in row %d, column %d of %.40q", cell.rowNumber, cell.columnIndex+1, w.Name)
 	}
 	return false
 }

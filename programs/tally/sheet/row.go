@@ -78,7 +78,21 @@ func (r *Row) GetProperties(index int) CellProperties {
 
 // yieldToCollector lets a garbage collection finish. WebAssembly has no
 // preemption, so without it the heap grows far past its goal.
-func yieldToCollector() { runtime.Gosched() }
+func yieldToCollector() {
+	if isGuest {
+		runtime.Gosched()
+	}
+}
+
+// isGuest is false in a node, whose heap is not a job's.
+const isGuest = runtime.GOARCH == "wasm"
+
+// CollectGarbage makes a job's unused memory available again.
+func CollectGarbage() {
+	if isGuest {
+		runtime.GC()
+	}
+}
 
 // AreBlank reports whether no cell has visible text.
 //

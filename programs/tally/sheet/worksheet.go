@@ -167,7 +167,7 @@ func (r *worksheetReader) readCell(cell tag, columnIndex int) error {
 	}
 	properties := CellProperties{Style: getEntry(r.workbook.styles.cellStyles, cell.getIndex("s")), HasFormula: hasFormula, IsColumnSum: cellFormula.isColumnSum}
 	kind := cell.getAttribute("t")
-	if hasFormula && kind == "str" && hasValue && !r.workbook.archive.trustsSavedText {
+	if hasFormula && kind == "str" && hasValue && !r.workbook.archive.skipsTextFormulas {
 		r.row.formulaCells = append(r.row.formulaCells, formulaCell{columnIndex, r.row.Number, 0, hashText(decodeEscapes(text)), cellFormula})
 	}
 	switch {

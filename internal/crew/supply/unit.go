@@ -1,0 +1,38 @@
+package supply
+
+import (
+	"strings"
+	"sync"
+)
+
+// unitSpellings has the folded spellings of each unit, separated by slashes. The first is its key.
+// Words that can mean different amounts, such as bag and sack, or ton and tonne, are different units.
+const unitSpellings = "kg/kgs/kilo/kilos/kilogram/kilograms/kilogramme/kilogrammes/kilogramo/kilogramos/кг/كغ/كجم " +
+	"g/gram/grams/gramme/grammes mg lb/lbs ton/tons " +
+	"t/mt/tonne/tonnes/metricton/metrictons/metrictonne/metrictonnes/tonelada/toneladas/т/طن " +
+	"l/lt/ltr/ltrs/litre/litres/liter/liters/litro/litros/л/لتر ml gal/gallon/gallons m/metre/metres/meter/meters m2 m3 " +
+	"pcs/pc/piece/pieces/pièce/pièces/pieza/piezas/each/ea/шт unit/units bag/bags sack/sacks box/boxes carton/cartons " +
+	"case/cases pack/packs packet/packets pallet/pallets bale/bales bundle/bundles bottle/bottles can/cans tin/tins " +
+	"jerrycan/jerrycans drum/drums bucket/buckets roll/rolls sheet/sheets bar/bars kit/kits set/sets pair/pairs " +
+	"dozen/dozens sachet/sachets tablet/tablets dose/doses vial/vials tube/tubes cup/cups " +
+	"sac/sacs boîte/boîtes/boite/boites saco/sacos caja/cajas caixa/caixas"
+
+var getUnitKeys = sync.OnceValue(func() map[string]string {
+	keys := make(map[string]string, 160)
+	for _, unit := range strings.Fields(unitSpellings) {
+		spellings := strings.Split(unit, "/")
+		for _, spelling := range spellings {
+			keys[spelling] = spellings[0]
+		}
+	}
+	return keys
+})
+
+// FoldUnit returns the key that all listed spellings of a unit share, or FoldName(unit) if it is not listed.
+func FoldUnit(unit string) (key string, isListed bool) {
+	folded := FoldName(unit)
+	if key, isListed = getUnitKeys()[folded]; isListed {
+		return key, true
+	}
+	return folded, false
+}

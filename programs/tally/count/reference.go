@@ -1,0 +1,49 @@
+package count
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"cepheid.example/ceres/internal/crew/supply"
+)
+
+// referenceSet collects the waybill numbers of the counted rows, as long as each row has one and all fit a report.
+type referenceSet struct {
+	references   []string
+	lastText     string
+	size         int
+	isIncomplete bool
+}
+
+func (s *referenceSet) addReference(text string) {
+	if s.isIncomplete || text == s.lastText && text != "" {
+		return
+	}
+	if folded := foldReference(text); !slices.Contains(s.references, folded) {
+		s.references, s.size = append(s.references, folded), s.size+len(folded)+1
+	}
+	s.lastText, s.isIncomplete = strings.Clone(text), text == "" || s.size > supply.MaxReferencesSize
+}
+
+func (s *referenceSet) listReferences() []string {
+	if s.isIncomplete {
+		return nil
+	}
+	supply.SortStrings(s.references)
+	return s.references
+}
+
+// foldReference makes "WB-17" equal to "wb 017", and keeps "1-12" apart from "11-2".
+func foldReference(text string) string {
+	words := splitWords(strings.Map(convertDigit, supply.FoldText(text)))
+	for index, word := range words {
+		if supply.AreDigits(word) {
+			words[index] = strings.TrimLeft(word[:len(word)-1], "0") + word[len(word)-1:]
+			if index > 0 && strings.ContainsFunc(words[index-1], unicode.IsDigit) {
+				words[index] = "-" + words[index]
+			}
+		}
+	}
+	return strings.Join(words, "")
+}
