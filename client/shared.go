@@ -122,9 +122,10 @@ func (c *Client) Unpublish(ctx context.Context, name string) error {
 	return c.UnpublishOnce(ctx, "", name)
 }
 
-// UnpublishOnce is Unpublish with the requestID of [Client.PublishOnce].
-func (c *Client) UnpublishOnce(ctx context.Context, requestID, name string) error {
-	_, _, err := c.sendRequest(ctx, http.MethodDelete, formatSharedPath(name)+"?request_id="+url.QueryEscape(requestID), nil)
+// UnpublishOnce is Unpublish with the RequestID and Replaces of a [Publication]. Without replaces, only a map must have been seen.
+func (c *Client) UnpublishOnce(ctx context.Context, requestID, name string, replaces ...string) error {
+	query := url.Values{"request_id": {requestID}, "replaces": replaces}
+	_, _, err := c.sendRequest(ctx, http.MethodDelete, formatSharedPath(name)+"?"+query.Encode(), nil)
 	return err
 }
 

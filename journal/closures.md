@@ -15,7 +15,7 @@ A report and a reopening are immutable events, and a reopening names the reports
 | An index as shared content, replaced by compare-and-swap | One barrier | Ten concurrent reports take ten views in turn, and a fork leaves a conflict. |
 | The same index, written beside any that the writer has not merged | One barrier: 57 ms at 5 nodes and 172 ms at 24. The first use of a version takes 230 and 540 ms. | Chosen. A reader takes the union, so concurrency and forks are one case. |
 
-Each event stores the whole index anew, which is quadratic: about 100 MB in all on the way to the limit of 2,000 active reports (calculated). A base with deltas would divide that by about 30. It was left out, because one flight's photos are 3 GB. Geometry above 256 bytes stays in its event, so that a flood extent is not copied by every later report.
+Each event stores the whole index anew, which is quadratic: an index of 2,000 points, the limit, has 141 KB and takes 26 ms to write, so reaching it stores about 140 MB. A base with deltas would divide that by about 30. It was left out, because one flight's photos are 3 GB. Geometry above 256 bytes stays in its event, so that a flood extent is not copied by every later report.
 
 ## The version
 

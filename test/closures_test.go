@@ -86,6 +86,7 @@ func TestRoutesAvoidTheClosuresOfAllCrews(t *testing.T) {
 	driver.runCeres(0, "closures", "rebuild")
 	requireSameIDs(t, first.listClosureIDs(), detourID)
 	requireContains(t, first.planRoute(0).stdout, directPath)
+	requireContains(t, first.withStdin(noFlood).runCeres(2, "closures", "add", "-").stderr, "closes nothing")
 	for input, message := range map[string]string{"-19,8,34,81": "expected LATITUDE,LONGITUDE", "95,34": "expected LATITUDE,LONGITUDE", "bridge": "neither a position", "-": "no map"} {
 		requireContains(t, first.withStdin("\xff\xd8\xff photo").runCeres(2, "closures", "add", input).stderr, message)
 	}
@@ -96,7 +97,7 @@ func TestSecondCrewCannotLoseAPublishedClosure(t *testing.T) {
 	_, users := startMesh(t, harness.Config{NodeCount: 3, Workers: 1})
 	first, second, driver := users[0], users[1], users[2]
 	first.withStdin(testRoads).runCeres(0, "publish", "roads", "-")
-	first.withStdin(testFlood).runCeres(0, "publish", "floods", "-", "--role", "closures")
+	first.withStdin(testFlood).runCeres(0, "publish", "floods", "-")
 	route := driver.planRoute(0)
 	requireContains(t, route.stdout, detourPath)
 	requireContains(t, route.stderr, "layer floods, version 1")
@@ -106,6 +107,10 @@ func TestSecondCrewCannotLoseAPublishedClosure(t *testing.T) {
 	for _, name := range []string{"roads", "floods"} {
 		requireContains(t, first.withStdin("\xff\xd8\xff photo").runCeres(2, "publish", name, "-").stderr, "is no map")
 	}
+	requireContains(t, first.withStdin(testRoads).runCeres(2, "publish", "floods", "-").stderr, "only open roads")
+	requireContains(t, first.withStdin(testFlood).runCeres(2, "publish", "roads", "-").stderr, "has no road")
+	requireContains(t, first.withStdin(strings.Replace(testFlood, "-19.8]", "-19.81]", 1)).runCeres(2, "publish", "floods", "-").stderr, "from every road")
+	requireContains(t, second.runCeres(7, "unpublish", "floods").stderr, "--replaces "+digest)
 	requireContains(t, driver.planRoute(0, "--shared", "floods").stdout, detourPath)
 
 	requireContains(t, second.withStdin(detourFlood).runCeres(0, "publish", "floods", "-", "--replaces", digest).stderr, "no longer apply")
@@ -114,7 +119,17 @@ func TestSecondCrewCannotLoseAPublishedClosure(t *testing.T) {
 	first.runCeres(0, "shared", "floods")
 	first.withStdin(testFlood).runCeres(0, "publish", "floods", "-")
 	first.withStdin(detourFlood).runCeres(0, "publish", "camps", "-", "--role", "data")
-	requireContains(t, driver.planRoute(0).stdout, detourPath)
+	requireContains(t, first.withStdin(detourFlood).runCeres(0, "publish", "camps", "-").stderr, "no route gets it")
+	first.withStdin(testRoads).runCeres(0, "publish", "district", "-")
+	route = driver.planRoute(0)
+	requireContains(t, route.stdout, detourPath)
+	requireContains(t, route.stderr, "only they mark: district")
+
+	// Another sender's declaration does not hide a flood.
+	second.withStdin(detourFlood).runCeres(0, "publish", "camps", "-", "--replaces", client.NewProgram([]byte(detourFlood)).Digest)
+	driver.planRoute(3)
+	second.runCeres(0, "unpublish", "camps")
+	driver.planRoute(0)
 }
 
 func TestQueuedClosurePrecedesAQueuedRoute(t *testing.T) {

@@ -129,7 +129,10 @@ func writeBytes(writer http.ResponseWriter, content io.Reader, size uint32) {
 }
 
 func (s *Server) deleteSharedFile(writer http.ResponseWriter, request request) error {
-	err := s.shared.Unpublish(request.Context(), request.jobID, request.query.Get("request_id"))
+	query, err := parseStrictQuery(request)
+	if err == nil {
+		err = s.shared.Unpublish(request.Context(), request.jobID, query.Get("request_id"), query["replaces"])
+	}
 	if err != nil {
 		return convertMissingFile(err)
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +39,12 @@ func (s *session) resolveInputs(ctx context.Context, console *Console, parameter
 		return s.resolveParameters(ctx, parameters, timeout)
 	}
 	var list *client.ClosureList
-	var lookup errgroup.Group // Both lookups then share one barrier.
+	var omittedNames []string
+	var lookup errgroup.Group // All lookups then share one barrier.
+	lookup.Go(func() error {
+		omittedNames = s.listOmittedRoads(ctx, parameters.SharedInputs, timeout)
+		return nil
+	})
 	lookup.Go(func() (err error) {
 		list, err = callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.ClosureList, error) {
 			return nodeClient.GetClosureVersion(ctx)
@@ -49,10 +56,29 @@ func (s *session) resolveInputs(ctx context.Context, console *Console, parameter
 		return parameters, err
 	}
 	console.printNotice("%s", describeClosures(list))
+	if len(omittedNames) > 0 {
+		console.printNotice("note: the route does not use these published roads, nor any closure that only they mark: %s", strings.Join(omittedNames, ", "))
+	}
 	for _, queued := range list.Reports {
 		console.printNotice("warning: closure %s is still in this device's outbox, and the route does not avoid it", queued.ID)
 	}
 	return resolved.WithClosures(list.Version), nil
+}
+
+// listOmittedRoads returns the names with the role roads that are not among references, or none if they cannot be listed.
+func (s *session) listOmittedRoads(ctx context.Context, references []string, timeout time.Duration) (names []string) {
+	list, err := callMajority(ctx, s, timeout, func(ctx context.Context, nodeClient *client.Client) (*client.SharedFileList, error) {
+		return nodeClient.ListShared(ctx)
+	})
+	if err != nil {
+		return nil
+	}
+	for _, file := range list.Files {
+		if file.Role == client.RoleRoads && !slices.Contains(references, file.Name) && !slices.Contains(references, file.Digest) {
+			names = append(names, file.Name)
+		}
+	}
+	return names
 }
 
 // describeOtherClosures returns a warning if job, which holds the ID of a route with parameters, was planned on other closures, and otherwise "".

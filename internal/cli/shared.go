@@ -25,7 +25,7 @@ func (f *mapFlags) makeMapOptions() client.MapOptions {
 	return client.MapOptions{Ignore: f.Ignore, Closes: f.Closes, Bounds: strings.TrimSpace(f.Bounds)}
 }
 
-// publishFlags are those of every command that publishes a file.
+// publishFlags are those of every command that changes a name.
 type publishFlags struct {
 	Replaces []string `placeholder:"DIGEST" help:"Overwrite only this content of the name, or with 'none' no content. The default is what this device has published or last read."`
 }
@@ -87,11 +87,12 @@ func (c *publishCommand) Run(ctx context.Context, console *Console) error {
 
 type unpublishCommand struct {
 	Name string `arg:"" help:"A published name."`
+	publishFlags
 	meshFlags
 }
 
 func (*unpublishCommand) Help() string {
-	return `Saved jobs still run, and the content stays available by its digest.
+	return `Saved jobs still run, and the content stays available by its digest. A map is removed only if this device has published or read it.
 
 Example:
 
@@ -108,7 +109,7 @@ func (c *unpublishCommand) Run(ctx context.Context, console *Console) error {
 	}
 	requestID := rand.Text()
 	unpublished, err := callMajority(ctx, session, c.Timeout, func(ctx context.Context, nodeClient *client.Client) (*result, error) {
-		return &result{c.Name}, nodeClient.UnpublishOnce(ctx, requestID, c.Name)
+		return &result{c.Name}, nodeClient.UnpublishOnce(ctx, requestID, c.Name, c.Replaces...)
 	})
 	if err != nil || !c.JSON {
 		return err

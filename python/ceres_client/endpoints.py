@@ -316,8 +316,9 @@ class Endpoints:
     def read_shared_file(self, name_or_digest: str) -> bytes:
         return self._transport.send_request(Request("GET", format_path("shared", name_or_digest))).content
 
-    def unpublish_file(self, name: str) -> None:
-        self._transport.send_request(Request("DELETE", format_path("shared", name), {"request_id": secrets.token_hex(16)}))
+    def unpublish_file(self, name: str, *, replaces: Sequence[str] = ()) -> None:
+        """`replaces` is as in `publish_file`. Without it, only a map must have been seen."""
+        self._transport.send_request(Request("DELETE", format_path("shared", name), {"replaces": replaces, "request_id": secrets.token_hex(16)}))
 
     def send_sheet(self, content: bytes, *, wait_seconds: float = 30, queue: bool = False, **options: Unpack[models.SheetOptions]) -> models.Sheet:
         """Counts a stock sheet once. It is in the day's sum only if the returned state is counted."""

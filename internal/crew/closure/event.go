@@ -124,6 +124,8 @@ func (s *Service) CheckReport(ctx context.Context, request *Request, usesMesh bo
 	layer, err := compileRequest(request, options)
 	if err != nil {
 		return nil, nil, newError(client.CodeInvalidRequest, "%v", err)
+	} else if layer.Summary.ClosureCount == 0 {
+		return nil, nil, newError(client.CodeInvalidRequest, "the map has no geometry, or none within bbox, so it closes nothing; `ceres closures reopen` ends a report")
 	} else if len(layer.Content) > shared.MaxClosureSize {
 		return nil, nil, newError(client.CodeTooLarge, "the compiled closure has %d bytes, and the limit is %d; cut it with --bbox", len(layer.Content), shared.MaxClosureSize)
 	}

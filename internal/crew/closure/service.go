@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// maxOpenReports bounds an index, which every event stores anew, at about 100 KB.
+	// maxOpenReports bounds an index, which every event stores anew, at about 140 KB.
 	maxOpenReports = 2000
 	// The caches hold the indexes of concurrent writers, and the versions that clients have just resolved.
 	cachedIndexCount, cachedSetCount = 8, 4

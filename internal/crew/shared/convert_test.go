@@ -266,3 +266,18 @@ func TestFullDisksStopNoLookupAfterTheUpgrade(t *testing.T) {
 	device.onStore = func() { t.Error("the conversion of data has submitted a job") }
 	requireContent(t, "a", NewService(device))
 }
+
+func TestConvertedMapsGetTheirRoles(t *testing.T) {
+	const feature = `{"type":"Feature","properties":{%s},"geometry":{"type":"LineString","coordinates":[[2,1],[2.01,1]]}}`
+	for content, expected := range map[string]Role{
+		fmt.Sprintf(feature, `"highway":"primary"`): RoleRoads, fmt.Sprintf(feature, `"flooded":true`): RoleClosures,
+		fmt.Sprintf(feature, `"highway":"primary","mines":"perhaps"`): RoleRoads, "\x00asm": RoleProgram, "text": RoleData,
+	} {
+		s := newService(upgradeMesh(t, model.Policy{}, makeLog(nil, 0, content)))
+		requireNoError(t, s.StoreContent(t.Context(), []byte(content), ""))
+		file := requireContent(t, content, s)
+		if _, err := s.ReadContent(t.Context(), file.Layer); file.Role != expected || (err == nil) != (expected == RoleClosures) {
+			t.Errorf("%s has the role %s, and reading its layer returns %v; expected the role %s", content, file.Role, err, expected)
+		}
+	}
+}

@@ -155,7 +155,7 @@ func (v Versions) CheckConflict() error {
 		return nil
 	}
 	return NewUnavailableError("a fork or a recovery has left it unknown which version of the shared file %q is the latest, of %s; "+
-		"read each with `ceres shared DIGEST`, and then run `ceres publish %[1]s FILE %[3]s` with the right content, or `ceres unpublish %[1]s`",
+		"read each with `ceres shared DIGEST`, and then run `ceres publish %[1]s FILE %[3]s` with the right content, or `ceres unpublish %[1]s %[3]s`",
 		v[0].Name, v.describeVersions(), v.formatReplacesFlag())
 }
 

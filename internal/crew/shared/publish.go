@@ -62,12 +62,16 @@ func HashTexts(texts ...string) uint64 {
 	return binary.BigEndian.Uint64(hasher.Sum(nil))
 }
 
-func (p *Publication) checkFields() error {
-	for _, digest := range p.Replaces {
+func checkReplaces(replaces []string) error {
+	for _, digest := range replaces {
 		if !digestPrefixPattern.MatchString(strings.ToLower(digest)) && digest != replacesNothing {
 			return newError(client.CodeInvalidRequest, "replaces has %.80q; expected a digest, at least its first 8 digits, or %s", digest, replacesNothing)
 		}
 	}
+	return nil
+}
+
+func (p *Publication) checkFields() error {
 	switch maxSize := model.MaxPayloadSize - len(copyModule); {
 	case len(p.Content) > maxSize:
 		return newError(client.CodeTooLarge, "the file has %d bytes; the limit is %d", len(p.Content), maxSize)
@@ -76,7 +80,7 @@ func (p *Publication) checkFields() error {
 	case p.GuestToken != "" && isModule(p.Content):
 		return newError(client.CodeForbidden, "publishing a program needs the node's own token, not a guest token")
 	}
-	return CheckName(p.Name)
+	return cmp.Or(CheckName(p.Name), checkReplaces(p.Replaces))
 }
 
 // Publish makes the content the latest version of the name, unless that has a version which the sender has not seen.
@@ -96,7 +100,7 @@ func (s *Service) Publish(ctx context.Context, publication Publication) (Result,
 		if err := checkGuestRights(table, &sender, current); err != nil {
 			return File{}, err
 		}
-		checked, err := s.checkContent(ctx, table, &publication, current.ListPublished().getLatest())
+		checked, err := s.checkContent(ctx, table, &publication, &sender, new(current.ListPublished().getLatest()))
 		if err != nil {
 			return File{}, err
 		}
@@ -137,13 +141,21 @@ func (s *Service) storeFile(ctx context.Context, checked *checkedContent, fileNa
 	return err
 }
 
-// Unpublish removes a name. Its content stays available by digest. requestID is as in [Publication].
-func (s *Service) Unpublish(ctx context.Context, name, requestID string) error {
+// Unpublish removes a name. Its content stays available by digest. requestID and replaces are as in [Publication].
+// Routes go on without a removed map, so its sender must have seen it. A job that names other content fails.
+func (s *Service) Unpublish(ctx context.Context, name, requestID string, replaces []string) error {
+	if err := checkReplaces(replaces); err != nil {
+		return err
+	}
 	_, err := s.writeVersion(ctx, name, HashTexts(cmp.Or(requestID, rand.Text()), name), func(_ Table, current Versions) (File, error) {
-		if len(current.ListPublished()) == 0 {
+		removal := File{Name: name, Origin: s.device.MakeOrigin("")}
+		switch {
+		case len(current.ListPublished()) == 0:
 			return File{}, newMissingNameError(name)
+		case len(replaces) == 0 && !slices.ContainsFunc(current, func(file File) bool { return file.Role.isMap() }):
+			return removal, nil
 		}
-		return File{Name: name, Origin: s.device.MakeOrigin("")}, nil
+		return removal, s.checkSeen(&removal, current, replaces)
 	})
 	return err
 }
@@ -256,8 +268,8 @@ func (s *Service) checkSeen(next *File, current Versions, replaces []string) err
 		return nil
 	}
 	remedy := "read it with `ceres shared DIGEST`, and to overwrite it repeat the command with " + current.formatReplacesFlag()
-	if unseen[0].Role == RoleClosures {
+	if unseen[0].Role == RoleClosures && next.Role != RoleUnpublished {
 		remedy = "`ceres closures add FILE` adds your closures to it. Or " + remedy
 	}
-	return newError(client.CodeVersionMismatch, "%q has %s, which this sender has not seen, so nothing was published; %s", next.Name, unseen.describeVersions(), remedy)
+	return newError(client.CodeVersionMismatch, "%q has %s, which this sender has not seen, so nothing was changed; %s", next.Name, unseen.describeVersions(), remedy)
 }

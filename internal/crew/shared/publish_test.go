@@ -40,7 +40,7 @@ func formatDigest(content string) string { return model.MakeBlobRef([]byte(conte
 func sendChange(t *testing.T, s *Service, content, requestID string, seen ...string) error {
 	t.Helper()
 	if content == "" {
-		return s.Unpublish(t.Context(), testName, requestID)
+		return s.Unpublish(t.Context(), testName, requestID, nil)
 	}
 	publication := Publication{Name: testName, Content: []byte(content), RequestID: requestID}
 	for _, replaced := range seen {

@@ -45,11 +45,11 @@ func detectPlainRole(content []byte) Role {
 }
 
 // checkContent chooses the role of a publication that follows latest, and refuses content that does not suit it.
-// A name keeps its role, unless the publication declares another, or a map follows data that nobody has declared.
-func (s *Service) checkContent(ctx context.Context, table Table, publication *Publication, latest File) (*checkedContent, error) {
+// A name keeps its role, unless the publication declares another, or a map follows data that its sender has not declared.
+func (s *Service) checkContent(ctx context.Context, table Table, publication *Publication, sender, latest *File) (*checkedContent, error) {
 	content, options := publication.Content, publication.MapOptions
 	checked := &checkedContent{role: cmp.Or(publication.Role, latest.Role), content: content}
-	checked.isRoleDeclared = publication.Role != RoleUnpublished || latest.IsRoleDeclared
+	checked.isRoleDeclared = publication.Role != RoleUnpublished || latest.IsRoleDeclared && (latest.Role != RoleData || latest.hasSameSender(sender))
 	hasAnswers := len(options.Ignore)+len(options.Closes) > 0 || options.Bounds != ""
 	switch isProgram := isModule(content); {
 	case latest.Role != RoleUnpublished && isProgram != (latest.Role == RoleProgram):
@@ -65,6 +65,9 @@ func (s *Service) checkContent(ctx context.Context, table Table, publication *Pu
 		return nil, newError(client.CodeInvalidRequest, "ignore, closes and bbox apply only to a map, and this file has the role %s", detectPlainRole(content))
 	}
 	checked.role = detectPlainRole(content)
+	if publication.Role == RoleUnpublished && checked.role == RoleData && mapfile.IsMap(content) {
+		checked.notices = []string{"the name has the role data, so this map is not checked, and no route gets it unasked; --role changes that"}
+	}
 	return checked, nil
 }
 
@@ -95,6 +98,9 @@ func (s *Service) checkMap(ctx context.Context, table Table, publication *Public
 	// The original stays readable by people and by their own programs.
 	if checked.isRoleDeclared || hasAnswers || !layer.IsSourceEquivalent || len(checked.content) > maxRoadsSize {
 		checked.content = layer.Content
+	}
+	if checked.role == RoleRoads && layer.Summary.ClosureCount > 0 {
+		checked.notices = append(checked.notices, "the name has the role roads, so its closures apply only to the routes that use it")
 	}
 	if checked.role == RoleRoads {
 		return checkSize("the compiled roads have", len(checked.content), maxRoadsSize, "cut the map with --bbox")
